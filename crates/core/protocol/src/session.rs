@@ -25,7 +25,7 @@ pub const MAX_SAVED_EVENT_BYTES: u64 = 64 << 20;
 pub const MAX_SLOT_COUNT: u64 = 1 << 22;
 /// The most slots that one [`Command::Drop`] lists.
 pub const MAX_DROPPED_SLOT_COUNT: usize = 1 << 16;
-/// The most events that one [`SessionRequest::ConfirmReplies`] confirms.
+/// The most events that one [`SessionRequest::ConfirmReplies`] or [`SessionRequest::QueryReplies`] covers.
 pub const MAX_CONFIRMED_REPLY_COUNT: usize = 4096;
 /// The most numbers that one [`Command::Fence`] skips.
 pub const MAX_FENCED_SEQUENCE_COUNT: u64 = 1 << 22;
@@ -157,9 +157,19 @@ pub enum SessionRequest {
     /// Asks whether a reply to command `sequence` can still come, and directs events to this connection. Is answered by
     /// `CallReported`.
     QueryCall { credential: SessionCredential, query_id: u64, sequence: u64 },
-    /// Confirms single events behind an unconfirmed one, and directs events to this connection. Is answered by
-    /// `RepliesConfirmed`.
+    /// Confirms single replies behind an unconfirmed event, and directs events to this connection. The index of a message
+    /// is ignored. Is answered by `RepliesConfirmed`.
     ConfirmReplies { credential: SessionCredential, indexes: Vec<u64> },
+    /// Asks which of the replies with the ascending event `indexes` are confirmed, and directs events to this connection.
+    /// Is answered by `RepliesReported`.
+    QueryReplies { credential: SessionCredential, query_id: u64, indexes: Vec<u64> },
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplyReport {
+    /// The report covers the queried indexes through this one.
+    pub last_index: u64,
+    pub confirmed_indexes: Vec<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -219,6 +229,8 @@ pub enum SessionResponse {
         admitted_sequence: u64,
         confirmed_event: u64,
         last_event: u64,
+        /// No `ConfirmReplies` has deleted an event after this index.
+        last_possible_gap: u64,
         replyless: ReplylessSequences,
         party: Party,
     },
@@ -260,6 +272,11 @@ pub enum SessionResponse {
     EventsSkipped {
         session: VatId,
         indexes: RangeInclusive<u64>,
+    },
+    RepliesReported {
+        session: VatId,
+        query_id: u64,
+        report: ReplyReport,
     },
 }
 

@@ -378,6 +378,7 @@ impl Harness {
             }
             SessionResponse::EarlyReply { .. }
             | SessionResponse::CallReported { .. }
+            | SessionResponse::RepliesReported { .. }
             | SessionResponse::RepliesConfirmed { .. }
             | SessionResponse::EventsSkipped { .. } => {}
             SessionResponse::Ended { session, reason, .. } => {

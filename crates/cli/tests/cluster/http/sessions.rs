@@ -286,18 +286,42 @@ async fn fence_ends_the_commands_that_wait_behind_a_gap() -> Result<()> {
     Ok(())
 }
 
-/// See `journal/cached-confirmed-reply.md`.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "node 1 lists the confirmed reply")]
-async fn known_issue_reply_confirmed_through_another_node_stays_cached() {
-    let list_events = async || {
-        let api = Api::start().await?;
+async fn node_returns_no_reply_that_was_confirmed_through_another() -> Result<()> {
+    let api = Api::start().await?;
+    let command = json!({ "method": "get_account" }).to_string();
+    let empty_batch = json!({ "first_sequence": 4, "commands": [] }).to_string();
+    for (request, body, expected_status) in [
+        ("GET /events?after=1&wait_ms=0", "", 200),
+        ("POST /calls?after=1&wait_ms=0", &empty_batch, 200),
+        ("GET /calls/2", "", 409),
+        ("PUT /calls/2", &command, 409),
+    ] {
         let session = api.open_session()?;
-        for request in ["PUT /calls/1", "PUT /calls/2"] {
-            session.send_request(1, request, json!({ "method": "get_account" }), 200)?;
-        }
+        let send_call = |sequence: u64| session.send_request(1, &format!("PUT /calls/{sequence}"), &command, 200);
+        let replies = (1..=3).map(send_call).collect::<Result<Vec<_>>>()?;
         session.send_request(0, "GET ?confirm_replies=2", "", 200)?;
-        session.send_request(1, "GET /events?after=1&wait_ms=0", "", 200)
-    };
-    assert_eq!(list_events().await.unwrap()["events"], json!([]), "node 1 lists the confirmed reply");
+        let answer = session.send_request(1, request, body, expected_status)?;
+        if expected_status == 200 {
+            assert_eq!(answer["events"], json!([replies[2]]), "{request}");
+        }
+        assert_eq!(send_call(1)?, replies[0]);
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn node_skips_more_than_a_page_of_replies_that_were_confirmed_through_another() -> Result<()> {
+    let api = Api::start().await?;
+    let session = api.open_session()?;
+    let commands = vec![json!({ "target": 99, "method": "a" }); 1500];
+    session.send_request(1, "POST /calls", json!({ "first_sequence": 1, "commands": commands }), 200)?;
+    session.send_request(1, "GET /calls/1500", "", 422)?;
+    for indexes in Vec::from_iter((2..1500).map(|index| index.to_string())).chunks(256) {
+        session.send_request(0, &format!("GET ?confirm_replies={}", indexes.join(",")), "", 200)?;
+    }
+    let page = session.send_request(1, "GET /events", "", 200)?;
+    let events = page["events"].as_array().context("no events")?;
+    assert_eq!(Vec::from_iter(events.iter().map(|event| &event["index"])), [1, 1500]);
+    Ok(())
 }

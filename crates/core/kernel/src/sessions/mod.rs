@@ -20,8 +20,8 @@ use kenvat_protocol::client::{ClientAddress, Party};
 use kenvat_protocol::codec::encode_value;
 use kenvat_protocol::message::{Message, MessageKind};
 use kenvat_protocol::session::{
-    CallState, Command, MAX_CONFIRMED_REPLY_COUNT, MAX_FENCED_SEQUENCE_COUNT, MAX_RESUME_BYTES, SessionCredential,
-    SessionKey, SessionRequest, SessionResponse,
+    CallState, Command, MAX_CONFIRMED_REPLY_COUNT, MAX_FENCED_SEQUENCE_COUNT, MAX_RESUME_BYTES, ReplyReport,
+    SessionCredential, SessionKey, SessionRequest, SessionResponse,
 };
 use kenvat_protocol::state::{StateError, StateKey, WriteBatch};
 use kenvat_protocol::{AccountId, BatchId, HashMap, OverloadCause, Role, ShardId, Status, Timestamp, TokenHash, VatId};
@@ -76,7 +76,9 @@ pub struct Sessions {
 pub fn get_request_bytes(request: &SessionRequest) -> usize {
     match request {
         SessionRequest::Submit { command, .. } => command.get_heap_bytes(),
-        SessionRequest::ConfirmReplies { indexes, .. } => size_of_val(&indexes[..]),
+        SessionRequest::ConfirmReplies { indexes, .. } | SessionRequest::QueryReplies { indexes, .. } => {
+            size_of_val(&indexes[..])
+        }
         _ => 0,
     }
 }
@@ -216,6 +218,11 @@ impl Sessions {
                     active.confirm_replies(from, &indexes)
                 })?;
             }
+            SessionRequest::QueryReplies { credential, query_id, indexes } => {
+                self.serve_request(from, credential, services, context, |active| {
+                    active.report_replies(from, query_id, &indexes)
+                })?;
+            }
             SessionRequest::Resume { credential, probe_id, confirmed_event, received_event } => {
                 self.serve_request(from, credential, services, context, |active| {
                     active.confirm_events(confirmed_event)?;
@@ -316,6 +323,7 @@ impl Sessions {
         | SessionRequest::Resume { credential, .. }
         | SessionRequest::QueryCall { credential, .. }
         | SessionRequest::ConfirmReplies { credential, .. }
+        | SessionRequest::QueryReplies { credential, .. }
         | SessionRequest::Close { credential }) = request
         else {
             return Ok((SYSTEM_ACCOUNT, None));
@@ -411,6 +419,28 @@ impl ActiveSession<'_, '_> {
         }
         self.services.gate.push_response(to, SessionResponse::RepliesConfirmed { session: self.session.id, indexes });
         self.charge_usage()
+    }
+
+    fn report_replies(&mut self, to: ClientAddress, query_id: u64, indexes: &[u64]) -> Result<(), StateError> {
+        // The client repeats the query.
+        if !self.has_budget() {
+            return Ok(());
+        }
+        let (mut report, mut read_bytes) = (ReplyReport::default(), 0);
+        let indexes = &indexes[..indexes.len().min(MAX_CONFIRMED_REPLY_COUNT)];
+        for &index in indexes {
+            if self.session.is_event_confirmed(index, &self.services.overlay, self.context.state, &mut read_bytes)? {
+                report.confirmed_indexes.push(index);
+            }
+            report.last_index = index;
+            if read_bytes >= MAX_RESUME_BYTES {
+                break;
+            }
+        }
+        self.charge_work(LOOKUP_COST * indexes.len() as u32 + PAYLOAD_BYTE_COST * read_bytes as u32);
+        let response = SessionResponse::RepliesReported { session: self.session.id, query_id, report };
+        self.services.gate.push_response(to, response);
+        Ok(())
     }
 
     fn submit_with_successors(

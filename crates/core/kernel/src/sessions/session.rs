@@ -26,6 +26,8 @@ pub const EVENT_OVERHEAD_BYTES: usize = 128;
 const MAX_RECENT_EVENT_COUNT: usize = 1 << 16;
 /// One request confirms this much of the older events, which must be read. The client repeats it for the rest.
 pub const MAX_CONFIRMED_READ_BYTES: u64 = 8 << 20;
+/// Marks the entries of [`Session::event_sizes`] that are not replies.
+const MESSAGE_FLAG: u32 = 1 << 31;
 
 #[derive(Serialize, Deserialize)]
 pub struct SessionRecord {
@@ -51,6 +53,11 @@ pub fn create_index_key(token_serial: u64, key: SessionKey) -> StateKey {
 
 fn create_event_key(session: VatId, event_index: u64) -> StateKey {
     StateKey::new(SESSION_EVENTS, [session.index(), event_index, 0])
+}
+
+/// Reads only the first fields of the `encoded` event.
+fn decode_event_kind(encoded: &[u8]) -> Option<EventKind> {
+    Reader::new(encoded).read_value::<(u64, EventKind)>().ok().map(|(_, kind)| kind)
 }
 
 /// An event needs no second write, so a load counts the few that are newer than the saved progress.
@@ -150,9 +157,9 @@ impl Session {
         session.last_possible_gap = session.last_event();
         let range = create_event_key(id, session.last_event() + 1)..=create_event_key(id, u64::MAX);
         state.scan_range(range, &mut |_, encoded| {
-            session.count_event(encoded);
-            // These are the first fields of an event.
-            if let Ok((_, EventKind::Reply { sequence, .. })) = decode_value::<(u64, EventKind)>(encoded) {
+            let kind = decode_event_kind(encoded);
+            session.count_event(encoded, matches!(kind, Some(EventKind::Message { .. })));
+            if let Some(EventKind::Reply { sequence, .. }) = kind {
                 session.call_log.remove_recent_call(sequence);
             }
             ControlFlow::Continue(())
@@ -188,19 +195,19 @@ impl Session {
         SessionUsage { pending_call_count, event_bytes: self.progress.event_bytes, slot_bytes }
     }
 
-    fn count_event(&mut self, encoded: &[u8]) {
+    fn count_event(&mut self, encoded: &[u8], is_message: bool) {
         let size_bytes = EVENT_OVERHEAD_BYTES + encoded.len();
         if self.event_sizes.len() == MAX_RECENT_EVENT_COUNT {
             self.event_sizes.pop_front();
         }
-        self.event_sizes.push_back(size_bytes as u32);
+        self.event_sizes.push_back(size_bytes as u32 | if is_message { MESSAGE_FLAG } else { 0 });
         self.progress.last_event += 1;
         self.progress.event_bytes += size_bytes as u64;
     }
 
-    /// Saves the event after [`Self::last_event`].
+    /// Saves the event after [`Self::last_event`]. For a message, the caller has set `last_message_event`.
     pub fn save_event(&mut self, encoded: &[u8], batch: &mut WriteBatch) {
-        self.count_event(encoded);
+        self.count_event(encoded, self.last_message_event > self.last_event());
         batch.put(create_event_key(self.id, self.last_event()), encoded);
     }
 
@@ -234,7 +241,7 @@ impl Session {
         while (last_older_event..event_index).contains(&self.progress.confirmed_event)
             && let Some(size_bytes) = self.event_sizes.pop_front()
         {
-            self.delete_first_event(size_bytes.into(), batch);
+            self.delete_first_event((size_bytes & !MESSAGE_FLAG).into(), batch);
         }
         if self.event_sizes.capacity() > 8 * self.event_sizes.len() + 128 {
             self.event_sizes.shrink_to_fit();
@@ -242,7 +249,7 @@ impl Session {
         Ok(self.progress.confirmed_event > initial_event)
     }
 
-    /// Deletes one event ahead of `confirmed_event`. Returns its size, or 0 if it is not saved.
+    /// Deletes one event ahead of `confirmed_event`, unless it is a message. Returns its size, or 0 if it is not saved.
     pub fn confirm_reply(
         &mut self,
         event_index: u64,
@@ -253,16 +260,46 @@ impl Session {
             return Ok(0);
         }
         let key = create_event_key(self.id, event_index);
-        let size_bytes = match event_index.checked_sub(self.last_event() + 1 - self.event_sizes.len() as u64) {
-            Some(offset) => std::mem::take(&mut self.event_sizes[offset as usize]).into(),
-            None => overlay.read_bytes(state, key)?.map_or(0, |encoded| (EVENT_OVERHEAD_BYTES + encoded.len()) as u64),
+        let offset = self.find_size_offset(event_index);
+        let (size_bytes, is_reply) = match offset.map(|offset| self.event_sizes[offset]) {
+            Some(entry) => ((entry & !MESSAGE_FLAG).into(), entry & MESSAGE_FLAG == 0),
+            None => overlay.read_bytes(state, key)?.map_or((0, false), |encoded| {
+                let is_reply = matches!(decode_event_kind(&encoded), Some(EventKind::Reply { .. }));
+                ((EVENT_OVERHEAD_BYTES + encoded.len()) as u64, is_reply)
+            }),
         };
-        if size_bytes > 0 {
+        if size_bytes > 0 && is_reply {
+            if let Some(offset) = offset {
+                self.event_sizes[offset] = 0;
+            }
             self.progress.event_bytes -= size_bytes;
             self.last_possible_gap = self.last_possible_gap.max(event_index);
             overlay.delete(key);
         }
         Ok(size_bytes)
+    }
+
+    /// Adds the size of the event to `read_bytes` if it must be read.
+    pub fn is_event_confirmed(
+        &self,
+        event_index: u64,
+        overlay: &StateOverlay,
+        state: &mut dyn StateReader,
+        read_bytes: &mut usize,
+    ) -> Result<bool, StateError> {
+        if event_index <= self.progress.confirmed_event || event_index > self.last_possible_gap {
+            return Ok(event_index <= self.progress.confirmed_event);
+        }
+        if let Some(offset) = self.find_size_offset(event_index) {
+            return Ok(self.event_sizes[offset] == 0);
+        }
+        let encoded = overlay.read_bytes(state, create_event_key(self.id, event_index))?;
+        Ok(encoded.inspect(|encoded| *read_bytes += EVENT_OVERHEAD_BYTES + encoded.len()).is_none())
+    }
+
+    /// Returns the offset in `event_sizes` of an event through [`Self::last_event`], or `None` for an older event.
+    fn find_size_offset(&self, event_index: u64) -> Option<usize> {
+        event_index.checked_sub(self.last_event() + 1 - self.event_sizes.len() as u64).map(|offset| offset as usize)
     }
 
     fn delete_first_event(&mut self, size_bytes: u64, batch: &mut WriteBatch) {
@@ -278,6 +315,7 @@ impl Session {
             admitted_sequence: self.progress.admitted_sequence,
             confirmed_event: self.progress.confirmed_event,
             last_event: self.last_event(),
+            last_possible_gap: self.last_possible_gap,
             replyless: self.replyless.clone(),
             party: self.record.token.get_party(),
         }

@@ -9,8 +9,8 @@ use kenvat_harness::{
 use kenvat_protocol::client::Party;
 use kenvat_protocol::session::{
     CallState, ClientHandle, Command, Event, EventKind, MAX_BUILT_IN_PAYLOAD_BYTES, MAX_FENCED_SEQUENCE_COUNT,
-    MAX_SAVED_EVENT_BYTES, ROOT_SLOT, ReplylessSequences, SESSION_IDLE_TIMEOUT, SessionCredential, SessionKey,
-    SessionRequest, SessionResponse,
+    MAX_SAVED_EVENT_BYTES, ROOT_SLOT, ReplyReport, ReplylessSequences, SESSION_IDLE_TIMEOUT, SessionCredential,
+    SessionKey, SessionRequest, SessionResponse,
 };
 use kenvat_protocol::tables::{SESSION_EVENTS, SESSION_UNANSWERED_CALLS};
 use kenvat_protocol::{Role, TokenHash};
@@ -24,6 +24,7 @@ struct Client {
     credential: SessionCredential,
     /// What [`Self::create_position`] expects.
     replyless: ReplylessSequences,
+    last_possible_gap: u64,
     party: Party,
 }
 
@@ -31,8 +32,13 @@ impl Client {
     fn new() -> Self {
         let cluster = Cluster::new(HarnessOptions::default());
         let credential = SessionCredential { session: VatId(0), key: KEY };
-        let mut client =
-            Self { cluster, credential, replyless: ReplylessSequences::default(), party: Party::ANONYMOUS };
+        let mut client = Self {
+            cluster,
+            credential,
+            replyless: ReplylessSequences::default(),
+            last_possible_gap: 0,
+            party: Party::ANONYMOUS,
+        };
         client.credential.session = client.open_session();
         client
     }
@@ -80,7 +86,16 @@ impl Client {
     ) -> SessionResponse {
         let session = self.credential.session;
         let (replyless, party) = (self.replyless.clone(), self.party);
-        SessionResponse::Resumed { session, probe_id, admitted_sequence, confirmed_event, last_event, replyless, party }
+        SessionResponse::Resumed {
+            session,
+            probe_id,
+            admitted_sequence,
+            confirmed_event,
+            last_event,
+            last_possible_gap: self.last_possible_gap,
+            replyless,
+            party,
+        }
     }
 }
 
@@ -331,6 +346,7 @@ fn session_with_too_many_unconfirmed_events_waits_for_a_confirmation() {
     assert_eq!(get_reply_status(&client.submit_command(accepted_count + 1, command)), Status::Overloaded);
 
     (client.credential, client.party) = receiver;
+    client.last_possible_gap = accepted_count + 1;
     let position = client.create_position(0, [1, 0, accepted_count + 1]);
     assert_eq!(client.submit_command(2, create_account_command()), [position]);
     assert_eq!(client.resume_session(10).len(), 3, "two events fill the answer to one Resume");
@@ -415,6 +431,11 @@ fn single_confirmed_replies_are_skipped_and_counted_once() {
             client.cluster.crash_shard(ShardId::ROOT);
         }
         let [first_gap, last_gap] = [2..=3, 6..=6].map(|indexes| SessionResponse::EventsSkipped { session, indexes });
+        client.last_possible_gap = 6;
+        let report = ReplyReport { last_index: u64::MAX, confirmed_indexes: vec![2, 3, 6] };
+        let indexes = (1..=7).chain([u64::MAX]).collect();
+        let responses = client.send_request(SessionRequest::QueryReplies { credential, query_id: 1, indexes });
+        assert_eq!(responses, [SessionResponse::RepliesReported { session, query_id: 1, report }]);
         let position = client.create_position(9, [6, 0, 6]);
         let expected_responses = [&events[0], &first_gap, &events[3], &events[4], &last_gap, &position];
         assert_eq!(client.resume_session(0), expected_responses.map(Clone::clone));
@@ -425,5 +446,30 @@ fn single_confirmed_replies_are_skipped_and_counted_once() {
         assert_eq!(client.resume_session(u64::MAX).pop(), Some(client.create_position(9, [6, 6, 6])));
         assert!(client.cluster.get_state(ShardId::ROOT).values.keys().all(|key| key.table != SESSION_EVENTS));
         assert_eq!(client.submit_command(7, create_account_command()).len(), 1);
+    }
+}
+
+#[test]
+fn confirm_replies_ignores_the_index_of_a_message() {
+    for crashes in [false, true] {
+        let mut client = Client::new();
+        let (credential, session, secret) = (client.credential, client.credential.session, [3; 32]);
+        let arguments = (create_own_handle(1), ByteString(TokenHash::from_secret(&secret).0.into()));
+        let (payload, handles) = (encode_payload(&arguments).0.into(), vec![ClientHandle::Own(1)].into());
+        client.submit_command(
+            1,
+            Command::Call { target_slot: ROOT_SLOT, method: "export_token".into(), payload, handles, is_urgent: false },
+        );
+        client.credential.session = client.open_session_with_secret(secret);
+        client.submit_command(1, create_call("notify", &NoArguments));
+        if crashes {
+            client.cluster.crash_shard(ShardId::ROOT);
+            client.resume_session(0);
+        }
+        client.send_request(SessionRequest::ConfirmReplies { credential, indexes: vec![1, 2] });
+        let responses =
+            client.send_request(SessionRequest::QueryReplies { credential, query_id: 1, indexes: vec![1, 2] });
+        let report = ReplyReport { last_index: 2, confirmed_indexes: vec![1] };
+        assert_eq!(responses, [SessionResponse::RepliesReported { session, query_id: 1, report }]);
     }
 }

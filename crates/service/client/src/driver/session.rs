@@ -8,15 +8,15 @@ use std::time::Duration;
 
 use kenvat_protocol::client::Party;
 use kenvat_protocol::session::{
-    AdmissionWindow, CallState, Command, Event, EventKind, MAX_DROPPED_SLOT_COUNT, ROOT_SLOT, ReceivedReference,
-    SessionCredential, SessionKey,
+    AdmissionWindow, CallState, Command, Event, EventKind, MAX_CONFIRMED_REPLY_COUNT, MAX_DROPPED_SLOT_COUNT,
+    ROOT_SLOT, ReceivedReference, ReplyReport, SessionCredential, SessionKey,
 };
-use kenvat_protocol::{Timestamp, TokenHash, VatId};
+use kenvat_protocol::{HashMap, Timestamp, TokenHash, VatId};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{sleep, timeout};
 
-use super::shared::{ReplySender, Shared};
+use super::shared::{ReplySender, Shared, State};
 use super::{PendingReply, Reference};
 use crate::ClientError;
 use crate::sans_io::{SessionPosition, SessionState, SessionTable};
@@ -233,7 +233,9 @@ impl Session {
 
     /// Must run beside [`Self::wait_for_local_answer`], since an ended session sends no query.
     async fn request_answer(&self, sequence: u64) -> Result<Option<CallAnswer>, ClientError> {
-        let last_event = match self.request_call_state(sequence).await {
+        let send_query =
+            |query_id| self.update_table(|table, now| table.query_call(self.id(), sequence, query_id, now));
+        let last_event = match self.run_query(|state| &mut state.query_waiters, send_query).await {
             CallState::Unanswered => return Ok(None),
             CallState::Replyless => return Ok(Some(CallAnswer::NoReply)),
             CallState::Answered { last_event } => last_event,
@@ -254,16 +256,20 @@ impl Session {
     }
 
     /// Repeats one query until its report arrives, which wakes no other waiter of the session.
-    async fn request_call_state(&self, sequence: u64) -> CallState {
+    async fn run_query<R>(
+        &self,
+        get_waiters: fn(&mut State) -> &mut HashMap<u64, oneshot::Sender<R>>,
+        send_query: impl Fn(u64),
+    ) -> R {
         let (shared, (sender, mut receiver)) = (&self.0.shared, oneshot::channel());
         let query_id = self.update_table(|table, _| table.allocate_query_id());
-        shared.state.lock().query_waiters.insert(query_id, sender);
-        scopeguard::defer!(drop(shared.state.lock().query_waiters.remove(&query_id)));
+        get_waiters(&mut shared.state.lock()).insert(query_id, sender);
+        scopeguard::defer!(drop(get_waiters(&mut shared.state.lock()).remove(&query_id)));
         let mut delay = shared.options.session.probe_delay;
         loop {
-            self.update_table(|table, now| table.query_call(self.id(), sequence, query_id, now));
-            if let Ok(state) = timeout(delay, &mut receiver).await {
-                return state.expect("only this function drops an unused sender");
+            send_query(query_id);
+            if let Ok(report) = timeout(delay, &mut receiver).await {
+                return report.expect("only this function drops an unused sender");
             }
             delay = (2 * delay).min(shared.options.session.max_resume_delay);
         }
@@ -294,10 +300,43 @@ impl Session {
     }
 
     /// Lets the cluster discard the replies with the event `indexes`, although earlier events are unconfirmed. Only numbered
-    /// commands need it. Indexes that [`Self::list_events`] does not return as replies are ignored.
+    /// commands need it. The indexes of messages, and those after the `last_event` of [`Self::position`], are ignored.
     pub async fn confirm_replies(&self, indexes: &BTreeSet<u64>) -> Result<(), ClientError> {
         self.update_table(|table, now| table.confirm_replies(self.id(), indexes, now));
         self.wait_for_shard(|state| !indexes.iter().any(|&index| state.is_confirming_reply(index))).await
+    }
+
+    /// Removes the replies that other clients had confirmed before the last [`Self::synchronize`], until none is among the
+    /// first `max_count` events after `after_index`.
+    pub async fn remove_confirmed_replies(&self, after_index: u64, max_count: usize) -> Result<(), ClientError> {
+        let mut verified_index = after_index;
+        loop {
+            let indexes = self.read_state(|state| {
+                let indexes = state.list_unverified_replies(after_index, max_count);
+                Vec::from_iter(indexes.filter(|&index| index > verified_index).take(MAX_CONFIRMED_REPLY_COUNT))
+            });
+            if indexes.is_empty() {
+                return Ok(());
+            }
+            verified_index = Box::pin(self.query_replies(indexes)).await?.last_index;
+        }
+    }
+
+    /// Returns whether another client had confirmed the reply with the event `index` before the last [`Self::synchronize`].
+    pub async fn is_reply_confirmed(&self, index: u64) -> Result<bool, ClientError> {
+        Ok(index <= self.read_state(SessionState::last_possible_gap)
+            && !Box::pin(self.query_replies(vec![index])).await?.confirmed_indexes.is_empty())
+    }
+
+    async fn query_replies(&self, indexes: Vec<u64>) -> Result<ReplyReport, ClientError> {
+        let send_query =
+            |query_id| self.update_table(|table, now| table.query_replies(self.id(), indexes.clone(), query_id, now));
+        tokio::select! {
+            biased;
+            report = self.run_query(|state| &mut state.reply_query_waiters, send_query) => Ok(report),
+            // This fails after `request_timeout`, or when the session ends.
+            Err(error) = self.wait_for_shard(|_| false) => Err(error),
+        }
     }
 
     /// Sends the confirmation now, directs the session's events to this client, and requests a new position.
@@ -313,6 +352,11 @@ impl Session {
     /// Returns whether a full inbox keeps all events after `after_index` from arriving.
     pub fn is_blocked_after(&self, after_index: u64) -> bool {
         self.read_state(|state| state.is_inbox_full() && state.received_event() <= after_index)
+    }
+
+    /// Waits until [`SessionState::is_inbox_full`].
+    pub async fn wait_for_full_inbox(&self) -> Result<(), ClientError> {
+        self.wait_until(|state| state.is_inbox_full().then_some(())).await
     }
 
     /// See [`SessionState::measure_buffered_bytes`].

@@ -7,7 +7,7 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant, SystemTime};
 
 use kenvat_protocol::operator::OperatorResult;
-use kenvat_protocol::session::{AdmissionWindow, CallState, Event};
+use kenvat_protocol::session::{AdmissionWindow, CallState, Event, ReplyReport};
 use kenvat_protocol::{HashMap, Timestamp, VatId};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
@@ -50,6 +50,7 @@ pub(super) struct State {
     pub open_waiters: HashMap<u64, OpenSender>,
     pub operator_waiters: HashMap<u64, oneshot::Sender<OperatorResult>>,
     pub query_waiters: HashMap<u64, oneshot::Sender<CallState>>,
+    pub reply_query_waiters: HashMap<u64, oneshot::Sender<ReplyReport>>,
     pub session_users: HashMap<VatId, SessionUsers>,
     pub last_connection_error: Option<String>,
     /// The address of a node whose certificate was refused.
@@ -81,6 +82,7 @@ impl Shared {
             open_waiters: HashMap::default(),
             operator_waiters: HashMap::default(),
             query_waiters: HashMap::default(),
+            reply_query_waiters: HashMap::default(),
             session_users: HashMap::default(),
             last_connection_error: None,
             untrusted_address: None,
@@ -193,6 +195,11 @@ fn dispatch_session_event(state: &mut State, event: SessionEvent<ReplySender>) {
         SessionEvent::CallReported { query_id, state: call_state } => {
             if let Some(waiter) = state.query_waiters.remove(&query_id) {
                 _ = waiter.send(call_state);
+            }
+        }
+        SessionEvent::RepliesReported { query_id, report } => {
+            if let Some(waiter) = state.reply_query_waiters.remove(&query_id) {
+                _ = waiter.send(report);
             }
         }
         SessionEvent::Changed { session } => {

@@ -14,4 +14,4 @@ mod timers;
 pub use endpoint::{Endpoint, EndpointEvent};
 pub use router::{LinkAction, LinkId, RoutingOptions};
 pub use session::{SessionOptions, SessionPosition, SessionState};
-pub use table::{SessionEvent, SessionTable};
+pub use table::{MAX_COMMAND_BYTES, SessionEvent, SessionTable};

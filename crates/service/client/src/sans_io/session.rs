@@ -7,7 +7,7 @@ use std::time::Duration;
 use kenvat_protocol::client::Party;
 use kenvat_protocol::session::{
     CallState, ClientHandle, Command, Event, EventKind, MAX_CONFIRMED_REPLY_COUNT, MAX_FENCED_SEQUENCE_COUNT,
-    ReplylessSequences, SESSION_IDLE_TIMEOUT, SessionCredential, SessionRequest,
+    ReplyReport, ReplylessSequences, SESSION_IDLE_TIMEOUT, SessionCredential, SessionRequest,
 };
 use kenvat_protocol::throttle::SessionAdvice;
 use kenvat_protocol::{ShardId, Timestamp};
@@ -143,6 +143,8 @@ pub struct SessionState<T> {
     initial_last_event: u64,
     /// Whether a later event was skipped since the last `Resumed`, because another process had confirmed it.
     has_missed_events: bool,
+    /// The inbox's replies through this index may have been confirmed through another client.
+    pub(super) last_possible_gap: u64,
     inbox: VecDeque<Event>,
     inbox_bytes: usize,
     max_inbox_bytes: usize,
@@ -173,6 +175,10 @@ fn measure_event(event: &Event) -> usize {
     size_of::<Event>() + event.payload.len() + size_of_val(&*event.references)
 }
 
+fn is_reply(event: &Event) -> bool {
+    matches!(event.kind, EventKind::Reply { .. })
+}
+
 impl<T> SessionState<T> {
     pub(super) fn new(
         credential: SessionCredential,
@@ -201,6 +207,7 @@ impl<T> SessionState<T> {
             skipped_ranges: BTreeMap::new(),
             initial_last_event: 0,
             has_missed_events: false,
+            last_possible_gap: 0,
             inbox: VecDeque::new(),
             inbox_bytes: 0,
             max_inbox_bytes: context.options.max_inbox_bytes,
@@ -259,6 +266,19 @@ impl<T> SessionState<T> {
     /// [`super::SessionTable::confirm_events`].
     pub fn inbox(&self) -> &VecDeque<Event> {
         &self.inbox
+    }
+
+    /// Returns an index after which no single reply had been confirmed when the shard last reported its position.
+    pub fn last_possible_gap(&self) -> u64 {
+        self.last_possible_gap
+    }
+
+    /// Of the inbox's first `max_count` events after `after_index`, lists the indexes of the replies that another client may
+    /// have confirmed before the shard last reported its position.
+    pub fn list_unverified_replies(&self, after_index: u64, max_count: usize) -> impl Iterator<Item = u64> {
+        let events = self.inbox.range(self.inbox.partition_point(|event| event.index <= after_index)..);
+        let events = events.take(max_count).take_while(|event| event.index <= self.last_possible_gap);
+        events.filter(|event| is_reply(event)).map(|event| event.index)
     }
 
     /// Returns the index through which all events have arrived.
@@ -431,18 +451,30 @@ impl<T> SessionState<T> {
         }
     }
 
-    /// Ignores those of `indexes` that are not replies in the inbox.
+    /// Confirms those of `indexes` that are replies in the inbox. The shard judges those that it has reported and that have
+    /// not arrived.
     pub(super) fn confirm_replies(&mut self, indexes: &BTreeSet<u64>, context: &mut SessionContext<T>) {
-        let Some(&first_index) = indexes.first() else { return };
-        for event in self.inbox.split_off(self.inbox.partition_point(|event| event.index < first_index)) {
-            if matches!(event.kind, EventKind::Reply { .. }) && indexes.contains(&event.index) {
-                self.inbox_bytes -= measure_event(&event);
-                self.consumed_replies.insert(event.index);
-            } else {
-                self.inbox.push_back(event);
+        let removed_indexes = self.remove_replies(indexes);
+        self.consumed_replies.extend(removed_indexes);
+        let missing_range = self.received_event + 1..=self.position.unwrap_or_default().last_event;
+        self.consumed_replies.extend(indexes.iter().filter(|index| missing_range.contains(index)));
+        self.send_consumed_replies(context);
+    }
+
+    /// Removes those of `indexes` that are replies from the inbox, and returns them.
+    fn remove_replies(&mut self, indexes: &BTreeSet<u64>) -> Vec<u64> {
+        let (Some(&first_index), Some(&last_index)) = (indexes.first(), indexes.last()) else { return Vec::new() };
+        let start = self.inbox.partition_point(|event| event.index < first_index);
+        let end = self.inbox.partition_point(|event| event.index <= last_index);
+        let mut retained_end = start;
+        for offset in start..end {
+            if !(is_reply(&self.inbox[offset]) && indexes.contains(&self.inbox[offset].index)) {
+                self.inbox.swap(retained_end, offset);
+                retained_end += 1;
             }
         }
-        self.send_consumed_replies(context);
+        let events = self.inbox.drain(retained_end..end);
+        events.inspect(|event| self.inbox_bytes -= measure_event(event)).map(|event| event.index).collect()
     }
 
     /// Returns whether the confirmation of the single reply `index` awaits the shard's answer.
@@ -460,6 +492,8 @@ impl<T> SessionState<T> {
     }
 
     pub(super) fn handle_confirmed_replies(&mut self, indexes: &[u64], context: &mut SessionContext<T>) {
+        // A reply that was missing at its confirmation may have arrived since.
+        self.remove_replies(&indexes.iter().copied().collect());
         let removed_count = indexes.iter().filter(|index| self.consumed_replies.remove(index)).count();
         if removed_count > 0 && self.consumed_replies.len() >= MAX_CONFIRMED_REPLY_COUNT {
             self.send_consumed_replies(context);
@@ -558,6 +592,11 @@ impl<T> SessionState<T> {
             position.last_event = position.last_event.max(last_event);
         }
         context.events.push_back(SessionEvent::CallReported { query_id, state });
+    }
+
+    pub(super) fn handle_reply_report(&mut self, query_id: u64, report: ReplyReport, context: &mut SessionContext<T>) {
+        self.remove_replies(&report.confirmed_indexes.iter().copied().collect());
+        context.events.push_back(SessionEvent::RepliesReported { query_id, report });
     }
 
     pub(super) fn handle_event(&mut self, event: Event, context: &mut SessionContext<T>) {

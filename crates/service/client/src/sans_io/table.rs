@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use kenvat_protocol::session::{
     AdmissionWindow, CallState, Command, Event, EventKind, MAX_BUILT_IN_PAYLOAD_BYTES, MAX_DROPPED_SLOT_COUNT,
-    MAX_FENCED_SEQUENCE_COUNT, SessionCredential, SessionKey, SessionRequest, SessionResponse,
+    MAX_FENCED_SEQUENCE_COUNT, ReplyReport, SessionCredential, SessionKey, SessionRequest, SessionResponse,
 };
 use kenvat_protocol::{HashMap, ShardId, Status, Timestamp, Token, VatId};
 
@@ -24,7 +24,7 @@ use kenvat_protocol::throttle::Throttle;
 /// A fence must be able to skip all of them.
 const MAX_PENDING_COMMAND_COUNT: usize = MAX_FENCED_SEQUENCE_COUNT as usize;
 /// Leaves room for the method and the references of any valid call, and keeps a command within one frame.
-const MAX_COMMAND_BYTES: usize = MAX_BUILT_IN_PAYLOAD_BYTES + (1 << 20);
+pub const MAX_COMMAND_BYTES: usize = MAX_BUILT_IN_PAYLOAD_BYTES + (1 << 20);
 
 /// Output for the application.
 #[derive(Debug, PartialEq, Eq)]
@@ -53,6 +53,11 @@ pub enum SessionEvent<T> {
     CallReported {
         query_id: u64,
         state: CallState,
+    },
+    /// An answer to [`SessionTable::query_replies`]. The confirmed replies have left the inbox.
+    RepliesReported {
+        query_id: u64,
+        report: ReplyReport,
     },
     /// The session's inbox, position or end reason changed.
     Changed {
@@ -243,6 +248,15 @@ impl<T> SessionTable<T> {
         self.expect_response(session.shard(), now);
     }
 
+    /// Asks once which of the replies with the ascending event `indexes` are confirmed. A repeat may use the same `query_id`.
+    pub fn query_replies(&mut self, session: VatId, indexes: Vec<u64>, query_id: u64, now: Timestamp) {
+        self.update_session(session, now, |state, context| {
+            let request = SessionRequest::QueryReplies { credential: state.credential(), query_id, indexes };
+            context.requests.push_back((session.shard(), request));
+        });
+        self.expect_response(session.shard(), now);
+    }
+
     /// Removes the events through `last_index` from the inbox, and lets the shard discard them.
     pub fn confirm_events(&mut self, session: VatId, last_index: u64, now: Timestamp) {
         self.update_session(session, now, |state, _| state.confirm_events(last_index));
@@ -311,12 +325,14 @@ impl<T> SessionTable<T> {
                 admitted_sequence,
                 confirmed_event,
                 last_event,
+                last_possible_gap,
                 replyless,
                 party,
             } => {
                 let position = SessionPosition { admitted_sequence, confirmed_event, last_event };
                 self.update_session(session, now, |state, context| {
                     state.party = party;
+                    state.last_possible_gap = state.last_possible_gap.max(last_possible_gap);
                     state.handle_resumed(probe_id, position, replyless, now, context)
                 });
             }
@@ -327,6 +343,11 @@ impl<T> SessionTable<T> {
             }
             SessionResponse::RepliesConfirmed { session, indexes } => {
                 self.update_session(session, now, |state, context| state.handle_confirmed_replies(&indexes, context));
+            }
+            SessionResponse::RepliesReported { session, query_id, report } => {
+                self.update_session(session, now, |state, context| {
+                    state.handle_reply_report(query_id, report, context)
+                });
             }
             SessionResponse::EventsSkipped { session, indexes } => {
                 self.update_session(session, now, |state, context| state.handle_skipped_events(indexes, context));
@@ -534,6 +555,7 @@ pub(super) fn get_response_shard(response: &SessionResponse) -> Option<ShardId> 
         | SessionResponse::Resumed { session, .. }
         | SessionResponse::CallReported { session, .. }
         | SessionResponse::RepliesConfirmed { session, .. }
+        | SessionResponse::RepliesReported { session, .. }
         | SessionResponse::EventsSkipped { session, .. }
         | SessionResponse::Ended { session, .. } => Some(session.shard()),
         // Advice and early replies wait for no commit, so they do not prove that their sender leads the shard.

@@ -347,6 +347,7 @@ fn numbered_commands_are_sent_in_order_without_a_resend() {
         admitted_sequence: 0,
         confirmed_event: 0,
         last_event: 0,
+        last_possible_gap: 0,
         replyless: Default::default(),
         party: Party::AUTHENTICATED,
     };
@@ -372,6 +373,7 @@ fn throttled_sessions_share_one_window_that_spares_cancels_and_expires() {
             admitted_sequence: 0,
             confirmed_event: 0,
             last_event: 0,
+            last_possible_gap: 0,
             replyless: Default::default(),
             party: Party::AUTHENTICATED,
         };
@@ -493,4 +495,23 @@ fn backlog_beyond_the_inbox_limit_is_read_in_parts() {
         model.client.sessions_mut().confirm_events(session, u64::MAX, model.now);
     }
     assert_eq!(indexes, Vec::from_iter(1..=101));
+}
+
+#[test]
+fn reply_beyond_a_full_inbox_can_be_confirmed() {
+    let (mut model, session) = start_model(RoutingOptions::default());
+    let credential = model.get_state(session).credential();
+    for _ in 0..100 {
+        model.add_event(session, EventKind::Message { object_id: 1, method: "notify".into() }, vec![0; 1000].into());
+    }
+    model.add_event(session, EventKind::Reply { sequence: 1, status: 0 }, Default::default());
+    model.restart_client();
+    let options = SessionOptions { max_inbox_bytes: 20_000, ..SessionOptions::default() };
+    model.client = Endpoint::new(vec!["1".into()], options, RoutingOptions::default(), 0, model.now);
+    model.client.sessions_mut().restore_session(credential, model.now);
+    model.run_until(|model| model.get_state(session).is_synchronized());
+    // Event 103 does not exist yet.
+    model.client.sessions_mut().confirm_replies(session, &[102, 103].into(), model.now);
+    assert_eq!([102, 103].map(|index| model.get_state(session).is_confirming_reply(index)), [true, false]);
+    model.run_until(|model| !model.get_state(session).is_confirming_reply(102));
 }

@@ -294,7 +294,9 @@ impl Model {
                     self.respond(link, SessionResponse::RepliesConfirmed { session: credential.session, indexes });
                 }
             }
-            SessionRequest::QueryCall { .. } => unreachable!("only the driver queries calls"),
+            SessionRequest::QueryCall { .. } | SessionRequest::QueryReplies { .. } => {
+                unreachable!("only the driver sends queries")
+            }
             SessionRequest::Close { credential } => {
                 self.sessions.remove(&credential.session);
                 self.authenticate(link, credential, 0);
@@ -311,7 +313,16 @@ impl Model {
     pub fn report_position(&self, session: VatId, probe_id: u64) -> SessionResponse {
         let ShardSession { admitted_sequence, confirmed_event, ref events, .. } = self.sessions[&session];
         let (last_event, replyless, party) = (events.len() as u64, Default::default(), Party::AUTHENTICATED);
-        SessionResponse::Resumed { session, probe_id, admitted_sequence, confirmed_event, last_event, replyless, party }
+        SessionResponse::Resumed {
+            session,
+            probe_id,
+            admitted_sequence,
+            confirmed_event,
+            last_event,
+            last_possible_gap: 0,
+            replyless,
+            party,
+        }
     }
 
     fn authenticate(

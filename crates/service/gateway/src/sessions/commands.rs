@@ -2,6 +2,7 @@
 
 use kenvat_client::Arguments;
 use kenvat_client::json::{InputValue, encode_json, parse_integer, parse_json};
+use kenvat_client::sans_io::MAX_COMMAND_BYTES;
 use kenvat_protocol::message::{MAX_METHOD_BYTES, MAX_RESTRICTION_METHOD_COUNT};
 use kenvat_protocol::session::{Command, MAX_BUILT_IN_PAYLOAD_BYTES, MAX_DROPPED_SLOT_COUNT, ROOT_SLOT};
 use serde::Deserialize;
@@ -112,7 +113,9 @@ pub fn parse_command(body: &[u8]) -> ApiResult<Command> {
             let Arguments { payload, handles } = arguments.map_err(ApiError::new_invalid_request)?;
             check_limit("method name length", method.len(), MAX_METHOD_BYTES)?;
             check_limit("payload size", payload.len(), MAX_BUILT_IN_PAYLOAD_BYTES)?;
-            Ok(Command::Call { target_slot: slot, method, payload, handles, is_urgent: urgent })
+            let command = Command::Call { target_slot: slot, method, payload, handles, is_urgent: urgent };
+            check_limit("size of the payload and the references", command.get_heap_bytes(), MAX_COMMAND_BYTES)?;
+            Ok(command)
         }
         (None, None, Some(Restriction { methods, expiry_us }), None, false) => {
             check_limit("method count", methods.as_ref().map_or(0, Vec::len), MAX_RESTRICTION_METHOD_COUNT)?;
@@ -193,6 +196,17 @@ mod tests {
             allocation_counter::measure(|| _ = parse_batch(body.as_bytes())).bytes_max
         });
         assert!(peak_sizes.iter().all(|&peak_bytes| peak_bytes < MAX_PEAK_BYTES), "{peak_sizes:?}");
+    }
+
+    #[test]
+    fn refuses_a_call_whose_references_exceed_the_command_size() {
+        let (text, references) = (
+            "a".repeat(MAX_BUILT_IN_PAYLOAD_BYTES - 1_000_000),
+            (0..80_000).map(|slot| serde_json::json!({ "$ref": slot })),
+        );
+        let body = serde_json::json!({ "method": "m", "arguments": [text, Vec::from_iter(references)] }).to_string();
+        let error = parse_command(body.as_bytes()).map(drop).unwrap_err();
+        assert!(format!("{error:?}").contains("size of the payload and the references"), "{error:?}");
     }
 
     #[test]

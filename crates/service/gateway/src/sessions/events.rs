@@ -12,7 +12,7 @@ use serde_json::value::RawValue;
 
 use crate::error::{ApiError, Outcome};
 
-const MAX_PAGE_EVENT_COUNT: usize = 1024;
+pub const MAX_PAGE_EVENT_COUNT: usize = 1024;
 /// A page takes no further event once its payloads have this size.
 const FULL_PAGE_BYTES: usize = 1 << 20;
 

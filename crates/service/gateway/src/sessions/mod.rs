@@ -22,7 +22,9 @@ use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
 
 use self::commands::{Sequence, parse_batch, parse_command};
-use self::events::{Advised, EventBody, EventPage, is_full_page, list_page_events, measure_event};
+use self::events::{
+    Advised, EventBody, EventPage, MAX_PAGE_EVENT_COUNT, is_full_page, list_page_events, measure_event,
+};
 use crate::SharedState;
 use crate::body::{RequestBody, build_json_response};
 use crate::cluster::{CLUSTER_TIMEOUT, SessionLease};
@@ -121,18 +123,15 @@ impl SessionRequest {
         let confirm_and_serve = |lease: SessionLease| async move {
             self.requester.identify_party(lease.session.party());
             lease.session.confirm_events(self.confirmed_index);
-            while let Some(last_index) = self.confirmed_replies.last() {
+            let last_index = self.confirmed_replies.last().copied().unwrap_or(0);
+            if last_index > lease.session.position().last_event {
                 // The replies may have reached the client through another node.
                 Box::pin(lease.session.synchronize()).await?;
-                let is_blocked = || lease.session.is_blocked_after(last_index.saturating_sub(1));
-                let was_blocked = is_blocked();
-                Box::pin(lease.session.confirm_replies(&self.confirmed_replies)).await?;
-                // Only replies in the inbox are confirmed. If their removal unblocks it, the others can arrive.
-                if !was_blocked || is_blocked() {
-                    break;
-                }
             }
-            lease.evict_if_blocked(self.after_index.max(self.confirmed_replies.last().copied().unwrap_or(0)))?;
+            if last_index > 0 {
+                Box::pin(lease.session.confirm_replies(&self.confirmed_replies)).await?;
+            }
+            lease.evict_if_blocked(self.after_index.max(last_index))?;
             serve_request(lease).await
         };
         self.state.cluster.run_in_session(self.saved, confirm_and_serve).await
@@ -152,8 +151,18 @@ impl SessionRequest {
 
     /// Answers for the command that was admitted as `sequence`, whatever the request's own body was: with its reply, with
     /// 204 if it has none, with 409 if that was confirmed, or with 202 if the reply is not available in time.
-    async fn wait_for_answer(&self, session: &Session, sequence: u64) -> ApiResult<Response> {
-        let answer = match timeout(self.wait_duration, session.wait_for_answer(sequence)).await {
+    async fn wait_for_answer(&self, lease: &SessionLease, sequence: u64) -> ApiResult<Response> {
+        let session = &lease.session;
+        let evict_when_full = async {
+            session.wait_for_full_inbox().await?;
+            lease.evict_if_blocked(u64::MAX)
+        };
+        let result = tokio::select! {
+            biased;
+            result = timeout(self.wait_duration, session.wait_for_answer(sequence)) => result,
+            Err(error) = evict_when_full => return Err(error),
+        };
+        let mut answer = match result {
             Ok(answer) => Some(answer?),
             Err(_) => {
                 if sequence > session.position().admitted_sequence {
@@ -164,6 +173,11 @@ impl SessionRequest {
                 timeout(CLUSTER_TIMEOUT, session.query_answer(sequence)).await.map_err(create_error)??
             }
         };
+        if let Some(CallAnswer::Reply(event)) = &answer
+            && session.is_reply_confirmed(event.index).await?
+        {
+            answer = Some(CallAnswer::Confirmed);
+        }
         match answer {
             None => Ok((StatusCode::ACCEPTED, Json(json!({ "sequence": sequence }))).into_response()),
             Some(CallAnswer::NoReply) => Ok(StatusCode::NO_CONTENT.into_response()),
@@ -276,7 +290,7 @@ pub async fn submit_call(
         } else if needs_report {
             lease.session.request_position();
         }
-        request.wait_for_answer(&lease.session, sequence).await
+        request.wait_for_answer(&lease, sequence).await
     };
     request.run_handler(serve_request).await
 }
@@ -291,7 +305,7 @@ pub async fn get_reply(
             let error = ApiError::new_not_found(format!("command {sequence} has not been admitted so far"));
             return Err(error.with_outcome(Outcome::Unknown));
         }
-        request.wait_for_answer(&lease.session, sequence).await
+        request.wait_for_answer(&lease, sequence).await
     };
     request.run_handler(serve_request).await
 }
@@ -309,6 +323,7 @@ pub async fn submit_batch(request: SessionRequest, Extension(body): Extension<Re
         let trusts_cache = request.is_pipelined && lease.has_recent_answer();
         if !trusts_cache && !session.list_events(request.after_index, 1).is_empty() {
             session.synchronize().await?;
+            session.remove_confirmed_replies(request.after_index, MAX_PAGE_EVENT_COUNT).await?;
         }
         let wait_for_progress = async {
             match timeout(request.wait_duration, session.wait_for_events(request.after_index, 1)).await {
@@ -358,6 +373,7 @@ pub async fn submit_batch(request: SessionRequest, Extension(body): Extension<Re
 pub async fn list_events(request: SessionRequest) -> ApiResult<Response> {
     let serve_request = async |SessionLease { session, .. }| {
         request.synchronize_session(&session).await?;
+        session.remove_confirmed_replies(request.after_index, MAX_PAGE_EVENT_COUNT).await?;
         if let Ok(events) = timeout(request.wait_duration, session.wait_for_events(request.after_index, 1)).await {
             events?;
         }

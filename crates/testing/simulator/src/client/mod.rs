@@ -152,7 +152,8 @@ impl Client {
             SessionEvent::Unanswered { reason, .. } => {
                 return Err(Violation::new(Check::Durability, format!("an open session ended: {reason}")));
             }
-            SessionEvent::Changed { .. } | SessionEvent::CallReported { .. } => {}
+            SessionEvent::Changed { .. } | SessionEvent::CallReported { .. } | SessionEvent::RepliesReported { .. } => {
+            }
         }
         Ok(())
     }
