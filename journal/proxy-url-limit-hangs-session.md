@@ -5,9 +5,10 @@ nginx with a request line limit of 1 KiB, calls got no reply within 40 s.
 
 **Cause.** A proxy's 414 counted as `Unavailable`, so every repeat of a batch carried 256 indexes in `confirm_replies` again.
 
-**Fix.** After any 4xx status of a proxy, batches omit `confirm_replies` for 10 s. After 400, 414 or 431, the session also halves
-its lists, down to 16 indexes. `detach` does the same.
+**Fix.** After any 4xx status of a proxy, or a failure without a status, batches omit `confirm_replies` for 10 s. The session also
+halves its lists, down to 16 indexes, and so does `detach`. A first fix halved them only after 400, 414 or 431. Another independent test
+showed that it missed proxies that answer 403, and browsers, which hide a status that has no CORS header.
 
 **Test.** "calls and detach succeed behind a proxy that limits the URL length".
 
-**Cost.** The lists of that session stay shorter, so its confirmations need more requests.
+**Cost.** A lost connection has the same effect. The lists stay shorter for 60 s, so confirmations need more requests meanwhile.

@@ -60,10 +60,12 @@ const MAX_RETRY_DELAY_MS = 1000;
 export class ConnectionError extends KenvatError {}
 
 /** A 4xx status without an error of the API. It has the code `Unavailable`. */
-export class ProxyRefusalError extends KenvatError {}
+class ProxyRefusalError extends KenvatError {}
 
-/** A refusal that a shorter URL may avoid. */
-export class UrlLengthError extends ProxyRefusalError {}
+/** Returns whether a proxy's limit may explain `error`. A browser hides a status that has no CORS header. */
+export function isPossibleProxyRefusal(error: unknown): boolean {
+  return error instanceof ProxyRefusalError || error instanceof ConnectionError;
+}
 
 class StatusError extends Error {
   readonly status: number;
@@ -76,7 +78,6 @@ class StatusError extends Error {
 
 function selectErrorClass(error: unknown): typeof KenvatError {
   if (!(error instanceof StatusError)) return ConnectionError;
-  if ([400, 414, 431].includes(error.status)) return UrlLengthError;
   return error.status >= 400 && error.status < 500 ? ProxyRefusalError : KenvatError;
 }
 
@@ -86,7 +87,8 @@ export class NodePool {
   /** Selects the node. Requests that fail together advance it once. */
   #rotationCount: number;
   #failureCount = 0;
-  #timeoutCount = 0;
+  /** The consecutive timeouts by secret. A node can take long to load one session while it answers the others. */
+  readonly #timeouts = new Map<string, { count: number; rotationCount: number }>();
   /** The length of the large bodies whose answers have not begun. */
   #uploadLength = 0;
   /** Grows when an upload times out. Only a faster upload lowers it. */
@@ -103,7 +105,8 @@ export class NodePool {
   async sendRequest<Body>(request: ApiRequest, controller = new AbortController()): Promise<Body> {
     const rotationCount = this.#rotationCount;
     const url = this.#urls[rotationCount % this.#urls.length]!;
-    const graceMs = Math.min(RESPONSE_TIMEOUT_MS * 2 ** this.#countRounds(this.#timeoutCount), MAX_RESPONSE_TIMEOUT_MS);
+    const timeoutCount = this.#timeouts.get(request.secret)?.count ?? 0;
+    const graceMs = Math.min(RESPONSE_TIMEOUT_MS * 2 ** this.#countRounds(timeoutCount), MAX_RESPONSE_TIMEOUT_MS);
     const [startMs, uploadMsPerByte, bodyLength] = [
       performance.now(),
       this.#uploadMsPerByte,
@@ -143,15 +146,19 @@ export class NodePool {
         );
         this.#uploadMsPerByte = Math.min(this.#uploadMsPerByte, sufficientMsPerByte);
       }
-      this.#failureCount = this.#timeoutCount = 0;
+      this.#failureCount = 0;
+      this.#timeouts.delete(request.secret);
       return body as Body;
     } catch (error) {
+      if (error instanceof KenvatError) this.#timeouts.delete(request.secret);
       if (error instanceof KenvatError || (controller.signal.aborted && !hasTimedOut)) throw error;
       if (rotationCount === this.#rotationCount) {
         this.#rotationCount++;
         this.#failureCount++;
-        this.#timeoutCount += Number(hasTimedOut);
       }
+      const timeouts = this.#timeouts.get(request.secret) ?? { count: 0, rotationCount: -1 };
+      if (hasTimedOut && rotationCount > timeouts.rotationCount)
+        this.#timeouts.set(request.secret, { count: timeouts.count + 1, rotationCount });
       const message = `${url}: ${hasTimedOut ? `no answer within ${timeoutMs} ms` : String(error)}`;
       const ErrorClass = hasTimedOut ? KenvatError : selectErrorClass(error);
       throw await this.#delayRetry(new ErrorClass({ outcome: "unknown", code: "Unavailable", message }));

@@ -1,7 +1,7 @@
 // Numbers a session's commands, sends them in batches until they are admitted, and polls for its events.
 
 import { KenvatError, type ErrorBody } from "./errors.js";
-import { ConnectionError, MIN_UPLOAD_LENGTH, type NodePool, ProxyRefusalError } from "./nodes.js";
+import { ConnectionError, MIN_UPLOAD_LENGTH, type NodePool, isPossibleProxyRefusal } from "./nodes.js";
 
 /** The most numbers that a fence skips. No client sends further than this beyond the last admitted command. */
 export const MAX_FENCED_SEQUENCE_COUNT = 1 << 22;
@@ -69,6 +69,8 @@ export interface PipelineOwner {
 interface Batch {
   firstSequence: number;
   commandCount: number;
+  /** The JSON of each command as it was sent. A refusal of another batch may have replaced one since. */
+  commands: string[];
   body: string;
 }
 
@@ -193,25 +195,18 @@ export class Pipeline {
   }
 
   #takeBatch(): Batch {
-    if (this.#fenceSequence && !this.#commands.has(this.#admittedSequence + 1)) {
-      const firstSequence = this.#fenceSequence;
-      return {
-        firstSequence,
-        commandCount: 1,
-        body: `{"first_sequence":${firstSequence},"commands":[{"fence":true}]}`,
-      };
-    }
-    const firstSequence = this.#sentSequence + 1;
-    let commands = "";
+    if (this.#fenceSequence && !this.#commands.has(this.#admittedSequence + 1))
+      return createBatch(this.#fenceSequence, ['{"fence":true}']);
+    const [firstSequence, commands]: [number, string[]] = [this.#sentSequence + 1, []];
+    let length = 0;
     while (!this.#isWindowFull()) {
       const command = this.#commands.get(this.#sentSequence + 1);
-      if (command === undefined || (commands && commands.length + command.length > this.#batchLength)) break;
-      commands += commands ? `,${command}` : command;
+      if (command === undefined || (length > 0 && length + command.length > this.#batchLength)) break;
+      length += command.length + (commands.push(command) > 1 ? ",".length : 0);
       this.#sentLength += command.length;
       this.#highestSentSequence = Math.max(this.#highestSentSequence, ++this.#sentSequence);
     }
-    const body = `{"first_sequence":${firstSequence},"commands":[${commands}]}`;
-    return { firstSequence, commandCount: this.#sentSequence + 1 - firstSequence, body };
+    return createBatch(firstSequence, commands);
   }
 
   /** With a wait of zero, the node answers as soon as the commands are admitted. */
@@ -262,7 +257,7 @@ export class Pipeline {
       let failure = await this.#diagnoseFailure(error as KenvatError, batch);
       if (
         confirmation &&
-        ((error as KenvatError).code !== "Unavailable" || error instanceof ProxyRefusalError) &&
+        ((error as KenvatError).code !== "Unavailable" || isPossibleProxyRefusal(error)) &&
         failure.sequence === undefined &&
         this.#requests.has(request)
       ) {
@@ -362,16 +357,17 @@ export class Pipeline {
     }
   }
 
-  #handleFailure(error: KenvatError, { firstSequence, commandCount, body }: Batch): void {
+  #handleFailure(error: KenvatError, { firstSequence, commandCount, commands, body }: Batch): void {
     const isTooLarge = error.code === "LimitExceeded" && error.sequence === undefined;
     const refusedSequence = isTooLarge && commandCount === 1 ? firstSequence : error.sequence;
     if (refusedSequence !== undefined) {
       const command = this.#commands.get(refusedSequence);
-      if (command === this.#owner.placeholderCommand) return this.#owner.handleEnd(error);
+      const { placeholderCommand } = this.#owner;
+      if (commands[refusedSequence - firstSequence] === placeholderCommand) return this.#owner.handleEnd(error);
       // An earlier attempt may have taken another route, so only the reply tells whether the command has run.
-      if (command !== undefined) {
+      if (command !== undefined && command !== placeholderCommand) {
         this.#rewindCommands();
-        this.#commands.set(refusedSequence, this.#owner.placeholderCommand);
+        this.#commands.set(refusedSequence, placeholderCommand);
         this.#owner.handleRefusedCommand(refusedSequence, error);
       }
     } else if (isTooLarge && commandCount > 1) {
@@ -416,6 +412,11 @@ interface AdmissionWindow {
   open_us: number;
   period_us: number;
   lifetime_ms: number;
+}
+
+function createBatch(firstSequence: number, commands: string[]): Batch {
+  const body = `{"first_sequence":${firstSequence},"commands":[${commands.join()}]}`;
+  return { firstSequence, commandCount: commands.length, commands, body };
 }
 
 /** Browsers have no `setImmediate`, and they delay timers by up to a second in a background tab. */

@@ -1,5 +1,5 @@
 import { KenvatError, type Outcome } from "./errors.js";
-import { type NodePool, UrlLengthError } from "./nodes.js";
+import { type NodePool, isPossibleProxyRefusal } from "./nodes.js";
 import {
   type EventBody,
   MAX_BATCH_LENGTH,
@@ -45,8 +45,10 @@ const REPLY_CONFIRMATION_INTERVAL_MS = 100;
 const REPLY_CONFIRMATION_DELAY_MS = 250;
 /** The node's limit for `confirm_replies`. */
 const MAX_CONFIRMED_REPLY_COUNT = 256;
-/** A `UrlLengthError` halves the lists of `confirm_replies`, down to this count. */
+/** A failure that a proxy's URL limit may explain halves the lists of `confirm_replies`, down to this count. */
 const MIN_CONFIRMED_REPLY_COUNT = 16;
+/** The failure may have had another cause, so the lists regain their length after this time without one. */
+const SHORT_CONFIRMATION_DURATION_MS = 60_000;
 
 /** An ordered, exactly-once stream of calls, with the references that they returned. */
 export class Session {
@@ -70,6 +72,8 @@ export class Session {
     sentLists: new Set<number[]>(),
     /** The most indexes in one request. */
     maxCount: MAX_CONFIRMED_REPLY_COUNT,
+    /** When `maxCount` returns to its initial value. */
+    resetTimeMs: 0,
     isConfirming: false,
     /** When a batch may next carry `indexes`. */
     batchTimeMs: 0,
@@ -79,6 +83,8 @@ export class Session {
   readonly #inbox = new Map<number, SessionEvent>();
   /** The last number that was admitted before the resume, and those of `getReply` up to it in descending order. */
   readonly #earlierCalls = { lastSequence: 0, sequences: [] as number[], isChecking: false, needsCheck: false };
+  /** During a resume, the event indexes of its recovered replies. They stay saved, because the resume can still fail. */
+  #recoveredIndexes?: number[];
   #inboxWaiters: (() => void)[] = [];
   #pipeline: Pipeline;
   #endError?: KenvatError;
@@ -139,6 +145,7 @@ export class Session {
   #takeReplyConfirmation(): ReplyConfirmation | undefined {
     const [replies, { confirmableIndex }] = [this.#consumedReplies, this.#pipeline];
     replies.indexes = replies.indexes.filter((index) => index > confirmableIndex);
+    if (performance.now() >= replies.resetTimeMs) replies.maxCount = MAX_CONFIRMED_REPLY_COUNT;
     const indexes = replies.indexes.splice(0, replies.maxCount);
     if (indexes.length === 0) return undefined;
     replies.batchTimeMs = performance.now() + REPLY_CONFIRMATION_INTERVAL_MS;
@@ -146,7 +153,7 @@ export class Session {
     const handleResult = (error?: KenvatError) => {
       replies.sentLists.delete(indexes);
       if (!error) return;
-      if (error instanceof UrlLengthError) this.#shortenConfirmations(indexes.length);
+      if (isPossibleProxyRefusal(error)) this.#shortenConfirmations(indexes.length);
       replies.indexes.unshift(...indexes);
       void this.#confirmConsumedReplies();
     };
@@ -156,6 +163,7 @@ export class Session {
   #shortenConfirmations(refusedCount: number): void {
     const replies = this.#consumedReplies;
     replies.maxCount = Math.max(Math.min(replies.maxCount, Math.floor(refusedCount / 2)), MIN_CONFIRMED_REPLY_COUNT);
+    replies.resetTimeMs = performance.now() + SHORT_CONFIRMATION_DURATION_MS;
   }
 
   /** A loop that makes a call for each event would otherwise fill the session with the replies. */
@@ -215,7 +223,7 @@ export class Session {
       try {
         await this.#nodes.sendRequest({ method: "GET", path, secret: this.#secret });
       } catch (error) {
-        if (error instanceof UrlLengthError) this.#shortenConfirmations(sentIndexes.length);
+        if (isPossibleProxyRefusal(error)) this.#shortenConfirmations(sentIndexes.length);
         // Other errors are ignored, because a node of version 0.2.0 refuses `confirm_replies`.
         if ((error as KenvatError).code === "Unavailable") {
           if (performance.now() >= deadlineMs) throw error;
@@ -295,6 +303,7 @@ export class Session {
     const deadlineMs = performance.now() + this.#options.timeoutMs;
     const { admitted_sequence: admittedSequence } = await this.#sendRequest<Position>("GET");
     this.#pipeline = this.#createPipeline(admittedSequence);
+    const recoveredIndexes: number[] = (this.#recoveredIndexes = []);
     const maxSequence = admittedSequence + 2 * MAX_FENCED_SEQUENCE_COUNT;
     for (const sequence of new Set(sequences)) {
       if (!Number.isInteger(sequence) || sequence < 0 || sequence > maxSequence)
@@ -313,8 +322,16 @@ export class Session {
     const firstSkippedSequence = this.nextSequence;
     this.#pipeline.enqueueFence();
     const skippedSequences = sequences.filter((next) => next >= firstSkippedSequence && next < this.nextSequence);
+    skippedSequences.sort((left, right) => left - right);
     // An earlier process may have numbered calls behind a fence that was never admitted.
     enqueuePlaceholders(maxSequence);
+    // Later drops can make the cluster forget what the fence has skipped. They wait behind this command until that is known.
+    let barrierSequence = skippedSequences.length > 0 ? this.nextSequence : undefined;
+    if (barrierSequence) this.#pipeline.enqueueCommand();
+    const releaseBarrier = () => {
+      if (barrierSequence) this.#pipeline.completeCommand(barrierSequence, this.#placeholderCommand);
+      barrierSequence = undefined;
+    };
 
     const earlierSequences = sequences.filter((sequence) => sequence <= admittedSequence);
     this.#earlierCalls.lastSequence = admittedSequence;
@@ -324,24 +341,36 @@ export class Session {
       let isReturned = false;
       this.#handleFenceAttempt = (error) => {
         if (this.#endError) return reject(this.#endError);
-        if (!error) void this.#rejectMissingReplies(skippedSequences);
+        if (!error) void this.#rejectMissingReplies(skippedSequences, releaseBarrier).then(releaseBarrier);
         isReturned ||= !error || this.#pipeline.hasRetainedEvents;
         if (isReturned) resolve();
         else if (performance.now() >= deadlineMs) this.#handleEnd(error!);
       };
     });
+    this.#recoveredIndexes = undefined;
+    for (const index of recoveredIndexes) this.#consumeReply(index);
   }
 
-  /** Asks for each of the admitted `sequences` whether a reply can still come. Those that can arrive as events. */
-  async #rejectMissingReplies(sequences: number[]): Promise<void> {
+  /**
+   * Asks for each of the admitted `sequences` whether a reply can still come. Those that can arrive as events. With
+   * `handleSkip` they ascend and precede one fence, which has skipped all of them from the first that it skipped.
+   */
+  async #rejectMissingReplies(sequences: number[], handleSkip?: () => void): Promise<void> {
+    let isSkipped = false;
     for (const sequence of sequences) {
       const path = `/v1/sessions/${this.id}/calls/${sequence}?wait_ms=0`;
       while (this.#pendingReplies.has(sequence)) {
         const error = await this.#nodes.sendRequest({ method: "GET", path, secret: this.#secret }).then(
           (answer) => (answer === undefined ? createNeverArrivedError(sequence) : undefined),
-          (error: KenvatError) => error,
+          // The cluster also answers `ReplyConfirmed` once it has forgotten that a number was skipped.
+          (error: KenvatError) =>
+            isSkipped && error.code === "ReplyConfirmed" ? createNeverArrivedError(sequence) : error,
         );
         if (error?.code === "Unavailable") continue;
+        if (handleSkip && error?.code === "NeverArrived") {
+          isSkipped = true;
+          handleSkip();
+        }
         // The error of a reply has another outcome.
         if (error?.code === "NeverArrived" || error?.outcome === "unknown")
           this.#takePendingReply(sequence)?.reject(error);
@@ -378,7 +407,7 @@ export class Session {
       expectsEvents: () => this.#pendingReplies.size > 0 || this.#inboxWaiters.length > 0,
       getFirstRetainedIndex: () => {
         const [[inboxIndex = Infinity], [replyIndex = Infinity]] = [this.#inbox.keys(), this.#retainedIndexes.values()];
-        return Math.min(inboxIndex, replyIndex);
+        return Math.min(inboxIndex, replyIndex, this.#recoveredIndexes?.[0] ?? Infinity);
       },
       takeReplyConfirmation: () => {
         const { indexes, maxCount, batchTimeMs } = this.#consumedReplies;
@@ -428,6 +457,7 @@ export class Session {
     const result = decodeValue(json, this);
     if (!pendingReply) return this.#deliverEvent({ kind: "reply", index, sequence, result, error });
     if (this.#options.retainsReplies) this.#retainedIndexes.set(sequence, index);
+    else if (this.#recoveredIndexes) this.#recoveredIndexes.push(index);
     else this.#consumeReply(index);
     if (error) pendingReply.reject(error);
     else pendingReply.resolve(result);

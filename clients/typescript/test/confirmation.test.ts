@@ -3,7 +3,15 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
-import { Client, Home, type Session, type Transport, createNodeTransport, withTimeout } from "../src/node.js";
+import {
+  Client,
+  Home,
+  type Reference,
+  type Session,
+  type Transport,
+  createNodeTransport,
+  withTimeout,
+} from "../src/node.js";
 import { type Cluster, TEST_OPTIONS, readModule, startCluster } from "./cluster.js";
 
 /** Returns a session whose first reply stays unconfirmed. */
@@ -73,29 +81,35 @@ test("detach confirms the handled replies and no others", TEST_OPTIONS, async (c
   );
 });
 
-test("calls and detach succeed behind a proxy that limits the URL length", TEST_OPTIONS, async (context) => {
-  const cluster = await startCluster(context);
-  const send = createNodeTransport(cluster.options.caCertificate);
-  // All requests reach one node, because another may still cache a confirmed reply.
-  const transport: Transport = async (url, request) => {
-    const { pathname, search } = new URL(url);
-    return search.length > 512 ? { status: 414, text: "" } : send(cluster.options.urls[0] + pathname + search, request);
-  };
-  for (const callsBeforeDetach of [true, false]) {
-    const session = await openRetainingSession(cluster, transport);
-    await Promise.all(Array.from({ length: 2000 }, () => session.root.call("get_account")));
-    for (let sequence = 2; sequence <= 2000; sequence++) session.confirmReply(sequence);
-    if (callsBeforeDetach) await withTimeout(session.root.call("get_account"), 15_000);
-    await session.detach();
-    const client = new Client({ ...cluster.options, transport });
-    const resumed = await client.resumeSession(session.exposeSecret(), { sequences: [2, 2000] });
-    await Promise.all([2, 2000].map((sequence) => assert.rejects(resumed.getReply(sequence))));
-    await resumed.close();
-  }
-});
+const URL_REFUSALS: Record<string, Transport> = {
+  "status 414": () => Promise.resolve({ status: 414, text: "" }),
+  "status 403": () => Promise.resolve({ status: 403, text: "" }),
+  // A browser hides a status that has no CORS header.
+  "no status": () => Promise.reject(new TypeError("Failed to fetch")),
+};
 
-test("confirm_replies discards replies beyond a node's full inbox", TEST_OPTIONS, async (context) => {
-  const cluster = await startCluster(context);
+for (const [name, refuseRequest] of Object.entries(URL_REFUSALS)) {
+  test(`calls and detach succeed behind a proxy that limits the URL length: ${name}`, TEST_OPTIONS, async (context) => {
+    const cluster = await startCluster(context);
+    const send = createNodeTransport(cluster.options.caCertificate);
+    const transport: Transport = (url, request) =>
+      (new URL(url).search.length > 512 ? refuseRequest : send)(url, request);
+    for (const callsBeforeDetach of [true, false]) {
+      const session = await openRetainingSession(cluster, transport);
+      await Promise.all(Array.from({ length: 2000 }, () => session.root.call("get_account")));
+      for (let sequence = 2; sequence <= 2000; sequence++) session.confirmReply(sequence);
+      if (callsBeforeDetach) await withTimeout(session.root.call("get_account"), 15_000);
+      await session.detach();
+      const client = new Client({ ...cluster.options, transport });
+      const resumed = await client.resumeSession(session.exposeSecret(), { sequences: [2, 2000] });
+      await Promise.all([2, 2000].map((sequence) => assert.rejects(resumed.getReply(sequence))));
+      await resumed.close();
+    }
+  });
+}
+
+/** Opens a session for plain HTTP requests, in which calls 1 and 2 have stored 500 kB that `command` returns. */
+async function openRegistrySession(cluster: Cluster) {
   const send = createNodeTransport(cluster.options.caCertificate);
   const session = await new Client(cluster.options).openSession(cluster.token);
   await session.detach();
@@ -103,7 +117,7 @@ test("confirm_replies discards replies beyond a node's full inbox", TEST_OPTIONS
   const sendRequest = async (nodeIndex: number, path: string, command?: object) => {
     const url = `${cluster.options.urls[nodeIndex]}/v1/sessions/${session.id}${path}`;
     const request = {
-      method: command ? "PUT" : "GET",
+      method: path.startsWith("/calls?") ? "POST" : command ? "PUT" : "GET",
       headers,
       body: JSON.stringify(command),
       signal: AbortSignal.timeout(30_000),
@@ -111,7 +125,10 @@ test("confirm_replies discards replies beyond a node's full inbox", TEST_OPTIONS
     };
     let response = await send(url, request);
     while (response.status === 503) response = await send(url, request);
-    return { ...(JSON.parse(response.text) as { index: number; result: { root: unknown } }), status: response.status };
+    return {
+      ...(JSON.parse(response.text) as { index: number; last_event: number; result: { root: unknown } }),
+      status: response.status,
+    };
   };
   const encodeBytes = (bytes: Uint8Array) => ({ $bytes: Buffer.from(bytes).toString("base64") });
   const code = encodeBytes(readModule("registry"));
@@ -121,10 +138,14 @@ test("confirm_replies discards replies beyond a node's full inbox", TEST_OPTIONS
     method: "put",
     arguments: ["key", encodeBytes(new Uint8Array(500_000)), []],
   });
+  return { sendRequest, command: { target, method: "get", arguments: ["key"], urgent: true } };
+}
+
+test("confirm_replies discards replies beyond a node's full inbox", TEST_OPTIONS, async (context) => {
+  const { sendRequest, command } = await openRegistrySession(await startCluster(context));
   // Replies that node 0 confirms fill the inbox of node 1, which therefore lacks the last replies.
   const indexes = [];
   for (let sequence = 3; sequence <= 277; sequence++) {
-    const command = { target, method: "get", arguments: ["key"], urgent: true };
     const { index } = await sendRequest(sequence > 267 ? 0 : 1, `/calls/${sequence}`, command);
     if (sequence <= 262) await sendRequest(0, `?confirm_replies=${index}`);
     else indexes.push(index);
@@ -132,4 +153,58 @@ test("confirm_replies discards replies beyond a node's full inbox", TEST_OPTIONS
   assert.equal((await sendRequest(1, `?confirm_replies=${indexes.join()}`)).status, 200);
   // Node 2 has no cached replies.
   assert.equal((await sendRequest(2, "/calls/277")).status, 409);
+});
+
+test("a single call gets its reply although confirmed replies fill the node's inbox", TEST_OPTIONS, async (context) => {
+  const { sendRequest, command } = await openRegistrySession(await startCluster(context));
+  for (let sequence = 3; sequence <= 277; sequence++) {
+    const { index, status } = await withTimeout(sendRequest(1, `/calls/${sequence}`, command), 60_000);
+    assert.equal(status, 200);
+    await sendRequest(0, `?confirm_replies=${index}`);
+  }
+});
+
+test("a resume confirms no recovered reply before it returns the session", TEST_OPTIONS, async (context) => {
+  const cluster = await startCluster(context);
+  const send = createNodeTransport(cluster.options.caCertificate);
+  const session = await openRetainingSession(cluster);
+  await session.detach();
+  const error = { outcome: "unknown", code: "Injected", message: "the answer to the fence is replaced" };
+  const transport: Transport = async (url, request) => {
+    const response = await send(url, request);
+    return request.body?.includes("fence") ? { status: 400, text: JSON.stringify({ error }) } : response;
+  };
+  const [secret, options] = [session.exposeSecret(), { sequences: [1, 2] }];
+  await assert.rejects(new Client({ ...cluster.options, transport }).resumeSession(secret, options), error);
+  const resumed = await new Client(cluster.options).resumeSession(secret, options);
+  const replies = [resumed.getReply(1), assert.rejects(resumed.getReply(2), { code: "NeverArrived" })];
+  await Promise.all(replies).finally(() => resumed.close());
+});
+
+test("calls that a fence has skipped get NeverArrived after later releases", TEST_OPTIONS, async (context) => {
+  const cluster = await startCluster(context);
+  const send = createNodeTransport(cluster.options.caCertificate);
+  const oldSession = await new Client(cluster.options).openSession(cluster.token);
+  await oldSession.detach();
+  let finishReleases: () => void;
+  const releases = new Promise<void>((resolve) => (finishReleases = resolve));
+  const transport: Transport = async (url, request) => {
+    if (url.includes("/calls/70000")) await withTimeout(releases, 2000).catch(() => undefined);
+    if (url.includes("/calls/70001")) await releases;
+    return send(url, request);
+  };
+  const client = new Client({ ...cluster.options, transport });
+  const session = await client.resumeSession(oldSession.exposeSecret(), { sequences: [70_000, 70_001] });
+  // The session remembers only 64 runs of numbers without a reply.
+  const references = await Promise.all(Array.from({ length: 70 }, () => session.root.attenuate({})));
+  const releaseAndCall = (reference: Reference) => {
+    reference.release();
+    return session.root.call("get_account");
+  };
+  await Promise.all(references.map(releaseAndCall));
+  finishReleases!();
+  const results = [70_000, 70_001].map((sequence) =>
+    assert.rejects(session.getReply(sequence), { code: "NeverArrived" }),
+  );
+  await Promise.all(results).finally(() => session.close());
 });

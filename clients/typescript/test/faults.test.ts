@@ -192,6 +192,30 @@ test("a call that has run gets its reply although a proxy refuses its repeat", T
   assert.equal(attemptCount, 2);
 });
 
+test("two overlapping refusals of one call fail only that call", TEST_OPTIONS, async (context) => {
+  const cluster = await startCluster(context);
+  const send = createNodeTransport(cluster.options.caCertificate);
+  let refusalCount = 0;
+  let finishFirstRefusal: (() => void) | undefined;
+  const home = await cluster.openHome({
+    transport: async (url, request) => {
+      if (request.body?.includes("upload")) {
+        request.onProgress?.();
+        if (++refusalCount === 1) await new Promise<void>((resolve) => (finishFirstRefusal = resolve));
+        return { status: 413, text: "" };
+      }
+      // This failure makes the client repeat the upload while the body of its first refusal is still arriving.
+      if (refusalCount === 1) return { status: 502, text: "" };
+      if (request.body) finishFirstRefusal?.();
+      return send(url, request);
+    },
+  });
+  const refusal = assert.rejects(home.upload(new Uint8Array(1)), { outcome: "not_submitted", code: "LimitExceeded" });
+  await new Promise(setImmediate);
+  await Promise.all([home.reference.call("get_account"), refusal]);
+  assert.ok(refusalCount >= 2);
+});
+
 test("a resume fences numbers far beyond those that it names", TEST_OPTIONS, async (context) => {
   const cluster = await startCluster(context);
   const send = createNodeTransport(cluster.options.caCertificate);

@@ -329,3 +329,24 @@ test("the replies to an event handler's calls do not fill its session", TEST_OPT
   assert.deepEqual(numbers, [...Array(150).keys()]);
   await session.close();
 });
+
+test("a session's timeout grows although another session's requests succeed", TEST_OPTIONS, async (context) => {
+  const cluster = await startCluster(context);
+  const send = createNodeTransport(cluster.options.caCertificate);
+  const slowSession = await new Client(cluster.options).openSession(cluster.token);
+  await slowSession.detach();
+  // A node needs this long to load a session with many saved events, and starts again after an aborted request.
+  const transport: Transport = async (url, request) => {
+    if (request.method === "GET") await setTimeout(4000, undefined, { signal: request.signal });
+    return send(url, request);
+  };
+  const client = new Client({ urls: cluster.options.urls.slice(0, 1), transport, timeoutMs: 15_000 });
+  const activeSession = await client.openSession(cluster.token);
+  const timer = setInterval(() => void activeSession.root.call("get_account").catch(() => undefined), 5);
+  try {
+    await (await client.resumeSession(slowSession.exposeSecret())).close();
+  } finally {
+    clearInterval(timer);
+    await activeSession.close();
+  }
+});
