@@ -19,5 +19,4 @@ the commit index, or of log positions, which a rollback reuses.
 
 **Cost.** One more number in a replica's metadata. Metadata without it still opens.
 
-**What remains.** The third replica is still copied anew if it has not voted. Until then it counts as the group's one lost disk, and
-its worker reports a `storage_fault`, whose text now names this cause beside damage.
+**Later.** An [announcement in the log](directory-returns-before-first-election.md) has replaced the stored term of the vote. Both tests still apply.

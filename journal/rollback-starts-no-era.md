@@ -16,4 +16,6 @@ map, which covers the shards that were unavailable, and those that are added lat
 **Cost.** Each such command causes one election in every group, and a node that is down meanwhile copies all its replicas anew. The same
 holds for an `accept-data-loss` that includes the control group.
 
-**What remains.** A rollback that stops no channel, as of all nodes to one time, leaves no evidence and starts no era.
+**What remains.** A rollback that stops no channel, as of all nodes to one time, leaves no evidence and starts no era: the disks
+are those of a cluster that has merely restarted. A directory from before that rollback can then replace later turns, as
+`known_issue_directory_that_returns_after_a_rollback_without_an_era_replaces_later_values` shows.

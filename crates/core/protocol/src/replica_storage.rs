@@ -116,6 +116,9 @@ pub trait ReplicaStorage {
     /// Like [`Self::remove_replica`], but keeps the files until the worker's replicas are rebuilt from their peers.
     fn discard_damaged_replica(&mut self, shard: ShardId);
 
+    /// Like [`Self::discard_damaged_replica`], for an intact replica of an earlier [era](get_era). It raises no alarm.
+    fn discard_outdated_replica(&mut self, shard: ShardId);
+
     /// Returns whether kept files may hold entries of `shard`.
     fn may_have_kept_entries(&self, shard: ShardId) -> bool;
 

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use kenvat_protocol::WorkerId;
 use kenvat_protocol::codec::{Reader, decode_value, encode_value};
-use kenvat_protocol::replica_storage::{LogEntry, LogPosition, WriteSequence};
+use kenvat_protocol::replica_storage::{LogEntry, LogPosition, WriteSequence, get_era};
 use kenvat_protocol::state::{Operation, StateError, StateKey, WriteBatch, read_operation};
 use kenvat_protocol::tables::REPLICATION;
 use serde::{Deserialize, Serialize};
@@ -12,14 +12,18 @@ use crate::context::Context;
 use crate::fencing::EpochList;
 use crate::membership::Membership;
 use crate::message::{EntryChecksum, LogSegment};
+use crate::rejoin_rule::Acceptance;
 
 /// An entry whose data is a write batch of the kernel.
 pub const BATCH_KIND: u8 = 0;
 /// An entry whose data is a write batch that puts [`MEMBERSHIP_KEY`], so that snapshots include the membership.
 pub const MEMBERSHIP_KIND: u8 = 1;
+/// An entry whose data is a write batch that puts [`ERA_KEY`]. It announces that an era continues this log.
+const ERA_KIND: u8 = 2;
 const MEMBERSHIP_KEY: StateKey = StateKey::new(REPLICATION, [0; 3]);
 /// The epochs of the members, as the leader knew them. With these, a new voter fences processes that it never met.
 const EPOCHS_KEY: StateKey = StateKey::new(REPLICATION, [1, 0, 0]);
+const ERA_KEY: StateKey = StateKey::new(REPLICATION, [2, 0, 0]);
 /// Bounds the time for which one replica's backlog of committed entries delays the worker's other work.
 const MAX_APPLY_BYTES: usize = 1 << 20;
 
@@ -37,14 +41,20 @@ pub struct ReplicaLog {
     is_complete: bool,
     /// The last term in which this replica has led, or 0.
     led_term: u64,
-    /// The last term in which this replica has voted in an election, or 0. A vote that a rejoin marks as spent does not count.
-    voted_term: u64,
+    /// Kept until a rejoin finishes.
+    acceptance: Option<Acceptance>,
     last: LogPosition,
     commit_index: u64,
     applied_index: u64,
     applied_membership: Membership,
     /// The membership entries after `applied_index`, with their indexes.
     unapplied_memberships: Vec<(u64, Membership)>,
+    /// The era of the last applied announcement, or 0.
+    applied_era: u64,
+    /// The announcements after `applied_index`, with their positions.
+    unapplied_eras: Vec<(LogPosition, u64)>,
+    /// The write with which this process has last started or promised an era.
+    era_start_write: WriteSequence,
     last_write: WriteSequence,
 }
 
@@ -59,7 +69,7 @@ impl ReplicaLog {
             log.is_complete = reader.is_empty() || reader.read_value()?;
             // Version 2 lacks these.
             log.led_term = if reader.is_empty() { 0 } else { reader.read_value()? };
-            log.voted_term = if reader.is_empty() { 0 } else { reader.read_value()? };
+            log.acceptance = if reader.is_empty() { None } else { reader.read_value()? };
         }
         log.reset_to_applied_state(context)?;
         while log.last.index < stored.last.index {
@@ -67,6 +77,11 @@ impl ReplicaLog {
             log.record_entries(&context.storage.read_entries(context.shard, indexes, MAX_APPLY_BYTES)?, context)?;
         }
         log.is_complete &= log.last.index > 0;
+        // A survivor writes the first entry of an era before its term.
+        if get_era(log.last.term) > get_era(log.ballot.term) {
+            log.adopt_term(log.last.term, context);
+            log.record_era_start();
+        }
         Ok(log)
     }
 
@@ -76,10 +91,13 @@ impl ReplicaLog {
         self.commit_index = self.last.index;
         self.applied_index = self.last.index;
         self.unapplied_memberships.clear();
+        self.unapplied_eras.clear();
         if self.applied_index > 0 {
             let value = context.storage.read_state(context.shard, MEMBERSHIP_KEY)?;
             let value = value.ok_or_else(|| StateError(format!("no membership at index {}", self.applied_index)))?;
             self.applied_membership = decode_value(&value)?;
+            let era = context.storage.read_state(context.shard, ERA_KEY)?;
+            self.applied_era = era.map_or(Ok(0), |value| decode_value(&value))?;
             if let Some(value) = context.storage.read_state(context.shard, EPOCHS_KEY)? {
                 context.worker.fencing.learn_epochs(decode_value::<EpochList>(&value)?);
             }
@@ -95,8 +113,48 @@ impl ReplicaLog {
         self.ballot
     }
 
-    pub fn voted_term(&self) -> u64 {
-        self.voted_term
+    /// Returns the era of the log's last announcement, or 0.
+    pub fn get_announced_era(&self) -> u64 {
+        self.unapplied_eras.last().map_or(self.applied_era, |&(_, era)| era)
+    }
+
+    /// Returns the latest era whose initial log this one contains.
+    ///
+    /// A leader's own uncommitted announcement does not count, because a deposed leader with lost entries can write one too.
+    pub fn get_era(&self) -> u64 {
+        let is_confirmed = |&&(position, era): &&(LogPosition, u64)| {
+            position.term != self.led_term || self.last.term > self.led_term || era <= get_era(self.ballot.term)
+        };
+        let announced_era = self.unapplied_eras.iter().rfind(is_confirmed).map_or(self.applied_era, |&(_, era)| era);
+        announced_era.max(get_era(self.last.term))
+    }
+
+    /// Returns whether this replica may have entries that `era` has given up. An empty replica adopts a term of the era
+    /// before it copies a log of that era, so a partial copy has none.
+    pub fn precedes_era(&self, era: u64) -> bool {
+        get_era(self.ballot.term) < era && self.get_era() < era
+    }
+
+    /// Records that the writes so far start or promise an era. Peers rely on that, so no report may precede their sync.
+    pub fn record_era_start(&mut self) {
+        self.era_start_write = self.last_write;
+    }
+
+    pub fn is_era_durable(&self, context: &Context) -> bool {
+        self.era_start_write <= context.storage.get_durable_sequence()
+    }
+
+    pub fn acceptance(&self) -> Option<Acceptance> {
+        self.acceptance
+    }
+
+    pub fn save_acceptance(&mut self, acceptance: Option<Acceptance>, context: &mut Context) {
+        if std::mem::replace(&mut self.acceptance, acceptance) != acceptance {
+            self.save_metadata(context);
+            if acceptance.is_some() {
+                self.record_era_start();
+            }
+        }
     }
 
     pub fn is_complete(&self) -> bool {
@@ -160,15 +218,7 @@ impl ReplicaLog {
             || context.storage.get_term(context.shard, position.index) == Some(position.term)
     }
 
-    /// Saves the `ballot` of a replica that takes part in Raft.
-    pub fn save_election_ballot(&mut self, ballot: Ballot, context: &mut Context) {
-        if ballot != self.ballot && ballot.vote.is_some() {
-            self.voted_term = ballot.term;
-        }
-        self.save_ballot(ballot, context);
-    }
-
-    fn save_ballot(&mut self, ballot: Ballot, context: &mut Context) {
+    pub fn save_ballot(&mut self, ballot: Ballot, context: &mut Context) {
         if ballot != self.ballot {
             self.ballot = ballot;
             self.save_metadata(context);
@@ -256,6 +306,8 @@ impl ReplicaLog {
         for entry in context.storage.read_entries(context.shard, indexes, MAX_APPLY_BYTES)? {
             if entry.kind == MEMBERSHIP_KIND {
                 self.applied_membership = self.unapplied_memberships.remove(0).1;
+            } else if entry.kind == ERA_KIND {
+                self.applied_era = self.unapplied_eras.remove(0).1;
             }
             self.applied_index = entry.position.index;
             context.storage.apply_entry(context.shard, entry.position, entry.data);
@@ -309,13 +361,18 @@ impl ReplicaLog {
                 context.worker.fencing.learn_epochs(epochs);
                 context.worker.peers.is_stale = true;
             }
+            while self.unapplied_eras.pop_if(|(replaced, _)| replaced.index >= index).is_some() {}
+            if entry.kind == ERA_KIND {
+                let era = decode_value(read_put(&mut Reader::new(&entry.data), ERA_KEY)?)?;
+                self.unapplied_eras.push((entry.position, era));
+            }
             self.last = entry.position;
         }
         Ok(())
     }
 
     fn save_metadata(&mut self, context: &mut Context) {
-        let metadata = encode_value(&(self.ballot, self.is_complete, self.led_term, self.voted_term));
+        let metadata = encode_value(&(self.ballot, self.is_complete, self.led_term, self.acceptance));
         let sequence = context.storage.save_metadata(context.shard, metadata.into());
         self.record_write(sequence, context);
     }
@@ -324,6 +381,12 @@ impl ReplicaLog {
         self.last_write = sequence;
         context.worker.disk.record_write(context.shard, sequence);
     }
+}
+
+pub fn create_era_entry(position: LogPosition, era: u64) -> LogEntry {
+    let mut batch = WriteBatch::default();
+    batch.put(ERA_KEY, &encode_value(&era));
+    LogEntry { position, kind: ERA_KIND, data: batch.into_bytes() }
 }
 
 /// Returns the data of an entry of [`MEMBERSHIP_KIND`].

@@ -4,7 +4,7 @@
 use bytes::Bytes;
 use kenvat_protocol::ShardId;
 use kenvat_protocol::codec::{DecodeError, Reader, write_value, write_varint};
-use kenvat_protocol::replica_storage::{DiskId, LogEntry, LogPosition};
+use kenvat_protocol::replica_storage::{DiskId, LogEntry, LogPosition, get_era};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -55,6 +55,8 @@ pub enum GroupMessage {
         disk: DiskId,
         /// The end of the sender's log, if it has written that entry as the leader.
         led_end: Option<LogPosition>,
+        /// The era that the sender has entered, or that it expects the recipient to start as the survivor.
+        era: u64,
     },
     Report {
         nonce: u64,
@@ -136,6 +138,8 @@ pub struct Fetch {
     pub nonce: u64,
     pub target: LogPosition,
     pub next_index: u64,
+    /// A log of an earlier era may have a lost entry at `target`.
+    pub era: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -143,6 +147,8 @@ pub struct ChunkId {
     /// Chosen at random by the receiver of the snapshot.
     pub transfer: u64,
     pub index: u64,
+    /// The receiver's era. A state of an earlier one may include lost entries.
+    pub era: u64,
 }
 
 /// Consecutive entries of the sender's log.
@@ -154,6 +160,17 @@ pub struct LogSegment {
     pub is_compacted: bool,
     #[serde(skip)]
     pub entries: Vec<LogEntry>,
+}
+
+impl GroupMessage {
+    /// Returns the era that the recipient's log must not precede if it is to go on taking part in Raft.
+    pub fn get_required_era(&self) -> u64 {
+        match self {
+            Self::Raft(envelope) => get_era(envelope.term),
+            Self::Query { era, .. } => *era,
+            _ => 0,
+        }
+    }
 }
 
 impl LogSegment {

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use kenvat_protocol::WorkerId;
 use kenvat_protocol::cluster::Placement;
-use kenvat_protocol::replica_storage::{LogEntry, LogPosition, WriteSequence};
+use kenvat_protocol::replica_storage::{LogEntry, LogPosition, WriteSequence, get_era};
 use kenvat_protocol::state::StateError;
 use rand::Rng;
 
@@ -81,15 +81,16 @@ impl Participant {
         }
     }
 
-    /// Makes a leader resign and adopt `term`, if that is later than its own.
+    /// Makes a leader resign and adopt `term`, if that is later than its own. It first announces a later era in its log.
     pub fn adopt_later_term(
         &mut self,
         term: u64,
         log: &mut ReplicaLog,
         context: &mut Context,
     ) -> Result<(), StateError> {
-        if self.leader.is_none() || term <= self.consensus.term() {
-            return Ok(());
+        let Some(leader) = self.leader.as_mut().filter(|_| term > self.consensus.term()) else { return Ok(()) };
+        if get_era(term) > get_era(self.consensus.term()) {
+            return leader.announce_era(term, &mut self.consensus, log, context);
         }
         self.consensus.start_term(term);
         self.store_changes(&[], log, context)
@@ -163,6 +164,13 @@ impl Participant {
         context: &mut Context,
     ) -> Result<(), StateError> {
         self.handle_durable(log, context);
+        if let Some(term) =
+            self.leader.as_ref().and_then(|leader| leader.get_due_era_term(&self.consensus, log, context))
+        {
+            self.consensus.start_term(term);
+            self.store_changes(&[], log, context)?;
+            log.record_era_start();
+        }
         if self.leader.is_none() {
             self.advance_election(log, context);
             self.store_changes(&[], log, context)?;
@@ -253,7 +261,7 @@ impl Participant {
         log: &mut ReplicaLog,
         context: &mut Context,
     ) -> Result<(), StateError> {
-        log.save_election_ballot(self.consensus.ballot(), context);
+        log.save_ballot(self.consensus.ballot(), context);
         let is_leader = self.consensus.role() == StateRole::Leader;
         if !is_leader {
             self.end_leadership(context);

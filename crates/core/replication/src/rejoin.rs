@@ -1,20 +1,21 @@
 //! Carries out the rejoin rule: collects reports and copies the highest log.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use kenvat_protocol::WorkerId;
 use kenvat_protocol::cluster::Placement;
 use kenvat_protocol::defect::{Defect, is_injected};
-use kenvat_protocol::replica_storage::{DiskId, LogEntry, LogPosition, get_next_era_term};
+use kenvat_protocol::replica_storage::{LogEntry, LogPosition, get_era, get_next_era_term};
 use kenvat_protocol::state::StateError;
 use rand::Rng;
 
 use crate::context::{Context, WorkerState};
 use crate::fencing::EpochList;
-use crate::log::{MEMBERSHIP_KIND, ReplicaLog, encode_membership};
+use crate::log::{MEMBERSHIP_KIND, ReplicaLog, create_era_entry, encode_membership};
 use crate::membership::{MIN_VOTER_COUNT, Membership, WorkerList};
 use crate::message::{Fetch, GroupMessage, LogSegment};
-use crate::rejoin_rule::{RejoinStep, Report, decide_rejoin_step};
+use crate::rejoin_rule::{Acceptance, RejoinStep, Report, decide_rejoin_step};
 
 /// The ticks without a response after which a fetch is repeated, and the peers are queried again.
 const FETCH_TIMEOUT_TICKS: u32 = 3;
@@ -35,14 +36,12 @@ pub struct Rejoin {
     /// The replicas whose disks the rejoin waits for, and the ticks since it began to.
     pub empty_replicas: WorkerList,
     disk_wait_ticks: u32,
-    /// The least term in which the group continues, once an operator has accepted the loss of those disks.
-    accepted_term: Option<u64>,
-    /// The term of the log's last entry or of the last vote, whichever was later when the rejoin began. `None` if it was empty.
-    /// An election starts an era, so its voters belong to the era before they store an entry of it.
-    initial_term: Option<u64>,
-    /// The disks of the peers with which this replica has last waited for the acceptance of a loss. The era that they start
-    /// continues the highest of their logs and this one.
-    waiting_disks: Vec<DiskId>,
+    /// The latest one that this replica knows. It outlasts a discarded log.
+    pub acceptance: Option<Acceptance>,
+    /// Whether `acceptance` is valid, and its era has not started.
+    is_awaiting_era: bool,
+    /// The era of the term in this replica's own report.
+    own_era: u64,
     /// [`ReplicaLog::get_led_end`], until every elector has had the chance to contradict that entry.
     pub led_end: Option<LogPosition>,
     /// The ticks since the rule first allowed the rejoin to finish.
@@ -60,8 +59,10 @@ struct LogCopy {
 pub fn create_report(log: &ReplicaLog, placement: &Placement, context: &Context) -> Report {
     let (fencing, storage) = (&context.worker.fencing, &*context.storage);
     let electors = BTreeSet::from_iter(log.membership().electors().chain(placement.replicas.iter().copied()));
+    let era = log.get_era();
     Report {
-        term: log.ballot().term,
+        // No peer may discard its log for a partial copy, or get an era's term without that era's log.
+        term: if get_era(log.ballot().term) > era { log.last().term } else { log.ballot().term },
         last: log.last(),
         membership: log.membership().clone(),
         reached_version: placement.is_initialized.then_some(placement.reached_version),
@@ -70,7 +71,53 @@ pub fn create_report(log: &ReplicaLog, placement: &Placement, context: &Context)
         disk: (!storage.may_have_kept_entries(context.shard)).then(|| storage.get_disk_id()),
         first_disks: electors.into_iter().filter_map(|peer| Some((peer, storage.get_first_disk(peer)?))).collect(),
         is_unsynced: !fencing.is_durable(),
+        era,
+        acceptance: log.acceptance(),
     }
+}
+
+/// Returns `report` as the rule must see it once `era` has started. A log of an earlier era counts as a lost disk, and a
+/// loss that was accepted for this era does not.
+fn adjust_report(mut report: Report, era: u64) -> Report {
+    if report.era < era && report.last.index > 0 {
+        report.disk = report.disk.filter(|_| report.is_incomplete);
+        (report.last, report.membership, report.is_incomplete) = (LogPosition::default(), Membership::default(), true);
+    }
+    report.is_incomplete &= report.acceptance.is_none_or(|acceptance| get_era(acceptance.term) > era);
+    report
+}
+
+/// Returns whether the survivor of `acceptance` must still start its era, given the `reports` of all replicas.
+fn is_acceptance_valid(acceptance: Acceptance, reports: &[(WorkerId, Report)]) -> bool {
+    let Some((_, survivor_report)) = reports.iter().find(|(id, _)| *id == acceptance.survivor) else { return true };
+    let intact_electors = reports.iter().filter(|(id, report)| {
+        *id != acceptance.survivor
+            && !report.is_incomplete
+            && survivor_report.membership.electors().any(|elector| elector == *id)
+    });
+    // Otherwise the chosen log is gone, or the group has got its disks back and may have committed further entries.
+    survivor_report.last.term == acceptance.last_term && intact_electors.count() < MIN_VOTER_COUNT
+}
+
+/// Makes `log` the initial log of the era of `term`. The ballot follows the entry, so that no crash leaves it without one.
+fn start_era(term: u64, log: &mut ReplicaLog, context: &mut Context) -> Result<(), StateError> {
+    let (position, membership) = (LogPosition { term, index: log.last().index + 1 }, log.membership());
+    let is_lost = |peer| context.worker.peers.is_lost(peer);
+    let entry = match membership.electors().find(|&peer| is_lost(peer)).filter(|_| membership.is_quorum_lost(is_lost)) {
+        Some(lost_elector) => {
+            let voters = WorkerList::from_slice(&[context.worker.id, lost_elector]);
+            let membership = Membership { voters, transitional: None, ..membership.clone() };
+            tracing::warn!(shard = %context.shard, ?membership, "continuing without a quorum of lost replicas");
+            let data = encode_membership(&membership, &context.worker.fencing.list_epochs(membership.members()));
+            LogEntry { position, kind: MEMBERSHIP_KIND, data }
+        }
+        None => create_era_entry(position, get_era(term)),
+    };
+    log.append_entries(&[entry], context)?;
+    log.adopt_term(term, context);
+    log.mark_complete(context);
+    log.record_era_start();
+    Ok(())
 }
 
 impl Rejoin {
@@ -83,9 +130,9 @@ impl Rejoin {
             awaited_peers: WorkerList::new(),
             empty_replicas: WorkerList::new(),
             disk_wait_ticks: 0,
-            accepted_term: None,
-            initial_term: None,
-            waiting_disks: Vec::new(),
+            acceptance: None,
+            is_awaiting_era: false,
+            own_era: 0,
             led_end: None,
             witness_wait_ticks: None,
             copy: None,
@@ -94,39 +141,81 @@ impl Rejoin {
 
     /// Makes a rejoin that has sent nothing yet start from `log`.
     pub fn set_initial_log(&mut self, log: &ReplicaLog) {
-        self.led_end = log.get_led_end();
-        self.initial_term = (log.last().index > 0).then(|| log.last().term.max(log.voted_term()));
+        (self.led_end, self.acceptance) = (log.get_led_end(), log.acceptance());
     }
 
-    pub fn create_own_report(&self, log: &ReplicaLog, placement: &Placement, context: &Context) -> Report {
-        let report = create_report(log, placement, context);
-        match self.accepted_term {
-            Some(term) => Report { is_incomplete: false, term: term.max(report.term), ..report },
-            None => report,
+    pub fn accept_data_loss(&mut self, era_term: u64, log: &ReplicaLog, context: &Context) {
+        if self.empty_replicas.is_empty() || self.acceptance.is_some_and(|acceptance| acceptance.term >= era_term) {
+            return;
+        }
+        // The rule does not need a learner's report, so a failed learner must not be the survivor.
+        self.reports.retain(|(peer, report)| {
+            context.worker.peers.is_reachable(*peer) || report.membership.electors().any(|id| id == *peer)
+        });
+        let logs = self.reports.iter().map(|(peer, report)| (report.last, !report.is_incomplete, Reverse(*peer)));
+        let (last, _, Reverse(survivor)) =
+            logs.fold((log.last(), log.is_complete(), Reverse(context.worker.id)), Ord::max);
+        // A log that ends in `era_term` itself has started the era for this command.
+        let term = if last.term > era_term { get_next_era_term(last.term) } else { era_term };
+        if last.index > 0 {
+            self.acceptance = Some(Acceptance { term, survivor, last_term: last.term });
         }
     }
 
-    pub fn accept_data_loss(&mut self, era_term: u64, log: &ReplicaLog) {
-        if !self.empty_replicas.is_empty() {
-            let terms = self.reports.iter().map(|(_, report)| report.last.term);
-            self.accepted_term.get_or_insert(get_next_era_term(terms.fold(log.last().term, u64::max)).max(era_term));
-        }
+    /// Returns the latest era that has started according to the peers' reports.
+    pub fn get_reported_era(&self) -> u64 {
+        self.reports.iter().map(|(_, report)| get_era(report.term)).max().unwrap_or(0)
     }
 
-    /// Fails if the initial log may have entries that the group of `report` has given up. They may already be applied.
-    pub fn check_era(&self, report: &Report) -> Result<(), StateError> {
-        if report.disk.is_some_and(|disk| self.waiting_disks.contains(&disk)) {
-            return Ok(());
+    fn find_report(&self, peer: WorkerId) -> Option<&Report> {
+        self.reports.iter().find(|(reporter, _)| *reporter == peer).map(|(_, report)| report)
+    }
+
+    /// Adopts the latest valid acceptance after `era` among `reports`, which include this replica's. Returns the peers for
+    /// which the start of its era waits. The survivor starts it once every empty elector has stored the acceptance.
+    fn advance_acceptance(
+        &mut self,
+        reports: &[(WorkerId, Report)],
+        era: u64,
+        log: &mut ReplicaLog,
+        context: &mut Context,
+    ) -> Result<Option<WorkerList>, StateError> {
+        let is_pending = |acceptance: &Acceptance| {
+            get_era(acceptance.term) > era
+                && !context.worker.peers.is_lost(acceptance.survivor)
+                && is_acceptance_valid(*acceptance, reports)
+        };
+        let latest = reports.iter().filter_map(|(_, report)| report.acceptance).filter(is_pending).max();
+        // A replica names only one survivor for each era.
+        if latest.map(|acceptance| acceptance.term) > self.acceptance.map(|acceptance| acceptance.term) {
+            self.acceptance = latest;
         }
-        match self.initial_term.filter(|&term| get_next_era_term(term) <= report.last.term) {
-            Some(term) => Err(StateError(format!("its log ends in term {term}, before an accepted loss of data"))),
-            None => Ok(()),
+        let pending = self.acceptance.filter(is_pending);
+        let was_awaiting_era = std::mem::replace(&mut self.is_awaiting_era, pending.is_some());
+        log.save_acceptance(self.acceptance, context);
+        let Some(Acceptance { term, survivor, .. }) = pending else { return Ok(None) };
+        let mut awaited_peers = WorkerList::from_slice(&[survivor]);
+        if survivor == context.worker.id {
+            let is_awaited = |&peer: &WorkerId| {
+                peer != survivor
+                    && !context.worker.peers.is_lost(peer)
+                    && self.find_report(peer).is_none_or(|report| report.is_incomplete && report.acceptance != pending)
+            };
+            awaited_peers = log.membership().electors().filter(is_awaited).collect();
         }
+        if awaited_peers.is_empty() {
+            start_era(term, log, context)?;
+        } else if !was_awaiting_era {
+            awaited_peers.iter().for_each(|&peer| self.send_query(peer, context));
+        }
+        Ok(Some(awaited_peers))
     }
 
     fn send_query(&self, peer: WorkerId, context: &mut Context) {
         let (claim, disk) = (context.worker.fencing.own_claim().clone(), context.storage.get_disk_id());
-        context.send_message(peer, GroupMessage::Query { nonce: self.nonce, claim, disk, led_end: self.led_end });
+        let acceptance = self.acceptance.filter(|acceptance| acceptance.survivor == peer && self.is_awaiting_era);
+        let era = acceptance.map_or(0, |acceptance| get_era(acceptance.term)).max(self.own_era);
+        context.send_message(peer, GroupMessage::Query { nonce: self.nonce, claim, disk, led_end: self.led_end, era });
     }
 
     /// Queries `peer` unless that was done before. A stale disk and a stale placement may not name the current members.
@@ -136,10 +225,10 @@ impl Rejoin {
         }
     }
 
-    /// Repeats the query to `peer`, which has just started, if the first one came too early.
-    pub fn handle_query(&mut self, peer: WorkerId, context: &mut Context) {
+    /// Repeats the query to `peer` if the first one came before its start, or its report precedes the `era` of its query.
+    pub fn handle_query(&mut self, peer: WorkerId, era: u64, context: &mut Context) {
         self.discard_fenced_reports(context);
-        if self.reports.iter().all(|(reporter, _)| *reporter != peer) && self.requeried_peers.insert(peer) {
+        if self.find_report(peer).is_none_or(|report| report.era < era) && self.requeried_peers.insert(peer) {
             self.queried_peers.remove(&peer);
             self.add_peer(peer, context);
         }
@@ -234,34 +323,27 @@ impl Rejoin {
         let is_lost = |peer| context.worker.peers.is_lost(peer);
         self.awaited_peers.clear();
         self.empty_replicas.clear();
-        let own_report = self.create_own_report(log, placement, context);
+        let own_report = create_report(log, placement, context);
         let copy = self.copy.take();
-        let step = decide_rejoin_step(context.worker.id, &own_report, &self.reports, placement, is_lost);
+        self.own_era = get_era(own_report.term);
+        let era = self.own_era.max(self.get_reported_era());
+        let all_reports = [(context.worker.id, own_report)].into_iter().chain(self.reports.iter().cloned());
+        let reports = Vec::from_iter(all_reports.map(|(id, report)| (id, adjust_report(report, era))));
+        let mut step = decide_rejoin_step(context.worker.id, &reports[0].1, &reports[1..], placement, is_lost);
         if self.led_end.take_if(|_| !matches!(step, RejoinStep::Await(_))).is_some() {
             // Fetches may be waiting for this.
             context.set_timer(context.now);
         }
-        if let RejoinStep::AwaitDisks(_) | RejoinStep::AwaitAcceptance { .. } = step {
-            self.waiting_disks = self.reports.iter().filter_map(|(_, report)| report.disk).collect();
+        if let Some(peers) = self.advance_acceptance(&reports, era, log, context)?
+            && !matches!(step, RejoinStep::AwaitDisks(_) | RejoinStep::AwaitAcceptance { .. })
+        {
+            step = RejoinStep::Await(peers);
         }
         match step {
             RejoinStep::Await(peers) => self.awaited_peers = peers,
-            RejoinStep::AwaitDisks(replicas) => self.empty_replicas = replicas,
-            RejoinStep::AwaitAcceptance { lost, survivor, term }
-                if self.accepted_term.is_some() && survivor == context.worker.id =>
-            {
-                let voters = WorkerList::from_slice(&[survivor, lost[0]]);
-                let membership = Membership { voters, transitional: None, ..log.membership().clone() };
-                tracing::warn!(shard = %context.shard, ?membership, "continuing without a quorum of lost replicas");
-                let position = LogPosition { term: term + 1, index: log.last().index + 1 };
-                let data = encode_membership(&membership, &context.worker.fencing.list_epochs(membership.members()));
-                log.adopt_term(position.term, context);
-                log.append_entries(&[LogEntry { position, kind: MEMBERSHIP_KIND, data }], context)?;
-                log.mark_complete(context);
-                // This log starts the era, and may be its only complete copy.
-                self.initial_term = None;
+            RejoinStep::AwaitDisks(replicas) | RejoinStep::AwaitAcceptance { lost: replicas } => {
+                self.empty_replicas = replicas
             }
-            RejoinStep::AwaitAcceptance { lost, .. } => self.empty_replicas = lost,
             RejoinStep::Form if placement.replicas.len() < MIN_VOTER_COUNT => {}
             // The group may have formed although the placement does not show it.
             RejoinStep::Form if context.storage.may_have_kept_entries(context.shard) => {}
@@ -274,7 +356,8 @@ impl Rejoin {
             }
             RejoinStep::Copy { term, source, target } => {
                 log.adopt_term(term, context);
-                let request = Fetch { nonce: self.nonce, target, next_index: target.index.min(log.last().index + 1) };
+                let next_index = target.index.min(log.last().index + 1);
+                let request = Fetch { nonce: self.nonce, target, next_index, era };
                 let copy = self.copy.insert(
                     copy.filter(|copy| (copy.source, copy.request.target) == (source, target)).unwrap_or(LogCopy {
                         source,
@@ -292,6 +375,8 @@ impl Rejoin {
             RejoinStep::Finish { term } => {
                 log.adopt_term(term, context);
                 log.mark_complete(context);
+                self.acceptance = None;
+                log.save_acceptance(None, context);
                 return Ok(log.is_durable(context) && context.worker.fencing.is_durable());
             }
         }

@@ -28,6 +28,20 @@ pub struct Report {
     pub epochs: EpochList,
     /// The reporter's disk has stalled, so a crash would make it forget the fence.
     pub is_unsynced: bool,
+    /// The latest era whose initial log the reporter has. `term` is of no later one.
+    pub era: u64,
+    pub acceptance: Option<Acceptance>,
+}
+
+/// An operator's acceptance of a loss of data. A replica that knows it finishes no rejoin before the era has started.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Acceptance {
+    /// The first term of the era in which the group continues.
+    pub term: u64,
+    /// The replica that had the highest log. No other may start that era.
+    pub survivor: WorkerId,
+    /// The term of that log's last entry.
+    pub last_term: u64,
 }
 
 impl Report {
@@ -44,8 +58,8 @@ pub enum RejoinStep {
     /// These replicas, which may have made a quorum, have lost their data. Wait for the disks that hold it.
     AwaitDisks(WorkerList),
     /// The `lost` electors may have made a quorum, and no other quorum is left. Once an operator accepts that loss,
-    /// `survivor` appends a membership entry in a term after `term`, which makes it the sole survivor.
-    AwaitAcceptance { lost: WorkerList, survivor: WorkerId, term: u64 },
+    /// the replica with the highest log appends a membership entry that makes it the sole survivor.
+    AwaitAcceptance { lost: WorkerList },
     /// All replicas of a new group are empty. Each writes the same first entry.
     Form,
     /// Adopt `term`, and copy the log of `source` through `target`.
@@ -128,14 +142,7 @@ pub fn decide_rejoin_step(
     if !awaited.is_empty() || is_outdated && !has_lost_quorum {
         RejoinStep::Await(awaited)
     } else if is_quorum_declared_lost && !is_outdated {
-        // Replicas with equal logs must choose the same one.
-        let logs = reports.iter().map(|(peer, report)| (*peer, report.last)).chain([(id, own.last)]);
-        let survivor = logs.filter(|(_, last)| *last == highest.last).map(|(peer, _)| peer).min().unwrap_or(source);
-        RejoinStep::AwaitAcceptance {
-            lost: electors.into_iter().filter(|&peer| is_lost(peer)).collect(),
-            survivor,
-            term,
-        }
+        RejoinStep::AwaitAcceptance { lost: electors.into_iter().filter(|&peer| is_lost(peer)).collect() }
     } else if has_lost_quorum {
         RejoinStep::AwaitDisks(empty_electors)
     } else if is_empty {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use kenvat_protocol::cluster::Placement;
-use kenvat_protocol::replica_storage::LogPosition;
+use kenvat_protocol::replica_storage::{LogPosition, get_era};
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::status::{ReplicaRole, ReplicaStatus};
 use kenvat_protocol::{ShardId, WorkerId};
@@ -88,6 +88,10 @@ impl Replica {
         if self.is_installing() && !matches!(message, GroupMessage::Query { .. } | GroupMessage::Report { .. }) {
             return Ok(());
         }
+        // The era has started while this replica was paused or cut off, or this replica has to start it.
+        if !self.is_rejoining() && self.log.precedes_era(message.get_required_era()) {
+            self.restart_rejoin(context);
+        }
         let mut is_snapshot_needed = false;
         match (message, &mut self.phase) {
             (GroupMessage::Raft(envelope), Phase::Participating(participant)) => {
@@ -97,16 +101,16 @@ impl Replica {
                 }
             }
             (GroupMessage::Raft(_), Phase::Rejoining(rejoin)) => rejoin.add_peer(from, context),
-            (GroupMessage::Query { nonce, claim, disk, led_end }, _) => {
+            (GroupMessage::Query { nonce, claim, disk, led_end, era }, _) => {
                 self.pending_queries.insert(from, (nonce, led_end));
                 context.worker.fencing.learn_disk(from, disk, context.storage);
-                self.handle_query(from, nonce, claim, context)
+                self.handle_query(from, nonce, claim, era, context)
             }
             (GroupMessage::Report { nonce, report, checksum }, Phase::Rejoining(rejoin)) => {
-                if let Some(checksum) = checksum {
+                // A rollback reuses positions too, so a lost log contradicts no entry of a later era's log.
+                if let Some(checksum) = checksum.filter(|_| report.era >= self.log.get_era()) {
                     self.log.verify_led_entry(checksum, context)?;
                 }
-                rejoin.check_era(&report)?;
                 rejoin.handle_report(from, nonce, *report, context)
             }
             (GroupMessage::Fetched { request, segment }, Phase::Rejoining(rejoin)) => {
@@ -114,6 +118,7 @@ impl Replica {
             }
             (GroupMessage::Report { .. } | GroupMessage::Fetched { .. }, Phase::Participating(_)) => {}
             (GroupMessage::Fetch(fetch), _) => self.source.handle_fetch(from, fetch),
+            (GroupMessage::ChunkRequest(id), _) if id.era > self.log.get_era() => {}
             (GroupMessage::ChunkRequest(id), _) => self.source.handle_chunk_request(from, id, context)?,
             // The state must not be replaced under a running kernel.
             (GroupMessage::Chunk(_) | GroupMessage::ChunkDelayed(_), Phase::Participating(participant))
@@ -128,7 +133,7 @@ impl Replica {
             }
         }
         if is_snapshot_needed && self.download.is_none() {
-            self.download = Some(Download::open(from, context));
+            self.download = Some(Download::open(from, get_era(self.log.ballot().term), context));
         }
         Ok(())
     }
@@ -157,7 +162,19 @@ impl Replica {
         if self.is_installing() {
             return Ok(());
         }
-        if !matches!(&self.phase, Phase::Rejoining(rejoin) if rejoin.led_end.is_some()) {
+        if let Phase::Rejoining(rejoin) = &self.phase
+            && (self.log.last().index > 0 || self.download.is_some())
+            && self.log.precedes_era(rejoin.get_reported_era())
+        {
+            let (shard, last) = (context.shard, self.log.last());
+            tracing::warn!(%shard, ?last, "discarding the replica, whose log is from before an accepted loss of data");
+            context.storage.discard_outdated_replica(shard);
+            self.erase(context);
+            context.worker.counters.repairs += 1;
+        }
+        if self.log.is_era_durable(context)
+            && !matches!(&self.phase, Phase::Rejoining(rejoin) if rejoin.led_end.is_some())
+        {
             self.source.advance(&self.placement, &self.log, context)?;
         }
         if let Phase::Rejoining(rejoin) = &mut self.phase
@@ -196,10 +213,10 @@ impl Replica {
         }
     }
 
-    /// Makes a rejoin that waits for lost disks treat this replica as intact, or a leader adopt `era_term`.
+    /// Makes a rejoin that waits for lost disks continue in `era_term` from the highest log, or a leader adopt that term.
     pub fn accept_data_loss(&mut self, era_term: u64, context: &mut Context) -> Result<(), StateError> {
         if let Phase::Rejoining(rejoin) = &mut self.phase {
-            rejoin.accept_data_loss(era_term, &self.log);
+            rejoin.accept_data_loss(era_term, &self.log, context);
         }
         self.adopt_later_term(era_term, context)
     }
@@ -305,10 +322,13 @@ impl Replica {
         }
         let mut rejoin = Box::new(Rejoin::new(Vec::new(), context));
         rejoin.set_initial_log(&self.log);
+        if let Phase::Rejoining(previous) = &self.phase {
+            rejoin.acceptance = previous.acceptance;
+        }
         self.phase = Phase::Rejoining(rejoin);
     }
 
-    fn handle_query(&mut self, from: WorkerId, nonce: u64, claim: Claim, context: &mut Context) {
+    fn handle_query(&mut self, from: WorkerId, nonce: u64, claim: Claim, era: u64, context: &mut Context) {
         context.worker.fencing.learn_claim(from, claim);
         let (membership, WorkerState { id, peers, .. }) = (self.log.membership(), &*context.worker);
         let is_witness =
@@ -320,20 +340,18 @@ impl Replica {
             context.emit_event(Event::UnwitnessedRejoin { shard: context.shard });
         }
         match &mut self.phase {
-            Phase::Rejoining(rejoin) => rejoin.handle_query(from, context),
+            Phase::Rejoining(rejoin) => rejoin.handle_query(from, era, context),
             Phase::Participating(participant) => participant.handle_query(from, nonce, context),
         }
     }
 
     fn send_reports(&mut self, context: &mut Context) -> Result<(), StateError> {
         let fencing = &context.worker.fencing;
-        if self.pending_queries.is_empty() || !fencing.is_durable() && !fencing.is_sync_stalled() {
+        let is_awaiting_sync = !fencing.is_durable() && !fencing.is_sync_stalled() || !self.log.is_era_durable(context);
+        if self.pending_queries.is_empty() || is_awaiting_sync {
             return Ok(());
         }
-        let report = match &self.phase {
-            Phase::Rejoining(rejoin) => rejoin.create_own_report(&self.log, &self.placement, context),
-            Phase::Participating(_) => create_report(&self.log, &self.placement, context),
-        };
+        let report = create_report(&self.log, &self.placement, context);
         for (peer, (nonce, led_end)) in std::mem::take(&mut self.pending_queries) {
             let mut report = Box::new(report.clone());
             // A peer never acknowledges its own demotion before that is committed, so its rejoin need not copy it.

@@ -41,7 +41,7 @@ impl Source {
         if let Some(upload) = self.uploads.get_mut(&from).filter(|upload| upload.transfer() == id.transfer) {
             upload.handle_request(from, id.index, context);
         } else if id.index == 0
-            && let Some(replaced) = self.uploads.insert(from, Upload::open(id.transfer, context)?)
+            && let Some(replaced) = self.uploads.insert(from, Upload::open(id, context)?)
         {
             replaced.close(context);
         }
@@ -65,8 +65,9 @@ impl Source {
             && context.request_catch_up()
         {
             let (peer, request) = (*entry.key(), *entry.get());
-            let Fetch { nonce, target, next_index } = request;
-            let response = if context.storage.get_term(context.shard, target.index) == Some(target.term) {
+            let Fetch { nonce, target, next_index, era } = request;
+            let has_target = context.storage.get_term(context.shard, target.index) == Some(target.term);
+            let response = if has_target && era <= log.get_era() {
                 let previous_index = next_index.saturating_sub(1).min(target.index);
                 let last_index = context.prefetch_entries(previous_index, target.index);
                 if last_index == previous_index && last_index < target.index {

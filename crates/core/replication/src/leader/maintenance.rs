@@ -34,6 +34,9 @@ impl Leader {
         for follower in &mut self.followers {
             follower.handle_tick(consensus.get_progress(follower.id), log, context);
         }
+        if let Some(era_start) = &mut self.era_start {
+            era_start.handle_tick(log);
+        }
         // A demotion may be due, which needs new responses.
         let is_voter_behind =
             |follower: &Follower| follower.in_sync_ticks == 0 && log.membership().voters.contains(&follower.id);
@@ -63,6 +66,7 @@ impl Leader {
     pub fn is_idle(&self, consensus: &Consensus, log: &ReplicaLog, context: &Context) -> bool {
         is_settled(log.membership(), context)
             && self.handover.is_none()
+            && self.era_start.is_none()
             && self.followers.iter().all(|follower| follower.is_idle(consensus.get_progress(follower.id), log))
     }
 

@@ -1,11 +1,13 @@
 //! One term of leadership: proposals, their replication and their commit.
 
+mod era;
 mod maintenance;
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
+use era::EraStart;
 use kenvat_protocol::replica_storage::LogEntry;
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::{BatchId, Timestamp, WorkerId};
@@ -33,6 +35,7 @@ pub struct Leader {
     /// The time from the append of the last committed batch until it was applied.
     commit_latency: Duration,
     handover: Option<Handover>,
+    era_start: Option<EraStart>,
     ticks_without_quorum: u32,
 }
 
@@ -61,6 +64,7 @@ impl Leader {
             uncommitted_bytes: 0,
             commit_latency: Duration::ZERO,
             handover: None,
+            era_start: EraStart::find_unfinished(log),
             ticks_without_quorum: 0,
         };
         leader.update_followers(consensus, log, context);
@@ -163,7 +167,7 @@ impl Leader {
 
     pub fn report_applied(&mut self, log: &ReplicaLog, context: &mut Context) {
         let shard = context.shard;
-        if !self.is_serving && log.applied_index() >= self.first_index {
+        if !self.is_serving && self.era_start.is_none() && log.applied_index() >= self.first_index {
             self.is_serving = true;
             context.emit_event(Event::BecameLeader { shard, term: log.ballot().term });
         }

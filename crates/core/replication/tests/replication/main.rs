@@ -1,6 +1,7 @@
 //! Replicators on real storage, with a simulated clock, network and disks. All durations are simulated time.
 
 mod commit;
+mod eras;
 mod failover;
 mod formation;
 mod harness;

@@ -177,7 +177,7 @@ fn run_seed(seed: u64) {
     scenario.cluster.assert_recovery();
 }
 
-fn get_seeds() -> Range<u64> {
+pub fn get_seeds() -> Range<u64> {
     let Ok(text) = std::env::var("REPLICATION_SEEDS") else { return 0..100 };
     let parse_range = || text.split_once("..").and_then(|(start, end)| Some(start.parse().ok()?..end.parse().ok()?));
     parse_range().unwrap_or_else(|| panic!("REPLICATION_SEEDS is {text:?}; expected START..END"))

@@ -396,8 +396,7 @@ fn replica_that_has_not_voted_in_an_era_is_discarded() {
 }
 
 #[test]
-#[should_panic(expected = "the replica has rejoined with the lost entries")]
-fn known_issue_directory_that_returns_before_the_first_election_of_an_era_is_kept() {
+fn directory_that_returns_before_the_first_election_of_an_era_is_discarded() {
     let mut cluster = Cluster::with_one_shard(3);
     cluster.kill_worker(2);
     cluster.run_for(milliseconds(200));

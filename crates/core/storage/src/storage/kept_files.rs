@@ -31,6 +31,8 @@ pub struct Incident {
 #[derive(Default)]
 pub struct KeptFiles {
     pub incidents: BTreeSet<Incident>,
+    /// The number of `incidents` whose files are intact. It is not stored, because a restart resolves those.
+    pub outdated_count: usize,
     /// Holds `incidents`.
     pub record: Option<SavedRecord>,
     pub table_numbers: Vec<u64>,
@@ -76,6 +78,7 @@ impl Storage {
     pub fn release_kept_files(&mut self) {
         tracing::info!("deleting the files of the discarded replicas, which are intact elsewhere");
         self.kept_files.incidents.clear();
+        self.kept_files.outdated_count = 0;
         self.kept_files.save_incidents(&mut self.log);
         let table_numbers = std::mem::take(&mut self.kept_files.table_numbers);
         self.discard_tables(table_numbers);

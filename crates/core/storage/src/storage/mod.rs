@@ -170,9 +170,8 @@ impl Storage {
     }
 
     pub fn alarms(&self) -> Vec<String> {
-        let kept_files_alarm = self.has_kept_files().then(|| {
-            "files that are damaged, or intact but from before an accepted loss of data, are kept until this worker's \
-             replicas are rebuilt from their peers; \
+        let kept_files_alarm = (self.kept_files.incidents.len() > self.kept_files.outdated_count).then(|| {
+            "damaged files are kept until this worker's replicas are rebuilt from their peers; \
              if a shard waits, repair the disk and restart the node, which reads them again"
                 .to_owned()
         });

@@ -188,6 +188,12 @@ impl ReplicaStorage for Storage {
         self.discard_replica(shard);
     }
 
+    fn discard_outdated_replica(&mut self, shard: ShardId) {
+        let incident_count = self.kept_files.incidents.len();
+        self.discard_damaged_replica(shard);
+        self.kept_files.outdated_count += self.kept_files.incidents.len() - incident_count;
+    }
+
     fn may_have_kept_entries(&self, shard: ShardId) -> bool {
         self.kept_files.incidents.iter().any(|incident| incident.replica.is_none_or(|replica| replica.0 == shard))
     }

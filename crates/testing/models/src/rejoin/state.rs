@@ -123,7 +123,7 @@ impl Replica {
             disk: Some(self.disk).filter(|_| !self.has_kept_files),
             first_disks: (0..).zip(self.first_disks).filter_map(|(index, disk)| Some((get_id(index), disk?))).collect(),
             epochs,
-            is_unsynced: false,
+            ..Report::default()
         }
     }
 

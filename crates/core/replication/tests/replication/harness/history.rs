@@ -29,6 +29,12 @@ impl History {
         self.leaders.len()
     }
 
+    /// Forgets all leaders, and the values after the first `kept_count`, whose loss an operator accepts.
+    pub fn accept_loss(&mut self, kept_count: usize) {
+        self.leaders.clear();
+        self.committed_values = std::mem::take(&mut self.committed_values).into_iter().take(kept_count).collect();
+    }
+
     pub fn record_leader(&mut self, term: u64, leader: WorkerId) {
         assert_eq!(*self.leaders.entry(term).or_insert(leader), leader, "term {term} has two leaders");
     }

@@ -256,6 +256,21 @@ impl Cluster {
         }
     }
 
+    /// Asserts that the replicas of [`SHARD`] that take part in Raft in `min_term` or later have applied the same values.
+    #[track_caller]
+    pub fn assert_consistent_states(&mut self, min_term: u64) {
+        let mut states = Vec::new();
+        for index in 0..self.machines.len() {
+            let status = self.find_status(index, SHARD);
+            if status.is_some_and(|status| status.role != ReplicaRole::Rejoining && status.term >= min_term) {
+                let process = self.machines[index].process.as_mut().unwrap();
+                states.push(history::read_values(&mut process.storage.state_reader(SHARD)).unwrap());
+            }
+        }
+        states.sort_by_key(Vec::len);
+        assert!(states.is_sorted_by(|shorter, longer| longer.starts_with(shorter)), "the applied values differ");
+    }
+
     pub fn history(&self) -> &History {
         &self.environment.histories[&SHARD]
     }
