@@ -1,9 +1,11 @@
 //! The part of `kenvat ledger upgrade` that completes shard 1's list of ledgers. Version 0.2.0 could start a ledger
 //! without listing it.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use kenvat_client::audit::ANSWER_TIMEOUT;
+use kenvat_client::audit::{ANSWER_TIMEOUT, list_ledgers};
 use kenvat_client::objects::Administration;
 use kenvat_client::{ClientError, Status, retry_while_overloaded};
 use kenvat_protocol::{Role, ShardId, VatId};
@@ -13,7 +15,17 @@ use crate::connection::ConnectionArguments;
 
 const CONCURRENT_SHARD_COUNT: usize = 16;
 
-/// Requires that `list_stale_shards` has returned no shard.
+pub async fn list_ledger_ids(administration: &Administration) -> Result<BTreeSet<VatId>> {
+    Ok(list_ledgers(administration).await?.iter().map(|ledger| VatId(ledger.vat)).collect())
+}
+
+/// Names every one of `ledgers`, because no other record of them remains.
+pub fn format_lost_ledgers(ledgers: &BTreeSet<VatId>) -> Option<String> {
+    let ids = Vec::from_iter(ledgers.iter().map(VatId::to_string)).join(", ");
+    (!ids.is_empty()).then(|| format!("Lost with all their units, and removed from the list of ledgers: {ids}."))
+}
+
+/// Also unlists the ledgers that no longer exist. Requires that `list_stale_shards` has returned no shard.
 pub async fn register_unlisted_ledgers(
     administration: &Administration,
     connection: &ConnectionArguments,

@@ -3,17 +3,17 @@
 use anyhow::{Context, Result, ensure};
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, stream};
-use kenvat_client::Reference;
 use kenvat_client::audit::{ANSWER_TIMEOUT, list_ledgers, list_stale_shards};
 use kenvat_client::interface::ByteString;
 use kenvat_client::json::convert_integer;
 use kenvat_client::objects::{Administration, Code, LedgerEntry, UpgradeOptions};
+use kenvat_client::{Reference, Status};
 use kenvat_modules::LEDGER;
 use kenvat_protocol::VatId;
 use serde_json::{Value, json};
 use tokio::time::timeout;
 
-use super::ledger_registration::register_unlisted_ledgers;
+use super::ledger_registration::{format_lost_ledgers, list_ledger_ids, register_unlisted_ledgers};
 use crate::connection::{Authority, ConnectionArguments};
 use crate::objects::{check_no_stale_shard, select_ledgers};
 use crate::output::{Output, format_records};
@@ -26,10 +26,13 @@ pub async fn upgrade_ledgers(selection: Option<u64>, connection: &ConnectionArgu
         let administration = Administration(root.clone());
         // The list may also lack some partitions of a ledger.
         check_no_stale_shard(&list_stale_shards(&administration).await?)?;
+        let mut lost_ledgers = list_ledger_ids(&administration).await?;
         // Its failure must not prevent the upgrade of the listed ledgers.
         let registration =
             if selection.is_none() { register_unlisted_ledgers(&administration, connection).await } else { Ok(()) };
-        let ledgers = select_ledgers(list_ledgers(&administration).await?, selection)?;
+        let ledgers = list_ledgers(&administration).await?;
+        ledgers.iter().for_each(|ledger| _ = lost_ledgers.remove(&VatId(ledger.vat)));
+        let ledgers = select_ledgers(ledgers, selection)?;
         let code_hash = administration.upload(&ByteString(LEDGER.into())).await?;
         let progress = output.start_progress("Upgrading ledgers", Some(ledgers.len() as u64));
         let upgrades = stream::iter(&ledgers).map(async |ledger| {
@@ -37,9 +40,10 @@ pub async fn upgrade_ledgers(selection: Option<u64>, connection: &ConnectionArgu
             progress.inc(1);
             (ledger.vat, result)
         });
-        Ok((registration, upgrades.buffer_unordered(CONCURRENT_UPGRADE_COUNT).collect::<Vec<_>>().await))
+        Ok((registration, lost_ledgers, upgrades.buffer_unordered(CONCURRENT_UPGRADE_COUNT).collect::<Vec<_>>().await))
     };
-    let (registration, results) = connection.run_in_session(Authority::Administrator, upgrade_all).await?;
+    let (registration, lost_ledgers, results) =
+        connection.run_in_session(Authority::Administrator, upgrade_all).await?;
 
     let describe_failure = |(vat, result): &(u64, Result<bool>)| {
         Some(json!({ "vat": convert_integer(*vat), "error": format!("{:#}", result.as_ref().err()?) }))
@@ -48,24 +52,43 @@ pub async fn upgrade_ledgers(selection: Option<u64>, connection: &ConnectionArgu
     let upgraded_count = results.iter().filter(|(_, result)| matches!(result, Ok(true))).count();
     let current_count = results.len() - upgraded_count - failures.len();
     let table = if failures.is_empty() { String::new() } else { format_records(["vat", "error"], &failures) };
+    let losses = format_lost_ledgers(&lost_ledgers).map_or_else(String::new, |line| line + "\n");
+    let mut report = json!({ "upgraded_count": upgraded_count, "current_count": current_count, "failures": failures });
+    if !lost_ledgers.is_empty() {
+        report["lost_ledgers"] = lost_ledgers.iter().map(|vat| convert_integer(vat.0)).collect();
+    }
     output.print_result(
-        &json!({ "upgraded_count": upgraded_count, "current_count": current_count, "failures": failures }),
-        format!("Upgraded {upgraded_count} ledgers; {current_count} had this code already.\n{table}"),
+        &report,
+        format!("Upgraded {upgraded_count} ledgers; {current_count} had this code already.\n{losses}{table}"),
     )?;
     ensure!(failures.is_empty(), "{} ledgers were not upgraded; run the command again", failures.len());
     registration.context("the list of ledgers may be incomplete; run the command again")
 }
 
-/// Returns false if every partition of `ledger` has the code `code_hash` already.
+/// Returns false if every remaining partition of `ledger` has the code `code_hash` already.
 async fn upgrade_ledger(administration: &Administration, ledger: &LedgerEntry, code_hash: &str) -> Result<bool> {
+    // The result is `None` for a partition that its shard has lost.
     let is_current = async |vat: VatId| {
         let answer = timeout(ANSWER_TIMEOUT, administration.describe_vat(vat.0)).await.ok();
-        let description = answer.with_context(|| format!("shard {} is unavailable", vat.shard()))??;
-        anyhow::Ok(description.code_hash.as_deref() == Some(code_hash))
+        match answer.with_context(|| format!("shard {} is unavailable", vat.shard()))? {
+            Err(error) if vat.is_partition() && error.status() == Some(Status::VatDeleted) => Ok(None),
+            description => anyhow::Ok(Some(description?.code_hash.as_deref() == Some(code_hash))),
+        }
     };
-    let needs_upgrade = try_join_all(ledger.list_vats().map(is_current)).await?.contains(&false);
-    if needs_upgrade {
-        administration.upgrade_system_contract(ledger.vat, UpgradeOptions { code: Code::Hash(code_hash) }).await?;
+    let upgrade_vat = |vat| administration.upgrade_system_contract(vat, UpgradeOptions { code: Code::Hash(code_hash) });
+    let states = try_join_all(ledger.list_vats().map(is_current)).await?;
+    let needs_upgrade = states.contains(&Some(false));
+    if states.contains(&None) {
+        for (vat, _) in ledger.list_vats().zip(states).filter(|(_, state)| *state == Some(false)) {
+            // The upgrade of the first partition goes on to the others, and fails at a lost one.
+            if let Err(error) = upgrade_vat(vat.0).await
+                && is_current(vat).await? != Some(true)
+            {
+                return Err(error.into());
+            }
+        }
+    } else if needs_upgrade {
+        upgrade_vat(ledger.vat).await?;
     }
     Ok(needs_upgrade)
 }

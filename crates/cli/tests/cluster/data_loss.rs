@@ -1,16 +1,21 @@
 //! A cluster after its operator has accepted the loss of committed state.
 
+use std::process::Stdio;
+use std::time::Duration;
+
 use anyhow::{Context, Result};
 use kenvat_client::Operator;
-use kenvat_client::interface::{Amount, LedgerOptions, Supply};
-use kenvat_client::objects::Purse;
-use kenvat_modules::COUNTER;
-use kenvat_protocol::ShardId;
-use kenvat_protocol::operator::{ChannelRequest, OperatorRequest};
+use kenvat_client::interface::{Amount, ByteString, LedgerOptions, Supply};
+use kenvat_client::objects::{Code, Purse, UpgradeOptions};
+use kenvat_modules::{COUNTER, LEDGER};
+use kenvat_protocol::operator::{ChannelRequest, OperatorRequest, OperatorResponse};
 use kenvat_protocol::replica_storage::get_era;
+use kenvat_protocol::{ShardId, VatId};
 use serde_json::json;
 
-use crate::fixture::{Fixture, RunCommand, ShardHealth, call_method, create_account, wait_until, with_timeout};
+use crate::fixture::{
+    Fixture, RunCommand, ShardHealth, call_method, create_account, open_administration, wait_until, with_timeout,
+};
 
 /// Returns the last shard that shares no node with `other_shard`, and its nodes.
 fn find_disjoint_shard(fixture: &Fixture, other_shard: ShardId) -> Result<(ShardId, Vec<usize>)> {
@@ -56,7 +61,7 @@ fn reopen_all_channels(fixture: &Fixture) -> Result<Vec<String>> {
 
 /// A message that is unacknowledged in a copy, or at the rollback, would reveal the loss when it is sent again.
 async fn wait_for_acknowledgments() {
-    tokio::time::sleep(std::time::Duration::from_secs(4)).await;
+    tokio::time::sleep(Duration::from_secs(4)).await;
 }
 
 fn create_operator(fixture: &Fixture) -> Result<Operator> {
@@ -494,4 +499,123 @@ async fn partitions_are_reset_after_several_shards_are_reopened_and_by_a_repeat(
     let repeat = fixture.build_admin_command(&format!("cluster reopen-channels {shard} --yes")).get_json()?;
     assert_eq!(repeat["reset_ledgers"].as_array().map(Vec::len), Some(1), "{repeat}");
     Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn upgrade_reaches_the_remaining_partitions_of_a_ledger() -> Result<()> {
+    let fixture = Fixture::start(6).await?;
+    let (_, node_indexes) = find_disjoint_shard(&fixture, ShardId::ROOT)?;
+    let options = LedgerOptions::new("coin", Supply::Units(9)).with_partition_count(12);
+    node_indexes.iter().try_for_each(|&node_index| fixture.cluster.save_data_copy(node_index))?;
+    let ledger = fixture.home.create_ledger(&options).await?.root.0.vat();
+    let administration = open_administration(&fixture.cluster, &fixture.client).await?;
+    // An empty custom section changes the module's hash.
+    let code_hash = administration.upload(&ByteString([LEDGER, &[0, 1, 0]].concat())).await?;
+    administration.upgrade_system_contract(ledger.0, UpgradeOptions { code: Code::Hash(&code_hash) }).await?;
+    wait_for_acknowledgments().await;
+    roll_back_nodes(&fixture, &node_indexes)?;
+    fixture.wait_for_status_text("has stopped its channels").await?;
+    reopen_all_channels(&fixture)?;
+    fixture.build_admin_command("ledger upgrade").assert_prints("Upgraded 1 ledgers");
+    fixture.build_admin_command("ledger upgrade").assert_prints("Upgraded 0 ledgers");
+    Ok(())
+}
+
+/// Returns the ledgers that a rollback has removed from several shards, and that the root shard still lists.
+async fn lose_listed_ledgers(fixture: &Fixture) -> Result<Vec<VatId>> {
+    let (_, node_indexes) = find_disjoint_shard(fixture, ShardId::ROOT)?;
+    let shards = fixture.wait_until_healthy()?;
+    node_indexes.iter().try_for_each(|&node_index| fixture.cluster.save_data_copy(node_index))?;
+    let mut ledgers = Vec::new();
+    for _ in 0..12 {
+        ledgers.push(fixture.home.create_ledger(&LedgerOptions::new("coin", Supply::Units(9))).await?.root.0.vat());
+    }
+    ledgers.retain(|vat| shards[vat.shard().0 as usize].list_nodes().iter().all(|node| node_indexes.contains(node)));
+    assert!(ledgers.len() > 1);
+    wait_for_acknowledgments().await;
+    roll_back_nodes(fixture, &node_indexes)?;
+    fixture.wait_for_status_text("has stopped its channels").await?;
+    Ok(ledgers)
+}
+
+fn is_reported_as_lost(output: &str, ledger: VatId) -> bool {
+    let mut lines = output.lines().filter(|line| line.starts_with("Lost with all their units"));
+    lines.any(|line| line.contains(&ledger.to_string()))
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn reopening_names_the_lost_ledgers_of_every_shard() -> Result<()> {
+    let fixture = Fixture::start(6).await?;
+    let ledgers = lose_listed_ledgers(&fixture).await?;
+    let output = reopen_all_channels(&fixture)?.join("\n");
+    assert!(ledgers.iter().all(|&ledger| is_reported_as_lost(&output, ledger)), "{ledgers:?}: {output}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn upgrade_after_an_interrupted_reopening_names_the_lost_ledgers() -> Result<()> {
+    let fixture = Fixture::start(6).await?;
+    let (ledgers, operator) = (lose_listed_ledgers(&fixture).await?, create_operator(&fixture)?);
+    let send_request = async |shard: ShardId, peer, request| {
+        let worker = fixture.get_shard_health().ok()?[shard.0 as usize].leader?;
+        match operator.send_request(OperatorRequest::Channel { worker, shard, peer, request }).await {
+            Ok(OperatorResponse::ChannelPosition(position)) => Some(position),
+            _ => None,
+        }
+    };
+    // This is the part of `reopen-channels --yes` that precedes the repair of the lists.
+    let reopen_channel = async |shard| {
+        let peer_position = send_request(ShardId::ROOT, shard, ChannelRequest::GetPosition).await?;
+        send_request(shard, ShardId::ROOT, ChannelRequest::Reopen { peer_position }).await
+    };
+    for shard in (2..fixture.get_shard_health()?.len() as u32).map(ShardId) {
+        wait_until(async || Ok(reopen_channel(shard).await.is_some_and(|position| !position.is_stopped))).await?;
+    }
+    let output = fixture.build_admin_command("ledger upgrade").output()?;
+    let text = String::from_utf8_lossy(&output.stdout);
+    assert!(ledgers.iter().all(|&ledger| is_reported_as_lost(&text, ledger)), "{ledgers:?}: {output:?}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn reopening_ends_if_a_shard_fails_during_the_start_of_the_era() -> Result<()> {
+    let fixture = Fixture::start(6).await?;
+    let (shard, node_indexes) = find_disjoint_shard(&fixture, ShardId::ROOT)?;
+    lose_listed_ledgers(&fixture).await?;
+    // The shards of these nodes enter the era after the root shard.
+    let sync_delay = Duration::from_millis(400);
+    node_indexes.iter().try_for_each(|&node_index| fixture.cluster.set_sync_delay(node_index, sync_delay))?;
+    let mut command = fixture.build_admin_command(&format!("cluster reopen-channels {shard} --yes"));
+    let mut process = command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn()?;
+    wait_until(async || Ok(process.try_wait()?.is_some() || read_era(&fixture, ShardId::ROOT).await? > 0)).await?;
+    node_indexes.iter().try_for_each(|&node_index| fixture.cluster.kill_node(node_index))?;
+    let error = String::from_utf8(process.wait_with_output()?.stderr)?;
+    assert!(!error.contains("timed out after"), "{error}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+#[should_panic(expected = "the map has lost shard 13")]
+async fn known_issue_accepted_loss_drops_a_newer_map_that_only_stopped_nodes_hold() {
+    let count_shards_after_loss = async || {
+        let fixture = Fixture::start(6).await?;
+        let (cluster, mut control_nodes) = (&fixture.cluster, fixture.wait_until_healthy()?[0].list_nodes());
+        control_nodes.sort_unstable();
+        cluster.stop_nodes([control_nodes[0]])?;
+        fixture.build_admin_command("cluster add-shards --total 13").assert_prints("13 shards");
+        wait_until(async || Ok(fixture.get_shard_health()?.get(13).is_some_and(|shard| shard.leader.is_some())))
+            .await?;
+        cluster.stop_nodes((0..6).filter(|&node_index| node_index != control_nodes[0]))?;
+        control_nodes[1..].iter().try_for_each(|&node_index| cluster.wipe_node(node_index))?;
+        control_nodes.iter().try_for_each(|&node_index| cluster.restart_node(node_index))?;
+        wait_until(async || {
+            fixture.build_admin_command("cluster accept-data-loss --yes").output()?;
+            Ok(fixture.get_shard_health().is_ok_and(|shards| shards[0].leader.is_some()))
+        })
+        .await?;
+        (0..6).filter(|index| !control_nodes.contains(index)).try_for_each(|index| cluster.restart_node(index))?;
+        fixture.wait_for_status_text("6 of 6 nodes are reachable").await?;
+        anyhow::Ok(fixture.get_shard_health()?.len() - 1)
+    };
+    assert_eq!(count_shards_after_loss().await.unwrap(), 13, "the map has lost shard 13");
 }

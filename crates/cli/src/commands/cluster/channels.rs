@@ -22,6 +22,7 @@ use serde::Serialize;
 use self::registry::RegistryChanges;
 use super::data_loss::choose_era_term;
 use super::orphaned_payouts::PayoutList;
+use crate::commands::ledger_registration::list_ledger_ids;
 use crate::connection::{Authority, ConnectionArguments};
 use crate::objects::describe_partial_failure;
 use crate::output::{Output, format_table};
@@ -31,6 +32,8 @@ pub const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const BACKLOG_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long the command waits for every shard to have a leader, before it continues with those that do.
 const ELECTION_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long the command waits for the groups that had a leader to elect one in the new era.
+const ERA_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_REDIRECT_COUNT: usize = 250;
 const MAX_CONCURRENT_CHANNEL_COUNT: usize = 64;
 /// How often the status is read while the command waits for leaders, or for a step that a stopped channel may block.
@@ -223,7 +226,7 @@ impl Leaders {
     async fn start_era(&self) -> Result<()> {
         let shards = self.list_shards().chain([ShardId::CONTROL]);
         let mut pending_shards = BTreeSet::from_iter(shards.filter(|&shard| self.find_leader(shard).is_ok()));
-        let mut chosen_term = None;
+        let (start, mut chosen_term) = (Instant::now(), None);
         loop {
             let (_, _, statuses) = self.operator.get_cluster_status().await?;
             let era_term = *chosen_term.get_or_insert_with(|| choose_era_term(&statuses));
@@ -241,6 +244,12 @@ impl Leaders {
             if pending_shards.is_empty() {
                 return Ok(());
             }
+            ensure!(
+                start.elapsed() < ERA_TIMEOUT,
+                "no channel was reopened, because shards {} elected no leader within {ERA_TIMEOUT:?}; \
+                 see `kenvat status`, and repeat the command",
+                format_ids(&pending_shards)
+            );
             self.operator.query_workers(requests.into_iter()).await;
             tokio::time::sleep(STATUS_INTERVAL).await;
         }
@@ -316,6 +325,12 @@ pub async fn reopen_channels(arguments: &Arguments, output: Output) -> Result<()
 
     let (mut registry, mut resets) = (RegistryChanges::default(), Resets::default());
     let mut reopen_all = async || {
+        // The command for another shard may have left checks in a stopped channel, which unlist ledgers once it reopens.
+        let mut old_ledgers = None;
+        if leaders.find_leader(ShardId::ROOT).is_ok() {
+            let list_ids = async |root: &Reference| list_ledger_ids(&Administration(root.clone())).await;
+            old_ledgers = Some(arguments.connection.run_in_session(Authority::Administrator, list_ids).await?);
+        }
         leaders.reopen_channels(shard, &losses, &peers).await?;
         for loss in &losses {
             // A backlog that takes longer raises an alarm for the payouts that it contains.
@@ -327,7 +342,7 @@ pub async fn reopen_channels(arguments: &Arguments, output: Output) -> Result<()
         }
         let repair_ledgers = async |root: &Reference| {
             let administration = Administration(root.clone());
-            registry = leaders.reconcile_registry(&administration, shard).await?;
+            registry = leaders.reconcile_registry(&administration, shard, old_ledgers).await?;
             leaders.reset_partitions(administration, shard, &mut resets).await
         };
         arguments.connection.run_in_session(Authority::Administrator, repair_ledgers).await.map_err(|error| {

@@ -5,13 +5,13 @@ use std::collections::BTreeSet;
 use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use kenvat_client::Status;
-use kenvat_client::audit::list_ledgers;
 use kenvat_client::objects::Administration;
 use kenvat_protocol::problem::format_ids;
 use kenvat_protocol::{ShardId, VatId};
 use serde::Serialize;
 
 use super::{Leaders, POLL_INTERVAL};
+use crate::commands::ledger_registration::{format_lost_ledgers, list_ledger_ids};
 
 const CONCURRENT_SHARD_COUNT: usize = 16;
 
@@ -36,21 +36,27 @@ impl RegistryChanges {
         let lines = [
             ("Shard 1 again lists the ledgers, accounts and paths of shards", format_ids(reconciled_shards)),
             ("Added to the list of ledgers:", format_ids(added_ledgers)),
-            ("Lost with all their units, and removed from the list of ledgers:", format_ids(lost_ledgers)),
             ("Run this command for these shards once they are available:", format_ids(unreconciled_shards)),
         ];
         let lines = lines.into_iter().filter(|(_, ids)| !ids.is_empty()).map(|(text, ids)| format!("{text} {ids}."));
-        Vec::from_iter(lines).join("\n")
+        Vec::from_iter(lines.chain(format_lost_ledgers(lost_ledgers))).join("\n")
     }
 }
 
 impl Leaders {
-    /// Makes the lists agree with every shard from which the loss on `shard` can have separated them.
-    pub async fn reconcile_registry(&self, administration: &Administration, shard: ShardId) -> Result<RegistryChanges> {
-        let list_ledger_ids = async || {
-            anyhow::Ok(BTreeSet::from_iter(list_ledgers(administration).await?.iter().map(|ledger| VatId(ledger.vat))))
+    /// Makes the lists agree with every shard from which the loss on `shard` can have separated them. The changes are
+    /// relative to `old_ledgers`, or else to the current list.
+    pub async fn reconcile_registry(
+        &self,
+        administration: &Administration,
+        shard: ShardId,
+        old_ledgers: Option<BTreeSet<VatId>>,
+    ) -> Result<RegistryChanges> {
+        let stale_shards = administration.list_stale_shards().await?;
+        let old_ledgers = match old_ledgers {
+            Some(ledgers) => ledgers,
+            None => list_ledger_ids(administration).await?,
         };
-        let (stale_shards, old_ledgers) = (administration.list_stale_shards().await?, list_ledger_ids().await?);
         reconcile_pages(administration, ShardId::ROOT).await?;
         let peers = self.list_shards().filter(|&peer| peer != ShardId::ROOT && [ShardId::ROOT, peer].contains(&shard));
         let reconcile_peer = async |peer| {
@@ -64,7 +70,7 @@ impl Leaders {
         };
         let results: Vec<_> =
             stream::iter(peers).map(&reconcile_peer).buffer_unordered(CONCURRENT_SHARD_COUNT).try_collect().await?;
-        let new_ledgers = list_ledger_ids().await?;
+        let new_ledgers = list_ledger_ids(administration).await?;
         let mut changes = RegistryChanges {
             added_ledgers: &new_ledgers - &old_ledgers,
             lost_ledgers: &old_ledgers - &new_ledgers,

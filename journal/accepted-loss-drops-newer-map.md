@@ -1,0 +1,16 @@
+# An accepted loss drops a newer map that only stopped nodes hold (open)
+
+**Found by** an independent test of the operator's tools.
+
+**Symptom.** The loss of the control group is accepted while every node with the newest cluster map is stopped. The shards and nodes that the
+older map lacks stay lost when those nodes start, although their disks are intact.
+
+**Cause.** A map of the new [era](returning-disk-replaces-later-turns.md) replaces every earlier one.
+
+**Why it is open.** If the newer map won, a returning directory could undo a later rotation or erase a later shard, as it did before maps had
+eras. The two maps cannot be merged, since both may have assigned the same ids. Nor can the command wait for every node, because the older map does
+not list the nodes that were added since.
+
+**Workaround.** Start every remaining node before `accept-data-loss --yes`.
+
+**Test.** `known_issue_accepted_loss_drops_a_newer_map_that_only_stopped_nodes_hold` is expected to fail.
