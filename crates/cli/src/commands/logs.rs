@@ -27,12 +27,11 @@ pub struct Arguments {
 
 pub async fn run(Arguments { vat, follow, connection }: Arguments, output: Output) -> Result<()> {
     let print_logs = async |root: &Reference| {
-        let mut last_index = Value::Null;
+        let mut last_entry = Value::Null;
         loop {
-            let page = vat.call_method(root, &GET_LOGS, vec![last_index.clone()]).await?;
-            for entry in page.as_array().context("get_logs returned no list")? {
-                output.print_result(entry, format_entry(entry))?;
-                last_index = entry["index"].clone();
+            for entry in read_entries_after(root, &vat, &last_entry).await? {
+                output.print_result(&entry, format_entry(&entry))?;
+                last_entry = entry;
             }
             if !follow {
                 return Ok(());
@@ -48,6 +47,21 @@ pub async fn run(Arguments { vat, follow, connection }: Arguments, output: Outpu
         }
     };
     connection.run_in_session(vat.authority(), print_until_interrupted).await
+}
+
+/// Returns the whole log if it lacks `last_entry`, because that has been displaced or `vat` now names another vat.
+async fn read_entries_after(root: &Reference, vat: &VatSelector, last_entry: &Value) -> Result<Vec<Value>> {
+    let read_entries = async |after_index: Option<u64>| -> Result<Vec<Value>> {
+        let page = vat.call_method(root, &GET_LOGS, vec![after_index.into()]).await?;
+        serde_json::from_value(page).context("get_logs returned no list")
+    };
+    let after_index = last_entry["index"].as_u64().and_then(|index| index.checked_sub(1));
+    let mut entries = read_entries(after_index).await?;
+    match after_index {
+        _ if entries.first() == Some(last_entry) => Ok(entries.split_off(1)),
+        Some(_) => read_entries(None).await,
+        None => Ok(entries),
+    }
 }
 
 fn format_entry(entry: &Value) -> String {

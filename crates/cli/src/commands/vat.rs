@@ -164,6 +164,14 @@ async fn change_state(
 }
 
 /// Also frees the names that `kenvat deploy` took.
+/// Keeps `name` if it has been given to an object of a vat that still exists.
+async fn remove_name_of_deleted_vat(home: &Home, name: &str) -> Result<(), ClientError> {
+    match home.describe(&home.get_reference(name).await?).await {
+        Err(error) if error.status() == Some(Status::VatDeleted) => home.remove_reference(name).await,
+        result => result.map(drop),
+    }
+}
+
 async fn delete_vat(root: &Reference, vat: &VatSelector) -> Result<()> {
     if let Err(error) = vat.call_method(root, &DELETE, Vec::new()).await {
         let is_deleted = error.downcast_ref().and_then(ClientError::status) == Some(Status::VatDeleted);
@@ -175,7 +183,12 @@ async fn delete_vat(root: &Reference, vat: &VatSelector) -> Result<()> {
     if let VatSelector::Name(name) = vat {
         let (home, control_name) = (Home(root.clone()), get_control_name(name));
         for name in [&control_name, name] {
-            if let Err(error) = retry_while_overloaded(|| home.remove_reference(name)).await
+            let result = if *name == control_name {
+                retry_while_overloaded(|| home.remove_reference(name)).await
+            } else {
+                retry_while_overloaded(|| remove_name_of_deleted_vat(&home, name)).await
+            };
+            if let Err(error) = result
                 && error.status() != Some(Status::InvalidArgument)
             {
                 return Err(describe_partial_failure(

@@ -1,6 +1,7 @@
 //! Commands with several steps report each effect, and destroy nothing that they were not asked to.
 
 use std::fs;
+use std::io::{BufRead, BufReader};
 use std::process::Stdio;
 
 use anyhow::{Context, Result};
@@ -9,7 +10,7 @@ use kenvat_client::objects::{Mint, Purse};
 use kenvat_modules::COUNTER;
 use serde_json::json;
 
-use crate::fixture::{Fixture, RunCommand, build_command};
+use crate::fixture::{Fixture, ProcessGuard, RunCommand, build_command};
 
 /// Saves a mint as `coin` and its treasury, which holds 1000 units, as `treasury`.
 async fn create_named_ledger(fixture: &Fixture) -> Result<(Mint, Purse)> {
@@ -133,5 +134,40 @@ async fn memo_adds_no_line_and_no_formula_to_a_statement() -> Result<()> {
 
     treasury.transfer(&wallet, &Amount::Units(1), Some("\u{202e}\u{9b}")).await?;
     fixture.build_account_command("statement treasury --json").assert_prints(r#""memo":"\u202e\u009b""#);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn deletion_of_a_vat_keeps_its_former_name_for_another_object() -> Result<()> {
+    let fixture = Fixture::start(3).await?;
+    let (_, treasury) = create_named_ledger(&fixture).await?;
+    fs::write(fixture.cluster.directory().join("counter.wasm"), COUNTER)?;
+    fixture.build_account_command("deploy counter counter.wasm").capture_output(true)?;
+    fixture.home.remove_reference("counter").await?;
+    fixture.home.set_reference("counter", &treasury.0).await?;
+    fixture.build_account_command("vat delete counter").assert_prints("deleted");
+    fixture.build_account_command("call counter get_balance").assert_prints("1000");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn followed_log_starts_again_when_its_name_gets_another_vat() -> Result<()> {
+    let fixture = Fixture::start(3).await?;
+    fs::write(fixture.cluster.directory().join("counter.wasm"), COUNTER)?;
+    for command in
+        ["deploy old counter.wasm", "deploy new counter.wasm", "call old add 1", "call new add 2", "call new add 3"]
+    {
+        fixture.build_account_command(command).capture_output(true)?;
+    }
+    let mut process = ProcessGuard(fixture.build_account_command("logs old --follow").stdout(Stdio::piped()).spawn()?);
+    let mut lines = BufReader::new(process.0.stdout.take().context("stdout is piped")?).lines();
+    for amount in 1..=3 {
+        let line = lines.next().context("the command has ended")??;
+        assert!(line.contains(&format!("added {amount};")), "expected amount {amount} in {line:?}");
+        if amount == 1 {
+            let command = "call . set_reference old.control @new.control true";
+            fixture.build_account_command(command).capture_output(true)?;
+        }
+    }
     Ok(())
 }

@@ -1,0 +1,12 @@
+# Two commands assumed that a name keeps its vat
+
+**Found by** an independent test of the command line.
+
+**Symptom.** `vat delete NAME` removed `NAME` although it had been given to a purse. After a vat was deployed again, `logs NAME --follow`
+omitted its first entries.
+
+**Cause.** The first did not look at the name's reference. The second kept the old vat's last index.
+
+**Fix.** The name is removed only if its vat is deleted. Each poll also asks for the last printed entry, and reads the whole log if that is missing.
+
+**Tests.** `deletion_of_a_vat_keeps_its_former_name_for_another_object`, `followed_log_starts_again_when_its_name_gets_another_vat`
