@@ -130,6 +130,8 @@ current figures.
 
 | Entry | Subject |
 |---|---|
+| [accepted-loss-drops-newer-map](accepted-loss-drops-newer-map.md) | An accepted loss drops a newer map that only stopped nodes hold (open) |
+| [activity-mapping-kills-node](activity-mapping-kills-node.md) | A store to the activity file killed a node on a full disk |
 | [added-shard-expires-reference](added-shard-expires-reference.md) | A reference that an added shard had shortened was expired at once |
 | [added-shard-ignores-quotas](added-shard-ignores-quotas.md) | An account's quotas did not apply on added shards |
 | [aligned-allocations-leak-heap](aligned-allocations-leak-heap.md) | The allocator leaked blocks with alignment 16 |
@@ -143,10 +145,12 @@ current figures.
 | [batch-503-at-event-quota](batch-503-at-event-quota.md) | An HTTP batch got 503 for ever at the account's event quota |
 | [bench-reuse-false-violations](bench-reuse-false-violations.md) | The benchmark reported violations on a reused deployment |
 | [busy-contract-suspended-by-restarts](busy-contract-suspended-by-restarts.md) | Restarts of a node suspended an honest busy contract |
-| [cached-confirmed-reply](cached-confirmed-reply.md) | A node can return a reply that was confirmed through another node (open) |
+| [cached-confirmed-reply](cached-confirmed-reply.md) | A node returned a reply that was confirmed through another node |
+| [call-hangs-behind-full-inbox](call-hangs-behind-full-inbox.md) | A single call stalled behind a node's full inbox |
 | [call-save-rejected](call-save-rejected.md) | Commands reported "no effect" after a step that had one |
 | [calls-to-different-partitions](calls-to-different-partitions.md) | Calls to different partitions are not ordered (open) |
 | [cancel-escapes-postponement](cancel-escapes-postponement.md) | An unused reference exempted a cancel from postponement |
+| [cancel-misses-waiting-offer](cancel-misses-waiting-offer.md) | A cancel left its caller's earlier duplicate of the offer to open later |
 | [cancel-refused-for-references](cancel-refused-for-references.md) | A session with many references could not cancel on a nearly full disk |
 | [cancel-waits-for-outage](cancel-waits-for-outage.md) | Cancels and freezes waited for a whole outage |
 | [cancelled-offers-block-seat](cancelled-offers-block-seat.md) | Cancelled offers kept the example ticket issuer from selling their seat |
@@ -176,31 +180,41 @@ current figures.
 | [damaged-metadata-stops-node](damaged-metadata-stops-node.md) | Damaged file-system metadata stopped the node at every start |
 | [deferred-inbox-blocks-others](deferred-inbox-blocks-others.md) | A deferred inbox held up unrelated messages |
 | [delete-keeps-names](delete-keeps-names.md) | `vat delete` could not free the names of a deleted vat |
+| [deposit-overtakes-imported-calls](deposit-overtakes-imported-calls.md) | After an upgrade from 0.2.0, a deposit overtook its caller's waiting calls |
 | [detach-omits-confirmed-replies](detach-omits-confirmed-replies.md) | `detach` did not confirm single replies |
 | [dev-reset-erases-first](dev-reset-erases-first.md) | `dev --reset` erased the cluster before it could fail |
-| [directory-returns-before-first-election](directory-returns-before-first-election.md) | A directory that returns before an era's first election is kept (open) |
+| [directory-returns-before-first-election](directory-returns-before-first-election.md) | A directory that returned before an era's first election was kept |
 | [discarded-transfer-blocks-purse](discarded-transfer-blocks-purse.md) | A purse whose transfer 0.2.0 had discarded stayed blocked after the upgrade |
 | [drain-runs-old-code](drain-runs-old-code.md) | Calls that waited for an upgrade ran on the old code |
 | [empty-shard-blocks-data-loss](empty-shard-blocks-data-loss.md) | One shard without data made `accept-data-loss` refuse all others |
 | [ended-leadership-keeps-memory-charges](ended-leadership-keeps-memory-charges.md) | The vats of an ended leadership still counted as their owners' memory |
+| [era-raises-storage-fault](era-raises-storage-fault.md) | A node that missed the start of an era reported a storage fault |
 | [era-reused](era-reused.md) | A repeated recovery reused its era |
+| [era-start-never-times-out](era-start-never-times-out.md) | `reopen-channels` waited without limit for a shard that failed during the command |
+| [escrow-facet-survives-rotation](escrow-facet-survives-rotation.md) | A replaced administrator could still refund offers (partly open) |
 | [event-handler-deadlock](event-handler-deadlock.md) | An event handler's call deadlocked a full session |
+| [exhausted-epochs-keep-mint](exhausted-epochs-keep-mint.md) | 16,383 revocations made a mint irrevocable |
 | [exhaustion-slows-swaps](exhaustion-slows-swaps.md) | One account's exhaustion attacks slow other accounts (open) |
 | [expiries-divide-their-own-share](expiries-divide-their-own-share.md) | One account's expiries got half of its share |
 | [facet-deposit-overtakes-payment](facet-deposit-overtakes-payment.md) | A deposit from a spending facet overtook the payment into its purse |
 | [failed-handle-offer-keeps-hold](failed-handle-offer-keeps-hold.md) | An offer stayed open although `handle_offer` had failed |
+| [failed-resume-discards-replies](failed-resume-discards-replies.md) | A failed `resumeSession` discarded the replies that it was to recover |
 | [failover-parks-shared-queue](failover-parks-shared-queue.md) | After a failover, one account's stop held other accounts' messages |
 | [fee-follows-receipts](fee-follows-receipts.md) | A fee could reach its purse after the receipts |
 | [fenced-reply-hangs](fenced-reply-hangs.md) | `getReply` hung for a number that an earlier resume had skipped |
 | [floods-shrink-honest-share](floods-shrink-honest-share.md) | Floods shrank the share of a busy honest account |
 | [forwarder-drops-messages](forwarder-drops-messages.md) | A forwarder dropped accepted one-way calls |
-| [forwarders-in-a-cycle-deadlock](forwarders-in-a-cycle-deadlock.md) | Contracts that forward one-way calls to each other can deadlock (open) |
+| [forwarders-in-a-cycle-deadlock](forwarders-in-a-cycle-deadlock.md) | Contracts that forward one-way calls to each other deadlocked |
 | [freeze-consumes-key](freeze-consumes-key.md) | A freeze consumed the key of a waiting operation |
+| [freeze-overtakes-unfreeze-at-limit](freeze-overtakes-unfreeze-at-limit.md) | At the limit of waiting calls, a freeze overtook its caller's unfreeze |
 | [frozen-partition-still-debits](frozen-partition-still-debits.md) | A ledger reported `is_frozen` while later partitions still debited |
+| [fuel-debt-outlasts-quota](fuel-debt-outlasts-quota.md) | Raising `fuel_per_second` did not unblock an account |
 | [full-disk-drops-relayed-results](full-disk-drops-relayed-results.md) | A nearly full disk discarded the results of relayed calls |
+| [full-disk-refuses-deletion-session](full-disk-refuses-deletion-session.md) | A nearly full disk refused the session that a deletion needs |
 | [full-disk-stops-logs](full-disk-stops-logs.md) | A nearly full disk stopped the logs of an account with a few vats (partly open) |
 | [gateway-backlog-exceeds-cache](gateway-backlog-exceeds-cache.md) | A session's backlog could exceed a node's HTTP cache |
 | [gateway-stale-cache](gateway-stale-cache.md) | A node served a session from a stale cache |
+| [generated-client-confirm-replies](generated-client-confirm-replies.md) | A generated client could not pass two indexes to `confirm_replies` |
 | [handled-replies-fill-session](handled-replies-fill-session.md) | The replies to an event handler's calls filled its session |
 | [handler-reply-stopped](handler-reply-stopped.md) | A full session admitted a handler's call, but not its reply |
 | [hidden-proxy-refusal](hidden-proxy-refusal.md) | A proxy's refusal without a status blocked a TypeScript session |
@@ -212,6 +226,7 @@ current figures.
 | [invalid-amount-consumes-key](invalid-amount-consumes-key.md) | An amount of the wrong type consumed its key |
 | [issue-overtakes-treasury-debits](issue-overtakes-treasury-debits.md) | Under a policy, `issue` overtook earlier debits of the treasury |
 | [journal-reservation-takes-disk](journal-reservation-takes-disk.md) | One `enable_journal` made empty disks nearly full for good (partly open) |
+| [journal-stops-at-outage](journal-stops-at-outage.md) | `enable_journal` stopped at the first unavailable partition |
 | [keep-sessions-renews-wrong-token](keep-sessions-renews-wrong-token.md) | `--keep-sessions` could renew a token that the account had exported |
 | [kept-files-fill-disk](kept-files-fill-disk.md) | Kept files left no room for a repair |
 | [killed-compiler-never-retried](killed-compiler-never-retried.md) | A killed compiler process counted as the module's fault |
@@ -226,9 +241,11 @@ current figures.
 | [long-turn-blocks-other-accounts](long-turn-blocks-other-accounts.md) | An endless turn blocked the long turns of all other accounts |
 | [long-turn-memory](long-turn-memory.md) | Finished long turns held uncounted memory |
 | [long-turns-exceed-quotas](long-turns-exceed-quotas.md) | Concurrent long turns each got the account's whole unused quota |
+| [long-wait-not-reproduced](long-wait-not-reproduced.md) | A call that waited 70 s was not reproduced |
 | [lookup-before-spawn](lookup-before-spawn.md) | A lookup of the next vat id broke its spawn, and later lookups stopped the shard |
 | [lost-declaration-removes-survivor](lost-declaration-removes-survivor.md) | A returning directory repeated a lost `declare-lost` |
 | [lost-ledger-call-answers-new-one](lost-ledger-call-answers-new-one.md) | The reply to a ledger's lost call answered a new operation |
+| [lost-ledgers-unlisted-silently](lost-ledgers-unlisted-silently.md) | Lost ledgers left the list of ledgers without a report |
 | [lost-node-cannot-be-removed](lost-node-cannot-be-removed.md) | The steps after `declare-lost` did not work |
 | [lost-object-id-recurs](lost-object-id-recurs.md) | A reference to a contract's lost object reached a new one |
 | [lost-pipelined-command](lost-pipelined-command.md) | The TypeScript client did not repeat a lost command while events arrived |
@@ -252,6 +269,8 @@ current figures.
 | [order-book-retry-price](order-book-retry-price.md) | The order book traded at the newer order's limit |
 | [outdated-node-refuses-new-token](outdated-node-refuses-new-token.md) | A node that had missed a rotation refused the new administrator token |
 | [outdated-seed-reuses-node-id](outdated-seed-reuses-node-id.md) | An outdated seed gave away the id of a lost or moved node |
+| [overlapping-refusals-end-session](overlapping-refusals-end-session.md) | Two refusals of one call ended a TypeScript session |
+| [oversized-command-gets-503](oversized-command-gets-503.md) | An oversized command got 503 on every attempt |
 | [paid-offer-stores-error](paid-offer-stores-error.md) | A paid keyed offer stored an error |
 | [parallel-puts-stall](parallel-puts-stall.md) | Parallel requests through several nodes ran at ten calls per second |
 | [partition-error-precedence](partition-error-precedence.md) | A partition reported missing funds where a ledger reports a closed destination |
@@ -260,12 +279,14 @@ current figures.
 | [partition-reorders-calls](partition-reorders-calls.md) | One caller's calls to one partition took effect out of order |
 | [partitioned-node-keeps-client](partitioned-node-keeps-client.md) | A busy TypeScript client never left a partitioned node |
 | [partitions-disagree-after-loss](partitions-disagree-after-loss.md) | After a loss of data, partitions disagreed about freezes and the policy |
+| [paused-replica-skips-era-check](paused-replica-skips-era-check.md) | A paused replica kept its lost entries in a new era |
+| [payment-cycle-times-out](payment-cycle-times-out.md) | Payments in a cycle timed out under a policy that reads balances (partly open) |
 | [pinned-node-takes-all-memory](pinned-node-takes-all-memory.md) | A pinned node budgeted the whole machine's memory |
 | [pipelined-uploads-collapse](pipelined-uploads-collapse.md) | Pipelined TypeScript calls barely progressed on a slow uplink |
 | [placeholder-imitation](placeholder-imitation.md) | A contract's error could pass for `NeverArrived` |
 | [policy-debit-overtakes-hidden-debit](policy-debit-overtakes-hidden-debit.md) | Another waiting call reordered a policy's debits of one purse |
 | [policy-freeze-overtakes-issue](policy-freeze-overtakes-issue.md) | A policy's freeze overtook and failed its earlier issue |
-| [policy-issue-overtakes-its-transfer](policy-issue-overtakes-its-transfer.md) | A policy's issue overtakes its own transfer from the treasury (open) |
+| [policy-issue-overtakes-its-transfer](policy-issue-overtakes-its-transfer.md) | A policy's issue overtook its own debits and reads of the treasury |
 | [proxy-url-limit-hangs-session](proxy-url-limit-hangs-session.md) | A proxy's URL limit hung a TypeScript session |
 | [random-calls](random-calls.md) | Random pipelines of built-in and ledger calls |
 | [raw-value-key](raw-value-key.md) | serde_json's parser bypassed two limits of the HTTP API |
@@ -276,8 +297,10 @@ current figures.
 | [rejoin-copies-own-demotion](rejoin-copies-own-demotion.md) | A rejoin took the only copy of its own demotion |
 | [relay-deadlocks-at-quota](relay-deadlocks-at-quota.md) | A relayed one-way call waited for a quota that only later messages could free |
 | [removed-node-stays-ready](removed-node-stays-ready.md) | A removed node stayed ready, and answered from its old map |
+| [removed-tests-of-0-1-0](removed-tests-of-0-1-0.md) | The successors of the tests that 0.2.0 removed |
 | [reopen-channels-hangs](reopen-channels-hangs.md) | `reopen-channels` hung, and a repeat never reset the partitions |
 | [reopening-resets-intact-ledgers](reopening-resets-intact-ledgers.md) | `reopen-channels --yes` reset the ledgers of an intact shard |
+| [repeat-waits-for-outage](repeat-waits-for-outage.md) | The repeat of an open offer waited for another partition's outage |
 | [repeated-revocation-answers-early](repeated-revocation-answers-early.md) | A repeated `revoke_token` denied a token that still worked |
 | [replacement-exits-superseded](replacement-exits-superseded.md) | The replacement of a new node exited instead of the old process |
 | [reply-as-agent-strands-hold](reply-as-agent-strands-hold.md) | A right to reply as an offer's agent stranded its hold |
@@ -294,6 +317,7 @@ current figures.
 | [resumed-vat-suspended-again](resumed-vat-suspended-again.md) | Another node suspended a vat again after the operator had resumed it |
 | [returning-disk-replaces-later-turns](returning-disk-replaces-later-turns.md) | A returning directory erased the turns that followed an accepted loss |
 | [reuploaded-module-lost](reuploaded-module-lost.md) | A repeated upload lost its module, and its spawn stopped the shard |
+| [reused-names](reused-names.md) | Two commands assumed that a name keeps its vat |
 | [reused-sequence-drops-new-offer](reused-sequence-drops-new-offer.md) | After an accepted loss, a new message was dropped as a duplicate |
 | [revocation-fails-at-quota](revocation-fails-at-quota.md) | At `max_shard_ledger_bytes`, an owner could not revoke or read |
 | [revocation-leaves-remote-deposit](revocation-leaves-remote-deposit.md) | A revocation did not end a deposit from an unavailable partition |
@@ -309,14 +333,17 @@ current figures.
 | [rust-shared-session-hang](rust-shared-session-hang.md) | `wait_for_reply` hung after another process had submitted the command |
 | [rust-slow-transfer](rust-slow-transfer.md) | A slow transfer never ended in the Rust client |
 | [rust-unsent-calls](rust-unsent-calls.md) | Some Rust calls were sent only when polled |
+| [sale-queue-fills-heap](sale-queue-fills-heap.md) | One buyer's refunded orders filled the ticket issuer's heap |
 | [save-reference-order](save-reference-order.md) | `--save` named references in another order than it printed them |
 | [seat-sold-during-purchase](seat-sold-during-purchase.md) | The ticket issuer called a seat sold before it was |
 | [second-formation](second-formation.md) | A repeated `cluster form` formed a second cluster |
 | [second-restore-refuses-cursor](second-restore-refuses-cursor.md) | A second restore of one backup refused a journal's cursor |
 | [second-upgrade-not-excluded](second-upgrade-not-excluded.md) | An upgrade by hash during another upgrade was neither refused nor awaited |
 | [session-call-overtakes-replies](session-call-overtakes-replies.md) | A session's call overtook its own replies |
+| [session-load-restarts](session-load-restarts.md) | A TypeScript session with a large backlog could not move to another node |
 | [session-reply-releases-deferred-calls](session-reply-releases-deferred-calls.md) | A session's reply made its waiting calls run on the old code |
 | [shard-forms-again-empty](shard-forms-again-empty.md) | A shard with a confirmed turn formed again, empty |
+| [skipped-call-reported-as-confirmed](skipped-call-reported-as-confirmed.md) | `getReply` reported `ReplyConfirmed` for calls that never ran |
 | [slewed-clock-stalls-shards](slewed-clock-stalls-shards.md) | A slewed clock made running nodes rejoin |
 | [slow-commits-shrink-windows](slow-commits-shrink-windows.md) | Slow commits got calls refused on idle workers |
 | [slow-retry-after-consumed-replies](slow-retry-after-consumed-replies.md) | A callee stayed blocked after its replies were consumed |
@@ -336,6 +363,8 @@ current figures.
 | [store-outage-reports-missing-backup](store-outage-reports-missing-backup.md) | An outage of the store made an intact backup missing, and then failed |
 | [storefront-concurrent-open](storefront-concurrent-open.md) | The storefront's `close-sale` deleted the wrong contract |
 | [storefront-forgotten-keys](storefront-forgotten-keys.md) | The storefront paid a late repeat again |
+| [storefront-invalid-memo](storefront-invalid-memo.md) | The storefront answered 503 for a memo that can never be sent |
+| [storefront-requests-of-0-2-0](storefront-requests-of-0-2-0.md) | The storefront paid a request of version 0.2.0 again (partly open) |
 | [superseded-voter-of-two](superseded-voter-of-two.md) | A superseded voter rebuilt the other voter of a two-voter group |
 | [suspend-account-skips-starting-contracts](suspend-account-skips-starting-contracts.md) | `vat suspend --account` skipped the contracts that were starting |
 | [suspension-holds-drained-calls](suspension-holds-drained-calls.md) | A suspension left the calls of a drain unanswered |
@@ -357,6 +386,7 @@ current figures.
 | [unreachable-policy-consumes-key](unreachable-policy-consumes-key.md) | A policy that was never asked counted as a veto |
 | [unrestored-shards-count-as-available](unrestored-shards-count-as-available.md) | `status` called shards available that ran no kernel |
 | [upgrade-by-hash-runs-old-code](upgrade-by-hash-runs-old-code.md) | Calls ran on the old code while an upgrade fetched its module |
+| [upgrade-fails-for-lost-partition](upgrade-fails-for-lost-partition.md) | `ledger upgrade` always failed once a ledger had lost a partition |
 | [upgrade-linked-objects](upgrade-linked-objects.md) | Objects that held each other could not be upgraded |
 | [upgrade-misses-old-tasks](upgrade-misses-old-tasks.md) | An upgrade can miss a task of the first SDK (open) |
 | [upgrade-module-memory](upgrade-module-memory.md) | The new modules of upgrades were outside the memory budget |
@@ -364,5 +394,8 @@ current figures.
 | [upgrades-reordered](upgrades-reordered.md) | Two pipelined upgrades took effect in reverse order |
 | [upload-aborted-by-next-call](upload-aborted-by-next-call.md) | A queued call kept aborting a slow TypeScript upload |
 | [urgent-cancel-refused-in-backlog](urgent-cancel-refused-in-backlog.md) | A backlog refused urgent cancels |
+| [verdict-awaits-another-vat](verdict-awaits-another-vat.md) | A verdict that awaited another vat's read timed out |
 | [waiters-poll-quadratically](waiters-poll-quadratically.md) | Waiting for many numbered calls took quadratic CPU time |
 | [waiting-call-blocks-other-callers](waiting-call-blocks-other-callers.md) | A call that waited for one purse blocked the other callers of another |
+| [waiting-calls-block-their-forwarder](waiting-calls-block-their-forwarder.md) | The calls that waited for a forwarder blocked it |
+| [waiting-key-pays-twice](waiting-key-pays-twice.md) | A keyed payment that waited in a partition was made twice |
