@@ -1,6 +1,7 @@
 //! The memory that a vat costs its leader. Add `--nocapture` for the figures.
 
 use kenvat_kernel::vats::VatOptions;
+use kenvat_protocol::VatId;
 use kenvat_protocol::abi::InputKind;
 use kenvat_protocol::state::MemoryState;
 use rand::{Rng, SeedableRng};
@@ -159,4 +160,68 @@ fn large_heaps_keep_their_content_through_yielding_slow_jobs_and_failovers() {
             assert_eq!(harness.run_program(vat, program.clone()), [i64::from_le_bytes([1; 8]); 5], "seed {seed}");
         }
     }
+}
+
+const LARGE_HEAP_MIB: u64 = 40;
+const STEP_US: u64 = 10_000;
+
+/// Returns a shard with evicted vats that each exceed the budget, and a small vat of another account.
+fn create_oversized_vats<const COUNT: usize>() -> (Harness, [VatId; COUNT], VatId) {
+    let mut harness =
+        Harness::with_options(VatOptions { memory_budget_bytes: BUDGET_BYTES as usize, ..VatOptions::default() }, &[]);
+    let vats = [(); COUNT].map(|()| harness.spawn_contract(&[]));
+    for vat in vats {
+        for index in 0..LARGE_HEAP_MIB {
+            let program = Program::new().grow_memory(17).fill_memory((1 << 16) + (index << 20), 1, 1 << 20);
+            harness.deliver(create_call(vat, &program));
+        }
+        assert_eq!(harness.run_until_idle().iter().map(get_results).count() as u64, LARGE_HEAP_MIB);
+    }
+    let neighbor = harness.spawn_for_account(BOB);
+    harness.fail_over();
+    (harness, vats, neighbor)
+}
+
+/// Advances the time by [`STEP_US`], requires an answer from `neighbor`, and returns the number of other vats' reports.
+fn run_step_beside(harness: &mut Harness, neighbor: VatId) -> usize {
+    harness.advance_time(STEP_US);
+    let reports = get_reports(&harness.run_message(create_report_message(neighbor, 0)));
+    assert!(reports.contains(&0), "the neighbor waits");
+    reports.len() - 1
+}
+
+/// Returns the virtual time in which `vat` handles `call_count` pipelined calls.
+fn measure_calls_us(harness: &mut Harness, vat: VatId, neighbor: VatId, call_count: usize) -> u64 {
+    (0..call_count).for_each(|_| harness.deliver(create_report_message(vat, 1)));
+    let (start, mut report_count) = (harness.clock.now, 0);
+    while report_count < call_count {
+        report_count += run_step_beside(harness, neighbor);
+    }
+    harness.clock.now.0 - start.0
+}
+
+#[test]
+fn vat_beyond_the_budget_is_loaded_once_while_it_is_in_use() {
+    let (mut harness, [vat], neighbor) = create_oversized_vats();
+    for call_count in [100, 1, 1, 1, 100] {
+        let duration_us = measure_calls_us(&mut harness, vat, neighbor, call_count);
+        assert!(duration_us < SECOND_US, "{call_count} calls took {duration_us} us");
+        (0..10).for_each(|_| _ = run_step_beside(&mut harness, neighbor));
+    }
+    // The load itself can evict the neighbor once.
+    assert!(harness.get_metric("vat_loads_total") <= 3, "{} loads", harness.get_metric("vat_loads_total"));
+    (0..100).for_each(|_| _ = run_step_beside(&mut harness, neighbor));
+    assert!(harness.get_metric("resident_vat_bytes") < BUDGET_BYTES);
+}
+
+#[test]
+fn account_that_cycles_through_large_heaps_pays_for_each_load() {
+    let (mut harness, vats, neighbor) = create_oversized_vats::<4>();
+    let mut duration_us = 0;
+    for vat in vats.repeat(3) {
+        duration_us += measure_calls_us(&mut harness, vat, neighbor, 1);
+        (0..3).for_each(|_| _ = run_step_beside(&mut harness, neighbor));
+        assert!(harness.get_metric("resident_vat_bytes") < BUDGET_BYTES * 9 / 8 + ((LARGE_HEAP_MIB + 3) << 20));
+    }
+    assert!(duration_us > 3 * SECOND_US, "12 loads took {duration_us} us");
 }

@@ -26,11 +26,17 @@ const PASS_VAT_COUNT: usize = 128;
 const PASS_INTERVAL: Duration = Duration::from_millis(10);
 /// The memory is exhausted when it exceeds the budget by an eighth, and at least by this much.
 const MIN_EXCESS_BYTES: usize = 4 << 20;
+/// A [`Retention`] outlasts its vat's last use by about the time of another load and its pause at the default rate.
+const RETENTION_NS_PER_BYTE: u64 = 10;
+/// The load of a smaller vat fits into its account's burst of fuel, so it is retained only while it has input.
+const MIN_IDLE_RETAINED_BYTES: usize = 4 << 20;
 
 /// It is shared so that a dropped shard returns its part.
 pub struct MemoryBudget {
     limit_bytes: usize,
     used_bytes: AtomicUsize,
+    /// The total size of all [`Retention`]s.
+    retained_bytes: AtomicUsize,
     /// A vat was evicted that had been unused only since this [`Timestamp`].
     eviction_horizon: AtomicU64,
     charges: Mutex<Charges>,
@@ -45,8 +51,8 @@ struct Charges {
 
 impl MemoryBudget {
     pub fn new(limit_bytes: usize) -> Self {
-        let (used_bytes, eviction_horizon, charges) = Default::default();
-        Self { limit_bytes, used_bytes, eviction_horizon, charges }
+        let (used_bytes, retained_bytes, eviction_horizon, charges) = Default::default();
+        Self { limit_bytes, used_bytes, retained_bytes, eviction_horizon, charges }
     }
 
     fn lock_charges(&self) -> MutexGuard<'_, Charges> {
@@ -70,6 +76,27 @@ impl Drop for ModuleCharge {
             module_uses.remove(&self.module.hash());
             self.budget.used_bytes.fetch_sub(self.module.resident_bytes(), Relaxed);
         }
+    }
+}
+
+/// Keeps a vat that was loaded beyond the budget resident while it is in use, unless the memory is exhausted. Otherwise it
+/// would be evicted during the pause that pays for its load, and each input would pay again.
+pub struct Retention {
+    budget: Arc<MemoryBudget>,
+    /// Zero below [`MIN_IDLE_RETAINED_BYTES`]. Such a vat displaces idle ones as usual.
+    size_bytes: usize,
+    last_use: Timestamp,
+}
+
+impl Retention {
+    fn has_expired(&self, now: Timestamp) -> bool {
+        now >= self.last_use + Duration::from_nanos(self.size_bytes as u64 * RETENTION_NS_PER_BYTE)
+    }
+}
+
+impl Drop for Retention {
+    fn drop(&mut self) {
+        self.budget.retained_bytes.fetch_sub(self.size_bytes, Relaxed);
     }
 }
 
@@ -152,6 +179,22 @@ impl ResidentSet {
         ModuleCharge { budget: self.budget.clone(), module: module.clone() }
     }
 
+    /// Returns `None` for a vat so small that its load costs next to nothing.
+    pub fn create_retention(&self, size_bytes: usize, now: Timestamp) -> Option<Box<Retention>> {
+        (size_bytes >= MIN_TRACKED_BYTES).then(|| {
+            let size_bytes = if size_bytes < MIN_IDLE_RETAINED_BYTES { 0 } else { size_bytes };
+            self.budget.retained_bytes.fetch_add(size_bytes, Relaxed);
+            Box::new(Retention { budget: self.budget.clone(), size_bytes, last_use: now })
+        })
+    }
+
+    /// Returns whether only retained vats exceed the budget, by at most the largest vat. They then displace no others.
+    fn is_excess_retained(&self) -> bool {
+        let excess_bytes = self.budget.used_bytes.load(Relaxed).saturating_sub(self.budget.limit_bytes);
+        (1..=self.budget.retained_bytes.load(Relaxed)).contains(&excess_bytes)
+            && excess_bytes <= self.budget.lock_charges().holders.get_max_charge_bytes()
+    }
+
     pub fn is_over_budget(&self) -> bool {
         self.budget.used_bytes.load(Relaxed) > self.budget.limit_bytes
     }
@@ -160,15 +203,21 @@ impl ResidentSet {
         self.budget.used_bytes.load(Relaxed) > self.budget.limit_bytes / 2
     }
 
-    /// Returns whether `owner` holds much of a worker that is far over its budget. The largest vat does not count, so that
-    /// it can run whatever its size.
+    /// Returns whether `owner` holds much of a worker whose memory is exhausted.
     #[inline]
     pub fn is_exhausted_by(&self, owner: MemoryOwner) -> bool {
+        self.is_exhausted() && self.budget.lock_charges().holders.is_major_holder(owner, self.budget.limit_bytes)
+    }
+
+    /// Returns whether the worker is far over its budget. The largest vat does not count, so that it can run whatever its size.
+    #[inline]
+    fn is_exhausted(&self) -> bool {
         let max_bytes = self.budget.limit_bytes.saturating_add(MIN_EXCESS_BYTES.max(self.budget.limit_bytes / 8));
-        self.budget.used_bytes.load(Relaxed).checked_sub(max_bytes).is_some_and(|excess_bytes| {
-            let holders = &self.budget.lock_charges().holders;
-            excess_bytes > holders.get_max_charge_bytes() && holders.is_major_holder(owner, self.budget.limit_bytes)
-        })
+        self.budget
+            .used_bytes
+            .load(Relaxed)
+            .checked_sub(max_bytes)
+            .is_some_and(|excess_bytes| excess_bytes > self.budget.lock_charges().holders.get_max_charge_bytes())
     }
 
     fn is_eviction_needed(&self) -> bool {
@@ -203,7 +252,18 @@ impl Vats {
             let vat = self.table.get_mut(&id).expect("a resident vat is in the table");
             // A vat without an instance is running a long turn.
             let Some(instance) = vat.instance.take_if(|instance| {
-                !std::mem::take(&mut instance.is_recently_used)
+                if instance.retention.is_none() && resident_set.is_excess_retained() {
+                    return false;
+                }
+                let is_recently_used = std::mem::take(&mut instance.is_recently_used);
+                if let Some(retention) = instance.retention.as_mut().filter(|_| is_recently_used || vat.is_scheduled) {
+                    retention.last_use = now;
+                } else {
+                    instance.retention.take_if(|retention| retention.has_expired(now));
+                }
+                let is_retained = instance.retention.is_some() && !resident_set.is_exhausted();
+                !is_recently_used
+                    && !is_retained
                     && instance.transfer.is_none()
                     && (instance.load_cursor.is_none()
                         || instance.needs_mapping()

@@ -5,7 +5,7 @@ use kenvat_protocol::state::WriteBatch;
 use kenvat_protocol::{Timestamp, VatId};
 use kenvat_sandbox::{Executor, Heap, HeapChange};
 
-use super::eviction::ModuleCharge;
+use super::eviction::{ModuleCharge, Retention};
 use super::loading::LoadCursor;
 use super::memory_holders::MemoryOwner;
 use crate::vats::Shared;
@@ -37,6 +37,8 @@ pub struct Instance {
     pub is_recently_used: bool,
     /// Until then a busy vat keeps the memory that it has loaded, unless its heap grows.
     pub min_residency_end: Timestamp,
+    /// `Some` from a load for which the owner has paid until the vat is idle.
+    pub retention: Option<Box<Retention>>,
     /// What the memory budget holds for this vat.
     pub charged_bytes: usize,
     module_charge: Option<ModuleCharge>,
@@ -54,6 +56,7 @@ impl Instance {
             last_change,
             is_recently_used: true,
             min_residency_end: Timestamp::ZERO,
+            retention: None,
             charged_bytes: 0,
             module_charge,
         }
@@ -112,6 +115,7 @@ impl Shared {
     pub fn free_instance(&mut self, owner: MemoryOwner, mut instance: Instance) {
         let freed_bytes = instance.get_resident_bytes();
         self.resident_set.update_owner_charge(owner, &mut instance.charged_bytes, 0);
+        instance.retention = None;
         if freed_bytes > MAX_INLINE_FREED_BYTES {
             self.jobs.queues.push_job(JobLane::Short, SYSTEM_ACCOUNT, 0, move |_| drop(instance));
         }

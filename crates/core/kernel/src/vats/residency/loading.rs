@@ -173,15 +173,19 @@ impl Dispatcher<'_, '_> {
             self.context.clock.now + Duration::from_nanos(instance.charged_bytes as u64 * MIN_RESIDENCY_NS_PER_BYTE);
         // Loads after a failover are not the owner's doing, but cycling through large heaps to evict others is.
         if self.shared.resident_set.is_over_budget() {
+            instance.retention =
+                self.shared.resident_set.create_retention(instance.charged_bytes, self.context.clock.now);
             self.pace_load();
         }
         Ok(())
     }
 
-    /// Makes the vat's account pay for one load of its instance.
+    /// Makes the vat's account pay for one load of its instance. Unlike a turn, a load runs in steps, so the delay that
+    /// a large one causes others is only proportional to its size.
     pub fn pace_load(&mut self) {
         let fuel = LOAD_FUEL + self.vat.get_instance().charged_bytes as u64;
-        self.pace_account(self.vat.get_charged_account(), TurnCost::from_fuel(get_long_turn_penalty(fuel)));
+        let penalty = get_long_turn_penalty(fuel).min(fuel * BYTE_FUEL);
+        self.pace_account(self.vat.get_charged_account(), TurnCost::from_fuel(penalty));
     }
 }
 
