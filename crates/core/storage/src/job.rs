@@ -8,7 +8,7 @@ use kenvat_protocol::replica_storage::LogPosition;
 
 use crate::disk::{Disk, FileName};
 use crate::log::{Frame, FrameWriter, LogAddress, SegmentPreparation, prefetch_data, read_payloads};
-use crate::store::{Flush, Installer, Merge, Table};
+use crate::store::{Flush, Installer, Merge, Sampling, Table};
 use crate::{Caching, StorageError};
 
 /// Each queue has at most one job in flight, and should have a thread of its own.
@@ -52,6 +52,7 @@ pub(crate) enum Task {
     PrefetchEntries(Vec<(LogAddress, u32)>),
     Flush(Owner, LogPosition, Flush),
     Merge(Owner, Merge),
+    Sample(Owner, LogPosition, Sampling),
     Install(Owner, Installer),
     ScrubSegment {
         number: u64,
@@ -90,6 +91,7 @@ impl Task {
             Self::Flush(_, _, flush) => return Ok(Some(flush.run(disk)?.into_iter().collect())),
             Self::Merge(_, merge) => return merge.run_step(disk),
             Self::Install(_, installer) => return installer.run_steps(disk),
+            Self::Sample(_, _, sampling) => sampling.estimate_obsolete_bytes(disk)?,
             Self::WriteFrame(writer, frame) => writer.write_frame(disk, frame)?,
             Self::ReportFailure(error) => error.take().map_or(Ok(()), Err)?,
             Self::PrepareSegment(preparation) => preparation.run(disk)?,

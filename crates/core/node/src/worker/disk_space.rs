@@ -49,9 +49,9 @@ impl Worker {
         self.disk_reports.spare_space.retain(|_, report| self.clock.now < report.time + REPORT_LEASE);
         self.disk_reports.granted_space.retain(|_, report| self.clock.now < report.time + GRANT_LEASE);
         self.report_grants();
-        if let Some(spare_bytes) =
-            self.measure_spare_bytes().into_iter().chain(self.storage.get_indexable_bytes()).min()
-        {
+        let spare_bytes = self.measure_spare_bytes().into_iter().chain(self.storage.get_indexable_bytes()).min();
+        self.storage.set_disk_nearly_full(spare_bytes.is_some());
+        if let Some(spare_bytes) = spare_bytes {
             self.record_disk_report(self.id, spare_bytes);
             // Followers are told too, so that a new leader starts with the lowered quotas.
             let placements = self.cluster_map().placements.iter().filter(|shard| shard.replicas.contains(&self.id));

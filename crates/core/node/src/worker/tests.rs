@@ -287,3 +287,20 @@ fn leader_answers_a_query_of_its_kernel_only_after_a_commit() {
         assert_eq!(results, [has_quorum]);
     }
 }
+
+#[test]
+fn follower_with_a_nearly_full_disk_frees_deleted_values() {
+    let mut cluster = Cluster::start_workers();
+    cluster.disks[2].set_reported_space(DiskSpace { available_bytes: 150 << 20, total_bytes: 800 << 20 });
+    let value = vec![1; 1 << 20];
+    let table_mib = [(20, Operation::Put(&value)), (5, Operation::Delete)].map(|(key_count, operation)| {
+        let mut batch = WriteBatch::default();
+        (0..key_count)
+            .for_each(|index| batch.push(StateKey::new(kenvat_protocol::tables::VAT_DATA, [1, 1, index]), operation));
+        cluster.workers[0].call_kernel(SHARD, |_, _, _| Err(StateError("injected".into())));
+        cluster.workers[0].replicator.propose(SHARD, BatchId(1), batch.into_bytes());
+        cluster.run_for_ms(3_000);
+        cluster.workers[2].get_status().metrics["storage_table_bytes"] >> 20
+    });
+    assert_eq!(table_mib, [20, 15]);
+}

@@ -39,6 +39,7 @@ impl Storage {
             }
             (Task::Merge(owner, merge), Some(tables)) => self.commit_merge(owner, &merge, tables),
             (Task::Merge(owner, merge), None) => self.merges.push((owner, merge)),
+            (Task::Sample(owner, position, sampling), _) => self.request_merge(owner, position, &sampling),
             (Task::Install(owner, _), Some(tables)) => self.commit_install(owner, tables),
             (Task::Install(owner, installer), None) => self.return_installer(owner, installer),
             (Task::ScrubSegment { block_indexes, .. }, _) => self.scrubber.next_block = block_indexes.end as usize,
@@ -72,9 +73,10 @@ impl Storage {
 
     fn handle_damage(&mut self, task: &Task, error: StorageError) -> Result<(), StorageError> {
         let damaged_shard = match *task {
-            Task::Flush(owner, ..) | Task::Merge(owner, _) | Task::ScrubTable { owner, .. } => {
-                self.find_replica(owner).map(|_| owner.shard)
-            }
+            Task::Flush(owner, ..)
+            | Task::Merge(owner, _)
+            | Task::Sample(owner, ..)
+            | Task::ScrubTable { owner, .. } => self.find_replica(owner).map(|_| owner.shard),
             Task::Install(owner, _) => self.find_install(owner).map(|_| owner.shard),
             Task::ScrubSegment { number, .. } => {
                 self.health.get_mut().report_damage(&error, "its contents are written again from memory");

@@ -77,6 +77,7 @@ impl Storage {
             .or_else(|| if self.is_backlogged() { None } else { self.plan_prefetch().or_else(|| self.plan_install()) })
             .or_else(|| self.plan_flush(blocking_shard))
             .or_else(|| self.plan_scrub())
+            .or_else(|| self.plan_sampling())
             .or_else(|| self.plan_merge())
     }
 
@@ -110,7 +111,9 @@ impl Storage {
         let (owner, replica) = self
             .iter_healthy_replicas()
             .filter(|(owner, replica)| {
-                replica.store.memtable.size_bytes() >= min_bytes || Some(owner.shard) == blocking_shard
+                replica.store.memtable.size_bytes() >= min_bytes
+                    || Some(owner.shard) == blocking_shard
+                    || replica.store.merge_request.is_some_and(|request| request.entry_index > replica.flushed.index)
             })
             .max_by_key(|(_, replica)| replica.store.memtable.size_bytes())?;
         let (batches, older_tables) = (replica.store.memtable.batches().to_vec(), replica.store.tables.clone());
@@ -126,16 +129,26 @@ impl Storage {
             Some((_, merge)) => sum_table_bytes(&merge.inputs) / MERGE_PREEMPTION_RATIO,
             None => u64::MAX,
         };
-        let candidates = self.iter_healthy_replicas().filter_map(|(owner, replica)| {
+        let candidates = self.iter_healthy_replicas().flat_map(|(owner, replica)| {
             let tables = &replica.store.tables;
-            let start = choose_merge_start(tables, self.count_reserved_tables(owner, tables), &self.options)?;
-            Some((sum_table_bytes(&tables[start..]), owner, start))
+            let reserved_count = self.count_reserved_tables(owner, tables);
+            let due_merge = choose_merge_start(tables, reserved_count, &self.options)
+                .map(|start| (sum_table_bytes(&tables[start..]), owner, start));
+            // It ranks by its output, so it precedes any merge that keeps failing for lack of space.
+            let requested_merge = replica
+                .store
+                .merge_request
+                .filter(|request| request.start >= reserved_count && request.entry_index <= replica.flushed.index)
+                .map(|request| (request.estimated_output_bytes, owner, request.start));
+            due_merge
+                .into_iter()
+                .chain(requested_merge)
+                .filter(move |&(_, _, start)| sum_table_bytes(&tables[start..]) < max_bytes)
         });
-        let Some((_, owner, start)) =
-            candidates.filter(|candidate| candidate.0 < max_bytes).min_by_key(|candidate| candidate.0)
-        else {
+        let Some((_, owner, start)) = candidates.min_by_key(|candidate| candidate.0) else {
             return self.merges.pop().map(|(owner, merge)| Task::Merge(owner, merge));
         };
+        self.open_replica(owner.shard).0.store.merge_request.take_if(|request| request.start >= start);
         // The oldest input is usually the largest, and the others mostly overwrite its keys.
         let number = self.allocate_table_number(self.replicas[&owner.shard].store.tables[start].size_bytes());
         let tables = &self.replicas[&owner.shard].store.tables;

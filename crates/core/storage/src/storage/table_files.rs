@@ -11,6 +11,7 @@ use kenvat_protocol::Timestamp;
 use kenvat_protocol::replica_storage::WriteSequence;
 
 use super::Storage;
+use super::disk_space::Reclamation;
 use super::scheduler::sum_table_bytes;
 use crate::disk::FileName;
 use crate::store::{MAX_FILE_SIZE_RATIO, Table};
@@ -25,6 +26,7 @@ pub struct TableFiles {
     spare_files: VecDeque<SpareFile>,
     /// The files, present or not, of tables that no manifest has named.
     discarded_numbers: Vec<u64>,
+    pub reclamation: Reclamation,
 }
 
 /// Its file becomes spare once `sequence` is durable and no snapshot or job refers to `table`.
@@ -78,7 +80,7 @@ impl Storage {
 
     /// Makes the retired files spare that nothing needs any more, and returns the files to remove.
     pub(super) fn take_surplus_tables(&mut self) -> Vec<FileName> {
-        let TableFiles { retired_tables, spare_files, discarded_numbers } = &mut self.table_files;
+        let TableFiles { retired_tables, spare_files, discarded_numbers, reclamation } = &mut self.table_files;
         let durable_sequence = self.log.durable_sequence();
         for retired in retired_tables
             .extract_if(.., |retired| retired.sequence <= durable_sequence && retired.table.strong_count() == 0)
@@ -88,10 +90,10 @@ impl Storage {
         }
         let live_bytes: u64 = self.replicas.values().map(|replica| sum_table_bytes(&replica.store.tables)).sum();
         let limit_bytes = self.options.total_memtable_bytes as u64 + live_bytes / SPARE_BYTES_DIVISOR;
-        let is_disk_full = self.health.get_mut().is_disk_full();
+        let needs_space = reclamation.is_disk_nearly_full || self.health.get_mut().is_disk_full();
         let mut spare_bytes: u64 = spare_files.iter().map(|file| file.size_bytes).sum();
         while let Some(file) =
-            spare_files.pop_front_if(|file| is_disk_full || file.expiry <= self.now || spare_bytes > limit_bytes)
+            spare_files.pop_front_if(|file| needs_space || file.expiry <= self.now || spare_bytes > limit_bytes)
         {
             spare_bytes -= file.size_bytes;
             discarded_numbers.push(file.number);

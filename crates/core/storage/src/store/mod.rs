@@ -7,6 +7,7 @@ mod install;
 mod memtable;
 mod merge;
 mod run_merger;
+mod sampling;
 mod snapshot;
 mod table;
 mod table_writer;
@@ -20,6 +21,7 @@ use kenvat_protocol::state::{Operation, ScanVisitor, StateKey};
 use memtable::Memtable;
 pub use merge::{Merge, choose_merge_start};
 use run_merger::RunMerger;
+pub use sampling::Sampling;
 pub use snapshot::Snapshot;
 use table::TableRun;
 pub use table::{Table, TableDescriptor};
@@ -35,6 +37,17 @@ pub struct PageStore {
     pub tables: Vec<Arc<Table>>,
     /// The size of the table that the last flush wrote, which predicts the next.
     pub last_flush_bytes: u64,
+    pub merge_request: Option<MergeRequest>,
+}
+
+/// A merge that frees the space of obsolete values.
+#[derive(Clone, Copy)]
+pub struct MergeRequest {
+    /// The index of the oldest input among the replica's tables.
+    pub start: usize,
+    /// The entries through this index hold the deletions, and must be flushed first.
+    pub entry_index: u64,
+    pub estimated_output_bytes: u64,
 }
 
 impl PageStore {

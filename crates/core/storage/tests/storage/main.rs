@@ -6,3 +6,4 @@ mod harness;
 mod kept_files;
 mod limits;
 mod model;
+mod reclamation;
