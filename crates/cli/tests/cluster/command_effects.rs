@@ -7,10 +7,11 @@ use std::process::Stdio;
 use anyhow::{Context, Result};
 use kenvat_client::interface::{Amount, LedgerOptions, Supply};
 use kenvat_client::objects::{Mint, Purse};
+use kenvat_local_cluster::{LocalCluster, LocalClusterOptions};
 use kenvat_modules::COUNTER;
 use serde_json::json;
 
-use crate::fixture::{Fixture, ProcessGuard, RunCommand, build_command};
+use crate::fixture::{BINARY, Fixture, ProcessGuard, RunCommand, TEST_TIMEOUT, build_command};
 
 /// Saves a mint as `coin` and its treasury, which holds 1000 units, as `treasury`.
 async fn create_named_ledger(fixture: &Fixture) -> Result<(Mint, Purse)> {
@@ -169,5 +170,22 @@ async fn followed_log_starts_again_when_its_name_gets_another_vat() -> Result<()
             fixture.build_account_command(command).capture_output(true)?;
         }
     }
+    Ok(())
+}
+
+#[test]
+fn local_cluster_starts_after_an_interrupted_creation() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    for path in ["unformed", "credentials/admin.toml", "node-0/identity"].map(|name| directory.path().join(name)) {
+        fs::create_dir_all(path.parent().context("the path has a directory")?)?;
+        fs::write(path, "")?;
+    }
+    let cluster = LocalCluster::start(LocalClusterOptions {
+        directory: Some(directory.path().into()),
+        workers_per_node: Some(1),
+        timeout: TEST_TIMEOUT,
+        ..LocalClusterOptions::new(BINARY, 3)
+    })?;
+    assert!(!cluster.directory().join("unformed").exists());
     Ok(())
 }

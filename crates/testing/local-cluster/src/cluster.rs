@@ -106,6 +106,11 @@ impl LocalCluster {
         fs::write(layout.configuration_path(), &options.node_configuration)?;
         // The marker lets a later start complete an interrupted creation.
         let unformed_marker_path = layout.directory.join("unformed");
+        if unformed_marker_path.exists() && !layout.get_node_path(0, FOUNDING_IDENTITY_SUFFIX).exists() {
+            // `create_cluster` writes that file last, and no node starts without it.
+            let directories = [layout.credentials_directory(), layout.get_node_path(0, "")];
+            directories.iter().filter(|directory| directory.exists()).try_for_each(fs::remove_dir_all)?;
+        }
         if !layout.admin_profile_path().exists() {
             File::create(&unformed_marker_path)?;
             create_cluster(&options, &layout)?;
