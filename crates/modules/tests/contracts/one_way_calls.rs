@@ -316,6 +316,33 @@ fn calls_that_wait_for_a_forwarder_do_not_block_it() -> Result {
 }
 
 #[test]
+#[should_panic(expected = "the quota stops the calls to the receiver")]
+fn known_issue_forwarder_beyond_the_queue_quota_reaches_a_receiver_on_its_shard() {
+    let mut options = HarnessOptions::default();
+    options.kernel.max_waiting_bytes = 8 << 20;
+    let mut market = Market::new(options);
+    let (home, administration) = (market.home, market.administration());
+    let on_shard = |shard| SpawnOptions { shard: Some(ShardId(shard)), ..SpawnOptions::default() };
+    let [sender, receiver] = [2, 1]
+        .map(|shard| market.spawn_with_options(home, SEQUENCE_CHECKER, &NoArguments, on_shard(shard)).unwrap().root);
+    let hub = market.spawn_with_options(home, FIXTURE, &(0,), on_shard(1)).unwrap().root;
+    let (forwarder, vat) =
+        (market.call::<Handle>(hub, "create_forwarder", &(receiver,)).unwrap(), market.get_vat_id(hub).0);
+    market.call::<()>(administration, "suspend_vat", &(vat,)).unwrap();
+    let mut sent_count = 0;
+    for _ in 0..30 {
+        sent_count += market.call::<u64>(sender, "send_messages", &(forwarder, 0, 8, 100_000)).unwrap();
+        market.advance_time(Duration::from_secs(1));
+    }
+    market.set_quota("alice", "max_queued_messages", 100);
+    market.call::<()>(administration, "resume_vat", &(vat,)).unwrap();
+    market.advance_time(Duration::from_secs(120));
+    let expected_counts = Counts { received_count: sent_count, violation_count: 0 };
+    let counts = market.call(receiver, "get_counts", &NoArguments);
+    assert_eq!(counts, Ok(expected_counts), "the quota stops the calls to the receiver");
+}
+
+#[test]
 fn ring_of_three_passes_on_a_flood_of_large_calls() -> Result {
     Ring::flood_hubs(&[1, 2, 3], 50_000, 8, 500_000).map(|mut ring| ring.assert_calls_arrive())
 }

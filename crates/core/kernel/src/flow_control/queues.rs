@@ -165,8 +165,9 @@ impl WaitingQueues {
             let pair = (VatId(key.parts[0]), VatId(key.parts[1]));
             let mut reader = Reader::new(&encoded);
             let queue = Queue::new(reader.read_value()?, None);
-            // Up to version 0.2.0, the value ended here.
-            let awaited_count = if reader.is_empty() { 0 } else { reader.read_value()? };
+            // Up to version 0.2.0, the value ended here, so the last message may be a reply.
+            let max_count = if pair.1.role() == Some(Role::Session) { queue.record.message_count } else { 0 };
+            let awaited_count = if reader.is_empty() { max_count } else { reader.read_value()? };
             this.queues.insert(pair, Queue { awaited_count, ..queue });
         }
         for (key, size_bytes) in this.overlay.scan_records::<u64>(state, get_range(WAITING_BYTES), usize::MAX)? {

@@ -46,3 +46,19 @@ fn stop_of_one_account_holds_no_kernel_request_after_a_failover() {
 fn stopped_call_still_waits_after_a_failover() {
     assert_eq!(count_messages_sent_after_failover(Role::Contract), [0, 0]);
 }
+
+#[test]
+fn queue_of_0_2_0_for_a_session_may_hold_a_reply() {
+    let (options, mut state, now) = (KernelOptions::default(), MemoryState::default(), Timestamp::ZERO);
+    let pair = (VatId::new(ShardId(1), Role::Contract, 1), VatId::new(ShardId(2), Role::Session, 1));
+    let target = kenvat_protocol::message::ReplyTarget { vat: pair.1, call_id: 1, account: STOPPED_ACCOUNT };
+    let reply = Message::new_reply(pair.0, STOPPED_ACCOUNT, target, kenvat_protocol::Status::Ok, Bytes::new().into());
+    let (mut old_leader, mut batch) = (FlowControl::open(&mut state, &options, now).unwrap(), WriteBatch::default());
+    old_leader.enqueue_message(&reply, Charge::from_message(&reply));
+    old_leader.write_changes(&mut batch, BatchId(1));
+    state.apply_batch(&batch.into_bytes()).unwrap();
+    let (_, record) = state.values.iter_mut().find(|(key, _)| key.table == crate::tables::WAITING_PAIRS).unwrap();
+    // That version saved no `awaited_count`.
+    record.truncate(record.len() - 1);
+    assert_eq!(FlowControl::open(&mut state, &options, now).unwrap().queues.get_awaited_count(pair), 1);
+}

@@ -229,6 +229,7 @@ impl ActiveSession<'_, '_> {
                 if let Some(reply) = *reply {
                     self.services.router.send(Value::Null.to_reply(self.session.id, message.account, reply));
                 }
+                let previous_event_bytes = self.session.get_usage().event_bytes;
                 self.session.last_message_event = self.session.last_event() + 1;
                 let (object_id, method) = (target.object_id, String::from_utf8_lossy(method).into_owned());
                 self.emit_event(
@@ -236,7 +237,8 @@ impl ActiveSession<'_, '_> {
                     message.payload.to_bytes(),
                     &message.references,
                 );
-                self.session.message_backlog.event_bytes = self.session.get_usage().event_bytes;
+                let event_bytes = self.session.get_usage().event_bytes;
+                self.session.message_backlog.add_call(event_bytes - previous_event_bytes, event_bytes);
                 self.session.message_backlog.includes_first_event |= self.session.last_event() == 1;
             }
         }

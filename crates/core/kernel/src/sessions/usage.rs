@@ -38,10 +38,17 @@ pub struct SessionUsage {
 /// The calls to a session's objects. Accepted ones are saved beyond every limit, so their handlers' reserve counts from here.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct MessageBacklog {
-    /// The least size of the unconfirmed events since the newest such call.
+    /// The least size of the unconfirmed events since the newest such call, without the replies beyond the session's limit.
     pub event_bytes: u64,
     /// Whether event 1 is such a call, so that the client has nothing to confirm before it handles one.
     pub includes_first_event: bool,
+}
+
+impl MessageBacklog {
+    /// Counts a call of `call_bytes`, with which the unconfirmed events have `event_bytes`.
+    pub fn add_call(&mut self, call_bytes: u64, event_bytes: u64) {
+        self.event_bytes = event_bytes.min(self.event_bytes.max(MAX_SAVED_EVENT_BYTES) + call_bytes);
+    }
 }
 
 /// Replaces one session's part of the usage of `token` and of its account.

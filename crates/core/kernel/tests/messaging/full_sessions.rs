@@ -233,3 +233,29 @@ fn handler_of_the_first_event_can_make_a_call() {
         assert!(is_call_answered(&mut harness, home, credential, sequence), "{method} got no reply");
     }
 }
+
+#[test]
+fn small_calls_do_not_renew_the_reserve_of_a_session() {
+    let mut harness = Harness::default();
+    let home = harness.create_account("alice");
+    let credential = open_idle_session(&mut harness, home, 0);
+    let target = spawn_checker(&mut harness, home, 1).root;
+    harness.call::<()>(home, "set_reference", &("target", target)).unwrap();
+    let submit_call = |harness: &mut Harness, sequence, target_slot, method: &str, arguments: &dyn Encode| {
+        let (payload, handles) = encode_payload(arguments);
+        let (payload, handles) = (payload.into(), handles.iter().map(|_| ClientHandle::Slot(target_slot)).collect());
+        let command = Command::Call { target_slot, method: method.into(), payload, handles, is_urgent: false };
+        exchange_request(harness, home, SessionRequest::Submit { credential, sequence, confirmed_event: 1, command });
+    };
+    submit_call(&mut harness, 2, ROOT_SLOT, "get_reference", &("target",));
+    for sequence in 3..110 {
+        // A new account's flow is not stopped yet.
+        let other_home = harness.create_account(&format!("sender-{sequence}"));
+        let sender = spawn_checker(&mut harness, other_home, 1).root;
+        let listener: Handle = harness.call(other_home, "lookup", &("alice/listener-0",)).unwrap();
+        assert_eq!(harness.call(sender, "send_messages", &(listener, 0, 1)), Ok(1u64));
+        submit_call(&mut harness, sequence, ROOT_SLOT + 1, "answer_request", &(target, 1, PADDING_BYTES));
+    }
+    let event_bytes = get_usage(&mut harness, home)["session_event_bytes"];
+    assert!((72 << 20..74 << 20).contains(&event_bytes), "{event_bytes}");
+}

@@ -1,0 +1,11 @@
+# Small calls let a session grow beyond its limit
+
+**Found by** an independent test of [handler-reply-stopped](handler-reply-stopped.md), which had introduced it.
+
+**Symptom.** A client that confirmed nothing, and received a tiny one-way call before each large reply, held 216 MiB of events instead of 72.
+
+**Cause.** Each call started the reserve anew at the size of all events, including the replies that had used it.
+
+**Fix.** Beyond the session's limit, a call adds only its own size.
+
+**Test.** `small_calls_do_not_renew_the_reserve_of_a_session`
