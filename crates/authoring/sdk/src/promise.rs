@@ -21,7 +21,8 @@ impl<'a> Response<'a> {
     #[inline(always)]
     pub(crate) fn new(input: Input<'a>) -> Self {
         let is_cleanup = input.header.kind == InputKind::Cleanup as u32;
-        let status_code = if is_cleanup { Status::TurnFailed as u32 } else { input.header.status };
+        // This vat's turn has failed. `TurnFailed` would wrongly say that the callee's turn was undone.
+        let status_code = if is_cleanup { Status::Application as u32 } else { input.header.status };
         Self { status_code, decoder: Decoder::new(input.payload, input.handles) }
     }
 
