@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use super::drain::DrainPolicy;
 use super::lifecycle::{check_is_started, create_deleted_refusal, create_suspended_refusal};
 use crate::batch_limits::MAX_TURN_EFFECT_BYTES;
+use crate::vats::execution::exported_slots::ExportedSlots;
 use crate::vats::execution::trigger::{Trigger, Turn};
 use crate::vats::residency::eviction::ModuleCharge;
 use crate::vats::scheduling::dispatch::Dispatcher;
@@ -43,6 +44,7 @@ pub struct Transfer {
     pub messages: Vec<Message>,
     /// What those answers, the dropped references and the cancelled timers add to the batch of the switch.
     pub effect_bytes: u64,
+    pub exported_slots: ExportedSlots,
     chunk_count: u64,
     _module_charge: ModuleCharge,
 }
@@ -152,6 +154,7 @@ impl Dispatcher<'_, '_> {
             heap,
             messages: Vec::new(),
             effect_bytes: 0,
+            exported_slots: ExportedSlots::default(),
             chunk_count: 0,
             _module_charge: charge,
         }));
@@ -179,9 +182,10 @@ impl Dispatcher<'_, '_> {
     pub fn finish_export(&mut self, chunk_index: u64, result: Result<(), String>) -> Result<(), StateError> {
         let chunk = self.context.runtime.effects.state_chunk.take();
         match result.and_then(|()| chunk.ok_or_else(|| "the old code did not call WriteState".to_owned())) {
-            Ok((chunk, is_last)) => {
-                self.run_turn(&Turn::new(Trigger::Import { chunk_index, chunk: chunk.into(), is_last }))
-            }
+            Ok((mut chunk, is_last)) => match self.update_exported_slots(chunk_index, &mut chunk) {
+                Ok(()) => self.run_turn(&Turn::new(Trigger::Import { chunk_index, chunk: chunk.into(), is_last })),
+                Err(cause) => self.abort_transfer("export", chunk_index, &cause),
+            },
             Err(cause) => self.abort_transfer("export", chunk_index, &cause),
         }
     }

@@ -1,7 +1,7 @@
 //! Translates between a guest's handles and references, and implements the syscalls on one handle.
 
 use bytes::Bytes;
-use kenvat_protocol::abi::{Handle, MAX_METHOD_BYTES, MAX_RESTRICTION_METHODS};
+use kenvat_protocol::abi::{Handle, InputKind, MAX_METHOD_BYTES, MAX_RESTRICTION_METHODS};
 use kenvat_protocol::message::{Message, ObjectReference, Reference, ReplyTarget};
 use kenvat_protocol::{AccountId, Role, Status, VatId};
 use kenvat_sandbox::Guest;
@@ -16,6 +16,11 @@ use crate::vats::state::vat::is_system_contract;
 /// In a right to reply that system contracts hold or pass between them, stands for the account that caused the operation.
 /// They answer as that account.
 pub(super) const IMPLIED_ACCOUNT: AccountId = SYSTEM_ACCOUNT;
+
+pub fn create_abandoned_reply(vat: VatId, account: AccountId, target: ReplyTarget) -> Message {
+    let text = Bytes::from_static(b"the right to reply was dropped without a reply");
+    Message::new_reply(vat, account, target, Status::Abandoned, text)
+}
 
 impl TurnHost<'_> {
     /// Gives the vat the references of the input.
@@ -109,10 +114,21 @@ impl TurnHost<'_> {
     }
 
     pub(super) fn drop_handle(&mut self, handle: [u64; 2], guest: &mut Guest) -> SyscallResult {
-        if let Reference::Reply(target) = self.resolve_handle(handle)? {
+        let ([kind, name], reference) = (handle, self.resolve_handle(handle)?);
+        if matches!(reference, Reference::Reply(_)) {
             guest.charge_fuel(MESSAGE_FUEL)?;
-            let text = Bytes::from_static(b"the right to reply was dropped without a reply");
-            self.effects.messages.push(Message::new_reply(self.vat, self.account, target, Status::Abandoned, text));
+        }
+        // The kernel itself imports the state of an escrow.
+        let has_import =
+            self.input.kind == InputKind::Export && !self.input.is_trial() && self.vat.role() != Some(Role::Escrow);
+        if has_import && kind == Handle::SLOT {
+            let dropped_slots = &mut self.effects.dropped_slots;
+            check_condition(!dropped_slots.contains_key(&name), Status::InvalidReference)?;
+            dropped_slots.insert(name, (dropped_slots.len(), self.account));
+            return Ok(0);
+        }
+        if let Reference::Reply(target) = reference {
+            self.effects.messages.push(create_abandoned_reply(self.vat, self.account, target));
         }
         self.free_slot(handle);
         Ok(0)

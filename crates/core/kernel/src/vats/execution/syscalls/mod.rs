@@ -15,6 +15,7 @@ use kenvat_sandbox::{Guest, Host, TurnFailure};
 use rand::RngCore;
 use rand_chacha::ChaCha12Rng;
 
+pub use self::handles::create_abandoned_reply;
 use super::input::Input;
 use crate::batch_limits::{MAX_TURN_EFFECT_BYTES, MESSAGE_OVERHEAD_BYTES};
 use crate::overlay::StateOverlay;
@@ -36,7 +37,7 @@ const LOG_FUEL: u64 = 10_000;
 const RANDOM_BYTE_FUEL: u64 = 8;
 
 /// The stored size of a timer or a c-list slot.
-const ENTRY_BYTES: u64 = 48;
+pub const ENTRY_BYTES: u64 = 48;
 
 /// What a turn has requested. It is applied only if the turn succeeds.
 #[derive(Default)]
@@ -57,6 +58,9 @@ pub struct TurnEffects {
     pub record_reservation: Option<(AccountId, u64)>,
     /// The chunk of an `Export` turn, and whether it is the last.
     pub state_chunk: Option<(Vec<u8>, bool)>,
+    /// The slots that an `Export` turn has dropped, each with its sequence and its charged account. They are freed after the
+    /// turn, unless the state names them.
+    pub dropped_slots: BTreeMap<u64, (usize, AccountId)>,
     /// The result of a trial `Export` turn, which outlasts the failure that ends that turn.
     pub trial_outcome: Option<TrialOutcome>,
     /// The status with which the contract has rejected its call. It outlasts the failure too.
@@ -110,6 +114,7 @@ impl TurnEffects {
         self.records.clear();
         self.record_reservation = None;
         self.state_chunk = None;
+        self.dropped_slots.clear();
     }
 }
 
@@ -221,9 +226,7 @@ impl TurnHost<'_> {
             Syscall::SetTimer if self.input.kind == InputKind::Import => {
                 self.update_timer(guest.read_words(arguments)?, true, guest)
             }
-            Syscall::Send | Syscall::Reply | Syscall::SetTimer | Syscall::Attenuate if is_upgrading => {
-                Err(Status::Forbidden.into())
-            }
+            Syscall::Send | Syscall::Reply | Syscall::SetTimer if is_upgrading => Err(Status::Forbidden.into()),
             Syscall::ReserveRecords | Syscall::WriteRecord if is_upgrading => Err(Status::Forbidden.into()),
             Syscall::ReadInput => self.read_input(guest.read_words(arguments)?, guest),
             Syscall::Send => self.send_call(guest.read_words(arguments)?, guest),
@@ -353,7 +356,7 @@ pub fn create_disk_failure(quota: &str) -> TurnFailure {
     TurnFailure::Postponed(format!("a disk is nearly full, which lowers the quota {quota}"))
 }
 
-fn get_restriction_bytes(object: &ObjectReference) -> u64 {
+pub fn get_restriction_bytes(object: &ObjectReference) -> u64 {
     let methods = object.restriction.iter().flat_map(|restriction| restriction.methods.iter().flatten());
     methods.map(|name| name.len() as u64).sum()
 }
