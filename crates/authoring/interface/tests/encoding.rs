@@ -126,3 +126,10 @@ fn claimed_lengths_and_depth_cost_nothing() {
     let nested_arrays = [vec![0x81; 1_000_000], vec![0]].concat();
     assert_eq!(Decoder::new(&nested_arrays, &mut []).skip_value(), Ok(false));
 }
+
+/// See `journal/some-becomes-none.md`.
+#[test]
+#[should_panic(expected = "a message has lost a `Some`")]
+fn known_issue_message_encodes_some_null_as_none() {
+    assert_eq!(convert_value(&Some(())), Ok(Some(())), "a message has lost a `Some`");
+}
