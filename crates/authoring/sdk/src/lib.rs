@@ -32,6 +32,7 @@ mod agent;
 #[cfg(any(target_arch = "wasm32", test))]
 mod allocator;
 mod call_id;
+mod cleanup;
 mod context;
 mod contract;
 mod forwarder;

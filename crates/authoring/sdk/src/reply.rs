@@ -8,6 +8,7 @@ use core::task::Poll;
 
 use kenvat_abi::{Handle, InputKind, Syscall};
 
+use crate::cleanup::{REPLY_SLOT_FLAG, try_defer_slot};
 use crate::syscall::{self, check_result, get_address, invoke_syscall};
 use crate::{Decode, Decoder, Encode, EncodeAs, Encoder, Error, Result, Status, input};
 
@@ -152,7 +153,7 @@ fn send_error(handle: &mut Handle, error: Error) {
 }
 
 #[inline(never)]
-fn send_message(handle: Handle, status: Status, message: &[u8]) {
+pub(crate) fn send_message(handle: Handle, status: Status, message: &[u8]) {
     if invoke_reply(handle, status, message, &[]) < 0 {
         syscall::drop_handle(handle);
     }
@@ -162,6 +163,9 @@ fn send_message(handle: Handle, status: Status, message: &[u8]) {
 #[cold]
 #[inline(never)]
 fn abandon_call(handle: Handle) {
+    if try_defer_slot(handle.value | REPLY_SLOT_FLAG) {
+        return;
+    }
     if input::get_header().kind == InputKind::Cleanup as u32 {
         input::inspect_payload(|failure| send_message(handle, Status::TurnFailed, failure));
     } else {

@@ -5,6 +5,7 @@ use core::mem::MaybeUninit;
 
 use kenvat_abi::{Handle, MAX_READ_RECORD_COUNT, MAX_RECORD_BYTES, OverloadCause, Status, Syscall};
 
+use crate::cleanup::try_defer_slot;
 use crate::{Error, Result};
 
 #[cfg(target_arch = "wasm32")]
@@ -100,6 +101,9 @@ fn create_refusal(result: i64, action: &str) -> Error {
 pub fn drop_handle(handle: Handle) {
     #[inline(never)]
     fn drop_slot(slot: u64) {
+        if try_defer_slot(slot) {
+            return;
+        }
         // A right to reply that was sent in a payload has already left its slot, so the result is ignored.
         invoke_syscall(Syscall::Drop, &[Handle::SLOT, slot]);
     }

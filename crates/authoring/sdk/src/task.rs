@@ -84,6 +84,12 @@ pub fn spawn(future: impl Future<Output = ()> + 'static) {
     schedule_task(insert_task(Box::pin(future)), get_header().kind != InputKind::Cleanup as u32);
 }
 
+/// Starts a task in a later turn of its own.
+pub fn spawn_delayed(future: impl Future<Output = ()> + 'static) {
+    EXECUTOR.delayed_tasks.borrow_mut().push_back(insert_task(Box::pin(future)));
+    EXECUTOR.run_hook.set(Some(poll_ready_tasks));
+}
+
 fn insert_task(task: Task) -> TaskId {
     let mut tasks = EXECUTOR.tasks.borrow_mut();
     let mut task_id = EXECUTOR.last_task.get().wrapping_add(1);

@@ -10,6 +10,7 @@ use core::task::{Context, Poll, Waker};
 use kenvat_abi::InputKind;
 
 use crate::call_id::encode_waiter_id;
+use crate::cleanup::drop_failed_task;
 use crate::id_epoch::adopt_id_epoch;
 use crate::input::Input;
 use crate::local::VatLocal;
@@ -48,7 +49,7 @@ impl<T: DecodeOwned> ResultSink for RefCell<Queue<T>> {
     fn accept_input(&self, index: u32, input: Input<'_>) {
         let Queue { id_count, task, .. } = *self.borrow();
         let is_cleanup = input.header.kind == InputKind::Cleanup as u32;
-        if index >= id_count || is_cleanup && task.is_some_and(task::drop_task) {
+        if index >= id_count || is_cleanup && task.is_some_and(drop_failed_task) {
             return;
         }
         let result = Response::new(input).decode();

@@ -1,8 +1,10 @@
 //! How much a contract's turn may compute, and how much of that it may spend on syscalls (journal/long-turns.md).
 
 use kenvat_protocol::AccountId;
+use kenvat_protocol::abi::{InputKind, Syscall};
 use kenvat_sandbox::{Guest, Host, TurnFailure, TurnLimits};
 
+use super::syscalls::TurnHost;
 use crate::quotas::DEFAULT_TURN_FUEL;
 use crate::vats::scheduling::dispatch::Dispatcher;
 
@@ -37,16 +39,31 @@ impl Dispatcher<'_, '_> {
 }
 
 /// Fails a turn whose syscalls use more than `max_fuel` in all.
-pub struct SyscallMeter<'a> {
-    pub host: &'a mut dyn Host,
+///
+/// `Cleanup` and `Export` turns drop tasks, which hold what many turns have acquired. Their syscalls that free a slot or a timer are
+/// therefore exempt. What the vat holds and `MAX_TURN_EFFECT_BYTES` bound those.
+pub struct SyscallMeter<'a, 'b> {
+    pub host: &'a mut TurnHost<'b>,
     pub max_fuel: u64,
     pub fuel_used: u64,
 }
 
-impl Host for SyscallMeter<'_> {
+impl SyscallMeter<'_, '_> {
+    fn count_held_resources(&self) -> u64 {
+        self.host.clist.weight() + self.host.timer_count - self.host.effects.dropped_slots.len() as u64
+    }
+}
+
+impl Host for SyscallMeter<'_, '_> {
     fn handle_syscall(&mut self, operation: u32, arguments: u32, guest: &mut Guest<'_>) -> Result<i64, TurnFailure> {
-        let initial_fuel = guest.get_remaining_fuel();
+        let (initial_fuel, initial_count) = (guest.get_remaining_fuel(), self.count_held_resources());
         let result = self.host.handle_syscall(operation, arguments, guest)?;
+        if matches!(self.host.input.kind, InputKind::Cleanup | InputKind::Export)
+            && matches!(Syscall::from_code(operation), Some(Syscall::Drop | Syscall::Reply | Syscall::CancelTimer))
+            && self.count_held_resources() < initial_count
+        {
+            return Ok(result);
+        }
         self.fuel_used += initial_fuel - guest.get_remaining_fuel();
         if self.fuel_used > self.max_fuel {
             return Err(TurnFailure::Aborted(format!("turn exceeded max_fuel {} for syscalls", self.max_fuel)));
