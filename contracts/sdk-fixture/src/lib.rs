@@ -3,6 +3,8 @@
 
 extern crate alloc;
 
+mod probe;
+
 use alloc::string::String;
 use alloc::vec::Vec;
 use core::sync::atomic::{AtomicBool, Ordering};
@@ -15,6 +17,8 @@ use kenvat::{
     Attestation, CallSet, Contract, Data, Decode, Decoder, Encode, Exported, Forwarder, NoArguments, Reference, Reply,
 };
 use kenvat::{Response, Result, Shared, StateReader, StateWriter, Upgrade, ensure, format_error};
+
+use crate::probe::{Probe, export_probe, import_probe};
 
 #[kenvat::interface]
 trait Account {
@@ -81,6 +85,7 @@ impl Link {
 struct Fixture {
     total: u64,
     ring: Option<Exported<Link>>,
+    probe: Option<Exported<Probe>>,
     policy_requests: Vec<(PolicyRequest, Reply)>,
 }
 
@@ -168,6 +173,10 @@ impl Fixture {
         let last = (1..link_count).fold(first.clone(), |next, index| Exported::new(Link { index, next: Some(next) }));
         first.borrow_mut().next = Some(last.clone());
         self.ring.insert(last).clone()
+    }
+
+    pub fn create_probe(&mut self) -> Exported<Probe> {
+        self.probe.insert(Exported::new(Probe::default())).clone()
     }
 
     pub fn create_forwarder(&self, target: Reference) -> Exported<Forwarder> {
@@ -282,7 +291,7 @@ impl Contract for Fixture {
     fn start((total,): Self::Arguments) -> Result<Self> {
         let total = total.unwrap_or(0);
         ensure!(total < 1000, "total {total} is too large");
-        Ok(Self { total, ring: None, policy_requests: Vec::new() })
+        Ok(Self { total, ring: None, probe: None, policy_requests: Vec::new() })
     }
 
     fn handle_relayed_reply(&mut self, response: Response<'_>, reply: Reply) {
@@ -299,6 +308,9 @@ impl Upgrade for Fixture {
         if self.ring.is_some() {
             writer.write_objects::<Link>().await;
         }
+        if let Some(probe) = &self.probe {
+            export_probe(probe.take(), writer).await;
+        }
     }
 
     async fn import_state(reader: &mut StateReader) -> Result<Self> {
@@ -308,6 +320,10 @@ impl Upgrade for Fixture {
         ensure!(fixture.total != UNIMPORTABLE_TOTAL, "cannot import total {UNIMPORTABLE_TOTAL}");
         if fixture.ring.is_some() {
             reader.read_objects::<Link>().await?;
+        }
+        if let Some(probe) = &fixture.probe {
+            let state = import_probe(reader).await?;
+            probe.replace(state);
         }
         if fixture.total == FAILING_TASK_TOTAL {
             kenvat::spawn(async { panic!("the import's first task has failed") });

@@ -28,5 +28,6 @@ mod relay;
 mod revocation;
 mod scale;
 mod sdk;
+mod sdk_edge_cases;
 mod settlement;
 mod upgrade;

@@ -1,0 +1,194 @@
+//! An object whose tasks wake each other or hold many handles, and whose state shares and consumes references.
+
+use alloc::rc::Rc;
+use alloc::string::String;
+use alloc::vec::Vec;
+use core::future::poll_fn;
+use core::mem;
+use core::task::{Poll, Waker};
+use core::time::Duration;
+
+use kenvat::{Decode, Decoder, Encode, Encoder, Reference, Reply, Result, Shared, StateReader, StateWriter};
+
+use crate::AccountRef;
+
+const DELAY: Duration = Duration::from_secs(1);
+
+#[derive(Debug, Encode, Decode)]
+struct Marker;
+
+#[derive(Debug, Default, Encode, Decode)]
+struct Options {
+    marker: Option<Marker>,
+    nested: Vec<Option<Option<()>>>,
+}
+
+#[derive(Default)]
+pub struct Probe {
+    is_locked: bool,
+    wakers: Vec<Waker>,
+    quotients: Vec<u64>,
+    options: Options,
+    shared_targets: Vec<Rc<AccountRef>>,
+    owned_targets: Vec<AccountRef>,
+    replies: Vec<Reply<u64>>,
+}
+
+struct LockGuard(Shared<Probe>);
+
+impl Drop for LockGuard {
+    fn drop(&mut self) {
+        self.0.borrow_mut().set_locked(false);
+    }
+}
+
+async fn acquire_lock(this: &Shared<Probe>) -> LockGuard {
+    poll_fn(|context| {
+        let mut probe = this.borrow_mut();
+        if mem::replace(&mut probe.is_locked, true) {
+            probe.wakers.push(context.waker().clone());
+            return Poll::Pending;
+        }
+        Poll::Ready(LockGuard(this.clone()))
+    })
+    .await
+}
+
+struct UndecodableResult;
+
+impl Decode<'_> for UndecodableResult {
+    fn decode(_: &mut Decoder<'_>) -> Result<Self> {
+        panic!("the decoder has failed")
+    }
+}
+
+#[kenvat::object]
+impl Probe {
+    pub fn set_locked(&mut self, is_locked: bool) {
+        self.is_locked = is_locked;
+        self.wakers.drain(..).for_each(Waker::wake);
+    }
+
+    /// Acquires the lock, divides 100 by `divisor`, and holds the lock for `delay_ms`.
+    pub async fn divide_with_lock(this: Shared<Self>, divisor: u64, delay_ms: Option<u64>) -> Result<u64> {
+        let _guard = acquire_lock(&this).await;
+        this.borrow_mut().quotients.push(100 / divisor);
+        if let Some(delay_ms) = delay_ms {
+            kenvat::sleep(Duration::from_millis(delay_ms)).await?;
+        }
+        Ok(100 / divisor)
+    }
+
+    pub async fn panic_with_lock(this: Shared<Self>) -> Result {
+        let _guard = acquire_lock(&this).await;
+        kenvat::sleep(DELAY).await?;
+        panic!("the holder of the lock has failed")
+    }
+
+    pub fn list_quotients(&self) -> Vec<u64> {
+        self.quotients.clone()
+    }
+
+    pub async fn add_before_timeout(_this: Shared<Self>, target: AccountRef, is_started: bool) -> Result<String> {
+        let result = match is_started {
+            true => kenvat::with_timeout(DELAY, target.add(1).start()?).await,
+            false => kenvat::with_timeout(DELAY, target.add(1)).await,
+        };
+        Ok(alloc::format!("{:?}", result.map(drop).map_err(|error| error.status())))
+    }
+
+    pub async fn sleep_until_timeout(_this: Shared<Self>) -> Result<bool> {
+        Ok(kenvat::with_timeout(DELAY, kenvat::sleep(DELAY)).await?.is_some())
+    }
+
+    pub async fn add_with_failing_decoder(_this: Shared<Self>, target: Reference) -> Result<String> {
+        let promise = target.create_request::<_, UndecodableResult>("add", (1,)).start()?;
+        kenvat::sleep(DELAY).await?;
+        Ok(alloc::format!("{:?}", promise.await.map(drop).map_err(|error| error.status())))
+    }
+
+    pub fn set_options(&mut self) {
+        self.options = Options { marker: Some(Marker), nested: [None, Some(None), Some(Some(()))].into() };
+    }
+
+    pub fn format_options(&self) -> String {
+        alloc::format!("{:?}", self.options)
+    }
+
+    pub fn share_target(&mut self, target: AccountRef, owner_count: usize) {
+        self.shared_targets.extend(core::iter::repeat_n(Rc::new(target), owner_count));
+    }
+
+    pub fn store_target(&mut self, target: AccountRef) {
+        self.owned_targets.push(target);
+    }
+
+    /// Adds 1 to the last stored target, and drops that reference.
+    pub fn pop_target(&mut self, reply: &mut Reply<u64>) -> Result {
+        let target = self.owned_targets.pop().map(Rc::new).or_else(|| self.shared_targets.pop());
+        target.ok_or("no target is stored")?.add(1).forward(reply)
+    }
+
+    pub fn store_reply(&mut self, reply: &mut Reply<u64>) {
+        self.replies.push(reply.take());
+    }
+
+    /// Holds the stored replies for `delay_ms`, and then answers them.
+    pub async fn answer_replies(this: Shared<Self>, delay_ms: u64) -> Result {
+        let mut replies = mem::take(&mut this.borrow_mut().replies);
+        kenvat::sleep(Duration::from_millis(delay_ms)).await?;
+        replies.iter_mut().for_each(|reply| reply.send_value(7));
+        Ok(())
+    }
+
+    /// Clones `target` 1,000 times in each of `turn_count` turns, and drops all clones in the last.
+    pub async fn clone_references(_this: Shared<Self>, target: Reference, turn_count: u32) -> Result {
+        let mut references = Vec::new();
+        for _ in 0..turn_count {
+            references.push(Vec::from_iter((0..1000).map(|_| target.clone())));
+            kenvat::sleep(Duration::ZERO).await?;
+        }
+        Ok(())
+    }
+}
+
+/// The object's own record is empty, because [`export_probe`] writes its state.
+impl Encode for Probe {
+    fn encode(&self, encoder: &mut Encoder<'_>) {
+        encoder.write_null();
+    }
+}
+
+impl Decode<'_> for Probe {
+    fn decode(decoder: &mut Decoder<'_>) -> Result<Self> {
+        decoder.read().map(|()| Self::default())
+    }
+}
+
+pub async fn export_probe(probe: Probe, writer: &mut StateWriter) {
+    writer.write_objects::<Probe>().await;
+    writer.write_record(&probe.options).await;
+    writer.write_sequence(probe.shared_targets.iter().map(|target| &**target)).await;
+    mem::forget(probe.shared_targets);
+    writer.write_sequence(probe.owned_targets).await;
+    writer.write_sequence(probe.replies).await;
+}
+
+pub async fn import_probe(reader: &mut StateReader) -> Result<Probe> {
+    reader.read_objects::<Probe>().await?;
+    let mut probe = Probe { options: reader.read_record().await?, ..Probe::default() };
+    while let Some(target) = reader.read_element().await? {
+        probe.shared_targets.push(Rc::new(target));
+    }
+    while let Some(target) = reader.read_element().await? {
+        probe.owned_targets.push(target);
+    }
+    while let Some(reply) = reader.read_element().await? {
+        probe.replies.push(reply);
+    }
+    // Exercises `clone` during an upgrade.
+    if let [target] = &mut probe.owned_targets[..] {
+        *target = AccountRef(target.0.clone());
+    }
+    Ok(probe)
+}

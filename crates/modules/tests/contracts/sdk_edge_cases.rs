@@ -1,0 +1,164 @@
+//! Refused timeouts, failures of woken and large tasks, and state whose export shares or consumes references.
+
+use std::time::Duration;
+
+use kenvat_harness::{DrainOptions, PendingCall};
+use kenvat_interface::{Handle, NoArguments, Result, Status};
+
+use crate::market::{FIXTURE, Market, assert_error};
+
+struct Setup {
+    market: Market,
+    control: Handle,
+    probe: Handle,
+    /// The root of another fixture.
+    target: Handle,
+}
+
+fn create_probe() -> Setup {
+    let mut market = Market::default();
+    let (vat, target) = (market.spawn_fixture(), market.spawn_fixture().root);
+    Setup { probe: market.query(vat.root, "create_probe"), market, control: vat.control, target }
+}
+
+fn store_replies(market: &mut Market, probe: Handle, count: usize) -> Vec<PendingCall> {
+    let calls = Vec::from_iter((0..count).map(|_| market.start_call(probe, "store_reply", &NoArguments)));
+    market.run_until_idle();
+    calls
+}
+
+#[test]
+fn refused_timeout_reports_no_effect_only_if_nothing_was_sent() {
+    let Setup { mut market, probe, target, .. } = create_probe();
+    market.set_quota("alice", "max_timers", 1);
+    market.start_call(probe, "answer_replies", &(1_000_000,));
+    for (is_started, expected_text) in [(false, "Err(QuotaExceeded)"), (true, "Err(Application)")] {
+        assert_eq!(market.call(probe, "add_before_timeout", &(target, is_started)), Ok(expected_text.to_owned()));
+        assert_eq!(market.call(target, "add", &(0,)), Ok(u64::from(is_started)));
+    }
+}
+
+#[test]
+fn sleep_finishes_before_a_timeout_with_the_same_deadline() {
+    let Setup { mut market, probe, .. } = create_probe();
+    assert!(market.query::<bool>(probe, "sleep_until_timeout"));
+}
+
+#[test]
+fn failed_reply_turn_is_not_reported_as_a_failure_of_the_callee() {
+    let Setup { mut market, probe, target, .. } = create_probe();
+    assert_eq!(market.call(probe, "add_with_failing_decoder", &(target,)), Ok("Err(Application)".to_owned()));
+    assert_eq!(market.call(target, "add", &(0,)), Ok(1));
+}
+
+#[test]
+fn upgrade_gives_each_copy_of_a_shared_reference_a_slot() -> Result {
+    let Setup { mut market, control, probe, target } = create_probe();
+    // The copies span several chunks.
+    market.call::<()>(probe, "share_target", &(target, 1200))?;
+    market.set_quota("alice", "max_references", 1000);
+    assert_error(market.upgrade_vat(control, FIXTURE), Status::TurnFailed, "max_references 1000");
+    market.set_quota("alice", "max_references", 2000);
+    market.upgrade_vat(control, FIXTURE)?;
+    market.crash_all_shards();
+    (1..=1200).for_each(|total| assert_eq!(market.query::<u64>(probe, "pop_target"), total));
+    Ok(())
+}
+
+#[test]
+fn upgrade_keeps_references_and_replies_that_the_export_consumes() -> Result {
+    for target_count in [600, 1] {
+        let Setup { mut market, control, probe, target } = create_probe();
+        (0..target_count).try_for_each(|_| market.call(probe, "store_target", &(target,)))?;
+        let calls = store_replies(&mut market, probe, 600);
+        market.upgrade_vat(control, FIXTURE)?;
+        market.crash_all_shards();
+        (1..=target_count).for_each(|total| assert_eq!(market.query::<u64>(probe, "pop_target"), total));
+        market.call::<()>(probe, "answer_replies", &(0,))?;
+        calls.into_iter().for_each(|call| assert_eq!(market.wait_for_reply(call), Ok(7)));
+    }
+    Ok(())
+}
+
+#[test]
+fn upgrade_keeps_options_whose_value_is_null() -> Result {
+    let Setup { mut market, control, probe, .. } = create_probe();
+    market.query::<()>(probe, "set_options");
+    let expected_text: String = market.query(probe, "format_options");
+    market.upgrade_vat(control, FIXTURE)?;
+    assert_eq!(market.query::<String>(probe, "format_options"), expected_text);
+    Ok(())
+}
+
+#[test]
+fn panic_of_a_woken_task_fails_only_that_task() {
+    for waking_method in ["divide_with_lock", "panic_with_lock", "set_locked"] {
+        let Setup { mut market, probe, .. } = create_probe();
+        let first_call = match waking_method {
+            "divide_with_lock" => market.start_call(probe, waking_method, &(1, 1000)),
+            "panic_with_lock" => market.start_call(probe, waking_method, &NoArguments),
+            _ => market.start_call(probe, waking_method, &(true,)),
+        };
+        let calls = [2, 0, 4, 0, 5].map(|divisor| (divisor, market.start_call(probe, "divide_with_lock", &(divisor,))));
+        match waking_method {
+            "divide_with_lock" => assert_eq!(market.wait_for_reply(first_call), Ok(100)),
+            "panic_with_lock" => assert_error::<()>(market.wait_for_reply(first_call), Status::TurnFailed, "holder"),
+            _ => assert_eq!(market.call(probe, waking_method, &(false,)), Ok(())),
+        }
+        market.crash_all_shards();
+        for (divisor, call) in calls {
+            match 100_u64.checked_div(divisor) {
+                Some(quotient) => assert_eq!(market.wait_for_reply(call), Ok(quotient)),
+                None => assert_error::<u64>(market.wait_for_reply(call), Status::TurnFailed, "divide by zero"),
+            }
+        }
+        assert_eq!(market.call(probe, "divide_with_lock", &(10,)), Ok(10));
+        assert!(market.query::<Vec<u64>>(probe, "list_quotients").ends_with(&[50, 25, 20, 10]));
+    }
+}
+
+#[test]
+fn woken_tasks_run_in_the_turn_that_wakes_them() {
+    let Setup { mut market, probe, .. } = create_probe();
+    market.set_quota("alice", "max_timers", 1);
+    market.start_call(probe, "answer_replies", &(1_000_000,));
+    market.start_call(probe, "set_locked", &(true,));
+    _ = [2, 4].map(|divisor| market.start_call(probe, "divide_with_lock", &(divisor,)));
+    market.start_call(probe, "set_locked", &(false,));
+    assert_eq!(market.query::<Vec<u64>>(probe, "list_quotients"), [50, 25]);
+}
+
+#[test]
+fn failed_task_answers_more_callers_than_a_turn_can() {
+    let Setup { mut market, control, probe, .. } = create_probe();
+    let mut calls = store_replies(&mut market, probe, 2500);
+    calls.push(market.start_call(probe, "answer_replies", &(1,)));
+    calls.into_iter().for_each(|call| assert_error::<()>(market.wait_for_reply(call), Status::TurnFailed, "syscalls"));
+    assert_eq!(market.upgrade_vat(control, FIXTURE), Ok(()));
+}
+
+#[test]
+fn failed_task_frees_more_references_than_a_turn_can() {
+    // The second count also exceeds the limit on the effects of one turn.
+    for turn_count in [55, 600] {
+        let Setup { mut market, control, probe, target } = create_probe();
+        // The second call exceeds `max_references` if the first has leaked its references.
+        for _ in 0..2 {
+            let result = market.call::<()>(probe, "clone_references", &(target, turn_count));
+            assert_error(result, Status::TurnFailed, "syscalls");
+            let options = DrainOptions { timeout: Some(Duration::from_secs(60)), drop_tasks: false };
+            assert_eq!(market.upgrade_vat_with_options(control, FIXTURE, options), Ok(()));
+        }
+    }
+}
+
+#[test]
+fn upgrade_drops_a_task_with_more_callers_than_a_turn_can_answer() -> Result {
+    let Setup { mut market, control, probe, .. } = create_probe();
+    let mut calls = store_replies(&mut market, probe, 2500);
+    calls.push(market.start_call(probe, "answer_replies", &(1_000_000,)));
+    market.run_until_idle();
+    market.upgrade_vat_with_options(control, FIXTURE, DrainOptions { timeout: None, drop_tasks: true })?;
+    calls.into_iter().for_each(|call| assert_error::<()>(market.wait_for_reply(call), Status::Abandoned, ""));
+    Ok(())
+}
