@@ -84,8 +84,8 @@ fn create_hash(index: u64) -> String {
 
 /// Returns a module of the largest size, with the largest interface.
 fn create_module(index: u8) -> ByteString {
-    let mut module = FIXTURE.to_vec();
-    for (name, content) in [("kenvat.interface", vec![b' '; 480 << 10]), ("padding", vec![index; 3400 << 10])] {
+    let (mut module, padding_bytes) = (FIXTURE.to_vec(), (3600 << 10) - FIXTURE.len());
+    for (name, content) in [("kenvat.interface", vec![b' '; 480 << 10]), ("padding", vec![index; padding_bytes])] {
         module.push(0);
         write_bytes(&mut module, &[&[name.len() as u8], name.as_bytes(), &content].concat());
     }
