@@ -7,6 +7,7 @@ omitted its first entries.
 
 **Cause.** The first did not look at the name's reference. The second kept the old vat's last index.
 
-**Fix.** The name is removed only if its vat is deleted. Each poll also asks for the last printed entry, and reads the whole log if that is missing.
+**Fix.** The name is removed only if its vat is deleted. Each poll also asks for the vat's id. A first version looked for the last printed entry instead, and an independent
+test showed that it repeated entries on a nearly full disk, where old ones outlast newer ones.
 
 **Tests.** `deletion_of_a_vat_keeps_its_former_name_for_another_object`, `followed_log_starts_again_when_its_name_gets_another_vat`

@@ -12,6 +12,7 @@ use crate::objects::{VatMethod, VatSelector};
 use crate::output::{Output, format_scalar};
 
 const GET_LOGS: VatMethod = VatMethod { by_owner: "get_logs", by_administrator: "get_vat_logs" };
+const DESCRIBE: VatMethod = VatMethod { by_owner: "describe", by_administrator: "describe_vat" };
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(clap::Args)]
@@ -27,11 +28,20 @@ pub struct Arguments {
 
 pub async fn run(Arguments { vat, follow, connection }: Arguments, output: Output) -> Result<()> {
     let print_logs = async |root: &Reference| {
-        let mut last_entry = Value::Null;
+        let (mut last_index, mut vat_id) = (Value::Null, Value::Null);
         loop {
-            for entry in read_entries_after(root, &vat, &last_entry).await? {
-                output.print_result(&entry, format_entry(&entry))?;
-                last_entry = entry;
+            let page = vat.call_method(root, &GET_LOGS, vec![last_index.clone()]).await?;
+            if follow && matches!(vat, VatSelector::Name(_)) {
+                // The name may have been given to another vat, whose indexes start again.
+                let current_vat_id = vat.call_method(root, &DESCRIBE, Vec::new()).await?["vat"].take();
+                if current_vat_id != vat_id {
+                    (last_index, vat_id) = (Value::Null, current_vat_id);
+                    continue;
+                }
+            }
+            for entry in page.as_array().context("get_logs returned no list")? {
+                output.print_result(entry, format_entry(entry))?;
+                last_index = entry["index"].clone();
             }
             if !follow {
                 return Ok(());
@@ -47,21 +57,6 @@ pub async fn run(Arguments { vat, follow, connection }: Arguments, output: Outpu
         }
     };
     connection.run_in_session(vat.authority(), print_until_interrupted).await
-}
-
-/// Returns the whole log if it lacks `last_entry`, because that has been displaced or `vat` now names another vat.
-async fn read_entries_after(root: &Reference, vat: &VatSelector, last_entry: &Value) -> Result<Vec<Value>> {
-    let read_entries = async |after_index: Option<u64>| -> Result<Vec<Value>> {
-        let page = vat.call_method(root, &GET_LOGS, vec![after_index.into()]).await?;
-        serde_json::from_value(page).context("get_logs returned no list")
-    };
-    let after_index = last_entry["index"].as_u64().and_then(|index| index.checked_sub(1));
-    let mut entries = read_entries(after_index).await?;
-    match after_index {
-        _ if entries.first() == Some(last_entry) => Ok(entries.split_off(1)),
-        Some(_) => read_entries(None).await,
-        None => Ok(entries),
-    }
 }
 
 fn format_entry(entry: &Value) -> String {
