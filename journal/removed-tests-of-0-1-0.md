@@ -28,6 +28,6 @@ e628566 changed three limits. Each old one contradicts a rule that protects othe
 
 | Test | Change | Rule |
 |---|---|---|
-| `replies_to_admitted_calls_do_not_fill_a_nearly_full_disk` | At least 5 MiB of events instead of 10 | Its token is for less than the whole account, and so gets half of the 10 MiB. |
+| `replies_to_admitted_calls_do_not_fill_a_nearly_full_disk` | At least 5 MiB of events instead of 10 | Its token is for less than the whole account, and so gets half of the 10 MiB. The upper bound on the state is halved too. |
 | `leader_without_a_quorum_holds_bounded_input` | 15 more requests of 1 MiB are dropped | One account gets half of the queue's 32 MiB. The range is as narrow. |
 | `every_deposit_reaches_a_listener_whose_session_is_full` | Fewer deposits succeed at first | A deposit is refused while the listener is full. The test repeats those, and checks the notifications of all 2,000. |

@@ -140,7 +140,7 @@ fn replies_to_admitted_calls_do_not_fill_a_nearly_full_disk() {
         let usage = get_usage(&mut harness, home);
         assert!(usage["session_event_bytes"] >= 5 << 20, "{usage:?}");
         // That includes the replies that are held for the session.
-        assert!(measure_settled_state(&mut harness).1 < 40 << 20, "{usage:?}");
+        assert!(measure_settled_state(&mut harness).1 < 20 << 20, "{usage:?}");
         assert_eq!(usage["queued_message_count"], 0);
         assert_every_admitted_call_is_answered(&mut harness, credential);
     }
