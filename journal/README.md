@@ -158,6 +158,7 @@ current figures.
 | [certificates-before-1975](certificates-before-1975.md) | A clock that was reset to 1970 ended a node's links |
 | [cgroup-ancestor-limit-ignored](cgroup-ancestor-limit-ignored.md) | A node ignored the memory limit of its cgroup's parent |
 | [channel-backlog-refuses-light-accounts](channel-backlog-refuses-light-accounts.md) | Floods in a channel got light accounts refused |
+| [cleanup-exceeds-syscall-fuel](cleanup-exceeds-syscall-fuel.md) | A task with 2,500 replies or 55,000 references could not be dropped |
 | [client-as-policy](client-as-policy.md) | A client's object as policy approved everything |
 | [clock-jump-forgets-keys](clock-jump-forgets-keys.md) | A step of the clocks erased idempotency keys and journal entries |
 | [clock-tie-at-start](clock-tie-at-start.md) | Two starting nodes with disagreeing clocks waited although other machines ran |
@@ -180,6 +181,7 @@ current figures.
 | [damaged-metadata-stops-node](damaged-metadata-stops-node.md) | Damaged file-system metadata stopped the node at every start |
 | [deferred-inbox-blocks-others](deferred-inbox-blocks-others.md) | A deferred inbox held up unrelated messages |
 | [delete-keeps-names](delete-keeps-names.md) | `vat delete` could not free the names of a deleted vat |
+| [deletion-frees-no-space](deletion-frees-no-space.md) | Deletions freed no disk space in a quiet cluster |
 | [deposit-overtakes-imported-calls](deposit-overtakes-imported-calls.md) | After an upgrade from 0.2.0, a deposit overtook its caller's waiting calls |
 | [detach-omits-confirmed-replies](detach-omits-confirmed-replies.md) | `detach` did not confirm single replies |
 | [dev-reset-erases-first](dev-reset-erases-first.md) | `dev --reset` erased the cluster before it could fail |
@@ -204,6 +206,7 @@ current figures.
 | [fenced-reply-hangs](fenced-reply-hangs.md) | `getReply` hung for a number that an earlier resume had skipped |
 | [floods-shrink-honest-share](floods-shrink-honest-share.md) | Floods shrank the share of a busy honest account |
 | [forwarder-drops-messages](forwarder-drops-messages.md) | A forwarder dropped accepted one-way calls |
+| [forwarders-deadlock-at-queue-quota](forwarders-deadlock-at-queue-quota.md) | Forwarders and their receiver on one shard deadlock at `max_queued_messages` (open) |
 | [forwarders-in-a-cycle-deadlock](forwarders-in-a-cycle-deadlock.md) | Contracts that forward one-way calls to each other deadlocked |
 | [freeze-consumes-key](freeze-consumes-key.md) | A freeze consumed the key of a waiting operation |
 | [freeze-overtakes-unfreeze-at-limit](freeze-overtakes-unfreeze-at-limit.md) | At the limit of waiting calls, a freeze overtook its caller's unfreeze |
@@ -223,6 +226,7 @@ current figures.
 | [idle-channel-blocks-backups](idle-channel-blocks-backups.md) | An idle channel that had lost state blocked every backup |
 | [import-task-waits-for-input](import-task-waits-for-input.md) | A task that `import_state` had spawned waited for the next input |
 | [import-with-many-tasks-fails](import-with-many-tasks-fails.md) | An upgrade whose import spawned thousands of tasks always failed |
+| [interrupted-first-dev](interrupted-first-dev.md) | An interrupted first `kenvat dev` left a directory that never started |
 | [invalid-amount-consumes-key](invalid-amount-consumes-key.md) | An amount of the wrong type consumed its key |
 | [issue-overtakes-treasury-debits](issue-overtakes-treasury-debits.md) | Under a policy, `issue` overtook earlier debits of the treasury |
 | [journal-reservation-takes-disk](journal-reservation-takes-disk.md) | One `enable_journal` made empty disks nearly full for good (partly open) |
@@ -294,8 +298,10 @@ current figures.
 | [recurring-id-replaces-partition](recurring-id-replaces-partition.md) | After a loss of state, a new ledger replaced an intact partition |
 | [refused-call-reply-not-retained](refused-call-reply-not-retained.md) | The TypeScript client confirmed the reply to a refused call despite `retainsReplies` |
 | [refused-call-shares-number](refused-call-shares-number.md) | A locally refused TypeScript call shared its number with the next |
+| [refused-timeout-sends-its-call](refused-timeout-sends-its-call.md) | `with_timeout` returned `QuotaExceeded` after it had sent its call |
 | [rejoin-copies-own-demotion](rejoin-copies-own-demotion.md) | A rejoin took the only copy of its own demotion |
 | [relay-deadlocks-at-quota](relay-deadlocks-at-quota.md) | A relayed one-way call waited for a quota that only later messages could free |
+| [reload-pauses-account](reload-pauses-account.md) | Each read of a large contract took 10 s on a worker over its memory budget |
 | [removed-node-stays-ready](removed-node-stays-ready.md) | A removed node stayed ready, and answered from its old map |
 | [removed-tests-of-0-1-0](removed-tests-of-0-1-0.md) | The successors of the tests that 0.2.0 removed |
 | [reopen-channels-hangs](reopen-channels-hangs.md) | `reopen-channels` hung, and a repeat never reset the partitions |
@@ -304,6 +310,7 @@ current figures.
 | [repeated-revocation-answers-early](repeated-revocation-answers-early.md) | A repeated `revoke_token` denied a token that still worked |
 | [replacement-exits-superseded](replacement-exits-superseded.md) | The replacement of a new node exited instead of the old process |
 | [reply-as-agent-strands-hold](reply-as-agent-strands-hold.md) | A right to reply as an offer's agent stranded its hold |
+| [reply-of-0-2-0-stays-stopped](reply-of-0-2-0-stays-stopped.md) | A reply that 0.2.0 had queued behind stopped calls still waited |
 | [reset-time-delays-cancel](reset-time-delays-cancel.md) | After `reset-time`, a cancel waited for an unavailable partition |
 | [reset-time-diverts-payout](reset-time-diverts-payout.md) | After wrong clocks, a revocation diverted the payouts of open offers |
 | [reset-time-revives-references](reset-time-revives-references.md) | `reset-time` revived expired references, and made offers end late |
@@ -340,6 +347,7 @@ current figures.
 | [second-restore-refuses-cursor](second-restore-refuses-cursor.md) | A second restore of one backup refused a journal's cursor |
 | [second-upgrade-not-excluded](second-upgrade-not-excluded.md) | An upgrade by hash during another upgrade was neither refused nor awaited |
 | [session-call-overtakes-replies](session-call-overtakes-replies.md) | A session's call overtook its own replies |
+| [session-limit-ratchets](session-limit-ratchets.md) | Small calls let a session grow beyond its limit |
 | [session-load-restarts](session-load-restarts.md) | A TypeScript session with a large backlog could not move to another node |
 | [session-reply-releases-deferred-calls](session-reply-releases-deferred-calls.md) | A session's reply made its waiting calls run on the old code |
 | [shard-forms-again-empty](shard-forms-again-empty.md) | A shard with a confirmed turn formed again, empty |
@@ -350,6 +358,7 @@ current figures.
 | [slow-start-of-a-burst](slow-start-of-a-burst.md) | The first second of a burst stays below its floor (open) |
 | [slow-store-upload-never-ends](slow-store-upload-never-ends.md) | A slow upload was abandoned every 30 s |
 | [snapshot-outrun-by-log](snapshot-outrun-by-log.md) | A large snapshot never caught up with the log |
+| [some-becomes-none](some-becomes-none.md) | `Some(None)` and `Some(())` became `None` |
 | [spilled-messages-starve](spilled-messages-starve.md) | Postponed senders starved an inbox's spilled messages |
 | [stale-audit-results](stale-audit-results.md) | Results from before a reset counted for the next audit |
 | [stalled-backup-mount-blocks-http](stalled-backup-mount-blocks-http.md) | A stalled backup location stopped all HTTP |
@@ -387,6 +396,7 @@ current figures.
 | [unrestored-shards-count-as-available](unrestored-shards-count-as-available.md) | `status` called shards available that ran no kernel |
 | [upgrade-by-hash-runs-old-code](upgrade-by-hash-runs-old-code.md) | Calls ran on the old code while an upgrade fetched its module |
 | [upgrade-fails-for-lost-partition](upgrade-fails-for-lost-partition.md) | `ledger upgrade` always failed once a ledger had lost a partition |
+| [upgrade-invalidates-references](upgrade-invalidates-references.md) | An upgrade left exported references invalid |
 | [upgrade-linked-objects](upgrade-linked-objects.md) | Objects that held each other could not be upgraded |
 | [upgrade-misses-old-tasks](upgrade-misses-old-tasks.md) | An upgrade can miss a task of the first SDK (open) |
 | [upgrade-module-memory](upgrade-module-memory.md) | The new modules of upgrades were outside the memory budget |
@@ -399,3 +409,4 @@ current figures.
 | [waiting-call-blocks-other-callers](waiting-call-blocks-other-callers.md) | A call that waited for one purse blocked the other callers of another |
 | [waiting-calls-block-their-forwarder](waiting-calls-block-their-forwarder.md) | The calls that waited for a forwarder blocked it |
 | [waiting-key-pays-twice](waiting-key-pays-twice.md) | A keyed payment that waited in a partition was made twice |
+| [woken-task-panic-hangs](woken-task-panic-hangs.md) | A panic in a task that another task woke hung both |
