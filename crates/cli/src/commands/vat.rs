@@ -163,7 +163,6 @@ async fn change_state(
     connection.run_in_session(Authority::Administrator, change_vats).await
 }
 
-/// Also frees the names that `kenvat deploy` took.
 /// Keeps `name` if it has been given to an object of a vat that still exists.
 async fn remove_name_of_deleted_vat(home: &Home, name: &str) -> Result<(), ClientError> {
     match home.describe(&home.get_reference(name).await?).await {
@@ -172,6 +171,7 @@ async fn remove_name_of_deleted_vat(home: &Home, name: &str) -> Result<(), Clien
     }
 }
 
+/// Also frees the names that `kenvat deploy` took.
 async fn delete_vat(root: &Reference, vat: &VatSelector) -> Result<()> {
     if let Err(error) = vat.call_method(root, &DELETE, Vec::new()).await {
         let is_deleted = error.downcast_ref().and_then(ClientError::status) == Some(Status::VatDeleted);

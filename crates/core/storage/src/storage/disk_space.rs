@@ -79,7 +79,9 @@ impl Storage {
     pub(super) fn request_merge(&mut self, owner: Owner, position: LogPosition, sampling: &Sampling) {
         // On a slow disk, the interval would otherwise have passed already, and no merge would get its turn.
         self.table_files.reclamation.last_sampling_time = self.now;
-        if self.find_replica(owner).is_none() {
+        // A snapshot keeps the inputs, so the merge would only add its output.
+        let has_snapshot = self.snapshots.values().any(|(snapshot_owner, ..)| *snapshot_owner == owner);
+        if has_snapshot || self.find_replica(owner).is_none() {
             return;
         }
         let min_obsolete_percent = self.table_files.reclamation.get_policy().min_obsolete_percent;

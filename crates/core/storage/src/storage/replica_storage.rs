@@ -138,6 +138,7 @@ impl ReplicaStorage for Storage {
         let (owner, position) = (Owner { shard, generation: replica.generation }, replica.applied);
         let snapshot = Snapshot::new(&replica.store);
         self.snapshots.insert(id, (owner, position, snapshot));
+        self.open_replica(shard).0.store.merge_request = None;
         Ok((id, position))
     }
 

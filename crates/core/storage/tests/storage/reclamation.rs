@@ -91,3 +91,19 @@ fn nearly_full_disk_rewrites_no_table_for_a_few_deletions() {
         [1, 0]
     );
 }
+
+#[test]
+fn deleted_values_are_not_merged_while_a_snapshot_holds_their_tables() {
+    let mut harness = Harness::new(0);
+    commit_operations(&mut harness, 0..1000, Operation::Put(&[7; 1000]));
+    harness.run_ticks(30);
+    let (snapshot, _) = harness.storage.open_snapshot(SHARD).unwrap();
+    commit_operations(&mut harness, 300..400, Operation::Delete);
+    harness.storage.set_disk_nearly_full(true);
+    let initial_bytes = sum_table_file_bytes(&harness);
+    harness.run_ticks(30);
+    let file_bytes = sum_table_file_bytes(&harness);
+    assert!(file_bytes <= initial_bytes, "the tables grew from {initial_bytes} to {file_bytes} bytes");
+    harness.storage.close_snapshot(snapshot);
+    assert_space_freed(&mut harness, 15, 90_000);
+}
