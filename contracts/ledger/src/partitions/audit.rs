@@ -19,7 +19,7 @@ use crate::LedgerState;
 use crate::audit::Totals;
 use crate::protocol::send_required;
 
-/// Further calls are answered at once, without a report.
+/// Further calls are answered at once, with an [`OverflowAnswer`].
 const MAX_WAITING_CALL_COUNT: usize = 256;
 /// One turn scans at most as much as this many calls of an ordinary ledger's `audit`.
 const MAX_SCAN_STEP_COUNT: usize = 8;
@@ -68,6 +68,15 @@ pub struct AuditRun {
     totals: Totals,
     /// Each with the run that it expects.
     waiting_calls: Vec<(u64, Reply<Audit>)>,
+    /// The steps that all partitions have finished. Absent up to version 4 of the state.
+    step_count: Option<u64>,
+}
+
+/// An [`Audit`] without a report, for a call that has awaited no step. Its caller can tell progress only by `step_count`.
+#[derive(Encode)]
+struct OverflowAnswer {
+    run: u64,
+    step_count: u64,
 }
 
 impl LedgerState {
@@ -143,8 +152,12 @@ impl LedgerState {
         let state = &mut self.partition.audit_run;
         let run = run.unwrap_or(self.audit.completed_run_count + 1 + u64::from(state.is_started));
         let audit = self.audit.get_progress(run);
-        if audit.report.is_some() || state.waiting_calls.len() >= MAX_WAITING_CALL_COUNT {
+        if audit.report.is_some() {
             return reply.send_value(audit);
+        }
+        if state.waiting_calls.len() >= MAX_WAITING_CALL_COUNT {
+            let answer = OverflowAnswer { run, step_count: state.step_count.unwrap_or(0) };
+            return reply.take().cast::<OverflowAnswer>().send_value(answer);
         }
         state.waiting_calls.push((run, reply.take()));
         self.start_scan_step();
@@ -200,6 +213,7 @@ impl LedgerState {
         if state.awaited_count > 0 {
             return;
         }
+        *state.step_count.get_or_insert(0) += 1;
         match result {
             StepResult::Scanned(_) if mem::take(&mut state.has_incomplete_scan) => {}
             StepResult::Scanned(_) => return self.broadcast_step(AuditStep::Cut(self.partition.cut.number + 1)),

@@ -1,9 +1,11 @@
 //! Audits of all ledgers, through the command line and the HTTP API.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
-use kenvat_client::interface::{ItemRange, LedgerOptions, Supply};
+use kenvat_client::audit::audit_ledger_with_timeout;
+use kenvat_client::interface::{Audit, ItemRange, LedgerOptions, NoArguments, Supply};
 use kenvat_protocol::VatId;
 use serde_json::{Value, json};
 
@@ -104,6 +106,30 @@ async fn audit_reports_the_available_shards_and_names_the_others() -> Result<()>
         };
         assert_eq!(audit["ledgers"][index]["result"], expected_result);
     }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn audit_times_out_during_an_outage_while_the_ledger_has_no_room_for_its_calls() -> Result<()> {
+    let fixture = Fixture::start(5).await?;
+    let shards = fixture.wait_until_healthy()?;
+    let options = LedgerOptions::new("coin", Supply::Units(7)).with_partition_count(shards.len() as u32 - 1);
+    let ledger = fixture.home.create_ledger(&options).await?.root.get_ledger().await?.0;
+    assert!(audit_ledger_with_timeout(&ledger, Duration::MAX).await?.is_balanced);
+    let required_shards = [1, fixture.home.0.vat().shard().0 as usize, ledger.vat().shard().0 as usize];
+    let stops_only_other_shards = |nodes: &[usize; 2]| {
+        let is_lost = |shard: usize| nodes.iter().all(|node| shards[shard].list_nodes().contains(node));
+        !required_shards.into_iter().any(is_lost)
+    };
+    let mut pairs =
+        shards[1..].iter().flat_map(|shard| shard.followers.iter().map(|&follower| [shard.leader, follower]));
+    let nodes = pairs.find(stops_only_other_shards).context("each outage includes a required shard")?;
+    nodes.into_iter().try_for_each(|node| fixture.cluster.kill_node(node))?;
+    let _calls = Vec::from_iter((0..256).map(|_| ledger.call_typed::<Audit>("audit", &NoArguments)));
+    assert_eq!(ledger.call_typed::<Audit>("audit", &NoArguments).await?.report, None);
+    let audit = audit_ledger_with_timeout(&ledger, Duration::from_secs(3));
+    let result = tokio::time::timeout(Duration::from_secs(60), audit).await.context("the audit does not end")?;
+    assert!(result.is_err_and(|error| error.to_string().contains("made no progress")));
     Ok(())
 }
 

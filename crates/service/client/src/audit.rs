@@ -8,12 +8,12 @@ use std::time::Duration;
 
 use futures_util::future::{BoxFuture, Shared, join_all};
 use futures_util::{FutureExt, Stream, StreamExt, stream};
-use kenvat_interface::{Audit, AuditReport};
+use kenvat_interface::{AuditReport, Decode};
 use kenvat_protocol::{Role, ShardId, Status, VatId};
 use parking_lot::Mutex;
 use serde::Serialize;
 use serde_json::{Value, json};
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::json::convert_integer;
 use crate::objects::{Administration, Auditor, LedgerEntry};
@@ -23,6 +23,16 @@ const CONCURRENT_AUDIT_COUNT: usize = 64;
 const MAX_CONCURRENT_AUDIT_STEP_COUNT: usize = 64;
 /// How long a shard or a ledger may leave one call unanswered. A failover takes about a second.
 pub const ANSWER_TIMEOUT: Duration = Duration::from_secs(8);
+const STALLED_AUDIT_POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+/// A [`kenvat_interface::Audit`], with the field that a partitioned ledger adds if the call has awaited no step.
+#[derive(Decode)]
+#[value(crate = kenvat_interface, extensible)]
+struct AuditAnswer {
+    run: u64,
+    report: Option<AuditReport>,
+    step_count: Option<u64>,
+}
 
 /// The outcome of auditing one ledger.
 #[derive(Clone, Debug)]
@@ -127,14 +137,25 @@ pub async fn list_ledgers(administration: &Administration) -> Result<Vec<LedgerE
 pub async fn audit_ledger_with_timeout(ledger: &Reference, step_timeout: Duration) -> Result<AuditReport, ClientError> {
     let create_error =
         |_| ClientError::Unavailable { reason: format!("the audit made no progress within {step_timeout:?}") };
-    let start_step = |run: Option<u64>| ledger.call_typed::<Audit>("audit", &(run,));
+    let start_step = |run: Option<u64>| ledger.call_typed::<AuditAnswer>("audit", &(run,));
     let mut steps = VecDeque::from([start_step(None)]);
+    let (mut progress_time, mut last_step_count) = (Instant::now(), None);
     let mut report = loop {
+        let get_remaining_time = || step_timeout.saturating_sub(progress_time.elapsed());
         let step = steps.pop_front().expect("each unfinished step starts another");
-        let Audit { run, report } = timeout(step_timeout, step).await.map_err(create_error)??;
+        let AuditAnswer { run, report, step_count } =
+            timeout(get_remaining_time(), step).await.map_err(create_error)??;
         if let Some(report) = report {
             break report;
         }
+        if step_count.is_some() && step_count == last_step_count {
+            if steps.is_empty() {
+                timeout(get_remaining_time(), sleep(STALLED_AUDIT_POLL_INTERVAL)).await.map_err(create_error)?;
+                steps.push_back(start_step(Some(run)));
+            }
+            continue;
+        }
+        (progress_time, last_step_count) = (Instant::now(), step_count);
         // Any call advances the scan, so the window doubles in each round trip.
         steps.extend((steps.len()..MAX_CONCURRENT_AUDIT_STEP_COUNT).take(2).map(|_| start_step(Some(run))));
     };
