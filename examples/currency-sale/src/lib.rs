@@ -8,11 +8,12 @@ use std::time::Duration;
 use kenvat::rights::{Agent, CloseReason, Offer, OfferId, PurseRef, fill_offer};
 use kenvat::{Contract, Reply, Result, Role, Shared, ensure};
 
-/// Keeps the waiting requests from filling the heap.
+/// Keeps the waiting requests from filling the heap. Purchases and price queries each have this limit.
 const MAX_REQUEST_COUNT: usize = 16_384;
 
 enum Request {
-    Purchase(OfferId),
+    /// With the buyer's account.
+    Purchase(OfferId, u64),
     Price(u64, Reply<u64>),
 }
 
@@ -26,6 +27,9 @@ struct Stock {
     requests: VecDeque<Request>,
     /// The offers of `requests` that are still open.
     waiting_offers: BTreeMap<OfferId, Offer>,
+    /// The purchases in `requests`.
+    purchase_count: usize,
+    purchase_count_by_account: BTreeMap<u64, usize>,
 }
 
 impl Stock {
@@ -33,14 +37,38 @@ impl Stock {
         unit_count <= self.remaining_units || self.pending_units == 0
     }
 
-    fn check_capacity(&self) -> Result {
-        ensure!(self.requests.len() < MAX_REQUEST_COUNT, Overloaded, "too many requests are waiting");
+    fn push_query(&mut self, unit_count: u64, reply: &mut Reply<u64>) -> Result {
+        ensure!(self.requests.len() - self.purchase_count < MAX_REQUEST_COUNT, Overloaded, "too many queries are waiting");
+        self.requests.push_back(Request::Price(unit_count, reply.take()));
         Ok(())
+    }
+
+    /// An account gets at most half of the capacity that the others leave.
+    fn push_purchase(&mut self, offer: Offer) {
+        let own_count = self.purchase_count_by_account.get(&offer.account).copied().unwrap_or(0);
+        if self.purchase_count + own_count >= MAX_REQUEST_COUNT {
+            return offer.reject("too many purchases are waiting");
+        }
+        self.purchase_count += 1;
+        self.purchase_count_by_account.insert(offer.account, own_count + 1);
+        self.requests.push_back(Request::Purchase(offer.id, offer.account));
+        self.waiting_offers.insert(offer.id, offer);
+    }
+
+    fn pop_request(&mut self) -> Option<Request> {
+        let request = self.requests.pop_front()?;
+        if let Request::Purchase(_, account) = request {
+            self.purchase_count -= 1;
+            if let Some(own_count @ 2..) = self.purchase_count_by_account.remove(&account) {
+                self.purchase_count_by_account.insert(account, own_count - 1);
+            }
+        }
+        Some(request)
     }
 
     fn can_answer_first(&self) -> bool {
         self.requests.front().is_some_and(|request| match request {
-            Request::Purchase(id) => {
+            Request::Purchase(id, _) => {
                 self.waiting_offers.get(id).is_none_or(|offer| self.can_answer(offer.want.count()))
             }
             Request::Price(unit_count, _) => self.can_answer(*unit_count),
@@ -77,8 +105,7 @@ impl CurrencySale {
         if self.stock.borrow().can_answer(unit_count) {
             reply.send_value(self.compute_price(unit_count)?);
         } else {
-            self.stock.borrow().check_capacity()?;
-            self.stock.borrow_mut().requests.push_back(Request::Price(unit_count, reply.take()));
+            self.stock.borrow_mut().push_query(unit_count, reply)?;
         }
         Ok(())
     }
@@ -96,7 +123,7 @@ impl CurrencySale {
 
     fn answer_first_request(&self) {
         if self.stock.borrow().can_answer_first() {
-            let request = self.stock.borrow_mut().requests.pop_front();
+            let request = self.stock.borrow_mut().pop_request();
             request.into_iter().for_each(|request| self.answer_request(request));
         }
     }
@@ -104,7 +131,7 @@ impl CurrencySale {
     fn answer_request(&self, request: Request) {
         match request {
             Request::Price(unit_count, mut reply) => reply.send_result(self.compute_price(unit_count)),
-            Request::Purchase(offer_id) => {
+            Request::Purchase(offer_id, _) => {
                 let Some(offer) = self.stock.borrow_mut().waiting_offers.remove(&offer_id) else { return };
                 self.start_purchase(offer);
             }
@@ -147,11 +174,7 @@ impl Agent for CurrencySale {
         if must_wait && offer.give.items().len() + offer.want.items().len() > 0 {
             return offer.reject("`give` and `want` must be numbers of units");
         }
-        if let Err(error) = self.stock.borrow().check_capacity() {
-            return offer.reject(error.message());
-        }
-        self.stock.borrow_mut().requests.push_back(Request::Purchase(offer.id));
-        self.stock.borrow_mut().waiting_offers.insert(offer.id, offer);
+        self.stock.borrow_mut().push_purchase(offer);
         self.answer_first_request();
     }
 

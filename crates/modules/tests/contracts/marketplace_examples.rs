@@ -434,3 +434,28 @@ fn waiting_offers_do_not_fill_the_heap_of_a_sale() -> Result {
     }
     Ok(())
 }
+
+#[test]
+fn waiting_price_queries_do_not_get_a_purchase_of_currency_rejected() -> Result {
+    let mut market = Market::default();
+    let (money, policy) = (market.open_ledger(UNITS).treasury, market.spawn_fixture().root);
+    let (stock, home) = (market.open_ledger_with_policy(UNITS, Some(policy)).treasury, market.home);
+    let seller = market.spawn(home, CURRENCY_SALE, &(stock, money, 1, 10))?.root;
+    // The policy holds this purchase, so the queries wait.
+    market.make_offer(money, seller, stock, create_terms(1, 1));
+    market.run_until_idle();
+    let mut last_query = None;
+    for _ in 0..17 {
+        let session = crate::ledgers::quotas::open_token_session(&mut market, seller)?;
+        (0..1000).for_each(|_| last_query = Some(market.start_call(session, "get_price", &(10,))));
+        market.run_until_idle();
+    }
+    assert_error(market.wait_for_reply::<u64>(last_query.unwrap()), Status::Application, "are waiting");
+    let purchase = market.make_offer(money, seller, stock, create_terms(1, 1));
+    for index in 0..2 {
+        market.advance_time(Duration::from_secs(1));
+        market.call::<()>(policy, "answer_policy_request", &(index, None::<&str>))?;
+    }
+    assert_eq!(market.wait_for_receipt(purchase)?.reason, None);
+    Ok(())
+}

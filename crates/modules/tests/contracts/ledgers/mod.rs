@@ -6,7 +6,7 @@ mod lost_turns;
 mod mixed_versions;
 mod outages;
 mod payees;
-mod quotas;
+pub mod quotas;
 mod reports;
 
 use kenvat_interface::Handle;
