@@ -9,3 +9,5 @@
 **Fix.** It also ends the earlier waiting calls with that key that its facet may cancel. It examines the oldest 256, which bounds its turn.
 
 **Test.** `cancel_ends_the_waiting_duplicates_of_its_offer`.
+
+**What remains.** A 257th duplicate still opens. `known_issue_cancel_ends_only_256_waiting_duplicates_of_its_offer` is expected to fail.

@@ -7,9 +7,9 @@ The same caller's `set_frozen(true)` succeeded, but the ledger ended up unfrozen
 
 **Cause.** An urgent call that finds no room runs at once, so that it is never refused. The earlier one ran later.
 
-**Fix.** A change of the whole ledger that follows a waiting one of its caller waits too, in an overdraft of the allowance. Cancels still run at
+**Fix.** A change of the whole ledger that follows a waiting one of its caller waits too, outside the allowance, which an independent test showed that other accounts can shrink. Cancels still run at
 once, because no earlier call can undo one.
 
-**Test.** `freeze_at_the_limit_of_waiting_calls_follows_its_callers_unfreeze`.
+**Test.** `freeze_at_the_limit_of_waiting_calls_follows_its_callers_unfreeze`, `waiting_calls_of_other_accounts_do_not_get_a_freeze_refused`.
 
-**Cost.** Such a call gets `QuotaExceeded` once the overdraft, a weight of 16,384, is used, or all accounts have filled three quarters of the capacity.
+**Cost.** Such a call gets `QuotaExceeded` once the capacity is full, and so is a further weight of 16,384 that only such calls can use.

@@ -1,30 +1,26 @@
-# A policy's issue overtook its own debits and reads of the treasury
+# A policy's issue overtakes its own debits and reads of the treasury (open)
 
 **Found by** random pipelines whose calls all succeed in call order.
 
-**Symptom.** A policy paid from the treasury and then issued. If the treasury did not cover both, the earlier payment failed for lack of
-funds. A waiting `get_balance` of the treasury also saw the later `issue`. No units were lost.
+**Symptom.** A policy pays from the treasury and then issues. If the treasury does not cover both, the earlier payment fails for lack of
+funds. A waiting `get_balance` of the treasury also sees the later `issue`. No units are lost.
 
-**Cause.** A policy's covered `issue` waited for no approval, because `approve` may await it.
+**Cause.** As in 0.2.0, a policy's covered `issue` waits for no approval, because `approve` may await it. The ledger cannot tell whether it does.
 
-**Fix.** The ledger sums the policy's waiting debits of the treasury, and indexes their items. An `issue` that could change one of those, or a waiting read,
-now follows them, and the policy's reads of its destination follow the `issue`. The waits that could block a policy of 0.2.0 whose calls all
-succeeded end after a tenth of `policy_timeout_us`: behind a read, behind the policy's own payment into the treasury, and that of the destination's reads.
+**Failed fix.** The ledger summed the policy's waiting debits of the treasury. An `issue` that could change one followed it, and one that could change a
+read waited for up to a tenth of `policy_timeout_us`. An independent test found three regressions, and the fix was undone:
 
-Correcting a waiting read by the amount that had overtaken it was rejected: if the payee returns the units first, the result exceeds the supply.
+- `approve` awaited an `issue` for another caller's payment, behind which the policy had an unfunded debit. That payment, which succeeds in 0.2.0, timed out.
+- Issues keep their order, so each delayed one delayed the next. After one read, every payment took 3 s for as long as traffic lasted.
+- An `issue` whose delay ended during a transfer to another partition waited without a limit. Its payment timed out, and the `issue` then ran.
 
-**Tests.** `issue_of_the_policy_follows_its_transfer_if_the_treasury_does_not_cover_both`,
-`issue_of_the_policy_follows_only_its_withdrawal_of_the_same_item_also_through_an_upgrade`,
-`debits_and_reads_of_the_treasury_by_the_policy_have_the_results_of_call_order`.
-`verdict_can_await_an_issue_that_follows_a_read_or_an_unfunded_debit_of_the_treasury` and
-`random_calls_of_the_policy_and_of_others_are_all_answered_after_slow_verdicts` guard against deadlocks.
+A wait without a limit can block a verdict, and one with a limit still reorders behind a slow verdict. Correcting a waiting read by the amount that
+had overtaken it was rejected too: if the payee returns the units first, the result exceeds the supply.
 
-**Cost.** If the verdict on the policy's own debit of the treasury awaits an `issue`, and the treasury does not cover both, the debit times out
-where it lacked funds. A verdict that awaits one of the other calls takes 3 s longer by default. The exported state has three more kinds of call.
+**Tests.** `known_issue_issue_of_the_policy_overtakes_its_transfer_from_the_treasury` is expected to fail.
+`covered_issue_of_the_policy_waits_for_none_of_its_calls_behind_another_callers_payment` guards against those waits.
 
-## What remains
-
-A slower verdict lets the `issue` overtake in the cases with a time limit.
+## Related cases
 
 The policy's read overtakes its waiting payment into that purse, and its payment overtakes its waiting debit. The ledger cannot order these. An `approve` that
 reads the destination, or that tops up the source, works in 0.2.0, and sends the same messages as such a pipeline until it is answered.

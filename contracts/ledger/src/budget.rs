@@ -139,7 +139,7 @@ impl Budget {
         check_limits(caller, [&self.get_usage(caller.account), &self.total_usage], pool, weight)
     }
 
-    /// Like [`Self::reserve_usage`], for a result or a call that should not be refused. It may exceed the allowance by a 64th of the
+    /// Like [`Self::reserve_usage`], for a result that cannot be refused. It may exceed the allowance by a 64th of the
     /// capacity, while the part that is reserved for small accounts is unused.
     pub fn reserve_overdraft(&mut self, caller: Caller, pool: Pool, weight: u32) -> Result {
         let capacity = pool.get_capacity();
@@ -147,6 +147,17 @@ impl Budget {
             [self.get_usage(caller.account), self.total_usage].map(|usage| usage.0[pool as usize] + weight);
         let limit = (get_allowance(capacity, total_usage) >> u32::from(caller.is_delegated)) + capacity / 64;
         if usage > limit || total_usage > capacity / 4 * 3 {
+            return self.reserve_usage(caller, pool, weight);
+        }
+        self.add_usage(caller.account, pool, weight);
+        Ok(())
+    }
+
+    /// Like [`Self::reserve_usage`], for a call of the mint that changes the whole ledger. It has no allowance, and may exceed the
+    /// capacity by a 64th, which no other call can use.
+    pub fn reserve_ledger_change(&mut self, caller: Caller, pool: Pool, weight: u32) -> Result {
+        let capacity = pool.get_capacity();
+        if self.total_usage.0[pool as usize] + weight > capacity + capacity / 64 {
             return self.reserve_usage(caller, pool, weight);
         }
         self.add_usage(caller.account, pool, weight);

@@ -75,9 +75,9 @@ impl LedgerState {
         let (mut scope, mut sender) = (self.create_scope(&operation), get_sender_vat());
         if Some(sender) == self.get_policy_vat() && scope.balance.is_some() {
             // The policy may read a purse to decide on a transfer, even its own, for which other calls of that purse wait.
-            (scope.kind, sender) = match &operation {
+            (scope.kind, sender) = match operation {
                 Operation::ReadBalance(..) => (CallKind::Pull, ANY_SENDER),
-                Operation::Issue(transfer, ..) => (self.classify_policy_issue(sender, &transfer.amount), sender),
+                Operation::Issue(..) => (CallKind::PolicyIssue, sender),
                 _ => (CallKind::Pull, sender),
             };
         }
@@ -163,8 +163,6 @@ impl LedgerState {
     /// The timer of an operation that awaits the policy is its deadline. Any other wakes its operation.
     pub fn handle_operation_timer(&mut self, operation_id: u64) {
         if self.pending.operations.get(operation_id).is_some_and(|pending| pending.deadline_us.is_none()) {
-            self.end_issue_delay(operation_id);
-            self.detach_operation(operation_id);
             return self.handle_policy_reply(operation_id, Ok(()));
         }
         let timeout_us = self.get_policy_timeout_us();

@@ -161,7 +161,7 @@ impl Recovery for LedgerState {
     }
 
     /// The mint hands out the treasury and an auditor facet, so those are revoked with it. It must not fail for lack of epochs,
-    /// so the treasury can enter the one after [`MAX_EPOCH`], which no reference has.
+    /// so the treasury can cycle through those after [`MAX_EPOCH`], which no reference has.
     fn revoke_mint(&mut self) -> Result<MintRef> {
         self.check_owner(TREASURY, "ledger")?;
         self.start_epoch(TREASURY);
@@ -191,11 +191,14 @@ impl LedgerState {
     }
 
     fn start_epoch(&mut self, purse: PurseId) {
-        let epoch = self.revocations.get_epoch(purse).min(MAX_EPOCH);
+        let epoch = self.revocations.get_epoch(purse);
+        let next_epoch = epoch.checked_add(1).unwrap_or(MAX_EPOCH + 1);
         self.revocations
             .by_purse
-            .insert(purse, Revocation { epoch: epoch + 1, last_operation_id: self.pending.last_id });
-        self.revocations.end_times.get_or_insert_with(get_epoch_key(purse, epoch), RecordedTime::read_clocks);
+            .insert(purse, Revocation { epoch: next_epoch, last_operation_id: self.pending.last_id });
+        self.revocations
+            .end_times
+            .get_or_insert_with(get_epoch_key(purse, epoch.min(MAX_EPOCH)), RecordedTime::read_clocks);
         self.pending.wake_revoked_operation(purse, self.pending.last_id);
         self.pending.schedule_drain();
         self.schedule_deposit_failures(purse);

@@ -139,8 +139,11 @@ impl LedgerState {
     }
 
     fn find_revoked_deposit(&self, purse: PurseId) -> Option<u64> {
-        let keys = ((purse, 0), 0)..((purse, self.revocations.get_epoch(purse)), 0);
-        self.partition.remote_calls.open_deposits.range(keys).next().map(|&(_, call_id)| call_id)
+        let (epoch, deposits) = (self.revocations.get_epoch(purse), &self.partition.remote_calls.open_deposits);
+        // The treasury's epoch can wrap around. No call has the id `u64::MAX`.
+        let other_epochs =
+            [((purse, 0), 0)..((purse, epoch), 0), ((purse, epoch), u64::MAX)..((purse, Epoch::MAX), u64::MAX)];
+        other_epochs.into_iter().find_map(|keys| deposits.range(keys).next()).map(|&(_, call_id)| call_id)
     }
 
     pub fn schedule_deposit_failures(&self, purse: PurseId) {

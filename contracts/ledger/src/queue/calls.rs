@@ -167,7 +167,7 @@ impl LedgerState {
         let overdue_us = get_steady_time_us() + MAX_URGENT_DELAY_US;
         let call = StoredCall::take_from(call);
         let operation = Operation::Call(DeferredCall { call, requirement, overdue_us, is_cancelled: false });
-        let reserve_weight = if follows_change { Budget::reserve_overdraft } else { Budget::reserve_usage };
+        let reserve_weight = if follows_change { Budget::reserve_ledger_change } else { Budget::reserve_usage };
         match reserve_weight(&mut self.budget, caller, Pool::DeferredCalls, operation.get_weight()) {
             Ok(()) if has_deadline => {
                 set_required_timer(operation_id, estimate_deadline_us(overdue_us));

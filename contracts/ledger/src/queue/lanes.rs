@@ -65,28 +65,11 @@ pub enum CallKind {
     FacetDeposit(Epoch),
     /// The cancel of an offer, or the `close` of a spending facet.
     Cancel,
-    /// An `issue` by the policy that could change the result of its earlier debit or read of the treasury. It waits like any
-    /// pull, and the policy's reads of its destination wait for it. Its timer makes it a [`Self::OrderedIssue`] if the field
-    /// is true, and otherwise a [`Self::PolicyIssue`].
-    DelayedIssue(bool),
-    /// An `issue` by the policy that waits like any pull.
-    OrderedIssue,
-    /// A read by the policy that waits for no verdict, because that verdict may await it.
-    OvertakingRead,
 }
 
 impl CallKind {
     pub fn is_pull(self) -> bool {
-        matches!(self, Self::Pull | Self::OvertakingRead) || self.is_issue()
-    }
-
-    pub fn is_issue(self) -> bool {
-        matches!(self, Self::PolicyIssue | Self::DelayedIssue(_) | Self::OrderedIssue)
-    }
-
-    /// Returns whether the call is a pull that follows the earlier pulls of its purse.
-    pub fn is_ordered_pull(self) -> bool {
-        matches!(self, Self::Pull | Self::DelayedIssue(_) | Self::OrderedIssue)
+        matches!(self, Self::Pull | Self::PolicyIssue)
     }
 
     /// Returns whether the call must not depend on an unavailable partition.
@@ -178,11 +161,6 @@ impl Scope {
         Some((self.stage, self.balance?, if self.is_detached { DETACHED } else { ANY_SENDER }))
     }
 
-    /// Returns the destination of a [`CallKind::DelayedIssue`].
-    pub fn get_delayed_destination(&self) -> Option<PurseId> {
-        self.purses.1.filter(|_| matches!(self.kind, CallKind::DelayedIssue(_)))
-    }
-
     pub fn get_offer_lane(&self) -> Option<Lane> {
         Some((Stage::Offers, self.purses.0?, self.offer_key?))
     }
@@ -213,10 +191,6 @@ impl Scope {
 pub struct Lanes(BTreeSet<(Lane, u64)>);
 
 impl Lanes {
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
-
     pub fn insert_call(&mut self, lane: Lane, id: u64) {
         self.0.insert((lane, id));
     }

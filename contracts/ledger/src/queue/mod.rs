@@ -10,7 +10,6 @@
 
 mod calls;
 mod lanes;
-mod policy_calls;
 
 use alloc::collections::BTreeSet;
 use core::cmp::Reverse;
@@ -22,7 +21,6 @@ use kenvat::{Decode, Encode, Error, IdMap, Result, Shared, get_time_us};
 pub use self::calls::{DeferredCall, MAX_URGENT_DELAY_US};
 pub use self::lanes::{ALL_CALLS, ANY_SENDER, CallKind, LEDGER_CHANGES, Lane, Lock, PurseGroup, Scope, Stage};
 use self::lanes::{DETACHED, Lanes, Locks, URGENT_CALLS, get_key_lane};
-use self::policy_calls::PolicyCalls;
 use crate::budget::{Caller, Pool};
 use crate::facets::Access;
 use crate::operations::Operation;
@@ -74,9 +72,10 @@ pub struct PendingOperations {
     pulls: Lanes,
     /// The policy's detached debits, in its lane of their source.
     detached_debits: Lanes,
-    /// The policy's issues, in its lane of the treasury.
+    /// Each [`CallKind::PolicyIssue`], in the policy's lane of the treasury.
     issues: Lanes,
-    policy_calls: PolicyCalls,
+    /// The keyed calls of spending facets that may follow an urgent call, in that call's lane.
+    facet_repeats: Lanes,
     /// The entries of the balances' lanes that the code of 0.2.0 has queued without their sender, except for pulls.
     imported_calls: Lanes,
     /// The entries of the offers' lanes that make the offer.
@@ -94,14 +93,26 @@ impl PendingOperations {
     pub fn insert_operation(&mut self, operation_id: u64, pending: PendingOperation) {
         let scope = pending.scope.unwrap_or_default();
         self.join_lanes(operation_id, &scope);
-        self.policy_calls.update_indexes(operation_id, &pending, true);
         if let Some(lane) = scope.get_offer_lane().filter(|_| scope.balance.is_some()) {
             self.offers.insert_call(lane, operation_id);
         }
         if let Some(lane) = scope.get_balance_lane().filter(|_| scope.sender == ANY_SENDER && !scope.kind.is_pull()) {
             self.imported_calls.insert_call(lane, operation_id);
         }
+        if scope.key_id.is_some()
+            && matches!(&pending.operation, Operation::Call(call) if call.get_spending_facet().is_some())
+        {
+            self.facet_repeats.insert_call((scope.stage, URGENT_CALLS, scope.sender), operation_id);
+        }
         self.operations.insert(operation_id, pending);
+    }
+
+    /// The end of an urgent call wakes the oldest of `facet_repeats` in `lane`, and each wakes the next through this.
+    fn remove_facet_repeat(&mut self, lane: Lane, operation_id: u64) {
+        self.facet_repeats.remove_call(lane, operation_id);
+        if let Some(next_id) = self.facet_repeats.find_oldest(lane) {
+            self.wake_operation(next_id);
+        }
     }
 
     fn join_lanes(&mut self, operation_id: u64, scope: &Scope) {
@@ -116,7 +127,7 @@ impl PendingOperations {
             } else {
                 self.detached_debits.remove_call(lane, operation_id);
             }
-            if scope.kind.is_issue() {
+            if scope.kind == CallKind::PolicyIssue {
                 self.issues.insert_call(lane, operation_id);
             }
         }
@@ -140,7 +151,7 @@ impl PendingOperations {
     }
 
     pub fn wake_lane(&mut self, lane: Lane) {
-        let indexes = [&self.lanes, &self.pulls, &self.detached_debits, &self.issues, &self.policy_calls.reads];
+        let indexes = [&self.lanes, &self.pulls, &self.detached_debits, &self.issues, &self.facet_repeats];
         indexes.map(|lanes| lanes.find_oldest(lane)).into_iter().flatten().for_each(|id| self.wake_operation(id));
     }
 
@@ -253,20 +264,18 @@ impl LedgerState {
         if let Some(purse) = scope.balance {
             let counts = self.partition.in_flight.get(purse).copied().unwrap_or_default();
             let is_free_pull = scope.kind.is_pull() && counts.outgoing_count == 0;
-            let shared_lane = (scope.stage, purse, ANY_SENDER);
             skips_balance_lane |= is_free_pull;
-            if is_free_pull && scope.kind.is_ordered_pull() && !self.can_pull(operation_id, shared_lane) {
-                return true;
-            }
-            let is_policy_read = scope.kind.is_pull() && matches!(dependency, Dependency::Balance);
-            if is_policy_read && self.pending.policy_calls.delayed_issues.has_earlier_call(shared_lane, operation_id) {
+            if is_free_pull
+                && scope.kind == CallKind::Pull
+                && !self.can_pull(operation_id, (scope.stage, purse, ANY_SENDER))
+            {
                 return true;
             }
             let is_uncertain = || {
                 counts != Default::default() && !matches!(dependency, Dependency::None) && !self.is_covered(dependency)
             };
             let follows_call = || {
-                scope.kind.is_ordered_pull()
+                scope.kind == CallKind::Pull
                     && lanes.has_earlier_call((Stage::Partitions, purse, ANY_SENDER), operation_id)
             };
             if !is_free_pull && (follows_call() || is_uncertain()) {
@@ -322,41 +331,8 @@ impl LedgerState {
     }
 
     /// Returns [`Scope::is_detached`]. Without it, an outage would spread to every purse that a waiting caller names, and the
-    /// reads that a verdict awaits would wait for the calls that wait for it.
-    ///
-    /// An ordinary ledger has no such outages. There, this sets a timer for [`Self::detach_operation`] instead, unless the
-    /// operation is the policy's or follows a detached one.
-    fn update_detachment(&self, operation_id: u64, scope: &Scope, operation: &Operation, is_approved: bool) -> bool {
-        if !self.waits_for_other_purse(operation_id, scope, operation.get_dependency()) {
-            return false;
-        }
-        let PendingOperations { lanes, operations, .. } = &self.pending;
-        let is_detached = self.partitions.is_partitioned()
-            || scope.kind.is_pull()
-            || scope.is_detached
-            || scope
-                .iterate_awaited_lanes()
-                .filter_map(|lane| operations.get(lanes.find_predecessor(lane, operation_id)?)?.scope)
-                .any(|earlier_scope| earlier_scope.is_detached);
-        // Before the approval, the timer with this id is the policy's deadline.
-        if !is_detached && is_approved {
-            self.set_delay_timer(operation_id);
-        }
-        is_detached
-    }
-
-    /// Lets other callers overtake an operation, if it still waits for another purse.
-    pub fn detach_operation(&mut self, operation_id: u64) {
-        if let Some(pending) = self.pending.operations.get(operation_id)
-            && let Some(mut scope) = pending.scope.filter(|scope| !scope.is_detached)
-            && self.waits_for_other_purse(operation_id, &scope, pending.operation.get_dependency())
-        {
-            self.pending.toggle_detachment(operation_id, &mut scope);
-            self.pending.operations.get_mut(operation_id).expect("it was found").scope = Some(scope);
-        }
-    }
-
-    fn waits_for_other_purse(&self, operation_id: u64, scope: &Scope, dependency: Dependency<'_>) -> bool {
+    /// policy's reads would wait for its debits that wait for it.
+    fn must_detach(&self, operation_id: u64, scope: &Scope, dependency: Dependency<'_>) -> bool {
         let PendingOperations { lanes, operations, .. } = &self.pending;
         let is_in_other_lane = |id| {
             let earlier_scope = operations.get(id).and_then(|pending| pending.scope).unwrap_or_default();
@@ -368,7 +344,11 @@ impl LedgerState {
                 && (lanes.find_predecessor(lane, operation_id).is_some_and(is_in_other_lane)
                     || self.is_locked(lane, scope, dependency))
         };
-        scope.sender != ANY_SENDER && scope.balance.is_some() && scope.iterate_awaited_lanes().any(is_blocking)
+        let can_detach = self.partitions.is_partitioned() || scope.kind.is_pull();
+        can_detach
+            && scope.sender != ANY_SENDER
+            && scope.balance.is_some()
+            && scope.iterate_awaited_lanes().any(is_blocking)
     }
 
     /// Two purses can deposit from each other, and a policy can read a purse before it answers. The oldest pull therefore
@@ -381,12 +361,11 @@ impl LedgerState {
 
     /// Queues an operation whose weight is reserved, under the next id.
     pub fn push_pending(&mut self, caller: Caller, operation: Operation, mut scope: Scope, deadline_us: Option<u64>) {
-        scope.is_detached = self.update_detachment(self.pending.last_id + 1, &scope, &operation, deadline_us.is_none());
-        let (account, is_delegated) = (caller.account, caller.is_delegated.then_some(true));
+        scope.is_detached = self.must_detach(self.pending.last_id + 1, &scope, operation.get_dependency());
+        let (account, is_delegated, scope) = (caller.account, caller.is_delegated.then_some(true), Some(scope));
         self.pending.last_id += 1;
-        let pending = PendingOperation { account, operation, deadline_us, is_delegated, scope: Some(scope) };
+        let pending = PendingOperation { account, operation, deadline_us, is_delegated, scope };
         self.pending.insert_operation(self.pending.last_id, pending);
-        self.limit_policy_wait(self.pending.last_id, &scope);
     }
 
     /// Returns the pool in which `operation` counts while it waits. Only a wait for the policy is an offer's weight.
@@ -412,8 +391,10 @@ impl LedgerState {
             self.pending.imported_calls.remove_call(lane, operation_id);
             self.pending.wake_lane(lane);
         }
-        self.pending.policy_calls.update_indexes(operation_id, &pending, false);
-        for purse in scope.balance.into_iter().chain(scope.get_delayed_destination()) {
+        if scope.key_id.is_some() {
+            self.pending.remove_facet_repeat((scope.stage, URGENT_CALLS, scope.sender), operation_id);
+        }
+        if let Some(purse) = scope.balance {
             self.pending.wake_purse(purse);
         }
         for purse in scope.iterate_purses() {
@@ -454,6 +435,10 @@ impl LedgerState {
         let Some(mut scope) = self.pending.operations.get(operation_id).and_then(|pending| pending.scope) else {
             return false;
         };
+        let urgent_lane = (scope.stage, URGENT_CALLS, scope.sender);
+        if scope.key_id.is_some() && !self.pending.lanes.has_earlier_call(urgent_lane, operation_id) {
+            self.pending.remove_facet_repeat(urgent_lane, operation_id);
+        }
         let facet_lanes = scope.get_facet_lanes();
         let mut leave_lane = |lane| self.pending.try_leave_lane(lane, operation_id);
         scope.follows_change = scope.follows_change && !leave_lane((scope.stage, LEDGER_CHANGES, scope.sender));
@@ -461,9 +446,8 @@ impl LedgerState {
         for (is_follower, lane) in flags.into_iter().zip(facet_lanes) {
             *is_follower = *is_follower && !lane.is_some_and(&mut leave_lane);
         }
-        let PendingOperation { operation, deadline_us, .. } =
-            self.pending.operations.get(operation_id).expect("it was found");
-        if scope.is_detached != self.update_detachment(operation_id, &scope, operation, deadline_us.is_none()) {
+        let operation = &self.pending.operations.get(operation_id).expect("it was found").operation;
+        if scope.is_detached != self.must_detach(operation_id, &scope, operation.get_dependency()) {
             self.pending.toggle_detachment(operation_id, &mut scope);
         }
         self.pending.operations.get_mut(operation_id).expect("it was found").scope = Some(scope);
@@ -475,13 +459,10 @@ impl LedgerState {
             }
             return true;
         }
-        if let Operation::Call(call) = operation {
-            return call.is_cancelled
-                || self.can_answer_repeat(operation_id, &scope, call.get_object_id())
-                || self.is_overdue(operation_id, &scope, call);
-        }
-        self.break_read_cycle(operation_id, &scope);
-        false
+        let Operation::Call(call) = operation else { return false };
+        call.is_cancelled
+            || self.can_answer_repeat(operation_id, &scope, call.get_object_id())
+            || self.is_overdue(operation_id, &scope, call)
     }
 
     /// Executes the woken operations that wait for nothing any more, until it finds a call that is not decoded.

@@ -299,3 +299,34 @@ fn mint_can_be_revoked_after_the_last_revocation_of_the_treasury() -> Result {
     market.audit_ledger(ledger);
     Ok(())
 }
+
+#[test]
+fn revoked_mint_loses_its_waiting_redemption_after_the_last_revocation_of_the_treasury() -> Result {
+    let mut market = Market::default();
+    let (policy, home) = (market.spawn_fixture().root, market.home);
+    let ledger = market.open_partitioned_ledger(2, Some(policy));
+    let withdrawal = market.start_call(ledger.treasury, "withdraw", &(100, 1));
+    crate::policy::answer_request(&mut market, policy, 0, None);
+    let purse: Handle = market.wait_for_reply(withdrawal)?;
+    let mut mint = ledger.mint;
+    // The second redemption has epoch 65,535, after which the epoch wraps around.
+    for (request_index, batch_count, batch_size) in [(1, 128, 128), (2, 983, 50)] {
+        for _ in 0..batch_count {
+            for call in Vec::from_iter((0..batch_size).map(|_| market.start_call(home, "revoke_mint", &(ledger.mint,))))
+            {
+                mint = market.wait_for_reply(call)?;
+            }
+        }
+        market.start_call(purse, "transfer", &(purse, 1));
+        market.run_until_idle();
+        let redemption = market.start_call(mint, "redeem", &(purse, 90));
+        market.run_until_idle();
+        market.call::<Handle>(home, "revoke_mint", &(mint,))?;
+        market.run_until_idle();
+        assert_error(market.poll_reply::<()>(redemption).expect("it still waits"), Status::Retired, "revoked");
+        crate::policy::answer_request(&mut market, policy, request_index, None);
+        market.run_until_idle();
+        market.assert_balance(purse, 100);
+    }
+    Ok(())
+}

@@ -187,7 +187,8 @@ fn waiting_repeat_gets_its_outcome_although_its_destination_is_revoked() -> Resu
     market.advance_time(Duration::from_secs(1));
     assert_eq!(market.poll_reply::<()>(repeat), None);
     market.call::<Handle>(home, "revoke_purse", &(shop,))?;
-    market.wait_for_reply(repeat)
+    market.advance_time(Duration::from_millis(500));
+    market.poll_reply(repeat).expect("the repeat waits for the cancel")
 }
 
 #[test]
@@ -206,12 +207,13 @@ fn waiting_repeats_get_their_outcomes_although_the_treasury_is_revoked() -> Resu
         [market.start_call(facet, "transfer", &payment), market.start_call(ledger.mint, "redeem", &redemption)];
     let first_calls = ["issue", "redeem"].map(|method| market.start_call(ledger.mint, method, &(purse, 0)));
     market.advance_time(Duration::from_secs(1));
-    assert_eq!(market.poll_reply::<()>(repeats[0]), None);
+    assert_eq!(repeats.map(|repeat| market.poll_reply(repeat)), [None, Some(Ok(()))]);
     market.call::<Handle>(home, "revoke_purse", &(ledger.treasury,))?;
+    market.advance_time(Duration::from_millis(500));
     for call in first_calls {
-        assert_error(market.wait_for_reply::<()>(call), Status::Retired, "revoked");
+        assert_error(market.poll_reply::<()>(call).expect("the call still waits"), Status::Retired, "revoked");
     }
-    repeats.into_iter().try_for_each(|call| market.wait_for_reply(call))
+    market.poll_reply(repeats[0]).expect("the repeat waits for the cancel")
 }
 
 #[test]
@@ -495,16 +497,36 @@ fn close_of_a_spending_facet_does_not_depend_on_an_unavailable_partition() -> Re
 
 #[test]
 fn freeze_at_the_limit_of_waiting_calls_follows_its_callers_unfreeze() -> Result {
+    freeze_at_the_limit(0)
+}
+
+#[test]
+fn waiting_calls_of_other_accounts_do_not_get_a_freeze_refused() -> Result {
+    freeze_at_the_limit(2)
+}
+
+fn freeze_at_the_limit(other_account_count: usize) -> Result {
     let mut market = Market::default();
     let ledger = market.open_partitioned_ledger(4, None);
     let (partition, shard) = find_stoppable_partition(&mut market);
     let [purse, payee] = [0, partition].map(|partition| open_purse(&mut market, ledger, 10, partition));
+    let mut handles = vec![purse];
+    for index in 0..other_account_count {
+        let homes = (0..).map(|attempt| {
+            let home = market.create_account(&format!("other-{index}-{attempt}"));
+            (home, market.get_vat_id(home).shard())
+        });
+        let (home, _) = homes.take(16).find(|&(_, home_shard)| home_shard != shard).expect("no shard is available");
+        handles.push(market.share_reference(purse, home)?);
+    }
     market.cluster().stop_shard(shard);
     market.start_call(purse, "transfer", &(payee, 1));
     market.start_call(purse, "get_balance", &NoArguments);
     let unfreeze = market.start_call(ledger.mint, "set_frozen", &(false,));
     // The arguments of a waiting call are not checked yet, and add to its weight.
-    for padding_bytes in [100_000, 10_000, 1000, 100, 0] {
+    for (purse, padding_bytes) in
+        handles.into_iter().flat_map(|purse| [100_000, 10_000, 1000, 100, 0].map(|size| (purse, size)))
+    {
         let result = (0..200).find_map(|_| {
             let read = market.start_call(purse, "get_balance", &("x".repeat(padding_bytes),));
             market.advance_time(Duration::from_millis(10));
@@ -555,6 +577,25 @@ fn repeat_of_a_waiting_call_has_no_effect_after_a_long_outage() -> Result {
 }
 
 #[test]
+fn repeats_through_a_spending_facet_are_answered_once_their_callers_cancel_has_ended() -> Result {
+    let mut market = Market::default();
+    let ledger = market.open_partitioned_ledger(4, None);
+    let (partition, shard) = find_stoppable_partition(&mut market);
+    let [purse, payee] = [0, partition].map(|partition| open_purse(&mut market, ledger, 100, partition));
+    let facet = market.call(purse, "create_spending_facet", &(100,))?;
+    let arguments = (ledger.treasury, 20, NO_MEMO, "order");
+    market.call::<()>(facet, "transfer", &arguments)?;
+    market.cluster().stop_shard(shard);
+    block_purse(&mut market, purse, payee);
+    let first_call = market.start_call(facet, "transfer", &(ledger.treasury, 1, NO_MEMO, "other order"));
+    let repeats = [(); 100].map(|()| market.start_call(facet, "transfer", &arguments));
+    market.advance_time(Duration::from_secs(5));
+    repeats.into_iter().for_each(|repeat| assert_eq!(market.poll_reply(repeat), Some(Ok(()))));
+    assert_eq!(market.poll_reply::<()>(first_call), None);
+    Ok(())
+}
+
+#[test]
 fn key_outlasts_a_repeat_that_waits() -> Result {
     let mut market = Market::default();
     let ledger = market.open_partitioned_ledger(4, None);
@@ -566,13 +607,16 @@ fn key_outlasts_a_repeat_that_waits() -> Result {
     market.cluster().stop_shard(shard);
     market.start_call(purse, "transfer", &(payee, 0));
     market.start_call(purse, "get_balance", &NoArguments);
-    market.start_call(purse, "cancel_offer", &(1,));
-    market.start_call(purse, "get_balance", &NoArguments);
-    let repeat = market.start_call(facet, "transfer", &arguments);
-    market.advance_time(Duration::from_secs(200));
-    assert_eq!(market.poll_reply::<()>(repeat), None);
+    // Each repeat waits for a cancel, and the next arrives meanwhile, so one is waiting when the key would expire.
+    let repeats = [(); 100].map(|()| {
+        market.start_call(purse, "cancel_offer", &(1,));
+        let repeat = market.start_call(facet, "transfer", &arguments);
+        market.advance_time(Duration::from_secs(2));
+        assert_eq!(market.poll_reply::<()>(repeat), None);
+        repeat
+    });
     market.cluster().start_shard(shard);
-    market.wait_for_reply::<()>(repeat)?;
+    repeats.into_iter().try_for_each(|repeat| market.wait_for_reply::<()>(repeat))?;
     market.assert_balance(purse, 80);
     market.advance_time(Duration::from_secs(11));
     market.call::<()>(facet, "transfer", &arguments)?;
@@ -619,6 +663,16 @@ fn repeat_of_an_open_offer_does_not_wait_for_an_unavailable_partition() -> Resul
 
 #[test]
 fn cancel_ends_the_waiting_duplicates_of_its_offer() -> Result {
+    cancel_waiting_duplicates(3)
+}
+
+#[test]
+#[should_panic(expected = "a duplicate has opened after the cancel")]
+fn known_issue_cancel_ends_only_256_waiting_duplicates_of_its_offer() {
+    cancel_waiting_duplicates(257).unwrap();
+}
+
+fn cancel_waiting_duplicates(duplicate_count: usize) -> Result {
     for has_hold in [false, true] {
         let mut market = Market::default();
         let ledger = market.open_partitioned_ledger(4, None);
@@ -631,11 +685,11 @@ fn cancel_ends_the_waiting_duplicates_of_its_offer() -> Result {
         market.cluster().stop_shard(shard);
         market.start_call(purse, "transfer", &(payee, 1));
         market.start_call(purse, "get_balance", &NoArguments);
-        (0..3).for_each(|_| _ = market.start_call(purse, "make_offer", &arguments));
+        (0..duplicate_count).for_each(|_| _ = market.start_call(purse, "make_offer", &arguments));
         market.call::<()>(purse, "cancel_offer", &(7,))?;
         market.advance_time(Duration::from_secs(1));
         market.cluster().start_shard(shard);
-        market.assert_balance(purse, 9);
+        assert_eq!(market.query::<u64>(purse, "get_balance"), 9, "a duplicate has opened after the cancel");
         assert_eq!(market.audit_ledger(ledger).hold_count, 0);
     }
     Ok(())
