@@ -38,7 +38,11 @@ impl Stock {
     }
 
     fn push_query(&mut self, unit_count: u64, reply: &mut Reply<u64>) -> Result {
-        ensure!(self.requests.len() - self.purchase_count < MAX_REQUEST_COUNT, Overloaded, "too many queries are waiting");
+        ensure!(
+            self.requests.len() - self.purchase_count < MAX_REQUEST_COUNT,
+            Overloaded,
+            "too many queries are waiting"
+        );
         self.requests.push_back(Request::Price(unit_count, reply.take()));
         Ok(())
     }
