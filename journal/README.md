@@ -137,6 +137,7 @@ current figures.
 | [aligned-allocations-leak-heap](aligned-allocations-leak-heap.md) | The allocator leaked blocks with alignment 16 |
 | [approvals-charged-to-issuer](approvals-charged-to-issuer.md) | A policy's approvals counted for the issuer, whose quota then blocked them all |
 | [auction-refunded-bid](auction-refunded-bid.md) | A refunded bid decided an auction |
+| [audit-never-ends](audit-never-ends.md) | An audit did not end during an outage, once 256 calls waited |
 | [audit-omits-unregistered-ledger](audit-omits-unregistered-ledger.md) | After a loss on shard 1, `audit` omitted ledgers and reported success |
 | [audit-trusts-imitation-ledger](audit-trusts-imitation-ledger.md) | `kenvat audit` believed an imitation ledger |
 | [auditor-of-first-release](auditor-of-first-release.md) | `revoke_mint` left an auditor facet of 0.1.0 valid |
@@ -181,6 +182,7 @@ current figures.
 | [damaged-metadata-stops-node](damaged-metadata-stops-node.md) | Damaged file-system metadata stopped the node at every start |
 | [deferred-inbox-blocks-others](deferred-inbox-blocks-others.md) | A deferred inbox held up unrelated messages |
 | [delete-keeps-names](delete-keeps-names.md) | `vat delete` could not free the names of a deleted vat |
+| [deletion-during-backup-fills-disk](deletion-during-backup-fills-disk.md) | A deletion during a backup filled a nearly full disk |
 | [deletion-frees-no-space](deletion-frees-no-space.md) | Deletions freed no disk space in a quiet cluster |
 | [deposit-overtakes-imported-calls](deposit-overtakes-imported-calls.md) | After an upgrade from 0.2.0, a deposit overtook its caller's waiting calls |
 | [detach-omits-confirmed-replies](detach-omits-confirmed-replies.md) | `detach` did not confirm single replies |
@@ -284,13 +286,13 @@ current figures.
 | [partitioned-node-keeps-client](partitioned-node-keeps-client.md) | A busy TypeScript client never left a partitioned node |
 | [partitions-disagree-after-loss](partitions-disagree-after-loss.md) | After a loss of data, partitions disagreed about freezes and the policy |
 | [paused-replica-skips-era-check](paused-replica-skips-era-check.md) | A paused replica kept its lost entries in a new era |
-| [payment-cycle-times-out](payment-cycle-times-out.md) | Payments in a cycle timed out under a policy that reads balances (partly open) |
+| [payment-cycle-times-out](payment-cycle-times-out.md) | Payments in a cycle time out under a policy that reads balances (open) |
 | [pinned-node-takes-all-memory](pinned-node-takes-all-memory.md) | A pinned node budgeted the whole machine's memory |
 | [pipelined-uploads-collapse](pipelined-uploads-collapse.md) | Pipelined TypeScript calls barely progressed on a slow uplink |
 | [placeholder-imitation](placeholder-imitation.md) | A contract's error could pass for `NeverArrived` |
 | [policy-debit-overtakes-hidden-debit](policy-debit-overtakes-hidden-debit.md) | Another waiting call reordered a policy's debits of one purse |
 | [policy-freeze-overtakes-issue](policy-freeze-overtakes-issue.md) | A policy's freeze overtook and failed its earlier issue |
-| [policy-issue-overtakes-its-transfer](policy-issue-overtakes-its-transfer.md) | A policy's issue overtook its own debits and reads of the treasury |
+| [policy-issue-overtakes-its-transfer](policy-issue-overtakes-its-transfer.md) | A policy's issue overtakes its own debits and reads of the treasury (open) |
 | [proxy-url-limit-hangs-session](proxy-url-limit-hangs-session.md) | A proxy's URL limit hung a TypeScript session |
 | [random-calls](random-calls.md) | Random pipelines of built-in and ledger calls |
 | [raw-value-key](raw-value-key.md) | serde_json's parser bypassed two limits of the HTTP API |
@@ -306,6 +308,7 @@ current figures.
 | [removed-tests-of-0-1-0](removed-tests-of-0-1-0.md) | The successors of the tests that 0.2.0 removed |
 | [reopen-channels-hangs](reopen-channels-hangs.md) | `reopen-channels` hung, and a repeat never reset the partitions |
 | [reopening-resets-intact-ledgers](reopening-resets-intact-ledgers.md) | `reopen-channels --yes` reset the ledgers of an intact shard |
+| [repeat-outwaits-cancel](repeat-outwaits-cancel.md) | A repeat through a spending facet still waited after its caller's cancel had ended |
 | [repeat-waits-for-outage](repeat-waits-for-outage.md) | The repeat of an open offer waited for another partition's outage |
 | [repeated-revocation-answers-early](repeated-revocation-answers-early.md) | A repeated `revoke_token` denied a token that still worked |
 | [replacement-exits-superseded](replacement-exits-superseded.md) | The replacement of a new node exited instead of the old process |
@@ -404,7 +407,7 @@ current figures.
 | [upgrades-reordered](upgrades-reordered.md) | Two pipelined upgrades took effect in reverse order |
 | [upload-aborted-by-next-call](upload-aborted-by-next-call.md) | A queued call kept aborting a slow TypeScript upload |
 | [urgent-cancel-refused-in-backlog](urgent-cancel-refused-in-backlog.md) | A backlog refused urgent cancels |
-| [verdict-awaits-another-vat](verdict-awaits-another-vat.md) | A verdict that awaited another vat's read timed out |
+| [verdict-awaits-another-vat](verdict-awaits-another-vat.md) | A verdict that awaits another vat's read times out (open) |
 | [waiters-poll-quadratically](waiters-poll-quadratically.md) | Waiting for many numbered calls took quadratic CPU time |
 | [waiting-call-blocks-other-callers](waiting-call-blocks-other-callers.md) | A call that waited for one purse blocked the other callers of another |
 | [waiting-calls-block-their-forwarder](waiting-calls-block-their-forwarder.md) | The calls that waited for a forwarder blocked it |
