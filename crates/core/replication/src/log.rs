@@ -145,13 +145,14 @@ impl ReplicaLog {
     }
 
     pub fn acceptance(&self) -> Option<Acceptance> {
-        self.acceptance
+        self.acceptance.clone()
     }
 
     pub fn save_acceptance(&mut self, acceptance: Option<Acceptance>, context: &mut Context) {
-        if std::mem::replace(&mut self.acceptance, acceptance) != acceptance {
+        if self.acceptance != acceptance {
+            self.acceptance = acceptance;
             self.save_metadata(context);
-            if acceptance.is_some() {
+            if self.acceptance.is_some() {
                 self.record_era_start();
             }
         }
@@ -372,7 +373,7 @@ impl ReplicaLog {
     }
 
     fn save_metadata(&mut self, context: &mut Context) {
-        let metadata = encode_value(&(self.ballot, self.is_complete, self.led_term, self.acceptance));
+        let metadata = encode_value(&(self.ballot, self.is_complete, self.led_term, &self.acceptance));
         let sequence = context.storage.save_metadata(context.shard, metadata.into());
         self.record_write(sequence, context);
     }

@@ -11,7 +11,7 @@ use kenvat_protocol::state::StateError;
 use rand::Rng;
 
 use crate::context::{Context, WorkerState};
-use crate::fencing::EpochList;
+use crate::fencing::{Epoch, EpochList};
 use crate::log::{MEMBERSHIP_KIND, ReplicaLog, create_era_entry, encode_membership};
 use crate::membership::{MIN_VOTER_COUNT, Membership, WorkerList};
 use crate::message::{Fetch, GroupMessage, LogSegment};
@@ -40,6 +40,8 @@ pub struct Rejoin {
     pub acceptance: Option<Acceptance>,
     /// Whether `acceptance` is valid, and its era has not started.
     is_awaiting_era: bool,
+    /// Whether `acceptance` has become invalid before its era has started.
+    is_acceptance_expired: bool,
     /// The era of the term in this replica's own report.
     own_era: u64,
     /// [`ReplicaLog::get_led_end`], until every elector has had the chance to contradict that entry.
@@ -83,18 +85,25 @@ fn adjust_report(mut report: Report, era: u64) -> Report {
         report.disk = report.disk.filter(|_| report.is_incomplete);
         (report.last, report.membership, report.is_incomplete) = (LogPosition::default(), Membership::default(), true);
     }
-    report.is_incomplete &= report.acceptance.is_none_or(|acceptance| get_era(acceptance.term) > era);
+    report.is_incomplete &= report.acceptance.as_ref().is_none_or(|acceptance| get_era(acceptance.term) != era);
     report
 }
 
 /// Returns whether the survivor of `acceptance` must still start its era, given the `reports` of all replicas.
-fn is_acceptance_valid(acceptance: Acceptance, reports: &[(WorkerId, Report)]) -> bool {
+fn is_acceptance_valid(acceptance: &Acceptance, reports: &[(WorkerId, Report)]) -> bool {
     let Some((_, survivor_report)) = reports.iter().find(|(id, _)| *id == acceptance.survivor) else { return true };
     let intact_electors = reports.iter().filter(|(id, report)| {
         *id != acceptance.survivor
             && !report.is_incomplete
             && survivor_report.membership.electors().any(|elector| elector == *id)
     });
+    // Only the survivor's knowledge of a later process proves that it will never start the era.
+    let is_superseded = |&(worker, epoch): &(WorkerId, Epoch)| {
+        survivor_report.epochs.iter().any(|&(id, known_epoch)| id == worker && known_epoch > epoch)
+    };
+    if acceptance.epochs.iter().any(is_superseded) {
+        return false;
+    }
     // Otherwise the chosen log is gone, or the group has got its disks back and may have committed further entries.
     survivor_report.last.term == acceptance.last_term && intact_electors.count() < MIN_VOTER_COUNT
 }
@@ -132,6 +141,7 @@ impl Rejoin {
             disk_wait_ticks: 0,
             acceptance: None,
             is_awaiting_era: false,
+            is_acceptance_expired: false,
             own_era: 0,
             led_end: None,
             witness_wait_ticks: None,
@@ -145,9 +155,11 @@ impl Rejoin {
     }
 
     pub fn accept_data_loss(&mut self, era_term: u64, log: &ReplicaLog, context: &Context) {
-        if self.empty_replicas.is_empty() || self.acceptance.is_some_and(|acceptance| acceptance.term >= era_term) {
+        let previous_term = self.acceptance.as_ref().map(|acceptance| acceptance.term);
+        if self.empty_replicas.is_empty() || previous_term >= Some(era_term) && !self.is_acceptance_expired {
             return;
         }
+        let era_term = era_term.max(previous_term.map_or(0, get_next_era_term));
         // The rule does not need a learner's report, so a failed learner must not be the survivor.
         self.reports.retain(|(peer, report)| {
             context.worker.peers.is_reachable(*peer) || report.membership.electors().any(|id| id == *peer)
@@ -158,7 +170,11 @@ impl Rejoin {
         // A log that ends in `era_term` itself has started the era for this command.
         let term = if last.term > era_term { get_next_era_term(last.term) } else { era_term };
         if last.index > 0 {
-            self.acceptance = Some(Acceptance { term, survivor, last_term: last.term });
+            let WorkerState { peers, fencing, .. } = &*context.worker;
+            let workers = BTreeSet::from_iter(self.empty_replicas.iter().copied().chain([survivor]));
+            let epochs = fencing.list_epochs(workers.into_iter().filter(|&worker| !peers.is_lost(worker)));
+            self.acceptance = Some(Acceptance { term, survivor, last_term: last.term, epochs });
+            self.is_acceptance_expired = false;
         }
     }
 
@@ -180,19 +196,32 @@ impl Rejoin {
         log: &mut ReplicaLog,
         context: &mut Context,
     ) -> Result<Option<WorkerList>, StateError> {
+        // Such a replica may have taken part in a commit since the acceptance.
+        let may_have_later_entries = |&(worker, _): &(WorkerId, Epoch)| {
+            context.worker.peers.is_lost(worker)
+                || reports.iter().any(|(id, report)| *id == worker && report.last > log.last())
+        };
         let is_pending = |acceptance: &Acceptance| {
             get_era(acceptance.term) > era
                 && !context.worker.peers.is_lost(acceptance.survivor)
-                && is_acceptance_valid(*acceptance, reports)
+                && is_acceptance_valid(acceptance, reports)
+                && !(acceptance.survivor == context.worker.id && acceptance.epochs.iter().any(may_have_later_entries))
         };
-        let latest = reports.iter().filter_map(|(_, report)| report.acceptance).filter(is_pending).max();
+        let latest = reports.iter().filter_map(|(_, report)| report.acceptance.clone()).filter(is_pending).max();
         // A replica names only one survivor for each era.
-        if latest.map(|acceptance| acceptance.term) > self.acceptance.map(|acceptance| acceptance.term) {
-            self.acceptance = latest;
+        if let Some(latest) = latest
+            && self
+                .acceptance
+                .as_ref()
+                .is_none_or(|own| latest.term > own.term || (latest.term, latest.survivor) == (own.term, own.survivor))
+        {
+            self.acceptance = Some(latest);
         }
-        let pending = self.acceptance.filter(is_pending);
+        let pending = self.acceptance.clone().filter(is_pending);
+        self.is_acceptance_expired =
+            pending.is_none() && self.acceptance.as_ref().is_some_and(|acceptance| get_era(acceptance.term) > era);
         let was_awaiting_era = std::mem::replace(&mut self.is_awaiting_era, pending.is_some());
-        log.save_acceptance(self.acceptance, context);
+        log.save_acceptance(self.acceptance.clone(), context);
         let Some(Acceptance { term, survivor, .. }) = pending else { return Ok(None) };
         let mut awaited_peers = WorkerList::from_slice(&[survivor]);
         if survivor == context.worker.id {
@@ -213,7 +242,8 @@ impl Rejoin {
 
     fn send_query(&self, peer: WorkerId, context: &mut Context) {
         let (claim, disk) = (context.worker.fencing.own_claim().clone(), context.storage.get_disk_id());
-        let acceptance = self.acceptance.filter(|acceptance| acceptance.survivor == peer && self.is_awaiting_era);
+        let acceptance =
+            self.acceptance.as_ref().filter(|acceptance| acceptance.survivor == peer && self.is_awaiting_era);
         let era = acceptance.map_or(0, |acceptance| get_era(acceptance.term)).max(self.own_era);
         context.send_message(peer, GroupMessage::Query { nonce: self.nonce, claim, disk, led_end: self.led_end, era });
     }

@@ -34,7 +34,7 @@ pub struct Report {
 }
 
 /// An operator's acceptance of a loss of data. A replica that knows it finishes no rejoin before the era has started.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Acceptance {
     /// The first term of the era in which the group continues.
     pub term: u64,
@@ -42,6 +42,9 @@ pub struct Acceptance {
     pub survivor: WorkerId,
     /// The term of that log's last entry.
     pub last_term: u64,
+    /// The processes of the survivor and the empty replicas. The acceptance applies to no later ones, since the group may
+    /// have committed entries on its intact disks in between.
+    pub epochs: EpochList,
 }
 
 impl Report {

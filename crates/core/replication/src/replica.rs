@@ -323,7 +323,7 @@ impl Replica {
         let mut rejoin = Box::new(Rejoin::new(Vec::new(), context));
         rejoin.set_initial_log(&self.log);
         if let Phase::Rejoining(previous) = &self.phase {
-            rejoin.acceptance = previous.acceptance;
+            rejoin.acceptance = previous.acceptance.clone();
         }
         self.phase = Phase::Rejoining(rejoin);
     }

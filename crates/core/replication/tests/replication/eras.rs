@@ -336,3 +336,79 @@ fn start_of_an_era_discards_no_reachable_follower() {
     assert!(cluster.get_status(2).term > ERA_TERM_COUNT);
     assert_eq!(cluster.sum_metric("replication_repairs_total"), 0);
 }
+
+/// Returns a cluster in which only the demoted worker 2 has stored an acceptance, and the intact directories of the
+/// other workers, which are stopped.
+fn accept_loss_for_stopped_replicas() -> (Cluster, [DiskImage; 2]) {
+    let mut cluster = Cluster::with_one_shard(3);
+    cluster.kill_worker(2);
+    cluster.run_for(seconds(7));
+    (0..2).for_each(|worker| cluster.kill_worker(worker));
+    let images = [0, 1].map(|worker| cluster.machines[worker].disk.copy_image());
+    (0..2).for_each(|worker| cluster.wipe_worker(worker));
+    cluster.start_all();
+    cluster.wait_until(|cluster| (0..3).all(|worker| is_waiting(cluster, worker)));
+    (0..2).for_each(|worker| cluster.kill_worker(worker));
+    accept_data_loss(&mut cluster, 2, ERA_TERM_COUNT);
+    cluster.run_for(seconds(1));
+    (cluster, images)
+}
+
+/// Stops or pauses worker 2, and lets the other workers commit values on their intact `images`.
+fn commit_without_survivor(cluster: &mut Cluster, images: &[DiskImage; 2], is_survivor_paused: bool) {
+    if is_survivor_paused {
+        cluster.machines[2].is_paused = true;
+    } else {
+        cluster.kill_worker(2);
+    }
+    (0..2).for_each(|worker| restart_from_image(cluster, worker, &images[worker]));
+    let commit_count = cluster.history().commit_count();
+    cluster.wait_until(|cluster| cluster.history().commit_count() > commit_count + 10);
+}
+
+#[test]
+fn unfinished_acceptance_does_not_apply_to_a_later_loss_of_one_disk() {
+    for is_survivor_paused in [false, true] {
+        let (mut cluster, images) = accept_loss_for_stopped_replicas();
+        commit_without_survivor(&mut cluster, &images, is_survivor_paused);
+        cluster.wipe_worker(1);
+        end_faults(&mut cluster);
+        cluster.assert_recovery();
+        assert!(cluster.get_status(2).term < ERA_TERM_COUNT);
+    }
+}
+
+#[test]
+fn unfinished_acceptance_does_not_apply_to_a_node_that_is_declared_lost_later() {
+    for is_survivor_paused in [false, true] {
+        let (mut cluster, images) = accept_loss_for_stopped_replicas();
+        commit_without_survivor(&mut cluster, &images, is_survivor_paused);
+        cluster.kill_worker(1);
+        cluster.declare_lost(1);
+        cluster.machines[2].is_paused = false;
+        if !is_survivor_paused {
+            cluster.start_worker(2);
+        }
+        cluster.run_for(seconds(10));
+        assert!(cluster.get_status(2).term < ERA_TERM_COUNT);
+        let commit_count = cluster.history().commit_count();
+        cluster.wait_until(|cluster| cluster.history().commit_count() > commit_count);
+    }
+}
+
+#[test]
+fn unfinished_acceptance_does_not_apply_to_a_later_start_on_the_same_empty_disks() {
+    for is_survivor_paused in [false, true] {
+        let (mut cluster, images) = accept_loss_for_stopped_replicas();
+        let empty_images = [0, 1].map(|worker| cluster.machines[worker].disk.copy_image());
+        commit_without_survivor(&mut cluster, &images, is_survivor_paused);
+        (0..2).for_each(|worker| cluster.kill_worker(worker));
+        let images = [0, 1].map(|worker| cluster.machines[worker].disk.copy_image());
+        (0..2).for_each(|worker| restart_from_image(&mut cluster, worker, &empty_images[worker]));
+        end_faults(&mut cluster);
+        cluster.run_for(seconds(10));
+        assert!((0..3).all(|worker| is_waiting(&cluster, worker)));
+        (0..2).for_each(|worker| restart_from_image(&mut cluster, worker, &images[worker]));
+        cluster.assert_recovery();
+    }
+}
