@@ -28,7 +28,7 @@ that lacks the era is discarded, whenever it meets such a term.
 partitions and slow syncs. The first test failed before, as did 22 of 800 runs of the two random ones. Now 2,000 runs pass.
 `directory_that_returns_before_the_first_election_of_an_era_is_discarded` failed before too.
 
-**Cost.** A leader that starts an era serves nothing during one more commit, and waits up to 1 s for a reachable follower. One that lags
+**Cost.** A leader that starts an era serves nothing during one more commit, and [waits for its followers](era-discards-briefly-paused-voter.md). One that lags
 further is copied anew, as is a second replica with data after `accept-data-loss`. A shard whose survivor stops before the era has started waits for it. The replica's
 metadata and four messages have changed, and the log has a third kind of entry.
 

@@ -17,7 +17,7 @@ use crate::follower::Follower;
 use crate::incarnation::Incarnations;
 use crate::leader::Leader;
 use crate::log::{BATCH_KIND, ReplicaLog};
-use crate::message::{GroupMessage, RaftEnvelope, RaftMessage};
+use crate::message::{Fitness, GroupMessage, RaftEnvelope, RaftMessage};
 
 /// Beyond this, the disk has stalled and further responses are dropped, as the network might drop them.
 const MAX_HELD_MESSAGE_COUNT: usize = 4096;
@@ -35,8 +35,17 @@ pub struct Participant {
     announced_term: u64,
     /// The term whose leader has asked this replica to succeed it.
     succession_term: Option<u64>,
+    resignation: Option<Resignation>,
     /// The highest commit index that a leader has sent, which may be after the end of the log.
     pub leader_commit_index: u64,
+}
+
+/// A leadership that has ended with the adoption of a later term. The followers learn of it only once `sequence` is durable.
+struct Resignation {
+    sequence: WriteSequence,
+    term: u64,
+    /// The other voters that have the whole log.
+    successors: Vec<WorkerId>,
 }
 
 struct HeldMessage {
@@ -61,6 +70,7 @@ impl Participant {
             pending_positions: VecDeque::new(),
             announced_term: 0,
             succession_term: None,
+            resignation: None,
             leader_commit_index: 0,
         }
     }
@@ -92,8 +102,40 @@ impl Participant {
         if get_era(term) > get_era(self.consensus.term()) {
             return leader.announce_era(term, &mut self.consensus, log, context);
         }
-        self.consensus.start_term(term);
-        self.store_changes(&[], log, context)
+        self.resign_leadership(term, log, context)
+    }
+
+    fn resign_leadership(
+        &mut self,
+        next_term: u64,
+        log: &mut ReplicaLog,
+        context: &mut Context,
+    ) -> Result<(), StateError> {
+        let is_successor =
+            |&id: &WorkerId| id != context.worker.id && self.consensus.get_progress(id).matched == log.last().index;
+        let successors = log.membership().voters.iter().copied().filter(is_successor).collect();
+        let term = self.consensus.term();
+        self.consensus.start_term(next_term);
+        self.store_changes(&[], log, context)?;
+        self.resignation = Some(Resignation { sequence: log.last_write(), term, successors });
+        Ok(())
+    }
+
+    /// Hands over the previous term's leadership if a stalled disk holds back the messages of the adopted term.
+    fn advance_resignation(&mut self, log: &ReplicaLog, context: &mut Context) {
+        self.resignation.take_if(|resignation| {
+            resignation.sequence <= context.storage.get_durable_sequence() || self.consensus.leader().is_some()
+        });
+        if let Some(Resignation { term, successors, .. }) = &self.resignation
+            && context.worker.fitness == Fitness::Resigning
+            && let Some(&successor) = successors.iter().find(|&&id| {
+                context.worker.peers.is_reachable(id) && context.worker.peers.get_fitness(id) != Fitness::Resigning
+            })
+        {
+            let (token, message) =
+                (self.incarnations.get_token(successor), RaftMessage::TimeoutNow { last: log.last() });
+            context.send_message(successor, GroupMessage::Raft(RaftEnvelope { token, term: *term, message }));
+        }
     }
 
     fn reset_follower(&mut self, peer: WorkerId, context: &mut Context) {
@@ -167,10 +209,10 @@ impl Participant {
         if let Some(term) =
             self.leader.as_ref().and_then(|leader| leader.get_due_era_term(&self.consensus, log, context))
         {
-            self.consensus.start_term(term);
-            self.store_changes(&[], log, context)?;
+            self.resign_leadership(term, log, context)?;
             log.record_era_start();
         }
+        self.advance_resignation(log, context);
         if self.leader.is_none() {
             self.advance_election(log, context);
             self.store_changes(&[], log, context)?;

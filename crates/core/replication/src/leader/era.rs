@@ -10,8 +10,10 @@ use crate::consensus::Consensus;
 use crate::context::Context;
 use crate::log::{ReplicaLog, create_era_entry};
 
-/// The ticks for which a committed announcement waits for the other reachable followers. One that lacks it is discarded.
+/// The ticks for which a committed announcement waits for the reachable learners. One that lacks it is discarded.
 const ANNOUNCEMENT_TIMEOUT_TICKS: u32 = 10;
+/// It waits for an elector until its demotion, or for this many times `demotion_timeout_ticks` if it cannot be demoted.
+const ELECTOR_TIMEOUT_FACTOR: u32 = 2;
 
 pub struct EraStart {
     term: u64,
@@ -59,9 +61,18 @@ impl Leader {
     /// Returns the term of the announced era, once the leader may adopt it.
     pub fn get_due_era_term(&self, consensus: &Consensus, log: &ReplicaLog, context: &Context) -> Option<u64> {
         let (start, last_index) = (self.era_start.as_ref()?, log.last().index);
-        let is_awaited = |id| context.worker.peers.is_reachable(id) && consensus.get_progress(id).matched < last_index;
-        let is_waiting = start.committed_ticks < ANNOUNCEMENT_TIMEOUT_TICKS
-            && self.followers.iter().any(|follower| is_awaited(follower.id));
+        let is_awaited = |id| {
+            if log.membership().electors().any(|elector| elector == id) {
+                start.committed_ticks
+                    < ELECTOR_TIMEOUT_FACTOR.saturating_mul(context.worker.options.demotion_timeout_ticks)
+            } else {
+                start.committed_ticks < ANNOUNCEMENT_TIMEOUT_TICKS && context.worker.peers.is_reachable(id)
+            }
+        };
+        let is_waiting = self
+            .followers
+            .iter()
+            .any(|follower| consensus.get_progress(follower.id).matched < last_index && is_awaited(follower.id));
         (consensus.commit_index() == last_index && !is_waiting).then_some(start.term)
     }
 }

@@ -146,7 +146,8 @@ impl Leader {
                 })
             });
         }
-        if !self.is_serving || !log.is_membership_applied() {
+        // The start of an era may wait for a demotion.
+        if log.applied_index() < self.first_index || !log.is_membership_applied() {
             return None;
         }
         let next = membership.adopt_placement(placement).or_else(|| membership.plan_change(id, get_health))?;

@@ -294,6 +294,7 @@ fn replica_that_is_down_during_the_start_of_an_era_reports_no_storage_fault() {
     let mut cluster = Cluster::with_one_shard(3);
     cluster.kill_worker(2);
     accept_data_loss(&mut cluster, 0, ERA_TERM_COUNT);
+    cluster.wait_until(|cluster| cluster.get_status(0).term >= ERA_TERM_COUNT);
     cluster.run_for(seconds(2));
     cluster.start_worker(2);
     cluster.assert_recovery();
@@ -410,5 +411,43 @@ fn unfinished_acceptance_does_not_apply_to_a_later_start_on_the_same_empty_disks
         assert!((0..3).all(|worker| is_waiting(&cluster, worker)));
         (0..2).for_each(|worker| restart_from_image(&mut cluster, worker, &images[worker]));
         cluster.assert_recovery();
+    }
+}
+
+#[test]
+fn followers_start_the_era_of_a_leader_whose_disk_stalls() {
+    for delay_ms in 0..4 {
+        let mut cluster = Cluster::with_one_shard(3);
+        accept_data_loss(&mut cluster, 0, ERA_TERM_COUNT);
+        cluster.run_for(milliseconds(delay_ms));
+        cluster.machines[0].sync_duration = seconds(20);
+        cluster.run_for(seconds(15));
+        let leader = cluster.find_leader(SHARD).expect("the shard has no leader");
+        assert!(cluster.get_status(leader).term > ERA_TERM_COUNT);
+        cluster.machines[0].sync_duration = milliseconds(1);
+        cluster.run_for(seconds(15));
+        cluster.assert_recovery();
+        assert_eq!(cluster.sum_metric("replication_repairs_total"), 0);
+    }
+}
+
+#[test]
+fn voter_that_pauses_briefly_during_the_start_of_an_era_keeps_its_log() {
+    for is_disk_lost in [false, true] {
+        let mut cluster = Cluster::with_one_shard(3);
+        cluster.machines[2].is_paused = true;
+        cluster.run_for(seconds(2));
+        accept_data_loss(&mut cluster, 0, ERA_TERM_COUNT);
+        cluster.run_for(seconds(2));
+        cluster.kill_worker(1);
+        if is_disk_lost {
+            cluster.wipe_worker(1);
+            cluster.start_worker(1);
+        }
+        cluster.machines[2].is_paused = false;
+        let commit_count = cluster.history().commit_count();
+        cluster.wait_until(|cluster| cluster.history().commit_count() > commit_count + 10);
+        assert!(cluster.get_status(2).term > ERA_TERM_COUNT);
+        assert_eq!(cluster.sum_metric("replication_repairs_total"), 0);
     }
 }

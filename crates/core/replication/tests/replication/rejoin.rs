@@ -389,6 +389,7 @@ fn replica_that_has_not_voted_in_an_era_is_discarded() {
     let mut cluster = Cluster::with_one_shard(3);
     cluster.kill_worker(2);
     start_era(&mut cluster);
+    cluster.wait_until(|cluster| cluster.get_status(0).term >= ERA_TERM_COUNT);
     cluster.run_for(seconds(2));
     cluster.start_worker(2);
     cluster.assert_recovery();

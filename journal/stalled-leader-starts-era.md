@@ -1,0 +1,15 @@
+# A leader whose disk stalled at the start of an era left its shard without a leader
+
+**Found by** an independent test of the operator's commands.
+
+**Symptom.** A leader's sync stalled just before `reopen-channels --yes`. Its shard had no leader for the whole stall, although both followers were healthy.
+
+**Cause.** The leader had resigned into the era's term, so it could not hand over, and its vote requests waited for its sync. Its worker was
+reachable, so the followers did not campaign. The adoption of any other later term had the same defect.
+
+**Fix.** If the disk counts as stalled before the adopted term is durable, the former leader asks a follower with the whole log to succeed it in
+the previous term. That one completes the start of the era.
+
+**Test.** `followers_start_the_era_of_a_leader_whose_disk_stalls` failed before.
+
+**Cost.** None. The shard still pauses for the hand-over and the demotion of the stalled voter.
