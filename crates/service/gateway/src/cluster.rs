@@ -95,6 +95,10 @@ impl SessionLease {
         self.attachment.last_answer.lock().is_some_and(|(time, _)| time.elapsed() < PROBE_DELAY)
     }
 
+    pub fn get_last_answer_time(&self) -> Option<Instant> {
+        self.attachment.last_answer.lock().map(|(time, _)| time)
+    }
+
     /// Ends the waits of the session's earlier batches, and returns a future that the next batch completes.
     pub fn supersede_batches(&self) -> impl Future<Output = ()> {
         self.attachment.batch_arrived.notify_waiters();

@@ -325,3 +325,21 @@ async fn node_skips_more_than_a_page_of_replies_that_were_confirmed_through_anot
     assert_eq!(Vec::from_iter(events.iter().map(|event| &event["index"])), [1, 1500]);
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn later_page_of_a_pipelined_client_has_no_reply_that_was_confirmed_through_another_node() -> Result<()> {
+    let api = Api::start().await?;
+    let session = api.open_session()?;
+    let commands = vec![json!({ "target": 99, "method": "a" }); 41];
+    session.send_request(1, "POST /calls", json!({ "first_sequence": 1, "commands": commands }), 200)?;
+    session.send_request(1, "GET /calls/41", "", 422)?;
+    let even_indexes = Vec::from_iter((2..41).step_by(2).map(|index| index.to_string()));
+    session.send_request(0, &format!("GET ?confirm_replies={}", even_indexes.join(",")), "", 200)?;
+    // Each page starts at a confirmed reply that no earlier page has included.
+    for after_index in (1..41).step_by(2).rev() {
+        let request = format!("POST /calls?pipelined=true&after={after_index}");
+        let page = session.send_request(1, &request, json!({ "first_sequence": 42, "commands": [] }), 200)?;
+        assert_eq!(page["events"][0]["index"], after_index + 2);
+    }
+    Ok(())
+}

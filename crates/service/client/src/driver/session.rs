@@ -307,16 +307,21 @@ impl Session {
     }
 
     /// Removes the replies that other clients had confirmed before the last [`Self::synchronize`], until none is among the
-    /// first `max_count` events after `after_index`.
-    pub async fn remove_confirmed_replies(&self, after_index: u64, max_count: usize) -> Result<(), ClientError> {
+    /// first `max_count` events or `max_bytes` after `after_index`. Returns whether it had to query the shard.
+    pub async fn remove_confirmed_replies(
+        &self,
+        after_index: u64,
+        max_count: usize,
+        max_bytes: usize,
+    ) -> Result<bool, ClientError> {
         let mut verified_index = after_index;
         loop {
             let indexes = self.read_state(|state| {
-                let indexes = state.list_unverified_replies(after_index, max_count);
+                let indexes = state.list_unverified_replies(after_index, max_count, max_bytes);
                 Vec::from_iter(indexes.filter(|&index| index > verified_index).take(MAX_CONFIRMED_REPLY_COUNT))
             });
             if indexes.is_empty() {
-                return Ok(());
+                return Ok(verified_index > after_index);
             }
             verified_index = Box::pin(self.query_replies(indexes)).await?.last_index;
         }

@@ -274,10 +274,21 @@ impl<T> SessionState<T> {
     }
 
     /// Of the inbox's first `max_count` events after `after_index`, lists the indexes of the replies that another client may
-    /// have confirmed before the shard last reported its position.
-    pub fn list_unverified_replies(&self, after_index: u64, max_count: usize) -> impl Iterator<Item = u64> {
+    /// have confirmed before the shard last reported its position. It ends with the event at which their payloads and
+    /// references reach `max_bytes`.
+    pub fn list_unverified_replies(
+        &self,
+        after_index: u64,
+        max_count: usize,
+        max_bytes: usize,
+    ) -> impl Iterator<Item = u64> {
         let events = self.inbox.range(self.inbox.partition_point(|event| event.index <= after_index)..);
-        let events = events.take(max_count).take_while(|event| event.index <= self.last_possible_gap);
+        let mut size_bytes = 0;
+        let events = events.take(max_count).take_while(move |event| {
+            let is_within_limit = size_bytes < max_bytes;
+            size_bytes += measure_event(event) - size_of::<Event>();
+            is_within_limit && event.index <= self.last_possible_gap
+        });
         events.filter(|event| is_reply(event)).map(|event| event.index)
     }
 

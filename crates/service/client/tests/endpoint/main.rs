@@ -363,6 +363,31 @@ fn numbered_commands_are_sent_in_order_without_a_resend() {
 }
 
 #[test]
+fn reading_a_backlog_in_pages_verifies_each_reply_once() {
+    let (mut table, now, session) = (SessionTable::<()>::new(SessionOptions::default()), Timestamp::ZERO, VatId(19));
+    table.restore_session(SessionCredential { session, key: SessionKey([0; 16]) }, now);
+    let resumed = SessionResponse::Resumed {
+        session,
+        probe_id: 1,
+        admitted_sequence: 100,
+        confirmed_event: 0,
+        last_event: 100,
+        last_possible_gap: 100,
+        replyless: Default::default(),
+        party: Party::AUTHENTICATED,
+    };
+    table.handle_response(resumed, now);
+    for index in 1..=100 {
+        let (kind, payload) = (EventKind::Reply { sequence: index, status: 0 }, vec![0; 300].into());
+        let event = kenvat_protocol::session::Event { index, kind, payload, references: Default::default() };
+        table.handle_response(SessionResponse::Event { session, event }, now);
+    }
+    let state = table.get_session(session).unwrap();
+    let indexes = (0..100).step_by(4).flat_map(|after_index| state.list_unverified_replies(after_index, 1024, 1000));
+    assert_eq!(Vec::from_iter(indexes), Vec::from_iter(1..=100));
+}
+
+#[test]
 fn throttled_sessions_share_one_window_that_spares_cancels_and_expires() {
     let (mut table, sessions) = (SessionTable::<()>::new(SessionOptions::default()), [19, 20, 21].map(VatId));
     for (probe_id, session) in (1..).zip(sessions) {

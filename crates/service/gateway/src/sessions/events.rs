@@ -12,7 +12,7 @@ use serde_json::value::RawValue;
 
 use crate::error::{ApiError, Outcome};
 
-pub const MAX_PAGE_EVENT_COUNT: usize = 1024;
+const MAX_PAGE_EVENT_COUNT: usize = 1024;
 /// A page takes no further event once its payloads have this size.
 const FULL_PAGE_BYTES: usize = 1 << 20;
 
@@ -119,6 +119,12 @@ pub fn list_page_events(session: &Session, after_index: u64) -> Vec<Event> {
         is_within_limit
     });
     events
+}
+
+/// Removes the replies that were confirmed through other nodes from the page after `after_index`, and returns whether it had
+/// to query the shard. The shard may have to read each reply, so later pages are left to their own requests.
+pub async fn verify_page_events(session: &Session, after_index: u64) -> Result<bool, ClientError> {
+    session.remove_confirmed_replies(after_index, MAX_PAGE_EVENT_COUNT, FULL_PAGE_BYTES).await
 }
 
 pub fn is_full_page(events: &[Event]) -> bool {

@@ -22,9 +22,7 @@ use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
 
 use self::commands::{Sequence, parse_batch, parse_command};
-use self::events::{
-    Advised, EventBody, EventPage, MAX_PAGE_EVENT_COUNT, is_full_page, list_page_events, measure_event,
-};
+use self::events::{Advised, EventBody, EventPage, is_full_page, list_page_events, measure_event, verify_page_events};
 use crate::SharedState;
 use crate::body::{RequestBody, build_json_response};
 use crate::cluster::{CLUSTER_TIMEOUT, SessionLease};
@@ -323,8 +321,13 @@ pub async fn submit_batch(request: SessionRequest, Extension(body): Extension<Re
         let trusts_cache = request.is_pipelined && lease.has_recent_answer();
         if !trusts_cache && !session.list_events(request.after_index, 1).is_empty() {
             session.synchronize().await?;
-            session.remove_confirmed_replies(request.after_index, MAX_PAGE_EVENT_COUNT).await?;
         }
+        let previous_answer_time = lease.get_last_answer_time();
+        let has_queried_shard = verify_page_events(session, request.after_index).await?;
+        // If batches arrive faster than the shard answers, each is superseded during its query. One must return the page.
+        let must_return_page = has_queried_shard
+            && lease.get_last_answer_time() == previous_answer_time
+            && !session.list_events(request.after_index, 1).is_empty();
         let wait_for_progress = async {
             match timeout(request.wait_duration, session.wait_for_events(request.after_index, 1)).await {
                 Ok(events) => Ok(events.map(drop)?),
@@ -334,7 +337,7 @@ pub async fn submit_batch(request: SessionRequest, Extension(body): Extension<Re
         let after_index = tokio::select! {
             biased;
             // The newer batch carries the events, so that a pipelining client does not download them twice.
-            () = batch_arrived => u64::MAX,
+            () = batch_arrived, if !must_return_page => u64::MAX,
             result = wait_for_progress => result.map(|()| request.after_index)?,
         };
         if needs_admission && session.position().admitted_sequence < last_sequence {
@@ -373,7 +376,7 @@ pub async fn submit_batch(request: SessionRequest, Extension(body): Extension<Re
 pub async fn list_events(request: SessionRequest) -> ApiResult<Response> {
     let serve_request = async |SessionLease { session, .. }| {
         request.synchronize_session(&session).await?;
-        session.remove_confirmed_replies(request.after_index, MAX_PAGE_EVENT_COUNT).await?;
+        verify_page_events(&session, request.after_index).await?;
         if let Ok(events) = timeout(request.wait_duration, session.wait_for_events(request.after_index, 1)).await {
             events?;
         }
