@@ -11,4 +11,4 @@ showed that it missed proxies that answer 403, and browsers, which hide a status
 
 **Test.** "calls and detach succeed behind a proxy that limits the URL length".
 
-**Cost.** A lost connection has the same effect. The lists stay shorter for 60 s, so confirmations need more requests meanwhile.
+**Cost.** A lost connection has the same effect, [until a request succeeds](connection-reset-slows-session.md).

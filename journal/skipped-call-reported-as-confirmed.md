@@ -2,7 +2,7 @@
 
 **Found by** an independent test of the clients. Of 70,000 unsent transfers, 4,463 got `ReplyConfirmed` instead of `NeverArrived`.
 
-**Cause.** A resume leaves the numbers beyond 65,536 to its fence, and then asks for each. The shard remembers only 64 runs of numbers
+**Cause.** A resume left the numbers beyond 65,536 to its fence, and then asked for each. The shard remembers only 64 runs of numbers
 without a reply, so the application's releases made it forget the fence meanwhile.
 
 **Fix.** The client asks in ascending order. Once one number was skipped, so were all later ones before the fence. New commands

@@ -89,6 +89,8 @@ export class NodePool {
   #failureCount = 0;
   /** The consecutive timeouts by secret. A node can take long to load one session while it answers the others. */
   readonly #timeouts = new Map<string, { count: number; rotationCount: number }>();
+  /** The keys of `#timeouts` whose requests are no longer retried. Any success resets their counts. */
+  readonly #abandonedSecrets = new Set<string>();
   /** The length of the large bodies whose answers have not begun. */
   #uploadLength = 0;
   /** Grows when an upload times out. Only a faster upload lowers it. */
@@ -105,6 +107,7 @@ export class NodePool {
   async sendRequest<Body>(request: ApiRequest, controller = new AbortController()): Promise<Body> {
     const rotationCount = this.#rotationCount;
     const url = this.#urls[rotationCount % this.#urls.length]!;
+    this.#abandonedSecrets.delete(request.secret);
     const timeoutCount = this.#timeouts.get(request.secret)?.count ?? 0;
     const graceMs = Math.min(RESPONSE_TIMEOUT_MS * 2 ** this.#countRounds(timeoutCount), MAX_RESPONSE_TIMEOUT_MS);
     const [startMs, uploadMsPerByte, bodyLength] = [
@@ -148,6 +151,8 @@ export class NodePool {
       }
       this.#failureCount = 0;
       this.#timeouts.delete(request.secret);
+      for (const secret of this.#abandonedSecrets) this.#timeouts.delete(secret);
+      this.#abandonedSecrets.clear();
       return body as Body;
     } catch (error) {
       if (error instanceof KenvatError) this.#timeouts.delete(request.secret);
@@ -184,7 +189,10 @@ export class NodePool {
       try {
         return await this.sendRequest(request);
       } catch (error) {
-        if ((error as KenvatError).code !== "Unavailable" || performance.now() >= deadlineMs) throw error;
+        if ((error as KenvatError).code !== "Unavailable") throw error;
+        if (performance.now() < deadlineMs) continue;
+        this.#abandonedSecrets.add(request.secret);
+        throw error;
       }
     }
   }

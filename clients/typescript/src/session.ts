@@ -34,7 +34,7 @@ const SECRET_PATTERN = /^kvs1_(\d+)_(\d+)_([0-9a-f]{8})[0-9a-f]{24}$/i;
 const MAX_COMMAND_BYTES = (16 << 20) - 64;
 /** No session reaches the slots from here on. */
 const FIRST_UNUSED_SLOT = 2 ** 52;
-/** A resume leaves the numbers that are further beyond the last admitted one to its fence. */
+/** A resume sends at most this many placeholders more than it has `sequences`, and leaves later numbers to its fence. */
 const MAX_PLACEHOLDER_COUNT = 1 << 16;
 /** `confirm_replies` delays a batch by a commit, so batches carry it at this interval unless a full list is waiting. */
 const REPLY_CONFIRMATION_INTERVAL_MS = 100;
@@ -47,8 +47,8 @@ const REPLY_CONFIRMATION_DELAY_MS = 250;
 const MAX_CONFIRMED_REPLY_COUNT = 256;
 /** A failure that a proxy's URL limit may explain halves the lists of `confirm_replies`, down to this count. */
 const MIN_CONFIRMED_REPLY_COUNT = 16;
-/** The failure may have had another cause, so the lists regain their length after this time without one. */
-const SHORT_CONFIRMATION_DURATION_MS = 60_000;
+/** The failure may have had another cause, so the lists regain their length after at most this many successes. */
+const MAX_SHORT_CONFIRMATION_COUNT = 1024;
 
 /** An ordered, exactly-once stream of calls, with the references that they returned. */
 export class Session {
@@ -72,8 +72,11 @@ export class Session {
     sentLists: new Set<number[]>(),
     /** The most indexes in one request. */
     maxCount: MAX_CONFIRMED_REPLY_COUNT,
-    /** When `maxCount` returns to its initial value. */
-    resetTimeMs: 0,
+    /** The length of the last list that failed, and the number of successful requests since. */
+    refusedCount: 0,
+    successCount: 0,
+    /** The `successCount` at which `maxCount` is reset. It doubles each time, until a list of `refusedCount` succeeds. */
+    resetThreshold: 1,
     isConfirming: false,
     /** When a batch may next carry `indexes`. */
     batchTimeMs: 0,
@@ -145,14 +148,13 @@ export class Session {
   #takeReplyConfirmation(): ReplyConfirmation | undefined {
     const [replies, { confirmableIndex }] = [this.#consumedReplies, this.#pipeline];
     replies.indexes = replies.indexes.filter((index) => index > confirmableIndex);
-    if (performance.now() >= replies.resetTimeMs) replies.maxCount = MAX_CONFIRMED_REPLY_COUNT;
     const indexes = replies.indexes.splice(0, replies.maxCount);
     if (indexes.length === 0) return undefined;
     replies.batchTimeMs = performance.now() + REPLY_CONFIRMATION_INTERVAL_MS;
     replies.sentLists.add(indexes);
     const handleResult = (error?: KenvatError) => {
       replies.sentLists.delete(indexes);
-      if (!error) return;
+      if (!error) return this.#recordConfirmationSuccess(indexes.length);
       if (isPossibleProxyRefusal(error)) this.#shortenConfirmations(indexes.length);
       replies.indexes.unshift(...indexes);
       void this.#confirmConsumedReplies();
@@ -163,7 +165,16 @@ export class Session {
   #shortenConfirmations(refusedCount: number): void {
     const replies = this.#consumedReplies;
     replies.maxCount = Math.max(Math.min(replies.maxCount, Math.floor(refusedCount / 2)), MIN_CONFIRMED_REPLY_COUNT);
-    replies.resetTimeMs = performance.now() + SHORT_CONFIRMATION_DURATION_MS;
+    [replies.refusedCount, replies.successCount] = [refusedCount, 0];
+  }
+
+  #recordConfirmationSuccess(indexCount: number): void {
+    const replies = this.#consumedReplies;
+    if (replies.maxCount < MAX_CONFIRMED_REPLY_COUNT && ++replies.successCount >= replies.resetThreshold) {
+      replies.maxCount = MAX_CONFIRMED_REPLY_COUNT;
+      replies.resetThreshold = Math.min(2 * replies.resetThreshold, MAX_SHORT_CONFIRMATION_COUNT);
+    }
+    if (indexCount >= replies.refusedCount) replies.resetThreshold = 1;
   }
 
   /** A loop that makes a call for each event would otherwise fill the session with the replies. */
@@ -230,6 +241,7 @@ export class Session {
           continue;
         }
       }
+      this.#recordConfirmationSuccess(sentIndexes.length);
       indexes.splice(0, sentIndexes.length);
       deadlineMs = performance.now() + this.#options.timeoutMs;
     }
@@ -318,7 +330,8 @@ export class Session {
       const lastSequence = sequences.reduce((last, next) => (next <= endSequence ? Math.max(last, next) : last), 0);
       while (this.nextSequence <= lastSequence) this.#pipeline.enqueueCommand(this.#placeholderCommand);
     };
-    enqueuePlaceholders(admittedSequence + MAX_PLACEHOLDER_COUNT);
+    const placeholderCount = Math.min(sequences.length + MAX_PLACEHOLDER_COUNT, MAX_FENCED_SEQUENCE_COUNT);
+    enqueuePlaceholders(admittedSequence + placeholderCount);
     const firstSkippedSequence = this.nextSequence;
     this.#pipeline.enqueueFence();
     const skippedSequences = sequences.filter((next) => next >= firstSkippedSequence && next < this.nextSequence);

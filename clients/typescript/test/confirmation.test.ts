@@ -208,3 +208,48 @@ test("calls that a fence has skipped get NeverArrived after later releases", TES
   );
   await Promise.all(results).finally(() => session.close());
 });
+
+test("confirm_replies lists regain their length after a connection reset", TEST_OPTIONS, async (context) => {
+  const cluster = await startCluster(context);
+  const send = createNodeTransport(cluster.options.caCertificate);
+  const listLengths: number[] = [];
+  let hasSentLastIndex = false;
+  const session = await openRetainingSession(cluster, (url, request) => {
+    const indexes = new URL(url).searchParams.get("confirm_replies")?.split(",");
+    if (indexes && listLengths.push(indexes.length) === 1) return Promise.reject(new Error("ECONNRESET"));
+    if (indexes?.includes("2001")) hasSentLastIndex = true;
+    return send(url, request);
+  });
+  await Promise.all(Array.from({ length: 2000 }, () => session.root.call("get_account")));
+  for (let sequence = 2; sequence <= 2001; sequence++) session.confirmReply(sequence);
+  // A failed confirmation is retried only while a call is pending.
+  while (!hasSentLastIndex) await session.root.call("get_account");
+  await session.close();
+  assert.ok(listLengths.slice(1).includes(256), `the list lengths are ${listLengths.join()}`);
+});
+
+/** Returns the error code of the last of `sequences`, none of which was sent, after a resume, 70 releases and a resume. */
+async function getCodeAfterSecondResume(cluster: Cluster, sequences: number[]): Promise<unknown> {
+  const client = new Client(cluster.options);
+  const firstSession = await client.openSession(cluster.token);
+  await firstSession.detach();
+  const secret = firstSession.exposeSecret();
+  const secondSession = await client.resumeSession(secret, { sequences, retainsReplies: true });
+  for (let count = 0; count < 70; count++) (await secondSession.root.attenuate({})).release();
+  await secondSession.detach();
+  const thirdSession = await client.resumeSession(secret, { sequences: sequences.slice(-1) });
+  const code = await thirdSession.getReply(sequences.at(-1)!).catch((error: { code: string }) => error.code);
+  await thirdSession.close();
+  return code;
+}
+
+test("70,000 unsent calls get NeverArrived after a second resume", TEST_OPTIONS, async (context) => {
+  const sequences = Array.from({ length: 70_000 }, (_, index) => index + 1);
+  assert.equal(await getCodeAfterSecondResume(await startCluster(context), sequences), "NeverArrived");
+});
+
+// See journal/skipped-call-after-second-resume.md.
+test("known_issue: an unsent call after 65,536 unlisted numbers gets ReplyConfirmed", TEST_OPTIONS, async (context) => {
+  const code = await getCodeAfterSecondResume(await startCluster(context), [70_000]);
+  assert.throws(() => assert.equal(code, "NeverArrived"), { actual: "ReplyConfirmed" });
+});

@@ -350,3 +350,23 @@ test("a session's timeout grows although another session's requests succeed", TE
     await activeSession.close();
   }
 });
+
+test("openSession has its initial timeout again after an outage", TEST_OPTIONS, async (context) => {
+  const cluster = await startCluster(context);
+  const send = createNodeTransport(cluster.options.caCertificate);
+  let isPaused = false;
+  const transport: Transport = async (url, request) => {
+    if (isPaused) await setTimeout(REPLY_TIMEOUT_MS, undefined, { signal: request.signal });
+    return send(url, request);
+  };
+  const client = new Client({ urls: cluster.options.urls.slice(0, 1), transport, timeoutMs: 8000 });
+  const session = await client.openSession(cluster.token);
+  for (let outageCount = 0; outageCount < 2; outageCount++) {
+    isPaused = true;
+    // The attempts have timeouts of 3 s and 6 s.
+    await assert.rejects(client.openSession(cluster.token), { message: /no answer within 6000 ms/ });
+    isPaused = false;
+    await session.root.call("get_account");
+  }
+  await session.close();
+});
