@@ -370,3 +370,33 @@ test("openSession has its initial timeout again after an outage", TEST_OPTIONS, 
   }
   await session.close();
 });
+
+test("a node returns cached events although every batch is superseded", TEST_OPTIONS, async (context) => {
+  const cluster = await startCluster(context);
+  const send = createNodeTransport(cluster.options.caCertificate);
+  for (const [nodeIndex, url] of cluster.options.urls.entries()) {
+    const client = new Client({ ...cluster.options, urls: [url] });
+    const session = await client.openSession(cluster.token, { retainsReplies: true });
+    await session.root.call("get_account");
+    await session.detach();
+    const countEvents = async (afterIndex: bigint) => {
+      const { text } = await send(`${url}/v1/sessions/${session.id}/calls?wait_ms=0&after=${afterIndex}`, {
+        method: "POST",
+        headers: { authorization: `Bearer ${session.exposeSecret()}` },
+        body: JSON.stringify({ first_sequence: 2, commands: [] }),
+        signal: AbortSignal.timeout(REPLY_TIMEOUT_MS),
+      });
+      return (JSON.parse(text) as { events: unknown[] }).events.length;
+    };
+    const otherNodes = cluster.nodes.filter((_, index) => index !== nodeIndex);
+    // The second batch arrives while the first waits for the shard.
+    const countSupersededEvents = async () => {
+      for (const node of otherNodes) process.kill(node.process_id, "SIGSTOP");
+      const eventCounts = Promise.all([countEvents(0n), setTimeout(100).then(() => countEvents(2n ** 64n - 1n))]);
+      await setTimeout(200);
+      for (const node of otherNodes) process.kill(node.process_id, "SIGCONT");
+      return (await eventCounts)[0];
+    };
+    assert.equal((await countSupersededEvents()) || (await countSupersededEvents()), 1);
+  }
+});

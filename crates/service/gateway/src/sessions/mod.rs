@@ -317,15 +317,15 @@ pub async fn submit_batch(request: SessionRequest, Extension(body): Extension<Re
         let last_sequence = submit_commands(&lease, first_sequence, commands)?;
         let session = &lease.session;
         let batch_arrived = lease.supersede_batches();
+        let (previous_answer_time, had_omitted_events) = (lease.get_last_answer_time(), lease.has_omitted_events());
         // Another node may have confirmed the cached events, or closed the session.
         let trusts_cache = request.is_pipelined && lease.has_recent_answer();
         if !trusts_cache && !session.list_events(request.after_index, 1).is_empty() {
             session.synchronize().await?;
         }
-        let previous_answer_time = lease.get_last_answer_time();
         let has_queried_shard = verify_page_events(session, request.after_index).await?;
-        // If batches arrive faster than the shard answers, each is superseded during its query. One must return the page.
-        let must_return_page = has_queried_shard
+        // If batches arrive faster than the shard answers, each is superseded while it waits. One must return the page.
+        let must_return_page = (has_queried_shard || had_omitted_events)
             && lease.get_last_answer_time() == previous_answer_time
             && !session.list_events(request.after_index, 1).is_empty();
         let wait_for_progress = async {
@@ -367,6 +367,8 @@ pub async fn submit_batch(request: SessionRequest, Extension(body): Extension<Re
         }
         if after_index != u64::MAX {
             lease.record_answer(last_sequence);
+        } else if !session.list_events(request.after_index, 1).is_empty() {
+            lease.record_omitted_events();
         }
         request.build_event_page(StatusCode::OK, session, after_index).await
     };
