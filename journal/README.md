@@ -141,10 +141,12 @@ current figures.
 | [audit-omits-unregistered-ledger](audit-omits-unregistered-ledger.md) | After a loss on shard 1, `audit` omitted ledgers and reported success |
 | [audit-trusts-imitation-ledger](audit-trusts-imitation-ledger.md) | `kenvat audit` believed an imitation ledger |
 | [auditor-of-first-release](auditor-of-first-release.md) | `revoke_mint` left an auditor facet of 0.1.0 valid |
+| [backlog-read-is-quadratic](backlog-read-is-quadratic.md) | Reading a backlog of replies after a restart took quadratic time |
 | [backup-directory-not-synced](backup-directory-not-synced.md) | A backup was confirmed before its directory was durable |
 | [backup-gets-calls-refused](backup-gets-calls-refused.md) | A backup to the nodes' disk gets calls refused (open) |
 | [batch-503-at-event-quota](batch-503-at-event-quota.md) | An HTTP batch got 503 for ever at the account's event quota |
 | [bench-reuse-false-violations](bench-reuse-false-violations.md) | The benchmark reported violations on a reused deployment |
+| [both-lost-directories-return](both-lost-directories-return.md) | Two lost directories that return without the survivor serve their old state (open) |
 | [busy-contract-suspended-by-restarts](busy-contract-suspended-by-restarts.md) | Restarts of a node suspended an honest busy contract |
 | [cached-confirmed-reply](cached-confirmed-reply.md) | A node returned a reply that was confirmed through another node |
 | [call-hangs-behind-full-inbox](call-hangs-behind-full-inbox.md) | A single call stalled behind a node's full inbox |
@@ -172,6 +174,7 @@ current figures.
 | [confirmed-replies-fill-other-nodes](confirmed-replies-fill-other-nodes.md) | Replies that were confirmed through one node filled the caches of the others |
 | [confirmed-reply-hangs](confirmed-reply-hangs.md) | A client waited for ever for a reply that was confirmed |
 | [confirmed-reply-of-0-2-0-hangs](confirmed-reply-of-0-2-0-hangs.md) | `getReply` never ended for a reply that was confirmed under 0.2.0 |
+| [connection-reset-slows-session](connection-reset-slows-session.md) | One connection reset slowed a TypeScript session for 60 s |
 | [console-hidden-ledgers](console-hidden-ledgers.md) | The console's audit hid most ledgers |
 | [console-late-rates](console-late-rates.md) | A late answer distorted the console's rates |
 | [console-stale-offer](console-stale-offer.md) | The console showed a cancelled offer as open |
@@ -192,6 +195,7 @@ current figures.
 | [drain-runs-old-code](drain-runs-old-code.md) | Calls that waited for an upgrade ran on the old code |
 | [empty-shard-blocks-data-loss](empty-shard-blocks-data-loss.md) | One shard without data made `accept-data-loss` refuse all others |
 | [ended-leadership-keeps-memory-charges](ended-leadership-keeps-memory-charges.md) | The vats of an ended leadership still counted as their owners' memory |
+| [era-discards-briefly-paused-voter](era-discards-briefly-paused-voter.md) | The start of an era discarded a voter that had paused briefly |
 | [era-raises-storage-fault](era-raises-storage-fault.md) | A node that missed the start of an era reported a storage fault |
 | [era-reused](era-reused.md) | A repeated recovery reused its era |
 | [era-start-never-times-out](era-start-never-times-out.md) | `reopen-channels` waited without limit for a shard that failed during the command |
@@ -322,6 +326,7 @@ current figures.
 | [restores-reuse-ids](restores-reuse-ids.md) | A second restore, and a shard added after a restore, reused ids |
 | [restricted-agent-hears-no-refund](restricted-agent-hears-no-refund.md) | A restricted reference hid an offer's end from its agent |
 | [resume-full-session](resume-full-session.md) | `resumeSession` deadlocked on a full session |
+| [resume-redelivers-confirmed-replies](resume-redelivers-confirmed-replies.md) | A resumed TypeScript session got replies that were confirmed |
 | [resume-without-fence](resume-without-fence.md) | `resume_session` sent no fence if the client still had the session |
 | [resumed-snapshot-diverges](resumed-snapshot-diverges.md) | A resumed memory snapshot evaded fencing |
 | [resumed-vat-suspended-again](resumed-vat-suspended-again.md) | Another node suspended a vat again after the operator had resumed it |
@@ -354,6 +359,7 @@ current figures.
 | [session-load-restarts](session-load-restarts.md) | A TypeScript session with a large backlog could not move to another node |
 | [session-reply-releases-deferred-calls](session-reply-releases-deferred-calls.md) | A session's reply made its waiting calls run on the old code |
 | [shard-forms-again-empty](shard-forms-again-empty.md) | A shard with a confirmed turn formed again, empty |
+| [skipped-call-after-second-resume](skipped-call-after-second-resume.md) | Calls that never ran got `ReplyConfirmed` after a second resume (partly open) |
 | [skipped-call-reported-as-confirmed](skipped-call-reported-as-confirmed.md) | `getReply` reported `ReplyConfirmed` for calls that never ran |
 | [slewed-clock-stalls-shards](slewed-clock-stalls-shards.md) | A slewed clock made running nodes rejoin |
 | [slow-commits-shrink-windows](slow-commits-shrink-windows.md) | Slow commits got calls refused on idle workers |
@@ -363,9 +369,12 @@ current figures.
 | [snapshot-outrun-by-log](snapshot-outrun-by-log.md) | A large snapshot never caught up with the log |
 | [some-becomes-none](some-becomes-none.md) | `Some(None)` and `Some(())` became `None` |
 | [spilled-messages-starve](spilled-messages-starve.md) | Postponed senders starved an inbox's spilled messages |
+| [stale-acceptance-discards-later-turns](stale-acceptance-discards-later-turns.md) | An unfinished acceptance discarded turns that were confirmed after it |
 | [stale-audit-results](stale-audit-results.md) | Results from before a reset counted for the next audit |
+| [stale-token-timeout](stale-token-timeout.md) | After an outage, `openSession` failed at one paused node |
 | [stalled-backup-mount-blocks-http](stalled-backup-mount-blocks-http.md) | A stalled backup location stopped all HTTP |
 | [stalled-disk-never-evacuated](stalled-disk-never-evacuated.md) | A node whose disk stayed stalled kept its replicas |
+| [stalled-leader-starts-era](stalled-leader-starts-era.md) | A leader whose disk stalled at the start of an era left its shard without a leader |
 | [standby-loses-quotas](standby-loses-quotas.md) | A leader that adopted a standby forgot an account's quotas |
 | [statement-json-controls](statement-json-controls.md) | JSON statements printed a payer's control characters |
 | [statement-memo-newline](statement-memo-newline.md) | A memo could add a line or a formula to a statement |
@@ -377,6 +386,7 @@ current figures.
 | [storefront-forgotten-keys](storefront-forgotten-keys.md) | The storefront paid a late repeat again |
 | [storefront-invalid-memo](storefront-invalid-memo.md) | The storefront answered 503 for a memo that can never be sent |
 | [storefront-requests-of-0-2-0](storefront-requests-of-0-2-0.md) | The storefront paid a request of version 0.2.0 again (partly open) |
+| [superseded-batches-return-no-events](superseded-batches-return-no-events.md) | A session that kept making calls got no replies |
 | [superseded-voter-of-two](superseded-voter-of-two.md) | A superseded voter rebuilt the other voter of a two-voter group |
 | [suspend-account-skips-starting-contracts](suspend-account-skips-starting-contracts.md) | `vat suspend --account` skipped the contracts that were starting |
 | [suspension-holds-drained-calls](suspension-holds-drained-calls.md) | A suspension left the calls of a drain unanswered |

@@ -52,7 +52,7 @@ fn queue_of_0_2_0_for_a_session_may_hold_a_reply() {
     let (options, mut state, now) = (KernelOptions::default(), MemoryState::default(), Timestamp::ZERO);
     let pair = (VatId::new(ShardId(1), Role::Contract, 1), VatId::new(ShardId(2), Role::Session, 1));
     let target = kenvat_protocol::message::ReplyTarget { vat: pair.1, call_id: 1, account: STOPPED_ACCOUNT };
-    let reply = Message::new_reply(pair.0, STOPPED_ACCOUNT, target, kenvat_protocol::Status::Ok, Bytes::new().into());
+    let reply = Message::new_reply(pair.0, STOPPED_ACCOUNT, target, kenvat_protocol::Status::Ok, Bytes::new());
     let (mut old_leader, mut batch) = (FlowControl::open(&mut state, &options, now).unwrap(), WriteBatch::default());
     old_leader.enqueue_message(&reply, Charge::from_message(&reply));
     old_leader.write_changes(&mut batch, BatchId(1));

@@ -327,6 +327,30 @@ fn known_issue_directory_that_returns_after_a_rollback_without_an_era_replaces_l
 }
 
 #[test]
+#[should_panic(expected = "the lost directories have elected a leader")]
+fn known_issue_two_lost_directories_that_return_without_the_survivor_serve_nothing() {
+    let mut cluster = Cluster::with_one_shard(3);
+    let kept_count = synchronize_replicas(&mut cluster);
+    cluster.environment.proposal_interval = None;
+    // The lost directories have demoted the survivor, so they do not wait for it.
+    cluster.kill_worker(2);
+    cluster.run_for(seconds(7));
+    (0..2).for_each(|worker| cluster.kill_worker(worker));
+    let images = [0, 1].map(|worker| cluster.machines[worker].disk.copy_image());
+    (0..2).for_each(|worker| cluster.wipe_worker(worker));
+    forget_lost_values(&mut cluster, kept_count);
+    cluster.start_all();
+    cluster.wait_until(|cluster| (0..2).all(|worker| is_waiting(cluster, worker)));
+    resume_waiting_replicas(&mut cluster);
+    cluster.wait_until_converged();
+    cluster.kill_worker(2);
+    (0..2).for_each(|worker| restart_from_image(&mut cluster, worker, &images[worker]));
+    cluster.run_for(seconds(5));
+    let has_leader = (0..2).any(|worker| cluster.get_status(worker).role == ReplicaRole::Leader);
+    assert!(!has_leader, "the lost directories have elected a leader");
+}
+
+#[test]
 fn start_of_an_era_discards_no_reachable_follower() {
     let mut cluster = Cluster::with_one_shard(3);
     cluster.block_link(0, 2);

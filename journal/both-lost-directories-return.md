@@ -1,0 +1,11 @@
+# Two lost directories that return without the survivor serve their old state (open)
+
+**Found by** an independent test of the operator's tools.
+
+**Symptom.** After `accept-data-loss`, the survivor stopped, and both other nodes started on the directories that had been lost. They confirmed turns,
+which were discarded when the survivor started.
+
+**Why no fix is possible.** Those two disks were written before the acceptance. They are the same as after a restart of two nodes while the third is down and demoted,
+from which a shard must recover by itself.
+
+**Test.** `known_issue_two_lost_directories_that_return_without_the_survivor_serve_nothing` is expected to fail.
