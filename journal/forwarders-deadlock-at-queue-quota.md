@@ -1,11 +1,18 @@
-# Forwarders and their receiver on one shard deadlock at `max_queued_messages` (open)
+# Forwarders and their receiver on one shard deadlocked at `max_queued_messages`
 
 **Found by** an independent test of the core. With default quotas, 340 MB of calls for a suspended receiver stayed in 24 forwarders after it was resumed.
+Three sufficed beside two gateways that had filled the [reserve for cycles](forwarders-in-a-cycle-deadlock.md), a load that was delivered before that reserve existed.
 
-**Cause.** The forwarders' inboxes exceed their account's quota. That stops its flow to all contracts of the shard, also to the receiver, whose inbox
-is empty. The forwarders wait for that flow, so their inboxes never shrink. Nothing is lost, and a raised quota ends it.
+**Cause.** The forwarders' inboxes exceed their account's quota. That stopped its flow to all contracts of the shard, also to the receiver, whose inbox
+was empty. The forwarders wait for that flow, so their inboxes never shrank. The stop for the quota of the receiver's owner had the same effect.
 
-**Left to try.** A blocked forwarder could pass that stop for an idle receiver on its shard. It needs a bound of its own, because a forwarder can enlarge
-each call, and must not let [cycles](forwarders-in-a-cycle-deadlock.md) take the same space.
+**Fix.** While a blocked forwarder of the shard holds calls of the account, the stop for the shard only refuses new calls. Accepted ones wait for a separate
+stop of each vat that holds a message of the account. While a forwarder of an owner is blocked, the owner's quota likewise spares a vat that has consumed its
+messages. Both end at twice the quota, or twice its default, which bounds the disk use for any number of suspended targets and any growth of forwarded calls.
 
-**Test.** `known_issue_forwarder_beyond_the_queue_quota_reaches_a_receiver_on_its_shard` is expected to fail.
+**Tests.** `forwarder_beyond_the_queue_quota_reaches_a_receiver_on_its_shard`, `forwarder_beyond_the_quota_of_its_owner_continues_after_a_failover`,
+`full_reserve_of_a_cycle_blocks_no_other_forwarders`, and for the bound `suspended_targets_get_at_most_twice_the_queue_quota`.
+
+**Cost.** With default quotas, one account's calls can take 410 MB of a shard's inboxes instead of 205 MB. No format changes.
+
+**Limit.** Forwarders that hold more than the reserve, as after a raised quota is lowered again, still wait for a raised quota.

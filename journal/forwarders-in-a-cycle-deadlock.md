@@ -20,6 +20,7 @@ passes its target's stop, in order, until the inboxes hold 7/8 of `max_queued_me
 They use small queues. Runs on real nodes with the default sizes were inconclusive: they did not deadlock reliably without the fix.
 
 **Cost.** Two more kinds of feedback, in wire version 3, and four queries a second for each blocked pair.
+A full reserve leaves other forwarders an eighth of the quota, which made [their deadlock at the quota](forwarders-deadlock-at-queue-quota.md) likelier until that was fixed.
 
 **Open.** The reserve can fill too: `known_issue_ring_without_a_reserve_passes_on_a_flood`. Of 50 floods of rings in the test harness, 10 stopped:
 9 of the 25 with a quota of 100 to 20,000, and 1 of the 25 with the default, whose two hubs shared a shard and so a reserve. A raised quota

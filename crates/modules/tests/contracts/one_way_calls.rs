@@ -316,8 +316,7 @@ fn calls_that_wait_for_a_forwarder_do_not_block_it() -> Result {
 }
 
 #[test]
-#[should_panic(expected = "the quota stops the calls to the receiver")]
-fn known_issue_forwarder_beyond_the_queue_quota_reaches_a_receiver_on_its_shard() {
+fn forwarder_beyond_the_queue_quota_reaches_a_receiver_on_its_shard() {
     let mut options = HarnessOptions::default();
     options.kernel.max_waiting_bytes = 8 << 20;
     let mut market = Market::new(options);
@@ -340,6 +339,151 @@ fn known_issue_forwarder_beyond_the_queue_quota_reaches_a_receiver_on_its_shard(
     let expected_counts = Counts { received_count: sent_count, violation_count: 0 };
     let counts = market.call(receiver, "get_counts", &NoArguments);
     assert_eq!(counts, Ok(expected_counts), "the quota stops the calls to the receiver");
+}
+
+fn create_market(max_waiting_bytes: u64) -> Market {
+    let mut options = HarnessOptions::default();
+    options.kernel.max_waiting_bytes = max_waiting_bytes;
+    Market::new(options)
+}
+
+fn spawn_hub(market: &mut Market, shard: u32) -> Handle {
+    let (home, options) = (market.home, SpawnOptions { shard: Some(ShardId(shard)), ..SpawnOptions::default() });
+    market.spawn_with_options(home, FIXTURE, &(0,), options).unwrap().root
+}
+
+fn spawn_checker(market: &mut Market, shard: u32) -> Handle {
+    let (home, options) = (market.home, SpawnOptions { shard: Some(ShardId(shard)), ..SpawnOptions::default() });
+    market.spawn_with_options(home, SEQUENCE_CHECKER, &NoArguments, options).unwrap().root
+}
+
+fn set_suspended(market: &mut Market, roots: &[Handle], is_suspended: bool) {
+    for &root in roots {
+        let (administration, vat) = (market.administration(), market.get_vat_id(root).0);
+        market.call::<()>(administration, if is_suspended { "suspend_vat" } else { "resume_vat" }, &(vat,)).unwrap();
+    }
+}
+
+/// Calls `send_messages` of `sender` `batch_count` times with `arguments`, and returns the number of accepted calls.
+fn send_batches(market: &mut Market, sender: Handle, batch_count: u32, arguments: (Handle, usize, u64, u64)) -> u64 {
+    let send_batch = |_| {
+        let sent_count = market.call::<u64>(sender, "send_messages", &arguments).unwrap();
+        market.advance_time(Duration::from_millis(200));
+        sent_count
+    };
+    (0..batch_count).map(send_batch).sum()
+}
+
+#[track_caller]
+fn assert_received_count(market: &mut Market, receiver: Handle, received_count: u64) {
+    market.advance_time(Duration::from_secs(120));
+    assert_eq!(market.call(receiver, "get_counts", &NoArguments), Ok(Counts { received_count, violation_count: 0 }));
+}
+
+/// Small calls exceed the quota of the owner too, and a new leader does not know the accounts of queued calls.
+#[test]
+fn forwarder_beyond_the_quota_of_its_owner_continues_after_a_failover() -> Result {
+    let market = &mut create_market(1 << 20);
+    let ([sender, receiver], hub) = ([2, 1].map(|shard| spawn_checker(market, shard)), spawn_hub(market, 1));
+    let forwarder = market.call(hub, "create_forwarder", &(receiver,))?;
+    set_suspended(market, &[receiver], true);
+    let sent_count = send_batches(market, sender, 100, (receiver, 1, 1, 500_000))
+        + send_batches(market, sender, 30, (forwarder, 0, 100, 1000));
+    market.set_quota("alice", "max_queued_messages", 100);
+    market.crash_shard_of(hub);
+    set_suspended(market, &[receiver], false);
+    assert_received_count(market, receiver, sent_count);
+    Ok(())
+}
+
+/// Two gateways carry calls in both directions, and so count as a cycle. Other forwarders then exceed the rest of the quota.
+#[test]
+fn full_reserve_of_a_cycle_blocks_no_other_forwarders() -> Result {
+    let market = &mut create_market(8 << 20);
+    let [sender, receivers @ ..] = [3, 1, 2].map(|shard| spawn_checker(market, shard));
+    let (gateways, mut sent_counts) = ([1, 2].map(|shard| spawn_hub(market, shard)), [0; 2]);
+    let routes = [0, 1].map(|index| {
+        let add_hop = |target: Handle, hub| market.call(hub, "create_forwarder", &(target,)).unwrap();
+        [gateways[index], gateways[1 - index]].into_iter().fold(receivers[index], add_hop)
+    });
+    let forwarders = [(); 3].map(|()| {
+        let hub = spawn_hub(market, 2);
+        market.call(hub, "create_forwarder", &(receivers[1],)).unwrap()
+    });
+    let (home, customer_home) = (market.home, market.create_account("bob"));
+    let options = SpawnOptions { shard: Some(ShardId(3)), ..SpawnOptions::default() };
+    let customer = market.spawn_with_options(customer_home, SEQUENCE_CHECKER, &NoArguments, options)?.root;
+    let customer = market.share_reference(customer, home).unwrap();
+    set_suspended(market, &receivers, true);
+    market.set_quota("alice", "max_queued_messages", 13_000);
+    // Above half of the quota, 65 small calls stop the flow to the receiver, which thus frees little of the quota.
+    set_suspended(market, &gateways[1..], true);
+    sent_counts[1] += send_batches(market, customer, 12, (routes[1], 1, 8, 500_000));
+    market.advance_time(Duration::from_secs(30));
+    sent_counts[1] += send_batches(market, sender, 8, (forwarders[0], 2, 10, 0));
+    set_suspended(market, &gateways[1..], false);
+    for index in [0, 1].repeat(60) {
+        sent_counts[index] += send_batches(market, customer, 1, (routes[index], index, 8, 500_000));
+    }
+    for (stream, forwarder) in (3..).zip(forwarders) {
+        sent_counts[1] += send_batches(market, sender, 10, (forwarder, stream, 8, 500_000));
+    }
+    set_suspended(market, &receivers, false);
+    (0..2).for_each(|index| assert_received_count(market, receivers[index], sent_counts[index]));
+    Ok(())
+}
+
+/// Returns the number of messages in all inboxes of the account after 20 s.
+fn count_settled_inbox_messages(market: &mut Market) -> u64 {
+    #[derive(Decode)]
+    #[value(crate = kenvat_interface, extensible)]
+    struct VatEntry {
+        inbox_message_count: u64,
+    }
+    #[derive(Decode)]
+    #[value(crate = kenvat_interface)]
+    struct VatPage {
+        items: Vec<VatEntry>,
+        next: Option<u64>,
+    }
+
+    market.advance_time(Duration::from_secs(20));
+    let (home, mut message_count) = (market.home, 0);
+    let mut page: VatPage = market.query(home, "list_vats");
+    loop {
+        message_count += page.items.iter().map(|vat| vat.inbox_message_count).sum::<u64>();
+        let Some(cursor) = page.next else { return message_count };
+        page = market.call(home, "list_vats", &(cursor,)).unwrap();
+    }
+}
+
+/// One call waits for each of many suspended vats, beside a forwarder that stays blocked.
+#[test]
+fn suspended_targets_get_at_most_twice_the_queue_quota() -> Result {
+    let mut options = HarnessOptions::default();
+    options.kernel.max_waiting_bytes = 32 << 20;
+    // This is 40 calls of 100 KB.
+    options.kernel.vats.default_quotas.max_queued_messages = 1000;
+    let market = &mut Market::new(options);
+    let ([sender, receiver], hub) = ([2, 3].map(|shard| spawn_checker(market, shard)), spawn_hub(market, 1));
+    let (forwarder, entrance) = (market.call(hub, "create_forwarder", &(receiver,))?, spawn_hub(market, 2));
+    let targets = [1; 70].map(|shard| spawn_checker(market, shard));
+    let routes = targets.map(|target| market.call(entrance, "create_forwarder", &(target,)).unwrap());
+    set_suspended(market, &targets, true);
+    set_suspended(market, &[receiver], true);
+    send_batches(market, sender, 150, (forwarder, 0, 1, 100_000));
+    let initial_count = count_settled_inbox_messages(market);
+    assert_eq!(send_batches(market, sender, 1, (targets[0], 2, 1, 0)), 0, "a new call has used the reserve");
+    routes.into_iter().for_each(|route| assert_eq!(send_batches(market, sender, 1, (route, 1, 1, 100_000)), 1));
+    for _ in 0..3 {
+        let added_count = count_settled_inbox_messages(market) - initial_count;
+        assert!((30..=45).contains(&added_count), "{added_count} calls have passed the stop");
+        market.crash_shard_of(hub);
+    }
+    set_suspended(market, &targets, false);
+    set_suspended(market, &[receiver], false);
+    assert_eq!(count_settled_inbox_messages(market), 0);
+    Ok(())
 }
 
 #[test]

@@ -45,7 +45,7 @@ pub use self::recovery::Recovery;
 pub use self::request_queue::{RequestQueue, RequestWait};
 use self::stops::Stops;
 use self::urgent_reserve::UrgentReserve;
-use self::wait_graph::WaitGraph;
+pub use self::wait_graph::WaitGraph;
 use self::windows::Windows;
 use crate::KernelOptions;
 use crate::channels::{Channels, IMPLICIT_CREDIT_BYTES};
@@ -356,7 +356,9 @@ fn needs_window(charge: Charge, is_immediate: bool) -> bool {
 
 #[inline]
 fn find_stopped_flow(stops: &Stops, charge: Charge) -> Option<Flow> {
-    let stop = stops.find_stops(charge.flow).find(|(_, stop)| !(charge.can_use_reserve && stop.has_reserve));
+    // Every accepted message can use the reserve of a stop for a whole shard, whose receiver then stops each vat separately.
+    let can_use_reserve = |flow: Flow| charge.can_use_reserve || flow == flow.widen_to_shard();
+    let stop = stops.find_stops(charge.flow).find(|&(flow, stop)| !(stop.has_reserve && can_use_reserve(flow)));
     stop.filter(|_| charge.class == Class::Stoppable).map(|(flow, _)| flow)
 }
 

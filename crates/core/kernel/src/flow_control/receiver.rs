@@ -28,7 +28,10 @@ impl FlowReceiver<'_, '_> {
                 }
                 Feedback::RequestGrant(request) => flow_control.received_requests.push((peer, request)),
                 Feedback::QueryStop(flow) if flow.target.shard() == shard => {
-                    let stop = self.find_stop(flow)?;
+                    let stop = match self.find_stop(flow)? {
+                        Some(stop) if stop.0 != flow && self.has_quota_reserve(stop) => self.find_reserve_stop(flow),
+                        stop => stop,
+                    };
                     self.send_stop(peer, flow, stop)?;
                 }
                 Feedback::QueryStop(_) => {}
@@ -60,10 +63,27 @@ impl FlowReceiver<'_, '_> {
     /// Must follow the delivery of each call or large reply of `flow` from `peer`.
     #[inline]
     pub fn check_delivered_flow(&mut self, peer: ShardId, flow: Flow) -> Result<(), StateError> {
-        if let Some((flow, cause)) = self.find_stop(flow)? {
-            self.send_stop(peer, flow, Some((flow, cause)))?;
+        let Some(stop) = self.find_stop(flow)? else { return Ok(()) };
+        if self.has_quota_reserve(stop)
+            && let Some(vat_stop) = self.find_reserve_stop(flow)
+        {
+            self.send_stop(peer, flow, Some(vat_stop))?;
         }
-        Ok(())
+        self.send_stop(peer, stop.0, Some(stop))
+    }
+
+    /// Returns whether a result of [`Self::find_stop`] covers all contracts of the shard, but only refuses new calls.
+    fn has_quota_reserve(&self, (flow, cause): (Flow, OverloadCause)) -> bool {
+        cause == OverloadCause::QueueQuota
+            && flow == flow.widen_to_shard()
+            && flow.target.role() == Some(Role::Contract)
+            && self.services.vats.has_quota_reserve(flow, &self.services.router.flow_control.wait_graph)
+    }
+
+    /// Returns the stop of `flow` to one vat, while [`Self::has_quota_reserve`] holds.
+    fn find_reserve_stop(&self, flow: Flow) -> Option<(Flow, OverloadCause)> {
+        let cause = self.services.vats.find_reserve_stop(flow, &self.services.router.flow_control.wait_graph);
+        cause.map(|cause| (flow, cause))
     }
 
     /// `stop` is the result of [`Self::find_stop`].
@@ -75,6 +95,7 @@ impl FlowReceiver<'_, '_> {
                 Some(Role::Contract) => self.services.vats.has_inbox_reserve(flow),
                 _ => false,
             };
+        let has_reserve = has_reserve || stop.is_some_and(|stop| self.has_quota_reserve(stop));
         let flow_control = &mut self.services.router.flow_control;
         if peer == self.services.shard {
             flow_control.update_stop(flow, cause, has_reserve);
@@ -82,7 +103,8 @@ impl FlowReceiver<'_, '_> {
         }
         let (items, item) =
             (flow_control.feedback.entry(peer).or_default(), Feedback::new_stop(flow, cause, has_reserve));
-        if items.last() != Some(&item) {
+        // Each delivery can repeat a stop for its vat and one for the shard.
+        if !items.iter().rev().take(2).any(|other| *other == item) {
             items.push(item);
         }
         Ok(())
@@ -98,7 +120,7 @@ impl FlowReceiver<'_, '_> {
                 let has_budget = services.work_budget.has_budget(flow.account, context.clock.now);
                 Ok((!has_budget).then_some((flow.widen_to_shard(), OverloadCause::WorkRate)))
             }
-            _ => services.vats.find_stop(flow, context.state),
+            _ => services.vats.find_stop(flow, &services.router.flow_control.wait_graph, context.state),
         }
     }
 }

@@ -48,6 +48,11 @@ impl WaitGraph {
         }
     }
 
+    /// Returns the sender of each wait.
+    pub fn list_blocked_forwarders(&self) -> impl Iterator<Item = VatId> {
+        self.waits.keys().map(|pair| pair.0)
+    }
+
     /// Returns the vats that `vat` waits for, the direct ones first.
     pub fn list_awaited_vats(&self, vat: VatId) -> Vec<VatId> {
         let waits = self.waits.range((vat, VatId(0))..=(vat, VatId(u64::MAX)));

@@ -279,7 +279,8 @@ impl Harness {
     }
 
     pub fn find_stop(&mut self, target: VatId, account: AccountId) -> Option<OverloadCause> {
-        self.apply(|vats, context| vats.find_stop(Flow { target, account }, context.state)).map(|(_, cause)| cause)
+        self.apply(|vats, context| vats.find_stop(Flow { target, account }, &Default::default(), context.state))
+            .map(|(_, cause)| cause)
     }
 
     pub fn get_status(&self) -> ShardStatus {

@@ -8,7 +8,7 @@ use kenvat_protocol::state::{StateError, StateReader};
 use kenvat_protocol::{AccountId, OverloadCause, VatId};
 
 use super::inbox::Inbox;
-use crate::flow_control::Flow;
+use crate::flow_control::{Flow, WaitGraph};
 use crate::storage_allowance::QUEUED_MESSAGE_BYTES;
 use crate::vats::Vats;
 use crate::vats::execution::turn::TURN_OVERHEAD_FUEL;
@@ -52,6 +52,7 @@ impl Vats {
     pub fn find_stop(
         &mut self,
         flow: Flow,
+        wait_graph: &WaitGraph,
         state: &mut dyn StateReader,
     ) -> Result<Option<(Flow, OverloadCause)>, StateError> {
         let (shared, is_system) = (&self.shared, is_system_contract(flow.target));
@@ -71,12 +72,55 @@ impl Vats {
         if !is_system && self.exceeds_reply_quota(flow.account, 2) {
             return Ok(Some((flow.widen_to_shard(), OverloadCause::UnconsumedReplies)));
         }
-        Ok(self.table.get(&flow.target).and_then(|vat| self.find_vat_stop(vat, flow)).map(|cause| (flow, cause)))
+        Ok(self
+            .table
+            .get(&flow.target)
+            .and_then(|vat| self.find_vat_stop(vat, flow, wait_graph))
+            .map(|cause| (flow, cause)))
     }
 
-    fn find_vat_stop(&self, vat: &Vat, flow: Flow) -> Option<OverloadCause> {
+    /// Returns whether the accepted messages of `flow` may pass the `QueueQuota` stop for all contracts, which [`Self::find_stop`]
+    /// has just returned. A blocked forwarder that holds calls of the account may consume them only after those messages.
+    pub fn has_quota_reserve(&self, flow: Flow, wait_graph: &WaitGraph) -> bool {
+        let holds_calls = |vat: &Vat| vat.inboxes.iter().flatten().any(|inbox| inbox.may_contain_account(flow.account));
+        self.shared.delivery.waiting_calls.get_count(flow) < self.shared.accounts.get_queue_reserve_limit(flow.account)
+            && !self.exceeds_reply_quota(flow.account, 2)
+            && self.has_blocked_forwarder(wait_graph, holds_calls)
+    }
+
+    /// Returns why `flow` must stop although [`Self::has_quota_reserve`] holds. Only a target that has consumed all messages
+    /// of the account gets more, so that the vats which do not run leave the reserve to the others.
+    pub fn find_reserve_stop(&self, flow: Flow, wait_graph: &WaitGraph) -> Option<OverloadCause> {
+        let vat = self.table.get(&flow.target)?;
+        if has_queued_messages(vat, flow.account) {
+            return Some(OverloadCause::QueueQuota);
+        }
+        self.find_vat_stop(vat, flow, wait_graph)
+    }
+
+    /// Like [`Self::has_quota_reserve`], for the quota of the owner of `vat`. Other accounts reach only an empty inbox, because
+    /// each of them would otherwise add a window to a vat that does not run.
+    fn has_owner_reserve(&self, vat: &Vat, flow: Flow, wait_graph: &WaitGraph) -> bool {
+        let (accounts, owner) = (&self.shared.accounts, vat.record.account);
+        let is_drained = if flow.account == owner {
+            !has_queued_messages(vat, owner)
+        } else {
+            vat.inboxes.iter().flatten().all(|inbox| inbox.counters().message_count == 0)
+        };
+        is_drained
+            && accounts.get_usage(owner).queued_message_count < accounts.get_queue_reserve_limit(owner)
+            && self.has_blocked_forwarder(wait_graph, |forwarder| forwarder.record.account == owner)
+    }
+
+    fn has_blocked_forwarder(&self, wait_graph: &WaitGraph, predicate: impl Fn(&Vat) -> bool) -> bool {
+        wait_graph.list_blocked_forwarders().any(|id| self.table.get(&id).is_some_and(|vat| predicate(vat)))
+    }
+
+    fn find_vat_stop(&self, vat: &Vat, flow: Flow, wait_graph: &WaitGraph) -> Option<OverloadCause> {
         let (accounts, owner, is_system) = (&self.shared.accounts, vat.record.account, is_system_contract(vat.id));
-        if !is_system && accounts.get_usage(owner).queued_message_count > accounts.get_quotas(owner).max_queued_messages
+        if !is_system
+            && accounts.get_usage(owner).queued_message_count > accounts.get_quotas(owner).max_queued_messages
+            && !self.has_owner_reserve(vat, flow, wait_graph)
         {
             return Some(OverloadCause::QueueQuota);
         }
@@ -128,6 +172,11 @@ impl Vats {
         let reply_count = self.shared.accounts.get_usage(account).queued_reply_bytes / QUEUED_MESSAGE_BYTES;
         reply_count > 0 && reply_count / factor > self.shared.accounts.get_quotas(account).max_queued_messages
     }
+}
+
+/// A new leader counts only the messages that it has received.
+fn has_queued_messages(vat: &Vat, account: AccountId) -> bool {
+    vat.inboxes.iter().flatten().any(|inbox| inbox.get_account_share(account).0 > 0)
 }
 
 /// Returns whether `inbox` is full, and `account` has queued at least the mean share of it.

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::keys::GRANTED_BYTES_KEY;
 use crate::quotas::{AccountQuotas, NamedValues, QuotaOverrides, Quotas};
-use crate::storage_allowance::{StorageAllowance, get_granted_bytes};
+use crate::storage_allowance::{QUEUED_MESSAGE_BYTES, StorageAllowance, get_granted_bytes};
 use crate::vats::{VatContext, Vats};
 
 /// Owns the escrows, and is charged for the memory of all system contracts. No real account has this id.
@@ -241,6 +241,14 @@ impl Accounts {
     pub fn get_quotas(&self, account: AccountId) -> Quotas {
         let Account { quotas, usage, .. } = &self.accounts[&account];
         self.allowance.lower_quotas(quotas.as_ref().map_or(&self.default_quotas, |custom| &custom.1), usage)
+    }
+
+    /// Returns the count up to which blocked forwarders can exceed the account's `max_queued_messages`. It is at least twice the
+    /// default, because the messages in flight can exceed a lower quota many times.
+    pub fn get_queue_reserve_limit(&self, account: AccountId) -> u64 {
+        let quota =
+            self.get_configured_quotas(account).max_queued_messages.max(self.default_quotas.max_queued_messages);
+        self.allowance.lower_limit(quota, QUEUED_MESSAGE_BYTES).saturating_mul(2)
     }
 
     /// Returns the quotas that the operator has set. Only exceeding one of these is a contract's own fault.
