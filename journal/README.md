@@ -212,7 +212,7 @@ current figures.
 | [fenced-reply-hangs](fenced-reply-hangs.md) | `getReply` hung for a number that an earlier resume had skipped |
 | [floods-shrink-honest-share](floods-shrink-honest-share.md) | Floods shrank the share of a busy honest account |
 | [forwarder-drops-messages](forwarder-drops-messages.md) | A forwarder dropped accepted one-way calls |
-| [forwarders-deadlock-at-queue-quota](forwarders-deadlock-at-queue-quota.md) | Forwarders and their receiver on one shard deadlock at `max_queued_messages` (open) |
+| [forwarders-deadlock-at-queue-quota](forwarders-deadlock-at-queue-quota.md) | Forwarders and their receiver on one shard deadlocked at `max_queued_messages` |
 | [forwarders-in-a-cycle-deadlock](forwarders-in-a-cycle-deadlock.md) | Contracts that forward one-way calls to each other deadlocked |
 | [freeze-consumes-key](freeze-consumes-key.md) | A freeze consumed the key of a waiting operation |
 | [freeze-overtakes-unfreeze-at-limit](freeze-overtakes-unfreeze-at-limit.md) | At the limit of waiting calls, a freeze overtook its caller's unfreeze |

@@ -16,3 +16,5 @@ messages. Both end at twice the quota, or twice its default, which bounds the di
 **Cost.** With default quotas, one account's calls can take 410 MB of a shard's inboxes instead of 205 MB. No format changes.
 
 **Limit.** Forwarders that hold more than the reserve, as after a raised quota is lowered again, still wait for a raised quota.
+
+`known_issue_forwarder_beyond_twice_the_queue_quota_reaches_a_receiver_on_its_shard` is expected to fail.

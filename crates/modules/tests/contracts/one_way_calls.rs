@@ -396,6 +396,23 @@ fn forwarder_beyond_the_quota_of_its_owner_continues_after_a_failover() -> Resul
     Ok(())
 }
 
+#[test]
+#[should_panic(expected = "right: Ok(Counts { received_count: 240")]
+fn known_issue_forwarder_beyond_twice_the_queue_quota_reaches_a_receiver_on_its_shard() {
+    let mut options = HarnessOptions::default();
+    options.kernel.max_waiting_bytes = 8 << 20;
+    options.kernel.vats.default_quotas.max_queued_messages = 100;
+    let market = &mut Market::new(options);
+    market.set_quota("alice", "max_queued_messages", 50_000);
+    let ([sender, receiver], hub) = ([2, 1].map(|shard| spawn_checker(market, shard)), spawn_hub(market, 1));
+    let forwarder = market.call(hub, "create_forwarder", &(receiver,)).unwrap();
+    set_suspended(market, &[hub], true);
+    let sent_count = send_batches(market, sender, 30, (forwarder, 0, 8, 100_000));
+    market.set_quota("alice", "max_queued_messages", 100);
+    set_suspended(market, &[hub], false);
+    assert_received_count(market, receiver, sent_count);
+}
+
 /// Two gateways carry calls in both directions, and so count as a cycle. Other forwarders then exceed the rest of the quota.
 #[test]
 fn full_reserve_of_a_cycle_blocks_no_other_forwarders() -> Result {
