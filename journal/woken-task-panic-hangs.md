@@ -1,4 +1,4 @@
-# A panic in a task that another task woke hung both
+# A panic in a task that another task woke hangs both (open)
 
 **Found by** an independent test of the SDK. 0.2.0 has it too.
 
@@ -6,9 +6,13 @@
 
 **Cause.** A woken task runs in its waker's turn, but `Cleanup` drops the task that waited for the input. That released the lock, and the second task failed the `Cleanup` turn too.
 
-**Fix.** Before it polls such a task, the SDK calls `BeginWokenTasks`. If the turn then fails, the kernel repeats it, and the SDK gives each woken task a timer turn, whose
-failure drops that task. Turns that succeed keep their order and number. Always using timers would let other calls overtake the woken tasks.
+**Attempt, reverted.** The SDK announced woken tasks with a syscall. If the turn then failed, the kernel repeated it without them, and the SDK gave each a timer turn,
+whose failure dropped that task. An independent test found worse bugs than the hang:
 
-**Tests.** `panic_of_a_woken_task_fails_only_that_task`. `woken_tasks_run_in_the_turn_that_wakes_them` guards the order.
+- The repeat committed a call whose item made a worker task panic. The worker was then dropped with its confirmed state. Without the repeat, the call is undone and the worker survives.
+- While tasks waited for their timer turns, later calls overtook the tasks that earlier calls had woken.
+- Two tasks that wake each other endlessly no longer failed their call, and starved the vat's other timers.
 
-**Cost.** A new syscall, at 200 fuel in a turn that wakes another task. Such a turn runs twice if it fails. Delayed tasks wait while the vat is at `max_timers`. Contracts must be rebuilt.
+**Related.** If two tasks await one `futures::Shared` and the last to poll it panics, `Cleanup` drops that task, and the other gets no result.
+
+**Test.** `known_issue_panic_of_a_woken_task_hangs_both_tasks`. `woken_tasks_run_in_the_turn_that_wakes_them` guards the order.

@@ -314,9 +314,6 @@ define_codes! {
         /// `[]`: returns the shard's steady time in microseconds, which no step of the clocks advances. For system
         /// contracts only.
         GetSteadyTime = 30,
-        /// `[]`: announces that the turn continues with tasks that did not wait for its input. If it then fails, it is repeated
-        /// once. Returns 1 in that repeat, which should leave those tasks to later turns.
-        BeginWokenTasks = 31,
     }
 }
 

@@ -1,7 +1,4 @@
 //! The executor. A suspended task is heap data, so it survives a crash.
-//!
-//! A turn's failure drops the task that waited for its input. That task, and those that the turn spawns, are *attached* to the
-//! turn. Other woken tasks run in it too. If it then fails, the kernel repeats it, and they are delayed to turns of their own.
 #![allow(unsafe_code)]
 
 use alloc::boxed::Box;
@@ -10,14 +7,10 @@ use alloc::vec::Vec;
 use core::cell::{Cell, RefCell};
 use core::future::poll_fn;
 use core::pin::Pin;
+use core::ptr;
 use core::task::{Context, RawWaker, RawWakerVTable, Waker};
-use core::{mem, ptr};
 
-use kenvat_abi::{InputKind, Syscall};
-
-use crate::input::get_header;
 use crate::local::VatLocal;
-use crate::syscall::invoke_syscall;
 use crate::timer::Timer;
 use crate::{IdMap, Result};
 
@@ -27,25 +20,19 @@ const MAX_START_TIMER_COUNT: u32 = 16;
 pub type TaskId = usize;
 type Task = Pin<Box<dyn Future<Output = ()>>>;
 
-#[derive(Clone, Copy)]
-struct ReadyTask {
-    task_id: TaskId,
-    is_attached: bool,
-}
-
 struct Executor {
     /// The entry of the running task is `None`.
     tasks: RefCell<IdMap<Option<Task>>>,
-    ready_tasks: RefCell<Vec<ReadyTask>>,
+    ready_tasks: RefCell<Vec<TaskId>>,
     last_task: Cell<TaskId>,
     current_task: Cell<Option<TaskId>>,
     /// Set while a task is ready or delayed. It is a pointer so that a contract without tasks does not link the executor.
     run_hook: Cell<Option<fn()>>,
-    /// The delayed tasks that have no [`StartTimer`] yet, oldest first.
+    /// The tasks of an import or a cleanup that have no [`StartTimer`] yet, oldest first.
     delayed_tasks: RefCell<VecDeque<TaskId>>,
     start_timer_count: Cell<u32>,
-    /// Set while a woken task is delayed. Tasks that are woken meanwhile follow it.
-    is_isolating: Cell<bool>,
+    /// Set while `delayed_tasks` is not empty. It is a pointer so that a contract without `Upgrade` does not link it.
+    delay_hook: Cell<Option<fn()>>,
 }
 
 static EXECUTOR: VatLocal<Executor> = VatLocal::new(Executor {
@@ -56,38 +43,33 @@ static EXECUTOR: VatLocal<Executor> = VatLocal::new(Executor {
     run_hook: Cell::new(None),
     delayed_tasks: RefCell::new(VecDeque::new()),
     start_timer_count: Cell::new(0),
-    is_isolating: Cell::new(false),
+    delay_hook: Cell::new(None),
 });
 
 static WAKER_FUNCTIONS: RawWakerVTable =
     RawWakerVTable::new(|data| RawWaker::new(data, &WAKER_FUNCTIONS), wake_task, wake_task, drop);
 
 fn wake_task(data: *const ()) {
-    schedule_task(data.addr(), get_current_task() == Some(data.addr()));
-}
-
-fn schedule_task(task_id: TaskId, is_attached: bool) {
-    EXECUTOR.ready_tasks.borrow_mut().push(ReadyTask { task_id, is_attached });
+    EXECUTOR.ready_tasks.borrow_mut().push(data.addr());
     EXECUTOR.run_hook.set(Some(poll_ready_tasks));
-}
-
-/// Records that the woken task `task_id` has waited for the turn's input.
-pub fn attach_to_turn(task_id: TaskId) {
-    EXECUTOR.ready_tasks.borrow_mut().iter_mut().for_each(|task| task.is_attached |= task.task_id == task_id);
 }
 
 /// Starts a task. It first runs later in this turn, after the current method has returned.
 ///
 /// If a turn that resumes the task fails, the task is dropped and the calls that it was to answer fail.
 pub fn spawn(future: impl Future<Output = ()> + 'static) {
-    // A task that a destructor spawns must not make the `Cleanup` turn fail.
-    schedule_task(insert_task(Box::pin(future)), get_header().kind != InputKind::Cleanup as u32);
+    spawn_boxed(Box::pin(future));
 }
 
 /// Starts a task in a later turn of its own.
 pub fn spawn_delayed(future: impl Future<Output = ()> + 'static) {
     EXECUTOR.delayed_tasks.borrow_mut().push_back(insert_task(Box::pin(future)));
+    EXECUTOR.delay_hook.set(Some(|| _ = set_start_timers()));
     EXECUTOR.run_hook.set(Some(poll_ready_tasks));
+}
+
+fn spawn_boxed(task: Task) {
+    wake_task(ptr::without_provenance(insert_task(task)));
 }
 
 fn insert_task(task: Task) -> TaskId {
@@ -113,23 +95,19 @@ pub fn run_tasks() {
 ///
 /// It fails if the timer of the first task is refused.
 pub fn delay_ready_tasks() -> Result {
-    EXECUTOR.delayed_tasks.replace(EXECUTOR.ready_tasks.take().iter().map(|task| task.task_id).collect());
+    EXECUTOR.delayed_tasks.replace(EXECUTOR.ready_tasks.take().into());
+    EXECUTOR.delay_hook.set(Some(|| _ = set_start_timers()));
     let result = set_start_timers();
     run_tasks();
     if EXECUTOR.start_timer_count.get() == 0 { result } else { Ok(()) }
 }
 
 /// The timer of a delayed task. It counts in `start_timer_count` until it is dropped.
-struct StartTimer {
-    timer: Timer,
-    /// `Some` until the timer fires. If that turn fails, `Cleanup` drops this task with the timer.
-    task_id: Option<TaskId>,
-}
+struct StartTimer(Timer);
 
 impl Drop for StartTimer {
     fn drop(&mut self) {
         EXECUTOR.start_timer_count.update(|count| count - 1);
-        self.task_id.map(drop_task);
     }
 }
 
@@ -140,54 +118,28 @@ fn set_start_timers() -> Result {
         if EXECUTOR.start_timer_count.get() == MAX_START_TIMER_COUNT {
             return Ok(());
         }
-        let mut start_timer = StartTimer { timer: Timer::new(0)?, task_id: Some(task_id) };
+        let timer = StartTimer(Timer::new(0)?);
         EXECUTOR.start_timer_count.update(|count| count + 1);
         task_ids.pop_front();
-        let starter = Box::pin(async move {
-            _ = poll_fn(|context| start_timer.timer.poll_expiry(context)).await;
-            start_timer.task_id = None;
-            drop(start_timer);
-            schedule_task(task_id, true);
+        let Some(Some(task)) = EXECUTOR.tasks.borrow_mut().remove(task_id as u64) else { continue };
+        spawn(async move {
+            _ = poll_fn(|context| timer.0.poll_expiry(context)).await;
+            drop(timer);
+            task.await;
         });
-        schedule_task(insert_task(starter), true);
     }
     *task_ids = VecDeque::new();
+    EXECUTOR.delay_hook.set(None);
     Ok(())
 }
 
 fn poll_ready_tasks() {
-    let has_delayed_tasks = || !EXECUTOR.delayed_tasks.borrow().is_empty();
-    // The second pass sets the timers of the tasks that the first has delayed.
-    for _ in 0..2 {
-        if has_delayed_tasks() {
-            _ = set_start_timers();
-        }
-        drain_ready_tasks();
-        if !has_delayed_tasks() {
-            EXECUTOR.run_hook.set(None);
-            break;
-        }
-    }
-    if EXECUTOR.is_isolating.get() && EXECUTOR.start_timer_count.get() == 0 {
-        EXECUTOR.is_isolating.set(false);
-    }
-}
-
-fn drain_ready_tasks() {
-    let mut is_announced = false;
-    for ReadyTask { task_id, is_attached } in (0..).map_while(|index| EXECUTOR.ready_tasks.borrow().get(index).copied())
-    {
-        if !is_attached && !mem::replace(&mut is_announced, true) && invoke_syscall(Syscall::BeginWokenTasks, &[]) == 1
-        {
-            EXECUTOR.is_isolating.set(true);
-        }
-        if is_attached || !EXECUTOR.is_isolating.get() {
-            poll_task(task_id);
-        } else {
-            EXECUTOR.delayed_tasks.borrow_mut().push_back(task_id);
-        }
-    }
+    EXECUTOR.delay_hook.get().inspect(|delay_hook| delay_hook());
+    (0..).map_while(|index| EXECUTOR.ready_tasks.borrow().get(index).copied()).for_each(poll_task);
     EXECUTOR.ready_tasks.borrow_mut().clear();
+    if EXECUTOR.delay_hook.get().is_none() {
+        EXECUTOR.run_hook.set(None);
+    }
 }
 
 fn poll_task(task_id: TaskId) {

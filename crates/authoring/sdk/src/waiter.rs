@@ -57,7 +57,6 @@ impl<T: DecodeOwned> ResultSink for RefCell<Queue<T>> {
         queue.results.reserve_exact(usize::from(id_count == 1));
         queue.results.push_back((index, result));
         queue.waker.iter().for_each(Waker::wake_by_ref);
-        task.into_iter().for_each(task::attach_to_turn);
     }
 }
 

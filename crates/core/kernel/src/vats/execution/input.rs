@@ -22,8 +22,6 @@ pub struct Input<'a> {
     pub is_guaranteed: bool,
     /// The turn's calls are urgent.
     pub is_urgent: bool,
-    /// The turn repeats one that failed after `BeginWokenTasks`.
-    pub is_isolated: bool,
 }
 
 impl<'a> Input<'a> {
@@ -42,7 +40,6 @@ impl<'a> Input<'a> {
             payload,
             is_guaranteed: false,
             is_urgent: false,
-            is_isolated: false,
         }
     }
 

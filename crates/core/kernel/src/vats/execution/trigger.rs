@@ -41,13 +41,11 @@ pub struct Turn {
     pub trigger: Trigger,
     /// The failure of the trigger's own turn, if this is the `Cleanup` turn that follows it.
     cleanup_reason: Option<String>,
-    /// See [`Input::is_isolated`].
-    is_isolated: bool,
 }
 
 impl Turn {
     pub fn new(trigger: Trigger) -> Self {
-        Self { trigger, cleanup_reason: None, is_isolated: false }
+        Self { trigger, cleanup_reason: None }
     }
 
     /// `charged_account` is that of `vat`.
@@ -75,12 +73,11 @@ impl Turn {
                 ..create_input(InputKind::Import, *chunk_index, charged_account)
             },
         };
-        let input = self.cleanup_reason.as_ref().map_or(input, |reason| Input {
+        self.cleanup_reason.as_ref().map_or(input, |reason| Input {
             status: input.kind as u32,
             payload: reason.as_bytes(),
             ..create_input(InputKind::Cleanup, input.id, input.account)
-        });
-        Input { is_isolated: self.is_isolated, ..input }
+        })
     }
 }
 
@@ -147,10 +144,6 @@ impl Dispatcher<'_, '_> {
             self.schedule_retry(failure);
             return Ok(());
         }
-        // The failure may be that of a task which the input has only woken. The repeat gives such tasks turns of their own.
-        if self.context.runtime.effects.has_woken_tasks && !turn.is_isolated {
-            return self.run_turn(&Turn { is_isolated: true, ..turn.clone() });
-        }
         let text = match input.kind {
             InputKind::Call => format!("call of {} failed: {failure}", String::from_utf8_lossy(input.method)),
             kind => format!("{kind:?} turn for id {} failed: {failure}", input.id),
@@ -159,8 +152,7 @@ impl Dispatcher<'_, '_> {
         self.shared.append_log(self.vat, LEVEL_ERROR, text);
         if matches!(input.kind, InputKind::Reply | InputKind::Timer) {
             // The contract frees the task that waited for the input, in the batch that consumes the input.
-            return self
-                .run_turn(&Turn { cleanup_reason: Some(failure.to_string()), ..Turn::new(turn.trigger.clone()) });
+            return self.run_turn(&Turn { cleanup_reason: Some(failure.to_string()), ..turn.clone() });
         }
         self.consume_trigger(&turn.trigger, Err(turn.cleanup_reason.clone().unwrap_or_else(|| failure.to_string())))
     }

@@ -26,7 +26,6 @@ impl TurnHost<'_> {
     /// Gives the vat the references of the input.
     pub fn import_references(&mut self) {
         self.effects.input_handles.clear();
-        self.effects.has_woken_tasks = false;
         (self.effects.forwarded_call_index, self.effects.reported_error) = (None, None);
         let reply = self.input.reply.or_else(|| self.get_report_target());
         let reply = reply.map_or(Handle::NONE, |target| self.create_handle(&Reference::Reply(target)));

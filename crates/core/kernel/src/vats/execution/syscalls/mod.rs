@@ -65,8 +65,6 @@ pub struct TurnEffects {
     pub trial_outcome: Option<TrialOutcome>,
     /// The status with which the contract has rejected its call. It outlasts the failure too.
     pub rejection_status: Option<Status>,
-    /// Whether the turn has called `BeginWokenTasks`. It outlasts the failure too.
-    pub has_woken_tasks: bool,
     /// The error with which the turn's one-way call has ended.
     pub reported_error: Option<Refusal>,
     /// The element of `messages` that passes on the turn's one-way call.
@@ -248,10 +246,6 @@ impl TurnHost<'_> {
             Syscall::GetOverloadCause => Ok(self.overload_cause.map_or(0, |cause| cause as u64)),
             Syscall::GetSteadyTime if is_system_contract(self.vat) => Ok(self.steady_time_us),
             Syscall::GetSteadyTime => Err(Status::Forbidden.into()),
-            Syscall::BeginWokenTasks => {
-                self.effects.has_woken_tasks = true;
-                Ok(self.input.is_isolated.into())
-            }
             Syscall::SetAccount => self.set_account(guest.read_words(arguments)?),
             Syscall::ReportTasks => self.report_tasks(guest.read_words(arguments)?),
             Syscall::ReserveRecords => self.reserve_records(guest.read_words(arguments)?),
