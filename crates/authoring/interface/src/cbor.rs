@@ -16,17 +16,6 @@ pub const NULL: u8 = 0xf6;
 pub const FLOAT_32: u8 = 0xfa;
 pub const FLOAT_64: u8 = 0xfb;
 
-/// A private tag. In a state record, it precedes a null once for each `Some` around it.
-pub const SOME_TAG: [u8; 5] = [TAG | 26, b's', b'o', b'm', b'e'];
-
-/// Returns whether the first item of `bytes` is a null after any number of [`SOME_TAG`].
-pub fn is_wrapped_null(mut bytes: &[u8]) -> bool {
-    while let Some(rest) = bytes.strip_prefix(&SOME_TAG) {
-        bytes = rest;
-    }
-    bytes.first() == Some(&NULL)
-}
-
 /// Names the type of the data item that starts with `initial_byte`, for error messages.
 pub fn describe_item(initial_byte: u8) -> &'static str {
     match (initial_byte & MAJOR_TYPE_MASK, initial_byte) {

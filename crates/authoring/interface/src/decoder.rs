@@ -215,21 +215,6 @@ impl<'a> Decoder<'a> {
         true
     }
 
-    /// Advances past one [`cbor::SOME_TAG`] of a wrapped null, if that is the next item.
-    #[inline(always)]
-    pub(crate) fn skip_some_tag(&mut self) {
-        #[cold]
-        #[inline(never)]
-        fn skip_tag(bytes: &mut &[u8]) {
-            if cbor::is_wrapped_null(bytes) {
-                _ = bytes.split_off(..cbor::SOME_TAG.len());
-            }
-        }
-        if self.peek_byte() == Some(cbor::SOME_TAG[0]) {
-            skip_tag(&mut self.bytes);
-        }
-    }
-
     pub fn read_bytes(&mut self) -> Result<&'a [u8]> {
         self.read_string(cbor::BYTES)
     }

@@ -37,7 +37,6 @@ pub fn encode_payload(value: &(impl Encode + ?Sized)) -> (Vec<u8>, Vec<Handle>) 
 pub struct Encoder<'a> {
     bytes: Buffer<'a, u8>,
     handles: Buffer<'a, Handle>,
-    pub(crate) is_lossless: bool,
 }
 
 impl Encoder<'_> {
@@ -52,29 +51,7 @@ impl Encoder<'_> {
     pub fn run_with_capacity<const CAPACITY_BYTES: usize, T>(function: impl FnOnce(&mut Encoder<'_>) -> T) -> T {
         let mut bytes = [const { MaybeUninit::uninit() }; CAPACITY_BYTES];
         let mut handles = [const { MaybeUninit::uninit() }; 8];
-        function(&mut Encoder {
-            bytes: Buffer::new(&mut bytes),
-            handles: Buffer::new(&mut handles),
-            is_lossless: false,
-        })
-    }
-
-    /// Distinguishes a `Some` whose value is null from `None`. Clients cannot read that form, so it is only for state records.
-    #[doc(hidden)]
-    pub fn enable_lossless_options(&mut self) {
-        self.is_lossless = true;
-    }
-
-    /// Adds a [`cbor::SOME_TAG`] to the value from offset `start` on, if that would be read as a shallower option.
-    #[inline(never)]
-    pub(crate) fn wrap_null(&mut self, start: usize) {
-        if self.bytes().get(start..).is_some_and(cbor::is_wrapped_null)
-            && let Some(null) = self.bytes.as_mut_slice().last_mut()
-        {
-            *null = cbor::SOME_TAG[0];
-            self.write_encoded(&cbor::SOME_TAG[1..]);
-            self.write_null();
-        }
+        function(&mut Encoder { bytes: Buffer::new(&mut bytes), handles: Buffer::new(&mut handles) })
     }
 
     #[inline]

@@ -238,13 +238,7 @@ impl<T: Encode> Encode for Option<T> {
     #[inline]
     fn encode(&self, encoder: &mut Encoder<'_>) {
         match self {
-            Some(value) => {
-                let start = encoder.bytes().len();
-                value.encode(encoder);
-                if encoder.is_lossless {
-                    encoder.wrap_null(start);
-                }
-            }
+            Some(value) => value.encode(encoder),
             None => encoder.write_null(),
         }
     }
@@ -258,11 +252,7 @@ impl<T: Encode> Encode for Option<T> {
 impl<'a, T: Decode<'a>> Decode<'a> for Option<T> {
     #[inline]
     fn decode(decoder: &mut Decoder<'a>) -> Result<Self> {
-        if decoder.skip_null() {
-            return Ok(None);
-        }
-        decoder.skip_some_tag();
-        T::decode(decoder).map(Some)
+        if decoder.skip_null() { Ok(None) } else { T::decode(decoder).map(Some) }
     }
 
     #[inline(always)]

@@ -68,7 +68,6 @@ fn has_unread_record() -> bool {
 fn append_record(value: &dyn Encode) -> bool {
     Encoder::run_on_stack(|record| {
         Encoder::run_on_stack(|payload| {
-            payload.enable_lossless_options();
             value.encode(payload);
             record.write_bytes(payload.bytes());
             record.begin_array(payload.handles().len());
