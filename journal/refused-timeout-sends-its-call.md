@@ -7,9 +7,12 @@
 **Cause.** `with_timeout` started its future before it set its timer. Similarly, a promise that no task had polled yet returned `TurnFailed` if the
 *caller's* turn for the reply failed.
 
-**Fix.** The timer is set first. If it is refused and the future owns a call that was already sent, the error is `Application`. So is that of a failed reply turn.
+**Fix.** Both errors are `Application`, which does not promise that the call had no effect.
 
-**Tests.** `refused_timeout_reports_no_effect_only_if_nothing_was_sent`, `failed_reply_turn_is_not_reported_as_a_failure_of_the_callee`.
-`sleep_finishes_before_a_timeout_with_the_same_deadline` guards the order of timers.
+A first fix set the timer before the future started. An independent test found that a ready future then cost 4,400 syscall fuel, so a loop over 3,000 queued items
+failed its turn. It also still returned `QuotaExceeded` for a borrowed promise.
 
-**Cost.** A future that is ready at once needs a timer too. Such a future, or one whose first poll sets a timer, costs 4,400 more syscall fuel. Contracts must be rebuilt.
+**Tests.** `refused_timeout_does_not_report_a_sent_call_as_without_effect`, `timeout_of_a_ready_future_sets_no_timer`,
+`failed_reply_turn_is_not_reported_as_a_failure_of_the_callee`. `sleep_finishes_before_a_timeout_with_the_same_deadline` guards the order of timers.
+
+**Cost.** At `max_timers` the call is sent and its result is discarded, as in 0.2.0. Contracts must be rebuilt.

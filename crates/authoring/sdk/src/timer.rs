@@ -1,8 +1,6 @@
 //! Durable timers. Times are microseconds since the Unix epoch.
 
-use core::cell::Cell;
 use core::future::{IntoFuture, poll_fn};
-use core::mem;
 use core::pin::pin;
 use core::task::{Context, Poll};
 use core::time::Duration;
@@ -10,13 +8,9 @@ use core::time::Duration;
 use kenvat_abi::Syscall;
 
 use crate::call_id::encode_explicit_id;
-use crate::local::VatLocal;
 use crate::syscall::{check_result, invoke_syscall};
-use crate::waiter::{Waiter, drop_and_detect_waiter};
+use crate::waiter::Waiter;
 use crate::{Decode, Decoder, Result, Status, get_time_us};
-
-/// The kernel id of the newest [`Timer`].
-static LAST_TIMER_ID: VatLocal<Cell<u64>> = VatLocal::new(Cell::new(0));
 
 /// Calls [`crate::Contract::handle_timer`] at `deadline_us`, with no heap use. `timer_id` must be below 2^62.
 #[inline]
@@ -53,7 +47,6 @@ impl Timer {
     pub(crate) fn new(deadline_us: u64) -> Result<Self> {
         let timer = Self { waiter: Waiter::new(1), deadline_us };
         set_kernel_timer(timer.waiter.get_kernel_id(0), deadline_us)?;
-        LAST_TIMER_ID.set(timer.waiter.get_kernel_id(0));
         Ok(timer)
     }
 
@@ -76,38 +69,20 @@ pub async fn sleep_until(deadline_us: u64) -> Result {
 
 /// Waits for `duration`. See [`sleep_until`].
 pub async fn sleep(duration: Duration) -> Result {
-    sleep_until(compute_deadline_us(duration)).await
-}
-
-fn compute_deadline_us(duration: Duration) -> u64 {
     let duration_us = duration.as_secs().saturating_mul(1_000_000).saturating_add(duration.subsec_micros().into());
-    get_time_us().saturating_add(duration_us)
+    sleep_until(get_time_us().saturating_add(duration_us)).await
 }
 
 /// Returns the output of `future`, or `None` after `timeout`. A call that times out may still take effect.
 ///
-/// If the timer is refused, `future` is not started. The error is `Application` if `future` owns a call that was already sent.
+/// The timer is set only if `future` is pending. If it is refused, the error is `Application`, because `future` may have sent a call.
 pub async fn with_timeout<F: IntoFuture>(timeout: Duration, future: F) -> Result<Option<F::Output>> {
-    let deadline_us = compute_deadline_us(timeout);
-    let mut timer = match Timer::new(deadline_us) {
-        Ok(timer) => timer,
-        Err(error) => {
-            return Err(if drop_and_detect_waiter(future) { error.with_status(Status::Application) } else { error });
+    let (mut future, mut timer) = (pin!(future.into_future()), pin!(sleep(timeout)));
+    poll_fn(|context| match future.as_mut().poll(context) {
+        Poll::Ready(output) => Poll::Ready(Ok(Some(output))),
+        Poll::Pending => {
+            timer.as_mut().poll(context).map_ok(|()| None).map_err(|error| error.with_status(Status::Application))
         }
-    };
-    let mut future = pin!(future.into_future());
-    if let Poll::Ready(output) = poll_fn(|context| Poll::Ready(future.as_mut().poll(context))).await {
-        return Ok(Some(output));
-    }
-    // Timers with equal deadlines fire in the order of their ids, and those of `future` must precede the timeout.
-    if LAST_TIMER_ID.get() != timer.waiter.get_kernel_id(0) {
-        drop(timer);
-        timer = Timer::new(deadline_us).map_err(|error| error.with_status(Status::Application))?;
-    }
-    let mut is_resumed = false;
-    poll_fn(|context| match mem::replace(&mut is_resumed, true).then(|| future.as_mut().poll(context)) {
-        Some(Poll::Ready(output)) => Poll::Ready(Ok(Some(output))),
-        _ => timer.poll_expiry(context).map_ok(|()| None),
     })
     .await
 }

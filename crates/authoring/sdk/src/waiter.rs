@@ -23,15 +23,6 @@ pub const MAX_ID_COUNT: u64 = 1 << 20;
 static WAITERS: VatLocal<RefCell<IdMap<Rc<dyn ResultSink>>>> = VatLocal::new(RefCell::new(IdMap::new()));
 /// The highest reserved id.
 pub static LAST_ID: VatLocal<Cell<u64>> = VatLocal::new(Cell::new(0));
-/// Only [`drop_and_detect_waiter`] clears it.
-static HAS_DROPPED_WAITER: VatLocal<Cell<bool>> = VatLocal::new(Cell::new(true));
-
-/// Drops `value`, and returns whether it owned a [`Waiter`].
-pub fn drop_and_detect_waiter<T>(value: T) -> bool {
-    HAS_DROPPED_WAITER.set(false);
-    drop(value);
-    HAS_DROPPED_WAITER.replace(true)
-}
 
 trait ResultSink {
     fn accept_input(&self, index: u32, input: Input<'_>);
@@ -108,8 +99,5 @@ impl<T> Waiter<T> {
 impl<T> Drop for Waiter<T> {
     fn drop(&mut self) {
         WAITERS.borrow_mut().remove(self.first_id);
-        if !HAS_DROPPED_WAITER.get() {
-            HAS_DROPPED_WAITER.set(true);
-        }
     }
 }
