@@ -7,7 +7,7 @@
 **Cause.** Records hold raw handles. Two imported values owned one slot, and the old code's `Drop` freed a slot that the new code owned.
 
 **Fix.** The kernel reads the handles of the SDK's records, because deployed code cannot be changed before its export. It gives each repeat a new slot, and applies an
-export's `Drop` only to slots that no record names. `Attenuate`, and thus `clone`, now works during an upgrade.
+export's `Drop` only to slots that no record names. `Attenuate`, and thus `clone`, now works in an import.
 
 **Tests.** `upgrade_gives_each_copy_of_a_shared_reference_a_slot`, `upgrade_keeps_references_and_replies_that_the_export_consumes`.
 

@@ -16,12 +16,13 @@ use crate::vats::scheduling::dispatch::Dispatcher;
 use crate::vats::state::clist::UndoLog;
 use crate::vats::state::vat::is_system_contract;
 
-/// The record with format version 1, with which the SDK starts chunk 0.
+/// The record with format version 1, with which the SDK starts its first non-empty chunk.
 const SDK_STATE_PREFIX: &[u8] = &[0x41, 0x01, 0x80];
 
 #[derive(Default)]
 pub struct ExportedSlots {
-    is_sdk_format: bool,
+    /// `None` until a chunk is not empty. The SDK writes empty chunks while it drops tasks.
+    is_sdk_format: Option<bool>,
     /// By slot name. The import may free a slot before a later chunk names it again.
     references: BTreeMap<u64, Reference>,
 }
@@ -44,16 +45,20 @@ fn find_slot_names(chunk: &[u8]) -> kenvat_interface::Result<Vec<(u64, usize)>> 
 
 impl Dispatcher<'_, '_> {
     /// Replaces each repeated object slot in `chunk` by a new one, and frees the slots that the turn dropped but did not write.
-    pub fn update_exported_slots(&mut self, chunk_index: u64, chunk: &mut [u8]) -> Result<(), String> {
+    pub fn update_exported_slots(&mut self, chunk: &mut [u8]) -> Result<(), String> {
         let (vat, account) = (self.vat.id, self.vat.record.account);
         let instance = self.vat.get_instance();
         let (clist, transfer) = (&mut instance.clist, instance.transfer.as_mut().expect("the transfer has begun"));
         let ExportedSlots { is_sdk_format, references } = &mut transfer.exported_slots;
         let (initial_weight, mut undo_log) = (clist.weight(), UndoLog::default());
 
-        *is_sdk_format |= chunk_index == 0 && chunk.starts_with(SDK_STATE_PREFIX);
-        let names = is_sdk_format.then(|| find_slot_names(chunk).ok()).flatten();
-        *is_sdk_format = names.is_some();
+        let mut names = None;
+        if !chunk.is_empty() {
+            if is_sdk_format.unwrap_or_else(|| chunk.starts_with(SDK_STATE_PREFIX)) {
+                names = find_slot_names(chunk).ok();
+            }
+            *is_sdk_format = Some(names.is_some());
+        }
         for (name, offset) in names.into_iter().flatten() {
             match references.entry(name) {
                 Entry::Vacant(entry) => _ = clist.get_reference(name).map(|reference| entry.insert(reference)),

@@ -182,7 +182,7 @@ impl Dispatcher<'_, '_> {
     pub fn finish_export(&mut self, chunk_index: u64, result: Result<(), String>) -> Result<(), StateError> {
         let chunk = self.context.runtime.effects.state_chunk.take();
         match result.and_then(|()| chunk.ok_or_else(|| "the old code did not call WriteState".to_owned())) {
-            Ok((mut chunk, is_last)) => match self.update_exported_slots(chunk_index, &mut chunk) {
+            Ok((mut chunk, is_last)) => match self.update_exported_slots(&mut chunk) {
                 Ok(()) => self.run_turn(&Turn::new(Trigger::Import { chunk_index, chunk: chunk.into(), is_last })),
                 Err(cause) => self.abort_transfer("export", chunk_index, &cause),
             },

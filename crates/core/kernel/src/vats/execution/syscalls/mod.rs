@@ -228,6 +228,8 @@ impl TurnHost<'_> {
             }
             Syscall::Send | Syscall::Reply | Syscall::SetTimer if is_upgrading => Err(Status::Forbidden.into()),
             Syscall::ReserveRecords | Syscall::WriteRecord if is_upgrading => Err(Status::Forbidden.into()),
+            // If an export wrote a clone, no code would own the slot of the original.
+            Syscall::Attenuate if self.input.kind == InputKind::Export => Err(Status::Forbidden.into()),
             Syscall::ReadInput => self.read_input(guest.read_words(arguments)?, guest),
             Syscall::Send => self.send_call(guest.read_words(arguments)?, guest),
             Syscall::Reply => self.send_reply(guest.read_words(arguments)?, guest),
