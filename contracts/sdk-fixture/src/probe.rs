@@ -26,6 +26,7 @@ struct Options {
 #[derive(Default)]
 pub struct Probe {
     is_locked: bool,
+    has_export_clones: bool,
     wakers: Vec<Waker>,
     quotients: Vec<u64>,
     options: Options,
@@ -97,6 +98,25 @@ impl Probe {
         Ok(alloc::format!("{:?}", result.map(drop).map_err(|error| error.status())))
     }
 
+    pub async fn add_with_borrowed_promise(_this: Shared<Self>, target: AccountRef) -> Result<String> {
+        let mut promise = target.add(1).start()?;
+        let result = kenvat::with_timeout(DELAY, &mut promise).await;
+        Ok(alloc::format!("{:?}", result.map(drop).map_err(|error| error.status())))
+    }
+
+    /// Awaits `future_count` ready futures, each with a timeout, and returns how many have completed.
+    pub async fn count_ready_futures(_this: Shared<Self>, future_count: u64) -> Result<u64> {
+        let mut completed_count = 0;
+        for _ in 0..future_count {
+            completed_count += kenvat::with_timeout(DELAY, core::future::ready(1)).await?.unwrap_or(0);
+        }
+        Ok(completed_count)
+    }
+
+    pub fn enable_export_clones(&mut self) {
+        self.has_export_clones = true;
+    }
+
     pub async fn sleep_until_timeout(_this: Shared<Self>) -> Result<bool> {
         Ok(kenvat::with_timeout(DELAY, kenvat::sleep(DELAY)).await?.is_some())
     }
@@ -165,7 +185,11 @@ impl Decode<'_> for Probe {
     }
 }
 
-pub async fn export_probe(probe: Probe, writer: &mut StateWriter) {
+pub async fn export_probe(mut probe: Probe, writer: &mut StateWriter) {
+    if probe.has_export_clones {
+        let clones = probe.owned_targets.iter().map(|target| AccountRef(target.0.clone())).collect();
+        mem::forget(mem::replace(&mut probe.owned_targets, clones));
+    }
     writer.write_objects::<Probe>().await;
     writer.write_record(&probe.options).await;
     writer.write_sequence(probe.shared_targets.iter().map(|target| &**target)).await;

@@ -28,14 +28,26 @@ fn store_replies(market: &mut Market, probe: Handle, count: usize) -> Vec<Pendin
 }
 
 #[test]
-fn refused_timeout_reports_no_effect_only_if_nothing_was_sent() {
+fn refused_timeout_does_not_report_a_sent_call_as_without_effect() {
     let Setup { mut market, probe, target, .. } = create_probe();
     market.set_quota("alice", "max_timers", 1);
     market.start_call(probe, "answer_replies", &(1_000_000,));
-    for (is_started, expected_text) in [(false, "Err(QuotaExceeded)"), (true, "Err(Application)")] {
-        assert_eq!(market.call(probe, "add_before_timeout", &(target, is_started)), Ok(expected_text.to_owned()));
-        assert_eq!(market.call(target, "add", &(0,)), Ok(u64::from(is_started)));
+    let expected_result = Ok("Err(Application)".to_owned());
+    assert_eq!(market.call(probe, "add_with_borrowed_promise", &(target,)), expected_result);
+    for is_started in [false, true] {
+        assert_eq!(market.call(probe, "add_before_timeout", &(target, is_started)), expected_result);
     }
+    assert_eq!(market.call(target, "add", &(0,)), Ok(3));
+}
+
+#[test]
+fn timeout_of_a_ready_future_sets_no_timer() {
+    let Setup { mut market, probe, .. } = create_probe();
+    // One turn lacks the syscall fuel to set and cancel this many timers.
+    assert_eq!(market.call(probe, "count_ready_futures", &(3000,)), Ok(3000));
+    market.set_quota("alice", "max_timers", 1);
+    market.start_call(probe, "answer_replies", &(1_000_000,));
+    assert_eq!(market.call(probe, "count_ready_futures", &(1,)), Ok(1));
 }
 
 #[test]
@@ -163,5 +175,34 @@ fn upgrade_drops_a_task_with_more_callers_than_a_turn_can_answer() -> Result {
     market.run_until_idle();
     market.upgrade_vat_with_options(control, FIXTURE, DrainOptions { timeout: None, drop_tasks: true })?;
     calls.into_iter().for_each(|call| assert_error::<()>(market.wait_for_reply(call), Status::Abandoned, ""));
+    Ok(())
+}
+
+#[test]
+fn upgrade_that_drops_many_tasks_keeps_references_and_replies() -> Result {
+    // The SDK writes an empty chunk for each 64 tasks that it drops.
+    for task_count in [63, 64, 200] {
+        let Setup { mut market, control, probe, target } = create_probe();
+        (0..task_count).for_each(|_| _ = market.start_call(probe, "answer_replies", &(1_000_000,)));
+        market.call::<()>(probe, "share_target", &(target, 2))?;
+        (0..2).try_for_each(|_| market.call(probe, "store_target", &(target,)))?;
+        let calls = store_replies(&mut market, probe, 1);
+        market.upgrade_vat_with_options(control, FIXTURE, DrainOptions { timeout: None, drop_tasks: true })?;
+        for total in 1..=4 {
+            assert_eq!(market.call(probe, "pop_target", &NoArguments), Ok(total), "task_count {task_count}");
+        }
+        market.call::<()>(probe, "answer_replies", &(0,))?;
+        calls.into_iter().for_each(|call| assert_eq!(market.wait_for_reply(call), Ok(7)));
+    }
+    Ok(())
+}
+
+#[test]
+fn export_that_clones_a_reference_fails_and_changes_nothing() -> Result {
+    let Setup { mut market, control, probe, target } = create_probe();
+    market.call::<()>(probe, "store_target", &(target,))?;
+    market.query::<()>(probe, "enable_export_clones");
+    assert_error(market.upgrade_vat(control, FIXTURE), Status::TurnFailed, "export");
+    assert_eq!(market.query::<u64>(probe, "pop_target"), 1);
     Ok(())
 }
