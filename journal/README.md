@@ -193,6 +193,7 @@ current figures.
 | [directory-returns-before-first-election](directory-returns-before-first-election.md) | A directory that returned before an era's first election was kept |
 | [discarded-transfer-blocks-purse](discarded-transfer-blocks-purse.md) | A purse whose transfer 0.2.0 had discarded stayed blocked after the upgrade |
 | [drain-runs-old-code](drain-runs-old-code.md) | Calls that waited for an upgrade ran on the old code |
+| [dropped-tasks-invalidate-references](dropped-tasks-invalidate-references.md) | An upgrade that dropped 64 or more tasks left references invalid |
 | [empty-shard-blocks-data-loss](empty-shard-blocks-data-loss.md) | One shard without data made `accept-data-loss` refuse all others |
 | [ended-leadership-keeps-memory-charges](ended-leadership-keeps-memory-charges.md) | The vats of an ended leadership still counted as their owners' memory |
 | [era-discards-briefly-paused-voter](era-discards-briefly-paused-voter.md) | The start of an era discarded a voter that had paused briefly |
@@ -204,6 +205,7 @@ current figures.
 | [exhausted-epochs-keep-mint](exhausted-epochs-keep-mint.md) | 16,383 revocations made a mint irrevocable |
 | [exhaustion-slows-swaps](exhaustion-slows-swaps.md) | One account's exhaustion attacks slow other accounts (open) |
 | [expiries-divide-their-own-share](expiries-divide-their-own-share.md) | One account's expiries got half of its share |
+| [export-clone-leaks-slots](export-clone-leaks-slots.md) | An export that cloned references leaked their slots |
 | [facet-deposit-overtakes-payment](facet-deposit-overtakes-payment.md) | A deposit from a spending facet overtook the payment into its purse |
 | [failed-handle-offer-keeps-hold](failed-handle-offer-keeps-hold.md) | An offer stayed open although `handle_offer` had failed |
 | [failed-resume-discards-replies](failed-resume-discards-replies.md) | A failed `resumeSession` discarded the replies that it was to recover |
@@ -367,7 +369,7 @@ current figures.
 | [slow-start-of-a-burst](slow-start-of-a-burst.md) | The first second of a burst stays below its floor (open) |
 | [slow-store-upload-never-ends](slow-store-upload-never-ends.md) | A slow upload was abandoned every 30 s |
 | [snapshot-outrun-by-log](snapshot-outrun-by-log.md) | A large snapshot never caught up with the log |
-| [some-becomes-none](some-becomes-none.md) | `Some(None)` and `Some(())` became `None` |
+| [some-becomes-none](some-becomes-none.md) | `Some(None)` and `Some(())` become `None` (open) |
 | [spilled-messages-starve](spilled-messages-starve.md) | Postponed senders starved an inbox's spilled messages |
 | [stale-acceptance-discards-later-turns](stale-acceptance-discards-later-turns.md) | An unfinished acceptance discarded turns that were confirmed after it |
 | [stale-audit-results](stale-audit-results.md) | Results from before a reset counted for the next audit |
@@ -422,4 +424,4 @@ current figures.
 | [waiting-call-blocks-other-callers](waiting-call-blocks-other-callers.md) | A call that waited for one purse blocked the other callers of another |
 | [waiting-calls-block-their-forwarder](waiting-calls-block-their-forwarder.md) | The calls that waited for a forwarder blocked it |
 | [waiting-key-pays-twice](waiting-key-pays-twice.md) | A keyed payment that waited in a partition was made twice |
-| [woken-task-panic-hangs](woken-task-panic-hangs.md) | A panic in a task that another task woke hung both |
+| [woken-task-panic-hangs](woken-task-panic-hangs.md) | A panic in a task that another task woke hangs both (open) |
