@@ -94,6 +94,10 @@ pub fn assert_engines_agree(code: &[u8]) {
             let (outcome, messages) = vat.run_turn(&mut executor, input);
             assert!(!matches!(outcome.result, Err(TurnFailure::Internal(_))), "{outcome:?}");
             assert!(vat.save_checkpoint(&mut executor) == 0 || outcome.result.is_ok(), "a failed turn left changes");
+            if vat.header.is_empty() {
+                // This turn may run the start function, and would then show that function's scratch memory.
+                vat.try_dump_memory(&mut executor);
+            }
             let memory = vat.try_dump_memory(&mut executor);
             // A write that evaded the barrier would remain in this executor's workspace, but not be in a new one's.
             executor = Executor::new(executor.engine().clone());
