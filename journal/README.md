@@ -378,6 +378,7 @@ current figures.
 | [stalled-disk-never-evacuated](stalled-disk-never-evacuated.md) | A node whose disk stayed stalled kept its replicas |
 | [stalled-leader-starts-era](stalled-leader-starts-era.md) | A leader whose disk stalled at the start of an era left its shard without a leader |
 | [standby-loses-quotas](standby-loses-quotas.md) | A leader that adopted a standby forgot an account's quotas |
+| [start-function-in-heap-comparison](start-function-in-heap-comparison.md) | A random test compared a start function's scratch memory |
 | [statement-json-controls](statement-json-controls.md) | JSON statements printed a payer's control characters |
 | [statement-memo-newline](statement-memo-newline.md) | A memo could add a line or a formula to a statement |
 | [statement-since-unsorted](statement-since-unsorted.md) | `statement --since` assumed sorted times |

@@ -3,7 +3,7 @@
 **Found by** an independent test of the operator's tools.
 
 **Symptom.** After `accept-data-loss`, the survivor stopped, and both other nodes started on the directories that had been lost. They confirmed turns,
-which were discarded when the survivor started.
+which were discarded when the survivor started. The same happens if the survivor is only paused, once the empty replicas have stored the acceptance.
 
 **Why no fix is possible.** Those two disks were written before the acceptance. They are the same as after a restart of two nodes while the third is down and demoted,
 from which a shard must recover by itself.

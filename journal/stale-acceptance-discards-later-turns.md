@@ -15,4 +15,4 @@ Disk ids would not suffice: a node whose volume is not mounted starts on the sam
 **Tests.** The three tests `unfinished_acceptance_does_not_apply_to_*` in `eras.rs` of the replication tests lost committed values before.
 
 **Cost.** After a restart between the command and the start of the era, the operator must repeat the command. An intact directory that returns in
-that interval keeps its turns. A pending acceptance has one more field, in reports and in the replica's metadata.
+that interval keeps its turns, unless the empty replicas [have stored the acceptance](both-lost-directories-return.md). A pending acceptance has one more field, in reports and in the replica's metadata.

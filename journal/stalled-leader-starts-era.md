@@ -12,4 +12,5 @@ the previous term. That one completes the start of the era.
 
 **Test.** `followers_start_the_era_of_a_leader_whose_disk_stalls` failed before.
 
-**Cost.** None. The shard still pauses for the hand-over and the demotion of the stalled voter.
+**What remains.** A voter with a stalled disk is not demoted, so the era waits for its whole timeout. An independent test measured a pause of 10.3 s with a
+stalled follower. `known_issue_stalled_follower_stops_no_commits_at_the_start_of_an_era` is expected to fail.

@@ -456,6 +456,19 @@ fn followers_start_the_era_of_a_leader_whose_disk_stalls() {
 }
 
 #[test]
+#[should_panic(expected = "the shard waits for the stalled follower")]
+fn known_issue_stalled_follower_stops_no_commits_at_the_start_of_an_era() {
+    let mut cluster = Cluster::with_one_shard(3);
+    cluster.machines[2].sync_duration = seconds(20);
+    cluster.run_for(seconds(1));
+    accept_data_loss(&mut cluster, 0, ERA_TERM_COUNT);
+    cluster.run_for(seconds(2));
+    let commit_count = cluster.history().commit_count();
+    cluster.run_for(seconds(5));
+    assert!(cluster.history().commit_count() > commit_count, "the shard waits for the stalled follower");
+}
+
+#[test]
 fn voter_that_pauses_briefly_during_the_start_of_an_era_keeps_its_log() {
     for is_disk_lost in [false, true] {
         let mut cluster = Cluster::with_one_shard(3);
