@@ -9,3 +9,6 @@
 **Fix.** Beyond the session's limit, a call adds only its own size.
 
 **Test.** `small_calls_do_not_renew_the_reserve_of_a_session`
+
+**What remains.** Replies that follow an unhandled call can use up the reserve, and a handler's call then waits until the client confirms them. Version 0.2.0
+has that hang too, and so does any bounded reserve. `known_issue_handlers_are_answered_beyond_the_reserve_of_their_session` is expected to fail.

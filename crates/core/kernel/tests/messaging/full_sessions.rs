@@ -234,8 +234,8 @@ fn handler_of_the_first_event_can_make_a_call() {
     }
 }
 
-#[test]
-fn small_calls_do_not_renew_the_reserve_of_a_session() {
+/// Returns the home and a session that has requested 107 large replies, each after a small call, and confirmed none.
+fn fill_reserve_with_replies() -> (Harness, Handle, SessionCredential) {
     let mut harness = Harness::default();
     let home = harness.create_account("alice");
     let credential = open_idle_session(&mut harness, home, 0);
@@ -256,6 +256,20 @@ fn small_calls_do_not_renew_the_reserve_of_a_session() {
         assert_eq!(harness.call(sender, "send_messages", &(listener, 0, 1)), Ok(1u64));
         submit_call(&mut harness, sequence, ROOT_SLOT + 1, "answer_request", &(target, 1, PADDING_BYTES));
     }
+    (harness, home, credential)
+}
+
+#[test]
+fn small_calls_do_not_renew_the_reserve_of_a_session() {
+    let (mut harness, home, _) = fill_reserve_with_replies();
     let event_bytes = get_usage(&mut harness, home)["session_event_bytes"];
     assert!((72 << 20..74 << 20).contains(&event_bytes), "{event_bytes}");
+}
+
+#[test]
+#[should_panic(expected = "the replies have used up the reserve")]
+fn known_issue_handlers_are_answered_beyond_the_reserve_of_their_session() {
+    let (mut harness, home, credential) = fill_reserve_with_replies();
+    assert!(is_call_answered(&mut harness, home, credential, 3));
+    assert!(is_call_answered(&mut harness, home, credential, 109), "the replies have used up the reserve");
 }
