@@ -11,3 +11,6 @@ although a newer batch has arrived. Otherwise a steady stream of batches would g
 **Test.** `later_page_of_a_pipelined_client_has_no_reply_that_was_confirmed_through_another_node`.
 
 **Cost.** An exchange with the shard for each page with replies through `last_possible_gap`. Overlapping batches can both return it.
+
+**What remains.** Within those 100 ms, the node verifies only through the `last_possible_gap` that it already knows. Asking the shard for every batch would close that,
+and has not been tried. `known_issue_immediate_page_of_a_pipelined_client_has_no_reply_that_was_confirmed_through_another_node` is expected to fail.

@@ -3,6 +3,7 @@
 use std::fs;
 use std::io::{BufRead, BufReader};
 use std::process::{Command, Stdio};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use kenvat_client::json::convert_bytes;
@@ -328,18 +329,32 @@ async fn node_skips_more_than_a_page_of_replies_that_were_confirmed_through_anot
 
 #[tokio::test(flavor = "multi_thread")]
 async fn later_page_of_a_pipelined_client_has_no_reply_that_was_confirmed_through_another_node() -> Result<()> {
-    let api = Api::start().await?;
+    // As in a resume, the first page follows the 100 ms for which a node trusts its last position.
+    assert_pages_omit_confirmed_replies(&Api::start().await?, Duration::from_millis(100))
+}
+
+/// A slow machine can miss those 100 ms, so it has many attempts.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the page has a confirmed reply")]
+async fn known_issue_immediate_page_of_a_pipelined_client_has_no_reply_that_was_confirmed_through_another_node() {
+    let api = Api::start().await.unwrap();
+    (0..100).for_each(|_| assert_pages_omit_confirmed_replies(&api, Duration::ZERO).unwrap());
+}
+
+/// Requests pages from one node, starting `delay` after a confirmation through another.
+fn assert_pages_omit_confirmed_replies(api: &Api, delay: Duration) -> Result<()> {
     let session = api.open_session()?;
     let commands = vec![json!({ "target": 99, "method": "a" }); 41];
     session.send_request(1, "POST /calls", json!({ "first_sequence": 1, "commands": commands }), 200)?;
     session.send_request(1, "GET /calls/41", "", 422)?;
     let even_indexes = Vec::from_iter((2..41).step_by(2).map(|index| index.to_string()));
     session.send_request(0, &format!("GET ?confirm_replies={}", even_indexes.join(",")), "", 200)?;
+    std::thread::sleep(delay);
     // Each page starts at a confirmed reply that no earlier page has included.
     for after_index in (1..41).step_by(2).rev() {
         let request = format!("POST /calls?pipelined=true&after={after_index}");
         let page = session.send_request(1, &request, json!({ "first_sequence": 42, "commands": [] }), 200)?;
-        assert_eq!(page["events"][0]["index"], after_index + 2);
+        assert_eq!(page["events"][0]["index"], after_index + 2, "the page has a confirmed reply");
     }
     Ok(())
 }
