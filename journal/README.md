@@ -232,6 +232,7 @@ current figures.
 | [hold-check-has-long-turns](hold-check-has-long-turns.md) | The check of holds after an upgrade had long turns |
 | [http-backup-false-complete](http-backup-false-complete.md) | A backup request answered `complete` and wrote nothing |
 | [idle-channel-blocks-backups](idle-channel-blocks-backups.md) | An idle channel that had lost state blocked every backup |
+| [immediate-resume-repeats-events](immediate-resume-repeats-events.md) | A resume within 100 ms of a detach gets confirmed events again (open) |
 | [import-task-waits-for-input](import-task-waits-for-input.md) | A task that `import_state` had spawned waited for the next input |
 | [import-with-many-tasks-fails](import-with-many-tasks-fails.md) | An upgrade whose import spawned thousands of tasks always failed |
 | [interrupted-first-dev](interrupted-first-dev.md) | An interrupted first `kenvat dev` left a directory that never started |

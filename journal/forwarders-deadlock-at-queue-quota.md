@@ -18,3 +18,5 @@ messages. Both end at twice the quota, or twice its default, which bounds the di
 **Limit.** Forwarders that hold more than the reserve, as after a raised quota is lowered again, still wait for a raised quota.
 
 `known_issue_forwarder_beyond_twice_the_queue_quota_reaches_a_receiver_on_its_shard` is expected to fail.
+
+Within the reserve, a forwarder behind 200 others passed on only 128 calls per second, because a lifted stop does not advance its retry.

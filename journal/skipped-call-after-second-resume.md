@@ -15,3 +15,6 @@ be up to 4 million calls, and remembering every fence would make a session's sta
 gets ReplyConfirmed".
 
 **Cost.** A resume sends a placeholder for every unsent call that it lists.
+
+**A regression that remains.** With `retainsReplies`, the placeholders for 500,000 unsent calls filled the session, so a new call waited until their outcomes
+were confirmed. 300,000 did not. No test shows it.
