@@ -94,7 +94,6 @@ fn flood_of_urgent_calls_slows_only_its_account() {
 /// Lets `account_count` accounts make 150,000 offers at the popular ledger, with one deadline and an agent on every shard.
 /// The deadline is about one second into `duration_s`, within which all must be refunded.
 fn run_mass_expiry(account_count: usize, duration_s: u64) {
-    const OFFER_COUNT: u64 = 150_000;
     let mut fleet = Fleet::new();
     let (home, traders) = spawn_hostile_traders(&mut fleet);
     let agents = fleet.spawn_everywhere(home, kenvat_modules::SDK_FIXTURE);
@@ -107,21 +106,40 @@ fn run_mass_expiry(account_count: usize, duration_s: u64) {
         pairs.extend(agents.iter().map(|&agent| (trader, fleet.harness.share_reference(agent, home).unwrap())));
     }
     // Consecutive offers belong to different accounts.
-    let pairs = Vec::from_iter((0..agents.len()).flat_map(|offset| pairs[offset..].iter().step_by(agents.len())));
+    let pairs =
+        Vec::from_iter((0..agents.len()).flat_map(|offset| pairs[offset..].iter().copied().step_by(agents.len())));
+    let title = format!("offers of {account_count} accounts with one deadline");
+    for receipt in run_mass_offers(fleet, &pairs, duration_s, &title) {
+        assert_eq!(receipt.reason.as_deref(), Some("expired"));
+    }
+}
+
+/// Makes 150,000 offers from `pairs` of a trader and an agent, checks that they disturb no honest call, and returns their receipts.
+fn run_mass_offers(mut fleet: Fleet, pairs: &[(Handle, Handle)], duration_s: u64, title: &str) -> Vec<Receipt> {
+    const OFFER_COUNT: u64 = 150_000;
     let deadline_us = fleet.harness.get_time_us() + OFFER_COUNT * 20 + 1_000_000;
     let terms = Terms::new(0, 1).with_deadline_us(deadline_us);
-    let offers = Vec::from_iter((0..OFFER_COUNT).zip(pairs.iter().cycle()).map(|(key, &&(trader, agent))| {
+    let offers = Vec::from_iter((0..OFFER_COUNT).zip(pairs.iter().cycle()).map(|(key, &(trader, agent))| {
         if key % 50 == 49 {
             fleet.harness.advance_time(Duration::from_millis(1));
         }
         fleet.harness.start_call(trader, "make_offer", &(key, agent, 0, 0, &terms))
     }));
     (0..duration_s).for_each(|_| fleet.run_second(NORMAL_RATES, |_| {}));
-    fleet.finish_run(&format!("offers of {account_count} accounts with one deadline"));
+    fleet.finish_run(title);
     fleet.assert_undisturbed();
-    for offer in offers {
-        let receipt: Receipt = fleet.harness.poll_reply(offer).expect("the refund has arrived").unwrap();
-        assert_eq!(receipt.reason.as_deref(), Some("expired"));
+    Vec::from_iter(
+        offers.into_iter().map(|offer| fleet.harness.poll_reply(offer).expect("the refund has arrived").unwrap()),
+    )
+}
+
+#[test]
+fn offers_that_their_agents_cannot_handle_are_refunded_beside_undisturbed_calls() {
+    let mut fleet = Fleet::new();
+    let (_, traders) = spawn_hostile_traders(&mut fleet);
+    let pairs = Vec::from_iter(traders.into_iter().map(|trader| (trader, trader)));
+    for receipt in run_mass_offers(fleet, &pairs, 4, "offers that their agents cannot handle") {
+        assert!(receipt.reason.as_deref().is_some_and(|reason| reason.starts_with("declined")), "{receipt:?}");
     }
 }
 
