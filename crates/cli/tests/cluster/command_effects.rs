@@ -189,3 +189,26 @@ fn local_cluster_starts_after_an_interrupted_creation() -> Result<()> {
     assert!(!cluster.directory().join("unformed").exists());
     Ok(())
 }
+
+#[test]
+fn local_cluster_keeps_its_data_after_a_start_without_its_profile() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let start_cluster = || {
+        LocalCluster::start(LocalClusterOptions {
+            directory: Some(directory.path().into()),
+            workers_per_node: Some(1),
+            timeout: TEST_TIMEOUT,
+            ..LocalClusterOptions::new(BINARY, 3)
+        })
+    };
+    let profile_path = start_cluster()?.admin_profile_path();
+    // The directories of 0.1.0 have no such file.
+    fs::remove_file(directory.path().join("node-0.founding-identity"))?;
+    let profile = fs::read_to_string(&profile_path)?;
+    fs::remove_file(&profile_path)?;
+    assert!(start_cluster().is_err());
+    fs::write(&profile_path, &profile)?;
+    let result = start_cluster();
+    assert!(fs::read_to_string(&profile_path)? == profile, "the cluster was created again");
+    result.map(drop)
+}

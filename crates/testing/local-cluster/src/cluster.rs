@@ -106,8 +106,10 @@ impl LocalCluster {
         fs::write(layout.configuration_path(), &options.node_configuration)?;
         // The marker lets a later start complete an interrupted creation.
         let unformed_marker_path = layout.directory.join("unformed");
-        if unformed_marker_path.exists() && !layout.get_node_path(0, FOUNDING_IDENTITY_SUFFIX).exists() {
-            // `create_cluster` writes that file last, and no node starts without it.
+        // `create_cluster` writes the founding identity last. A directory of 0.1.0 lacks it too, but has the other nodes.
+        let is_created = layout.get_node_path(0, FOUNDING_IDENTITY_SUFFIX).exists()
+            || (1..node_count).any(|node_index| layout.get_node_path(node_index, "").exists());
+        if unformed_marker_path.exists() && !is_created {
             let directories = [layout.credentials_directory(), layout.get_node_path(0, "")];
             directories.iter().filter(|directory| directory.exists()).try_for_each(fs::remove_dir_all)?;
         }

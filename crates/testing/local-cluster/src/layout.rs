@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use kenvat_protocol::client::HTTP_PORT_OFFSET;
 use socket2::{Domain, Socket, Type};
-use tempfile::TempDir;
+use tempfile::{NamedTempFile, TempDir};
 
 use crate::LocalClusterOptions;
 
@@ -48,7 +48,9 @@ impl Layout {
             .collect::<Result<_>>()?;
         let http_addresses = addresses.split_off(ports.len());
         if !ports_path.exists() {
-            fs::write(&ports_path, serde_json::to_vec(&addresses.iter().map(SocketAddr::port).collect::<Vec<_>>())?)?;
+            let file = NamedTempFile::new_in(&directory)?;
+            serde_json::to_writer(&file, &Vec::from_iter(addresses.iter().map(SocketAddr::port)))?;
+            file.persist(&ports_path)?;
         }
         Ok(Self {
             directory,
