@@ -5,6 +5,7 @@ use kenvat_kernel::vats::Quotas;
 use kenvat_protocol::Status;
 use kenvat_protocol::abi::{InputKind, SEND_FORWARDED};
 use kenvat_protocol::message::{Message, MessageKind, Reference, ReplyTarget};
+use kenvat_protocol::problem::ProblemKind;
 
 use crate::harness::*;
 use crate::program::*;
@@ -53,6 +54,52 @@ fn calls_replies_and_timers_that_a_full_disk_fails_run_later_and_once() {
             assert_eq!(reports, expected_reports, "{kind:?} with program {index}");
         }
     }
+}
+
+#[test]
+fn status_lists_a_blocked_vat_during_its_retries() {
+    for kind in [InputKind::Call, InputKind::Timer] {
+        let mut harness = Harness::new();
+        // Each retry is a long turn, and so spans several slices.
+        let program = Program::new().spin_loop(100_000).grow_memory(100).report_word(Literal(1));
+        let vat = harness.spawn_contract(&[(InputKind::Timer, program.clone())]);
+        harness.vats.set_storage_allowance(FULL_DISK);
+        harness.run_message(match kind {
+            InputKind::Call => create_call(vat, &program).without_reply(),
+            _ => create_call(vat, &Program::new().set_timer(Literal(1), START_TIME_US)),
+        });
+        for step in 0..50 {
+            harness.advance_time(SECOND_US / 10);
+            harness.run_iteration();
+            let alarms = harness.get_status().alarms;
+            assert!(alarms.iter().any(|alarm| alarm.kind == ProblemKind::BlockedVat), "{kind:?} at step {step}");
+            assert_eq!(harness.get_metric("blocked_vats"), 1, "{kind:?} at step {step}");
+        }
+
+        // The alarm ends although another sender keeps the vat busy.
+        harness.vats.set_storage_allowance(StorageAllowance::default());
+        let busy_call = create_call(vat, &Program::new().spin_loop(100_000)).without_reply();
+        (0..1000).for_each(|_| harness.deliver(busy_call.clone().with_sender(vat)));
+        for _ in 0..50 {
+            harness.advance_time(SECOND_US / 10);
+            harness.run_iteration();
+        }
+        assert!(harness.vats.get_inbox_length(vat) > 0);
+        assert_eq!(get_reports(&harness.output), [1]);
+        assert_eq!(harness.get_metric("blocked_vats"), 0, "{kind:?}");
+    }
+}
+
+#[test]
+fn status_omits_a_vat_whose_blocked_timer_was_cancelled() {
+    let mut harness = Harness::new();
+    let vat = harness.spawn_contract(&[(InputKind::Timer, Program::new().grow_memory(100))]);
+    harness.vats.set_storage_allowance(FULL_DISK);
+    harness.run_program(vat, Program::new().set_timer(Literal(1), START_TIME_US));
+    assert_eq!(harness.get_metric("blocked_vats"), 1);
+    harness.run_program(vat, Program::new().cancel_timer(Literal(1), START_TIME_US));
+    harness.collect_reports_after(2 * SECOND_US);
+    assert_eq!(harness.get_metric("blocked_vats"), 0);
 }
 
 #[test]

@@ -10,6 +10,7 @@ use kenvat_sandbox::TurnFailure;
 use super::input::Input;
 use crate::vats::Refusal;
 use crate::vats::delivery::refusal::report_one_way_error;
+use crate::vats::scheduling::blocked_inputs::InputSource;
 use crate::vats::scheduling::dispatch::Dispatcher;
 use crate::vats::state::logs::LEVEL_ERROR;
 use crate::vats::state::timers::Timer;
@@ -33,6 +34,17 @@ pub enum Trigger {
         chunk: Bytes,
         is_last: bool,
     },
+}
+
+impl Trigger {
+    #[inline]
+    fn get_source(&self) -> InputSource {
+        match self {
+            Self::Message(message, _) => InputSource::Sender(message.sender),
+            Self::Timer(..) => InputSource::Timers,
+            _ => InputSource::All,
+        }
+    }
 }
 
 /// Owns all that a turn and its consequences need, so that it can run on another thread.
@@ -86,6 +98,7 @@ impl Dispatcher<'_, '_> {
     #[inline]
     pub fn finish_turn(&mut self, turn: &Turn, result: Result<(), TurnFailure>) -> Result<(), StateError> {
         self.record_completion(turn);
+        self.shared.scheduling.blocked_inputs.finish_retry(self.vat.id, turn.trigger.get_source());
         match result {
             Ok(()) => self.consume_trigger(&turn.trigger, turn.cleanup_reason.clone().map_or(Ok(()), Err)),
             Err(failure) => self.handle_failure(turn, &failure),
@@ -141,7 +154,7 @@ impl Dispatcher<'_, '_> {
             || matches!(failure, TurnFailure::Internal(_) | TurnFailure::Postponed(_))
         {
             self.block_trigger(&turn.trigger);
-            self.schedule_retry(failure);
+            self.schedule_retry(turn.trigger.get_source(), failure);
             return Ok(());
         }
         let text = match input.kind {

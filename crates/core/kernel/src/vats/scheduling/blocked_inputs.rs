@@ -12,10 +12,27 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// The delay of a retry after space has been freed. It bounds the rate of retries.
 const EARLY_RETRY_DELAY: Duration = Duration::from_millis(50);
 
+/// Which of a vat's inputs a failure blocks.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum InputSource {
+    Sender(VatId),
+    Timers,
+    All,
+}
+
+#[derive(Default)]
+struct BlockedVat {
+    /// The latest failure.
+    cause: String,
+    /// These wait for the next retry.
+    waiting_sources: BTreeSet<InputSource>,
+    /// The retry of these has begun. Pacing, a load or a long turn can delay its result.
+    retried_sources: BTreeSet<InputSource>,
+}
+
 #[derive(Default)]
 pub struct BlockedInputs {
-    /// The vats with blocked inputs, and the latest failure of each.
-    retry_causes: BTreeMap<VatId, String>,
+    vats: BTreeMap<VatId, BlockedVat>,
     next_retry: Option<Timestamp>,
     /// The ledgers at which calls wait because their account has overdrawn a flow to an escrow.
     pub postponed_calls: BTreeSet<(VatId, Flow)>,
@@ -23,8 +40,10 @@ pub struct BlockedInputs {
 
 impl BlockedInputs {
     /// Makes a retry of all blocked vats due within [`RETRY_INTERVAL`].
-    pub fn schedule_retry(&mut self, vat: VatId, cause: String, now: Timestamp) {
-        self.retry_causes.insert(vat, cause);
+    pub fn schedule_retry(&mut self, vat: VatId, source: InputSource, cause: String, now: Timestamp) {
+        let blocked_vat = self.vats.entry(vat).or_default();
+        blocked_vat.cause = cause;
+        blocked_vat.waiting_sources.insert(source);
         self.next_retry.get_or_insert(now + RETRY_INTERVAL);
     }
 
@@ -38,17 +57,35 @@ impl BlockedInputs {
     }
 
     /// Returns the vats to retry. Each one that fails again schedules its next retry.
-    pub fn take_blocked_vats(&mut self) -> impl Iterator<Item = VatId> + use<> {
+    pub fn begin_retries(&mut self) -> Vec<VatId> {
         self.next_retry = None;
-        std::mem::take(&mut self.retry_causes).into_keys()
+        let waiting_vats = self.vats.iter_mut().filter(|(_, blocked_vat)| !blocked_vat.waiting_sources.is_empty());
+        Vec::from_iter(waiting_vats.map(|(&vat, blocked_vat)| {
+            blocked_vat.retried_sources.append(&mut blocked_vat.waiting_sources);
+            vat
+        }))
+    }
+
+    /// Records that `vat` has handled an input of `source`, or all that it can run if that is [`InputSource::All`].
+    #[inline]
+    pub fn finish_retry(&mut self, vat: VatId, source: InputSource) {
+        let Some(BlockedVat { waiting_sources, retried_sources, .. }) = self.vats.get_mut(&vat) else { return };
+        if source == InputSource::All {
+            retried_sources.clear();
+        }
+        retried_sources.remove(&source);
+        retried_sources.remove(&InputSource::All);
+        if waiting_sources.is_empty() && retried_sources.is_empty() {
+            self.vats.remove(&vat);
+        }
     }
 
     pub fn get_vat_count(&self) -> usize {
-        self.retry_causes.len()
+        self.vats.len()
     }
 
     pub fn list_alarms(&self) -> impl Iterator<Item = Alarm> {
-        self.retry_causes.iter().map(|(vat, cause)| {
+        self.vats.iter().map(|(vat, BlockedVat { cause, .. })| {
             let (kind, name) = match vat.role() {
                 Some(Role::Ledger) => (ProblemKind::BlockedLedger, "Ledger"),
                 _ => (ProblemKind::BlockedVat, "Vat"),

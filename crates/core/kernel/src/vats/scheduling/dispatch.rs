@@ -8,6 +8,7 @@ use kenvat_protocol::state::StateError;
 use kenvat_protocol::{CodeHash, Role, Status, VatId};
 use serde::Serialize;
 
+use super::blocked_inputs::InputSource;
 use crate::batch_limits::{INPUT_OVERHEAD_BYTES, MESSAGE_OVERHEAD_BYTES, SLICE_OUTPUT_BYTES};
 use crate::flow_control::{Flow, create_overload_refusal};
 use crate::vats::delivery::refusal::refuse_message;
@@ -73,6 +74,9 @@ impl Vats {
             let fuel_used = dispatcher.fuel_used;
             remaining_fuel = remaining_fuel.saturating_sub(fuel_used);
             self.shared.scheduling.scheduler.charge_group(group, fuel_used);
+            if !vat.is_scheduled && vat.wait.is_none() {
+                self.shared.scheduling.blocked_inputs.finish_retry(id, InputSource::All);
+            }
             self.shared.write_idle_vat(vat, &mut context.runtime.executor);
             if vat.is_removable() {
                 self.table.remove(&id);
@@ -116,7 +120,7 @@ impl Vats {
 
     fn retry_blocked_inputs(&mut self, context: &mut VatContext) -> Result<(), StateError> {
         self.shared.orphaned_payouts.handle_retry();
-        for id in self.shared.scheduling.blocked_inputs.take_blocked_vats() {
+        for id in self.shared.scheduling.blocked_inputs.begin_retries() {
             let (vat, shared) = self.load_vat(id, context)?;
             vat.inboxes.iter_mut().flatten().for_each(|inbox| inbox.unblock_senders());
             vat.instance.iter_mut().for_each(Instance::unblock_timers);
@@ -230,7 +234,7 @@ impl Dispatcher<'_, '_> {
             return Ok(false);
         };
         let Some((message, source)) = self.apply_deferral(message, source)? else { return Ok(true) };
-        let account = message.account;
+        let (account, sender) = (message.account, message.sender);
         if let Some(flow) = self.find_postponing_flow(&message) {
             self.shared.postpone_message(self.vat, source, &message, flow);
             return Ok(true);
@@ -252,6 +256,7 @@ impl Dispatcher<'_, '_> {
             return Ok(false);
         }
         self.shared.consume_message(self.vat, source, account);
+        self.shared.scheduling.blocked_inputs.finish_retry(self.vat.id, InputSource::Sender(sender));
         Ok(true)
     }
 
@@ -321,14 +326,15 @@ impl Dispatcher<'_, '_> {
     }
 
     /// Raises an alarm for the vat, and runs its blocked inputs again within a second.
-    pub fn schedule_retry(&mut self, cause: &dyn Display) {
-        self.shared.scheduling.blocked_inputs.schedule_retry(self.vat.id, cause.to_string(), self.context.clock.now);
+    pub fn schedule_retry(&mut self, source: InputSource, cause: &dyn Display) {
+        let now = self.context.clock.now;
+        self.shared.scheduling.blocked_inputs.schedule_retry(self.vat.id, source, cause.to_string(), now);
     }
 
     /// Like [`Self::schedule_retry`], for a cause that blocks all of the vat's inputs.
     pub fn wait_for_retry(&mut self, cause: &dyn Display) {
         self.vat.wait = Some(Wait::Retry);
-        self.schedule_retry(cause);
+        self.schedule_retry(InputSource::All, cause);
     }
 }
 
