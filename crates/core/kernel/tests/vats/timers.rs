@@ -37,6 +37,47 @@ fn timers_fire_once_and_in_order_across_failovers() {
 }
 
 #[test]
+fn timer_that_is_set_again_in_the_past_starves_no_other_timer() {
+    // The second count makes each turn a long one.
+    for iteration_count in [1, 100_000] {
+        let mut harness = Harness::new();
+        let handler = Program::new().spin_loop(iteration_count).report_word(INPUT_ID).set_timer(Literal(1), 0);
+        let vat = harness.spawn_contract(&[(InputKind::Timer, handler)]);
+        let set_timer = |program: Program, id| program.set_timer(Literal(id), START_TIME_US + id * SECOND_US);
+        let program = [3, 2, 100].into_iter().fold(Program::new().set_timer(Literal(1), 0), set_timer);
+        harness.deliver(create_call(vat, &program).without_reply());
+        for _ in 0..40 {
+            harness.run_iteration();
+            harness.advance_time(SECOND_US / 2);
+        }
+        let mut reports = get_reports(&harness.output);
+        assert_eq!(reports.last(), Some(&1));
+        reports.retain(|&id| id != 1);
+        assert_eq!(reports, [2, 3], "iteration_count {iteration_count}");
+    }
+}
+
+#[test]
+fn timers_that_are_set_in_the_past_keep_their_order_and_can_be_cancelled() {
+    for has_failover in [false, true] {
+        let mut harness = Harness::new();
+        let vat = harness.spawn_contract(&create_timer_handlers());
+        harness.run_program(vat, Program::new().set_timer(Literal(9), START_TIME_US + SECOND_US));
+        harness.run_message(create_call(vat, &Program::new().set_timer(Literal(0), START_TIME_US)));
+        let set_timer = |program: Program, id| program.set_timer(Literal(id), id);
+        let program = [4, 2, 1, 3].into_iter().fold(Program::new().set_timer(Literal(5), START_TIME_US), set_timer);
+        let program = program.cancel_timer(Literal(3), 3);
+        harness.deliver(create_call(vat, &program).without_reply());
+        harness.deliver(create_call(vat, &Program::new().cancel_timer(Literal(4), 4)).without_reply());
+        harness.run_iteration();
+        if has_failover {
+            harness.fail_over();
+        }
+        assert_eq!(harness.collect_reports_after(2 * SECOND_US), [1, 2, 5, 9]);
+    }
+}
+
+#[test]
 fn timer_quota_counts_pending_timers() {
     let mut harness = Harness::new();
     harness.set_quotas(ALICE, Quotas { max_timers: 2, ..Quotas::default() });

@@ -40,12 +40,17 @@ struct UnwrittenChange {
 
 pub struct Timers {
     vat: VatId,
-    /// Every timer before `window_end` that is not blocked, with the account that is charged for it.
+    /// Every timer before `window_end` that is not blocked or deferred, with the account that is charged for it.
     window: BTreeMap<Timer, AccountId>,
     /// `None` if the window holds all timers.
     window_end: Option<Timer>,
     /// Timers whose turn failed and will be retried.
     blocked: BTreeMap<Timer, AccountId>,
+    /// Timers that were set in the past, and wait until those that were due at `deferral_time_us` have run.
+    deferred: BTreeMap<Timer, AccountId>,
+    deferral_time_us: u64,
+    /// The deadline of the timer that ran last.
+    last_deadline_us: Option<u64>,
     unwritten: BTreeMap<Timer, UnwrittenChange>,
     /// The changes that a read of the state may not show yet.
     uncommitted: VecDeque<(Epoch, Timer, Option<AccountId>)>,
@@ -54,8 +59,19 @@ pub struct Timers {
 impl Timers {
     /// Returns the timers of a vat that has none stored.
     pub fn new(vat: VatId) -> Self {
-        let (window, blocked, unwritten, uncommitted) = Default::default();
-        Self { vat, window, window_end: None, blocked, unwritten, uncommitted }
+        let (window, blocked, deferred, deferral_time_us, last_deadline_us, unwritten, uncommitted) =
+            Default::default();
+        Self {
+            vat,
+            window,
+            window_end: None,
+            blocked,
+            deferred,
+            deferral_time_us,
+            last_deadline_us,
+            unwritten,
+            uncommitted,
+        }
     }
 
     /// Adds a stored timer.
@@ -72,15 +88,15 @@ impl Timers {
 
     /// Returns the number of timers in memory, which for a contract is all of them.
     pub fn get_loaded_count(&self) -> usize {
-        self.window.len() + self.blocked.len()
+        self.window.len() + self.blocked.len() + self.deferred.len()
     }
 
     pub fn iter_loaded(&self) -> impl Iterator<Item = &Timer> {
-        self.window.keys().chain(self.blocked.keys())
+        self.window.keys().chain(self.blocked.keys()).chain(self.deferred.keys())
     }
 
     pub fn is_loaded(&self, timer: Timer) -> bool {
-        self.window.contains_key(&timer) || self.blocked.contains_key(&timer)
+        self.window.contains_key(&timer) || self.blocked.contains_key(&timer) || self.deferred.contains_key(&timer)
     }
 
     pub fn has_blocked_timers(&self) -> bool {
@@ -89,13 +105,38 @@ impl Timers {
 
     /// Returns a lower bound of the earliest deadline that is not blocked.
     pub fn get_next_deadline_us(&self) -> Option<u64> {
-        self.window.keys().next().or(self.window_end.as_ref()).map(|timer| timer.deadline_us)
+        let first = self.window.keys().next().or(self.window_end.as_ref());
+        first.into_iter().chain(self.deferred.keys().next()).map(|timer| timer.deadline_us).min()
+    }
+
+    /// Like [`Self::update_timer`], for the request of a turn at `time_us`. A contract's new timer whose deadline is not
+    /// after that of the last one runs after those that are due. A loop with a fixed deadline would otherwise starve them.
+    pub fn apply_request(&mut self, timer: Timer, account: Option<AccountId>, time_us: u64) {
+        let is_deferred = account.is_some() && self.must_defer(timer, time_us);
+        self.update_timer(timer, account);
+        if is_deferred {
+            if self.deferred.is_empty() {
+                self.deferral_time_us = time_us;
+            }
+            self.deferred.extend(self.window.remove_entry(&timer));
+        }
+    }
+
+    fn must_defer(&self, timer: Timer, time_us: u64) -> bool {
+        let is_overtaking = if self.deferred.is_empty() {
+            Some(timer.deadline_us) <= self.last_deadline_us
+                && !is_system_contract(self.vat)
+                && self.window.keys().next().is_some_and(|first| first.deadline_us <= time_us)
+        } else {
+            timer.deadline_us <= self.deferral_time_us
+        };
+        is_overtaking && !self.window.contains_key(&timer)
     }
 
     /// Sets `timer`, or cancels it if `account` is `None`.
     pub fn update_timer(&mut self, timer: Timer, account: Option<AccountId>) {
-        let was_blocked = self.blocked.remove(&timer).is_some();
-        let may_be_stored = self.update_window(timer, account) || was_blocked;
+        let was_waiting = self.blocked.remove(&timer).or_else(|| self.deferred.remove(&timer)).is_some();
+        let may_be_stored = self.update_window(timer, account) || was_waiting;
         self.unwritten.entry(timer).or_insert(UnwrittenChange { account, may_be_stored }).account = account;
     }
 
@@ -116,7 +157,7 @@ impl Timers {
         self.window_end = self.window.pop_last().map(|(timer, _)| timer);
     }
 
-    /// Returns the earliest timer, if it is due at `time_us`.
+    /// Returns the timer to run next, if one is due at `time_us`.
     pub fn find_due_timer(
         &mut self,
         time_us: u64,
@@ -125,8 +166,14 @@ impl Timers {
         while let Some(start) = self.window_end.filter(|end| self.window.is_empty() && end.deadline_us <= time_us) {
             self.read_window(start, state)?;
         }
+        if !self.deferred.is_empty()
+            && self.window.keys().next().is_none_or(|first| first.deadline_us > self.deferral_time_us.min(time_us))
+        {
+            self.window.extend(std::mem::take(&mut self.deferred));
+        }
         let first = self.window.first_key_value().map(|(timer, account)| (*timer, *account));
-        Ok(first.filter(|(timer, _)| timer.deadline_us <= time_us))
+        let due_timer = first.filter(|(timer, _)| timer.deadline_us <= time_us);
+        Ok(due_timer.inspect(|(timer, _)| self.last_deadline_us = Some(timer.deadline_us)))
     }
 
     /// Fills the empty window with the timers from `start` on.
