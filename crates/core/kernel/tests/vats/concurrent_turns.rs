@@ -1,7 +1,7 @@
 //! Long turns and upgrades that are in progress at the same time stay within the quotas and the memory budget.
 
 use kenvat_kernel::vats::{Quotas, VatOptions};
-use kenvat_protocol::abi::{InputKind, Syscall};
+use kenvat_protocol::abi::{InputKind, SEND_FORWARDED, SEND_URGENT, Syscall};
 use kenvat_protocol::{AccountId, Status};
 
 use crate::harness::*;
@@ -77,6 +77,38 @@ fn concurrent_long_turns_share_the_quota_of_pending_calls() {
         outputs.concat().len() + harness.resume_jobs().len()
     };
     assert_eq!(count_calls(true), count_calls(false));
+}
+
+#[test]
+fn long_turn_within_a_reserve_of_pending_calls_finishes_while_other_vats_call() {
+    for flags in [SEND_FORWARDED, SEND_URGENT] {
+        let mut harness = Harness::new();
+        let [vat, other_vat] = [(); 2].map(|()| harness.spawn_contract(&[]));
+        harness.set_quotas(ALICE, Quotas { max_pending_calls: 2000, ..Quotas::default() });
+        let create_send =
+            |object_id, flags| Send { call_id: 1, flags, ..Send::to(create_own_handle(Literal(object_id))) };
+        for _ in 0..2 {
+            harness.run_program(vat, Program::new().send_call(create_send(0, 0)).repeat(1000));
+            harness.advance_time(SECOND_US);
+        }
+        harness.are_jobs_paused = true;
+        let program = Program::new().spin_loop(100_000).send_call(create_send(7, flags));
+        harness.deliver(create_call(vat, &program).without_reply());
+        let mut output = Vec::new();
+        // The other vat stays within its quota for this many rounds.
+        for _ in 0..10 {
+            output.extend(harness.run_until_idle());
+            harness.advance_time(SECOND_US);
+            output.extend(harness.run_until_idle());
+            harness.advance_time(SECOND_US);
+            let program = Program::new().send_call(create_send(0, 0)).repeat(70);
+            output.extend(harness.run_message(create_call(other_vat, &program).without_reply()));
+            while harness.runtime.run_next_job() {}
+            harness.advance_time(SECOND_US);
+            harness.run_slice();
+        }
+        assert_eq!(get_reports(&output).into_iter().filter(|&id| id == 7).count(), 1, "flags {flags}");
+    }
 }
 
 #[test]

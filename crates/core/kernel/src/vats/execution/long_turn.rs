@@ -279,12 +279,12 @@ impl Dispatcher<'_, '_> {
         {
             return true;
         }
-        let (accounts, account) = (&self.shared.accounts, self.vat.record.account);
-        let other_call_count = accounts.get_usage(account).contract_call_count;
-        let call_count = (other_call_count + self.vat.get_pending_call_count()) / 2 + result.effects.call_count;
-        let has_lost_call_quota = result.effects.call_count > 0
-            && other_call_count > result.initial_call_count
-            && call_count > accounts.get_quotas(account).max_pending_calls;
+        // The calls of the account's other vats count half.
+        let pending_count = self.vat.get_pending_call_count();
+        let call_count = self.shared.accounts.get_usage(self.vat.record.account).contract_call_count;
+        let added_count =
+            ((call_count + pending_count) / 2).saturating_sub((result.initial_call_count + pending_count) / 2);
+        let has_lost_call_quota = result.effects.spare_call_count.is_some_and(|spare_count| added_count > spare_count);
         !has_lost_call_quota && result.instance.heap.size_bytes() <= self.get_contract_limits().max_heap_bytes
     }
 

@@ -114,14 +114,16 @@ impl TurnHost<'_> {
         let (usage, quotas) = (self.accounts.get_usage(self.account), self.accounts.get_quotas(self.account));
         // A vat gets half of what the account's others leave, so one whose callees never answer stops no other.
         let call_count = (usage.contract_call_count + self.pending_call_count) / 2 + self.effects.call_count;
-        let call_count = call_count >> u32::from(is_urgent);
+        let limit_factor = 1 + u64::from(is_urgent);
         // A ledger answers a cancel at once, and refuses a new offer by its own lowered quota.
         let unit_bytes = if is_urgent && is_for_ledger { 1 } else { QUEUED_MESSAGE_BYTES };
         let limit = quotas.max_pending_calls.saturating_add(reserve_count);
-        if call_count >= self.accounts.allowance.lower_limit(limit, unit_bytes) {
-            self.lowered_quota = (call_count < limit).then_some("max_pending_calls");
+        let max_count = self.accounts.allowance.lower_limit(limit, unit_bytes).saturating_mul(limit_factor);
+        let Some(spare_count) = max_count.checked_sub(call_count + 1) else {
+            self.lowered_quota = (call_count / limit_factor < limit).then_some("max_pending_calls");
             return Err(Status::QuotaExceeded);
-        }
+        };
+        self.effects.spare_call_count = Some(spare_count.min(self.effects.spare_call_count.unwrap_or(u64::MAX)));
         self.effects.call_count += 1;
         Ok(())
     }

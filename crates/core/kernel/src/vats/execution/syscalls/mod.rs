@@ -45,6 +45,8 @@ pub struct TurnEffects {
     pub messages: Vec<Message>,
     /// The messages of a contract that request a `Reply` turn.
     pub call_count: u64,
+    /// The least margin by which one of those calls has passed its limit, which depends on its flags.
+    pub spare_call_count: Option<u64>,
     /// The size of the restrictions that the turn has created or sent.
     pub restriction_bytes: u64,
     /// The payloads and references of `messages`, the text of `log_entries`, and `records`.
