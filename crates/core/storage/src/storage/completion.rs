@@ -59,7 +59,13 @@ impl Storage {
         }
         match error {
             StorageError::Damaged { .. } => return self.handle_damage(&task, error),
-            StorageError::DiskFull { .. } => self.health.get_mut().handle_disk_full(&error, self.now),
+            StorageError::DiskFull { .. } => {
+                self.health.get_mut().handle_disk_full(&error, self.now);
+                // A partial merge ranks below the failed task, so it would keep its space for as long as that fails.
+                let merges = std::mem::take(&mut self.merges);
+                self.discard_tables(merges.iter().map(|(_, merge)| merge.table_number));
+                self.is_planning_due = true;
+            }
             _ => return Err(error),
         }
         match task {

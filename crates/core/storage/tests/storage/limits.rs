@@ -180,6 +180,35 @@ fn waits_with_an_alarm_while_the_disk_is_full() {
 }
 
 #[test]
+fn removes_the_file_of_a_partial_merge_when_a_flush_finds_the_disk_full() {
+    let mut harness = Harness::new(0);
+    let count_tables =
+        |harness: &Harness| harness.file_system.copy_image().keys().filter(|name| name.ends_with(".table")).count();
+    for table_index in 0..3 {
+        (0..200).for_each(|index| apply_put(&mut harness.storage, SHARD, 200 * table_index + index, 1000));
+        // A table that no flush has written belongs to a merge.
+        while count_tables(&harness) as u64 <= get_metric(&harness.storage, "storage_flushes_total")
+            && let Some(job) = harness.storage.poll_job()
+        {
+            harness.storage.handle_completion(job.run()).unwrap();
+        }
+    }
+    let flush_count = get_metric(&harness.storage, "storage_flushes_total") as usize;
+    assert_eq!((count_tables(&harness), get_metric(&harness.storage, "storage_merges_total")), (flush_count + 1, 0));
+
+    harness.file_system.set_full(true);
+    (600..620).for_each(|key_index| apply_put(&mut harness.storage, SHARD, key_index, 1000));
+    harness.run_ticks(50);
+    assert_eq!(count_tables(&harness), flush_count, "the partial merge keeps its space");
+
+    harness.file_system.set_full(false);
+    harness.run_ticks(50);
+    assert!(get_metric(&harness.storage, "storage_merges_total") > 0);
+    harness.restart_after_power_loss();
+    assert_eq!(harness.read_state(SHARD).unwrap().len(), 620);
+}
+
+#[test]
 fn writes_scrubs_and_reopens_a_real_directory() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("node/worker");
