@@ -1,4 +1,4 @@
-# A panic in a task that another task woke hangs both (open)
+# A panic in a task that another task woke hung both (partly open)
 
 **Found by** an independent test of the SDK. 0.2.0 has it too.
 
@@ -13,6 +13,25 @@ whose failure dropped that task. An independent test found worse bugs than the h
 - While tasks waited for their timer turns, later calls overtook the tasks that earlier calls had woken.
 - Two tasks that wake each other endlessly no longer failed their call, and starved the vat's other timers.
 
-**Related.** If two tasks await one `futures::Shared` and the last to poll it panics, `Cleanup` drops that task, and the other gets no result.
+**Fix.** Nothing changes until a `Cleanup` turn fails. The SDK has then asked the kernel to repeat it (`RepeatCleanup`), and each attempt does less:
 
-**Test.** `known_issue_panic_of_a_woken_task_hangs_both_tasks`. `woken_tasks_run_in_the_turn_that_wakes_them` guards the order.
+| Attempt | The task that waited for the input | The tasks that its drop wakes |
+|---|---|---|
+| 1 | Is dropped, and its caller gets `TurnFailed` | Run in this turn |
+| 2 | The same | Each `async` method runs in a timer turn of its own, whose failure drops only it. Spawned tasks run in this turn, so no worker is dropped. |
+| 3 | Stays, and its caller gets `Application` | None |
+
+**Shared futures.** If two tasks awaited one `futures::Shared`, `Cleanup` dropped the last to poll it, and the other got no result. A waiter that
+outlives its task now gets the failure as an `Application` result, and is woken in a later turn.
+
+**Tests.** `panic_of_a_woken_method_leaves_no_call_unanswered`, `method_whose_drop_makes_a_worker_panic_fails_and_the_worker_keeps_its_state`,
+`panic_after_a_shared_future_leaves_no_call_unanswered`, `failed_cleanup_is_repeated_only_on_request_and_at_most_twice`.
+`woken_tasks_run_in_the_turn_that_wakes_them` guards the order.
+
+**Cost.** One syscall, and a pointer in each suspended `async` method. After attempt 2, later calls can overtake the woken methods. Contracts must be rebuilt.
+
+**What remains.** A lock stays held if its release is always undone: by attempt 3, or because a `Call` turn releases it. That caller gets an error, but the
+lock's waiters get no answer. Committing the release would drop a worker's state, as the reverted attempt did. Attempt 3 also answers no `Reply` that
+a method takes as a parameter or that a spawned task holds. An upgrade with `drop_tasks` answers all of these.
+
+`known_issue_panic_of_a_woken_task_undoes_the_call_that_releases_its_lock` is expected to fail.

@@ -1,11 +1,15 @@
 //! An object whose tasks wake each other or hold many handles, and whose state shares and consumes references.
 
+use alloc::boxed::Box;
 use alloc::rc::Rc;
 use alloc::string::String;
+use alloc::sync::Arc;
+use alloc::task::Wake;
 use alloc::vec::Vec;
 use core::future::poll_fn;
 use core::mem;
-use core::task::{Poll, Waker};
+use core::pin::Pin;
+use core::task::{Context, Poll, Waker};
 use core::time::Duration;
 
 use kenvat::{Decode, Decoder, Encode, Encoder, Reference, Reply, Result, Shared, StateReader, StateWriter};
@@ -33,6 +37,45 @@ pub struct Probe {
     shared_targets: Vec<Rc<AccountRef>>,
     owned_targets: Vec<AccountRef>,
     replies: Vec<Reply<u64>>,
+    divisors: Vec<u64>,
+    shared_sleep: SharedSleep,
+}
+
+/// A sleep that several tasks await, like a `futures::Shared`.
+#[derive(Default)]
+struct SharedSleep {
+    future: Option<Pin<Box<dyn Future<Output = Result>>>>,
+    result: Option<Result>,
+    wakers: Vec<Waker>,
+}
+
+struct WakerList(Vec<Waker>);
+
+impl Wake for WakerList {
+    fn wake(self: Arc<Self>) {
+        self.0.iter().for_each(Waker::wake_by_ref);
+    }
+}
+
+impl SharedSleep {
+    fn poll_result(&mut self, context: &Context<'_>) -> Poll<Result> {
+        if self.result.is_none() {
+            self.wakers.push(context.waker().clone());
+            let waker = Waker::from(Arc::new(WakerList(self.wakers.clone())));
+            let future = self.future.get_or_insert_with(|| Box::pin(kenvat::sleep(DELAY)));
+            self.result = Some(core::task::ready!(future.as_mut().poll(&mut Context::from_waker(&waker))));
+        }
+        self.result.clone().map_or(Poll::Pending, Poll::Ready)
+    }
+}
+
+/// Sends a divisor to the worker when it is dropped.
+struct DivisorGuard(Shared<Probe>, u64);
+
+impl Drop for DivisorGuard {
+    fn drop(&mut self) {
+        self.0.borrow_mut().send_divisor(self.1);
+    }
 }
 
 struct LockGuard(Shared<Probe>);
@@ -84,6 +127,37 @@ impl Probe {
         let _guard = acquire_lock(&this).await;
         kenvat::sleep(DELAY).await?;
         panic!("the holder of the lock has failed")
+    }
+
+    /// Spawns a task that keeps the sum of its quotients to itself, and appends each sum to `quotients`.
+    pub async fn start_worker(this: Shared<Self>) {
+        let mut sum = 0;
+        kenvat::spawn(poll_fn(move |context| {
+            let probe = &mut *this.borrow_mut();
+            for divisor in probe.divisors.drain(..) {
+                sum += 100 / divisor;
+                probe.quotients.push(sum);
+            }
+            probe.wakers.push(context.waker().clone());
+            Poll::Pending
+        }));
+    }
+
+    pub fn send_divisor(&mut self, divisor: u64) {
+        self.divisors.push(divisor);
+        self.wakers.drain(..).for_each(Waker::wake);
+    }
+
+    pub async fn send_divisor_on_drop(this: Shared<Self>, divisor: u64) -> Result {
+        let _guard = DivisorGuard(this, divisor);
+        kenvat::sleep(DELAY).await
+    }
+
+    /// Divides 100 by `divisor` after the shared sleep, even if that has failed.
+    pub async fn divide_after_shared_sleep(this: Shared<Self>, divisor: u64) -> Result<u64> {
+        let result = poll_fn(|context| this.borrow_mut().shared_sleep.poll_result(context)).await;
+        let quotient = 100 / divisor;
+        result.map(|()| quotient)
     }
 
     pub fn list_quotients(&self) -> Vec<u64> {

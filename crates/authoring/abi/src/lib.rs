@@ -216,6 +216,9 @@ pub struct InputHeader {
 
 /// The `status` of a trial [`InputKind::Export`] turn.
 pub const EXPORT_TRIAL: u32 = 1;
+/// What each [repeat](Syscall::RepeatCleanup) adds to the `status` of an [`InputKind::Cleanup`] turn.
+pub const CLEANUP_REPEAT: u32 = 256;
+pub const MAX_CLEANUP_REPEAT_COUNT: u32 = 2;
 /// The `status` of a ledger's [`InputKind::Call`] turn whose first attempt exceeded its account's `max_shard_ledger_bytes`.
 pub const CALL_OVER_QUOTA: u32 = 1;
 
@@ -314,6 +317,9 @@ define_codes! {
         /// `[]`: returns the shard's steady time in microseconds, which no step of the clocks advances. For system
         /// contracts only.
         GetSteadyTime = 30,
+        /// `[]`: if this [`InputKind::Cleanup`] turn fails, it runs again with [`CLEANUP_REPEAT`] added to its `status`, at
+        /// most [`MAX_CLEANUP_REPEAT_COUNT`] times. System contracts cannot use it.
+        RepeatCleanup = 31,
     }
 }
 

@@ -139,11 +139,14 @@ impl Method {
                 }
             },
             (true, has_reply_parameter) => {
-                let send = if has_reply_parameter { quote!(send_if_error) } else { quote!(send_result) };
+                let (send, unborrowed_reply) = match has_reply_parameter {
+                    true => (quote!(send_if_error), quote!(::core::option::Option::None)),
+                    false => (quote!(send_result), quote!(::core::option::Option::Some(&mut reply))),
+                };
                 quote! {
                     let (this, mut reply) = (this.clone(), call.take_reply());
                     ::kenvat::spawn(async move {
-                        let result = ::kenvat::__private::run_async_method(::core::pin::pin!(async { #result })).await;
+                        let result = ::kenvat::__private::run_async_method(::core::pin::pin!(async { #result }), #unborrowed_reply).await;
                         reply.#send(result);
                     });
                 }

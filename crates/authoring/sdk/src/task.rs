@@ -8,8 +8,9 @@ use core::cell::{Cell, RefCell};
 use core::future::poll_fn;
 use core::pin::Pin;
 use core::ptr;
-use core::task::{Context, RawWaker, RawWakerVTable, Waker};
+use core::task::{Context, Poll, RawWaker, RawWakerVTable, Waker};
 
+use crate::cleanup::is_failing_call;
 use crate::local::VatLocal;
 use crate::timer::Timer;
 use crate::{IdMap, Result};
@@ -63,13 +64,23 @@ pub fn spawn(future: impl Future<Output = ()> + 'static) {
 
 /// Starts a task in a later turn of its own.
 pub fn spawn_delayed(future: impl Future<Output = ()> + 'static) {
-    EXECUTOR.delayed_tasks.borrow_mut().push_back(insert_task(Box::pin(future)));
+    delay_task(insert_task(Box::pin(future)));
+}
+
+/// Polls a task in a later turn of its own.
+pub fn delay_task(task_id: TaskId) {
+    EXECUTOR.delayed_tasks.borrow_mut().push_back(task_id);
     EXECUTOR.delay_hook.set(Some(|| _ = set_start_timers()));
     EXECUTOR.run_hook.set(Some(poll_ready_tasks));
 }
 
 fn spawn_boxed(task: Task) {
-    wake_task(ptr::without_provenance(insert_task(task)));
+    schedule_task(insert_task(task));
+}
+
+/// Polls a task later in this turn.
+pub fn schedule_task(task_id: TaskId) {
+    wake_task(ptr::without_provenance(task_id));
 }
 
 fn insert_task(task: Task) -> TaskId {
@@ -122,11 +133,15 @@ fn set_start_timers() -> Result {
         EXECUTOR.start_timer_count.update(|count| count + 1);
         task_ids.pop_front();
         let Some(Some(task)) = EXECUTOR.tasks.borrow_mut().remove(task_id as u64) else { continue };
-        spawn(async move {
-            _ = poll_fn(|context| timer.0.poll_expiry(context)).await;
+        let delayed_task = async move {
+            _ = poll_fn(|context| if is_failing_call() { Poll::Ready(Ok(())) } else { timer.0.poll_expiry(context) })
+                .await;
             drop(timer);
             task.await;
-        });
+        };
+        // The task keeps its id, which its wakers and waiters hold.
+        EXECUTOR.tasks.borrow_mut().insert(task_id as u64, Some(Box::pin(delayed_task)));
+        schedule_task(task_id);
     }
     *task_ids = VecDeque::new();
     EXECUTOR.delay_hook.set(None);
@@ -135,8 +150,12 @@ fn set_start_timers() -> Result {
 
 fn poll_ready_tasks() {
     EXECUTOR.delay_hook.get().inspect(|delay_hook| delay_hook());
-    (0..).map_while(|index| EXECUTOR.ready_tasks.borrow().get(index).copied()).for_each(poll_task);
-    EXECUTOR.ready_tasks.borrow_mut().clear();
+    while !EXECUTOR.ready_tasks.borrow().is_empty() {
+        (0..).map_while(|index| EXECUTOR.ready_tasks.borrow().get(index).copied()).for_each(poll_task);
+        EXECUTOR.ready_tasks.borrow_mut().clear();
+        // The polls may have delayed further tasks.
+        EXECUTOR.delay_hook.get().inspect(|delay_hook| delay_hook());
+    }
     if EXECUTOR.delay_hook.get().is_none() {
         EXECUTOR.run_hook.set(None);
     }

@@ -7,10 +7,8 @@ use alloc::rc::Rc;
 use core::cell::{Cell, RefCell};
 use core::task::{Context, Poll, Waker};
 
-use kenvat_abi::InputKind;
-
 use crate::call_id::encode_waiter_id;
-use crate::cleanup::drop_failed_task;
+use crate::cleanup::{Attempt, clean_up_task, get_attempt, wake_later};
 use crate::id_epoch::adopt_id_epoch;
 use crate::input::Input;
 use crate::local::VatLocal;
@@ -25,7 +23,7 @@ static WAITERS: VatLocal<RefCell<IdMap<Rc<dyn ResultSink>>>> = VatLocal::new(Ref
 pub static LAST_ID: VatLocal<Cell<u64>> = VatLocal::new(Cell::new(0));
 
 trait ResultSink {
-    fn accept_input(&self, index: u32, input: Input<'_>);
+    fn accept_input(self: Rc<Self>, index: u32, input: Input<'_>);
 }
 
 struct Queue<T> {
@@ -37,17 +35,24 @@ struct Queue<T> {
 }
 
 impl<T: DecodeOwned> ResultSink for RefCell<Queue<T>> {
-    fn accept_input(&self, index: u32, input: Input<'_>) {
+    fn accept_input(self: Rc<Self>, index: u32, input: Input<'_>) {
         let Queue { id_count, task, .. } = *self.borrow();
-        let is_cleanup = input.header.kind == InputKind::Cleanup as u32;
-        if index >= id_count || is_cleanup && task.is_some_and(drop_failed_task) {
+        if index >= id_count {
+            return;
+        }
+        let has_failed_task = get_attempt().is_some() && clean_up_task(task);
+        // A waiter that outlives its dropped task is shared, and the other tasks get the failure as its result.
+        if has_failed_task && (Rc::strong_count(&self) == 1 || get_attempt() == Some(Attempt::FailCall)) {
             return;
         }
         let result = Response::new(input).decode();
         let mut queue = self.borrow_mut();
         queue.results.reserve_exact(usize::from(id_count == 1));
         queue.results.push_back((index, result));
-        queue.waker.iter().for_each(Waker::wake_by_ref);
+        match &queue.waker {
+            Some(waker) if has_failed_task => wake_later(waker.clone()),
+            waker => waker.iter().for_each(Waker::wake_by_ref),
+        }
     }
 }
 

@@ -103,33 +103,76 @@ fn known_issue_upgrade_encodes_some_null_as_none() {
     assert_eq!(market.query::<String>(probe, "format_options"), expected_text, "the upgrade has lost a `Some`");
 }
 
+/// Starts calls that wait for the probe's lock, and checks their results after `release_lock`.
+fn check_lock_waiters(market: &mut Market, probe: Handle, divisors: &[u64], release_lock: impl FnOnce(&mut Market)) {
+    let calls =
+        Vec::from_iter(divisors.iter().map(|divisor| market.start_call(probe, "divide_with_lock", &(divisor,))));
+    release_lock(market);
+    market.crash_all_shards();
+    let mut expected_quotients = Vec::new();
+    for (&divisor, call) in divisors.iter().zip(calls) {
+        expected_quotients.extend(100_u64.checked_div(divisor));
+        match 100_u64.checked_div(divisor) {
+            Some(quotient) => assert_eq!(market.wait_for_reply(call), Ok(quotient)),
+            None => assert_error::<u64>(market.wait_for_reply(call), Status::TurnFailed, "divide by zero"),
+        }
+    }
+    assert_eq!(market.call(probe, "divide_with_lock", &(10,)), Ok(10));
+    expected_quotients.push(10);
+    assert!(market.query::<Vec<u64>>(probe, "list_quotients").ends_with(&expected_quotients));
+}
+
+#[test]
+fn panic_of_a_woken_method_leaves_no_call_unanswered() {
+    // The second list is longer than the SDK's limit on start timers.
+    for divisors in [vec![2, 0, 4, 0, 5], Vec::from_iter((1..100).map(|index| index % 7))] {
+        for is_holder_failing in [false, true] {
+            let Setup { mut market, control, probe, .. } = create_probe();
+            let (first_call, expected_text) = match is_holder_failing {
+                true => (market.start_call(probe, "panic_with_lock", &NoArguments), "holder"),
+                false => (market.start_call(probe, "divide_with_lock", &(1, 1000)), "divide by zero"),
+            };
+            check_lock_waiters(&mut market, probe, &divisors, |market| {
+                assert_error::<u64>(market.wait_for_reply(first_call), Status::TurnFailed, expected_text);
+            });
+            assert_eq!(market.upgrade_vat(control, FIXTURE), Ok(()), "no task remains");
+        }
+    }
+}
+
+#[test]
+fn method_whose_drop_makes_a_worker_panic_fails_and_the_worker_keeps_its_state() {
+    let Setup { mut market, probe, .. } = create_probe();
+    market.query::<()>(probe, "start_worker");
+    assert_eq!(market.call(probe, "send_divisor_on_drop", &(2,)), Ok(()));
+    assert_error::<()>(market.call(probe, "send_divisor", &(0,)), Status::TurnFailed, "divide by zero");
+    assert_error::<()>(market.call(probe, "send_divisor_on_drop", &(0,)), Status::Application, "divide by zero");
+    assert_eq!(market.call(probe, "send_divisor", &(4,)), Ok(()));
+    assert_eq!(market.query::<Vec<u64>>(probe, "list_quotients"), [50, 75]);
+}
+
+#[test]
+fn panic_after_a_shared_future_leaves_no_call_unanswered() {
+    for divisors in [[2, 0], [0, 2], [0, 0]] {
+        let Setup { mut market, control, probe, .. } = create_probe();
+        let calls = divisors.map(|divisor| market.start_call(probe, "divide_after_shared_sleep", &(divisor,)));
+        let first_status = if divisors[0] == 0 { Status::TurnFailed } else { Status::Application };
+        for (call, status) in calls.into_iter().zip([first_status, Status::TurnFailed]) {
+            assert_error::<u64>(market.wait_for_reply(call), status, "divide by zero");
+        }
+        assert_eq!(market.upgrade_vat(control, FIXTURE), Ok(()), "no task remains");
+    }
+}
+
 /// See `journal/woken-task-panic-hangs.md`.
 #[test]
-#[should_panic(expected = "the reply arrives")]
-fn known_issue_panic_of_a_woken_task_hangs_both_tasks() {
-    for waking_method in ["divide_with_lock", "panic_with_lock", "set_locked"] {
-        let Setup { mut market, probe, .. } = create_probe();
-        let first_call = match waking_method {
-            "divide_with_lock" => market.start_call(probe, waking_method, &(1, 1000)),
-            "panic_with_lock" => market.start_call(probe, waking_method, &NoArguments),
-            _ => market.start_call(probe, waking_method, &(true,)),
-        };
-        let calls = [2, 0, 4, 0, 5].map(|divisor| (divisor, market.start_call(probe, "divide_with_lock", &(divisor,))));
-        match waking_method {
-            "divide_with_lock" => assert_eq!(market.wait_for_reply(first_call), Ok(100)),
-            "panic_with_lock" => assert_error::<()>(market.wait_for_reply(first_call), Status::TurnFailed, "holder"),
-            _ => assert_eq!(market.call(probe, waking_method, &(false,)), Ok(())),
-        }
-        market.crash_all_shards();
-        for (divisor, call) in calls {
-            match 100_u64.checked_div(divisor) {
-                Some(quotient) => assert_eq!(market.wait_for_reply(call), Ok(quotient)),
-                None => assert_error::<u64>(market.wait_for_reply(call), Status::TurnFailed, "divide by zero"),
-            }
-        }
-        assert_eq!(market.call(probe, "divide_with_lock", &(10,)), Ok(10));
-        assert!(market.query::<Vec<u64>>(probe, "list_quotients").ends_with(&[50, 25, 20, 10]));
-    }
+#[should_panic(expected = "the call that releases the lock fails")]
+fn known_issue_panic_of_a_woken_task_undoes_the_call_that_releases_its_lock() {
+    let Setup { mut market, probe, .. } = create_probe();
+    market.start_call(probe, "set_locked", &(true,));
+    check_lock_waiters(&mut market, probe, &[2, 0, 4, 0, 5], |market| {
+        assert_eq!(market.call(probe, "set_locked", &(false,)), Ok(()), "the call that releases the lock fails");
+    });
 }
 
 #[test]

@@ -73,7 +73,7 @@ fn create_programs(syscall: Syscall) -> Vec<Program> {
         Syscall::ReadRecords => {
             vec![call(&[&[REPETITION, Literal(32), Literal(HEAP_ADDRESS), Literal(BUFFER_ADDRESS)]]).repeat(1000)]
         }
-        Syscall::GetOverloadCause | Syscall::GetSteadyTime => vec![call(&[]).repeat(10_000)],
+        Syscall::GetOverloadCause | Syscall::GetSteadyTime | Syscall::RepeatCleanup => vec![call(&[]).repeat(10_000)],
     }
 }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use kenvat_kernel::vats::{Quotas, VatOptions};
-use kenvat_protocol::abi::InputKind;
+use kenvat_protocol::abi::{InputKind, Syscall};
 use kenvat_protocol::{Status, Timestamp};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -74,6 +74,27 @@ fn timers_that_are_set_in_the_past_keep_their_order_and_can_be_cancelled() {
             harness.fail_over();
         }
         assert_eq!(harness.collect_reports_after(2 * SECOND_US), [1, 2, 5, 9]);
+    }
+}
+
+#[test]
+fn failed_cleanup_is_repeated_only_on_request_and_at_most_twice() {
+    for (syscall, expected_count) in [(Syscall::GetOverloadCause, 2), (Syscall::RepeatCleanup, 4)] {
+        // The second count makes each `Cleanup` a long turn.
+        for iteration_count in [1, 100_000] {
+            let mut harness = Harness::new();
+            let cleanup = Program::new().spin_loop(iteration_count).call_kernel(syscall, &[]).abort_turn("cleanup");
+            let timer = Program::new().call_kernel(syscall, &[]).abort_turn("timer");
+            let vat = harness.spawn_contract(&[(InputKind::Timer, timer), (InputKind::Cleanup, cleanup)]);
+            harness.run_program(vat, Program::new().set_timer(Literal(1), START_TIME_US));
+            (0..10).for_each(|_| _ = harness.collect_reports_after(SECOND_US));
+            assert_error(
+                &harness.run_message(create_call(vat, &Program::new().abort_turn("call"))),
+                Status::TurnFailed,
+                "call",
+            );
+            assert_eq!(harness.get_metric("failed_turns_total"), expected_count + 1);
+        }
     }
 }
 

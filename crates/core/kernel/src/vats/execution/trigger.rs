@@ -1,7 +1,7 @@
 //! What causes a turn, and what follows from the turn's result.
 
 use bytes::Bytes;
-use kenvat_protocol::abi::{EXPORT_TRIAL, InputKind};
+use kenvat_protocol::abi::{CLEANUP_REPEAT, EXPORT_TRIAL, InputKind, MAX_CLEANUP_REPEAT_COUNT};
 use kenvat_protocol::message::Message;
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::{AccountId, Role, Status, VatId};
@@ -53,11 +53,13 @@ pub struct Turn {
     pub trigger: Trigger,
     /// The failure of the trigger's own turn, if this is the `Cleanup` turn that follows it.
     cleanup_reason: Option<String>,
+    /// The number of `Cleanup` turns that have failed before this one.
+    repeat_count: u32,
 }
 
 impl Turn {
     pub fn new(trigger: Trigger) -> Self {
-        Self { trigger, cleanup_reason: None }
+        Self { trigger, cleanup_reason: None, repeat_count: 0 }
     }
 
     /// `charged_account` is that of `vat`.
@@ -86,7 +88,7 @@ impl Turn {
             },
         };
         self.cleanup_reason.as_ref().map_or(input, |reason| Input {
-            status: input.kind as u32,
+            status: input.kind as u32 + self.repeat_count * CLEANUP_REPEAT,
             payload: reason.as_bytes(),
             ..create_input(InputKind::Cleanup, input.id, input.account)
         })
@@ -166,6 +168,9 @@ impl Dispatcher<'_, '_> {
         if matches!(input.kind, InputKind::Reply | InputKind::Timer) {
             // The contract frees the task that waited for the input, in the batch that consumes the input.
             return self.run_turn(&Turn { cleanup_reason: Some(failure.to_string()), ..turn.clone() });
+        }
+        if self.context.runtime.effects.is_repeat_requested && turn.repeat_count < MAX_CLEANUP_REPEAT_COUNT {
+            return self.run_turn(&Turn { repeat_count: turn.repeat_count + 1, ..turn.clone() });
         }
         self.consume_trigger(&turn.trigger, Err(turn.cleanup_reason.clone().unwrap_or_else(|| failure.to_string())))
     }

@@ -27,7 +27,7 @@ impl TurnHost<'_> {
     pub fn import_references(&mut self) {
         self.effects.input_handles.clear();
         (self.effects.forwarded_call_index, self.effects.reported_error) = (None, None);
-        self.effects.spare_call_count = None;
+        (self.effects.spare_call_count, self.effects.is_repeat_requested) = (None, false);
         let reply = self.input.reply.or_else(|| self.get_report_target());
         let reply = reply.map_or(Handle::NONE, |target| self.create_handle(&Reference::Reply(target)));
         self.effects.input_handles.push(reply);

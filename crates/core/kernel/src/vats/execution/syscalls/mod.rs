@@ -67,6 +67,8 @@ pub struct TurnEffects {
     pub trial_outcome: Option<TrialOutcome>,
     /// The status with which the contract has rejected its call. It outlasts the failure too.
     pub rejection_status: Option<Status>,
+    /// Whether a `Cleanup` turn has asked to run again after a failure.
+    pub is_repeat_requested: bool,
     /// The error with which the turn's one-way call has ended.
     pub reported_error: Option<Refusal>,
     /// The element of `messages` that passes on the turn's one-way call.
@@ -256,6 +258,7 @@ impl TurnHost<'_> {
             Syscall::WriteRecord => self.write_record(guest.read_words(arguments)?, guest),
             Syscall::ReadRecords => self.read_records(guest.read_words(arguments)?, guest),
             Syscall::Reject => self.reject_call(guest.read_words(arguments)?, guest),
+            Syscall::RepeatCleanup => self.request_repeat(),
             Syscall::ReportError => self.report_error(guest.read_words(arguments)?, guest),
         }
     }
@@ -317,6 +320,12 @@ impl TurnHost<'_> {
         check_condition(self.input.is_one_way_call(), Status::Forbidden)?;
         guest.charge_fuel(LOG_FUEL)?;
         self.effects.reported_error = Some(read_error(words, guest)?);
+        Ok(0)
+    }
+
+    fn request_repeat(&mut self) -> SyscallResult {
+        check_condition(self.input.kind == InputKind::Cleanup && !is_system_contract(self.vat), Status::Forbidden)?;
+        self.effects.is_repeat_requested = true;
         Ok(0)
     }
 
