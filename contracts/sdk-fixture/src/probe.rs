@@ -98,6 +98,15 @@ async fn acquire_lock(this: &Shared<Probe>) -> LockGuard {
     .await
 }
 
+/// Stores a clone of its reference when it is dropped.
+struct TargetGuard(Shared<Probe>, AccountRef);
+
+impl Drop for TargetGuard {
+    fn drop(&mut self) {
+        self.0.borrow_mut().store_target(AccountRef(self.1.0.clone()));
+    }
+}
+
 struct UndecodableResult;
 
 impl Decode<'_> for UndecodableResult {
@@ -215,6 +224,11 @@ impl Probe {
 
     pub fn store_target(&mut self, target: AccountRef) {
         self.owned_targets.push(target);
+    }
+
+    pub async fn store_target_on_drop(this: Shared<Self>, target: AccountRef) {
+        let _guard = TargetGuard(this, target);
+        core::future::pending().await
     }
 
     /// Adds 1 to the last stored target, and drops that reference.

@@ -7,9 +7,9 @@ use alloc::boxed::Box;
 use alloc::vec::Vec;
 use core::cell::{Cell, RefCell};
 use core::future::poll_fn;
-use core::mem;
 use core::pin::Pin;
 use core::task::{Context, Poll, Waker};
+use core::{iter, mem};
 
 use kenvat_abi::{EXPORT_TRIAL, Handle, InputKind, Syscall};
 use kenvat_interface::decode_payload;
@@ -29,7 +29,7 @@ use crate::{
 const FORMAT_VERSION: u64 = 1;
 /// A chunk ends with the record that reaches this size.
 const CHUNK_BYTES: usize = 8192;
-const DROPPED_TASKS_PER_TURN: u64 = 64;
+const DROPPED_TASKS_PER_TURN: usize = 64;
 
 /// Carries a contract's state across an upgrade, as a sequence of records of at most 1,000,000 bytes each.
 ///
@@ -167,14 +167,6 @@ impl StateReader {
 
 #[expect(clippy::await_holding_refcell_ref, reason = "no other turn runs during an export")]
 async fn export_vat<T: Upgrade>(this: &Shared<T>) {
-    let mut dropped_count = 0_u64;
-    while let Some(task_id) = task::find_any_task() {
-        task::drop_task(task_id);
-        dropped_count += 1;
-        if dropped_count.is_multiple_of(DROPPED_TASKS_PER_TURN) {
-            wait_for_next_turn().await;
-        }
-    }
     let writer = &mut StateWriter(());
     writer.write_record(&FORMAT_VERSION).await;
     writer.write_record(&(LAST_OBJECT_ID.get(), LAST_ID.get(), ESCROW.get())).await;
@@ -207,7 +199,20 @@ fn poll_transfer<F: Future<Output = ()> + 'static>(create_future: impl FnOnce() 
 }
 
 fn export_chunk<T: Upgrade>(this: &'static Shared<T>) -> Result {
-    let is_last = poll_transfer(|| export_vat(this));
+    let future = TRANSFER.future.take();
+    if future.is_none() && task::has_tasks() {
+        // The tasks' destructors may clone references, which the kernel permits after an empty chunk.
+        write_chunk(false)?;
+        iter::from_fn(task::find_any_task)
+            .take(DROPPED_TASKS_PER_TURN)
+            .for_each(|task_id| _ = task::drop_task(task_id));
+        return Ok(());
+    }
+    TRANSFER.future.set(future);
+    write_chunk(poll_transfer(|| export_vat(this)))
+}
+
+fn write_chunk(is_last: bool) -> Result {
     let chunk = TRANSFER.chunk.borrow();
     let arguments = [get_address(&chunk), chunk.len() as u64, is_last.into()];
     check_result(invoke_syscall(Syscall::WriteState, &arguments), "write_record").map(drop)

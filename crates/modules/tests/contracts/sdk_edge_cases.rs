@@ -241,6 +241,27 @@ fn upgrade_that_drops_many_tasks_keeps_references_and_replies() -> Result {
 }
 
 #[test]
+fn upgrade_drops_tasks_whose_destructors_clone_references() -> Result {
+    for task_count in [1, 64, 100] {
+        let Setup { mut market, control, probe, target } = create_probe();
+        // A later round exceeds this if slots leak.
+        market.set_quota("alice", "max_references", 4 * task_count + 2);
+        for round in 0..5 {
+            let calls =
+                Vec::from_iter((0..task_count).map(|_| market.start_call(probe, "store_target_on_drop", &(target,))));
+            market.run_until_idle();
+            market.upgrade_vat_with_options(control, FIXTURE, DrainOptions { timeout: None, drop_tasks: true })?;
+            market.crash_all_shards();
+            for (total, call) in (round * task_count + 1..).zip(calls) {
+                assert_error::<()>(market.wait_for_reply(call), Status::Abandoned, "");
+                assert_eq!(market.query::<u64>(probe, "pop_target"), total);
+            }
+        }
+    }
+    Ok(())
+}
+
+#[test]
 fn export_that_clones_a_reference_fails_and_changes_nothing() -> Result {
     let Setup { mut market, control, probe, target } = create_probe();
     market.call::<()>(probe, "store_target", &(target,))?;

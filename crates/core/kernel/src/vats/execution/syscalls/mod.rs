@@ -233,7 +233,7 @@ impl TurnHost<'_> {
             Syscall::Send | Syscall::Reply | Syscall::SetTimer if is_upgrading => Err(Status::Forbidden.into()),
             Syscall::ReserveRecords | Syscall::WriteRecord if is_upgrading => Err(Status::Forbidden.into()),
             // If an export wrote a clone, no code would own the slot of the original.
-            Syscall::Attenuate if self.input.kind == InputKind::Export => Err(Status::Forbidden.into()),
+            Syscall::Attenuate if self.may_write_state() => Err(Status::Forbidden.into()),
             Syscall::ReadInput => self.read_input(guest.read_words(arguments)?, guest),
             Syscall::Send => self.send_call(guest.read_words(arguments)?, guest),
             Syscall::Reply => self.send_reply(guest.read_words(arguments)?, guest),
@@ -261,6 +261,12 @@ impl TurnHost<'_> {
             Syscall::RepeatCleanup => self.request_repeat(),
             Syscall::ReportError => self.report_error(guest.read_words(arguments)?, guest),
         }
+    }
+
+    /// Returns whether this is an `Export` turn that has not already supplied an empty chunk before the last.
+    fn may_write_state(&self) -> bool {
+        self.input.kind == InputKind::Export
+            && self.effects.state_chunk.as_ref().is_none_or(|(chunk, is_last)| !chunk.is_empty() || *is_last)
     }
 
     fn read_input(&self, [pointer]: [u64; 1], guest: &mut Guest) -> SyscallResult {
