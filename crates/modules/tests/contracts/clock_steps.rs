@@ -53,6 +53,29 @@ fn step_of_the_clocks_shortens_no_retention_of_a_key_or_a_journal_entry() -> Res
     Ok(())
 }
 
+#[test]
+fn idle_shard_that_is_ahead_keeps_its_elapsed_time_across_leaders() {
+    for is_step_before_offer in [true, false] {
+        let mut market = Market::default();
+        let purse = market.open_ledger(UNITS).treasury;
+        if is_step_before_offer {
+            market.cluster().set_clock_offset(-TWO_DAYS_US);
+        }
+        let offer = market.make_offer(purse, TEST_AGENT, purse, Terms::new(1, 1).with_timeout(10 * MINUTE));
+        market.run_until_idle();
+        market.cluster().set_clock_offset(-TWO_DAYS_US);
+        for _ in 0..3 {
+            market.advance_time(6 * MINUTE);
+            market.crash_all_shards();
+        }
+        market.advance_time(MINUTE);
+        assert!(market.poll_reply::<Receipt>(offer.call).is_none());
+        market.advance_time(MINUTE + Duration::from_secs(30));
+        let receipt = market.poll_reply::<Receipt>(offer.call);
+        assert!(receipt.is_some(), "the offer is still open with is_step_before_offer {is_step_before_offer}");
+    }
+}
+
 pub fn reset_time(market: &mut Market) {
     market.cluster().reset_time();
     market.advance_time(Duration::from_millis(100));

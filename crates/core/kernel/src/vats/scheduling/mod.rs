@@ -47,8 +47,12 @@ impl Scheduling {
         })
     }
 
-    /// Returns when the shard must save its steady time, by which the timers of its ledgers can end retention periods.
+    /// Returns when the shard must save its steady time, by which the timers of its ledgers can end retention periods,
+    /// or a time that is ahead of the cluster's, which only this leader knows.
     pub fn get_checkpoint_deadline(&self, clock: &ShardClock) -> Timestamp {
+        if clock.is_ahead() {
+            return clock.steady.get_checkpoint_deadline(Timestamp::ZERO);
+        }
         let wakeup =
             self.wakeups.get_next_ledger_deadline_us().map(|deadline_us| clock.estimate_timestamp(deadline_us));
         wakeup.map_or(Timestamp::MAX, |wakeup| clock.steady.get_checkpoint_deadline(wakeup))

@@ -9,7 +9,7 @@ use kenvat_protocol::{Clock, ShardId, Timestamp, VatId};
 use serde::{Deserialize, Serialize};
 
 use super::keys::{TIME_LIMIT_KEY, TIME_RESETS_KEY};
-use super::steady_clock::SteadyClock;
+use super::steady_clock::{MIN_CHECKPOINT_INTERVAL, SteadyClock};
 use super::vat::is_system_contract;
 use crate::vats::{Shared, VatContext, Vats};
 
@@ -35,6 +35,8 @@ pub struct ShardClock {
     time: ShardTime,
     history: ResetHistory,
     updated_at: Timestamp,
+    /// The cluster's time at `updated_at`.
+    cluster_time_us: u64,
     stored_limit_us: u64,
     pub steady: SteadyClock,
 }
@@ -45,7 +47,14 @@ impl ShardClock {
         let time_us = clock.unix_time_us.max(stored_limit_us);
         let steady = SteadyClock::open(context.state, time_us, clock, &mut context.runtime.clock_continuity)?;
         let history = read_history(context.state)?;
-        Ok(Self { time: history.create_time(shard, time_us), history, updated_at: clock.now, stored_limit_us, steady })
+        Ok(Self {
+            time: history.create_time(shard, time_us),
+            history,
+            updated_at: clock.now,
+            cluster_time_us: clock.unix_time_us,
+            stored_limit_us,
+            steady,
+        })
     }
 
     pub fn time(&self) -> &ShardTime {
@@ -79,8 +88,13 @@ impl ShardClock {
         } else {
             self.time.time_us += clock.now.0.saturating_sub(self.updated_at.0).div_ceil(2);
         }
-        self.updated_at = clock.now;
+        (self.updated_at, self.cluster_time_us) = (clock.now, clock.unix_time_us);
         self.time.time_us
+    }
+
+    /// Returns whether a new leader could not recover the shard's time from the cluster's, to within a checkpoint interval.
+    pub fn is_ahead(&self) -> bool {
+        Duration::from_micros(self.time.time_us.saturating_sub(self.cluster_time_us)) > MIN_CHECKPOINT_INTERVAL
     }
 
     /// Estimates when the shard's time reaches `time_us`.

@@ -13,7 +13,7 @@ use super::keys::STEADY_TIME_KEY;
 
 /// The median of the machines' clocks varies by less without a step.
 const MIN_STEP_US: i64 = 100_000;
-const MIN_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
+pub const MIN_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(60);
 /// An idle shard saves its steady time after this fraction of the wait for a ledger's next timer.
 const IDLE_CHECKPOINT_DIVISOR: u32 = 64;
