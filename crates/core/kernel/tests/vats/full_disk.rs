@@ -189,7 +189,6 @@ fn logs_of_many_vats_keep_their_newest_entries() {
 }
 
 #[test]
-#[should_panic(expected = "the log is empty")]
-fn known_issue_logs_of_more_vats_than_entries_fit_keep_an_entry() {
-    assert!(!list_retained_log_indexes(1_025).is_empty(), "the log is empty");
+fn logs_of_more_vats_than_entries_fit_keep_an_entry() {
+    assert_eq!(list_retained_log_indexes(1_025), [100]);
 }

@@ -48,13 +48,12 @@ impl Vats {
 }
 
 impl Shared {
-    /// Shortens the ring until full logs of all of the owner's vats fit into the storage allowance, even to no entry.
+    /// Shortens the ring until full logs of all of the owner's vats fit into the storage allowance. One entry always fits into
+    /// the vat's stack, which counts as heap but is never stored.
     pub fn append_log(&mut self, vat: &mut Vat, level: u8, mut text: String) {
         let vat_count = self.accounts.get_usage(vat.record.account).vat_count.max(1);
-        let ring_length = self.accounts.allowance.lower_limit(RETAINED_ENTRY_COUNT, vat_count * MAX_LOG_BYTES as u64);
-        if ring_length == 0 {
-            return;
-        }
+        let ring_length =
+            self.accounts.allowance.lower_limit(RETAINED_ENTRY_COUNT, vat_count * MAX_LOG_BYTES as u64).max(1);
         text.truncate(text.floor_char_boundary(MAX_LOG_BYTES));
         vat.record.log_entry_count += 1;
         let entry = LogEntry { index: vat.record.log_entry_count, time_us: self.clock.time_us(), level, text };
