@@ -126,8 +126,9 @@ fn check_lock_waiters(market: &mut Market, probe: Handle, divisors: &[u64], rele
 fn panic_of_a_woken_method_leaves_no_call_unanswered() {
     // The second list is longer than the SDK's limit on start timers.
     for divisors in [vec![2, 0, 4, 0, 5], Vec::from_iter((1..100).map(|index| index % 7))] {
-        for is_holder_failing in [false, true] {
+        for (is_holder_failing, max_timers) in [(false, 1000), (true, 1000), (true, 1)] {
             let Setup { mut market, control, probe, .. } = create_probe();
+            market.set_quota("alice", "max_timers", max_timers);
             let (first_call, expected_text) = match is_holder_failing {
                 true => (market.start_call(probe, "panic_with_lock", &NoArguments), "holder"),
                 false => (market.start_call(probe, "divide_with_lock", &(1, 1000)), "divide by zero"),
