@@ -1,7 +1,7 @@
 //! What causes a turn, and what follows from the turn's result.
 
 use bytes::Bytes;
-use kenvat_protocol::abi::{EXPORT_TRIAL, InputKind};
+use kenvat_protocol::abi::{CLEANUP_REPEAT, EXPORT_TRIAL, InputKind, MAX_CLEANUP_REPEAT_COUNT};
 use kenvat_protocol::message::Message;
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::{AccountId, Role, Status, VatId};
@@ -10,6 +10,7 @@ use kenvat_sandbox::TurnFailure;
 use super::input::Input;
 use crate::vats::Refusal;
 use crate::vats::delivery::refusal::report_one_way_error;
+use crate::vats::scheduling::blocked_inputs::InputSource;
 use crate::vats::scheduling::dispatch::Dispatcher;
 use crate::vats::state::logs::LEVEL_ERROR;
 use crate::vats::state::timers::Timer;
@@ -35,17 +36,30 @@ pub enum Trigger {
     },
 }
 
+impl Trigger {
+    #[inline]
+    fn get_source(&self) -> InputSource {
+        match self {
+            Self::Message(message, _) => InputSource::Sender(message.sender),
+            Self::Timer(..) => InputSource::Timers,
+            _ => InputSource::All,
+        }
+    }
+}
+
 /// Owns all that a turn and its consequences need, so that it can run on another thread.
 #[derive(Clone)]
 pub struct Turn {
     pub trigger: Trigger,
     /// The failure of the trigger's own turn, if this is the `Cleanup` turn that follows it.
     cleanup_reason: Option<String>,
+    /// The number of `Cleanup` turns that have failed before this one.
+    repeat_count: u32,
 }
 
 impl Turn {
     pub fn new(trigger: Trigger) -> Self {
-        Self { trigger, cleanup_reason: None }
+        Self { trigger, cleanup_reason: None, repeat_count: 0 }
     }
 
     /// `charged_account` is that of `vat`.
@@ -74,7 +88,7 @@ impl Turn {
             },
         };
         self.cleanup_reason.as_ref().map_or(input, |reason| Input {
-            status: input.kind as u32,
+            status: input.kind as u32 + self.repeat_count * CLEANUP_REPEAT,
             payload: reason.as_bytes(),
             ..create_input(InputKind::Cleanup, input.id, input.account)
         })
@@ -86,6 +100,7 @@ impl Dispatcher<'_, '_> {
     #[inline]
     pub fn finish_turn(&mut self, turn: &Turn, result: Result<(), TurnFailure>) -> Result<(), StateError> {
         self.record_completion(turn);
+        self.shared.scheduling.blocked_inputs.finish_retry(self.vat.id, turn.trigger.get_source());
         match result {
             Ok(()) => self.consume_trigger(&turn.trigger, turn.cleanup_reason.clone().map_or(Ok(()), Err)),
             Err(failure) => self.handle_failure(turn, &failure),
@@ -141,7 +156,7 @@ impl Dispatcher<'_, '_> {
             || matches!(failure, TurnFailure::Internal(_) | TurnFailure::Postponed(_))
         {
             self.block_trigger(&turn.trigger);
-            self.schedule_retry(failure);
+            self.schedule_retry(turn.trigger.get_source(), failure);
             return Ok(());
         }
         let text = match input.kind {
@@ -153,6 +168,9 @@ impl Dispatcher<'_, '_> {
         if matches!(input.kind, InputKind::Reply | InputKind::Timer) {
             // The contract frees the task that waited for the input, in the batch that consumes the input.
             return self.run_turn(&Turn { cleanup_reason: Some(failure.to_string()), ..turn.clone() });
+        }
+        if self.context.runtime.effects.is_repeat_requested && turn.repeat_count < MAX_CLEANUP_REPEAT_COUNT {
+            return self.run_turn(&Turn { repeat_count: turn.repeat_count + 1, ..turn.clone() });
         }
         self.consume_trigger(&turn.trigger, Err(turn.cleanup_reason.clone().unwrap_or_else(|| failure.to_string())))
     }

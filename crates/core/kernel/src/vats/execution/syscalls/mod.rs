@@ -45,6 +45,8 @@ pub struct TurnEffects {
     pub messages: Vec<Message>,
     /// The messages of a contract that request a `Reply` turn.
     pub call_count: u64,
+    /// The least margin by which one of those calls has passed its limit, which depends on its flags.
+    pub spare_call_count: Option<u64>,
     /// The size of the restrictions that the turn has created or sent.
     pub restriction_bytes: u64,
     /// The payloads and references of `messages`, the text of `log_entries`, and `records`.
@@ -65,6 +67,8 @@ pub struct TurnEffects {
     pub trial_outcome: Option<TrialOutcome>,
     /// The status with which the contract has rejected its call. It outlasts the failure too.
     pub rejection_status: Option<Status>,
+    /// Whether a `Cleanup` turn has asked to run again after a failure.
+    pub is_repeat_requested: bool,
     /// The error with which the turn's one-way call has ended.
     pub reported_error: Option<Refusal>,
     /// The element of `messages` that passes on the turn's one-way call.
@@ -229,7 +233,7 @@ impl TurnHost<'_> {
             Syscall::Send | Syscall::Reply | Syscall::SetTimer if is_upgrading => Err(Status::Forbidden.into()),
             Syscall::ReserveRecords | Syscall::WriteRecord if is_upgrading => Err(Status::Forbidden.into()),
             // If an export wrote a clone, no code would own the slot of the original.
-            Syscall::Attenuate if self.input.kind == InputKind::Export => Err(Status::Forbidden.into()),
+            Syscall::Attenuate if self.may_write_state() => Err(Status::Forbidden.into()),
             Syscall::ReadInput => self.read_input(guest.read_words(arguments)?, guest),
             Syscall::Send => self.send_call(guest.read_words(arguments)?, guest),
             Syscall::Reply => self.send_reply(guest.read_words(arguments)?, guest),
@@ -254,8 +258,15 @@ impl TurnHost<'_> {
             Syscall::WriteRecord => self.write_record(guest.read_words(arguments)?, guest),
             Syscall::ReadRecords => self.read_records(guest.read_words(arguments)?, guest),
             Syscall::Reject => self.reject_call(guest.read_words(arguments)?, guest),
+            Syscall::RepeatCleanup => self.request_repeat(),
             Syscall::ReportError => self.report_error(guest.read_words(arguments)?, guest),
         }
+    }
+
+    /// Returns whether this is an `Export` turn that has not already supplied an empty chunk before the last.
+    fn may_write_state(&self) -> bool {
+        self.input.kind == InputKind::Export
+            && self.effects.state_chunk.as_ref().is_none_or(|(chunk, is_last)| !chunk.is_empty() || *is_last)
     }
 
     fn read_input(&self, [pointer]: [u64; 1], guest: &mut Guest) -> SyscallResult {
@@ -315,6 +326,12 @@ impl TurnHost<'_> {
         check_condition(self.input.is_one_way_call(), Status::Forbidden)?;
         guest.charge_fuel(LOG_FUEL)?;
         self.effects.reported_error = Some(read_error(words, guest)?);
+        Ok(0)
+    }
+
+    fn request_repeat(&mut self) -> SyscallResult {
+        check_condition(self.input.kind == InputKind::Cleanup && !is_system_contract(self.vat), Status::Forbidden)?;
+        self.effects.is_repeat_requested = true;
         Ok(0)
     }
 
