@@ -17,6 +17,20 @@ pub const ESCROW_INSPECTION_OBJECT: u64 = kenvat_escrow::OPERATOR_OBJECT;
 /// Above these bits, the id of an escrow's inspection facet has the generation of the administrator token that obtained it.
 const ESCROW_OBJECT_BITS: u32 = 8;
 
+/// With the generation of the administrator token that obtained it, the id of a listed auditor facet. The kernel delivers its
+/// calls to [`LEDGER_AUDIT_OBJECT`]. As an argument it names no object, in the ledger code of any release.
+const LISTED_AUDITOR_FLAGS: u64 = 0b111 << 61;
+
+pub const fn get_listed_auditor_facet(ledger: VatId, token_generation: u64) -> ObjectReference {
+    ObjectReference::new(ledger, LISTED_AUDITOR_FLAGS | token_generation)
+}
+
+/// Returns the token generation in `target`, if that is a listed auditor facet.
+#[inline]
+pub fn find_auditor_generation(target: &ObjectReference) -> Option<u64> {
+    target.object_id.checked_sub(LISTED_AUDITOR_FLAGS).filter(|_| target.vat.role() == Some(Role::Ledger))
+}
+
 pub const fn get_inspection_object(token_generation: u64) -> u64 {
     token_generation << ESCROW_OBJECT_BITS | ESCROW_INSPECTION_OBJECT
 }

@@ -10,7 +10,7 @@ use super::paging::create_page_reply;
 use super::partitions::PartitionLayout;
 use super::{BuiltInObjects, Call, MethodResult, Outcome, data_map};
 use crate::failure::Failure;
-use crate::object_ids::{LEDGER_AUDIT_OBJECT, get_inspection_object};
+use crate::object_ids::{get_inspection_object, get_listed_auditor_facet};
 use crate::tables::LEDGERS;
 
 fn create_index_key(ledger: VatId) -> StateKey {
@@ -49,10 +49,10 @@ impl BuiltInObjects<'_, '_> {
 pub fn list_ledgers(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> MethodResult {
     let cursor = objects.decode_cursor(call)?;
     let (ledgers, next) = objects.read_page::<(VatId, AccountId)>(LEDGERS, 0, cursor)?;
-    let mut items = Vec::new();
+    let (mut items, generation) = (Vec::new(), objects.read_admin_token_generation()?);
     for (vat, account) in ledgers {
         let (partitions, audit) =
-            (objects.read_layout(vat)?.map(PartitionLayout::list_vats), ObjectReference::new(vat, LEDGER_AUDIT_OBJECT));
+            (objects.read_layout(vat)?.map(PartitionLayout::list_vats), get_listed_auditor_facet(vat, generation));
         items.push(data_map!(vat: vat.0, account: account.0, partitions: partitions; audit: audit));
     }
     Ok(create_page_reply(items, next))

@@ -6,6 +6,8 @@ use kenvat_harness::interface::{ByteString, Data, Decode, LedgerOptions, Supply}
 use kenvat_harness::{Handle, Harness, NoArguments, Result, ShardId, Status, Timing};
 use kenvat_modules::REGISTRY;
 use kenvat_protocol::cluster::AdminToken;
+use kenvat_protocol::codec::{decode_value, encode_value};
+use kenvat_protocol::message::ObjectReference;
 use kenvat_protocol::{Token, tables};
 
 use crate::support::{assert_error, get_usage, list_items};
@@ -154,18 +156,53 @@ fn rotation_of_the_admin_token_revokes_the_facets_of_the_escrows() {
 }
 
 #[test]
-#[should_panic(expected = "the auditor facet still answers")]
-fn known_issue_rotation_of_the_admin_token_revokes_the_auditor_facets() {
+fn rotation_of_the_admin_token_revokes_the_auditor_facets() {
+    let mut harness = Harness::default();
+    let (home, mut administration) = (harness.create_account("alice"), harness.administration());
+    for partition_count in [None, Some(3)] {
+        let options = LedgerOptions { partition_count, ..LedgerOptions::<Handle>::new("coin", Supply::Units(1)) };
+        harness.create_ledger(home, &options).unwrap();
+    }
+    for generation in 1..=3 {
+        let ledgers: Vec<ListedLedger> = list_items(&mut harness, administration, "list_ledgers");
+        let auditors = [0, 1].map(|index| {
+            let token = harness.export_token(administration, ledgers[index].audit).unwrap();
+            harness.open_session(token).unwrap()
+        });
+        harness.call::<Data>(auditors[0], "audit", &NoArguments).unwrap();
+        // The first partition passes this call on.
+        harness.call::<Data>(auditors[1], "list_purses", &(2,)).unwrap();
+        let new_token = Token { secret: [generation; 32], ..harness.cluster().admin_token() };
+        harness.cluster().set_admin_token(AdminToken { generation: generation.into(), hash: new_token.to_hash() });
+        for auditor in auditors {
+            assert_error(harness.call::<Data>(auditor, "audit", &NoArguments), Status::Retired, "list_ledgers");
+        }
+        administration = harness.open_session(new_token).unwrap();
+    }
+}
+
+#[test]
+fn rotation_of_the_admin_token_revokes_the_auditor_facets_of_0_2_0() {
     let mut harness = Harness::default();
     let (home, administration) = (harness.create_account("alice"), harness.administration());
-    harness.create_ledger(home, &LedgerOptions::<Handle>::new("coin", Supply::Units(1))).unwrap();
+    let mint = harness.create_ledger(home, &LedgerOptions::<Handle>::new("coin", Supply::Units(1))).unwrap();
     let ledgers: Vec<ListedLedger> = list_items(&mut harness, administration, "list_ledgers");
-    let token = harness.export_token(administration, ledgers[0].audit).unwrap();
+    let (token, ledger) = (harness.export_token(administration, ledgers[0].audit).unwrap(), harness.get_vat_id(mint));
+    harness.cluster().stop_shard(token.shard);
+    for (_, value) in
+        harness.cluster().get_state(token.shard).values.iter_mut().filter(|(key, _)| key.table == tables::TOKENS)
+    {
+        let (serial, account, target): (u64, u64, ObjectReference) = decode_value(value).unwrap();
+        if target.vat == ledger {
+            *value = encode_value(&(serial, account, ObjectReference::new(ledger, 1)));
+        }
+    }
+    harness.cluster().start_shard(token.shard);
     let auditor = harness.open_session(token).unwrap();
+    harness.call::<Data>(auditor, "audit", &NoArguments).unwrap();
     let new_token = Token { secret: [7; 32], ..harness.cluster().admin_token() };
     harness.cluster().set_admin_token(AdminToken { generation: 1, hash: new_token.to_hash() });
-    harness.open_session(new_token).unwrap();
-    assert!(harness.call::<Data>(auditor, "audit", &NoArguments).is_err(), "the auditor facet still answers");
+    assert_error(harness.call::<Data>(auditor, "audit", &NoArguments), Status::Retired, "list_ledgers");
 }
 
 #[test]

@@ -9,7 +9,11 @@ use kenvat_interface::{
     encode_payload,
 };
 use kenvat_modules::{CURRENCY_ISSUER, LEDGER};
-use kenvat_protocol::{Role, ShardId, VatId};
+use kenvat_protocol::cluster::AdminToken;
+use kenvat_protocol::codec::{decode_value, encode_value};
+use kenvat_protocol::message::ObjectReference;
+use kenvat_protocol::state::StateKey;
+use kenvat_protocol::{Role, ShardId, Token, VatId, tables};
 
 use super::{NO_MEMO, find_stoppable_partition, open_purse};
 use crate::escrow::stranded_holds::open_released_market;
@@ -17,6 +21,18 @@ use crate::market::{Ledger, Market, UNITS, assert_error, create_payout_receipt, 
 use crate::partitions::list_partitions;
 use crate::policy::{answer_request, open_governed_ledger};
 use crate::upgrade::upgrade_system_contract;
+
+#[derive(Decode)]
+#[value(crate = kenvat_interface, extensible)]
+struct LedgerEntry {
+    audit: Handle,
+}
+
+#[derive(Decode)]
+#[value(crate = kenvat_interface, extensible)]
+struct LedgerPage {
+    items: Vec<LedgerEntry>,
+}
 
 fn start_upgrade(market: &mut Market, vat: u64) -> kenvat_harness::PendingCall {
     let (administration, code) = (market.administration(), BTreeMap::from([("code", ByteString(LEDGER.into()))]));
@@ -123,17 +139,6 @@ fn keys_of_the_old_code_keep_their_outcomes_unless_a_freeze_consumed_them() -> R
 
 #[test]
 fn revocation_of_the_mint_ends_an_auditor_facet_of_the_first_release() -> Result {
-    #[derive(Decode)]
-    #[value(crate = kenvat_interface, extensible)]
-    struct LedgerEntry {
-        audit: Handle,
-    }
-    #[derive(Decode)]
-    #[value(crate = kenvat_interface, extensible)]
-    struct LedgerPage {
-        items: Vec<LedgerEntry>,
-    }
-
     let mut options = HarnessOptions::default();
     options.system_modules.ledger = include_bytes!("../../released/ledger-0.1.0.wasm").as_slice().into();
     let mut market = Market::new(options);
@@ -284,4 +289,47 @@ fn new_deposit_follows_the_calls_that_waited_in_the_old_code() -> Result {
     assert_eq!(market.wait_for_reply(balance), Ok(9));
     assert_error(market.wait_for_reply::<()>(unfunded_transfer), Status::InvalidArgument, "insufficient funds");
     market.wait_for_reply(deposit)
+}
+
+/// The operator cannot publish, so this copies the target of a token for `reference` into the names of the market's home.
+fn copy_to_home(market: &mut Market, administration: Handle, reference: Handle) -> Result<Handle> {
+    let (token, home) = (market.export_token(administration, reference)?, market.home);
+    let token_key = StateKey::new(tables::TOKENS, tables::truncate_hash(&token.to_hash().0));
+    let (_, _, target): (u64, u64, ObjectReference) =
+        decode_value(&market.cluster().get_state(token.shard).values[&token_key]).unwrap();
+    let home_vat = market.get_vat_id(home);
+    market.cluster().stop_shard(home_vat.shard());
+    let key = tables::create_name_key(tables::NAMED_REFERENCES, home_vat.0, "copy");
+    market.cluster().get_state(home_vat.shard()).values.insert(key, encode_value(&("copy", target)));
+    market.cluster().start_shard(home_vat.shard());
+    market.call(home, "get_reference", &("copy",))
+}
+
+#[test]
+fn released_code_serves_a_listed_auditor_facet_until_a_rotation_and_takes_it_for_no_purse() -> Result {
+    let modules: [&[u8]; 2] =
+        [include_bytes!("../../released/ledger-0.1.0.wasm"), include_bytes!("../../released/ledger-0.2.0.wasm")];
+    for module in modules {
+        let mut options = HarnessOptions::default();
+        options.system_modules.ledger = module.into();
+        let mut market = Market::new(options);
+        let (ledger, mut administration) = (market.open_ledger(UNITS), market.administration());
+        let issuer_auditor = market.query(ledger.mint, "get_auditor");
+        let purses = [(); 4].map(|()| market.open_purse(ledger, 10));
+        for generation in 1..=8 {
+            let listed_auditor = market.query::<LedgerPage>(administration, "list_ledgers").items[0].audit;
+            let auditor = copy_to_home(&mut market, administration, listed_auditor)?;
+            market.call::<Data>(auditor, "audit", &NoArguments)?;
+            market.transfer(ledger.treasury, auditor, 1).expect_err("the facet is no destination");
+            market.call::<()>(ledger.treasury, "deposit", &(auditor, 1)).expect_err("the facet is no source");
+            let token = Token { secret: [generation; 32], ..market.cluster().admin_token() };
+            market.cluster().set_admin_token(AdminToken { generation: generation.into(), hash: token.to_hash() });
+            assert_error(market.call::<Data>(auditor, "audit", &NoArguments), Status::Retired, "list_ledgers");
+            market.call::<Data>(issuer_auditor, "audit", &NoArguments)?;
+            administration = market.open_session(token)?;
+        }
+        purses.into_iter().for_each(|purse| market.assert_balance(purse, 10));
+        market.assert_no_turn_failed();
+    }
+    Ok(())
 }

@@ -4,6 +4,7 @@ use kenvat_protocol::abi::{EXPORT_TRIAL, Handle, InputHeader, InputKind, PEER_OB
 use kenvat_protocol::message::{Message, MessageKind, Reference, ReplyTarget};
 use kenvat_protocol::{AccountId, Role, VatId};
 
+use crate::object_ids::{LEDGER_AUDIT_OBJECT, find_auditor_generation};
 use crate::vats::state::vat::is_system_contract;
 
 #[derive(Clone, Copy)]
@@ -50,7 +51,8 @@ impl<'a> Input<'a> {
                 let is_between_peers =
                     target.object_id == PEER_OBJECT && is_system_contract(target.vat) && is_system_contract(*sender);
                 let is_guaranteed = *is_pre_admitted && is_between_peers;
-                Self { reply: *reply, method, is_guaranteed, ..Self::new(InputKind::Call, target.object_id, *account) }
+                let object_id = find_auditor_generation(target).map_or(target.object_id, |_| LEDGER_AUDIT_OBJECT);
+                Self { reply: *reply, method, is_guaranteed, ..Self::new(InputKind::Call, object_id, *account) }
             }
             MessageKind::Reply { target, status } => {
                 let is_guaranteed = is_required_reply(target.vat.0, target.call_id);

@@ -15,7 +15,7 @@ use crate::vats::execution::trigger::{Trigger, Turn};
 use crate::vats::execution::turn::TURN_OVERHEAD_FUEL;
 use crate::vats::management::lifecycle::{create_deleted_refusal, create_suspended_refusal};
 use crate::vats::residency::instance::Instance;
-use crate::vats::settlement::ledger_messages::{check_ledger_arguments, create_transfer_reversal};
+use crate::vats::settlement::ledger_messages::{check_auditor_facet, check_ledger_arguments, create_transfer_reversal};
 use crate::vats::state::clist::get_content_bytes;
 use crate::vats::state::vat::{InboxKind, Vat, VatState, Wait, is_system_contract};
 use crate::vats::{MessageSink, Refusal, Shared, VatContext, Vats};
@@ -297,7 +297,8 @@ impl Dispatcher<'_, '_> {
             return Some(create_deleted_refusal(self.vat.id));
         }
         let MessageKind::Call { target, method, reply, is_pre_admitted, .. } = &message.kind else { return None };
-        let result = check_restriction(target, method, self.shared.clock.time());
+        let result = check_restriction(target, method, self.shared.clock.time())
+            .and_then(|()| check_auditor_facet(target, message, self.context.runtime.admin_token_generation));
         if let Err(refusal) = result.and_then(|()| check_ledger_arguments(message)) {
             return Some(refusal);
         }

@@ -1,10 +1,11 @@
-//! Keeps a ledger's units from being lost with a message that cannot be served.
+//! The calls that a ledger must not get, and what keeps its units from being lost with a refused message.
 
 use kenvat_interface::{Amount, Data, decode_payload, encode_payload};
 use kenvat_protocol::abi::PEER_OBJECT;
 use kenvat_protocol::message::{Message, MessageKind, ObjectReference, Reference};
 use kenvat_protocol::{Role, Status};
 
+use crate::object_ids::{LEDGER_AUDIT_OBJECT, OPERATOR_ACCOUNT, find_auditor_generation};
 use crate::vats::Refusal;
 use crate::vats::state::vat::is_system_contract;
 
@@ -17,6 +18,21 @@ pub fn check_ledger_arguments(message: &Message) -> Result<(), Refusal> {
         && !is_system_contract(message.sender)
     {
         return Err(Refusal::new(Status::InvalidArgument, "a ledger takes no right to reply as an argument"));
+    }
+    Ok(())
+}
+
+/// Refuses a call of `target` if that is an auditor facet that a token before `token_generation` has listed.
+#[inline]
+pub fn check_auditor_facet(target: &ObjectReference, message: &Message, token_generation: u64) -> Result<(), Refusal> {
+    // 0.2.0 listed this object itself. Partitions call it too, as do the accounts that have it from an issuer of 0.1.0.
+    let is_listed_by_0_2_0 = target.object_id == LEDGER_AUDIT_OBJECT
+        && target.vat.role() == Some(Role::Ledger)
+        && !is_system_contract(message.sender)
+        && message.account == OPERATOR_ACCOUNT;
+    let generation = find_auditor_generation(target).or(is_listed_by_0_2_0.then_some(0));
+    if generation.is_some_and(|generation| generation < token_generation) {
+        return Err(Refusal::new(Status::Retired, "the administrator token was rotated; call list_ledgers again"));
     }
     Ok(())
 }
