@@ -439,6 +439,25 @@ fn unfinished_acceptance_does_not_apply_to_a_later_start_on_the_same_empty_disks
 }
 
 #[test]
+fn leader_that_shuts_down_during_the_start_of_an_era_does_not_time_out() {
+    for (sync_ms, is_paused) in [(1, false), (1500, false), (20_000, false), (1, true)] {
+        let mut cluster = Cluster::with_one_shard(3);
+        (cluster.machines[2].sync_duration, cluster.machines[2].is_paused) = (milliseconds(sync_ms), is_paused);
+        accept_data_loss(&mut cluster, 0, ERA_TERM_COUNT);
+        cluster.machines[0].process.as_mut().unwrap().replicator.begin_shutdown();
+        let start = cluster.environment.now;
+        cluster.wait_until(|cluster| cluster.get_process(0).replicator.is_shutdown_complete());
+        let duration = cluster.environment.now - start;
+        assert!(duration < seconds(5), "the shutdown took {duration:?} with sync_ms {sync_ms}");
+        cluster.kill_worker(0);
+        end_faults(&mut cluster);
+        cluster.run_for(seconds(20));
+        cluster.assert_recovery();
+        assert!(cluster.get_status(1).term > ERA_TERM_COUNT);
+    }
+}
+
+#[test]
 fn followers_start_the_era_of_a_leader_whose_disk_stalls() {
     for delay_ms in 0..4 {
         let mut cluster = Cluster::with_one_shard(3);
@@ -456,8 +475,7 @@ fn followers_start_the_era_of_a_leader_whose_disk_stalls() {
 }
 
 #[test]
-#[should_panic(expected = "the shard waits for the stalled follower")]
-fn known_issue_stalled_follower_stops_no_commits_at_the_start_of_an_era() {
+fn stalled_follower_stops_no_commits_at_the_start_of_an_era() {
     let mut cluster = Cluster::with_one_shard(3);
     cluster.machines[2].sync_duration = seconds(20);
     cluster.run_for(seconds(1));
@@ -466,6 +484,11 @@ fn known_issue_stalled_follower_stops_no_commits_at_the_start_of_an_era() {
     let commit_count = cluster.history().commit_count();
     cluster.run_for(seconds(5));
     assert!(cluster.history().commit_count() > commit_count, "the shard waits for the stalled follower");
+    assert!(cluster.get_status(0).term > ERA_TERM_COUNT);
+    assert_eq!(cluster.get_voters(0), [0, 1]);
+    end_faults(&mut cluster);
+    cluster.run_for(seconds(15));
+    cluster.assert_recovery();
 }
 
 #[test]
