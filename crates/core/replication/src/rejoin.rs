@@ -3,11 +3,11 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
-use kenvat_protocol::WorkerId;
 use kenvat_protocol::cluster::Placement;
 use kenvat_protocol::defect::{Defect, is_injected};
 use kenvat_protocol::replica_storage::{LogEntry, LogPosition, get_era, get_next_era_term};
 use kenvat_protocol::state::StateError;
+use kenvat_protocol::{ShardId, WorkerId};
 use rand::Rng;
 
 use crate::context::{Context, WorkerState};
@@ -155,6 +155,9 @@ impl Rejoin {
     }
 
     pub fn accept_data_loss(&mut self, era_term: u64, log: &ReplicaLog, context: &Context) {
+        // The cluster map spreads the control group's era. A shard that entered it after its acceptance has lapsed would
+        // take the empty disks with that acceptance for complete ones.
+        let era_term = if context.shard == ShardId::CONTROL { era_term } else { get_next_era_term(era_term) };
         let previous_term = self.acceptance.as_ref().map(|acceptance| acceptance.term);
         if self.empty_replicas.is_empty() || previous_term >= Some(era_term) && !self.is_acceptance_expired {
             return;

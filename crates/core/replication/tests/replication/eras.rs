@@ -439,6 +439,39 @@ fn unfinished_acceptance_does_not_apply_to_a_later_start_on_the_same_empty_disks
 }
 
 #[test]
+fn unfinished_acceptance_does_not_apply_after_the_cluster_map_has_started_an_era() {
+    let mut cluster = Cluster::with_one_shard(3);
+    (0..3).for_each(|worker| cluster.kill_worker(worker));
+    let images = [0, 1].map(|worker| cluster.machines[worker].disk.copy_image());
+    (0..2).for_each(|worker| cluster.wipe_worker(worker));
+    cluster.start_all();
+    cluster.wait_until(|cluster| (0..3).all(|worker| is_waiting(cluster, worker)));
+    cluster.kill_worker(2);
+    (0..2).for_each(|worker| accept_data_loss(&mut cluster, worker, ERA_TERM_COUNT));
+    cluster.run_for(seconds(1));
+    let empty_images = [0, 1].map(|worker| cluster.machines[worker].disk.copy_image());
+    (0..2).for_each(|worker| restart_from_image(&mut cluster, worker, &images[worker]));
+    cluster.start_all();
+    cluster.wait_until_converged();
+    // The same command has resumed the control group.
+    let process = cluster.machines[0].process.as_mut().unwrap();
+    process.replicator.handle_known_term(SHARD, ERA_TERM_COUNT, cluster.environment.now, &mut process.storage);
+    cluster.wait_until(|cluster| (0..3).all(|worker| cluster.get_status(worker).term > ERA_TERM_COUNT));
+    cluster.run_for(seconds(1));
+
+    cluster.kill_worker(2);
+    cluster.run_for(seconds(2));
+    (0..2).for_each(|worker| cluster.kill_worker(worker));
+    let images = [0, 1].map(|worker| cluster.machines[worker].disk.copy_image());
+    (0..2).for_each(|worker| restart_from_image(&mut cluster, worker, &empty_images[worker]));
+    cluster.start_all();
+    cluster.run_for(seconds(10));
+    assert!((0..3).all(|worker| is_waiting(&cluster, worker)));
+    (0..2).for_each(|worker| restart_from_image(&mut cluster, worker, &images[worker]));
+    cluster.assert_recovery();
+}
+
+#[test]
 fn leader_that_shuts_down_during_the_start_of_an_era_does_not_time_out() {
     for (sync_ms, is_paused) in [(1, false), (1500, false), (20_000, false), (1, true)] {
         let mut cluster = Cluster::with_one_shard(3);
