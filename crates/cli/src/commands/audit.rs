@@ -3,9 +3,9 @@
 use anyhow::{Context, Result, bail};
 use futures_util::StreamExt;
 use kenvat_client::audit::{
-    AuditResult, AuditSummary, LedgerAudit, audit_facet, audit_ledgers, list_ledgers, list_stale_shards,
+    ANSWER_TIMEOUT, AuditResult, AuditSummary, LedgerAudit, audit_facet, audit_ledgers, list_ledgers, list_stale_shards,
 };
-use kenvat_client::objects::{Administration, Auditor, Purse};
+use kenvat_client::objects::{Administration, Auditor, Home, Purse};
 use kenvat_client::{Reference, Status};
 use serde_json::json;
 
@@ -61,7 +61,13 @@ pub async fn run(Arguments { ledger, connection }: Arguments, output: Output) ->
 async fn run_audits(root: &Reference, ledger: Option<&VatSelector>, output: Output) -> Result<Vec<LedgerAudit>> {
     if let Some(VatSelector::Name(name)) = ledger {
         let reference = resolve_ledger_object(root, name).await?;
-        let mut audit = audit_facet(&Auditor(reference.clone())).await;
+        // A kernel answers also for a ledger that is blocked or being upgraded.
+        let probe = tokio::time::timeout(ANSWER_TIMEOUT, Home(root.clone()).describe(&reference));
+        let auditor = Auditor(reference.clone());
+        let (mut audit, probe_result) = tokio::join!(audit_facet(&auditor), probe);
+        if probe_result.is_err() && audit.result.is_err() {
+            audit.unavailable_shards.push(reference.vat().shard());
+        }
         // A mint or a purse cannot audit, but gives the facet that can.
         if audit.result.as_ref().is_err_and(|error| error.status() == Some(Status::UnknownMethod))
             && let Ok(ledger) = Purse(reference).get_ledger().await

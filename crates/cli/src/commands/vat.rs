@@ -7,12 +7,14 @@ use futures_util::{TryStreamExt, stream};
 use kenvat_client::json::convert_bytes;
 use kenvat_client::objects::{Administration, Home};
 use kenvat_client::{ClientError, Reference, Status, retry_while_overloaded};
+use kenvat_protocol::ShardId;
 use serde_json::{Value, json};
 
 use super::build::load_module;
 use crate::connection::{Authority, ConnectionArguments};
 use crate::objects::{
     VatMethod, VatSelector, call_method, describe_partial_failure, find_account, get_control_name, list_items,
+    resolve_name,
 };
 use crate::output::{Output, format_records};
 
@@ -163,9 +165,14 @@ async fn change_state(
     connection.run_in_session(Authority::Administrator, change_vats).await
 }
 
-/// Keeps `name` if it has been given to an object of a vat that still exists.
-async fn remove_name_of_deleted_vat(home: &Home, name: &str) -> Result<(), ClientError> {
-    match home.describe(&home.get_reference(name).await?).await {
+/// Keeps `name` if it has been given to an object of another vat than the deleted one, which was on `shard`.
+async fn remove_name_of_deleted_vat(home: &Home, name: &str, shard: ShardId) -> Result<(), ClientError> {
+    let reference = home.get_reference(name).await?;
+    // Another shard may be unavailable.
+    if reference.vat().shard() != shard {
+        return Ok(());
+    }
+    match home.describe(&reference).await {
         Err(error) if error.status() == Some(Status::VatDeleted) => home.remove_reference(name).await,
         result => result.map(drop),
     }
@@ -173,29 +180,25 @@ async fn remove_name_of_deleted_vat(home: &Home, name: &str) -> Result<(), Clien
 
 /// Also frees the names that `kenvat deploy` took.
 async fn delete_vat(root: &Reference, vat: &VatSelector) -> Result<()> {
-    if let Err(error) = vat.call_method(root, &DELETE, Vec::new()).await {
-        let is_deleted = error.downcast_ref().and_then(ClientError::status) == Some(Status::VatDeleted);
-        // An operator, or an interrupted command, may have deleted the vat and left its names.
-        if !is_deleted || matches!(vat, VatSelector::Id(_)) {
-            return Err(error);
-        }
+    let VatSelector::Name(name) = vat else { return vat.call_method(root, &DELETE, Vec::new()).await.map(drop) };
+    let (home, control_name) = (Home(root.clone()), get_control_name(name));
+    let control = resolve_name(root, &control_name).await?;
+    // An operator, or an interrupted command, may have deleted the vat and left its names.
+    if let Err(error) = control.call_json(DELETE.by_owner, &json!([])).await
+        && error.status() != Some(Status::VatDeleted)
+    {
+        return Err(error.into());
     }
-    if let VatSelector::Name(name) = vat {
-        let (home, control_name) = (Home(root.clone()), get_control_name(name));
-        for name in [&control_name, name] {
-            let result = if *name == control_name {
-                retry_while_overloaded(|| home.remove_reference(name)).await
-            } else {
-                retry_while_overloaded(|| remove_name_of_deleted_vat(&home, name)).await
-            };
-            if let Err(error) = result
-                && error.status() != Some(Status::InvalidArgument)
-            {
-                return Err(describe_partial_failure(
-                    format!("the vat was deleted, but the name {name} remains"),
-                    error,
-                ));
-            }
+    for name in [&control_name, name] {
+        let result = if *name == control_name {
+            retry_while_overloaded(|| home.remove_reference(name)).await
+        } else {
+            retry_while_overloaded(|| remove_name_of_deleted_vat(&home, name, control.vat().shard())).await
+        };
+        if let Err(error) = result
+            && error.status() != Some(Status::InvalidArgument)
+        {
+            return Err(describe_partial_failure(format!("the vat was deleted, but the name {name} remains"), error));
         }
     }
     Ok(())

@@ -18,7 +18,7 @@ use crate::fixture::{
 };
 
 /// Returns the last shard that shares no node with `other_shard`, and its nodes.
-fn find_disjoint_shard(fixture: &Fixture, other_shard: ShardId) -> Result<(ShardId, Vec<usize>)> {
+pub fn find_disjoint_shard(fixture: &Fixture, other_shard: ShardId) -> Result<(ShardId, Vec<usize>)> {
     let shards = fixture.wait_until_healthy()?;
     let other_nodes = shards[other_shard.0 as usize].list_nodes();
     let is_disjoint = |&index: &usize| shards[index].list_nodes().iter().all(|node| !other_nodes.contains(node));

@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use kenvat_client::interface::{LedgerOptions, Supply, Terms};
-use kenvat_modules::SDK_FIXTURE;
+use kenvat_modules::{COUNTER, SDK_FIXTURE};
 use kenvat_protocol::ShardId;
-use serde_json::Value;
+use serde_json::{Value, json};
 
-use crate::fixture::{Fixture, with_timeout};
+use crate::data_loss::find_disjoint_shard;
+use crate::fixture::{Fixture, RunCommand, with_timeout};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn offer_list_prints_the_available_offers_and_names_the_unavailable_shards() -> Result<()> {
@@ -32,4 +33,56 @@ async fn offer_list_prints_the_available_offers_and_names_the_unavailable_shards
     assert_eq!(list["offers"].as_array().map(Vec::len), Some(1), "{list}");
     assert!(list["unavailable_shards"].as_array().is_some_and(|shards| shards.contains(&shard.into())), "{list}");
     Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn deletion_of_a_vat_does_not_wait_for_the_shard_of_another_object_with_its_name() -> Result<()> {
+    let fixture = Fixture::start(6).await?;
+    let home_shard = fixture.home.0.vat().shard();
+    let (shard, node_indexes) = find_disjoint_shard(&fixture, home_shard)?;
+    std::fs::write(fixture.cluster.directory().join("counter.wasm"), COUNTER)?;
+    fixture.build_account_command(&format!("deploy counter counter.wasm --shard {home_shard}")).capture_output(true)?;
+    let other_counter = fixture.spawn_vat(COUNTER, Some(shard)).await?;
+    fixture.home.remove_reference("counter").await?;
+    fixture.home.set_reference("counter", &other_counter).await?;
+    node_indexes.iter().try_for_each(|&node_index| fixture.cluster.kill_node(node_index))?;
+    fixture.build_account_command("vat delete counter").assert_prints("deleted");
+    assert_eq!(fixture.home.get_reference("counter").await?.vat(), other_counter.vat());
+    Ok(())
+}
+
+/// Audits a ledger by its name during an outage of its first partition, or else of another one. Returns the shards that the
+/// command names, and a shard of the ledger that is unavailable.
+async fn audit_name_during_outage(is_first_partition_stopped: bool) -> Result<(Vec<Value>, Value)> {
+    let fixture = Fixture::start(6).await?;
+    let home_shard = fixture.home.0.vat().shard();
+    let (shard, node_indexes) = find_disjoint_shard(&fixture, home_shard)?;
+    let partition_count = (!is_first_partition_stopped).then_some(13);
+    let options = LedgerOptions { partition_count, ..LedgerOptions::new("coin", Supply::Units(1000)) };
+    // A home places its ledgers on the shards in rotation.
+    let ledger = loop {
+        let mint = fixture.home.create_ledger(&options).await?.root;
+        if mint.0.vat().shard() == if is_first_partition_stopped { shard } else { home_shard } {
+            break mint.get_ledger().await?;
+        }
+    };
+    fixture.home.set_reference("coin", &ledger.0).await?;
+    node_indexes.iter().try_for_each(|&node_index| fixture.cluster.kill_node(node_index))?;
+    let audit: Value = serde_json::from_slice(&fixture.build_account_command("audit coin --json").output()?.stdout)?;
+    assert_eq!(audit["result"], "incomplete");
+    Ok((audit["unavailable_shards"].as_array().context("no list")?.clone(), json!(shard)))
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn audit_by_name_lists_the_unavailable_shard_of_the_ledger() -> Result<()> {
+    let (shards, expected_shard) = audit_name_during_outage(true).await?;
+    assert_eq!(shards, [expected_shard]);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+#[should_panic(expected = "the audit omits the shard")]
+async fn known_issue_audit_by_name_lists_the_unavailable_shard_of_another_partition() {
+    let (shards, expected_shard) = audit_name_during_outage(false).await.unwrap();
+    assert!(shards.contains(&expected_shard), "the audit omits the shard");
 }
