@@ -32,12 +32,12 @@ pub const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const BACKLOG_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long the command waits for every shard to have a leader, before it continues with those that do.
 const ELECTION_TIMEOUT: Duration = Duration::from_secs(5);
-/// How long the command waits for the groups that had a leader to elect one in the new era.
-const ERA_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long a command waits for groups to enter a new era.
+pub const ERA_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_REDIRECT_COUNT: usize = 250;
 const MAX_CONCURRENT_CHANNEL_COUNT: usize = 64;
 /// How often the status is read while the command waits for leaders, or for a step that a stopped channel may block.
-const STATUS_INTERVAL: Duration = Duration::from_millis(500);
+pub const STATUS_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -66,11 +66,12 @@ struct ChannelLoss {
 
 impl ChannelLoss {
     fn new(peer: ShardId, position: ChannelPosition, peer_position: ChannelPosition) -> Self {
-        let last_discarded_sequence = position.last_sequence.min(peer_position.accepted_sequence);
+        let last_released_sequence = position.get_last_released_sequence();
+        let last_discarded_sequence = last_released_sequence.min(peer_position.accepted_sequence);
         Self {
             peer,
             lost_incoming_count: peer_position.discarded_sequence.saturating_sub(position.accepted_sequence),
-            forgotten_outgoing_count: peer_position.accepted_sequence.saturating_sub(position.last_sequence),
+            forgotten_outgoing_count: peer_position.accepted_sequence.saturating_sub(last_released_sequence),
             discarded_outgoing_count: last_discarded_sequence.saturating_sub(position.discarded_sequence),
             peer_position,
         }

@@ -610,3 +610,92 @@ fn accepted_loss_stops_only_the_channels_that_disagree_even_if_their_numbers_are
         assert_eq!(mesh.endpoints[3].counts.received[&1], 2);
     }
 }
+
+/// Returns a mesh whose endpoint 1 has lost the five messages that endpoint 2 has received from it.
+fn create_mesh_with_forgotten_messages() -> Mesh {
+    let mut mesh = Mesh::new(3);
+    mesh.send_messages(1, 2, 5);
+    mesh.run_steps(200);
+    let counts = mesh.endpoints[1].counts.clone();
+    mesh.endpoints[1] = Endpoint { counts, ..Endpoint::new(1) };
+    mesh
+}
+
+/// Prepares the state of endpoint 1 as its leader does after an accepted loss, or else after a restart. The
+/// skipped ids are omitted.
+fn start_loss_verification(mesh: &mut Mesh, loss_id: Option<u64>) {
+    let (endpoint, rng) = (&mut mesh.endpoints[1], &mut ChaCha8Rng::seed_from_u64(0));
+    let old_tables = Vec::from_iter(endpoint.state.values.keys().map(|key| key.table));
+    if let Some(batch) = crate::restore::build_loss_batch((ShardId(1), 2), loss_id, &mut endpoint.state, rng).unwrap() {
+        endpoint.state.apply_batch(&batch.into_bytes()).unwrap();
+        endpoint.state.values.retain(|key, _| key.table == UNVERIFIED_CHANNELS || old_tables.contains(&key.table));
+    }
+    endpoint.reopen_channels(mesh.now);
+    if loss_id.is_none() {
+        endpoint.channels.start_verification(ShardId(2));
+    }
+}
+
+/// Reopens the channel of endpoint 1, with a failover after each commit.
+fn reopen_stopped_channel(mesh: &mut Mesh) {
+    let send_request = |mesh: &mut Mesh, index: usize, request| {
+        let Endpoint { channels, state, .. } = &mut mesh.endpoints[index];
+        channels.handle_operator_request(ShardId(3 - index as u32), request, state).unwrap()
+    };
+    assert_eq!(mesh.endpoints[1].get_status().stopped_channels, [ShardId(2)]);
+    let request = ChannelRequest::Reopen { peer_position: send_request(mesh, 2, ChannelRequest::GetPosition) };
+    while send_request(mesh, 1, request).is_stopped {
+        mesh.run_step();
+        mesh.endpoints[1].reopen_channels(mesh.now);
+    }
+    mesh.run_steps(5000);
+    mesh.send_messages(1, 2, 3);
+    mesh.send_messages(2, 1, 3);
+    mesh.run_steps(5000);
+}
+
+#[test]
+fn reopened_channel_delivers_the_messages_that_were_saved_after_each_loss() {
+    // The longer wait moves the messages into chunks.
+    for (is_accepted, new_count, step_count) in [(true, 2, 10), (true, 900, 9000), (false, 5, 10), (false, 2, 9000)] {
+        let mut mesh = create_mesh_with_forgotten_messages();
+        for loss_id in 1..=2 {
+            start_loss_verification(&mut mesh, is_accepted.then_some(loss_id));
+            mesh.send_messages(1, 2, new_count);
+            mesh.run_steps(1000);
+            start_loss_verification(&mut mesh, None);
+            mesh.send_messages(1, 2, new_count);
+            mesh.run_steps(step_count);
+            reopen_stopped_channel(&mut mesh);
+            mesh.assert_drained();
+
+            let state = mesh.endpoints[1].state.clone();
+            mesh.send_messages(1, 2, 4);
+            mesh.run_steps(200);
+            mesh.endpoints[1].state = state;
+        }
+    }
+}
+
+#[test]
+fn reopened_channel_repeats_no_message_that_awaited_a_verification_before_the_loss() {
+    for loss_id in [Some(7), None] {
+        let mut mesh = Mesh::new(3);
+        mesh.unreachable_index = Some(2);
+        start_loss_verification(&mut mesh, None);
+        mesh.send_messages(1, 2, 3);
+        mesh.run_steps(10);
+        let state = mesh.endpoints[1].state.clone();
+        mesh.unreachable_index = None;
+        mesh.send_messages(1, 2, 2);
+        mesh.run_steps(5000);
+        mesh.assert_drained();
+
+        mesh.endpoints[1].state = state;
+        start_loss_verification(&mut mesh, loss_id);
+        mesh.send_messages(1, 2, 1);
+        mesh.run_steps(1000);
+        reopen_stopped_channel(&mut mesh);
+        mesh.assert_drained();
+    }
+}
