@@ -1,17 +1,19 @@
 //! `kenvat cluster accept-data-loss`: resumes the shards that wait for disks that will not return.
 
 use std::collections::BTreeSet;
-use std::time::UNIX_EPOCH;
+use std::time::{Instant, UNIX_EPOCH};
 
 use anyhow::{Result, ensure};
+use kenvat_client::Operator;
 use kenvat_protocol::ShardId;
-use kenvat_protocol::cluster::NodeRecord;
+use kenvat_protocol::cluster::{ClusterMap, NodeRecord};
 use kenvat_protocol::operator::OperatorRequest;
 use kenvat_protocol::problem::format_ids;
 use kenvat_protocol::replica_storage::{ERA_TERM_COUNT, get_next_era_term};
-use kenvat_protocol::status::WorkerStatus;
+use kenvat_protocol::status::{ReplicaRole, WorkerStatus};
 use serde_json::json;
 
+use super::channels::{ERA_TIMEOUT, STATUS_INTERVAL};
 use crate::connection::ConnectionArguments;
 use crate::output::Output;
 
@@ -33,6 +35,26 @@ pub fn choose_era_term(statuses: &[WorkerStatus]) -> u64 {
     let clock_era = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs().min(MAX_CLOCK_ERA);
     let replicas = statuses.iter().flat_map(|status| &status.replicas);
     replicas.map(|replica| get_next_era_term(replica.term)).fold(clock_era * ERA_TERM_COUNT, u64::max)
+}
+
+/// Returns those of `shards` that have neither started the era of `era_term` nor elected a leader within [`ERA_TIMEOUT`].
+async fn wait_for_era(
+    operator: &Operator,
+    map: &ClusterMap,
+    mut shards: BTreeSet<ShardId>,
+    era_term: u64,
+) -> BTreeSet<ShardId> {
+    let start = Instant::now();
+    while !shards.is_empty() && start.elapsed() < ERA_TIMEOUT {
+        tokio::time::sleep(STATUS_INTERVAL).await;
+        let statuses = operator.get_worker_statuses(map.members().flat_map(NodeRecord::workers)).await;
+        for replica in statuses.iter().flat_map(|status| &status.replicas) {
+            if replica.term >= era_term || replica.role == ReplicaRole::Leader {
+                shards.remove(&replica.shard);
+            }
+        }
+    }
+    shards
 }
 
 pub async fn accept_data_loss(arguments: &Arguments, output: Output) -> Result<()> {
@@ -76,11 +98,22 @@ pub async fn accept_data_loss(arguments: &Arguments, output: Output) -> Result<(
         operator.query_workers(requests).await.iter().all(Option::is_some),
         "a worker did not answer; repeat this command"
     );
-    let text = format!(
-        "Shards {} continue. Run `kenvat status`, which names any stopped channel, and `kenvat audit`.",
-        format_ids(&shards)
+    let wait = async { Ok(wait_for_era(&operator, &map, shards.clone(), era_term).await) };
+    let waiting_shards = arguments.connection.limit_duration(wait, "the loss is accepted; see `kenvat status`").await?;
+    let shards = &shards - &waiting_shards;
+    if !shards.is_empty() {
+        let text = format!(
+            "Shards {} continue. Run `kenvat status`, which names any stopped channel, and `kenvat audit`.",
+            format_ids(&shards)
+        );
+        output.print_result(&json!({ "shards": shards }), text)?;
+    }
+    ensure!(
+        waiting_shards.is_empty(),
+        "the loss is accepted, but shards {} still wait after {ERA_TIMEOUT:?}; \
+         start the nodes that `kenvat status` names, and repeat this command",
+        format_ids(&waiting_shards)
     );
-    output.print_result(&json!({ "shards": shards }), text)?;
     ensure!(empty_shards.is_empty(), empty_message);
     Ok(())
 }
