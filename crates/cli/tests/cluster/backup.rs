@@ -4,16 +4,20 @@ use std::collections::HashMap;
 use std::fs;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
-use kenvat_client::ClientError;
+use kenvat_backup::{BackupOptions, BackupStore, Progress, Transport, create_backup};
 use kenvat_client::interface::Amount;
 use kenvat_client::objects::{Home, Purse, audit_ledger};
+use kenvat_client::{ClientError, Operator, Profile};
 use kenvat_local_cluster::{LocalCluster, LocalClusterOptions};
 use kenvat_modules::COUNTER;
+use kenvat_protocol::backup::BackupRequest;
+use kenvat_protocol::operator::{ControlRequest, OperatorRequest, OperatorResponse};
 use serde_json::json;
 
+use crate::data_loss::create_operator;
 use crate::fixture::{
     BINARY, Fixture, RunCommand, TEST_TIMEOUT, build_command, call_method, connect_client, open_administration,
     wait_until, with_timeout,
@@ -122,6 +126,46 @@ async fn restore_stops_at_a_damaged_part_and_continues_after_its_repair() -> Res
     let home = Home(with_timeout(connect_client(&cluster)?.open_session(&fixture.token)).await??.root());
     assert_eq!(call_method(&home.get_reference("counter").await?, "get_count", json!([])).await?, 5);
     Ok(())
+}
+
+/// Passes each request to a function, which may send it.
+struct MockTransport<F>(F);
+
+impl<F: AsyncFn(OperatorRequest) -> Result<OperatorResponse, ClientError>> Transport for MockTransport<F> {
+    async fn send_request(&self, request: OperatorRequest) -> Result<OperatorResponse, ClientError> {
+        self.0(request).await
+    }
+
+    async fn sleep(&self, duration: Duration) {
+        tokio::time::sleep(duration).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn restore_replaces_the_admin_token_of_a_rotation_that_the_map_has_lost() -> Result<()> {
+    let fixture = Fixture::start(3).await?;
+    fixture.build_admin_command("cluster rotate-admin-token --output-profile lost.toml").capture_output(true)?;
+    let token = Profile::load(&fixture.cluster.directory().join("lost.toml"))?.token.context("no token")?;
+    let operator = Operator { token, ..create_operator(&fixture)? };
+    let transport = MockTransport(async |mut request| {
+        if let OperatorRequest::Control(ControlRequest::ConfirmMap { token_generation, .. }) = &mut request {
+            *token_generation = 1;
+        }
+        let mut response = operator.send_request(request).await?;
+        if let OperatorResponse::ClusterMap { map, .. } = &mut response {
+            map.admin_token.generation = 0;
+        }
+        Ok(response)
+    });
+    let location = fixture.cluster.directory().join("backup").display().to_string();
+    create_backup(&transport, &BackupStore::create(&location)?, &BackupOptions::default(), &Progress::default())
+        .await?;
+
+    let (cluster, mut restore) = (start_empty_cluster(3, &location)?, fixture.build_admin_command("restore backup"));
+    restore.env("KENVAT_PROFILE", cluster.admin_profile_path()).assert_prints("Restored backup");
+    let client = connect_client(&cluster)?;
+    assert!(with_timeout(client.open_session(&token)).await?.is_err(), "the restore has kept the token");
+    open_administration(&cluster, &client).await.map(drop)
 }
 
 /// Serves signed `PUT` and `GET` requests for objects, one per connection.

@@ -4,9 +4,9 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use kenvat_client::Operator;
 use kenvat_client::interface::{Amount, ByteString, LedgerOptions, Supply};
-use kenvat_client::objects::{Code, Purse, UpgradeOptions};
+use kenvat_client::objects::{Code, Home, Purse, UpgradeOptions};
+use kenvat_client::{Operator, Profile};
 use kenvat_modules::{COUNTER, LEDGER};
 use kenvat_protocol::operator::{ChannelRequest, OperatorRequest, OperatorResponse};
 use kenvat_protocol::replica_storage::get_era;
@@ -39,12 +39,16 @@ async fn lose_changes<T>(
     let result = change_state.await?;
     node_indexes[1..].iter().try_for_each(|&node_index| fixture.cluster.wipe_node(node_index))?;
     node_indexes.iter().try_for_each(|&node_index| fixture.cluster.restart_node(node_index))?;
+    accept_loss_until_healthy(fixture).await?;
+    Ok(result)
+}
+
+async fn accept_loss_until_healthy(fixture: &Fixture) -> Result<()> {
     wait_until(async || {
         fixture.build_admin_command("cluster accept-data-loss --yes").output()?;
         Ok(fixture.get_shard_health()?.iter().all(|shard| shard.condition == "healthy"))
     })
-    .await?;
-    Ok(result)
+    .await
 }
 
 /// Runs `reopen-channels --yes` for every shard, and returns the outputs of the commands that succeed.
@@ -64,7 +68,7 @@ async fn wait_for_acknowledgments() {
     tokio::time::sleep(Duration::from_secs(4)).await;
 }
 
-fn create_operator(fixture: &Fixture) -> Result<Operator> {
+pub fn create_operator(fixture: &Fixture) -> Result<Operator> {
     Ok(Operator { client: fixture.client.clone(), token: fixture.cluster.admin_profile().token.context("no token")? })
 }
 
@@ -83,6 +87,57 @@ async fn accepted_loss_stops_an_idle_channel_at_once_and_reuses_no_vat_id() -> R
     fixture.wait_for_status_text(&format!("`kenvat cluster reopen-channels {shard}`")).await?;
     reopen_all_channels(&fixture)?;
     assert_ne!(fixture.spawn_vat(COUNTER, Some(shard)).await?.vat(), lost_vat);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn reopening_delivers_a_call_that_was_made_after_the_accepted_loss() -> Result<()> {
+    let fixture = Fixture::start(6).await?;
+    let home_shard = fixture.home.0.vat().shard();
+    let ((shard, _), node_indexes) =
+        (find_disjoint_shard(&fixture, home_shard)?, fixture.wait_until_healthy()?[home_shard.0 as usize].list_nodes());
+    let counter = fixture.spawn_vat(COUNTER, Some(shard)).await?;
+    fixture.home.set_reference("counter", &counter).await?;
+    wait_for_acknowledgments().await;
+    let add_units = async {
+        for _ in 0..20 {
+            call_method(&counter, "add", json!([1])).await?;
+        }
+        Ok(())
+    };
+    lose_changes(&fixture, &node_indexes, add_units).await?;
+    fixture.wait_for_status_text(&format!("`kenvat cluster reopen-channels {home_shard}`")).await?;
+    let home = Home(with_timeout(fixture.client.open_session(&fixture.token)).await??.root());
+    let waiting_call = home.get_reference("counter").await?.call_typed::<u64>("add", &(100u64,));
+    // The session's calls run in order.
+    home.get_reference("counter").await?;
+    reopen_all_channels(&fixture)?;
+    assert_eq!(with_timeout(waiting_call).await??, 120);
+    fixture.build_admin_command("backup create after").assert_prints("Wrote backup");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn acceptance_fails_while_its_shards_wait_for_a_stopped_node() -> Result<()> {
+    let fixture = Fixture::start(3).await?;
+    (1..3).try_for_each(|node_index| fixture.cluster.wipe_node(node_index))?;
+    (1..3).try_for_each(|node_index| fixture.cluster.restart_node(node_index))?;
+    let mut command = fixture.build_admin_command("cluster accept-data-loss");
+    wait_until(async || Ok(String::from_utf8(command.output()?.stderr)?.contains("0, 1, 2, 3, 4, 5, 6"))).await?;
+    fixture.cluster.kill_node(2)?;
+    command.arg("--yes").assert_fails_with("still wait");
+    fixture.cluster.restart_node(2)?;
+    accept_loss_until_healthy(&fixture).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn rotation_after_an_accepted_loss_skips_the_generations_that_the_map_may_have_lost() -> Result<()> {
+    let fixture = Fixture::start(3).await?;
+    lose_changes(&fixture, &[0, 1, 2], async { Ok(()) }).await?;
+    fixture.build_admin_command("cluster rotate-admin-token --output-profile new.toml").capture_output(true)?;
+    let token = Profile::load(&fixture.cluster.directory().join("new.toml"))?.token.context("no token")?;
+    let (_, map) = Operator { token, ..create_operator(&fixture)? }.get_cluster_map().await?;
+    assert!(map.admin_token.generation > 1000, "{:?}", map.admin_token);
     Ok(())
 }
 

@@ -103,8 +103,8 @@ pub(crate) fn set_node_state(map: &mut ClusterMap, node: NodeId, state: NodeStat
 }
 
 pub(crate) fn rotate_admin_token(map: &mut ClusterMap, token: AdminToken) -> Result<(), String> {
-    let expected_generation = map.admin_token.generation + 1;
-    if token != map.admin_token && token.generation != expected_generation {
+    let expected_generation = map.get_next_token_generation();
+    if token != map.admin_token && !(map.admin_token.generation + 1..=expected_generation).contains(&token.generation) {
         return Err(format!(
             "token generation {} is not the next one, {expected_generation}; another rotation has taken place",
             token.generation

@@ -9,6 +9,8 @@ use crate::{NodeId, ShardId, TokenHash, WorkerId};
 /// The versions of the map, and of each placement, in one era of the control group. No map that was lost before an era is
 /// newer than one of that era. An era has 32 bits, and a frame's header has 62 for the version.
 pub const ERA_VERSION_COUNT: u64 = 1 << 30;
+/// The generations of the administrator token in each era. A generation stays below 2^52.
+const ERA_TOKEN_GENERATION_COUNT: u64 = 1 << 20;
 
 /// Returns the number of columns of the routing grid, which the workers of all members fill row by row in id order.
 pub fn get_grid_width(worker_count: usize) -> usize {
@@ -130,6 +132,12 @@ impl ClusterMap {
     /// Returns the [era](crate::replica_storage::get_era) of the control group when it decided this map.
     pub fn get_era(&self) -> u64 {
         self.version / ERA_VERSION_COUNT
+    }
+
+    /// Returns the generation of the next administrator token. It follows those of all earlier eras, since the root shard may
+    /// have adopted one that this map has lost.
+    pub fn get_next_token_generation(&self) -> u64 {
+        (self.admin_token.generation + 1).max(self.get_era() * ERA_TOKEN_GENERATION_COUNT)
     }
 
     pub fn get_node(&self, node: NodeId) -> Option<&NodeRecord> {

@@ -122,7 +122,7 @@ impl<T: Transport> Attempt<'_, T> {
             id: self.id.to_be_bytes(),
             kenvat_version: env!("CARGO_PKG_VERSION").to_owned(),
             unix_time_s: self.options.start_time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs(),
-            admin_token_generation: self.map.admin_token.generation,
+            admin_token_generation: self.map.get_next_token_generation() - 1,
             shards,
         })
     }

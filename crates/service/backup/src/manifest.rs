@@ -11,6 +11,8 @@ use sha2::{Digest, Sha256};
 const FORMAT_VERSION: u32 = 2;
 /// Version 1 has the same layout. Its shard states lack the records that later releases added.
 const OLDEST_FORMAT_VERSION: u32 = 1;
+/// Exceeds the rotations that the root shard has adopted, and that the cluster map has lost without starting an era.
+const SKIPPED_TOKEN_GENERATION_COUNT: u64 = 1 << 10;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Manifest {
@@ -74,7 +76,7 @@ impl Manifest {
 
     /// Returns the generation with which such a cluster's administrator token replaces the one in the backup.
     pub fn get_next_token_generation(&self) -> u64 {
-        self.admin_token_generation + 1
+        self.admin_token_generation + SKIPPED_TOKEN_GENERATION_COUNT
     }
 
     pub(crate) fn encode(&self) -> Result<Vec<u8>> {

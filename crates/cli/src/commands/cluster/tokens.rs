@@ -54,7 +54,7 @@ pub async fn rotate_admin_token(arguments: &AdminTokenArguments, output: Output)
     profile.with_token(token).save(output_profile)?;
 
     let replace_token = async {
-        let admin_token = AdminToken { generation: map.admin_token.generation + 1, hash: token.to_hash() };
+        let admin_token = AdminToken { generation: map.get_next_token_generation(), hash: token.to_hash() };
         match old_operator.send_request(OperatorRequest::Control(ControlRequest::RotateAdminToken(admin_token))).await {
             // The retry of a request that has taken effect carries a replaced token. The session below is the proof.
             Ok(_) | Err(ClientError::Operator(OperatorError::Unauthorized)) => {}
