@@ -168,6 +168,24 @@ async fn restore_replaces_the_admin_token_of_a_rotation_that_the_map_has_lost() 
     open_administration(&cluster, &client).await.map(drop)
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn backup_has_the_time_of_its_last_attempt() -> Result<()> {
+    let fixture = Fixture::start(3).await?;
+    let operator = create_operator(&fixture)?;
+    let transport = MockTransport(async |request| match request {
+        OperatorRequest::Backup { request: BackupRequest::Hold { attempt: ..3, .. }, .. } => {
+            Err(ClientError::Unavailable { reason: "the leader has stopped".into() })
+        }
+        request => operator.send_request(request).await,
+    });
+    let store = BackupStore::create(&fixture.cluster.directory().join("backup").display().to_string())?;
+    let options = BackupOptions { first_id: 0, start_time: UNIX_EPOCH, ..BackupOptions::default() };
+    let summary = create_backup(&transport, &store, &options, &Progress::default()).await?.to_summary();
+    // The delays after three attempts add up to 3 s.
+    assert!(summary.unix_time_s >= 3, "unix_time_s is {}", summary.unix_time_s);
+    Ok(())
+}
+
 /// Serves signed `PUT` and `GET` requests for objects, one per connection.
 fn start_object_server() -> Result<SocketAddr> {
     let (listener, mut objects) = (TcpListener::bind("127.0.0.1:0")?, HashMap::new());

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::num::NonZeroU32;
 use std::pin::pin;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Error, Result, anyhow};
 use futures_util::future::{Either, join, select};
@@ -32,7 +32,7 @@ pub struct BackupOptions {
     pub max_worker_mib_per_s: NonZeroU32,
     /// Random. The id of the backup is this plus the number of failed attempts.
     pub first_id: u64,
-    /// Is recorded in the manifest.
+    /// The manifest has this time, plus the time that passes until the snapshots of the last attempt.
     pub start_time: SystemTime,
 }
 
@@ -60,6 +60,8 @@ struct Attempt<'a, T> {
     progress: &'a Progress,
     map: ClusterMap,
     id: u64,
+    /// The instant of `options.start_time`.
+    start: Instant,
 }
 
 /// Writes a backup to `store`, which must not hold one. It starts again if a leader changes before its snapshot is
@@ -70,11 +72,12 @@ pub async fn create_backup(
     options: &BackupOptions,
     progress: &Progress,
 ) -> Result<Manifest> {
+    let start = Instant::now();
     store.check_unused().await?;
     let mut attempt_index = 0;
     loop {
         let (id, map) = (options.first_id.wrapping_add(attempt_index as u64), get_current_map(transport).await?);
-        let attempt = Attempt { transport, store, options, progress, map, id };
+        let attempt = Attempt { transport, store, options, progress, map, id, start };
         let failure = match attempt.copy_cluster(Duration::from_millis(HOLD_TIMEOUTS_MS[attempt_index])).await {
             Ok(manifest) => return store.write_manifest(&manifest).await.map(|()| manifest),
             Err(failure) => failure,
@@ -95,10 +98,11 @@ pub async fn create_backup(
 impl<T: Transport> Attempt<'_, T> {
     async fn copy_cluster(&self, hold_timeout: Duration) -> Result<Manifest, Failure> {
         let leaders = find_leaders(self.transport, &self.map).await.map_err(Failure::Cluster)?;
+        let time = self.options.start_time + self.start.elapsed();
         let result = match take_snapshots(self.transport, &self.map, &leaders, self.id, hold_timeout).await {
             Ok(snapshots) => {
                 let renewal = pin!(renew_snapshots(self.transport, &snapshots));
-                let Either::Left((result, _)) = select(pin!(self.copy_snapshots(&snapshots)), renewal).await;
+                let Either::Left((result, _)) = select(pin!(self.copy_snapshots(&snapshots, time)), renewal).await;
                 result
             }
             Err(error) => Err(Failure::Cluster(error)),
@@ -108,7 +112,7 @@ impl<T: Transport> Attempt<'_, T> {
     }
 
     /// Each worker sends one snapshot at a time.
-    async fn copy_snapshots(&self, snapshots: &[Snapshot]) -> Result<Manifest, Failure> {
+    async fn copy_snapshots(&self, snapshots: &[Snapshot], time: SystemTime) -> Result<Manifest, Failure> {
         self.progress.start_copy(snapshots.iter().map(|snapshot| snapshot.size_bytes).sum());
         let mut workers: BTreeMap<WorkerId, Vec<&Snapshot>> = BTreeMap::new();
         snapshots.iter().for_each(|snapshot| workers.entry(snapshot.leader.worker).or_default().push(snapshot));
@@ -121,7 +125,7 @@ impl<T: Transport> Attempt<'_, T> {
         Ok(Manifest {
             id: self.id.to_be_bytes(),
             kenvat_version: env!("CARGO_PKG_VERSION").to_owned(),
-            unix_time_s: self.options.start_time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs(),
+            unix_time_s: time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs(),
             admin_token_generation: self.map.get_next_token_generation() - 1,
             shards,
         })
