@@ -1,5 +1,9 @@
 //! `kenvat ledger upgrade`: gives existing ledgers the code with which this release creates new ones.
 
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::time::Duration;
+
 use anyhow::{Context, Result, ensure};
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, stream};
@@ -9,7 +13,7 @@ use kenvat_client::json::convert_integer;
 use kenvat_client::objects::{Administration, Code, LedgerEntry, UpgradeOptions};
 use kenvat_client::{Reference, Status};
 use kenvat_modules::LEDGER;
-use kenvat_protocol::VatId;
+use kenvat_protocol::{ShardId, VatId};
 use serde_json::{Value, json};
 use tokio::time::timeout;
 
@@ -20,6 +24,8 @@ use crate::output::{Output, format_records};
 
 /// An upgrade holds a ledger's old and new heap in memory.
 const CONCURRENT_UPGRADE_COUNT: usize = 8;
+/// How often the shards of a ledger are probed during its upgrade.
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 
 pub async fn upgrade_ledgers(selection: Option<u64>, connection: &ConnectionArguments, output: Output) -> Result<()> {
     let upgrade_all = async |root: &Reference| {
@@ -35,8 +41,9 @@ pub async fn upgrade_ledgers(selection: Option<u64>, connection: &ConnectionArgu
         let ledgers = select_ledgers(ledgers, selection)?;
         let code_hash = administration.upload(&ByteString(LEDGER.into())).await?;
         let progress = output.start_progress("Upgrading ledgers", Some(ledgers.len() as u64));
+        let unavailable_shards = RefCell::default();
         let upgrades = stream::iter(&ledgers).map(async |ledger| {
-            let result = upgrade_ledger(&administration, ledger, &code_hash).await;
+            let result = upgrade_ledger(&administration, ledger, &code_hash, &unavailable_shards).await;
             progress.inc(1);
             (ledger.vat, result)
         });
@@ -65,17 +72,42 @@ pub async fn upgrade_ledgers(selection: Option<u64>, connection: &ConnectionArgu
     registration.context("the list of ledgers may be incomplete; run the command again")
 }
 
-/// Returns false if every remaining partition of `ledger` has the code `code_hash` already.
-async fn upgrade_ledger(administration: &Administration, ledger: &LedgerEntry, code_hash: &str) -> Result<bool> {
+/// Returns false if every remaining partition of `ledger` has the code `code_hash` already. It fails at once for one of
+/// `unavailable_shards`, and adds the shards that give no answer.
+async fn upgrade_ledger(
+    administration: &Administration,
+    ledger: &LedgerEntry,
+    code_hash: &str,
+    unavailable_shards: &RefCell<BTreeSet<ShardId>>,
+) -> Result<bool> {
+    let describe_vat = async |vat: VatId| {
+        let mut answer = None;
+        if !unavailable_shards.borrow().contains(&vat.shard()) {
+            answer = timeout(ANSWER_TIMEOUT, administration.describe_vat(vat.0)).await.ok();
+        }
+        answer.with_context(|| {
+            unavailable_shards.borrow_mut().insert(vat.shard());
+            format!("shard {} is unavailable", vat.shard())
+        })
+    };
     // The result is `None` for a partition that its shard has lost.
-    let is_current = async |vat: VatId| {
-        let answer = timeout(ANSWER_TIMEOUT, administration.describe_vat(vat.0)).await.ok();
-        match answer.with_context(|| format!("shard {} is unavailable", vat.shard()))? {
-            Err(error) if vat.is_partition() && error.status() == Some(Status::VatDeleted) => Ok(None),
-            description => anyhow::Ok(Some(description?.code_hash.as_deref() == Some(code_hash))),
+    let is_current = async |vat: VatId| match describe_vat(vat).await? {
+        Err(error) if vat.is_partition() && error.status() == Some(Status::VatDeleted) => Ok(None),
+        description => anyhow::Ok(Some(description?.code_hash.as_deref() == Some(code_hash))),
+    };
+    let wait_for_outage = async || loop {
+        tokio::time::sleep(PROBE_INTERVAL).await;
+        if let Err(error) = try_join_all(ledger.list_vats().map(describe_vat)).await {
+            break error;
         }
     };
-    let upgrade_vat = |vat| administration.upgrade_system_contract(vat, UpgradeOptions { code: Code::Hash(code_hash) });
+    let upgrade_vat = async |vat| {
+        let upgrade = administration.upgrade_system_contract(vat, UpgradeOptions { code: Code::Hash(code_hash) });
+        tokio::select! {
+            result = upgrade => anyhow::Ok(result?),
+            error = wait_for_outage() => Err(error.context("the upgrade may finish later")),
+        }
+    };
     let states = try_join_all(ledger.list_vats().map(is_current)).await?;
     let needs_upgrade = states.contains(&Some(false));
     if states.contains(&None) {
@@ -84,7 +116,7 @@ async fn upgrade_ledger(administration: &Administration, ledger: &LedgerEntry, c
             if let Err(error) = upgrade_vat(vat.0).await
                 && is_current(vat).await? != Some(true)
             {
-                return Err(error.into());
+                return Err(error);
             }
         }
     } else if needs_upgrade {

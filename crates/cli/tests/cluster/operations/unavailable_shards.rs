@@ -1,15 +1,17 @@
 //! Commands that visit every shard, while one has no leader.
 
+use std::process::Stdio;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use kenvat_client::interface::{LedgerOptions, Supply, Terms};
-use kenvat_modules::{COUNTER, SDK_FIXTURE};
+use kenvat_client::interface::{ByteString, LedgerOptions, Supply, Terms};
+use kenvat_client::objects::{Code, UpgradeOptions};
+use kenvat_modules::{COUNTER, LEDGER, SDK_FIXTURE};
 use kenvat_protocol::ShardId;
 use serde_json::{Value, json};
 
 use crate::data_loss::find_disjoint_shard;
-use crate::fixture::{Fixture, RunCommand, with_timeout};
+use crate::fixture::{Fixture, RunCommand, open_administration, with_timeout};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn offer_list_prints_the_available_offers_and_names_the_unavailable_shards() -> Result<()> {
@@ -85,4 +87,32 @@ async fn audit_by_name_lists_the_unavailable_shard_of_the_ledger() -> Result<()>
 async fn known_issue_audit_by_name_lists_the_unavailable_shard_of_another_partition() {
     let (shards, expected_shard) = audit_name_during_outage(false).await.unwrap();
     assert!(shards.contains(&expected_shard), "the audit omits the shard");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn ledger_upgrade_ends_if_a_shard_fails_during_it() -> Result<()> {
+    let fixture = Fixture::start(6).await?;
+    let (shard, node_indexes) = find_disjoint_shard(&fixture, ShardId::ROOT)?;
+    let administration = open_administration(&fixture.cluster, &fixture.client).await?;
+    // A custom section gives the module another hash.
+    let old_hash = administration.upload(&ByteString([LEDGER, &[0, 2, 1, b'x']].concat())).await?;
+    let mut vats = Vec::new();
+    for _ in 0..60 {
+        let vat = fixture.home.create_ledger(&LedgerOptions::new("coin", Supply::Units(1))).await?.root.0.vat();
+        if vat.shard() == shard {
+            administration.upgrade_system_contract(vat.0, UpgradeOptions { code: Code::Hash(&old_hash) }).await?;
+            vats.push(vat);
+        }
+    }
+    let mut command = fixture.build_admin_command("ledger upgrade");
+    let process = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn()?;
+    with_timeout(async {
+        while administration.describe_vat(vats[0].0).await?.code_hash.as_ref() == Some(&old_hash) {}
+        anyhow::Ok(())
+    })
+    .await??;
+    node_indexes.iter().try_for_each(|&node_index| fixture.cluster.kill_node(node_index))?;
+    let output = process.wait_with_output()?;
+    assert!(String::from_utf8_lossy(&output.stdout).contains("Upgraded"), "{output:?}");
+    Ok(())
 }
