@@ -2,9 +2,9 @@
 
 use kenvat_interface::limits::MAX_PAGE_ENTRY_COUNT;
 use kenvat_interface::{AccountUsage, CloseReason, OfferFilter, OfferId, OfferInfo, OfferState, Page};
-use kenvat_protocol::AccountId;
 use kenvat_protocol::message::Message;
 use kenvat_protocol::state::StateError;
+use kenvat_protocol::{AccountId, VatId};
 
 use crate::AgentState;
 use crate::arguments::decode_arguments;
@@ -20,7 +20,7 @@ const SORTED_ID_FUEL: u64 = 200;
 
 fn is_selected(offer: &Offer, filter: &OfferFilter) -> bool {
     let ledgers = [offer.get_give_ledger().0, offer.get_want_ledger().0];
-    filter.ledger.is_none_or(|ledger| ledgers.contains(&ledger))
+    filter.ledger.is_none_or(|ledger| ledgers.contains(&VatId(ledger).get_ledger_vat().0))
         && filter.account.is_none_or(|account| account == offer.account.0)
         && filter.agent.is_none_or(|agent| agent == offer.agent.vat.0)
 }

@@ -168,3 +168,16 @@ fn offer_tells_that_its_agent_is_suspended() -> Result {
     }
     Ok(())
 }
+
+#[test]
+fn filter_selects_a_ledger_by_any_of_its_partitions() -> Result {
+    let mut market = Market::default();
+    let purse = market.open_partitioned_ledger(3, None).treasury;
+    let offer = market.open_offer(purse, purse, create_terms(10, 1));
+    let inspection = market.get_escrow_inspection(offer.escrow);
+    for partition in crate::partitions::list_partitions(&mut market) {
+        let filter = OfferFilter { ledger: Some(partition.0), ..OfferFilter::default() };
+        assert_eq!(market.call::<Page<OfferInfo>>(inspection, "list_offers", &((), filter))?.entries.len(), 1);
+    }
+    Ok(())
+}
