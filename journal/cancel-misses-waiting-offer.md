@@ -6,8 +6,11 @@
 
 **Cause.** The overdue cancel overtook both calls, but ended only the oldest, or only the hold if there was one.
 
-**Fix.** It also ends the earlier waiting calls with that key that its facet may cancel. It examines the oldest 256, which bounds its turn.
+**Fix.** It also ends the earlier waiting calls with that key that its facet may cancel. A first version examined the oldest 256, to bound its turn,
+so a 257th still opened. Now the cancel marks only the oldest with its own id, and the end of each marked call marks the next one before that id.
+A spending facet's calls have a lane of their own for this, so its cancel skips those of others without examining them.
 
-**Test.** `cancel_ends_the_waiting_duplicates_of_its_offer`.
+**Tests.** `cancel_ends_the_waiting_duplicates_of_its_offer`, `cancel_ends_any_number_of_waiting_duplicates_of_its_offer`,
+`overlapping_cancels_end_only_their_own_waiting_duplicates`.
 
-**What remains.** A 257th duplicate still opens. `known_issue_cancel_ends_only_256_waiting_duplicates_of_its_offer` is expected to fail.
+**Cost.** A waiting call has two more optional fields in version 5 of the state.

@@ -13,9 +13,6 @@ use crate::operations::Operation;
 use crate::payouts::create_refund_receipt;
 use crate::protocol::{EscrowPeerRef, HoldKey, OfferOrigin, send_required};
 
-/// The waiting calls of `make_offer` with one `offer_key` that the turn of a cancel examines.
-const MAX_CANCELLED_CALL_COUNT: usize = 256;
-
 #[derive(Encode, Decode)]
 #[value(positional)]
 pub struct OfferRequest {
@@ -118,6 +115,7 @@ impl LedgerState {
             ensure!(is_permitted, Forbidden, "offer {offer_key} was not made through this spending facet");
             Ok(())
         };
+        let cancel_id = self.pending.get_current_id();
         match self.purses[caller.purse].offers.get_mut(offer_key) {
             Some(OfferEntry::Held(hold)) => {
                 check_facet(hold.spending_facet)?;
@@ -133,22 +131,13 @@ impl LedgerState {
                 }
             }
             None => {
-                if let Some((_, call)) = self.pending.find_waiting_offer(caller.purse, offer_key, 0) {
+                if let Some((_, call)) = self.pending.find_waiting_offer(caller.purse, offer_key, cancel_id) {
                     check_facet(call.get_spending_facet())?;
                 }
             }
         }
         // An overtaken duplicate would open once the first offer has ended.
-        let mut previous_id = 0;
-        for _ in 0..MAX_CANCELLED_CALL_COUNT {
-            let Some((id, call)) = self.pending.find_waiting_offer(caller.purse, offer_key, previous_id) else { break };
-            if check_facet(call.get_spending_facet()).is_ok() {
-                call.is_cancelled = true;
-                self.pending.wake_operation(id);
-                self.pending.schedule_drain();
-            }
-            previous_id = id;
-        }
+        self.pending.cancel_waiting_offers(caller.spending_facet.unwrap_or(caller.purse), offer_key, cancel_id);
         Ok(())
     }
 

@@ -45,6 +45,10 @@ pub struct DeferredCall {
     overdue_us: u64,
     /// Whether it makes an offer that has been cancelled. It then waits for nothing.
     pub is_cancelled: bool,
+    /// The id of the newest cancel through the full purse that has reached it. Its end passes that on to the next duplicate.
+    pub(super) purse_cancel_id: Option<u64>,
+    /// The same for a cancel through its spending facet.
+    pub(super) facet_cancel_id: Option<u64>,
 }
 
 impl Requirement {
@@ -166,7 +170,14 @@ impl LedgerState {
         }
         let overdue_us = get_steady_time_us() + MAX_URGENT_DELAY_US;
         let call = StoredCall::take_from(call);
-        let operation = Operation::Call(DeferredCall { call, requirement, overdue_us, is_cancelled: false });
+        let operation = Operation::Call(DeferredCall {
+            call,
+            requirement,
+            overdue_us,
+            is_cancelled: false,
+            purse_cancel_id: None,
+            facet_cancel_id: None,
+        });
         let reserve_weight = if follows_change { Budget::reserve_ledger_change } else { Budget::reserve_usage };
         match reserve_weight(&mut self.budget, caller, Pool::DeferredCalls, operation.get_weight()) {
             Ok(()) if has_deadline => {

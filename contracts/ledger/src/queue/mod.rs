@@ -9,6 +9,7 @@
 //! [`Operation`]s, whose requests go to the policy at once.
 
 mod calls;
+mod cancels;
 mod lanes;
 
 use alloc::collections::BTreeSet;
@@ -78,7 +79,7 @@ pub struct PendingOperations {
     facet_repeats: Lanes,
     /// The entries of the balances' lanes that the code of 0.2.0 has queued without their sender, except for pulls.
     imported_calls: Lanes,
-    /// The entries of the offers' lanes that make the offer.
+    /// The entries of the offers' lanes that make the offer. One through a spending facet is also in that facet's lane.
     offers: Lanes,
     pub locks: Locks,
     /// The operations that may have stopped waiting.
@@ -93,9 +94,7 @@ impl PendingOperations {
     pub fn insert_operation(&mut self, operation_id: u64, pending: PendingOperation) {
         let scope = pending.scope.unwrap_or_default();
         self.join_lanes(operation_id, &scope);
-        if let Some(lane) = scope.get_offer_lane().filter(|_| scope.balance.is_some()) {
-            self.offers.insert_call(lane, operation_id);
-        }
+        self.insert_waiting_offer(operation_id, &pending);
         if let Some(lane) = scope.get_balance_lane().filter(|_| scope.sender == ANY_SENDER && !scope.kind.is_pull()) {
             self.imported_calls.insert_call(lane, operation_id);
         }
@@ -222,20 +221,9 @@ impl PendingOperations {
         can_leave
     }
 
-    /// Returns the oldest waiting `make_offer` of `purse` with `offer_key` between `previous_id` and the current call, and its id.
-    pub fn find_waiting_offer(
-        &mut self,
-        purse: PurseId,
-        offer_key: u64,
-        previous_id: u64,
-    ) -> Option<(u64, &mut DeferredCall)> {
-        let current_id = self.served_call.map_or(u64::MAX, |call| call.operation_id);
-        let operation_id =
-            self.offers.find_successor((Stage::Offers, purse, offer_key), previous_id).filter(|&id| id < current_id)?;
-        match &mut self.operations.get_mut(operation_id)?.operation {
-            Operation::Call(call) => Some((operation_id, call)),
-            _ => None,
-        }
+    /// Returns the id of the call that is being served, or the one that it would get if it had to wait.
+    pub fn get_current_id(&self) -> u64 {
+        self.served_call.map_or(self.last_id + 1, |call| call.operation_id)
     }
 }
 
@@ -387,10 +375,10 @@ impl LedgerState {
             self.pending.pulls.remove_call(lane, operation_id);
             self.pending.detached_debits.remove_call(lane, operation_id);
             self.pending.issues.remove_call(lane, operation_id);
-            self.pending.offers.remove_call(lane, operation_id);
             self.pending.imported_calls.remove_call(lane, operation_id);
             self.pending.wake_lane(lane);
         }
+        self.pending.remove_waiting_offer(operation_id, &pending);
         if scope.key_id.is_some() {
             self.pending.remove_facet_repeat((scope.stage, URGENT_CALLS, scope.sender), operation_id);
         }

@@ -667,9 +667,53 @@ fn cancel_ends_the_waiting_duplicates_of_its_offer() -> Result {
 }
 
 #[test]
-#[should_panic(expected = "a duplicate has opened after the cancel")]
-fn known_issue_cancel_ends_only_256_waiting_duplicates_of_its_offer() {
-    cancel_waiting_duplicates(257).unwrap();
+fn cancel_ends_any_number_of_waiting_duplicates_of_its_offer() -> Result {
+    [257, 2000].into_iter().try_for_each(cancel_waiting_duplicates)
+}
+
+/// Each cancel ends the earlier duplicates that its facet may cancel, also if the ledger is upgraded before all have ended.
+#[test]
+fn overlapping_cancels_end_only_their_own_waiting_duplicates() -> Result {
+    for (upgrade_delay_ms, has_full_cancel) in [0, 2, 5, 1000].into_iter().flat_map(|ms| [(ms, false), (ms, true)]) {
+        let mut market = Market::default();
+        let (ledger, administration) = (market.open_partitioned_ledger(4, None), market.administration());
+        let (partition, shard) = find_stoppable_partition(&mut market);
+        let [purse, payee] = [3, partition].map(|partition| open_purse(&mut market, ledger, 10, partition));
+        let facet = market.call(purse, "create_spending_facet", &(10,))?;
+        let vat = crate::partitions::list_partitions(&mut market)[3].0;
+        let start_offer = |market: &mut Market, target| {
+            market.start_call(target, "make_offer", &(7, TEST_AGENT, purse, create_terms(1, 1)))
+        };
+        market.cluster().stop_shard(shard);
+        market.start_call(purse, "transfer", &(payee, 1));
+        market.start_call(purse, "get_balance", &NoArguments);
+        let (mut cancelled_offers, mut remaining_offers) = (Vec::new(), Vec::new());
+        for is_before_full_cancel in [has_full_cancel, false] {
+            for _ in 0..300 {
+                cancelled_offers.push(start_offer(&mut market, facet));
+                let offers = if is_before_full_cancel { &mut cancelled_offers } else { &mut remaining_offers };
+                offers.push(start_offer(&mut market, purse));
+            }
+            if is_before_full_cancel {
+                market.start_call(purse, "cancel_offer", &(7,));
+            }
+        }
+        let cancel = market.start_call(facet, "cancel_offer", &(7,));
+        remaining_offers.push(start_offer(&mut market, facet));
+        market.wait_for_reply::<()>(cancel)?;
+        market.advance_time(Duration::from_millis(upgrade_delay_ms));
+        let code = std::collections::BTreeMap::from([("code", kenvat_interface::ByteString(LEDGER.into()))]);
+        market.call::<()>(administration, "upgrade_system_contract", &(vat, code))?;
+        market.advance_time(Duration::from_secs(5));
+        for offer in cancelled_offers {
+            assert_eq!(market.poll_reply(offer), Some(Ok(create_refund_receipt(1, "cancelled"))));
+        }
+        remaining_offers.into_iter().for_each(|offer| assert_eq!(market.poll_reply::<Receipt>(offer), None));
+        market.cluster().start_shard(shard);
+        market.assert_balance(purse, 8);
+        market.assert_no_turn_failed();
+    }
+    Ok(())
 }
 
 fn cancel_waiting_duplicates(duplicate_count: usize) -> Result {
