@@ -12,4 +12,4 @@ once, because no earlier call can undo one.
 
 **Test.** `freeze_at_the_limit_of_waiting_calls_follows_its_callers_unfreeze`, `waiting_calls_of_other_accounts_do_not_get_a_freeze_refused`.
 
-**Cost.** Such a call gets `QuotaExceeded` once the capacity is full, and so is a further weight of 16,384 that only such calls can use.
+**Cost.** Such a call needs its account's allowance, and can get `QuotaExceeded`, once the [waiting changes weigh 16,384](freezes-fill-waiting-calls.md).

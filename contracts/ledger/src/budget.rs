@@ -153,11 +153,11 @@ impl Budget {
         Ok(())
     }
 
-    /// Like [`Self::reserve_usage`], for a call of the mint that changes the whole ledger. It has no allowance, and may exceed the
-    /// capacity by a 64th, which no other call can use.
-    pub fn reserve_ledger_change(&mut self, caller: Caller, pool: Pool, weight: u32) -> Result {
-        let capacity = pool.get_capacity();
-        if self.total_usage.0[pool as usize] + weight > capacity + capacity / 64 {
+    /// Like [`Self::reserve_usage`], for a waiting call of the mint that changes the whole ledger. `change_weight` is the weight of
+    /// the others that wait. Up to a 64th of the capacity, they need no allowance and may exceed the capacity.
+    pub fn reserve_ledger_change(&mut self, caller: Caller, weight: u32, change_weight: u32) -> Result {
+        let pool = Pool::DeferredCalls;
+        if change_weight + weight > pool.get_capacity() / 64 {
             return self.reserve_usage(caller, pool, weight);
         }
         self.add_usage(caller.account, pool, weight);

@@ -8,7 +8,7 @@ use super::{
     ALL_CALLS, ANY_SENDER, CallKind, Dependency, LEDGER_CHANGES, PendingOperation, PendingOperations, Scope, Stage,
     URGENT_CALLS,
 };
-use crate::budget::{Budget, Caller, Pool};
+use crate::budget::{Caller, Pool};
 use crate::facets::{Access, Facet, find_argument_object, get_record_id, is_purse_object};
 use crate::operations::Operation;
 use crate::policy::set_required_timer;
@@ -178,8 +178,11 @@ impl LedgerState {
             purse_cancel_id: None,
             facet_cancel_id: None,
         });
-        let reserve_weight = if follows_change { Budget::reserve_ledger_change } else { Budget::reserve_usage };
-        match reserve_weight(&mut self.budget, caller, Pool::DeferredCalls, operation.get_weight()) {
+        let reservation = match follows_change {
+            true => self.budget.reserve_ledger_change(caller, operation.get_weight(), self.pending.change_weight),
+            false => self.budget.reserve_usage(caller, Pool::DeferredCalls, operation.get_weight()),
+        };
+        match reservation {
             Ok(()) if has_deadline => {
                 set_required_timer(operation_id, estimate_deadline_us(overdue_us));
                 self.push_pending(caller, operation, scope, None);

@@ -81,6 +81,8 @@ pub struct PendingOperations {
     imported_calls: Lanes,
     /// The entries of the offers' lanes that make the offer. One through a spending facet is also in that facet's lane.
     offers: Lanes,
+    /// The weight of all operations that are a [`CallKind::LedgerChange`].
+    change_weight: u32,
     pub locks: Locks,
     /// The operations that may have stopped waiting.
     ///
@@ -95,6 +97,9 @@ impl PendingOperations {
         let scope = pending.scope.unwrap_or_default();
         self.join_lanes(operation_id, &scope);
         self.insert_waiting_offer(operation_id, &pending);
+        if scope.kind == CallKind::LedgerChange {
+            self.change_weight += pending.operation.get_weight();
+        }
         if let Some(lane) = scope.get_balance_lane().filter(|_| scope.sender == ANY_SENDER && !scope.kind.is_pull()) {
             self.imported_calls.insert_call(lane, operation_id);
         }
@@ -379,6 +384,9 @@ impl LedgerState {
             self.pending.wake_lane(lane);
         }
         self.pending.remove_waiting_offer(operation_id, &pending);
+        if scope.kind == CallKind::LedgerChange {
+            self.pending.change_weight -= pending.operation.get_weight();
+        }
         if scope.key_id.is_some() {
             self.pending.remove_facet_repeat((scope.stage, URGENT_CALLS, scope.sender), operation_id);
         }

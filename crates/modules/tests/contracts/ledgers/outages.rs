@@ -7,6 +7,7 @@ use kenvat_interface::{
     Allocation, Audit, Data, Fee, Handle, IdempotencyKey, LedgerInfo, NoArguments, Receipt, Result, Statement, Status,
 };
 use kenvat_modules::{CURRENCY_ISSUER, LEDGER};
+use kenvat_protocol::ShardId;
 use proptest::prelude::RngExt;
 use proptest::test_runner::{RngAlgorithm, TestRng};
 
@@ -505,6 +506,52 @@ fn waiting_calls_of_other_accounts_do_not_get_a_freeze_refused() -> Result {
     freeze_at_the_limit(2)
 }
 
+/// Returns `purse` as a new account holds it, whose home is not on `stoppable_shard`.
+fn share_with_new_account(
+    market: &mut Market,
+    purse: Handle,
+    index: usize,
+    stoppable_shard: ShardId,
+) -> Result<Handle> {
+    let homes = (0..).map(|attempt| {
+        let home = market.create_account(&format!("other-{index}-{attempt}"));
+        (home, market.get_vat_id(home).shard())
+    });
+    let (home, _) = homes.take(16).find(|&(_, shard)| shard != stoppable_shard).expect("no shard is available");
+    market.share_reference(purse, home)
+}
+
+/// Makes ever smaller calls, one every `interval_ms`, until even the smallest cannot wait.
+fn fill_waiting_calls(market: &mut Market, target: Handle, method: &str, interval_ms: u64) {
+    // The arguments of a waiting call are not checked yet, and add to its weight.
+    for padding_bytes in [100_000, 10_000, 1000, 100, 0] {
+        let result = (0..200).find_map(|_| {
+            let call = market.start_call(target, method, &("x".repeat(padding_bytes),));
+            market.advance_time(Duration::from_millis(interval_ms));
+            market.poll_reply::<u64>(call)
+        });
+        assert_error(result.expect("the limit is not reached"), Status::QuotaExceeded, "waiting calls");
+    }
+}
+
+#[test]
+fn waiting_freezes_do_not_get_the_calls_of_other_accounts_refused() -> Result {
+    let mut market = Market::default();
+    let ledger = market.open_partitioned_ledger(4, None);
+    let (partition, shard) = find_stoppable_partition(&mut market);
+    let [purse, payee] = [0, partition].map(|partition| open_purse(&mut market, ledger, 10, partition));
+    let other_purse = share_with_new_account(&mut market, purse, 0, shard)?;
+    market.cluster().stop_shard(shard);
+    market.start_call(purse, "transfer", &(payee, 1));
+    market.start_call(purse, "get_balance", &NoArguments);
+    fill_waiting_calls(&mut market, ledger.mint, "set_frozen", 5);
+    let read = market.start_call(other_purse, "get_balance", &NoArguments);
+    market.advance_time(Duration::from_millis(100));
+    market.cluster().start_shard(shard);
+    assert_eq!(market.wait_for_reply(read), Ok(9));
+    Ok(())
+}
+
 fn freeze_at_the_limit(other_account_count: usize) -> Result {
     let mut market = Market::default();
     let ledger = market.open_partitioned_ledger(4, None);
@@ -512,28 +559,13 @@ fn freeze_at_the_limit(other_account_count: usize) -> Result {
     let [purse, payee] = [0, partition].map(|partition| open_purse(&mut market, ledger, 10, partition));
     let mut handles = vec![purse];
     for index in 0..other_account_count {
-        let homes = (0..).map(|attempt| {
-            let home = market.create_account(&format!("other-{index}-{attempt}"));
-            (home, market.get_vat_id(home).shard())
-        });
-        let (home, _) = homes.take(16).find(|&(_, home_shard)| home_shard != shard).expect("no shard is available");
-        handles.push(market.share_reference(purse, home)?);
+        handles.push(share_with_new_account(&mut market, purse, index, shard)?);
     }
     market.cluster().stop_shard(shard);
     market.start_call(purse, "transfer", &(payee, 1));
     market.start_call(purse, "get_balance", &NoArguments);
     let unfreeze = market.start_call(ledger.mint, "set_frozen", &(false,));
-    // The arguments of a waiting call are not checked yet, and add to its weight.
-    for (purse, padding_bytes) in
-        handles.into_iter().flat_map(|purse| [100_000, 10_000, 1000, 100, 0].map(|size| (purse, size)))
-    {
-        let result = (0..200).find_map(|_| {
-            let read = market.start_call(purse, "get_balance", &("x".repeat(padding_bytes),));
-            market.advance_time(Duration::from_millis(10));
-            market.poll_reply::<u64>(read)
-        });
-        assert_error(result.expect("the limit is not reached"), Status::QuotaExceeded, "waiting calls");
-    }
+    handles.into_iter().for_each(|purse| fill_waiting_calls(&mut market, purse, "get_balance", 10));
     let freeze = market.start_call(ledger.mint, "set_frozen", &(true,));
     market.advance_time(Duration::from_secs(4));
     market.cluster().start_shard(shard);
