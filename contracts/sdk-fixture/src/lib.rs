@@ -201,7 +201,7 @@ impl Fixture {
     }
 
     /// Makes this an agent that decides nothing.
-    pub fn handle_offer(&self, _escrow: Reference, _offer: Data, _data: Data) {}
+    pub fn handle_offer(&self, _escrow: Reference, _offer: kenvat::rights::OfferView, _data: Data) {}
 
     pub fn abandon_call(&self, _reply: &mut Reply) {}
 

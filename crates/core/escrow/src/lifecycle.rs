@@ -15,6 +15,7 @@ use crate::outgoing::{Call, NEXT_REFERENCE};
 use crate::store::StoredOffer;
 
 const OFFER_METHOD: &str = "handle_offer";
+const RESTRICTION_REASON: &str = "declined: the agent's reference does not permit handle_offer";
 
 /// Shortens a third party's text to the length that a receipt may carry.
 fn truncate_reason(reason: &str) -> &str {
@@ -40,11 +41,17 @@ impl Offer {
     /// the agent's knowledge, so the maker's restriction applies only to the offer's acceptance.
     #[inline]
     pub fn get_agent_target(&self) -> ObjectReference {
-        let methods = self.agent.restriction.as_ref().and_then(|restriction| restriction.methods.as_ref());
-        if methods.is_some_and(|methods| !methods.iter().any(|method| method == OFFER_METHOD)) {
+        if self.is_announcement_forbidden() {
             return self.agent.clone();
         }
         ObjectReference::new(self.agent.vat, self.agent.object_id)
+    }
+
+    /// Returns whether the maker's reference to the agent lacks `handle_offer`. Versions up to 0.2.0 stored such offers.
+    #[inline]
+    fn is_announcement_forbidden(&self) -> bool {
+        let methods = self.agent.restriction.as_ref().and_then(|restriction| restriction.methods.as_ref());
+        methods.is_some_and(|methods| !methods.iter().any(|method| method == OFFER_METHOD))
     }
 }
 
@@ -112,7 +119,7 @@ impl Operation<'_> {
         message
     }
 
-    /// Tells a ledger which of its holds have no open offer, and ends the offers whose agent no longer exists. The answer
+    /// Tells a ledger which of its holds have no open offer, and ends the offers whose agent no longer exists or was never told. The answer
     /// follows the payouts of the offers that have been decided, so a hold that it still finds has been lost.
     #[cold]
     pub fn check_holds(&mut self, message: &Message) -> MethodResult {
@@ -123,6 +130,9 @@ impl Operation<'_> {
                 None => unknown_holds.push((id, hold)),
                 Some(stored) if self.host.get_agent_state(stored.offer.agent.vat)? == AgentState::Deleted => {
                     self.escrow.offers.modify_offer(stored, |offer| offer.mark_agent_deleted(self.time_us), self.host);
+                }
+                Some(stored) if stored.offer.is_announcement_forbidden() => {
+                    self.refund_offer(&stored, RESTRICTION_REASON)
                 }
                 Some(_) => {}
             }
@@ -144,6 +154,8 @@ impl Operation<'_> {
             "expired".into()
         } else if offer.agent.restriction.as_ref().is_some_and(|limits| self.host.has_expired(&limits.expiry)) {
             "declined: the agent's reference has expired".into()
+        } else if offer.is_announcement_forbidden() {
+            RESTRICTION_REASON.into()
         } else if offers.contains_id(offer.id, self.host)? {
             // Each ledger counts from a random base, so ids collide only by a very rare accident.
             "declined: the offer's id is in use; retry".into()

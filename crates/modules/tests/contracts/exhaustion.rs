@@ -45,11 +45,11 @@ fn fill_allowance(
     open_offers
 }
 
-/// Gives a new account `purse`, and a reference through which `agent` never hears of offers, so that they stay open.
+/// Gives a new account `purse`, and an agent whose offers stay open in the escrow of `agent`.
 fn create_attacker(market: &mut Market, index: usize, purse: Handle, agent: Handle) -> Result<(Handle, Handle)> {
     let home = market.create_account(&format!("mallory-{index}"));
-    let restricted_agent = market.attenuate(agent, Some(&["none"]), None)?;
-    Ok((market.share_reference(purse, home)?, market.share_reference(restricted_agent, home)?))
+    let idle_agent = market.spawn_idle_agent(agent);
+    Ok((market.share_reference(purse, home)?, market.share_reference(idle_agent, home)?))
 }
 
 #[test]

@@ -492,8 +492,7 @@ fn full_allowance_refuses_new_keys_but_not_repeats_or_other_accounts() -> Result
     let (escrow, offer_id) = receive_offer(&mut market);
     let sale = market.open_offer(tickets.treasury, money.treasury, create_terms(Amount::from_items(0..4096), 1));
     // Each of these reserves space for 4,096 items. The agent ignores them.
-    let agent = market.spawn_example(SWAP_AGENT).root;
-    let agent = market.attenuate(agent, Some(&["get_nothing"]), None)?;
+    let agent = market.spawn_fixture().root;
     let terms = create_terms(0, Amount::from_items(0..4096)).with_timeout(DAY);
     let submit_offer = |market: &mut Market, key: u32| {
         market.call::<SubmittedOffer>(money.treasury, "submit_offer", &(key.to_string(), agent, seats, &terms))

@@ -117,6 +117,12 @@ impl Market {
         self.harness.spawn_with_options(self.home, FIXTURE, &(0,), options).unwrap()
     }
 
+    /// Returns an agent that accepts every offer and decides none. It has the same escrow as `other_agent`.
+    pub fn spawn_idle_agent(&mut self, other_agent: Handle) -> Handle {
+        let options = SpawnOptions { shard: Some(self.get_vat_id(other_agent).shard()), ..SpawnOptions::default() };
+        self.harness.spawn_with_options(self.home, FIXTURE, &(0,), options).unwrap().root
+    }
+
     pub fn set_quota(&mut self, account_name: &str, quota_name: &str, limit: u64) {
         let (administration, quotas) = (self.administration(), BTreeMap::from([(quota_name, limit)]));
         self.call::<BTreeMap<String, u64>>(administration, "set_quotas", &(account_name, quotas)).unwrap();

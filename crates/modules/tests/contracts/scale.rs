@@ -45,10 +45,9 @@ fn check_large_market(purse_count: u64, offer_count: u64) -> Result {
         market.call::<()>(sender, "send_one_way", &(ledger.public_facet, "create_purse", CALLS_PER_TURN))?;
         market.run_until_idle();
     }
-    // The agent never hears of offers that are made through this reference, so they stay open.
-    let restricted_agent = market.attenuate(agent, Some(&["none"]), None)?;
+    let idle_agent = market.spawn_idle_agent(agent);
     for first_key in (1 << 32..).step_by(CALLS_PER_TURN as usize).take((offer_count / CALLS_PER_TURN) as usize) {
-        let arguments: (_, _, u64, _) = (ledger.treasury, restricted_agent, first_key, CALLS_PER_TURN);
+        let arguments: (_, _, u64, _) = (ledger.treasury, idle_agent, first_key, CALLS_PER_TURN);
         market.call::<()>(sender, "make_offers", &arguments)?;
         market.run_until_idle();
     }

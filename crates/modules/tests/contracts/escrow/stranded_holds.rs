@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use kenvat_harness::HarnessOptions;
 use kenvat_interface::{ByteString, Data, Handle, NoArguments, Result, Status, encode_payload};
-use kenvat_modules::LEDGER;
+use kenvat_modules::{CURRENCY_ISSUER, LEDGER};
 use kenvat_protocol::{ShardId, tables};
 
 use crate::lost_state::lose_changes;
-use crate::market::{Market, TEST_AGENT, UNITS, assert_error, create_terms};
+use crate::market::{Market, TEST_AGENT, UNITS, assert_error, create_refund_receipt, create_terms};
 use crate::partitions::{find_stoppable_partition, list_partitions};
 use crate::upgrade::upgrade_system_contract;
 
@@ -140,6 +140,60 @@ fn upgrade_refunds_an_offer_whose_agent_is_an_ended_session() -> Result {
     upgrade_system_contract(&mut market, ledger.mint, LEDGER)?;
     market.advance_time(Duration::from_secs(1));
     market.assert_balance(ledger.treasury, 1000);
+    Ok(())
+}
+
+const RESTRICTION_REASON: &str = "declined: the agent's reference does not permit handle_offer";
+
+#[test]
+fn binding_offer_is_refunded_if_its_reference_to_the_agent_forbids_handle_offer() -> Result {
+    for has_policy in [false, true] {
+        let mut market = Market::default();
+        let policy = has_policy.then(|| market.spawn_example(CURRENCY_ISSUER).root);
+        let (purse, home) = (market.open_ledger_with_policy(UNITS, policy).treasury, market.home);
+        let path: String = market.call(home, "publish", &("agent", TEST_AGENT))?;
+        let other_home = market.create_account("bob");
+        let (session_agent, contract_agent) =
+            (market.call(other_home, "lookup", &(path,))?, market.spawn_fixture().root);
+        let agents = [session_agent, market.share_reference(contract_agent, other_home)?];
+        let purse = market.share_reference(purse, other_home)?;
+        for (agent, method) in agents.into_iter().flat_map(|agent| [(agent, "add"), (agent, "handle_offer_closed")]) {
+            let agent = market.attenuate(agent, Some(&[method]), None)?;
+            let offer = market.make_offer(purse, agent, purse, create_terms(100, 1).forbid_cancel());
+            market.advance_time(Duration::from_secs(1));
+            assert_eq!(market.poll_reply(offer.call), Some(Ok(create_refund_receipt(100, RESTRICTION_REASON))));
+        }
+        market.assert_balance(purse, 1000);
+    }
+    Ok(())
+}
+
+#[test]
+fn upgrade_refunds_a_stored_offer_whose_reference_to_the_agent_forbids_handle_offer() -> Result {
+    let mut market = open_released_market();
+    let (ledger, agent) = (market.open_ledger(UNITS), market.spawn_fixture().root);
+    let [offer, _] = [&["handle_offer", "marker"][..], &["handle_offer"]].map(|methods| {
+        let agent = market.attenuate(agent, Some(methods), None).unwrap();
+        market.make_offer(ledger.treasury, agent, ledger.treasury, create_terms(100, 1).forbid_cancel())
+    });
+    market.run_until_idle();
+    // Only the escrow of 0.2.0 accepts such an offer, so this changes the restriction in the first one's record.
+    let shard = market.get_vat_id(agent).shard();
+    market.cluster().stop_shard(shard);
+    for (key, value) in &mut market.cluster().get_state(shard).values {
+        let find_text = |text: &[u8]| value.windows(text.len()).position(|window| window == text);
+        if key.table == tables::RESIDENT_OFFERS
+            && let (Some(offset), Some(_)) = (find_text(b"handle_offer"), find_text(b"marker"))
+        {
+            *value = [&value[..offset], b"H", &value[offset + 1..]].concat();
+        }
+    }
+    market.cluster().start_shard(shard);
+
+    upgrade_system_contract(&mut market, ledger.mint, LEDGER)?;
+    market.advance_time(Duration::from_secs(1));
+    assert_eq!(market.poll_reply(offer.call), Some(Ok(create_refund_receipt(100, RESTRICTION_REASON))));
+    market.assert_balance(ledger.treasury, 900);
     Ok(())
 }
 

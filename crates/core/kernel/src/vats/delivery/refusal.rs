@@ -60,10 +60,7 @@ pub fn format_report(receiver: VatId, method: Option<&[u8]>, error: &Refusal) ->
 /// Consumes `message` and answers every right to reply in it, so that no caller waits for ever. A contract that has
 /// requested no reply finds the refusal in its log.
 pub fn refuse_message(message: Message, refusal: &Refusal, mut send: impl FnMut(Message)) {
-    // An offer stays open if its maker has restricted the agent's reference, as it does if the agent ignores it.
-    if refusal.status != Status::Forbidden || message.sender.role() != Some(Role::Escrow) {
-        report_one_way_error(&message, refusal, &mut send);
-    }
+    report_one_way_error(&message, refusal, &mut send);
     let mut send_error = |target, status| {
         send(Message::new_error_reply(message.receiver(), message.account, target, status, refusal.reason.as_str()));
     };
