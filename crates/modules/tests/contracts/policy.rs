@@ -442,6 +442,26 @@ fn slow_verdict_keeps_the_order_of_two_callers_debits() -> Result {
     Ok(())
 }
 
+/// The ledger has the same inputs in both runs until the verdict, so it has no correct answer to the other vat's read before it.
+#[test]
+fn read_behind_another_callers_pipeline_depends_on_the_verdict() -> Result {
+    for (veto_reason, expected_balance) in [(None, 3), (Some("blocked"), 10)] {
+        let mut market = Market::default();
+        let (_, policy, [payer, purse, payee]) = open_ordinary_purses(&mut market);
+        let reader = market.spawn_fixture().root;
+        let forwarder = create_forwarder(&mut market, reader, purse);
+        market.start_call(payer, "transfer", &(purse, 5));
+        market.start_call(purse, "transfer", &(payee, 12));
+        // The policy has seen the debit, so the read is known to be the later call.
+        answer_request(&mut market, policy, 4, None);
+        let read = market.start_call(forwarder, "get_balance", &NoArguments);
+        market.advance_time(Duration::from_secs(25));
+        answer_request(&mut market, policy, 3, veto_reason);
+        assert_eq!(market.wait_for_reply(read), Ok(expected_balance));
+    }
+    Ok(())
+}
+
 #[test]
 fn read_that_has_waited_for_its_callers_payment_leaves_no_timer() {
     let mut market = Market::default();
