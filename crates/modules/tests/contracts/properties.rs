@@ -186,8 +186,8 @@ impl Scenario {
         self.proposals.push(Proposal { call, offer_indexes: selected.iter().map(|offer| offer.2).collect(), fees });
     }
 
-    /// Checks every receipt and balance.
-    fn check_outcomes(mut self) {
+    /// Checks every receipt and balance. Returns whether any offer was settled.
+    fn check_outcomes(mut self) -> bool {
         let mut is_settled = vec![false; self.offers.len()];
         for Proposal { call, offer_indexes, fees } in self.proposals {
             if self.market.wait_for_reply::<()>(call).is_ok() {
@@ -195,7 +195,7 @@ impl Scenario {
                 fees.iter().for_each(|(purse, fee)| self.expected_balances[*purse].add_amount(fee, 1));
             }
         }
-        assert!(is_settled.contains(&true), "the scenario settled nothing");
+        let has_settlement = is_settled.contains(&true);
         for (TrackedOffer { made, source, destination, terms }, is_settled) in self.offers.into_iter().zip(is_settled) {
             match self.market.wait_for_receipt(made) {
                 Ok(receipt) if is_settled => {
@@ -215,6 +215,7 @@ impl Scenario {
             assert_eq!(difference, Tally::default());
         }
         assert_eq!(self.ledgers.map(|ledger| self.market.audit_ledger(ledger).hold_count), [0; LEDGER_COUNT]);
+        has_settlement
     }
 }
 
@@ -271,7 +272,7 @@ fn generate_call() -> impl Strategy<Value = (&'static str, Value)> {
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig { max_shrink_iters: 200, ..ProptestConfig::with_cases(32) })]
+    #![proptest_config(ProptestConfig { max_shrink_iters: 200, max_global_rejects: 2, ..ProptestConfig::with_cases(32) })]
 
     #[test]
     fn units_are_conserved_and_offers_are_safe(
@@ -284,7 +285,8 @@ proptest! {
         steps.by_ref().take(200).for_each(|step| scenario.apply_step(step));
         scenario.market.cluster().set_faults(Faults::FREQUENT);
         steps.for_each(|step| scenario.apply_step(step));
-        scenario.check_outcomes();
+        // Rarely, every random settlement is invalid. Another case then replaces this one, at most twice.
+        prop_assume!(scenario.check_outcomes(), "the scenario settled nothing");
     }
 
     #[test]
