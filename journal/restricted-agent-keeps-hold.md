@@ -1,6 +1,6 @@
 # An offer stayed open although its agent could never hear of it
 
-**Found by** reading the code. Version 0.2.0 has it too.
+**Found by** reading the code, and by an independent test of the ledger. Version 0.2.0 has it too.
 
 **Symptom.** A binding offer through a reference to the agent that does not permit `handle_offer` held its units until its deadline, for up to 366 days.
 

@@ -9,6 +9,6 @@ shop can stop the others from creating either. The owner keeps the other half.
 
 **Designs that were worked through.** None was built. Counting by session or by purse fails, because a token can open more of
 both. Counting by token needs its identity in each call. A session's id has no spare bits, and a restore relies on the order
-of those ids, so it takes a new field in every message, and one in each purse, hold, key and offer record.
+of those ids, so it takes a new field in every message, and one in each purse, hold, key and offer record. Stored ledgers do not know which token created their existing purses and holds.
 
 **Test.** `known_issue_one_token_takes_the_purses_of_the_others` is expected to fail.
