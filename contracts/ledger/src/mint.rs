@@ -131,6 +131,7 @@ impl Mint for LedgerState {
                 needs_approval: false,
                 memo: None,
                 is_delegated: None,
+                call_id: None,
             };
             return self.submit_deposit(request, reply);
         }

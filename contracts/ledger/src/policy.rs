@@ -145,17 +145,15 @@ impl LedgerState {
 
     /// A reply for an operation that was cancelled or timed out is ignored.
     pub fn handle_policy_reply(&mut self, operation_id: u64, verdict: Result) {
-        let Some(pending) = self.pending.operations.get_mut(operation_id) else { return };
+        let Some(pending) = self.pending.operations.get(operation_id) else { return };
         let is_replacement = matches!(pending.operation, Operation::ReplacePolicy(..));
         if let Err(error) = if is_replacement { check_deletion(verdict) } else { verdict } {
             return self.fail_pending(operation_id, convert_policy_error(error));
         }
-        if let Some(deadline_us) = pending.deadline_us.take() {
-            kenvat::cancel_timer(operation_id, deadline_us);
-        }
         if let Some(purse) = pending.operation.get_purse() {
             self.pending.wake_purse(purse);
         }
+        self.pending.end_policy_wait(operation_id);
         self.pending.wake_operation(operation_id);
         self.drain_queue();
     }

@@ -109,6 +109,7 @@ impl Purse for LedgerState {
                 needs_approval: true,
                 memo,
                 is_delegated: None,
+                call_id: None,
             },
             reply,
         )

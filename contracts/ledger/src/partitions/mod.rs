@@ -33,6 +33,7 @@ use crate::facets::{Access, Epoch, create_full_facet};
 use crate::journal::Details;
 use crate::payouts::PayoutOrigin;
 use crate::purse_table::get_generation;
+use crate::queue::Stage;
 use crate::revocation::Authority;
 use crate::settings::Setting;
 
@@ -188,6 +189,9 @@ pub trait PartitionPeer {
     /// Is confirmed once this partition has answered all earlier transfers of the sender. See [`TransferCheck`].
     fn check_transfers(&self, check_id: u64);
     fn confirm_check(&mut self, check_id: u64);
+    /// Says that the `pull` with `call_id` waits for the verdict on an earlier operation of its source. As in an ordinary ledger,
+    /// it then delays only the operations that a policy can delay.
+    fn report_policy_wait(&mut self, call_id: u64);
 }
 
 impl PartitionPeerRef {
@@ -251,6 +255,10 @@ impl PartitionPeer for LedgerState {
 
     fn pull(&mut self, request: DepositRequest, reply: &mut Reply) {
         self.start_pull(request, reply);
+    }
+
+    fn report_policy_wait(&mut self, call_id: u64) {
+        self.release_selected_locks(call_id, |lock| lock.lane.0 == Stage::Partitions);
     }
 
     fn end_deposit(&mut self, destination: PurseId) {

@@ -130,8 +130,12 @@ impl LedgerState {
 
     /// Lets the calls that wait for remote call `call_id` run.
     pub fn release_locks(&mut self, call_id: u64) {
+        self.release_selected_locks(call_id, |_| true);
+    }
+
+    pub(super) fn release_selected_locks(&mut self, call_id: u64, is_selected: fn(&mut Lock) -> bool) {
         let Some(call) = self.partition.remote_calls.calls.get_mut(call_id) else { return };
-        for lock in core::mem::take(&mut call.locks) {
+        for lock in call.locks.extract_if(.., is_selected) {
             self.pending.locks.release_lock(lock);
             self.pending.wake_lane(lock.lane);
         }

@@ -39,6 +39,8 @@ pub struct DepositRequest {
     pub memo: Option<String>,
     /// [`Caller::is_delegated`], which the code of 0.2.0 neither sends nor takes.
     pub is_delegated: Option<bool>,
+    /// The remote call of a redemption, if its partition must hear that it awaits the policy. The code of 0.2.0 lacks it too.
+    pub call_id: Option<u64>,
 }
 
 impl DepositRequest {
@@ -162,14 +164,16 @@ impl LedgerState {
     ) -> Result {
         let partition = self.find_remote_source(request.source_object).expect("a local source needs no request");
         request.is_delegated = (caller.is_delegated && self.partition.peers.is_current(partition)).then_some(true);
-        let mut own_reply = self.partition.remote_calls.get_next_id().create_reply();
-        self.budget.check_usage(caller, Pool::DeferredCalls, 1)?;
-        self.partitions.get_peer(partition).pull(&request).admit_once().forward(&mut own_reply)?;
-        let is_order_visible = self.journal.capacity > 0 || self.listeners.contains_key(request.destination);
         let has_policy = self.options.policy.is_some();
         // As in an ordinary ledger, only the operations that a policy can delay wait for its approval. The policy's own
         // redemption can wait at its source for a verdict that needs the policy's later calls.
         let may_await_policy = has_policy && request.needs_approval || self.get_policy_vat() == Some(sender);
+        let call_id = self.partition.remote_calls.get_next_id();
+        request.call_id =
+            (has_policy && !may_await_policy && self.partition.peers.is_current(partition)).then_some(call_id.0);
+        self.budget.check_usage(caller, Pool::DeferredCalls, 1)?;
+        self.partitions.get_peer(partition).pull(&request).admit_once().forward(&mut call_id.create_reply::<()>())?;
+        let is_order_visible = self.journal.capacity > 0 || self.listeners.contains_key(request.destination);
         let stages = [(Stage::Partitions, !may_await_policy), (Stage::Policy, has_policy)];
         let source = match CallKind::from_remote_source(request.source_object) {
             CallKind::FacetDeposit(tag) => PurseGroup(partition, tag).get_facet_deposits(),
@@ -197,6 +201,7 @@ impl LedgerState {
             needs_approval,
             memo,
             is_delegated,
+            call_id,
         } = request;
         let (destination_vat, is_awaited) = (get_sender_vat(), self.options.policy.is_none());
         let transfer = match self.resolve_source(source_object) {
@@ -214,6 +219,13 @@ impl LedgerState {
             (false, false) => Operation::Redeem(transfer, reply.take()),
         };
         let scope = Scope { kind: CallKind::Pull, ..self.create_scope(&operation) };
+        if let Some(call_id) = call_id
+            && self.partition.peers.is_current(self.partitions.find_index(destination_vat))
+            && scope.balance.is_some_and(|purse| self.pending.awaits_verdict(purse))
+            && self.must_wait(self.pending.last_id + 1, &scope, operation.get_dependency())
+        {
+            send_notice(PartitionPeerRef::from_vat(destination_vat).report_policy_wait(call_id));
+        }
         self.enqueue_operation(
             Caller { is_delegated: is_delegated == Some(true), ..Caller::from_sender() },
             operation,

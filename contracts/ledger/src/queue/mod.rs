@@ -81,6 +81,8 @@ pub struct PendingOperations {
     imported_calls: Lanes,
     /// The entries of the offers' lanes that make the offer. One through a spending facet is also in that facet's lane.
     offers: Lanes,
+    /// The debits that await their approval, in the shared lane of their balance even if they are detached.
+    unapproved_debits: Lanes,
     /// The weight of all operations that are a [`CallKind::LedgerChange`].
     change_weight: u32,
     pub locks: Locks,
@@ -97,6 +99,9 @@ impl PendingOperations {
         let scope = pending.scope.unwrap_or_default();
         self.join_lanes(operation_id, &scope);
         self.insert_waiting_offer(operation_id, &pending);
+        if let (Some(purse), Some(_)) = (scope.balance, pending.deadline_us) {
+            self.unapproved_debits.insert_call((Stage::Policy, purse, ANY_SENDER), operation_id);
+        }
         if scope.kind == CallKind::LedgerChange {
             self.change_weight += pending.operation.get_weight();
         }
@@ -142,6 +147,21 @@ impl PendingOperations {
         [ANY_SENDER, DETACHED]
             .into_iter()
             .any(|sender| self.lanes.find_oldest((Stage::Policy, purse, sender)).is_some())
+    }
+
+    /// Returns whether the policy has yet to decide on a debit of `purse`.
+    pub fn awaits_verdict(&self, purse: PurseId) -> bool {
+        self.unapproved_debits.find_oldest((Stage::Policy, purse, ANY_SENDER)).is_some()
+    }
+
+    /// Ends the wait of an operation for the policy, if it has one.
+    pub fn end_policy_wait(&mut self, operation_id: u64) {
+        let Some(pending) = self.operations.get_mut(operation_id) else { return };
+        let Some(deadline_us) = pending.deadline_us.take() else { return };
+        kenvat::cancel_timer(operation_id, deadline_us);
+        if let Some(purse) = pending.scope.and_then(|scope| scope.balance) {
+            self.unapproved_debits.remove_call((Stage::Policy, purse, ANY_SENDER), operation_id);
+        }
     }
 
     /// Returns whether a call that is not decoded yet has the idempotency key of `record_id`.
@@ -369,12 +389,10 @@ impl LedgerState {
 
     /// Takes an operation out of the queue, and wakes those behind it.
     fn remove_pending(&mut self, operation_id: u64) -> Option<PendingOperation> {
+        self.pending.end_policy_wait(operation_id);
         let pending = self.pending.operations.remove(operation_id)?;
         let (pool, scope) = (self.get_pending_pool(&pending.operation), pending.scope.unwrap_or_default());
         self.budget.release_usage(pending.account, pool, pending.operation.get_weight());
-        if let Some(deadline_us) = pending.deadline_us {
-            kenvat::cancel_timer(operation_id, deadline_us);
-        }
         for lane in scope.iterate_lanes() {
             self.pending.lanes.remove_call(lane, operation_id);
             self.pending.pulls.remove_call(lane, operation_id);

@@ -3,7 +3,7 @@ use std::time::Duration;
 
 use kenvat_harness::PendingCall;
 use kenvat_interface::{
-    AccountUsage, Data, Handle, NoArguments, OfferInfo, OfferState, Operation, PolicyRequest, Result, Status,
+    AccountUsage, Data, Handle, NoArguments, OfferInfo, OfferState, Operation, PolicyRequest, Result, Statement, Status,
 };
 use kenvat_modules::LEDGER;
 use proptest::prelude::RngExt;
@@ -295,6 +295,52 @@ fn policy_can_freeze_before_the_verdict_that_its_remote_redemption_awaits() -> R
     [true, false].into_iter().try_for_each(|is_frozen| market.call::<()>(mint, "set_frozen", &(is_frozen,)))?;
     answer_request(&mut market, policy, 1, None);
     [payment, redemption].into_iter().try_for_each(|call| market.wait_for_reply(call))
+}
+
+#[test]
+fn remote_redemption_that_awaits_a_verdict_delays_only_debits_and_reads() -> Result {
+    for (has_journal, is_upgraded) in [(false, false), (true, false), (true, true)] {
+        let mut market = Market::default();
+        let (ledger, policy, [wallet, payee]) = open_governed_purses(&mut market, [(10, 1), (0, 1)]);
+        if has_journal {
+            market.call::<()>(ledger.mint, "enable_journal", &(1000,))?;
+        }
+        let offer = market.make_offer(ledger.treasury, TEST_AGENT, ledger.treasury, create_terms(5, 1));
+        answer_request(&mut market, policy, 2, None);
+        start_transfer_in_new_session(&mut market, wallet, payee, 3);
+        market.run_until_idle();
+        if is_upgraded {
+            upgrade_system_contract(&mut market, ledger.mint, LEDGER)?;
+        }
+        let redemptions = [(); 2].map(|()| market.start_call(ledger.mint, "redeem", &(wallet, 1)));
+        let holds = market.start_call(ledger.treasury, "list_holds", &NoArguments);
+        market.start_urgent_call(ledger.treasury, "cancel_offer", &(offer.key,));
+        let balance = market.start_call(ledger.treasury, "get_balance", &NoArguments);
+        market.advance_time(Duration::from_secs(1));
+        assert_eq!(market.poll_reply(offer.call), Some(Ok(create_refund_receipt(5, "cancelled"))));
+        market.poll_reply::<Data>(holds).expect("`list_holds` waits for the policy")?;
+        answer_request(&mut market, policy, 3, None);
+        redemptions.into_iter().try_for_each(|call| market.wait_for_reply::<()>(call))?;
+        assert_eq!(market.wait_for_reply(balance), Ok(992));
+        market.assert_no_turn_failed();
+    }
+    Ok(())
+}
+
+#[test]
+fn statement_follows_a_remote_redemption_that_awaits_no_verdict() -> Result {
+    let mut market = Market::default();
+    let (ledger, policy, [wallet, other_wallet]) = open_governed_purses(&mut market, [(10, 1), (10, 1)]);
+    market.call::<()>(ledger.mint, "enable_journal", &(1000,))?;
+    let payments = [wallet, wallet, other_wallet].map(|purse| market.start_call(purse, "transfer", &(purse, 1)));
+    answer_request(&mut market, policy, 2, None);
+    answer_request(&mut market, policy, 3, Some("blocked"));
+    market.wait_for_reply::<()>(payments[0])?;
+    assert_error(market.wait_for_reply::<()>(payments[1]), Status::Forbidden, "blocked");
+    market.start_call(ledger.mint, "redeem", &(wallet, 4));
+    let statement: Statement = market.query(ledger.treasury, "get_statement");
+    assert_eq!(statement.entries.first().and_then(|entry| entry.balance), Some(984));
+    Ok(())
 }
 
 #[test]
