@@ -5,7 +5,7 @@ use kenvat_harness::PendingCall;
 use kenvat_interface::{
     AccountUsage, Data, Handle, NoArguments, OfferInfo, OfferState, Operation, PolicyRequest, Result, Statement, Status,
 };
-use kenvat_modules::LEDGER;
+use kenvat_modules::{CURRENCY_ISSUER, LEDGER, SWAP_AGENT};
 use proptest::prelude::RngExt;
 use proptest::test_runner::{RngAlgorithm, TestRng};
 
@@ -651,4 +651,24 @@ fn known_issue_payment_of_the_policy_overtakes_its_own_debit() {
     market.start_call(mint, "issue", &(purse, 5));
     answer_request(&mut market, policy, 1, None);
     assert!(market.wait_for_reply::<()>(debit).is_err(), "the payment has overtaken the debit");
+}
+
+#[test]
+#[should_panic(expected = "the blocked account has got a purse")]
+fn known_issue_payout_creates_a_purse_that_the_policy_would_refuse() {
+    let mut market = Market::default();
+    let (policy, bob) = (market.spawn_example(CURRENCY_ISSUER).root, market.create_account("bob"));
+    let (cash, ledger) = (market.open_ledger(UNITS), market.open_ledger_with_policy(UNITS, Some(policy)));
+    let (shop, account) = (market.query(ledger.treasury, "get_deposit_facet"), market.get_vat_id(bob).0);
+    market.call::<()>(policy, "set_blocked", &(account, true)).unwrap();
+    let [wallet, shop, public_facet] =
+        [cash.treasury, shop, ledger.public_facet].map(|handle| market.share_reference(handle, bob).unwrap());
+    assert_error(market.call::<Handle>(public_facet, "create_purse", &NoArguments), Status::Forbidden, "blocked");
+    let agent = market.spawn_example(SWAP_AGENT).root;
+    let (terms, other_agent) = (create_terms(5, 5).with_data(&1), market.share_reference(agent, bob).unwrap());
+    let destination = market.attenuate(shop, Some(&["get_id"]), None).unwrap();
+    market.make_offer(ledger.treasury, agent, cash.treasury, terms.clone());
+    let offer = market.make_offer(wallet, other_agent, destination, terms);
+    let purse = market.wait_for_receipt(offer).ok().and_then(|receipt| receipt.purse);
+    assert!(purse.is_none(), "the blocked account has got a purse");
 }
