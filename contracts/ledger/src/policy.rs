@@ -9,14 +9,14 @@ use kenvat::rights::limits::MAX_REASON_BYTES;
 use kenvat::rights::{self, PolicyRef, PolicyRequest};
 use kenvat::{Error, Result, Role, Status, ensure, format_error, get_sender_vat, get_time_us};
 
-use crate::LedgerState;
 use crate::budget::Caller;
 use crate::facets::trim_restriction;
 use crate::failures::FinalFailure;
 use crate::offers::OfferEntry;
 use crate::operations::Operation;
 use crate::policy_replacement::check_deletion;
-use crate::queue::{ANY_SENDER, CallKind, Scope, Stage};
+use crate::queue::{ANY_SENDER, CallKind, POLICY_REPLACEMENTS, Scope, Stage};
+use crate::{LedgerState, TREASURY};
 
 /// Sets a timer on which a pending operation depends. The kernel does not refuse a ledger's timer.
 pub fn set_required_timer(timer_id: u64, deadline_us: u64) {
@@ -98,6 +98,14 @@ impl LedgerState {
                 CallKind::from_remote_source(request.source_object),
                 (Some(request.destination), Some(request.get_source_record())),
             ),
+            Operation::ReplacePolicy(..) => {
+                return Scope {
+                    stage,
+                    sender: POLICY_REPLACEMENTS,
+                    purses: (Some(TREASURY), None),
+                    ..Scope::default()
+                };
+            }
             _ => (CallKind::Ordinary, (balance, None)),
         };
         Scope { stage, kind, balance, purses, ..Scope::default() }

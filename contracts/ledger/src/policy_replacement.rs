@@ -12,7 +12,6 @@ use crate::budget::{Caller, Pool};
 use crate::facets::trim_restriction;
 use crate::operations::Operation;
 use crate::policy::{check_policy, set_required_timer};
-use crate::queue::Scope;
 use crate::settings::Setting;
 
 #[derive(Encode, Decode)]
@@ -51,7 +50,8 @@ impl LedgerState {
         let deadline_us = get_time_us().saturating_add(self.get_policy_timeout_us());
         set_required_timer(operation_id, deadline_us);
         let operation = Operation::ReplacePolicy(PolicyReplacement { old_policy_vat, new_policy }, reply.take());
-        self.push_pending(Caller::from_sender(), operation, Scope::default(), Some(deadline_us));
+        let scope = self.create_scope(&operation);
+        self.push_pending(Caller::from_sender(), operation, scope, Some(deadline_us));
         Ok(())
     }
 

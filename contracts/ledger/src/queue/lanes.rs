@@ -11,6 +11,8 @@ use crate::facets::{Epoch, Facet, get_epoch, get_purse_tag};
 pub const ANY_SENDER: u64 = 0;
 /// In place of a sender: the calls that are not yet in the shared lane of their balance.
 pub const DETACHED: u64 = 1;
+/// In place of a sender: the calls of `replace_policy`. They name the treasury so that they end with the mint, but delay no other call.
+pub const POLICY_REPLACEMENTS: u64 = 7;
 /// In place of a purse: the calls that change the whole ledger, and those that wait for one.
 pub const LEDGER_CHANGES: PurseId = u64::MAX;
 /// In place of a purse: all calls of the sender.

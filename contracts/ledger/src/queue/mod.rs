@@ -20,7 +20,9 @@ use kenvat::system::{StoredCall, run_as_account};
 use kenvat::{Decode, Encode, Error, IdMap, Result, Shared, get_time_us};
 
 pub use self::calls::{DeferredCall, MAX_URGENT_DELAY_US};
-pub use self::lanes::{ALL_CALLS, ANY_SENDER, CallKind, LEDGER_CHANGES, Lane, Lock, PurseGroup, Scope, Stage};
+pub use self::lanes::{
+    ALL_CALLS, ANY_SENDER, CallKind, LEDGER_CHANGES, Lane, Lock, POLICY_REPLACEMENTS, PurseGroup, Scope, Stage,
+};
 use self::lanes::{DETACHED, Lanes, Locks, URGENT_CALLS, get_key_lane};
 use crate::budget::{Caller, Pool};
 use crate::facets::Access;

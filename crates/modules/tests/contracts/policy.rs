@@ -1,14 +1,16 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use kenvat_harness::PendingCall;
+use kenvat_harness::{PendingCall, SpawnOptions};
 use kenvat_interface::{
     AccountUsage, Data, Handle, NoArguments, OfferInfo, OfferState, Operation, PolicyRequest, Result, Statement, Status,
 };
 use kenvat_modules::{CURRENCY_ISSUER, LEDGER, SWAP_AGENT};
+use kenvat_protocol::ShardId;
 use proptest::prelude::RngExt;
 use proptest::test_runner::{RngAlgorithm, TestRng};
 
+use crate::escrow::stranded_holds::open_released_market;
 use crate::market::{Ledger, Market, TEST_AGENT, UNITS, assert_error, create_refund_receipt, create_terms};
 use crate::upgrade::upgrade_system_contract;
 
@@ -173,6 +175,42 @@ fn issuer_replaces_only_a_deleted_policy() -> Result {
     let account = market.get_vat_id(market.home).0;
     market.call::<()>(new_policy.root, "set_blocked", &(account, true))?;
     assert_error(market.call::<Handle>(ledger.treasury, "withdraw", &(1,)), Status::Forbidden, "policy refused");
+    Ok(())
+}
+
+#[test]
+fn revocation_of_the_mint_fails_its_waiting_replacements_of_the_policy() -> Result {
+    for (partition_count, is_released_code) in [(1, false), (2, false), (1, true)] {
+        let mut market = if is_released_code { open_released_market() } else { Market::default() };
+        let (home, home_shard) = (market.home, market.get_vat_id(market.home).shard());
+        let shard = market.cluster().shard_ids().find(|&shard| ![home_shard, ShardId::ROOT].contains(&shard)).unwrap();
+        let [first_policy, old_policy] = [home_shard, shard].map(|shard| {
+            let options = SpawnOptions { shard: Some(shard), ..SpawnOptions::default() };
+            market.spawn_with_options(home, CURRENCY_ISSUER, &NoArguments, options).unwrap()
+        });
+        // An ordinary ledger is on the shard of its first policy.
+        let ledger = market.open_partitioned_ledger(partition_count, Some(first_policy.root));
+        market.query::<()>(first_policy.control, "delete");
+        market.call::<()>(ledger.mint, "replace_policy", &(old_policy.root,))?;
+        let [hostile_policy, new_policy] = [(); 2].map(|()| market.spawn_example(CURRENCY_ISSUER).root);
+        market.query::<()>(old_policy.control, "delete");
+        market.cluster().stop_shard(shard);
+        let calls = [(); 100].map(|()| market.start_call(ledger.mint, "replace_policy", &(hostile_policy,)));
+        market.advance_time(Duration::from_secs(1));
+        let mint: Handle = market.call(home, "revoke_mint", &(ledger.mint,))?;
+        if is_released_code {
+            upgrade_system_contract(&mut market, mint, LEDGER)?;
+        }
+        let replacement = market.start_call(mint, "replace_policy", &(new_policy,));
+        market.advance_time(Duration::from_secs(1));
+        for call in calls {
+            assert_error(market.poll_reply::<()>(call).expect("a replacement still waits"), Status::Retired, "revoked");
+        }
+        market.cluster().start_shard(shard);
+        market.wait_for_reply::<()>(replacement)?;
+        let info: kenvat_interface::LedgerInfo = market.query(ledger.public_facet, "get_info");
+        assert_eq!(info.policy, Some(market.get_vat_id(new_policy).0));
+    }
     Ok(())
 }
 
