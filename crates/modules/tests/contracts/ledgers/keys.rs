@@ -6,7 +6,7 @@ use kenvat_harness::HarnessOptions;
 use kenvat_interface::{Amount, Data, Handle, NoArguments, OfferView, Outcome, Receipt, Result, Status};
 use kenvat_modules::CURRENCY_ISSUER;
 
-use super::NO_MEMO;
+use super::{NO_MEMO, open_purse};
 use crate::market::{ITEMS, Market, TEST_AGENT, UNITS, assert_error, create_terms};
 use crate::policy::{answer_request, open_governed_ledger};
 
@@ -200,4 +200,26 @@ fn receipts_beyond_the_overdraft_stay_paid_and_count_their_items() -> Result {
     assert_eq!((outcome, amount), (Outcome::Paid, Amount::Units(4096)));
     assert!(reason.is_some_and(|reason| reason.contains("number of items")));
     Ok(())
+}
+
+/// Pipelines a keyed transfer to a closed purse of the last partition, and a valid one with the same key.
+fn reuse_key_of_failing_transfer(partition_count: u32) {
+    let mut market = Market::default();
+    let ledger = market.open_partitioned_ledger(partition_count, None);
+    let payees = [(); 2].map(|()| open_purse(&mut market, ledger, 0, partition_count - 1));
+    market.query::<()>(payees[0], "close");
+    let calls = payees.map(|payee| market.start_call(ledger.treasury, "transfer", &(payee, 5, NO_MEMO, "rent")));
+    assert_error(market.wait_for_reply::<()>(calls[0]), Status::Retired, "closed");
+    market.wait_for_reply::<()>(calls[1]).expect("the failed transfer has taken the key");
+}
+
+#[test]
+fn transfer_to_a_closed_purse_leaves_the_key_to_the_next_call() {
+    reuse_key_of_failing_transfer(1);
+}
+
+#[test]
+#[should_panic(expected = "the failed transfer has taken the key")]
+fn known_issue_failing_transfer_to_another_partition_takes_the_key_of_the_next_call() {
+    reuse_key_of_failing_transfer(2);
 }
