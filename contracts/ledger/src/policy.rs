@@ -9,14 +9,14 @@ use kenvat::rights::limits::MAX_REASON_BYTES;
 use kenvat::rights::{self, PolicyRef, PolicyRequest};
 use kenvat::{Error, Result, Role, Status, ensure, format_error, get_sender_vat, get_time_us};
 
-use crate::LedgerState;
 use crate::budget::Caller;
 use crate::facets::trim_restriction;
 use crate::failures::FinalFailure;
 use crate::offers::OfferEntry;
 use crate::operations::Operation;
 use crate::policy_replacement::check_deletion;
-use crate::queue::{ANY_SENDER, CallKind, Scope, Stage};
+use crate::queue::{ANY_SENDER, CallKind, POLICY_REPLACEMENTS, Scope, Stage};
+use crate::{LedgerState, TREASURY};
 
 /// Sets a timer on which a pending operation depends. The kernel does not refuse a ledger's timer.
 pub fn set_required_timer(timer_id: u64, deadline_us: u64) {
@@ -98,6 +98,14 @@ impl LedgerState {
                 CallKind::from_remote_source(request.source_object),
                 (Some(request.destination), Some(request.get_source_record())),
             ),
+            Operation::ReplacePolicy(..) => {
+                return Scope {
+                    stage,
+                    sender: POLICY_REPLACEMENTS,
+                    purses: (Some(TREASURY), None),
+                    ..Scope::default()
+                };
+            }
             _ => (CallKind::Ordinary, (balance, None)),
         };
         Scope { stage, kind, balance, purses, ..Scope::default() }
@@ -145,17 +153,15 @@ impl LedgerState {
 
     /// A reply for an operation that was cancelled or timed out is ignored.
     pub fn handle_policy_reply(&mut self, operation_id: u64, verdict: Result) {
-        let Some(pending) = self.pending.operations.get_mut(operation_id) else { return };
+        let Some(pending) = self.pending.operations.get(operation_id) else { return };
         let is_replacement = matches!(pending.operation, Operation::ReplacePolicy(..));
         if let Err(error) = if is_replacement { check_deletion(verdict) } else { verdict } {
             return self.fail_pending(operation_id, convert_policy_error(error));
         }
-        if let Some(deadline_us) = pending.deadline_us.take() {
-            kenvat::cancel_timer(operation_id, deadline_us);
-        }
         if let Some(purse) = pending.operation.get_purse() {
             self.pending.wake_purse(purse);
         }
+        self.pending.end_policy_wait(operation_id);
         self.pending.wake_operation(operation_id);
         self.drain_queue();
     }

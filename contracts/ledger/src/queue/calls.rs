@@ -8,7 +8,7 @@ use super::{
     ALL_CALLS, ANY_SENDER, CallKind, Dependency, LEDGER_CHANGES, PendingOperation, PendingOperations, Scope, Stage,
     URGENT_CALLS,
 };
-use crate::budget::{Budget, Caller, Pool};
+use crate::budget::{Caller, Pool};
 use crate::facets::{Access, Facet, find_argument_object, get_record_id, is_purse_object};
 use crate::operations::Operation;
 use crate::policy::set_required_timer;
@@ -45,6 +45,10 @@ pub struct DeferredCall {
     overdue_us: u64,
     /// Whether it makes an offer that has been cancelled. It then waits for nothing.
     pub is_cancelled: bool,
+    /// The id of the newest cancel through the full purse that has reached it. Its end passes that on to the next duplicate.
+    pub(super) purse_cancel_id: Option<u64>,
+    /// The same for a cancel through its spending facet.
+    pub(super) facet_cancel_id: Option<u64>,
 }
 
 impl Requirement {
@@ -166,9 +170,19 @@ impl LedgerState {
         }
         let overdue_us = get_steady_time_us() + MAX_URGENT_DELAY_US;
         let call = StoredCall::take_from(call);
-        let operation = Operation::Call(DeferredCall { call, requirement, overdue_us, is_cancelled: false });
-        let reserve_weight = if follows_change { Budget::reserve_ledger_change } else { Budget::reserve_usage };
-        match reserve_weight(&mut self.budget, caller, Pool::DeferredCalls, operation.get_weight()) {
+        let operation = Operation::Call(DeferredCall {
+            call,
+            requirement,
+            overdue_us,
+            is_cancelled: false,
+            purse_cancel_id: None,
+            facet_cancel_id: None,
+        });
+        let reservation = match follows_change {
+            true => self.budget.reserve_ledger_change(caller, operation.get_weight(), self.pending.change_weight),
+            false => self.budget.reserve_usage(caller, Pool::DeferredCalls, operation.get_weight()),
+        };
+        match reservation {
             Ok(()) if has_deadline => {
                 set_required_timer(operation_id, estimate_deadline_us(overdue_us));
                 self.push_pending(caller, operation, scope, None);

@@ -9,6 +9,7 @@
 //! [`Operation`]s, whose requests go to the policy at once.
 
 mod calls;
+mod cancels;
 mod lanes;
 
 use alloc::collections::BTreeSet;
@@ -19,7 +20,9 @@ use kenvat::system::{StoredCall, run_as_account};
 use kenvat::{Decode, Encode, Error, IdMap, Result, Shared, get_time_us};
 
 pub use self::calls::{DeferredCall, MAX_URGENT_DELAY_US};
-pub use self::lanes::{ALL_CALLS, ANY_SENDER, CallKind, LEDGER_CHANGES, Lane, Lock, PurseGroup, Scope, Stage};
+pub use self::lanes::{
+    ALL_CALLS, ANY_SENDER, CallKind, LEDGER_CHANGES, Lane, Lock, POLICY_REPLACEMENTS, PurseGroup, Scope, Stage,
+};
 use self::lanes::{DETACHED, Lanes, Locks, URGENT_CALLS, get_key_lane};
 use crate::budget::{Caller, Pool};
 use crate::facets::Access;
@@ -78,8 +81,12 @@ pub struct PendingOperations {
     facet_repeats: Lanes,
     /// The entries of the balances' lanes that the code of 0.2.0 has queued without their sender, except for pulls.
     imported_calls: Lanes,
-    /// The entries of the offers' lanes that make the offer.
+    /// The entries of the offers' lanes that make the offer. One through a spending facet is also in that facet's lane.
     offers: Lanes,
+    /// The debits that await their approval, in the shared lane of their balance even if they are detached.
+    unapproved_debits: Lanes,
+    /// The weight of all operations that are a [`CallKind::LedgerChange`].
+    change_weight: u32,
     pub locks: Locks,
     /// The operations that may have stopped waiting.
     ///
@@ -93,8 +100,12 @@ impl PendingOperations {
     pub fn insert_operation(&mut self, operation_id: u64, pending: PendingOperation) {
         let scope = pending.scope.unwrap_or_default();
         self.join_lanes(operation_id, &scope);
-        if let Some(lane) = scope.get_offer_lane().filter(|_| scope.balance.is_some()) {
-            self.offers.insert_call(lane, operation_id);
+        self.insert_waiting_offer(operation_id, &pending);
+        if let (Some(purse), Some(_)) = (scope.balance, pending.deadline_us) {
+            self.unapproved_debits.insert_call((Stage::Policy, purse, ANY_SENDER), operation_id);
+        }
+        if scope.kind == CallKind::LedgerChange {
+            self.change_weight += pending.operation.get_weight();
         }
         if let Some(lane) = scope.get_balance_lane().filter(|_| scope.sender == ANY_SENDER && !scope.kind.is_pull()) {
             self.imported_calls.insert_call(lane, operation_id);
@@ -138,6 +149,21 @@ impl PendingOperations {
         [ANY_SENDER, DETACHED]
             .into_iter()
             .any(|sender| self.lanes.find_oldest((Stage::Policy, purse, sender)).is_some())
+    }
+
+    /// Returns whether the policy has yet to decide on a debit of `purse`.
+    pub fn awaits_verdict(&self, purse: PurseId) -> bool {
+        self.unapproved_debits.find_oldest((Stage::Policy, purse, ANY_SENDER)).is_some()
+    }
+
+    /// Ends the wait of an operation for the policy, if it has one.
+    pub fn end_policy_wait(&mut self, operation_id: u64) {
+        let Some(pending) = self.operations.get_mut(operation_id) else { return };
+        let Some(deadline_us) = pending.deadline_us.take() else { return };
+        kenvat::cancel_timer(operation_id, deadline_us);
+        if let Some(purse) = pending.scope.and_then(|scope| scope.balance) {
+            self.unapproved_debits.remove_call((Stage::Policy, purse, ANY_SENDER), operation_id);
+        }
     }
 
     /// Returns whether a call that is not decoded yet has the idempotency key of `record_id`.
@@ -222,20 +248,9 @@ impl PendingOperations {
         can_leave
     }
 
-    /// Returns the oldest waiting `make_offer` of `purse` with `offer_key` between `previous_id` and the current call, and its id.
-    pub fn find_waiting_offer(
-        &mut self,
-        purse: PurseId,
-        offer_key: u64,
-        previous_id: u64,
-    ) -> Option<(u64, &mut DeferredCall)> {
-        let current_id = self.served_call.map_or(u64::MAX, |call| call.operation_id);
-        let operation_id =
-            self.offers.find_successor((Stage::Offers, purse, offer_key), previous_id).filter(|&id| id < current_id)?;
-        match &mut self.operations.get_mut(operation_id)?.operation {
-            Operation::Call(call) => Some((operation_id, call)),
-            _ => None,
-        }
+    /// Returns the id of the call that is being served, or the one that it would get if it had to wait.
+    pub fn get_current_id(&self) -> u64 {
+        self.served_call.map_or(self.last_id + 1, |call| call.operation_id)
     }
 }
 
@@ -376,20 +391,21 @@ impl LedgerState {
 
     /// Takes an operation out of the queue, and wakes those behind it.
     fn remove_pending(&mut self, operation_id: u64) -> Option<PendingOperation> {
+        self.pending.end_policy_wait(operation_id);
         let pending = self.pending.operations.remove(operation_id)?;
         let (pool, scope) = (self.get_pending_pool(&pending.operation), pending.scope.unwrap_or_default());
         self.budget.release_usage(pending.account, pool, pending.operation.get_weight());
-        if let Some(deadline_us) = pending.deadline_us {
-            kenvat::cancel_timer(operation_id, deadline_us);
-        }
         for lane in scope.iterate_lanes() {
             self.pending.lanes.remove_call(lane, operation_id);
             self.pending.pulls.remove_call(lane, operation_id);
             self.pending.detached_debits.remove_call(lane, operation_id);
             self.pending.issues.remove_call(lane, operation_id);
-            self.pending.offers.remove_call(lane, operation_id);
             self.pending.imported_calls.remove_call(lane, operation_id);
             self.pending.wake_lane(lane);
+        }
+        self.pending.remove_waiting_offer(operation_id, &pending);
+        if scope.kind == CallKind::LedgerChange {
+            self.pending.change_weight -= pending.operation.get_weight();
         }
         if scope.key_id.is_some() {
             self.pending.remove_facet_repeat((scope.stage, URGENT_CALLS, scope.sender), operation_id);

@@ -1,14 +1,16 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use kenvat_harness::PendingCall;
+use kenvat_harness::{PendingCall, SpawnOptions};
 use kenvat_interface::{
-    AccountUsage, Data, Handle, NoArguments, OfferInfo, OfferState, Operation, PolicyRequest, Result, Status,
+    AccountUsage, Data, Handle, NoArguments, OfferInfo, OfferState, Operation, PolicyRequest, Result, Statement, Status,
 };
-use kenvat_modules::LEDGER;
+use kenvat_modules::{CURRENCY_ISSUER, LEDGER, SWAP_AGENT};
+use kenvat_protocol::ShardId;
 use proptest::prelude::RngExt;
 use proptest::test_runner::{RngAlgorithm, TestRng};
 
+use crate::escrow::stranded_holds::open_released_market;
 use crate::market::{Ledger, Market, TEST_AGENT, UNITS, assert_error, create_refund_receipt, create_terms};
 use crate::upgrade::upgrade_system_contract;
 
@@ -176,6 +178,42 @@ fn issuer_replaces_only_a_deleted_policy() -> Result {
     Ok(())
 }
 
+#[test]
+fn revocation_of_the_mint_fails_its_waiting_replacements_of_the_policy() -> Result {
+    for (partition_count, is_released_code) in [(1, false), (2, false), (1, true)] {
+        let mut market = if is_released_code { open_released_market() } else { Market::default() };
+        let (home, home_shard) = (market.home, market.get_vat_id(market.home).shard());
+        let shard = market.cluster().shard_ids().find(|&shard| ![home_shard, ShardId::ROOT].contains(&shard)).unwrap();
+        let [first_policy, old_policy] = [home_shard, shard].map(|shard| {
+            let options = SpawnOptions { shard: Some(shard), ..SpawnOptions::default() };
+            market.spawn_with_options(home, CURRENCY_ISSUER, &NoArguments, options).unwrap()
+        });
+        // An ordinary ledger is on the shard of its first policy.
+        let ledger = market.open_partitioned_ledger(partition_count, Some(first_policy.root));
+        market.query::<()>(first_policy.control, "delete");
+        market.call::<()>(ledger.mint, "replace_policy", &(old_policy.root,))?;
+        let [hostile_policy, new_policy] = [(); 2].map(|()| market.spawn_example(CURRENCY_ISSUER).root);
+        market.query::<()>(old_policy.control, "delete");
+        market.cluster().stop_shard(shard);
+        let calls = [(); 100].map(|()| market.start_call(ledger.mint, "replace_policy", &(hostile_policy,)));
+        market.advance_time(Duration::from_secs(1));
+        let mint: Handle = market.call(home, "revoke_mint", &(ledger.mint,))?;
+        if is_released_code {
+            upgrade_system_contract(&mut market, mint, LEDGER)?;
+        }
+        let replacement = market.start_call(mint, "replace_policy", &(new_policy,));
+        market.advance_time(Duration::from_secs(1));
+        for call in calls {
+            assert_error(market.poll_reply::<()>(call).expect("a replacement still waits"), Status::Retired, "revoked");
+        }
+        market.cluster().start_shard(shard);
+        market.wait_for_reply::<()>(replacement)?;
+        let info: kenvat_interface::LedgerInfo = market.query(ledger.public_facet, "get_info");
+        assert_eq!(info.policy, Some(market.get_vat_id(new_policy).0));
+    }
+    Ok(())
+}
+
 /// Returns a ledger with two partitions, its policy, and a purse for each pair of an amount and a partition.
 fn open_governed_purses<const COUNT: usize>(
     market: &mut Market,
@@ -295,6 +333,52 @@ fn policy_can_freeze_before_the_verdict_that_its_remote_redemption_awaits() -> R
     [true, false].into_iter().try_for_each(|is_frozen| market.call::<()>(mint, "set_frozen", &(is_frozen,)))?;
     answer_request(&mut market, policy, 1, None);
     [payment, redemption].into_iter().try_for_each(|call| market.wait_for_reply(call))
+}
+
+#[test]
+fn remote_redemption_that_awaits_a_verdict_delays_only_debits_and_reads() -> Result {
+    for (has_journal, is_upgraded) in [(false, false), (true, false), (true, true)] {
+        let mut market = Market::default();
+        let (ledger, policy, [wallet, payee]) = open_governed_purses(&mut market, [(10, 1), (0, 1)]);
+        if has_journal {
+            market.call::<()>(ledger.mint, "enable_journal", &(1000,))?;
+        }
+        let offer = market.make_offer(ledger.treasury, TEST_AGENT, ledger.treasury, create_terms(5, 1));
+        answer_request(&mut market, policy, 2, None);
+        start_transfer_in_new_session(&mut market, wallet, payee, 3);
+        market.run_until_idle();
+        if is_upgraded {
+            upgrade_system_contract(&mut market, ledger.mint, LEDGER)?;
+        }
+        let redemptions = [(); 2].map(|()| market.start_call(ledger.mint, "redeem", &(wallet, 1)));
+        let holds = market.start_call(ledger.treasury, "list_holds", &NoArguments);
+        market.start_urgent_call(ledger.treasury, "cancel_offer", &(offer.key,));
+        let balance = market.start_call(ledger.treasury, "get_balance", &NoArguments);
+        market.advance_time(Duration::from_secs(1));
+        assert_eq!(market.poll_reply(offer.call), Some(Ok(create_refund_receipt(5, "cancelled"))));
+        market.poll_reply::<Data>(holds).expect("`list_holds` waits for the policy")?;
+        answer_request(&mut market, policy, 3, None);
+        redemptions.into_iter().try_for_each(|call| market.wait_for_reply::<()>(call))?;
+        assert_eq!(market.wait_for_reply(balance), Ok(992));
+        market.assert_no_turn_failed();
+    }
+    Ok(())
+}
+
+#[test]
+fn statement_follows_a_remote_redemption_that_awaits_no_verdict() -> Result {
+    let mut market = Market::default();
+    let (ledger, policy, [wallet, other_wallet]) = open_governed_purses(&mut market, [(10, 1), (10, 1)]);
+    market.call::<()>(ledger.mint, "enable_journal", &(1000,))?;
+    let payments = [wallet, wallet, other_wallet].map(|purse| market.start_call(purse, "transfer", &(purse, 1)));
+    answer_request(&mut market, policy, 2, None);
+    answer_request(&mut market, policy, 3, Some("blocked"));
+    market.wait_for_reply::<()>(payments[0])?;
+    assert_error(market.wait_for_reply::<()>(payments[1]), Status::Forbidden, "blocked");
+    market.start_call(ledger.mint, "redeem", &(wallet, 4));
+    let statement: Statement = market.query(ledger.treasury, "get_statement");
+    assert_eq!(statement.entries.first().and_then(|entry| entry.balance), Some(984));
+    Ok(())
 }
 
 #[test]
@@ -442,6 +526,26 @@ fn slow_verdict_keeps_the_order_of_two_callers_debits() -> Result {
     Ok(())
 }
 
+/// The ledger has the same inputs in both runs until the verdict, so it has no correct answer to the other vat's read before it.
+#[test]
+fn read_behind_another_callers_pipeline_depends_on_the_verdict() -> Result {
+    for (veto_reason, expected_balance) in [(None, 3), (Some("blocked"), 10)] {
+        let mut market = Market::default();
+        let (_, policy, [payer, purse, payee]) = open_ordinary_purses(&mut market);
+        let reader = market.spawn_fixture().root;
+        let forwarder = create_forwarder(&mut market, reader, purse);
+        market.start_call(payer, "transfer", &(purse, 5));
+        market.start_call(purse, "transfer", &(payee, 12));
+        // The policy has seen the debit, so the read is known to be the later call.
+        answer_request(&mut market, policy, 4, None);
+        let read = market.start_call(forwarder, "get_balance", &NoArguments);
+        market.advance_time(Duration::from_secs(25));
+        answer_request(&mut market, policy, 3, veto_reason);
+        assert_eq!(market.wait_for_reply(read), Ok(expected_balance));
+    }
+    Ok(())
+}
+
 #[test]
 fn read_that_has_waited_for_its_callers_payment_leaves_no_timer() {
     let mut market = Market::default();
@@ -585,4 +689,24 @@ fn known_issue_payment_of_the_policy_overtakes_its_own_debit() {
     market.start_call(mint, "issue", &(purse, 5));
     answer_request(&mut market, policy, 1, None);
     assert!(market.wait_for_reply::<()>(debit).is_err(), "the payment has overtaken the debit");
+}
+
+#[test]
+#[should_panic(expected = "the blocked account has got a purse")]
+fn known_issue_payout_creates_a_purse_that_the_policy_would_refuse() {
+    let mut market = Market::default();
+    let (policy, bob) = (market.spawn_example(CURRENCY_ISSUER).root, market.create_account("bob"));
+    let (cash, ledger) = (market.open_ledger(UNITS), market.open_ledger_with_policy(UNITS, Some(policy)));
+    let (shop, account) = (market.query(ledger.treasury, "get_deposit_facet"), market.get_vat_id(bob).0);
+    market.call::<()>(policy, "set_blocked", &(account, true)).unwrap();
+    let [wallet, shop, public_facet] =
+        [cash.treasury, shop, ledger.public_facet].map(|handle| market.share_reference(handle, bob).unwrap());
+    assert_error(market.call::<Handle>(public_facet, "create_purse", &NoArguments), Status::Forbidden, "blocked");
+    let agent = market.spawn_example(SWAP_AGENT).root;
+    let (terms, other_agent) = (create_terms(5, 5).with_data(&1), market.share_reference(agent, bob).unwrap());
+    let destination = market.attenuate(shop, Some(&["get_id"]), None).unwrap();
+    market.make_offer(ledger.treasury, agent, cash.treasury, terms.clone());
+    let offer = market.make_offer(wallet, other_agent, destination, terms);
+    let purse = market.wait_for_receipt(offer).ok().and_then(|receipt| receipt.purse);
+    assert!(purse.is_none(), "the blocked account has got a purse");
 }

@@ -7,6 +7,7 @@ use kenvat_interface::{
     Allocation, Audit, Data, Fee, Handle, IdempotencyKey, LedgerInfo, NoArguments, Receipt, Result, Statement, Status,
 };
 use kenvat_modules::{CURRENCY_ISSUER, LEDGER};
+use kenvat_protocol::ShardId;
 use proptest::prelude::RngExt;
 use proptest::test_runner::{RngAlgorithm, TestRng};
 
@@ -505,6 +506,52 @@ fn waiting_calls_of_other_accounts_do_not_get_a_freeze_refused() -> Result {
     freeze_at_the_limit(2)
 }
 
+/// Returns `purse` as a new account holds it, whose home is not on `stoppable_shard`.
+fn share_with_new_account(
+    market: &mut Market,
+    purse: Handle,
+    index: usize,
+    stoppable_shard: ShardId,
+) -> Result<Handle> {
+    let homes = (0..).map(|attempt| {
+        let home = market.create_account(&format!("other-{index}-{attempt}"));
+        (home, market.get_vat_id(home).shard())
+    });
+    let (home, _) = homes.take(16).find(|&(_, shard)| shard != stoppable_shard).expect("no shard is available");
+    market.share_reference(purse, home)
+}
+
+/// Makes ever smaller calls, one every `interval_ms`, until even the smallest cannot wait.
+fn fill_waiting_calls(market: &mut Market, target: Handle, method: &str, interval_ms: u64) {
+    // The arguments of a waiting call are not checked yet, and add to its weight.
+    for padding_bytes in [100_000, 10_000, 1000, 100, 0] {
+        let result = (0..200).find_map(|_| {
+            let call = market.start_call(target, method, &("x".repeat(padding_bytes),));
+            market.advance_time(Duration::from_millis(interval_ms));
+            market.poll_reply::<u64>(call)
+        });
+        assert_error(result.expect("the limit is not reached"), Status::QuotaExceeded, "waiting calls");
+    }
+}
+
+#[test]
+fn waiting_freezes_do_not_get_the_calls_of_other_accounts_refused() -> Result {
+    let mut market = Market::default();
+    let ledger = market.open_partitioned_ledger(4, None);
+    let (partition, shard) = find_stoppable_partition(&mut market);
+    let [purse, payee] = [0, partition].map(|partition| open_purse(&mut market, ledger, 10, partition));
+    let other_purse = share_with_new_account(&mut market, purse, 0, shard)?;
+    market.cluster().stop_shard(shard);
+    market.start_call(purse, "transfer", &(payee, 1));
+    market.start_call(purse, "get_balance", &NoArguments);
+    fill_waiting_calls(&mut market, ledger.mint, "set_frozen", 5);
+    let read = market.start_call(other_purse, "get_balance", &NoArguments);
+    market.advance_time(Duration::from_millis(100));
+    market.cluster().start_shard(shard);
+    assert_eq!(market.wait_for_reply(read), Ok(9));
+    Ok(())
+}
+
 fn freeze_at_the_limit(other_account_count: usize) -> Result {
     let mut market = Market::default();
     let ledger = market.open_partitioned_ledger(4, None);
@@ -512,28 +559,13 @@ fn freeze_at_the_limit(other_account_count: usize) -> Result {
     let [purse, payee] = [0, partition].map(|partition| open_purse(&mut market, ledger, 10, partition));
     let mut handles = vec![purse];
     for index in 0..other_account_count {
-        let homes = (0..).map(|attempt| {
-            let home = market.create_account(&format!("other-{index}-{attempt}"));
-            (home, market.get_vat_id(home).shard())
-        });
-        let (home, _) = homes.take(16).find(|&(_, home_shard)| home_shard != shard).expect("no shard is available");
-        handles.push(market.share_reference(purse, home)?);
+        handles.push(share_with_new_account(&mut market, purse, index, shard)?);
     }
     market.cluster().stop_shard(shard);
     market.start_call(purse, "transfer", &(payee, 1));
     market.start_call(purse, "get_balance", &NoArguments);
     let unfreeze = market.start_call(ledger.mint, "set_frozen", &(false,));
-    // The arguments of a waiting call are not checked yet, and add to its weight.
-    for (purse, padding_bytes) in
-        handles.into_iter().flat_map(|purse| [100_000, 10_000, 1000, 100, 0].map(|size| (purse, size)))
-    {
-        let result = (0..200).find_map(|_| {
-            let read = market.start_call(purse, "get_balance", &("x".repeat(padding_bytes),));
-            market.advance_time(Duration::from_millis(10));
-            market.poll_reply::<u64>(read)
-        });
-        assert_error(result.expect("the limit is not reached"), Status::QuotaExceeded, "waiting calls");
-    }
+    handles.into_iter().for_each(|purse| fill_waiting_calls(&mut market, purse, "get_balance", 10));
     let freeze = market.start_call(ledger.mint, "set_frozen", &(true,));
     market.advance_time(Duration::from_secs(4));
     market.cluster().start_shard(shard);
@@ -667,9 +699,53 @@ fn cancel_ends_the_waiting_duplicates_of_its_offer() -> Result {
 }
 
 #[test]
-#[should_panic(expected = "a duplicate has opened after the cancel")]
-fn known_issue_cancel_ends_only_256_waiting_duplicates_of_its_offer() {
-    cancel_waiting_duplicates(257).unwrap();
+fn cancel_ends_any_number_of_waiting_duplicates_of_its_offer() -> Result {
+    [257, 2000].into_iter().try_for_each(cancel_waiting_duplicates)
+}
+
+/// Each cancel ends the earlier duplicates that its facet may cancel, also if the ledger is upgraded before all have ended.
+#[test]
+fn overlapping_cancels_end_only_their_own_waiting_duplicates() -> Result {
+    for (upgrade_delay_ms, has_full_cancel) in [0, 2, 5, 1000].into_iter().flat_map(|ms| [(ms, false), (ms, true)]) {
+        let mut market = Market::default();
+        let (ledger, administration) = (market.open_partitioned_ledger(4, None), market.administration());
+        let (partition, shard) = find_stoppable_partition(&mut market);
+        let [purse, payee] = [3, partition].map(|partition| open_purse(&mut market, ledger, 10, partition));
+        let facet = market.call(purse, "create_spending_facet", &(10,))?;
+        let vat = crate::partitions::list_partitions(&mut market)[3].0;
+        let start_offer = |market: &mut Market, target| {
+            market.start_call(target, "make_offer", &(7, TEST_AGENT, purse, create_terms(1, 1)))
+        };
+        market.cluster().stop_shard(shard);
+        market.start_call(purse, "transfer", &(payee, 1));
+        market.start_call(purse, "get_balance", &NoArguments);
+        let (mut cancelled_offers, mut remaining_offers) = (Vec::new(), Vec::new());
+        for is_before_full_cancel in [has_full_cancel, false] {
+            for _ in 0..300 {
+                cancelled_offers.push(start_offer(&mut market, facet));
+                let offers = if is_before_full_cancel { &mut cancelled_offers } else { &mut remaining_offers };
+                offers.push(start_offer(&mut market, purse));
+            }
+            if is_before_full_cancel {
+                market.start_call(purse, "cancel_offer", &(7,));
+            }
+        }
+        let cancel = market.start_call(facet, "cancel_offer", &(7,));
+        remaining_offers.push(start_offer(&mut market, facet));
+        market.wait_for_reply::<()>(cancel)?;
+        market.advance_time(Duration::from_millis(upgrade_delay_ms));
+        let code = std::collections::BTreeMap::from([("code", kenvat_interface::ByteString(LEDGER.into()))]);
+        market.call::<()>(administration, "upgrade_system_contract", &(vat, code))?;
+        market.advance_time(Duration::from_secs(5));
+        for offer in cancelled_offers {
+            assert_eq!(market.poll_reply(offer), Some(Ok(create_refund_receipt(1, "cancelled"))));
+        }
+        remaining_offers.into_iter().for_each(|offer| assert_eq!(market.poll_reply::<Receipt>(offer), None));
+        market.cluster().start_shard(shard);
+        market.assert_balance(purse, 8);
+        market.assert_no_turn_failed();
+    }
+    Ok(())
 }
 
 fn cancel_waiting_duplicates(duplicate_count: usize) -> Result {
