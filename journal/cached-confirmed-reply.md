@@ -9,9 +9,6 @@ still listed it, and answered a repeat of its call with the reply instead of 409
 index, it asks the shard with `QueryReplies`, and discards the confirmed ones. The shard needs no new state for that. A log of recent
 confirmations would have saved the query, but needed a second mechanism for its overflow and for failovers.
 
-A `pipelined` batch within 100 ms of the node's last answer does not wait for a new position, as with `confirm`. It
-[verifies its page](resume-redelivers-confirmed-replies.md) by the last one.
-
 **Test.** `node_returns_no_reply_that_was_confirmed_through_another`,
 `node_skips_more_than_a_page_of_replies_that_were_confirmed_through_another` and `single_confirmed_replies_are_skipped_and_counted_once`.
 

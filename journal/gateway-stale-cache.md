@@ -7,8 +7,8 @@ the session was closed there.
 
 **Cause:** Cached events ended the wait before the shard was asked.
 
-**Fix:** Such a request first synchronizes with the shard. The exception is a pipelined batch within 100 ms of the
-node's previous answer.
+**Fix:** Such a request first synchronizes with the shard. An exception for pipelined batches
+[was wrong too](immediate-resume-repeats-events.md).
 
 **Test:** `cached_events_are_not_served_after_a_confirmation_or_a_close_elsewhere`.
 

@@ -8,9 +8,9 @@
 **Fix.** Every batch verifies its page. If it has to query the shard and the node answers no other batch meanwhile, it returns the page
 although a newer batch has arrived. Otherwise a steady stream of batches would get no events.
 
-**Test.** `later_page_of_a_pipelined_client_has_no_reply_that_was_confirmed_through_another_node`.
+Within those 100 ms, a node still verified only through the `last_possible_gap` that it already knew. Now
+[every batch asks the shard](immediate-resume-repeats-events.md) for its position.
+
+**Test.** `later_page_of_a_pipelined_client_has_no_reply_that_was_confirmed_through_another_node`, and the same with `immediate_page`.
 
 **Cost.** An exchange with the shard for each page with replies through `last_possible_gap`. Overlapping batches can both return it.
-
-**What remains.** Within those 100 ms, the node verifies only through the `last_possible_gap` that it already knows. Asking the shard for every batch would close that,
-and has not been tried. `known_issue_immediate_page_of_a_pipelined_client_has_no_reply_that_was_confirmed_through_another_node` is expected to fail.

@@ -5,7 +5,6 @@
 use std::collections::HashMap;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use kenvat_client::sans_io::{RoutingOptions, SessionOptions};
@@ -52,8 +51,6 @@ struct Attachment {
     batch_arrived: Notify,
     /// When this node last answered a batch, with that batch's last sequence number and last event.
     last_answer: Mutex<Option<(Instant, [u64; 2])>>,
-    /// Whether a superseded batch has omitted cached events since `last_answer`.
-    has_omitted_events: AtomicBool,
     /// When the session was loaded, if its saved events filled the inbox at once.
     full_load_time: Mutex<Option<Instant>>,
     eviction: CancellationToken,
@@ -83,28 +80,14 @@ impl SessionLease {
     pub fn record_answer(&self, last_sequence: u64) {
         let position = [last_sequence, self.session.position().last_event];
         *self.attachment.last_answer.lock() = Some((Instant::now(), position));
-        self.attachment.has_omitted_events.store(false, Ordering::Relaxed);
     }
 
-    pub fn record_omitted_events(&self) {
-        self.attachment.has_omitted_events.store(true, Ordering::Relaxed);
-    }
-
-    pub fn has_omitted_events(&self) -> bool {
-        self.attachment.has_omitted_events.load(Ordering::Relaxed)
-    }
-
-    /// Returns whether a poll continues at once, exactly where this node's last answer ended. Then no other node has admitted a
+    /// Returns whether a batch continues at once, exactly where this node's last answer ended. Then no other node has admitted a
     /// command or delivered an event since, so the events very probably still come here. If not, a probe fetches them.
     pub fn continues_answer(&self, last_sequence: u64, after_index: u64) -> bool {
         let last_answer = *self.attachment.last_answer.lock();
         last_answer
             .is_some_and(|(time, position)| position == [last_sequence, after_index] && time.elapsed() < PROBE_DELAY)
-    }
-
-    /// Returns whether this node has answered a batch so recently that the client is probably still using it.
-    pub fn has_recent_answer(&self) -> bool {
-        self.attachment.last_answer.lock().is_some_and(|(time, _)| time.elapsed() < PROBE_DELAY)
     }
 
     pub fn get_last_answer_time(&self) -> Option<Instant> {

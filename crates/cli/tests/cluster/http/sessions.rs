@@ -329,16 +329,13 @@ async fn node_skips_more_than_a_page_of_replies_that_were_confirmed_through_anot
 
 #[tokio::test(flavor = "multi_thread")]
 async fn later_page_of_a_pipelined_client_has_no_reply_that_was_confirmed_through_another_node() -> Result<()> {
-    // As in a resume, the first page follows the 100 ms for which a node trusts its last position.
     assert_pages_omit_confirmed_replies(&Api::start().await?, Duration::from_millis(100))
 }
 
-/// A slow machine can miss those 100 ms, so it has many attempts.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the page has a confirmed reply")]
-async fn known_issue_immediate_page_of_a_pipelined_client_has_no_reply_that_was_confirmed_through_another_node() {
-    let api = Api::start().await.unwrap();
-    (0..100).for_each(|_| assert_pages_omit_confirmed_replies(&api, Duration::ZERO).unwrap());
+async fn immediate_page_of_a_pipelined_client_has_no_reply_that_was_confirmed_through_another_node() -> Result<()> {
+    let api = Api::start().await?;
+    (0..10).try_for_each(|_| assert_pages_omit_confirmed_replies(&api, Duration::ZERO))
 }
 
 /// Requests pages from one node, starting `delay` after a confirmation through another.

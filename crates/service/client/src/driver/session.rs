@@ -307,13 +307,13 @@ impl Session {
     }
 
     /// Removes the replies that other clients had confirmed before the last [`Self::synchronize`], until none is among the
-    /// first `max_count` events or `max_bytes` after `after_index`. Returns whether it had to query the shard.
+    /// first `max_count` events or `max_bytes` after `after_index`.
     pub async fn remove_confirmed_replies(
         &self,
         after_index: u64,
         max_count: usize,
         max_bytes: usize,
-    ) -> Result<bool, ClientError> {
+    ) -> Result<(), ClientError> {
         let mut verified_index = after_index;
         loop {
             let indexes = self.read_state(|state| {
@@ -321,7 +321,7 @@ impl Session {
                 Vec::from_iter(indexes.filter(|&index| index > verified_index).take(MAX_CONFIRMED_REPLY_COUNT))
             });
             if indexes.is_empty() {
-                return Ok(verified_index > after_index);
+                return Ok(());
             }
             verified_index = Box::pin(self.query_replies(indexes)).await?.last_index;
         }
@@ -397,6 +397,18 @@ impl Session {
         if self.read_state(|state| state.position().is_some()) {
             self.request_position();
         }
+        self.wait_for_probe().await
+    }
+
+    /// As [`Self::synchronize`], and cheaper while the session's events come to this client. If they went to another, it
+    /// takes a second round trip.
+    pub async fn refresh_position(&self) -> Result<(), ClientError> {
+        self.update_table(|table, now| table.probe_session(self.id(), now));
+        self.wait_for_probe().await
+    }
+
+    /// Waits for the answer to the newest request for the position, and for the events that it reports.
+    async fn wait_for_probe(&self) -> Result<(), ClientError> {
         let probe_id = self.read_state(SessionState::sent_probe_id);
         self.wait_for_shard(|state| {
             state.answered_probe_id() >= probe_id && state.is_synchronized() && state.end_reason().is_none()

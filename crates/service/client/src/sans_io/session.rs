@@ -523,14 +523,22 @@ impl<T> SessionState<T> {
 
     pub(super) fn send_resume(&mut self, context: &mut SessionContext<T>) {
         self.send_consumed_replies(context);
+        // Events that are still crossing a slow link must not be sent again.
+        self.send_probe(!context.slow_shards.contains(&self.credential.session.shard()), context);
+        if let Some(probe) = &mut self.probe {
+            probe.last_sequence = self.last_sequence;
+        }
+    }
+
+    /// Requests the position. Without `needs_events`, it requests events only if some are known to be missing. The answer
+    /// reveals those that were lost.
+    pub(super) fn send_probe(&mut self, needs_events: bool, context: &mut SessionContext<T>) {
         let probe_id = context.allocate_request_id();
         self.sent_probe_id = probe_id;
-        // Events that are still crossing a slow link must not be sent again. The answer reveals those that were lost.
-        let needs_events = !context.slow_shards.contains(&self.credential.session.shard())
-            || (self.probe.is_none() && !self.is_synchronized());
+        let needs_events = needs_events || (self.probe.is_none() && !self.is_synchronized());
         // Keeping the oldest probe lets an answer count however slow the round trip is.
-        let new_probe = Probe { id: probe_id, last_sequence: 0, known_position: self.position.unwrap_or_default() };
-        self.probe.get_or_insert(new_probe).last_sequence = self.last_sequence;
+        let known_position = self.position.unwrap_or_default();
+        self.probe.get_or_insert(Probe { id: probe_id, last_sequence: self.last_sequence, known_position });
         let request = SessionRequest::Resume {
             credential: self.credential,
             probe_id,

@@ -180,6 +180,12 @@ impl<T> SessionTable<T> {
         self.expect_response(session.shard(), now);
     }
 
+    /// As [`Self::resume_session`], but does not make the shard repeat the events that are on their way to this client.
+    pub fn probe_session(&mut self, session: VatId, now: Timestamp) {
+        self.update_session(session, now, |state, context| state.send_probe(false, context));
+        self.expect_response(session.shard(), now);
+    }
+
     /// Submits the session's next command and returns its sequence number. Without a `tag`, a reply goes to the inbox.
     ///
     /// While the cluster is overloaded, a call can be refused at once. Clients refuse at the same moments if their `now`

@@ -121,9 +121,9 @@ pub fn list_page_events(session: &Session, after_index: u64) -> Vec<Event> {
     events
 }
 
-/// Removes the replies that were confirmed through other nodes from the page after `after_index`, and returns whether it had
-/// to query the shard. The shard may have to read each reply, so later pages are left to their own requests.
-pub async fn verify_page_events(session: &Session, after_index: u64) -> Result<bool, ClientError> {
+/// Removes the replies that were confirmed through other nodes from the page after `after_index`. The shard may have to read
+/// each reply, so later pages are left to their own requests.
+pub async fn verify_page_events(session: &Session, after_index: u64) -> Result<(), ClientError> {
     session.remove_confirmed_replies(after_index, MAX_PAGE_EVENT_COUNT, FULL_PAGE_BYTES).await
 }
 

@@ -282,7 +282,7 @@ pub async fn submit_call(
         let is_repeat = sequence <= lease.session.position().admitted_sequence;
         // Only a report of the shard reveals that a command has no reply.
         let needs_report = matches!(command, Command::Drop { .. } | Command::Fence);
-        submit_commands(&lease, sequence, vec![command])?;
+        submit_commands(&lease.session, sequence, vec![command])?;
         if is_repeat {
             lease.session.synchronize().await?;
         } else if needs_report {
@@ -310,25 +310,28 @@ pub async fn get_reply(
 
 /// Submits commands and polls for events in one round trip.
 pub async fn submit_batch(request: SessionRequest, Extension(body): Extension<RequestBody>) -> ApiResult<Response> {
-    let serve_request = async |mut lease: SessionLease| {
+    let serve_request = async |lease: SessionLease| {
         let (first_sequence, commands) = request.parse_body(body, parse_batch).await?;
-        lease.was_idle &= !(lease.continues_answer(first_sequence - 1, request.after_index) && commands.is_empty());
         let needs_admission = !request.is_pipelined && !commands.is_empty();
-        let last_sequence = submit_commands(&lease, first_sequence, commands)?;
+        let last_sequence = submit_commands(&lease.session, first_sequence, commands)?;
         let session = &lease.session;
         let batch_arrived = lease.supersede_batches();
-        let (previous_answer_time, had_omitted_events) = (lease.get_last_answer_time(), lease.has_omitted_events());
-        // Another node may have confirmed the cached events, or closed the session.
-        let trusts_cache = request.is_pipelined && lease.has_recent_answer();
-        if !trusts_cache && !session.list_events(request.after_index, 1).is_empty() {
+        let previous_answer_time = lease.get_last_answer_time();
+        // Another node may have closed the session, or confirmed events that are cached here or still on their way. Only an
+        // answer of the shard to a later request excludes that. This request follows the commands, and can share their commit.
+        if lease.was_idle && !lease.continues_answer(first_sequence - 1, request.after_index) {
             session.synchronize().await?;
+        } else {
+            session.refresh_position().await?;
         }
-        let has_queried_shard = verify_page_events(session, request.after_index).await?;
+        verify_page_events(session, request.after_index).await?;
         // If batches arrive faster than the shard answers, each is superseded while it waits. One must return the page.
-        let must_return_page = (has_queried_shard || had_omitted_events)
-            && lease.get_last_answer_time() == previous_answer_time
+        let must_return_page = lease.get_last_answer_time() == previous_answer_time
             && !session.list_events(request.after_index, 1).is_empty();
         let wait_for_progress = async {
+            if request.wait_duration.is_zero() && last_sequence <= session.position().admitted_sequence {
+                return Ok(());
+            }
             match timeout(request.wait_duration, session.wait_for_events(request.after_index, 1)).await {
                 Ok(events) => Ok(events.map(drop)?),
                 Err(_) => wait_for_admission(session, last_sequence).await,
@@ -367,8 +370,6 @@ pub async fn submit_batch(request: SessionRequest, Extension(body): Extension<Re
         }
         if after_index != u64::MAX {
             lease.record_answer(last_sequence);
-        } else if !session.list_events(request.after_index, 1).is_empty() {
-            lease.record_omitted_events();
         }
         request.build_event_page(StatusCode::OK, session, after_index).await
     };
@@ -387,17 +388,14 @@ pub async fn list_events(request: SessionRequest) -> ApiResult<Response> {
     request.run_handler(serve_request).await
 }
 
-/// Sends the commands that are not known to be admitted, directs the events here, and returns the last sequence number.
-fn submit_commands(lease: &SessionLease, first_sequence: u64, commands: Vec<Command>) -> ApiResult<u64> {
+/// Sends the commands that are not known to be admitted, and returns the last sequence number.
+fn submit_commands(session: &Session, first_sequence: u64, commands: Vec<Command>) -> ApiResult<u64> {
     let last_sequence = first_sequence - 1 + commands.len() as u64;
-    if lease.was_idle && (commands.is_empty() || last_sequence <= lease.session.position().admitted_sequence) {
-        lease.session.request_position();
-    }
     for (command, sequence) in commands.into_iter().zip(first_sequence..) {
         // A refusal by this node's client is no reply, and earlier commands of the batch are already on their way.
-        lease.session.submit_numbered_command(sequence, command).map_err(|error| match error {
+        session.submit_numbered_command(sequence, command).map_err(|error| match error {
             ClientError::Rejected { message, .. } => {
-                lease.session.request_position();
+                session.request_position();
                 ApiError::new_unavailable(message)
             }
             error => error.into(),
