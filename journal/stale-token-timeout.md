@@ -7,7 +7,12 @@ node, and tried no other.
 
 **Fix.** Once a request is no longer retried, any success of the `Client` resets the count of its secret.
 
-**Test.** "openSession has its initial timeout again after an outage".
+A client without an active session has no such success, and after an outage of over 130 s it still waited 48 s at one paused node. So did
+its `resumeSession`. Each opening, resuming or closing now starts with the initial timeout. The one that earlier requests have raised applies only to an attempt that
+would reach `timeoutMs` anyway, so repeated resumes still give a slow load more and more time.
 
-**What remains.** Only a success resets the count. After an outage of over 130 s, a client without an active session therefore still waited 48 s at one paused
-node, as that of 0.2.0 does. No test shows it.
+The Rust client does not have the mistake. Its delays between probes grow, but it leaves a silent node after a ping timeout that outages do not raise.
+
+**Test.** "openSession has its initial timeout again after an outage", and "an idle client passes a paused node after an outage".
+
+**Cost.** During a long outage, such a request can fail up to `timeoutMs` later than before.

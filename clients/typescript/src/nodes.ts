@@ -59,6 +59,9 @@ const MAX_RETRY_DELAY_MS = 1000;
 /** An attempt that ended early without an HTTP status. */
 export class ConnectionError extends KenvatError {}
 
+/** An attempt that got no answer in time. */
+class ResponseTimeoutError extends KenvatError {}
+
 /** A 4xx status without an error of the API. It has the code `Unavailable`. */
 class ProxyRefusalError extends KenvatError {}
 
@@ -103,13 +106,20 @@ export class NodePool {
     this.#rotationCount = Math.floor(Math.random() * this.#urls.length);
   }
 
-  /** Makes one attempt. After an error with the code `Unavailable`, the request should be sent again at once. */
-  async sendRequest<Body>(request: ApiRequest, controller = new AbortController()): Promise<Body> {
+  /**
+   * Makes one attempt. After an error with the code `Unavailable`, the request should be sent again at once. `maxGraceMs`
+   * limits how long the node may be silent.
+   */
+  async sendRequest<Body>(
+    request: ApiRequest,
+    controller = new AbortController(),
+    maxGraceMs = Infinity,
+  ): Promise<Body> {
     const rotationCount = this.#rotationCount;
     const url = this.#urls[rotationCount % this.#urls.length]!;
     this.#abandonedSecrets.delete(request.secret);
-    const timeoutCount = this.#timeouts.get(request.secret)?.count ?? 0;
-    const graceMs = Math.min(RESPONSE_TIMEOUT_MS * 2 ** this.#countRounds(timeoutCount), MAX_RESPONSE_TIMEOUT_MS);
+    const fullGraceMs = this.#getGraceMs(this.#timeouts.get(request.secret)?.count ?? 0);
+    const graceMs = Math.min(fullGraceMs, maxGraceMs);
     const [startMs, uploadMsPerByte, bodyLength] = [
       performance.now(),
       this.#uploadMsPerByte,
@@ -162,10 +172,10 @@ export class NodePool {
         this.#failureCount++;
       }
       const timeouts = this.#timeouts.get(request.secret) ?? { count: 0, rotationCount: -1 };
-      if (hasTimedOut && rotationCount > timeouts.rotationCount)
+      if (hasTimedOut && graceMs === fullGraceMs && rotationCount > timeouts.rotationCount)
         this.#timeouts.set(request.secret, { count: timeouts.count + 1, rotationCount });
       const message = `${url}: ${hasTimedOut ? `no answer within ${timeoutMs} ms` : String(error)}`;
-      const ErrorClass = hasTimedOut ? KenvatError : selectErrorClass(error);
+      const ErrorClass = hasTimedOut ? ResponseTimeoutError : selectErrorClass(error);
       throw await this.#delayRetry(new ErrorClass({ outcome: "unknown", code: "Unavailable", message }));
     }
   }
@@ -182,14 +192,20 @@ export class NodePool {
     this.#options.onRetry?.(new KenvatError({ outcome: "unknown", code: "Unavailable", message }));
   }
 
-  /** Starts no further attempt after `timeoutMs`. */
+  /**
+   * Starts no further attempt after `timeoutMs`. A response timeout that earlier requests have raised applies only near that
+   * deadline, because it would otherwise spend all of `timeoutMs` on one silent node.
+   */
   async sendWithRetries<Body>(request: ApiRequest, timeoutMs: number): Promise<Body> {
     const deadlineMs = performance.now() + timeoutMs;
-    for (;;) {
+    for (let timeoutCount = 0; ;) {
+      const graceMs = this.#getGraceMs(timeoutCount);
+      const canRetry = performance.now() + graceMs + MAX_RETRY_DELAY_MS < deadlineMs;
       try {
-        return await this.sendRequest(request);
+        return await this.sendRequest(request, undefined, canRetry ? graceMs : Infinity);
       } catch (error) {
         if ((error as KenvatError).code !== "Unavailable") throw error;
+        if (error instanceof ResponseTimeoutError) timeoutCount++;
         if (performance.now() < deadlineMs) continue;
         this.#abandonedSecrets.add(request.secret);
         throw error;
@@ -223,6 +239,10 @@ export class NodePool {
     const delayMs = Math.min(MIN_RETRY_DELAY_MS * (2 ** this.#countRounds(this.#failureCount) - 1), MAX_RETRY_DELAY_MS);
     await new Promise((resolve) => setTimeout(resolve, delayMs * (0.5 + Math.random() / 2)));
     return error;
+  }
+
+  #getGraceMs(timeoutCount: number): number {
+    return Math.min(RESPONSE_TIMEOUT_MS * 2 ** this.#countRounds(timeoutCount), MAX_RESPONSE_TIMEOUT_MS);
   }
 
   #countRounds(attemptCount: number): number {

@@ -371,6 +371,29 @@ test("openSession has its initial timeout again after an outage", TEST_OPTIONS, 
   await session.close();
 });
 
+test("an idle client passes a paused node after an outage", TEST_OPTIONS, async (context) => {
+  const cluster = await startCluster(context);
+  const send = createNodeTransport(cluster.options.caCertificate);
+  const oldSession = await new Client(cluster.options).openSession(cluster.token);
+  await oldSession.detach();
+  let silentRequestCount = Infinity;
+  const transport: Transport = async (url, request) => {
+    if (silentRequestCount-- > 0) await setTimeout(REPLY_TIMEOUT_MS, undefined, { signal: request.signal });
+    return send(url, request);
+  };
+  const createClient = () => new Client({ urls: cluster.options.urls.slice(0, 1), transport, timeoutMs: 8000 });
+  const [openingClient, resumingClient] = [createClient(), createClient()];
+  const getSessions = () => [
+    openingClient.openSession(cluster.token),
+    resumingClient.resumeSession(oldSession.exposeSecret()),
+  ];
+  // The outage raises the response timeouts to 12 s, which exceeds `timeoutMs`.
+  await Promise.all(getSessions().map((session) => assert.rejects(session, { code: "Unavailable" })));
+  // A load balancer sends the first request of each client to a paused node.
+  silentRequestCount = 2;
+  for (const session of await Promise.all(getSessions())) await session.close();
+});
+
 test("a node returns cached events although every batch is superseded", TEST_OPTIONS, async (context) => {
   const cluster = await startCluster(context);
   const send = createNodeTransport(cluster.options.caCertificate);
