@@ -2,7 +2,7 @@
 
 import { readFile, rename, writeFile } from "node:fs/promises";
 
-import { type Home, Mint, Purse, type Reference, VatControl } from "kenvat-client";
+import { type Home, KenvatError, Mint, Purse, type Reference, VatControl } from "kenvat-client";
 
 import { CREDIT_MINT, type RequestScope, SALE, SALE_CONTROL, TICKET_MINT, TILL, getWalletName } from "./names.js";
 import { PARTITION_COUNT } from "./shop.js";
@@ -14,6 +14,7 @@ const SEAT_COUNT = 1000n;
 const SEAT_PRICE = 25n;
 const JOURNAL_ENTRY_COUNT = 100_000;
 const JOURNAL_MAX_AGE_US = 90 * 86_400_000_000;
+const MAX_REPLACEMENT_ATTEMPT_COUNT = 8;
 const SALE_MODULE_URL = new URL("../../../../crates/modules/wasm/ticket-issuer.wasm", import.meta.url);
 
 /** Creates whatever is missing, so it can be repeated after a crash. */
@@ -48,20 +49,40 @@ export async function closeSale(scope: RequestScope): Promise<void> {
   await (await getSaleControl(scope)).delete();
 }
 
+/**
+ * A concurrent command can revoke the new reference before it is named, and the name then holds a revoked one. So
+ * `replaceReference` must end with a call through the new reference, and is repeated if that fails with `Retired`.
+ */
+async function retryWhileRetired(replaceReference: () => Promise<void>): Promise<void> {
+  for (let attemptCount = 1; ; attemptCount++) {
+    try {
+      return await replaceReference();
+    } catch (error) {
+      const isRetired = error instanceof KenvatError && error.code === "Retired";
+      if (!isRetired || attemptCount === MAX_REPLACEMENT_ATTEMPT_COUNT) throw error;
+    }
+  }
+}
+
 /** Invalidates all references to the mint and the treasury of the credits. No debit can run meanwhile. */
 export async function replaceMint(scope: RequestScope): Promise<void> {
   // The till identifies the ledger even if an interrupted run has left a revoked mint under its name.
   const ledger = await scope.getReference(TILL);
-  await (await scope.home.recoverMint(ledger)).setFrozen(true);
-  const mint = await scope.home.revokeMint(ledger);
-  await scope.home.setReference(CREDIT_MINT, mint, { replace: true });
-  await mint.setFrozen(false);
+  await retryWhileRetired(async () => {
+    await (await scope.home.recoverMint(ledger)).setFrozen(true);
+    const mint = await scope.home.revokeMint(ledger);
+    await scope.home.setReference(CREDIT_MINT, mint, { replace: true });
+    await mint.setFrozen(false);
+  });
 }
 
 /** Invalidates all references to a user's wallet. Its balance, open orders and keys stay. */
 export async function replaceWallet(scope: RequestScope, user: string): Promise<void> {
-  const wallet = await scope.home.revokePurse(await scope.getPurse(getWalletName(user)));
-  await scope.home.setReference(getWalletName(user), wallet, { replace: true });
+  await retryWhileRetired(async () => {
+    const wallet = await scope.home.revokePurse(await scope.getPurse(getWalletName(user)));
+    await scope.home.setReference(getWalletName(user), wallet, { replace: true });
+    await wallet.getId();
+  });
 }
 
 interface Books {

@@ -5,6 +5,8 @@ import { setTimeout } from "node:timers/promises";
 
 import { Mint, Purse } from "kenvat-client";
 
+import { CREDIT_MINT, RequestScope, getWalletName } from "../src/names.js";
+import { replaceMint, replaceWallet } from "../src/staff.js";
 import { type Backend, Deployment, killProcess } from "./deployment.js";
 
 const TEST_OPTIONS = { timeout: 300_000 };
@@ -146,6 +148,26 @@ test("leaked references are revoked, and no order stays locked", TEST_OPTIONS, a
   const reasons = (await Promise.all(orders)).map(([, order]) => order.reason);
   assert.deepEqual(reasons, ["declined: the operator refunded the offer", `declined: agent ${sale} was deleted`]);
   await assertHoldings(backend, "alice", 200);
+});
+
+test("overlapping replacements leave a valid wallet and mint", TEST_OPTIONS, async (context) => {
+  const { deployment, backend, home } = await startShop(context);
+  const setReference = home.setReference.bind(home);
+  const replacements: [string, string[], (scope: RequestScope) => Promise<void>][] = [
+    [getWalletName("alice"), ["replace-wallet", "alice"], (scope) => replaceWallet(scope, "alice")],
+    [CREDIT_MINT, ["replace-mint"], replaceMint],
+  ];
+  for (const [name, command, replaceReference] of replacements) {
+    // Another process runs the whole command between the revocation and the naming.
+    home.setReference = async (...callArguments) => {
+      home.setReference = setReference;
+      await deployment.runCommand(...command);
+      return setReference(...callArguments);
+    };
+    await RequestScope.run(home, replaceReference);
+    assert.deepEqual(await backend.sendRequest(`PUT /alice/top-ups/${command[0]}`, { amount: 1 }), [200, {}], name);
+  }
+  await assertHoldings(backend, "alice", 102);
 });
 
 test("a backup restores the wallets, an open order and the keys", TEST_OPTIONS, async (context) => {
