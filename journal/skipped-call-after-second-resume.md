@@ -6,15 +6,17 @@ released 100 references between calls, and stopped. Its successor got the outcom
 **Cause.** Only 65,536 numbers got a placeholder with a saved reply. The fence skipped the others, and the shard remembers only 64 runs
 of numbers without a reply.
 
-**Fix.** The limit is now 65,536 plus the length of `sequences`, so only unlisted numbers count towards it.
+**Fix.** Every listed number gets a placeholder. After 65,536 unlisted numbers, the gaps between them are filled with empty drops, or
+beyond 256 numbers skipped with a fence of their own. Neither saves an event.
 
-**Open.** A call that follows more than 65,536 unsent and unlisted numbers is still left to the fence. Placeholders for every gap would
-be up to 4 million calls, and remembering every fence would make a session's state unbounded.
+**A hang, found by reading.** A delayed fence of an earlier process could skip the placeholders, and `getReply` then never ended. After its own fence,
+a resume now asks for each listed number that has no reply yet.
 
-**Test.** "70,000 unsent calls get NeverArrived after a second resume", and "known_issue: an unsent call after 65,536 unlisted numbers
-gets ReplyConfirmed".
+**Test.** "70,000 unsent calls get NeverArrived after a second resume", "unsent calls after 65,536 unlisted numbers get NeverArrived", and "a call gets
+NeverArrived if a delayed fence has skipped its placeholder".
 
-**Cost.** A resume sends a placeholder for every unsent call that it lists.
+**Cost.** A resume sends a placeholder for every unsent call that it lists, and takes two round trips for each long gap.
 
-**A regression that remains.** With `retainsReplies`, the placeholders for 500,000 unsent calls filled the session, so a new call waited until their outcomes
-were confirmed. 300,000 did not. No test shows it.
+**A regression that remains.** With `retainsReplies`, the placeholders for 500,000 unsent calls fill the session, as the replies to those calls would have. A new call
+then waits until their outcomes are confirmed. 300,000 do not. A limit on placeholders brings the wrong answer back. The shard would have to remember the runs that
+fences have skipped apart from those of drops, which has not been tried. "known_issue: the outcomes of unsent calls fill a resumed session" shows it.

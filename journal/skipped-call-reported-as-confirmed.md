@@ -5,9 +5,6 @@
 **Cause.** A resume left the numbers beyond 65,536 to its fence, and then asked for each. The shard remembers only 64 runs of numbers
 without a reply, so the application's releases made it forget the fence meanwhile.
 
-**Fix.** The client asks in ascending order. Once one number was skipped, so were all later ones before the fence. New commands
-wait until that first number is known. The client cannot assume it, because the earlier process may still run and confirm calls.
+**Fix.** A resume [leaves no listed number to its fence](skipped-call-after-second-resume.md).
 
 **Test.** "calls that a fence has skipped get NeverArrived after later releases".
-
-**Cost.** After such a resume, the first command waits for one request, or one for each unanswered call that was not skipped.

@@ -102,7 +102,7 @@ export class Pipeline {
   #maxBatchLength = MAX_BATCH_LENGTH;
   /** Halves after a failure, and grows back to `#maxBatchLength` as requests succeed. */
   #batchLength = MAX_BATCH_LENGTH;
-  /** The number of the fence, until it is admitted. The numbers just before it have no commands. */
+  /** The number of the fence, until it is admitted. Each earlier run of numbers without commands gets a fence too. */
   #fenceSequence?: number;
   /** When the first unadmitted command is sent to another node, if no request carries it. */
   #resendTimeMs = Infinity;
@@ -127,6 +127,11 @@ export class Pipeline {
 
   get nextSequence(): number {
     return this.#nextSequence;
+  }
+
+  /** The number that `enqueueFence` takes. */
+  get nextFenceSequence(): number {
+    return this.#admittedSequence + 1 + MAX_FENCED_SEQUENCE_COUNT;
   }
 
   /** Whether the cluster keeps events that only the application can confirm. */
@@ -154,12 +159,17 @@ export class Pipeline {
     this.scheduleRequests();
   }
 
+  /** Leaves the numbers before `sequence` without commands. `enqueueFence` must follow. */
+  skipToSequence(sequence: number): void {
+    this.#nextSequence = sequence;
+  }
+
   /**
    * After the queued commands, skips every number that an earlier process may have used. No later command is sent until
    * then, because a successor of this process would choose the same fence and the same numbers after it.
    */
   enqueueFence(): void {
-    this.#fenceSequence = this.#highestSentSequence = this.#admittedSequence + 1 + MAX_FENCED_SEQUENCE_COUNT;
+    this.#fenceSequence = this.#highestSentSequence = this.nextFenceSequence;
     this.#nextSequence = this.#fenceSequence + 1;
     this.scheduleRequests();
   }
@@ -191,16 +201,23 @@ export class Pipeline {
     if (requests.length === 0) return this.#commands.size > 0 || !!this.#fenceSequence || this.#owner.expectsEvents();
     if (this.#isWindowFull()) return requests.every((request) => request.waitMs > 0);
     const recentCount = requests.filter((request) => request.isRecent).length;
-    return this.#commands.get(this.#sentSequence + 1) !== undefined && recentCount < MAX_RECENT_REQUEST_COUNT;
+    return this.#getUnsentCommand() !== undefined && recentCount < MAX_RECENT_REQUEST_COUNT;
+  }
+
+  /** A queued command can have the number of the fence, and then replaces it. */
+  #getUnsentCommand(): string | undefined {
+    return this.#sentSequence === this.#fenceSequence ? undefined : this.#commands.get(this.#sentSequence + 1);
   }
 
   #takeBatch(): Batch {
-    if (this.#fenceSequence && !this.#commands.has(this.#admittedSequence + 1))
-      return createBatch(this.#fenceSequence, ['{"fence":true}']);
+    if (this.#fenceSequence && !this.#commands.has(this.#admittedSequence + 1)) {
+      const [queuedSequence = this.#nextSequence] = this.#commands.keys();
+      return createBatch(queuedSequence - 1, ['{"fence":true}']);
+    }
     const [firstSequence, commands]: [number, string[]] = [this.#sentSequence + 1, []];
     let length = 0;
     while (!this.#isWindowFull()) {
-      const command = this.#commands.get(this.#sentSequence + 1);
+      const command = this.#getUnsentCommand();
       if (command === undefined || (length > 0 && length + command.length > this.#batchLength)) break;
       length += command.length + (commands.push(command) > 1 ? ",".length : 0);
       this.#sentLength += command.length;

@@ -34,8 +34,10 @@ const SECRET_PATTERN = /^kvs1_(\d+)_(\d+)_([0-9a-f]{8})[0-9a-f]{24}$/i;
 const MAX_COMMAND_BYTES = (16 << 20) - 64;
 /** No session reaches the slots from here on. */
 const FIRST_UNUSED_SLOT = 2 ** 52;
-/** A resume sends at most this many placeholders more than it has `sequences`, and leaves later numbers to its fence. */
-const MAX_PLACEHOLDER_COUNT = 1 << 16;
+/** A resume sends at most this many placeholders for numbers that are not in its `sequences`. */
+const MAX_UNLISTED_PLACEHOLDER_COUNT = 1 << 16;
+/** Beyond those, a gap up to this length gets empty drops, which share a batch. A fence takes its own round trip. */
+const MAX_DROPPED_GAP_LENGTH = 256;
 /** `confirm_replies` delays a batch by a commit, so batches carry it at this interval unless a full list is waiting. */
 const REPLY_CONFIRMATION_INTERVAL_MS = 100;
 /**
@@ -326,25 +328,13 @@ export class Session {
       this.#recoveredReplies.set(sequence, reply);
     }
     this.#takePendingReply(0)?.reject(createNeverArrivedError(0));
-    const enqueuePlaceholders = (endSequence: number) => {
-      const lastSequence = sequences.reduce((last, next) => (next <= endSequence ? Math.max(last, next) : last), 0);
-      while (this.nextSequence <= lastSequence) this.#pipeline.enqueueCommand(this.#placeholderCommand);
-    };
-    const placeholderCount = Math.min(sequences.length + MAX_PLACEHOLDER_COUNT, MAX_FENCED_SEQUENCE_COUNT);
-    enqueuePlaceholders(admittedSequence + placeholderCount);
-    const firstSkippedSequence = this.nextSequence;
+    const sortedSequences = [...new Set(sequences)].sort((left, right) => left - right);
+    const fenceSequence = this.#pipeline.nextFenceSequence;
+    const fencedSequences = sortedSequences.filter((next) => next > admittedSequence && next <= fenceSequence);
+    this.#enqueuePlaceholders(fencedSequences);
     this.#pipeline.enqueueFence();
-    const skippedSequences = sequences.filter((next) => next >= firstSkippedSequence && next < this.nextSequence);
-    skippedSequences.sort((left, right) => left - right);
     // An earlier process may have numbered calls behind a fence that was never admitted.
-    enqueuePlaceholders(maxSequence);
-    // Later drops can make the cluster forget what the fence has skipped. They wait behind this command until that is known.
-    let barrierSequence = skippedSequences.length > 0 ? this.nextSequence : undefined;
-    if (barrierSequence) this.#pipeline.enqueueCommand();
-    const releaseBarrier = () => {
-      if (barrierSequence) this.#pipeline.completeCommand(barrierSequence, this.#placeholderCommand);
-      barrierSequence = undefined;
-    };
+    while (this.nextSequence <= (sortedSequences.at(-1) ?? 0)) this.#pipeline.enqueueCommand(this.#placeholderCommand);
 
     const earlierSequences = sequences.filter((sequence) => sequence <= admittedSequence);
     this.#earlierCalls.lastSequence = admittedSequence;
@@ -354,7 +344,8 @@ export class Session {
       let isReturned = false;
       this.#handleFenceAttempt = (error) => {
         if (this.#endError) return reject(this.#endError);
-        if (!error) void this.#rejectMissingReplies(skippedSequences, releaseBarrier).then(releaseBarrier);
+        // A delayed fence or drop of an earlier process may have taken the numbers of placeholders.
+        if (!error) void this.#rejectMissingReplies(fencedSequences);
         isReturned ||= !error || this.#pipeline.hasRetainedEvents;
         if (isReturned) resolve();
         else if (performance.now() >= deadlineMs) this.#handleEnd(error!);
@@ -365,25 +356,32 @@ export class Session {
   }
 
   /**
-   * Asks for each of the admitted `sequences` whether a reply can still come. Those that can arrive as events. With
-   * `handleSkip` they ascend and precede one fence, which has skipped all of them from the first that it skipped.
+   * Gives each of the ascending `sequences` a placeholder. Its reply stays saved until it is confirmed, whereas the cluster
+   * remembers only the last 64 runs of numbers without a reply.
    */
-  async #rejectMissingReplies(sequences: number[], handleSkip?: () => void): Promise<void> {
-    let isSkipped = false;
+  #enqueuePlaceholders(sequences: number[]): void {
+    let unlistedCount = 0;
+    for (const sequence of sequences) {
+      const gapLength = sequence - this.nextSequence;
+      unlistedCount += gapLength;
+      const gapCommand = unlistedCount <= MAX_UNLISTED_PLACEHOLDER_COUNT ? this.#placeholderCommand : '{"drop":[]}';
+      if (unlistedCount > MAX_UNLISTED_PLACEHOLDER_COUNT && gapLength > MAX_DROPPED_GAP_LENGTH)
+        this.#pipeline.skipToSequence(sequence);
+      while (this.nextSequence < sequence) this.#pipeline.enqueueCommand(gapCommand);
+      this.#pipeline.enqueueCommand(this.#placeholderCommand);
+    }
+  }
+
+  /** Asks for each of the admitted `sequences` whether a reply can still come. Those that can arrive as events. */
+  async #rejectMissingReplies(sequences: number[]): Promise<void> {
     for (const sequence of sequences) {
       const path = `/v1/sessions/${this.id}/calls/${sequence}?wait_ms=0`;
       while (this.#pendingReplies.has(sequence)) {
         const error = await this.#nodes.sendRequest({ method: "GET", path, secret: this.#secret }).then(
           (answer) => (answer === undefined ? createNeverArrivedError(sequence) : undefined),
-          // The cluster also answers `ReplyConfirmed` once it has forgotten that a number was skipped.
-          (error: KenvatError) =>
-            isSkipped && error.code === "ReplyConfirmed" ? createNeverArrivedError(sequence) : error,
+          (error: KenvatError) => error,
         );
         if (error?.code === "Unavailable") continue;
-        if (handleSkip && error?.code === "NeverArrived") {
-          isSkipped = true;
-          handleSkip();
-        }
         // The error of a reply has another outcome.
         if (error?.code === "NeverArrived" || error?.outcome === "unknown")
           this.#takePendingReply(sequence)?.reject(error);

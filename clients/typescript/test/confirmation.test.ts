@@ -2,10 +2,12 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setTimeout } from "node:timers/promises";
 
 import {
   Client,
   Home,
+  OwnObject,
   type Reference,
   type Session,
   type Transport,
@@ -248,8 +250,100 @@ test("70,000 unsent calls get NeverArrived after a second resume", TEST_OPTIONS,
   assert.equal(await getCodeAfterSecondResume(await startCluster(context), sequences), "NeverArrived");
 });
 
-// See journal/skipped-call-after-second-resume.md.
-test("known_issue: an unsent call after 65,536 unlisted numbers gets ReplyConfirmed", TEST_OPTIONS, async (context) => {
-  const code = await getCodeAfterSecondResume(await startCluster(context), [70_000]);
-  assert.throws(() => assert.equal(code, "NeverArrived"), { actual: "ReplyConfirmed" });
+test("unsent calls after 65,536 unlisted numbers get NeverArrived", TEST_OPTIONS, async (context) => {
+  const cluster = await startCluster(context);
+  // They follow a long gap, a short gap and several gaps. The last has the number of the fence.
+  for (const sequences of [[70_000], [70_000, 70_010], [1, 70_000, 70_001, 200_000], [2 ** 22 + 1]])
+    assert.equal(await getCodeAfterSecondResume(cluster, sequences), "NeverArrived", sequences.join());
+});
+
+test("a call gets NeverArrived if a delayed fence has skipped its placeholder", TEST_OPTIONS, async (context) => {
+  const cluster = await startCluster(context);
+  const send = createNodeTransport(cluster.options.caCertificate);
+  const oldSession = await new Client(cluster.options).openSession(cluster.token);
+  await oldSession.detach();
+  const body = JSON.stringify({ first_sequence: 2 ** 22 + 1, commands: [{ fence: true }] });
+  const transport: Transport = async (url, request) => {
+    if (request.body) await send(url.replace("pipelined=true", "pipelined=false"), { ...request, body });
+    return send(url, request);
+  };
+  const client = new Client({ ...cluster.options, transport });
+  const session = await client.resumeSession(oldSession.exposeSecret(), { sequences: [1] });
+  const reply = withTimeout(session.getReply(1), 60_000);
+  await assert.rejects(reply, { code: "NeverArrived" }).finally(() => session.close());
+});
+
+// See journal/skipped-call-after-second-resume.md. The quota stands for the 64 MiB of a session, and holds 65,536 placeholders.
+test("known_issue: the outcomes of unsent calls fill a resumed session", TEST_OPTIONS, async (context) => {
+  const cluster = await startCluster(context);
+  const client = new Client(cluster.options);
+  const administration = (await client.openSession(cluster.adminToken)).root;
+  await administration.call("set_quotas", "developer", { max_session_event_bytes: 16 << 20 });
+  const oldSession = await client.openSession(cluster.token);
+  await oldSession.detach();
+  const sequences = Array.from({ length: 150_000 }, (_, index) => index + 1);
+  const session = await client.resumeSession(oldSession.exposeSecret(), { sequences, retainsReplies: true });
+  const result = await withTimeout(session.root.call("get_account"), 10_000).catch(
+    (error: { code: string }) => error.code,
+  );
+  await session.close();
+  assert.equal(result, "Timeout");
+});
+
+test("a resume directly after detach gets no handled event from another node", TEST_OPTIONS, async (context) => {
+  const cluster = await startCluster(context);
+  const send = createNodeTransport(cluster.options.caCertificate);
+  // Node 0 gets the batches, and node 1 the confirmation of `detach`.
+  const transport: Transport = (url, request) =>
+    send(url.replace(new URL(url).origin, cluster.options.urls[request.body ? 0 : 1]!), request);
+  const client = new Client({ ...cluster.options, transport });
+  let session = await client.openSession(cluster.token);
+  const { root: sender } = await new Home(session.root).spawn({ code: readModule("sequence-checker") });
+  const numbers: unknown[] = [];
+  for (let round = 1; round <= 20; round++) {
+    await session.restoreReference(sender.toJSON()).call("send_messages", new OwnObject(1n), 0, 2);
+    // The event at the `break` is not handled, and is delivered again.
+    for await (const event of session.receiveEvents()) {
+      if (event.kind !== "message") continue;
+      if (numbers.length === 2 * round - 1) break;
+      numbers.push(event.arguments[1]);
+    }
+    await session.detach();
+    session = await client.resumeSession(session.exposeSecret());
+  }
+  await session.close();
+  assert.deepEqual(numbers, [...Array(39).keys()]);
+});
+
+test("a node returns no event that was confirmed while it was paused", TEST_OPTIONS, async (context) => {
+  const cluster = await startCluster(context);
+  const send = createNodeTransport(cluster.options.caCertificate);
+  // The event is on its way to the paused node only if another one leads the shard.
+  for (let round = 0; round < 9; round++) {
+    const processId = cluster.nodes[round % 3]!.process_id;
+    const [pausedUrl, otherUrl] = [0, 1].map((offset) => cluster.options.urls[(round + offset) % 3]!);
+    const home = await cluster.openHome({ urls: [pausedUrl!] });
+    await home.reference.call("set_reference", `listener${round}`, new OwnObject(1n));
+    const listener = await (await cluster.openHome({ urls: [otherUrl!] })).getReference(`listener${round}`);
+    const { session } = home.reference;
+    const sendRequest = async (url: string, path: string, body?: string) => {
+      const headers = { authorization: `Bearer ${session.exposeSecret()}` };
+      const request = { method: body ? "POST" : "GET", headers, body, signal: AbortSignal.timeout(60_000) };
+      let response = await send(`${url}/v1/sessions/${session.id}${path}`, request);
+      while (response.status === 503) response = await send(`${url}/v1/sessions/${session.id}${path}`, request);
+      return (JSON.parse(response.text) as { events?: unknown[] }).events;
+    };
+    process.kill(processId, "SIGSTOP");
+    let events;
+    try {
+      await listener.call("notify");
+      assert.equal((await sendRequest(otherUrl!, "/events?after=1&wait_ms=60000"))?.length, 1);
+      await sendRequest(otherUrl!, "?confirm=2");
+      events = sendRequest(pausedUrl!, "/calls?after=1&wait_ms=200", '{"first_sequence":2,"commands":[]}');
+      await setTimeout(50);
+    } finally {
+      process.kill(processId, "SIGCONT");
+    }
+    assert.deepEqual(await events, []);
+  }
 });
