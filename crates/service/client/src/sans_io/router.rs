@@ -263,6 +263,8 @@ impl RequestRouter {
                     self.links.push(NodeLink::new(node.address.clone(), Some(worker.index())));
                     self.links.len() - 1
                 });
+                // A node keeps its id when it moves. The link's next connection uses the new address.
+                self.links[link_index].address.clone_from(&node.address);
                 self.worker_links.insert(worker, link_index);
             }
         }

@@ -61,6 +61,19 @@ fn idle_client_learns_of_a_new_leader_node_before_every_known_node_stops() {
     complete_call(&mut model, session, 1);
 }
 
+#[test]
+fn follows_nodes_that_change_their_addresses_one_at_a_time() {
+    let (mut model, session) = start_model(RoutingOptions::default());
+    for node in 1..=NODE_COUNT {
+        model.paused_nodes.insert(node);
+        model.moved_nodes.insert(node);
+        model.run_for_ms(5_000);
+        model.paused_nodes.clear();
+        model.run_for_ms(35_000);
+        complete_call(&mut model, session, node.into());
+    }
+}
+
 fn create_gateway_options() -> RoutingOptions {
     RoutingOptions { max_direct_worker_count: 0, ..RoutingOptions::default() }
 }

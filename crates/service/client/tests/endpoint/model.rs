@@ -21,6 +21,8 @@ use rand::{Rng, SeedableRng};
 pub const NODE_COUNT: u32 = 5;
 const SHARD: ShardId = ShardId(1);
 
+const MOVED_ADDRESS_SUFFIX: &str = ".moved";
+
 pub fn create_call(number: u64) -> Command {
     let payload = Bytes::copy_from_slice(&number.to_le_bytes());
     Command::Call { target_slot: 0, method: "echo".into(), payload, handles: Default::default(), is_urgent: false }
@@ -57,6 +59,8 @@ pub struct Model {
     /// The node through which each session request was sent.
     pub request_nodes: Vec<u32>,
     pub links: BTreeMap<LinkId, u32>,
+    /// These nodes have added [`MOVED_ADDRESS_SUFFIX`] to their addresses, and accept no connection at the old ones.
+    pub moved_nodes: BTreeSet<u32>,
     term: u64,
     random: SmallRng,
     packets: BTreeMap<(Timestamp, u64), Packet>,
@@ -81,6 +85,7 @@ impl Model {
             fault_probability: 0.0,
             request_nodes: Vec::new(),
             links: BTreeMap::new(),
+            moved_nodes: BTreeSet::new(),
             term: 1,
             random: SmallRng::seed_from_u64(seed),
             packets: BTreeMap::new(),
@@ -177,13 +182,17 @@ impl Model {
         self.drain_client();
     }
 
+    fn get_address(&self, node: u32) -> String {
+        format!("{node}{}", if self.moved_nodes.contains(&node) { MOVED_ADDRESS_SUFFIX } else { "" })
+    }
+
     fn drain_client(&mut self) {
         while let Some(event) = self.client.poll_event(self.now) {
             match event {
                 EndpointEvent::Link(LinkAction::Connect { link, address, .. }) => {
-                    let node = address.parse().unwrap();
+                    let node = address.trim_end_matches(MOVED_ADDRESS_SUFFIX).parse().unwrap();
                     self.links.insert(link, node);
-                    if !self.paused_nodes.contains(&node) {
+                    if !self.paused_nodes.contains(&node) && address == self.get_address(node) {
                         self.client.handle_link_opened(link, WorkerId::new(NodeId(node), 0), self.now);
                     }
                 }
@@ -233,7 +242,8 @@ impl Model {
     }
 
     fn handle_request(&mut self, link: LinkId, request: ClientRequest) {
-        let create_node = |node: u32| NodeEndpoint { node: NodeId(node), address: node.to_string(), worker_count: 1 };
+        let create_node =
+            |node: u32| NodeEndpoint { node: NodeId(node), address: self.get_address(node), worker_count: 1 };
         let response = match request {
             ClientRequest::Ping => ClientResponse::Pong,
             ClientRequest::ListNodes => ClientResponse::Nodes((1..=self.node_count).map(create_node).collect()),
