@@ -32,6 +32,8 @@ const STATUS_BY_CODE: Record<string, number> = {
   InvalidRequest: 422,
   LimitExceeded: 422,
 };
+/** A frozen ledger answers `Forbidden`, but leaves the key unused, so a repeat can pay. */
+const FROZEN_PATTERN = /^the \w+ has frozen /;
 
 class HttpError extends Error {
   constructor(
@@ -67,7 +69,8 @@ async function readBody(request: IncomingMessage): Promise<Request["body"]> {
 }
 
 function getErrorStatus(error: unknown): number {
-  if (error instanceof KenvatError) return STATUS_BY_CODE[error.code] ?? 503;
+  if (error instanceof KenvatError)
+    return FROZEN_PATTERN.test(error.message) ? 503 : (STATUS_BY_CODE[error.code] ?? 503);
   if (error instanceof ExpiredRequestError) return 410;
   return error instanceof HttpError ? error.status : error instanceof NotFoundError ? 404 : 500;
 }

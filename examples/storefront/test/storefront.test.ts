@@ -128,7 +128,7 @@ test("leaked references are revoked, and no order stays locked", TEST_OPTIONS, a
   for (const seat of [1, 2]) await backend.sendRequest(`PUT /alice/orders/${seat}`, { seats: [seat], max_price: 25 });
 
   await administration.setLedgerFrozen(leakedMint.reference.vat, true);
-  await assertFailure(backend.sendRequest("PUT /alice/gifts/1", { recipient: "bob", amount: 1 }), 403, /frozen/);
+  await assertFailure(backend.sendRequest("PUT /alice/gifts/1", { recipient: "bob", amount: 1 }), 503, /frozen/);
   await deployment.runCommand("replace-mint");
   await deployment.runCommand("replace-wallet", "alice");
   await administration.setLedgerFrozen(leakedMint.reference.vat, false);
@@ -148,6 +148,16 @@ test("leaked references are revoked, and no order stays locked", TEST_OPTIONS, a
   const reasons = (await Promise.all(orders)).map(([, order]) => order.reason);
   assert.deepEqual(reasons, ["declined: the operator refunded the offer", `declined: agent ${sale} was deleted`]);
   await assertHoldings(backend, "alice", 200);
+});
+
+test("a payment during replace-mint gets 503, and its repeat pays", TEST_OPTIONS, async (context) => {
+  const { deployment, backend, home } = await startShop(context);
+  const sendTopUp = () => backend.sendRequest("PUT /alice/top-ups/p2", { amount: 7 });
+  await new Mint(await home.getReference(CREDIT_MINT)).setFrozen(true);
+  await assertFailure(sendTopUp(), 503, /frozen/);
+  await deployment.runCommand("replace-mint");
+  assert.deepEqual(await sendTopUp(), [200, {}]);
+  await assertHoldings(backend, "alice", 107);
 });
 
 test("overlapping replacements leave a valid wallet and mint", TEST_OPTIONS, async (context) => {
