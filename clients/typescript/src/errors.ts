@@ -33,14 +33,21 @@ export class KenvatError extends Error {
   }
 }
 
+/** `setTimeout` treats a longer delay as 1 ms. */
+const MAX_TIMER_DELAY_MS = 2 ** 31 - 1;
+
 /** Fails with the outcome `unknown` if `reply` takes longer than `timeoutMs`. It does not cancel the call. */
 export function withTimeout<T>(reply: Promise<T>, timeoutMs: number): Promise<T> {
   return new Promise((resolve, reject) => {
     const message = `no reply within ${timeoutMs} ms`;
-    const timer = setTimeout(
-      () => reject(new KenvatError({ outcome: "unknown", code: "Timeout", message })),
-      timeoutMs,
-    );
+    let timer: ReturnType<typeof setTimeout>;
+    const startTimer = (remainingMs: number) => {
+      timer =
+        remainingMs > MAX_TIMER_DELAY_MS
+          ? setTimeout(() => startTimer(remainingMs - MAX_TIMER_DELAY_MS), MAX_TIMER_DELAY_MS)
+          : setTimeout(() => reject(new KenvatError({ outcome: "unknown", code: "Timeout", message })), remainingMs);
+    };
+    startTimer(timeoutMs);
     void reply.then(resolve, reject).finally(() => clearTimeout(timer));
   });
 }

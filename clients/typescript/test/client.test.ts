@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setTimeout } from "node:timers/promises";
 
 import { Client, Tagged, type Value, fetchTransport, withTimeout } from "../src/node.js";
 import { decodeValue, encodeValue } from "../src/values.js";
@@ -10,6 +11,10 @@ async function collectItems<Item>(items: AsyncIterable<Item>): Promise<Item[]> {
   for await (const item of items) collected.push(item);
   return collected;
 }
+
+test("withTimeout accepts more than 2³¹ ms", async () => {
+  for (const timeoutMs of [2 ** 31, Infinity]) assert.equal(await withTimeout(setTimeout(20, 7), timeoutMs), 7);
+});
 
 test("every kind of value survives JSON", () => {
   const expectedValue: Value = [
