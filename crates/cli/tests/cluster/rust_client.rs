@@ -97,6 +97,31 @@ async fn call_runs_although_its_future_session_and_client_are_dropped() -> Resul
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn awaited_reply_is_confirmed_although_its_session_and_client_are_dropped() -> Result<()> {
+    let fixture = Fixture::start(3).await?;
+    let session = fixture.client.open_session(&fixture.token).await?;
+    let saved = session.save();
+    drop(session);
+    let list_saved_events = async || {
+        let events = connect_client(&fixture.cluster)?.resume_session(&saved).await?.list_events(0, usize::MAX);
+        anyhow::Ok(Vec::from_iter(events.iter().map(|event| event.index)))
+    };
+    // The reply to a numbered command stays unconfirmed, so that later ones must be confirmed singly.
+    for expected_indexes in [vec![], vec![3]] {
+        for client in [fixture.client.clone(), connect_client(&fixture.cluster)?] {
+            call_method(&client.resume_session(&saved).await?.root(), "get_account", json!([])).await?;
+            drop(client);
+            wait_until(async || Ok(list_saved_events().await? == expected_indexes)).await?;
+        }
+        let session = fixture.client.resume_session(&saved).await?;
+        let sequence = session.position().admitted_sequence + 1;
+        session.submit_numbered_command(sequence, Command::Attenuate { slot: 0, methods: None, expiry_us: None })?;
+        session.wait_for_reply(sequence).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn large_calls_and_replies_cross_a_slow_link() -> Result<()> {
     let fixture = Fixture::start(3).await?;
     fixture.home.set_reference("registry", &fixture.spawn_vat(REGISTRY, None).await?).await?;

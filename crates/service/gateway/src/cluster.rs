@@ -235,6 +235,7 @@ fn create_client_options() -> ClientOptions {
         max_resume_delay: Duration::from_secs(5),
         reorder_delay: Duration::from_millis(1),
         max_inbox_bytes: MAX_CACHED_BYTES / 2,
+        confirms_after_release: false,
         ..SessionOptions::default()
     };
     let routing = RoutingOptions { gateway_count: 1, ..RoutingOptions::default() };

@@ -67,14 +67,20 @@ struct Registration {
     changed: Arc<Notify>,
     /// Is set during [`Session::deliver_commands`], so that the shutdown of the runtime starts no further task.
     is_background: bool,
+    /// Whether the shard has been silent for `request_timeout`. Confirmations alone then no longer keep the session.
+    has_timed_out: bool,
 }
 
 impl Drop for Registration {
     fn drop(&mut self) {
         let id = self.saved.credential.session;
-        let has_undelivered_commands = self.shared.update_state(|state, now| {
-            let users = state.session_users.entry(id).or_default();
-            if users.count == 1 && !self.is_background && state.endpoint.sessions_mut().release_session(id, now) {
+        let has_undelivered_requests = self.shared.update_state(|state, now| {
+            let (users, table) = (state.session_users.entry(id).or_default(), state.endpoint.sessions_mut());
+            if users.count == users.task_count + 1
+                && !self.is_background
+                && (table.release_session(id, now) || (!self.has_timed_out && table.flush_confirmations(id, now)))
+            {
+                users.task_count += 1;
                 return true;
             }
             users.count -= 1;
@@ -84,9 +90,15 @@ impl Drop for Registration {
             }
             false
         });
-        if has_undelivered_commands {
+        if has_undelivered_requests {
             let (shared, changed) = (self.shared.clone(), self.changed.clone());
-            let session = Session(Arc::new(Self { shared, saved: self.saved, changed, is_background: true }));
+            let session = Session(Arc::new(Self {
+                shared,
+                saved: self.saved,
+                changed,
+                is_background: true,
+                has_timed_out: false,
+            }));
             self.shared.runtime.spawn(session.deliver_commands());
         }
     }
@@ -95,7 +107,7 @@ impl Drop for Registration {
 /// An ordered, exactly-once stream of calls, with the references that they returned.
 ///
 /// Clones share the session. Dropping them all leaves it open in the cluster, so that it can be resumed; call
-/// [`Self::close`] to free it. Calls that are still on their way are delivered in the background.
+/// [`Self::close`] to free it. Calls that are still on their way are delivered in the background, as are confirmations.
 #[derive(Clone)]
 pub struct Session(Arc<Registration>);
 
@@ -125,15 +137,28 @@ impl Session {
             users.count += 1;
             Ok(users.changed.clone())
         })?;
-        Ok(Self(Arc::new(Registration { shared: shared.clone(), saved, changed, is_background: false })))
+        Ok(Self(Arc::new(Registration {
+            shared: shared.clone(),
+            saved,
+            changed,
+            is_background: false,
+            has_timed_out: false,
+        })))
     }
 
-    /// Keeps the session and its client in use until the commands that were submitted through dropped handles are admitted.
+    /// Keeps the session and its client in use until the commands that were submitted through dropped handles are admitted,
+    /// and the shard has answered the request that carried their confirmations.
     async fn deliver_commands(mut self) {
         let has_delivered = |state: &SessionState<ReplySender>| (!state.has_unadmitted_commands()).then_some(());
         _ = self.wait_until(has_delivered).await;
-        // Another handle may have submitted a command, and been dropped, since that check.
-        Arc::get_mut(&mut self.0).expect("the task has the only clone").is_background = false;
+        let has_timed_out = self.wait_for_probe().await.is_err();
+        if self.read_state(SessionState::has_pending_confirmations) {
+            sleep(self.0.shared.options.session.reorder_delay).await;
+        }
+        self.0.shared.state.lock().session_users.entry(self.id()).or_default().task_count -= 1;
+        // The drop starts another task if a confirmation remains, or another handle has submitted a command meanwhile.
+        let registration = Arc::get_mut(&mut self.0).expect("the task has the only clone");
+        (registration.is_background, registration.has_timed_out) = (false, has_timed_out);
     }
 
     pub fn id(&self) -> VatId {

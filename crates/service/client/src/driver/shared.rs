@@ -42,6 +42,8 @@ struct ConnectionTask {
 #[derive(Default)]
 pub(super) struct SessionUsers {
     pub count: usize,
+    /// How many of them belong to background tasks, which await no reply.
+    pub task_count: usize,
     pub changed: Arc<Notify>,
 }
 

@@ -48,6 +48,8 @@ pub struct SessionOptions {
     pub keepalive_interval: Duration,
     /// While the inbox takes this much memory, later events stay at the shard until some are confirmed.
     pub max_inbox_bytes: usize,
+    /// Whether a session that is no longer used still delivers its confirmations. A cache turns it off to free the inbox at once.
+    pub confirms_after_release: bool,
 }
 
 impl Default for SessionOptions {
@@ -61,6 +63,7 @@ impl Default for SessionOptions {
             confirmation_delay: Duration::from_secs(3),
             keepalive_interval: SESSION_IDLE_TIMEOUT / 100,
             max_inbox_bytes: usize::MAX,
+            confirms_after_release: true,
         }
     }
 }
@@ -260,6 +263,14 @@ impl<T> SessionState<T> {
     /// Returns whether a command that this client has numbered is not known to be admitted, and still can be.
     pub fn has_unadmitted_commands(&self) -> bool {
         self.end_reason.is_none() && self.last_assigned_sequence > self.position.unwrap_or_default().admitted_sequence
+    }
+
+    /// Returns whether the shard may still keep an event that a caller has consumed, or has got as an early reply.
+    pub fn has_pending_confirmations(&self) -> bool {
+        self.end_reason.is_none()
+            && (self.get_confirmable_event() > self.position.unwrap_or_default().confirmed_event
+                || !self.consumed_replies.is_empty()
+                || self.pending_commands.values().any(|pending| pending.is_answered))
     }
 
     /// Returns the messages and the replies to untagged commands, in order. The shard keeps them until

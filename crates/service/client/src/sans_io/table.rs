@@ -298,6 +298,17 @@ impl<T> SessionTable<T> {
         has_commands
     }
 
+    /// Call it if [`Self::release_session`] returns false. Sends the session's
+    /// [pending confirmations](SessionState::has_pending_confirmations), and returns whether there are any.
+    pub fn flush_confirmations(&mut self, session: VatId, now: Timestamp) -> bool {
+        let has_confirmations = self.context.options.confirms_after_release
+            && self.get_session(session).is_some_and(SessionState::has_pending_confirmations);
+        if has_confirmations {
+            self.update_session(session, now, SessionState::release_commands);
+        }
+        has_confirmations
+    }
+
     /// Forgets a session without ending it.
     pub fn remove_session(&mut self, session: VatId) {
         if let Some(mut state) = self.sessions.remove(&session) {
