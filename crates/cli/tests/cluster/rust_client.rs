@@ -19,7 +19,7 @@ use kenvat_modules::{COUNTER, REGISTRY, SEQUENCE_CHECKER};
 use serde_json::{Value, json};
 
 use crate::fixture::{
-    Fixture, TEST_TIMEOUT, call_method, connect_client, open_administration, wait_until, with_timeout,
+    Fixture, RunCommand, TEST_TIMEOUT, call_method, connect_client, open_administration, wait_until, with_timeout,
 };
 
 /// Returns the address of a proxy that carries 40 kB/s in each direction of each connection, and counts the bytes.
@@ -94,6 +94,20 @@ async fn call_runs_although_its_future_session_and_client_are_dropped() -> Resul
         wait_until(async || Ok(call_method(&counter, "get_count", json!([])).await? == expected_count)).await?;
     }
     Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn dropped_calls_run_although_their_replies_exceed_the_event_quota() -> Result<()> {
+    const CALL_COUNT: u64 = 60_000;
+    let fixture = Fixture::start(3).await?;
+    let counter = fixture.spawn_vat(COUNTER, None).await?;
+    fixture.home.set_reference("counter", &counter).await?;
+    fixture.build_admin_command("account quotas tester max_session_event_bytes=2000000").capture_output(true)?;
+    let home = Home(fixture.client.open_session(&fixture.token).await?.root());
+    let reference = home.get_reference("counter").await?;
+    (0..CALL_COUNT).for_each(|_| drop(reference.call_json("add", &json!([1]))));
+    drop((home, reference));
+    wait_until(async || Ok(with_timeout(call_method(&counter, "get_count", json!([]))).await?? == CALL_COUNT)).await
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -19,6 +19,9 @@ use super::timers::Timer;
 const MAX_REORDERED_EVENT_COUNT: usize = 65_536;
 /// Beyond this size, events are confirmed without waiting for a command to carry the confirmation.
 const MAX_UNCONFIRMED_BYTES: usize = 256 << 10;
+/// Beyond this size, the replies to released commands are confirmed while later commands await their admission. They would
+/// otherwise fill the session.
+const MAX_RELEASED_REPLY_BYTES: usize = 256 << 10;
 const EVENT_OVERHEAD_BYTES: usize = 64;
 /// Limits the rate of resends, however often a caller asks for the position or repeats a command.
 const RESEND_TIME_PER_BYTE: Duration = Duration::from_nanos(16);
@@ -99,6 +102,15 @@ struct PendingCommand<T> {
     tag: Option<T>,
     /// Whether the tag has gone with an early reply. The command stays until the event of that reply arrives.
     is_answered: bool,
+    /// Whether the tag was removed because no caller awaits the reply.
+    is_released: bool,
+}
+
+impl<T> PendingCommand<T> {
+    /// Returns whether the command stays pending after its admission, until the event of its reply arrives.
+    fn expects_event(&self) -> bool {
+        self.tag.is_some() || self.is_answered || self.is_released
+    }
 }
 
 /// A `Resume` that has not been answered.
@@ -159,6 +171,8 @@ pub struct SessionState<T> {
     consumed_replies: BTreeSet<u64>,
     /// The size of those that no request has confirmed yet.
     consumed_bytes: usize,
+    /// The size of the replies to released commands since the last release.
+    released_reply_bytes: usize,
     /// Whether events may arrive although no command is pending.
     is_listening: bool,
     resume_delay: Duration,
@@ -218,6 +232,7 @@ impl<T> SessionState<T> {
             unconfirmed_bytes: 0,
             consumed_replies: BTreeSet::new(),
             consumed_bytes: 0,
+            released_reply_bytes: 0,
             // A restored session may have calls in progress that this process did not make.
             is_listening: position.is_none(),
             resume_delay: context.options.resume_delay,
@@ -379,13 +394,11 @@ impl<T> SessionState<T> {
         self.last_assigned_sequence
     }
 
-    /// Directs the pending replies to the inbox, where they stay unconfirmed, and withdraws a fence that was never sent.
+    /// Directs the pending replies to the inbox, where they stay unconfirmed within [`MAX_RELEASED_REPLY_BYTES`], and
+    /// withdraws a fence that was never sent.
     pub(super) fn release_commands(&mut self, context: &mut SessionContext<T>) {
-        let admitted_sequence = self.position.unwrap_or_default().admitted_sequence;
-        self.pending_commands.retain(|&sequence, pending| {
-            pending.tag = None;
-            sequence > admitted_sequence || pending.is_answered
-        });
+        self.pending_commands.values_mut().for_each(|pending| pending.is_released |= pending.tag.take().is_some());
+        self.released_reply_bytes = 0;
         if let Some(second_fence) = self.find_second_fence() {
             let later_commands = self.pending_commands.split_off(&second_fence).into_iter().skip(1);
             self.pending_commands
@@ -428,7 +441,7 @@ impl<T> SessionState<T> {
         let command = self
             .pending_commands
             .entry(sequence)
-            .or_insert(PendingCommand { command, tag, is_answered: false })
+            .or_insert(PendingCommand { command, tag, is_answered: false, is_released: false })
             .command
             .clone();
         if self.pending_commands.len() == pending_count {
@@ -721,7 +734,7 @@ impl<T> SessionState<T> {
             Some(position) if reported.admitted_sequence > self.last_sequence => position.admitted_sequence + 1,
             _ => return,
         };
-        let is_awaited = |_: &u64, pending: &mut PendingCommand<T>| pending.tag.is_some() || pending.is_answered;
+        let is_awaited = |_: &u64, pending: &mut PendingCommand<T>| pending.expects_event();
         let commands = self.pending_commands.extract_if(first_sequence..=reported.admitted_sequence, is_awaited);
         let create_event =
             |tag| SessionEvent::Unanswered { tag, reason: "another process has used the session".into() };
@@ -739,9 +752,7 @@ impl<T> SessionState<T> {
         self.needs_fence |= sequence > self.last_sequence;
         self.last_sequence = self.last_sequence.max(sequence);
         self.resend_delay = context.options.retry_interval;
-        for (_, pending) in
-            self.pending_commands.extract_if(admitted_range, |_, pending| pending.tag.is_none() && !pending.is_answered)
-        {
+        for (_, pending) in self.pending_commands.extract_if(admitted_range, |_, pending| !pending.expects_event()) {
             self.is_listening |= !matches!(pending.command, Command::Drop { .. } | Command::Fence);
         }
     }
@@ -825,8 +836,14 @@ impl<T> SessionState<T> {
         if let EventKind::Reply { sequence, .. } = event.kind {
             let pending = self.pending_commands.remove(&sequence);
             self.record_admission(sequence, context);
+            let is_released = pending.as_ref().is_some_and(|pending| pending.is_released);
+            if is_released {
+                self.released_reply_bytes += measure_event(&event);
+            }
+            let is_discarded =
+                is_released && self.released_reply_bytes > MAX_RELEASED_REPLY_BYTES && self.has_unadmitted_commands();
             if let Some(PendingCommand { tag, .. }) =
-                pending.filter(|pending| pending.tag.is_some() || pending.is_answered)
+                pending.filter(|pending| pending.tag.is_some() || pending.is_answered || is_discarded)
             {
                 self.unconfirmed_bytes += EVENT_OVERHEAD_BYTES + event.payload.len();
                 if !self.inbox.is_empty() {
