@@ -2,7 +2,7 @@
 
 import { readFile, rename, writeFile } from "node:fs/promises";
 
-import { type Home, KenvatError, Mint, Purse, type Reference, VatControl } from "kenvat-client";
+import { type Auditor, type Home, KenvatError, Mint, Purse, type Reference, VatControl } from "kenvat-client";
 
 import { CREDIT_MINT, type RequestScope, SALE, SALE_CONTROL, TICKET_MINT, TILL, getWalletName } from "./names.js";
 import { PARTITION_COUNT } from "./shop.js";
@@ -92,16 +92,31 @@ interface Books {
   revenue: number;
 }
 
+function createEmptyBooks(): Books {
+  return { cursors: Array<number>(PARTITION_COUNT).fill(1), issued_credits: 0, revenue: 0 };
+}
+
+/** Returns whether a restore has undone the last entry that `books` has counted in some partition. */
+async function hasUndoneEntries(auditor: Auditor, books: Books): Promise<boolean> {
+  for (const [partition, cursor] of books.cursors.entries()) {
+    if (cursor === 1) continue;
+    const { entries, missed_count } = await auditor.readJournal(partition, BigInt(cursor - 1));
+    if (missed_count === 0n && entries[0]?.number !== BigInt(cursor - 1)) return true;
+  }
+  return false;
+}
+
 /** Adds the new journal entries to the totals in `path`. It saves them with their cursors, so each entry counts once. */
 export async function updateBooks(scope: RequestScope, path: string): Promise<Books> {
-  const books = await readFile(path, "utf8").then(
+  let books = await readFile(path, "utf8").then(
     (text) => JSON.parse(text) as Books,
     (error: NodeJS.ErrnoException): Books => {
       if (error.code !== "ENOENT") throw error;
-      return { cursors: Array<number>(PARTITION_COUNT).fill(1), issued_credits: 0, revenue: 0 };
+      return createEmptyBooks();
     },
   );
   const auditor = await (await scope.getMint(CREDIT_MINT)).getAuditor();
+  if (await hasUndoneEntries(auditor, books)) books = createEmptyBooks();
   const tillId = await (await scope.getPurse(TILL)).getId();
   for (const partition of books.cursors.keys()) {
     let page;
@@ -112,7 +127,7 @@ export async function updateBooks(scope: RequestScope, path: string): Promise<Bo
         if (kind === "credit" && counterparty === TREASURY_ID) books.issued_credits += Number(amount);
         if (kind === "payout" && purse === tillId) books.revenue += Number(amount);
       }
-      books.cursors[partition] = Number(page.next);
+      if (page.entries.length > 0) books.cursors[partition] = Number(page.entries.at(-1)!.number) + 1;
     } while (page.entries.length > 0);
   }
   await writeFile(`${path}.new`, JSON.stringify(books), { flush: true });

@@ -186,6 +186,7 @@ test("a backup restores the wallets, an open order and the keys", TEST_OPTIONS, 
   const openOrder = await backend.sendRequest("PUT /alice/orders/1", ORDER);
   await deployment.runCommand("backup", "nightly");
   await backend.sendRequest("PUT /alice/top-ups/p2", { amount: 7 });
+  assert.deepEqual(await readTotals(deployment), [107, 0]);
   await killProcess(backend.process, "SIGTERM");
 
   await deployment.startCluster("--reset", `--restore-from=${path.join(deployment.directory, "backups", "nightly")}`);
@@ -198,4 +199,5 @@ test("a backup restores the wallets, an open order and the keys", TEST_OPTIONS, 
   await (await deployment.openSessions()).administration.resumeVat(sale);
   assert.deepEqual(await nextBackend.sendRequest("GET /alice/orders/1"), [200, PAID_ORDER]);
   await assertHoldings(nextBackend, "alice", 57, [7, 8]);
+  for (let count = 0; count < 2; count++) assert.deepEqual(await readTotals(deployment), [107, 50]);
 });
