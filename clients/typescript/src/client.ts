@@ -26,6 +26,8 @@ type BackupState =
   | { state: "failed"; message: string };
 
 const BACKUP_POLL_INTERVAL_MS = 200;
+/** Only one node knows a running backup, and a load balancer chooses any. After this many misses in a row, it starts again. */
+const MAX_BACKUP_MISS_COUNT = 50;
 const TOKEN_PATTERN = /^kv1_\d+_[0-9a-f]{64}$/i;
 
 /** The nodes of one cluster. It connects only when a session has something to send or to wait for. */
@@ -63,14 +65,17 @@ export class Client {
     const request = { path: `/v1/backups/${encodeURIComponent(name)}`, secret: adminToken.trim() };
     const sendRequest = (method: string) =>
       this.#nodes.sendWithRetries<BackupState>({ ...request, method }, this.#timeoutMs);
+    const ignoreCode = (code: string) => (error: KenvatError) =>
+      error.code === code ? undefined : Promise.reject(error);
     let state = await sendRequest("PUT");
-    while (state.state === "running") {
+    for (let missCount = 0; state.state === "running";) {
       onProgress?.(state.copied_bytes, state.total_bytes);
       await new Promise((resolve) => setTimeout(resolve, BACKUP_POLL_INTERVAL_MS));
-      // A node that has restarted, or that replaces a failed one, does not know the backup.
-      state = await sendRequest("GET").catch((error: KenvatError) =>
-        error.code === "NotFound" ? sendRequest("PUT") : Promise.reject(error),
-      );
+      let nextState = await sendRequest("GET").catch(ignoreCode("NotFound"));
+      // The backup's node has restarted or failed. Another may still be making another backup.
+      if (!nextState && ++missCount >= MAX_BACKUP_MISS_COUNT)
+        nextState = await sendRequest("PUT").catch(ignoreCode("Conflict"));
+      if (nextState) [state, missCount] = [nextState, 0];
     }
     if (state.state === "complete") return state.backup;
     throw new KenvatError({ outcome: "failed", code: "BackupFailed", message: state.message });

@@ -16,17 +16,37 @@ function createScriptedClient(responses: [number, unknown][]) {
 
 const RUNNING = { state: "running", copied_bytes: 1, total_bytes: 2 };
 
-test("createBackup starts again on a node that does not know the backup", async () => {
-  const backup = { id: "01", unix_time_s: 1, shard_count: 6, size_bytes: 2 };
+const NOT_FOUND: [number, unknown] = [404, { error: { outcome: "not_submitted", code: "NotFound", message: "" } }];
+const BACKUP = { id: "01", unix_time_s: 1, shard_count: 6, size_bytes: 2 };
+
+test("createBackup starts again once no node knows the backup, also after a conflict", async () => {
   const { client, requests } = createScriptedClient([
     [200, RUNNING],
-    [404, { error: { outcome: "not_submitted", code: "NotFound", message: "" } }],
+    ...Array<[number, unknown]>(50).fill(NOT_FOUND),
+    [409, { error: { outcome: "not_submitted", code: "Conflict", message: "" } }],
+    NOT_FOUND,
     [200, RUNNING],
-    [200, { state: "complete", backup }],
+    [200, { state: "complete", backup: BACKUP }],
   ]);
-  assert.deepEqual(await client.createBackup("token", "daily"), backup);
-  const expectedRequests = ["PUT", "GET", "PUT", "GET"].map((method) => `${method} /v1/backups/daily`);
-  assert.deepEqual(requests, expectedRequests);
+  assert.deepEqual(await client.createBackup("token", "daily"), BACKUP);
+  const expectedMethods = ["PUT", ...Array<string>(50).fill("GET"), "PUT", "GET", "PUT", "GET"];
+  assert.deepEqual(
+    requests,
+    expectedMethods.map((method) => `${method} /v1/backups/daily`),
+  );
+});
+
+test("createBackup starts one job behind a load balancer", async () => {
+  const { client, requests } = createScriptedClient([
+    [200, RUNNING],
+    NOT_FOUND,
+    NOT_FOUND,
+    [200, RUNNING],
+    NOT_FOUND,
+    [200, { state: "complete", backup: BACKUP }],
+  ]);
+  assert.deepEqual(await client.createBackup("token", "daily"), BACKUP);
+  assert.equal(requests.filter((request) => request.startsWith("PUT")).length, 1);
 });
 
 test("createBackup rejects with the cause of a failure", async () => {
