@@ -8,6 +8,6 @@
 
 **Fix:** Beyond 256 KiB, such replies are confirmed while later calls still await their admission, as they are while the `Session` exists.
 
-**Test:** `dropped_calls_run_although_their_replies_exceed_the_event_quota`.
+**Test:** `dropped_calls_are_admitted_although_their_replies_exceed_the_event_quota`.
 
 **Cost:** A later resume does not get those replies.
