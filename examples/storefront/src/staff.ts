@@ -2,7 +2,7 @@
 
 import { readFile, rename, writeFile } from "node:fs/promises";
 
-import { type Home, Mint, Purse, type Reference, VatControl } from "kenvat-client";
+import { type Auditor, type Home, KenvatError, Mint, Purse, type Reference, VatControl } from "kenvat-client";
 
 import { CREDIT_MINT, type RequestScope, SALE, SALE_CONTROL, TICKET_MINT, TILL, getWalletName } from "./names.js";
 import { PARTITION_COUNT } from "./shop.js";
@@ -14,6 +14,7 @@ const SEAT_COUNT = 1000n;
 const SEAT_PRICE = 25n;
 const JOURNAL_ENTRY_COUNT = 100_000;
 const JOURNAL_MAX_AGE_US = 90 * 86_400_000_000;
+const MAX_REPLACEMENT_ATTEMPT_COUNT = 8;
 const SALE_MODULE_URL = new URL("../../../../crates/modules/wasm/ticket-issuer.wasm", import.meta.url);
 
 /** Creates whatever is missing, so it can be repeated after a crash. */
@@ -48,20 +49,40 @@ export async function closeSale(scope: RequestScope): Promise<void> {
   await (await getSaleControl(scope)).delete();
 }
 
+/**
+ * A concurrent command can revoke the new reference before it is named, and the name then holds a revoked one. So
+ * `replaceReference` must end with a call through the new reference, and is repeated if that fails with `Retired`.
+ */
+async function retryWhileRetired(replaceReference: () => Promise<void>): Promise<void> {
+  for (let attemptCount = 1; ; attemptCount++) {
+    try {
+      return await replaceReference();
+    } catch (error) {
+      const isRetired = error instanceof KenvatError && error.code === "Retired";
+      if (!isRetired || attemptCount === MAX_REPLACEMENT_ATTEMPT_COUNT) throw error;
+    }
+  }
+}
+
 /** Invalidates all references to the mint and the treasury of the credits. No debit can run meanwhile. */
 export async function replaceMint(scope: RequestScope): Promise<void> {
   // The till identifies the ledger even if an interrupted run has left a revoked mint under its name.
   const ledger = await scope.getReference(TILL);
-  await (await scope.home.recoverMint(ledger)).setFrozen(true);
-  const mint = await scope.home.revokeMint(ledger);
-  await scope.home.setReference(CREDIT_MINT, mint, { replace: true });
-  await mint.setFrozen(false);
+  await retryWhileRetired(async () => {
+    await (await scope.home.recoverMint(ledger)).setFrozen(true);
+    const mint = await scope.home.revokeMint(ledger);
+    await scope.home.setReference(CREDIT_MINT, mint, { replace: true });
+    await mint.setFrozen(false);
+  });
 }
 
 /** Invalidates all references to a user's wallet. Its balance, open orders and keys stay. */
 export async function replaceWallet(scope: RequestScope, user: string): Promise<void> {
-  const wallet = await scope.home.revokePurse(await scope.getPurse(getWalletName(user)));
-  await scope.home.setReference(getWalletName(user), wallet, { replace: true });
+  await retryWhileRetired(async () => {
+    const wallet = await scope.home.revokePurse(await scope.getPurse(getWalletName(user)));
+    await scope.home.setReference(getWalletName(user), wallet, { replace: true });
+    await wallet.getId();
+  });
 }
 
 interface Books {
@@ -71,16 +92,31 @@ interface Books {
   revenue: number;
 }
 
+function createEmptyBooks(): Books {
+  return { cursors: Array<number>(PARTITION_COUNT).fill(1), issued_credits: 0, revenue: 0 };
+}
+
+/** Returns whether a restore has undone the last entry that `books` has counted in some partition. */
+async function hasUndoneEntries(auditor: Auditor, books: Books): Promise<boolean> {
+  for (const [partition, cursor] of books.cursors.entries()) {
+    if (cursor === 1) continue;
+    const { entries, missed_count } = await auditor.readJournal(partition, BigInt(cursor - 1));
+    if (missed_count === 0n && entries[0]?.number !== BigInt(cursor - 1)) return true;
+  }
+  return false;
+}
+
 /** Adds the new journal entries to the totals in `path`. It saves them with their cursors, so each entry counts once. */
 export async function updateBooks(scope: RequestScope, path: string): Promise<Books> {
-  const books = await readFile(path, "utf8").then(
+  let books = await readFile(path, "utf8").then(
     (text) => JSON.parse(text) as Books,
     (error: NodeJS.ErrnoException): Books => {
       if (error.code !== "ENOENT") throw error;
-      return { cursors: Array<number>(PARTITION_COUNT).fill(1), issued_credits: 0, revenue: 0 };
+      return createEmptyBooks();
     },
   );
   const auditor = await (await scope.getMint(CREDIT_MINT)).getAuditor();
+  if (await hasUndoneEntries(auditor, books)) books = createEmptyBooks();
   const tillId = await (await scope.getPurse(TILL)).getId();
   for (const partition of books.cursors.keys()) {
     let page;
@@ -91,7 +127,7 @@ export async function updateBooks(scope: RequestScope, path: string): Promise<Bo
         if (kind === "credit" && counterparty === TREASURY_ID) books.issued_credits += Number(amount);
         if (kind === "payout" && purse === tillId) books.revenue += Number(amount);
       }
-      books.cursors[partition] = Number(page.next);
+      if (page.entries.length > 0) books.cursors[partition] = Number(page.entries.at(-1)!.number) + 1;
     } while (page.entries.length > 0);
   }
   await writeFile(`${path}.new`, JSON.stringify(books), { flush: true });

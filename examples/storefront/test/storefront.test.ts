@@ -5,6 +5,8 @@ import { setTimeout } from "node:timers/promises";
 
 import { Mint, Purse } from "kenvat-client";
 
+import { CREDIT_MINT, RequestScope, getWalletName } from "../src/names.js";
+import { replaceMint, replaceWallet } from "../src/staff.js";
 import { type Backend, Deployment, killProcess } from "./deployment.js";
 
 const TEST_OPTIONS = { timeout: 300_000 };
@@ -126,7 +128,7 @@ test("leaked references are revoked, and no order stays locked", TEST_OPTIONS, a
   for (const seat of [1, 2]) await backend.sendRequest(`PUT /alice/orders/${seat}`, { seats: [seat], max_price: 25 });
 
   await administration.setLedgerFrozen(leakedMint.reference.vat, true);
-  await assertFailure(backend.sendRequest("PUT /alice/gifts/1", { recipient: "bob", amount: 1 }), 403, /frozen/);
+  await assertFailure(backend.sendRequest("PUT /alice/gifts/1", { recipient: "bob", amount: 1 }), 503, /frozen/);
   await deployment.runCommand("replace-mint");
   await deployment.runCommand("replace-wallet", "alice");
   await administration.setLedgerFrozen(leakedMint.reference.vat, false);
@@ -148,12 +150,43 @@ test("leaked references are revoked, and no order stays locked", TEST_OPTIONS, a
   await assertHoldings(backend, "alice", 200);
 });
 
+test("a payment during replace-mint gets 503, and its repeat pays", TEST_OPTIONS, async (context) => {
+  const { deployment, backend, home } = await startShop(context);
+  const sendTopUp = () => backend.sendRequest("PUT /alice/top-ups/p2", { amount: 7 });
+  await new Mint(await home.getReference(CREDIT_MINT)).setFrozen(true);
+  await assertFailure(sendTopUp(), 503, /frozen/);
+  await deployment.runCommand("replace-mint");
+  assert.deepEqual(await sendTopUp(), [200, {}]);
+  await assertHoldings(backend, "alice", 107);
+});
+
+test("overlapping replacements leave a valid wallet and mint", TEST_OPTIONS, async (context) => {
+  const { deployment, backend, home } = await startShop(context);
+  const setReference = home.setReference.bind(home);
+  const replacements: [string, string[], (scope: RequestScope) => Promise<void>][] = [
+    [getWalletName("alice"), ["replace-wallet", "alice"], (scope) => replaceWallet(scope, "alice")],
+    [CREDIT_MINT, ["replace-mint"], replaceMint],
+  ];
+  for (const [name, command, replaceReference] of replacements) {
+    // Another process runs the whole command between the revocation and the naming.
+    home.setReference = async (...callArguments) => {
+      home.setReference = setReference;
+      await deployment.runCommand(...command);
+      return setReference(...callArguments);
+    };
+    await RequestScope.run(home, replaceReference);
+    assert.deepEqual(await backend.sendRequest(`PUT /alice/top-ups/${command[0]}`, { amount: 1 }), [200, {}], name);
+  }
+  await assertHoldings(backend, "alice", 102);
+});
+
 test("a backup restores the wallets, an open order and the keys", TEST_OPTIONS, async (context) => {
   const { deployment, backend, administration, sale } = await startShop(context);
   await administration.suspendVat(sale);
   const openOrder = await backend.sendRequest("PUT /alice/orders/1", ORDER);
   await deployment.runCommand("backup", "nightly");
   await backend.sendRequest("PUT /alice/top-ups/p2", { amount: 7 });
+  assert.deepEqual(await readTotals(deployment), [107, 0]);
   await killProcess(backend.process, "SIGTERM");
 
   await deployment.startCluster("--reset", `--restore-from=${path.join(deployment.directory, "backups", "nightly")}`);
@@ -166,4 +199,5 @@ test("a backup restores the wallets, an open order and the keys", TEST_OPTIONS, 
   await (await deployment.openSessions()).administration.resumeVat(sale);
   assert.deepEqual(await nextBackend.sendRequest("GET /alice/orders/1"), [200, PAID_ORDER]);
   await assertHoldings(nextBackend, "alice", 57, [7, 8]);
+  for (let count = 0; count < 2; count++) assert.deepEqual(await readTotals(deployment), [107, 50]);
 });

@@ -19,7 +19,7 @@ use kenvat_modules::{COUNTER, REGISTRY, SEQUENCE_CHECKER};
 use serde_json::{Value, json};
 
 use crate::fixture::{
-    Fixture, TEST_TIMEOUT, call_method, connect_client, open_administration, wait_until, with_timeout,
+    Fixture, RunCommand, TEST_TIMEOUT, call_method, connect_client, open_administration, wait_until, with_timeout,
 };
 
 /// Returns the address of a proxy that carries 40 kB/s in each direction of each connection, and counts the bytes.
@@ -92,6 +92,48 @@ async fn call_runs_although_its_future_session_and_client_are_dropped() -> Resul
         drop(session.bind_reference(received).call_json("add", &json!([1])));
         drop((session, client));
         wait_until(async || Ok(call_method(&counter, "get_count", json!([])).await? == expected_count)).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn dropped_calls_are_admitted_although_their_replies_exceed_the_event_quota() -> Result<()> {
+    const CALL_COUNT: u64 = 60_000;
+    let fixture = Fixture::start(3).await?;
+    let counter = fixture.spawn_vat(COUNTER, None).await?;
+    fixture.home.set_reference("counter", &counter).await?;
+    fixture.build_admin_command("account quotas tester max_session_event_bytes=2000000").capture_output(true)?;
+    let home = Home(fixture.client.open_session(&fixture.token).await?.root());
+    let reference = home.get_reference("counter").await?;
+    (0..CALL_COUNT).for_each(|_| drop(reference.call_json("add", &json!([1]))));
+    let saved = reference.session().save();
+    drop((home, reference));
+    // An overloaded machine may refuse some of the calls, so the counter's value proves less than their admission.
+    let client = connect_client(&fixture.cluster)?;
+    wait_until(async || Ok(client.resume_session(&saved).await?.position().admitted_sequence == 1 + CALL_COUNT)).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn awaited_reply_is_confirmed_although_its_session_and_client_are_dropped() -> Result<()> {
+    let fixture = Fixture::start(3).await?;
+    let session = fixture.client.open_session(&fixture.token).await?;
+    let saved = session.save();
+    drop(session);
+    let list_saved_events = async || {
+        let events = connect_client(&fixture.cluster)?.resume_session(&saved).await?.list_events(0, usize::MAX);
+        anyhow::Ok(Vec::from_iter(events.iter().map(|event| event.index)))
+    };
+    // The reply to a numbered command stays unconfirmed, so that later ones must be confirmed singly.
+    for expected_indexes in [vec![], vec![3]] {
+        for client in [fixture.client.clone(), connect_client(&fixture.cluster)?] {
+            call_method(&client.resume_session(&saved).await?.root(), "get_account", json!([])).await?;
+            drop(client);
+            wait_until(async || Ok(list_saved_events().await? == expected_indexes)).await?;
+        }
+        let session = fixture.client.resume_session(&saved).await?;
+        let sequence = session.position().admitted_sequence + 1;
+        session.submit_numbered_command(sequence, Command::Attenuate { slot: 0, methods: None, expiry_us: None })?;
+        session.wait_for_reply(sequence).await?;
     }
     Ok(())
 }

@@ -67,14 +67,20 @@ struct Registration {
     changed: Arc<Notify>,
     /// Is set during [`Session::deliver_commands`], so that the shutdown of the runtime starts no further task.
     is_background: bool,
+    /// Whether the shard has been silent for `request_timeout`. Confirmations alone then no longer keep the session.
+    has_timed_out: bool,
 }
 
 impl Drop for Registration {
     fn drop(&mut self) {
         let id = self.saved.credential.session;
-        let has_undelivered_commands = self.shared.update_state(|state, now| {
-            let users = state.session_users.entry(id).or_default();
-            if users.count == 1 && !self.is_background && state.endpoint.sessions_mut().release_session(id, now) {
+        let has_undelivered_requests = self.shared.update_state(|state, now| {
+            let (users, table) = (state.session_users.entry(id).or_default(), state.endpoint.sessions_mut());
+            if users.count == users.task_count + 1
+                && !self.is_background
+                && (table.release_session(id, now) || (!self.has_timed_out && table.flush_confirmations(id, now)))
+            {
+                users.task_count += 1;
                 return true;
             }
             users.count -= 1;
@@ -84,9 +90,15 @@ impl Drop for Registration {
             }
             false
         });
-        if has_undelivered_commands {
+        if has_undelivered_requests {
             let (shared, changed) = (self.shared.clone(), self.changed.clone());
-            let session = Session(Arc::new(Self { shared, saved: self.saved, changed, is_background: true }));
+            let session = Session(Arc::new(Self {
+                shared,
+                saved: self.saved,
+                changed,
+                is_background: true,
+                has_timed_out: false,
+            }));
             self.shared.runtime.spawn(session.deliver_commands());
         }
     }
@@ -95,7 +107,7 @@ impl Drop for Registration {
 /// An ordered, exactly-once stream of calls, with the references that they returned.
 ///
 /// Clones share the session. Dropping them all leaves it open in the cluster, so that it can be resumed; call
-/// [`Self::close`] to free it. Calls that are still on their way are delivered in the background.
+/// [`Self::close`] to free it. Calls that are still on their way are delivered in the background, as are confirmations.
 #[derive(Clone)]
 pub struct Session(Arc<Registration>);
 
@@ -125,15 +137,28 @@ impl Session {
             users.count += 1;
             Ok(users.changed.clone())
         })?;
-        Ok(Self(Arc::new(Registration { shared: shared.clone(), saved, changed, is_background: false })))
+        Ok(Self(Arc::new(Registration {
+            shared: shared.clone(),
+            saved,
+            changed,
+            is_background: false,
+            has_timed_out: false,
+        })))
     }
 
-    /// Keeps the session and its client in use until the commands that were submitted through dropped handles are admitted.
+    /// Keeps the session and its client in use until the commands that were submitted through dropped handles are admitted,
+    /// and the shard has answered the request that carried their confirmations.
     async fn deliver_commands(mut self) {
         let has_delivered = |state: &SessionState<ReplySender>| (!state.has_unadmitted_commands()).then_some(());
         _ = self.wait_until(has_delivered).await;
-        // Another handle may have submitted a command, and been dropped, since that check.
-        Arc::get_mut(&mut self.0).expect("the task has the only clone").is_background = false;
+        let has_timed_out = self.wait_for_probe().await.is_err();
+        if self.read_state(SessionState::has_pending_confirmations) {
+            sleep(self.0.shared.options.session.reorder_delay).await;
+        }
+        self.0.shared.state.lock().session_users.entry(self.id()).or_default().task_count -= 1;
+        // The drop starts another task if a confirmation remains, or another handle has submitted a command meanwhile.
+        let registration = Arc::get_mut(&mut self.0).expect("the task has the only clone");
+        (registration.is_background, registration.has_timed_out) = (false, has_timed_out);
     }
 
     pub fn id(&self) -> VatId {
@@ -307,13 +332,13 @@ impl Session {
     }
 
     /// Removes the replies that other clients had confirmed before the last [`Self::synchronize`], until none is among the
-    /// first `max_count` events or `max_bytes` after `after_index`. Returns whether it had to query the shard.
+    /// first `max_count` events or `max_bytes` after `after_index`.
     pub async fn remove_confirmed_replies(
         &self,
         after_index: u64,
         max_count: usize,
         max_bytes: usize,
-    ) -> Result<bool, ClientError> {
+    ) -> Result<(), ClientError> {
         let mut verified_index = after_index;
         loop {
             let indexes = self.read_state(|state| {
@@ -321,7 +346,7 @@ impl Session {
                 Vec::from_iter(indexes.filter(|&index| index > verified_index).take(MAX_CONFIRMED_REPLY_COUNT))
             });
             if indexes.is_empty() {
-                return Ok(verified_index > after_index);
+                return Ok(());
             }
             verified_index = Box::pin(self.query_replies(indexes)).await?.last_index;
         }
@@ -397,6 +422,18 @@ impl Session {
         if self.read_state(|state| state.position().is_some()) {
             self.request_position();
         }
+        self.wait_for_probe().await
+    }
+
+    /// As [`Self::synchronize`], and cheaper while the session's events come to this client. If they went to another, it
+    /// takes a second round trip.
+    pub async fn refresh_position(&self) -> Result<(), ClientError> {
+        self.update_table(|table, now| table.probe_session(self.id(), now));
+        self.wait_for_probe().await
+    }
+
+    /// Waits for the answer to the newest request for the position, and for the events that it reports.
+    async fn wait_for_probe(&self) -> Result<(), ClientError> {
         let probe_id = self.read_state(SessionState::sent_probe_id);
         self.wait_for_shard(|state| {
             state.answered_probe_id() >= probe_id && state.is_synchronized() && state.end_reason().is_none()

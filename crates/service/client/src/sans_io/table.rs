@@ -180,6 +180,12 @@ impl<T> SessionTable<T> {
         self.expect_response(session.shard(), now);
     }
 
+    /// As [`Self::resume_session`], but does not make the shard repeat the events that are on their way to this client.
+    pub fn probe_session(&mut self, session: VatId, now: Timestamp) {
+        self.update_session(session, now, |state, context| state.send_probe(false, context));
+        self.expect_response(session.shard(), now);
+    }
+
     /// Submits the session's next command and returns its sequence number. Without a `tag`, a reply goes to the inbox.
     ///
     /// While the cluster is overloaded, a call can be refused at once. Clients refuse at the same moments if their `now`
@@ -290,6 +296,17 @@ impl<T> SessionTable<T> {
             self.update_session(session, now, SessionState::release_commands);
         }
         has_commands
+    }
+
+    /// Call it if [`Self::release_session`] returns false. Sends the session's
+    /// [pending confirmations](SessionState::has_pending_confirmations), and returns whether there are any.
+    pub fn flush_confirmations(&mut self, session: VatId, now: Timestamp) -> bool {
+        let has_confirmations = self.context.options.confirms_after_release
+            && self.get_session(session).is_some_and(SessionState::has_pending_confirmations);
+        if has_confirmations {
+            self.update_session(session, now, SessionState::release_commands);
+        }
+        has_confirmations
     }
 
     /// Forgets a session without ending it.
