@@ -130,6 +130,7 @@ current figures.
 
 | Entry | Subject |
 |---|---|
+| [acceptance-reports-waiting-shards](acceptance-reports-waiting-shards.md) | `accept-data-loss` said that waiting shards continue |
 | [accepted-loss-drops-newer-map](accepted-loss-drops-newer-map.md) | An accepted loss drops a newer map that only stopped nodes hold (open) |
 | [activity-mapping-kills-node](activity-mapping-kills-node.md) | A store to the activity file killed a node on a full disk |
 | [added-shard-expires-reference](added-shard-expires-reference.md) | A reference that an added shard had shortened was expired at once |
@@ -144,6 +145,7 @@ current figures.
 | [backlog-read-is-quadratic](backlog-read-is-quadratic.md) | Reading a backlog of replies after a restart took quadratic time |
 | [backup-directory-not-synced](backup-directory-not-synced.md) | A backup was confirmed before its directory was durable |
 | [backup-gets-calls-refused](backup-gets-calls-refused.md) | A backup to the nodes' disk gets calls refused (open) |
+| [backup-reports-first-attempt](backup-reports-first-attempt.md) | A backup reported the time of its first attempt |
 | [batch-503-at-event-quota](batch-503-at-event-quota.md) | An HTTP batch got 503 for ever at the account's event quota |
 | [bench-reuse-false-violations](bench-reuse-false-violations.md) | The benchmark reported violations on a reused deployment |
 | [both-lost-directories-return](both-lost-directories-return.md) | Two lost directories that return without the survivor serve their old state (open) |
@@ -166,6 +168,7 @@ current figures.
 | [clock-jump-forgets-keys](clock-jump-forgets-keys.md) | A step of the clocks erased idempotency keys and journal entries |
 | [clock-tie-at-start](clock-tie-at-start.md) | Two starting nodes with disagreeing clocks waited although other machines ran |
 | [cloned-node-both-exit](cloned-node-both-exit.md) | Two clones of a node both exited |
+| [cloning-destructor-fails-upgrade](cloning-destructor-fails-upgrade.md) | A destructor that cloned a reference failed every upgrade with `drop_tasks` |
 | [colluding-floods](colluding-floods.md) | Colluding accounts still delay others (open) |
 | [combined-floods-fill-ledger-queue](combined-floods-fill-ledger-queue.md) | Four floods together tripled the latency at a ledger |
 | [concurrent-backups-overwrite](concurrent-backups-overwrite.md) | Two backups to one location both succeeded |
@@ -182,8 +185,10 @@ current figures.
 | [control-survives-rotation](control-survives-rotation.md) | A stolen control reference survives a rotation (open) |
 | [converted-offer-of-ended-session](converted-offer-of-ended-session.md) | An offer to a session that ended under 0.1.0 was never refunded |
 | [crash-during-era-start](crash-during-era-start.md) | A crash at the start of an era discarded two intact replicas |
+| [create-backup-behind-balancer](create-backup-behind-balancer.md) | Behind a load balancer, `createBackup` started several jobs |
 | [damaged-metadata-stops-node](damaged-metadata-stops-node.md) | Damaged file-system metadata stopped the node at every start |
 | [deferred-inbox-blocks-others](deferred-inbox-blocks-others.md) | A deferred inbox held up unrelated messages |
+| [delete-and-audit-during-outage](delete-and-audit-during-outage.md) | `vat delete` waited for another shard, and `audit NAME` listed none |
 | [delete-keeps-names](delete-keeps-names.md) | `vat delete` could not free the names of a deleted vat |
 | [deletion-during-backup-fills-disk](deletion-during-backup-fills-disk.md) | A deletion during a backup filled a nearly full disk |
 | [deletion-frees-no-space](deletion-frees-no-space.md) | Deletions freed no disk space in a quiet cluster |
@@ -200,7 +205,7 @@ current figures.
 | [era-raises-storage-fault](era-raises-storage-fault.md) | A node that missed the start of an era reported a storage fault |
 | [era-reused](era-reused.md) | A repeated recovery reused its era |
 | [era-start-never-times-out](era-start-never-times-out.md) | `reopen-channels` waited without limit for a shard that failed during the command |
-| [escrow-facet-survives-rotation](escrow-facet-survives-rotation.md) | A replaced administrator could still refund offers (partly open) |
+| [escrow-facet-survives-rotation](escrow-facet-survives-rotation.md) | A replaced administrator could still refund offers and read ledgers |
 | [event-handler-deadlock](event-handler-deadlock.md) | An event handler's call deadlocked a full session |
 | [exhausted-epochs-keep-mint](exhausted-epochs-keep-mint.md) | 16,383 revocations made a mint irrevocable |
 | [exhaustion-slows-swaps](exhaustion-slows-swaps.md) | One account's exhaustion attacks slow other accounts (open) |
@@ -209,6 +214,7 @@ current figures.
 | [facet-deposit-overtakes-payment](facet-deposit-overtakes-payment.md) | A deposit from a spending facet overtook the payment into its purse |
 | [failed-handle-offer-keeps-hold](failed-handle-offer-keeps-hold.md) | An offer stayed open although `handle_offer` had failed |
 | [failed-resume-discards-replies](failed-resume-discards-replies.md) | A failed `resumeSession` discarded the replies that it was to recover |
+| [failing-transfer-takes-key](failing-transfer-takes-key.md) | A failing transfer to another partition takes the key of the next call (open) |
 | [failover-parks-shared-queue](failover-parks-shared-queue.md) | After a failover, one account's stop held other accounts' messages |
 | [fee-follows-receipts](fee-follows-receipts.md) | A fee could reach its purse after the receipts |
 | [fenced-reply-hangs](fenced-reply-hangs.md) | `getReply` hung for a number that an earlier resume had skipped |
@@ -218,11 +224,12 @@ current figures.
 | [forwarders-in-a-cycle-deadlock](forwarders-in-a-cycle-deadlock.md) | Contracts that forward one-way calls to each other deadlocked |
 | [freeze-consumes-key](freeze-consumes-key.md) | A freeze consumed the key of a waiting operation |
 | [freeze-overtakes-unfreeze-at-limit](freeze-overtakes-unfreeze-at-limit.md) | At the limit of waiting calls, a freeze overtook its caller's unfreeze |
+| [freezes-fill-waiting-calls](freezes-fill-waiting-calls.md) | A mint's waiting freezes got all other accounts' calls refused |
 | [frozen-partition-still-debits](frozen-partition-still-debits.md) | A ledger reported `is_frozen` while later partitions still debited |
 | [fuel-debt-outlasts-quota](fuel-debt-outlasts-quota.md) | Raising `fuel_per_second` did not unblock an account |
 | [full-disk-drops-relayed-results](full-disk-drops-relayed-results.md) | A nearly full disk discarded the results of relayed calls |
 | [full-disk-refuses-deletion-session](full-disk-refuses-deletion-session.md) | A nearly full disk refused the session that a deletion needs |
-| [full-disk-stops-logs](full-disk-stops-logs.md) | A nearly full disk stopped the logs of an account with a few vats (partly open) |
+| [full-disk-stops-logs](full-disk-stops-logs.md) | A nearly full disk stopped the logs of an account with a few vats |
 | [gateway-backlog-exceeds-cache](gateway-backlog-exceeds-cache.md) | A session's backlog could exceed a node's HTTP cache |
 | [gateway-stale-cache](gateway-stale-cache.md) | A node served a session from a stale cache |
 | [generated-client-confirm-replies](generated-client-confirm-replies.md) | A generated client could not pass two indexes to `confirm_replies` |
@@ -232,7 +239,8 @@ current figures.
 | [hold-check-has-long-turns](hold-check-has-long-turns.md) | The check of holds after an upgrade had long turns |
 | [http-backup-false-complete](http-backup-false-complete.md) | A backup request answered `complete` and wrote nothing |
 | [idle-channel-blocks-backups](idle-channel-blocks-backups.md) | An idle channel that had lost state blocked every backup |
-| [immediate-resume-repeats-events](immediate-resume-repeats-events.md) | A resume within 100 ms of a detach gets confirmed events again (open) |
+| [idle-shard-time-reverts](idle-shard-time-reverts.md) | An idle shard that was ahead of the clocks lost its elapsed time at each change of leader |
+| [immediate-resume-repeats-events](immediate-resume-repeats-events.md) | A resume within 100 ms of a detach got confirmed events again |
 | [import-task-waits-for-input](import-task-waits-for-input.md) | A task that `import_state` had spawned waited for the next input |
 | [import-with-many-tasks-fails](import-with-many-tasks-fails.md) | An upgrade whose import spawned thousands of tasks always failed |
 | [interrupted-first-dev](interrupted-first-dev.md) | An interrupted first `kenvat dev` left a directory that never started |
@@ -243,15 +251,18 @@ current figures.
 | [keep-sessions-renews-wrong-token](keep-sessions-renews-wrong-token.md) | `--keep-sessions` could renew a token that the account had exported |
 | [kept-files-fill-disk](kept-files-fill-disk.md) | Kept files left no room for a repair |
 | [killed-compiler-never-retried](killed-compiler-never-retried.md) | A killed compiler process counted as the module's fault |
+| [lapsed-acceptance-shares-era](lapsed-acceptance-shares-era.md) | A lapsed acceptance let empty disks replace later turns |
 | [large-entry-deposes-leaders](large-entry-deposes-leaders.md) | A large entry on a slow link caused elections |
 | [large-upgrade-blocks-its-vat](large-upgrade-blocks-its-vat.md) | The upgrade of a large heap silenced its contract for minutes |
 | [late-clock-shortens-timeouts](late-clock-shortens-timeouts.md) | One slightly late clock shortened timeouts |
 | [leader-hints-outlive-lost-terms](leader-hints-outlive-lost-terms.md) | Nodes ignored the leaders of a shard that had lost its latest terms |
 | [leak-runbook-leaves-home](leak-runbook-leaves-home.md) | A copy of the home survived the whole leak runbook |
+| [ledger-upgrade-waits-for-shard](ledger-upgrade-waits-for-shard.md) | `ledger upgrade` never ended if a shard failed during it |
 | [ledger-with-duplicate-partitions](ledger-with-duplicate-partitions.md) | A second argument of `create_ledger` chose the partitions of the ledger |
 | [log-flood-in-small-turns](log-flood-in-small-turns.md) | Small turns evaded the pacing of a log flood |
 | [log-flood-slows-other-workers](log-flood-slows-other-workers.md) | A flood of log entries slowed the accounts of other workers |
 | [long-turn-blocks-other-accounts](long-turn-blocks-other-accounts.md) | An endless turn blocked the long turns of all other accounts |
+| [long-turn-ignores-reserve](long-turn-ignores-reserve.md) | A long turn that used a reserve of `max_pending_calls` was discarded |
 | [long-turn-memory](long-turn-memory.md) | Finished long turns held uncounted memory |
 | [long-turns-exceed-quotas](long-turns-exceed-quotas.md) | Concurrent long turns each got the account's whole unused quota |
 | [long-wait-not-reproduced](long-wait-not-reproduced.md) | A call that waited 70 s was not reproduced |
@@ -268,9 +279,11 @@ current figures.
 | [metrics-plain-text](metrics-plain-text.md) | `/metrics` labelled OpenMetrics as plain text |
 | [moved-node-cannot-rejoin](moved-node-cannot-rejoin.md) | A moved node without its identity could not join again |
 | [new-account-inherits-home](new-account-inherits-home.md) | After a loss of state, a new account got another's home |
+| [offer-filter-ignores-partition](offer-filter-ignores-partition.md) | `offer list --ledger` listed nothing for the id of a later partition |
 | [offer-list-waits-for-shard](offer-list-waits-for-shard.md) | `offer list` waited without limit for an unavailable shard |
 | [offer-to-revoked-destination](offer-to-revoked-destination.md) | A revoked reference still received the payouts of new offers |
 | [old-admin-token-declares-lost](old-admin-token-declares-lost.md) | A replaced administrator token fenced a running node for good |
+| [old-ledger-reuses-journal-numbers](old-ledger-reuses-journal-numbers.md) | The manual let a journal reader skip entries after the restore of an old ledger |
 | [old-map-omits-added-shards](old-map-omits-added-shards.md) | A shard with an old cluster map omitted an account's vats on added shards |
 | [one-way-built-in-call-not-reported](one-way-built-in-call-not-reported.md) | A one-way call of a built-in method failed without a report |
 | [one-way-call-to-session-dropped](one-way-call-to-session-dropped.md) | A full session dropped accepted one-way calls |
@@ -286,14 +299,17 @@ current figures.
 | [oversized-command-gets-503](oversized-command-gets-503.md) | An oversized command got 503 on every attempt |
 | [paid-offer-stores-error](paid-offer-stores-error.md) | A paid keyed offer stored an error |
 | [parallel-puts-stall](parallel-puts-stall.md) | Parallel requests through several nodes ran at ten calls per second |
+| [partial-merge-keeps-disk-full](partial-merge-keeps-disk-full.md) | The file of a partial merge kept a disk full |
 | [partition-error-precedence](partition-error-precedence.md) | A partition reported missing funds where a ledger reports a closed destination |
 | [partition-pipeline-answers](partition-pipeline-answers.md) | Pipelined calls of a partitioned purse got wrong answers |
 | [partition-read-refused-at-quota](partition-read-refused-at-quota.md) | A partitioned ledger refused `get_balance` at `max_open_offers` |
 | [partition-reorders-calls](partition-reorders-calls.md) | One caller's calls to one partition took effect out of order |
 | [partitioned-node-keeps-client](partitioned-node-keeps-client.md) | A busy TypeScript client never left a partitioned node |
 | [partitions-disagree-after-loss](partitions-disagree-after-loss.md) | After a loss of data, partitions disagreed about freezes and the policy |
+| [past-deadline-starves-timers](past-deadline-starves-timers.md) | A loop of `sleep_until(0)` starved its contract's other timers |
 | [paused-replica-skips-era-check](paused-replica-skips-era-check.md) | A paused replica kept its lost entries in a new era |
 | [payment-cycle-times-out](payment-cycle-times-out.md) | Payments in a cycle time out under a policy that reads balances (open) |
+| [payout-creates-unapproved-purse](payout-creates-unapproved-purse.md) | A payout creates a purse that the policy would refuse (open) |
 | [pinned-node-takes-all-memory](pinned-node-takes-all-memory.md) | A pinned node budgeted the whole machine's memory |
 | [pipelined-uploads-collapse](pipelined-uploads-collapse.md) | Pipelined TypeScript calls barely progressed on a slow uplink |
 | [placeholder-imitation](placeholder-imitation.md) | A contract's error could pass for `NeverArrived` |
@@ -302,6 +318,7 @@ current figures.
 | [policy-issue-overtakes-its-transfer](policy-issue-overtakes-its-transfer.md) | A policy's issue overtakes its own debits and reads of the treasury (open) |
 | [proxy-url-limit-hangs-session](proxy-url-limit-hangs-session.md) | A proxy's URL limit hung a TypeScript session |
 | [random-calls](random-calls.md) | Random pipelines of built-in and ledger calls |
+| [random-scenario-settles-nothing](random-scenario-settles-nothing.md) | A property test failed when every random settlement was invalid |
 | [raw-value-key](raw-value-key.md) | serde_json's parser bypassed two limits of the HTTP API |
 | [recovery-call-starts-ledger](recovery-call-starts-ledger.md) | Any account's `recover_purses` could start another's ledger |
 | [recurring-id-replaces-partition](recurring-id-replaces-partition.md) | After a loss of state, a new ledger replaced an intact partition |
@@ -311,9 +328,11 @@ current figures.
 | [rejoin-copies-own-demotion](rejoin-copies-own-demotion.md) | A rejoin took the only copy of its own demotion |
 | [relay-deadlocks-at-quota](relay-deadlocks-at-quota.md) | A relayed one-way call waited for a quota that only later messages could free |
 | [reload-pauses-account](reload-pauses-account.md) | Each read of a large contract took 10 s on a worker over its memory budget |
+| [remote-redemption-delays-cancel](remote-redemption-delays-cancel.md) | A redemption from another partition made its caller's cancel wait for the policy |
 | [removed-node-stays-ready](removed-node-stays-ready.md) | A removed node stayed ready, and answered from its old map |
 | [removed-tests-of-0-1-0](removed-tests-of-0-1-0.md) | The successors of the tests that 0.2.0 removed |
 | [reopen-channels-hangs](reopen-channels-hangs.md) | `reopen-channels` hung, and a repeat never reset the partitions |
+| [reopening-discards-new-messages](reopening-discards-new-messages.md) | Reopening discarded messages from after the loss |
 | [reopening-resets-intact-ledgers](reopening-resets-intact-ledgers.md) | `reopen-channels --yes` reset the ledgers of an intact shard |
 | [repeat-outwaits-cancel](repeat-outwaits-cancel.md) | A repeat through a spending facet still waited after its caller's cancel had ended |
 | [repeat-waits-for-outage](repeat-waits-for-outage.md) | The repeat of an open offer waited for another partition's outage |
@@ -324,10 +343,12 @@ current figures.
 | [reset-time-delays-cancel](reset-time-delays-cancel.md) | After `reset-time`, a cancel waited for an unavailable partition |
 | [reset-time-diverts-payout](reset-time-diverts-payout.md) | After wrong clocks, a revocation diverted the payouts of open offers |
 | [reset-time-revives-references](reset-time-revives-references.md) | `reset-time` revived expired references, and made offers end late |
+| [restore-keeps-lost-admin-token](restore-keeps-lost-admin-token.md) | A restore kept the administrator token of a lost rotation |
 | [restore-revives-tokens](restore-revives-tokens.md) | A restore revives the tokens that were revoked after its backup (open) |
 | [restored-ledgers-reuse-ids](restored-ledgers-reuse-ids.md) | A restored ledger reused the ids of purses, offers and journal entries |
 | [restores-reuse-ids](restores-reuse-ids.md) | A second restore, and a shard added after a restore, reused ids |
 | [restricted-agent-hears-no-refund](restricted-agent-hears-no-refund.md) | A restricted reference hid an offer's end from its agent |
+| [restricted-agent-keeps-hold](restricted-agent-keeps-hold.md) | An offer stayed open although its agent could never hear of it |
 | [resume-full-session](resume-full-session.md) | `resumeSession` deadlocked on a full session |
 | [resume-redelivers-confirmed-replies](resume-redelivers-confirmed-replies.md) | A resumed TypeScript session got replies that were confirmed |
 | [resume-without-fence](resume-without-fence.md) | `resume_session` sent no fence if the client still had the session |
@@ -341,12 +362,16 @@ current figures.
 | [revocation-leaves-remote-deposit](revocation-leaves-remote-deposit.md) | A revocation did not end a deposit from an unavailable partition |
 | [revocation-waits-for-policy](revocation-waits-for-policy.md) | Revocation did not end the operations that await a policy |
 | [revoke-mint-overwrites-name](revoke-mint-overwrites-name.md) | `ledger revoke-mint` replaced the name of a purse |
+| [revoked-mint-replaces-policy](revoked-mint-replaces-policy.md) | A revoked mint's waiting `replace_policy` took effect |
 | [revoked-treasury-fails-repeat](revoked-treasury-fails-repeat.md) | Revoking the treasury failed the waiting repeat of a paid key |
 | [rollback-goes-unnoticed](rollback-goes-unnoticed.md) | A shard whose disks were all rolled back reused its numbers and ids |
 | [rollback-starts-no-era](rollback-starts-no-era.md) | After a rollback, only shards with a stopped channel started an era |
 | [rolled-back-session](rolled-back-session.md) | A client waited for ever after its session had lost data |
 | [rotation-misses-foreign-token](rotation-misses-foreign-token.md) | A rotation missed another account's token for the home |
+| [rust-client-keeps-old-addresses](rust-client-keeps-old-addresses.md) | A Rust client never learned a node's new address |
 | [rust-dropped-call](rust-dropped-call.md) | Dropping a call together with its `Session` cancelled it |
+| [rust-dropped-calls-stall](rust-dropped-calls-stall.md) | The replies to dropped calls kept the later ones from running |
+| [rust-dropped-confirmations](rust-dropped-confirmations.md) | Dropping a `Session` discarded its confirmations |
 | [rust-large-drop-hang](rust-large-drop-hang.md) | A large `drop_slots` freed nothing and blocked the session |
 | [rust-shared-session-hang](rust-shared-session-hang.md) | `wait_for_reply` hung after another process had submitted the command |
 | [rust-slow-transfer](rust-slow-transfer.md) | A slow transfer never ended in the Rust client |
@@ -384,10 +409,14 @@ current figures.
 | [statement-memo-newline](statement-memo-newline.md) | A memo could add a line or a formula to a statement |
 | [statement-since-unsorted](statement-since-unsorted.md) | `statement --since` assumed sorted times |
 | [status-needs-a-node-of-its-profile](status-needs-a-node-of-its-profile.md) | `status` depended on the first nodes of its profile |
+| [status-omits-blocked-vats](status-omits-blocked-vats.md) | `kenvat status` omitted a blocked vat during its retry |
 | [stopped-target-blocks-forwarder](stopped-target-blocks-forwarder.md) | One stopped target blocked a forwarder's calls to its whole shard |
 | [store-outage-reports-missing-backup](store-outage-reports-missing-backup.md) | An outage of the store made an intact backup missing, and then failed |
+| [storefront-books-after-restore](storefront-books-after-restore.md) | The storefront's `books` counted entries that a restore had undone |
 | [storefront-concurrent-open](storefront-concurrent-open.md) | The storefront's `close-sale` deleted the wrong contract |
+| [storefront-concurrent-replacements](storefront-concurrent-replacements.md) | Concurrent `replace-wallet` commands left a revoked wallet |
 | [storefront-forgotten-keys](storefront-forgotten-keys.md) | The storefront paid a late repeat again |
+| [storefront-frozen-status](storefront-frozen-status.md) | The storefront answered 403 during `replace-mint` |
 | [storefront-invalid-memo](storefront-invalid-memo.md) | The storefront answered 503 for a memo that can never be sent |
 | [storefront-requests-of-0-2-0](storefront-requests-of-0-2-0.md) | The storefront paid a request of version 0.2.0 again (partly open) |
 | [superseded-batches-return-no-events](superseded-batches-return-no-events.md) | A session that kept making calls got no replies |
@@ -426,4 +455,5 @@ current figures.
 | [waiting-call-blocks-other-callers](waiting-call-blocks-other-callers.md) | A call that waited for one purse blocked the other callers of another |
 | [waiting-calls-block-their-forwarder](waiting-calls-block-their-forwarder.md) | The calls that waited for a forwarder blocked it |
 | [waiting-key-pays-twice](waiting-key-pays-twice.md) | A keyed payment that waited in a partition was made twice |
-| [woken-task-panic-hangs](woken-task-panic-hangs.md) | A panic in a task that another task woke hangs both (open) |
+| [with-timeout-overflows](with-timeout-overflows.md) | `withTimeout` failed at once for more than 24.8 days |
+| [woken-task-panic-hangs](woken-task-panic-hangs.md) | A panic in a task that another task woke hung both (partly open) |
