@@ -1,8 +1,10 @@
 //! Long turns, module loads and heap loads leave the worker free, and change no result.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use kenvat_kernel::vats::{Quotas, Validation, VatOptions};
-use kenvat_protocol::abi::InputKind;
+use kenvat_protocol::abi::{InputKind, Syscall};
 use kenvat_protocol::message::Message;
 use kenvat_protocol::{Status, VatId};
 use kenvat_sandbox::{Engine, EngineOptions, ExecutionMode};
@@ -103,6 +105,23 @@ fn results_do_not_depend_on_the_engine_or_on_where_a_turn_runs() {
             assert_eq!(run_programs(mode, max_inline_fuel), expected, "{mode:?} with {max_inline_fuel} inline fuel");
         }
     }
+}
+
+#[test]
+fn random_bytes_do_not_depend_on_the_cost_of_their_turn() {
+    let append_draw = |program: Program| {
+        program.call_kernel(Syscall::GetRandom, &[&[Literal(HEAP_ADDRESS), Literal(8)]]).report_word(Load(HEAP_ADDRESS))
+    };
+    // The turn runs on the worker, as a job, and as an extended job.
+    let draws = [1, 100_000, 3_000_000].map(|iteration_count| {
+        let mut harness = Harness::new();
+        let vat = harness.spawn_contract(&[]);
+        let program = append_draw(append_draw(Program::new()).spin_loop(iteration_count));
+        let words = get_reports(&[(); 3].map(|()| harness.run_message(create_call(vat, &program))).concat());
+        assert_eq!(BTreeSet::from_iter(&words).len(), 6, "a word recurs in {words:?}");
+        [words[0], words[1]]
+    });
+    assert_eq!(draws, [draws[0]; 3]);
 }
 
 #[test]

@@ -18,7 +18,6 @@ use kenvat_protocol::message::{Message, MessageKind, ReplyTarget};
 use kenvat_protocol::state::{MemoryState, StateError};
 use kenvat_protocol::{AccountId, OverloadCause, VatId};
 use kenvat_sandbox::{Executor, TurnFailure, TurnLimits};
-use rand::SeedableRng;
 use rand_chacha::ChaCha12Rng;
 
 use super::crash_defense::Activity;
@@ -52,6 +51,8 @@ const EFFECT_FUEL: u64 = 2_000;
 /// A turn that waits for its job to start, or for its large checkpoint to be written.
 pub struct LongTurn {
     turn: Turn,
+    /// Each run starts with a copy. New bytes for each would replace the draws whose consequences are expensive.
+    rng: ChaCha12Rng,
     admission: PresumedAdmission,
     is_extended: bool,
     /// The heap size that an earlier run has asked for, or zero.
@@ -152,18 +153,29 @@ impl PresumedAdmission {
 }
 
 impl Dispatcher<'_, '_> {
-    /// Puts the input of `turn` back, so that batches keep it, and makes the turn the vat's next step.
+    /// Puts the input of `turn` back, so that batches keep it, and makes the turn the vat's next step. `rng_position` is that of
+    /// the worker's generator before the turn's attempt.
     #[cold]
-    pub fn defer_turn(&mut self, mut turn: Turn) {
+    pub fn defer_turn(&mut self, mut turn: Turn, rng_position: u128) {
         match &mut turn.trigger {
             Trigger::Message(message, source) | Trigger::Start(message, source) => {
                 *source = Some(self.shared.retain_message(self.vat, *source, message));
             }
             trigger => self.restore_timer(trigger),
         }
+        // The turn keeps the stream, and the worker continues with the next.
+        let mut rng = self.context.runtime.rng.clone();
+        rng.set_word_pos(rng_position);
+        self.context.runtime.rng.set_stream(rng.get_stream() + 1);
         let admission = PresumedAdmission::default();
-        self.vat.long_turn =
-            Some(Box::new(LongTurn { turn, admission, is_extended: false, requested_heap_bytes: 0, result: None }));
+        self.vat.long_turn = Some(Box::new(LongTurn {
+            turn,
+            rng,
+            admission,
+            is_extended: false,
+            requested_heap_bytes: 0,
+            result: None,
+        }));
         self.shared.counters.long_turn_count += 1;
     }
 
@@ -226,7 +238,7 @@ impl Dispatcher<'_, '_> {
             record_activity: self.find_recorder(|| Activity::from_turn(vat, &long_turn.turn.to_input(vat, account))),
         };
         let mut accounts = self.shared.accounts.copy_account(account);
-        let mut rng = ChaCha12Rng::from_rng(&mut self.context.runtime.rng);
+        let mut rng = long_turn.rng.clone();
         let (estimated_fuel, held_bytes) = (call.limits.max_fuel, instance.charged_bytes);
         let cost = JobCost { lane: JobLane::Long, account, estimated_fuel, held_bytes };
         let run_job = move |executor: &mut Executor, reservation: Option<Reservation>| {

@@ -50,13 +50,14 @@ impl Dispatcher<'_, '_> {
     #[inline]
     pub fn run_turn(&mut self, turn: &Turn) -> Result<(), StateError> {
         let input = turn.to_input(self.vat.id, self.vat.get_charged_account());
+        let rng_position = self.context.runtime.rng.get_word_pos();
         let (account, outcome) = if is_system_contract(self.vat.id) {
             (input.account, Some(self.run_system_turn(&input)?))
         } else {
             (self.vat.record.account, self.attempt_contract_turn(&input)?)
         };
         let Some(outcome) = outcome else {
-            self.defer_turn(turn.clone());
+            self.defer_turn(turn.clone(), rng_position);
             return Ok(());
         };
         let result = self.apply_outcome(account, outcome);
