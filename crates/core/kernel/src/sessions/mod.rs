@@ -422,12 +422,13 @@ impl ActiveSession<'_, '_> {
     }
 
     fn report_replies(&mut self, to: ClientAddress, query_id: u64, indexes: &[u64]) -> Result<(), StateError> {
-        // The client repeats the query.
-        if !self.has_budget() {
+        let indexes = &indexes[..indexes.len().min(MAX_CONFIRMED_REPLY_COUNT)];
+        // An answer from memory costs no more than the request's decoding. Otherwise the client repeats the query.
+        let has_budget = self.has_budget();
+        if !has_budget && indexes.iter().any(|&index| self.session.find_confirmation(index).is_none()) {
             return Ok(());
         }
         let (mut report, mut read_bytes) = (ReplyReport::default(), 0);
-        let indexes = &indexes[..indexes.len().min(MAX_CONFIRMED_REPLY_COUNT)];
         for &index in indexes {
             if self.session.is_event_confirmed(index, &self.services.overlay, self.context.state, &mut read_bytes)? {
                 report.confirmed_indexes.push(index);
@@ -437,7 +438,10 @@ impl ActiveSession<'_, '_> {
                 break;
             }
         }
-        self.charge_work(LOOKUP_COST * indexes.len() as u32 + PAYLOAD_BYTE_COST * read_bytes as u32);
+        // Further debt would let a delegated token use up its owner's half of the budget.
+        if has_budget {
+            self.charge_work(LOOKUP_COST * indexes.len() as u32 + PAYLOAD_BYTE_COST * read_bytes as u32);
+        }
         let response = SessionResponse::RepliesReported { session: self.session.id, query_id, report };
         self.services.gate.push_response(to, response);
         Ok(())

@@ -279,6 +279,14 @@ impl Session {
         Ok(size_bytes)
     }
 
+    /// Returns whether the event is confirmed, or `None` if only a read can tell.
+    pub fn find_confirmation(&self, event_index: u64) -> Option<bool> {
+        if event_index <= self.progress.confirmed_event || event_index > self.last_possible_gap {
+            return Some(event_index <= self.progress.confirmed_event);
+        }
+        self.find_size_offset(event_index).map(|offset| self.event_sizes[offset] == 0)
+    }
+
     /// Adds the size of the event to `read_bytes` if it must be read.
     pub fn is_event_confirmed(
         &self,
@@ -287,11 +295,8 @@ impl Session {
         state: &mut dyn StateReader,
         read_bytes: &mut usize,
     ) -> Result<bool, StateError> {
-        if event_index <= self.progress.confirmed_event || event_index > self.last_possible_gap {
-            return Ok(event_index <= self.progress.confirmed_event);
-        }
-        if let Some(offset) = self.find_size_offset(event_index) {
-            return Ok(self.event_sizes[offset] == 0);
+        if let Some(is_confirmed) = self.find_confirmation(event_index) {
+            return Ok(is_confirmed);
         }
         let encoded = overlay.read_bytes(state, create_event_key(self.id, event_index))?;
         Ok(encoded.inspect(|encoded| *read_bytes += EVENT_OVERHEAD_BYTES + encoded.len()).is_none())

@@ -7,7 +7,8 @@ use kenvat_harness::{
     Faults, Handle, Harness, HarnessOptions, NoArguments, PendingCall, Result, ShardId, SpawnOptions, Status,
 };
 use kenvat_protocol::session::{
-    Command, EventKind, ROOT_SLOT, SessionCredential, SessionKey, SessionRequest, SessionResponse,
+    Command, EventKind, MAX_CONFIRMED_REPLY_COUNT, ROOT_SLOT, ReplyReport, SessionCredential, SessionKey,
+    SessionRequest, SessionResponse,
 };
 use kenvat_protocol::state::StateKey;
 use kenvat_protocol::tables::SESSION_EVENTS;
@@ -58,6 +59,34 @@ fn refused_commands_pause_their_sessions() {
     assert!((45_000..75_000).contains(&calls.len()), "{} commands wait after one second", calls.len());
     for call in calls {
         assert_eq!(harness.wait_for_reply::<()>(call).unwrap_err().status(), Status::InvalidReference);
+    }
+}
+
+#[test]
+fn query_of_replies_that_needs_no_read_is_answered_without_a_budget() {
+    for is_read_needed in [false, true] {
+        let mut harness = Harness::default();
+        let (credential, _) = open_counter_session(&mut harness, 3);
+        let (session, shard) = (credential.session, credential.session.shard());
+        harness.cluster().send_request(shard, SessionRequest::ConfirmReplies { credential, indexes: vec![2] });
+        collect_responses(&mut harness, 100 * MILLISECOND);
+        if is_read_needed {
+            harness.cluster().crash_shard(shard);
+            collect_responses(&mut harness, 1000 * MILLISECOND);
+        }
+        // Each of these costs 1 ms, so they use up every budget that the passing time grants.
+        let flood_request = SessionRequest::ConfirmReplies { credential, indexes: vec![0; MAX_CONFIRMED_REPLY_COUNT] };
+        let mut reports = Vec::new();
+        for query_id in 0..100 {
+            (0..20).for_each(|_| harness.cluster().send_request(shard, flood_request.clone()));
+            let query = SessionRequest::QueryReplies { credential, query_id, indexes: vec![1, 2, 3] };
+            harness.cluster().send_request(shard, query);
+            reports = collect_responses(&mut harness, 20 * MILLISECOND);
+            reports.retain(|response| matches!(response, SessionResponse::RepliesReported { .. }));
+        }
+        let report = ReplyReport { last_index: 3, confirmed_indexes: vec![2] };
+        let expected_report = SessionResponse::RepliesReported { session, query_id: 99, report };
+        assert_eq!(reports, Vec::from_iter((!is_read_needed).then_some(expected_report)));
     }
 }
 
