@@ -3,7 +3,7 @@
 use kenvat_kernel::StorageAllowance;
 use kenvat_kernel::vats::DrainPolicy;
 use kenvat_protocol::abi::{InputKind, Syscall};
-use kenvat_protocol::message::{Message, ReplyTarget};
+use kenvat_protocol::message::{Message, MessageKind, ReplyTarget};
 use kenvat_protocol::{Role, ShardId, Status, VatId};
 
 use crate::harness::*;
@@ -162,6 +162,41 @@ fn suspension_fails_the_deferred_calls_and_keeps_the_one_way_messages_in_order()
         let output = harness.run_until_idle();
         assert_eq!((get_reports(&output), output.len() as u64), (Vec::from_iter(0..CALL_COUNT), CALL_COUNT));
         assert_eq!(harness.get_metric("deferred_messages"), 0);
+    }
+}
+
+#[test]
+fn failover_keeps_the_order_of_messages_that_were_deferred_before_the_upgrade() {
+    let session = VatId::new(ShardId(9), Role::Session, 1);
+    for sender in [CALLEE, session, VatId::new(ShardId(9), Role::Escrow, 1)] {
+        for (iteration_count, has_reply) in (0..6).flat_map(|count| [(count, false), (count, true)]) {
+            let (mut harness, vat) = start_upgrade(4);
+            let create_message = |value| {
+                create_call(vat, &Program::new().report_word(Literal(value))).with_sender(sender).without_reply()
+            };
+            harness.apply(|vats, context| vats.set_suspended(vat, true, context)).unwrap();
+            (1000..3000).for_each(|value| harness.deliver(create_message(value)));
+            if has_reply {
+                harness.deliver(create_reply(sender, vat, 6));
+            }
+            (3000..4000).for_each(|value| harness.deliver(create_message(value)));
+            assert_eq!(get_replies(&harness.run_until_idle()), [(2, Status::VatSuspended)]);
+
+            harness.apply(|vats, context| vats.set_suspended(vat, false, context)).unwrap();
+            request_upgrade_with_policy(&mut harness, vat, build_module(&[]), DrainPolicy::default()).unwrap();
+            harness.deliver(create_message(4000));
+            (0..=iteration_count).for_each(|_| _ = harness.run_iteration());
+            harness.fail_over();
+            harness.deliver(create_message(4001));
+            let mut output = harness.run_until_idle();
+            output.extend(harness.run_message(create_reply(VatId::new(ShardId(9), Role::Contract, 2), vat, 4)));
+            let mut reports = get_reports(&output);
+            assert_eq!(reports.iter().position(|&value| value == OLD_REPLY_REPORT) == Some(2000), has_reply);
+            reports.retain(|&value| value != OLD_REPLY_REPORT);
+            assert!(reports.into_iter().eq(1000..4002), "sender {sender}, iteration_count {iteration_count}");
+            output.retain(|message| matches!(message.kind, MessageKind::Reply { .. }));
+            assert_eq!(get_replies(&output), [(2, Status::Ok)]);
+        }
     }
 }
 
