@@ -240,5 +240,9 @@ fn create_quota_error(pool: Pool, account: u64, limit: u64) -> Error {
         _ => "open offers",
     };
     let vat = kenvat::get_own_vat();
-    format_error!(QuotaExceeded, "account {account} would exceed its limit of {limit} {resource} in vat {vat}")
+    // The kernel lowers the quotas of purses and offers to 0 once the account has no ledger bytes left.
+    let is_exhausted = limit == 0 && get_quota(account, Quota::UnusedLedgerBytes) == 0;
+    let cause =
+        if is_exhausted { ", having used up max_shard_ledger_bytes, which a nearly full disk also lowers" } else { "" };
+    format_error!(QuotaExceeded, "account {account} would exceed its limit of {limit} {resource} in vat {vat}{cause}")
 }

@@ -149,6 +149,23 @@ fn new_key_on_a_nearly_full_disk_is_refused_and_blocks_no_cancel() -> Result {
 }
 
 #[test]
+fn refusal_of_a_purse_or_an_offer_names_a_nearly_full_disk() {
+    let mut market = Market::default();
+    let ledger = market.open_ledger(UNITS);
+    let purse = ledger.treasury;
+    // The keys take more ledger bytes than the smallest allowance.
+    (0..20_000).for_each(|key| market.call(purse, "transfer", &(purse, 0, NO_MEMO, key.to_string())).unwrap());
+    market.cluster().set_storage_allowance(StorageAllowance { spare_bytes: Some(0), shard_reserve_bytes: 0 });
+    assert_error(
+        market.call::<Handle>(ledger.public_facet, "create_purse", &NoArguments),
+        Status::QuotaExceeded,
+        "nearly full disk",
+    );
+    let offer = market.make_offer(purse, TEST_AGENT, purse, create_terms(1, 1));
+    assert_error(market.wait_for_receipt(offer), Status::QuotaExceeded, "nearly full disk");
+}
+
+#[test]
 fn lowered_quota_takes_back_the_disk_space_of_a_journal() -> Result {
     let mut market = Market::default();
     let ledger = market.open_partitioned_ledger(3, None);
