@@ -34,4 +34,5 @@ outlives its task now gets the failure as an `Application` result, and is woken 
 lock's waiters get no answer. Committing the release would drop a worker's state, as the reverted attempt did. Attempt 3 also answers no `Reply` that
 a method takes as a parameter or that a spawned task holds. An upgrade with `drop_tasks` answers all of these.
 
-`known_issue_panic_of_a_woken_task_undoes_the_call_that_releases_its_lock` is expected to fail.
+`known_issue_panic_of_a_woken_task_undoes_the_call_that_releases_its_lock`, `known_issue_reply_parameter_of_a_method_whose_drop_fails_is_answered` and
+`known_issue_reply_of_a_spawned_task_whose_drop_fails_is_answered` are expected to fail.

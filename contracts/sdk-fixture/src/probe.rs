@@ -162,6 +162,23 @@ impl Probe {
         kenvat::sleep(DELAY).await
     }
 
+    /// Like `send_divisor_on_drop`, with the right to reply in a parameter or, with `is_spawned`, in a spawned task.
+    pub async fn reply_after_divisor(
+        this: Shared<Self>,
+        divisor: u64,
+        is_spawned: bool,
+        reply: &mut Reply<()>,
+    ) -> Result {
+        let future = Self::send_divisor_on_drop(this, divisor);
+        if is_spawned {
+            let mut reply = reply.take();
+            kenvat::spawn(async move { reply.send_result(future.await) });
+        } else {
+            reply.send_result(future.await);
+        }
+        Ok(())
+    }
+
     /// Divides 100 by `divisor` after the shared sleep, even if that has failed.
     pub async fn divide_after_shared_sleep(this: Shared<Self>, divisor: u64) -> Result<u64> {
         let result = poll_fn(|context| this.borrow_mut().shared_sleep.poll_result(context)).await;

@@ -176,6 +176,29 @@ fn known_issue_panic_of_a_woken_task_undoes_the_call_that_releases_its_lock() {
     });
 }
 
+fn check_reply_of_a_task_whose_drop_fails(is_spawned: bool) {
+    let Setup { mut market, probe, .. } = create_probe();
+    market.query::<()>(probe, "start_worker");
+    assert_eq!(market.call(probe, "reply_after_divisor", &(2, is_spawned)), Ok(()));
+    let call = market.start_call(probe, "reply_after_divisor", &(0, is_spawned));
+    market.advance_time(Duration::from_secs(60));
+    assert!(market.poll_reply::<()>(call).expect("the call is unanswered").is_err());
+}
+
+/// See `journal/woken-task-panic-hangs.md`.
+#[test]
+#[should_panic(expected = "the call is unanswered")]
+fn known_issue_reply_parameter_of_a_method_whose_drop_fails_is_answered() {
+    check_reply_of_a_task_whose_drop_fails(false);
+}
+
+/// See `journal/woken-task-panic-hangs.md`.
+#[test]
+#[should_panic(expected = "the call is unanswered")]
+fn known_issue_reply_of_a_spawned_task_whose_drop_fails_is_answered() {
+    check_reply_of_a_task_whose_drop_fails(true);
+}
+
 #[test]
 fn woken_tasks_run_in_the_turn_that_wakes_them() {
     let Setup { mut market, probe, .. } = create_probe();
