@@ -17,6 +17,9 @@ NeverArrived if a delayed fence has skipped its placeholder".
 
 **Cost.** A resume sends a placeholder for every unsent call that it lists, and takes two round trips for each long gap.
 
-**A regression that remains.** With `retainsReplies`, the placeholders for 500,000 unsent calls fill the session, as the replies to those calls would have. A new call
-then waits until their outcomes are confirmed. 300,000 do not. A limit on placeholders brings the wrong answer back. The shard would have to remember the runs that
-fences have skipped apart from those of drops, which has not been tried. "known_issue: the outcomes of unsent calls fill a resumed session" shows it.
+**What remains.** With `retainsReplies`, the placeholders for 500,000 unsent calls fill the session, as the replies to those calls would have. A new call
+then waits until their outcomes are confirmed. 300,000 do not. Version 0.2.0 retains the same placeholders: with 500,000, its `resumeSession` had not returned after 70 s.
+"known_issue: the outcomes of unsent calls fill a resumed session" shows it.
+
+A limit on placeholders brings the wrong answer back. Remembering the runs of fences apart from those of drops was considered and not built. That list needs a bound too,
+so enough resumes would still cause the wrong answer. A later resume would also ask for each skipped number, which took 7.8 s for 3,000 numbers on a loaded machine.
