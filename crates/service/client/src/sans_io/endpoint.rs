@@ -142,6 +142,9 @@ impl<T> Endpoint<T> {
 
     pub fn handle_timeout(&mut self, now: Timestamp) {
         self.router.handle_timeout(now);
+        if self.router.poll_authentication(now) {
+            self.sessions.probe_idle_session(now);
+        }
         self.sessions.handle_timeout(now);
         for pending in self.operator_requests.values_mut().filter(|pending| pending.retry_time <= now) {
             send_attempt(pending, &mut self.router, now);

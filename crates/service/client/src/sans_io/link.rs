@@ -91,6 +91,10 @@ impl NodeLink {
         self.worker().is_some() && !self.is_suspect
     }
 
+    pub fn can_list_nodes(&self) -> bool {
+        self.is_healthy() && self.is_authenticated
+    }
+
     pub fn can_connect(&self, now: Timestamp) -> bool {
         matches!(self.state, LinkState::Closed { retry_time } if retry_time <= now)
     }

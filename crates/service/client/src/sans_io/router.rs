@@ -26,6 +26,8 @@ const SPARE_GATEWAY_INTERVAL: Duration = Duration::from_secs(1);
 const COLUMN_RETRY_DELAY: Duration = Duration::from_secs(10);
 const NODE_LIST_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const NODE_LIST_REFRESH_INTERVAL: Duration = Duration::from_secs(30);
+/// After this time without an authenticated connection, an idle session makes a request to get one.
+const AUTHENTICATION_DELAY: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Debug)]
 pub struct RoutingOptions {
@@ -105,6 +107,8 @@ pub(super) struct RequestRouter {
     /// When the node list is next requested, and the earliest time to which that may be brought forward.
     node_list_time: Timestamp,
     node_list_retry_time: Timestamp,
+    /// When [`Self::poll_authentication`] next returns true, unless a connection is authenticated by then.
+    authentication_time: Timestamp,
     /// The gateways that silent shards have added to `gateway_count`, and when the next may be added.
     spare_gateway_count: usize,
     spare_gateway_time: Timestamp,
@@ -128,6 +132,7 @@ impl RequestRouter {
             tick_time: now + BUSY_TICK_INTERVAL,
             node_list_time: Timestamp::ZERO,
             node_list_retry_time: Timestamp::ZERO,
+            authentication_time: now + AUTHENTICATION_DELAY,
             spare_gateway_count: 0,
             spare_gateway_time: Timestamp::ZERO,
             actions: VecDeque::new(),
@@ -300,8 +305,20 @@ impl RequestRouter {
         }
         self.connect_gateways(now);
         self.request_due_node_list(now);
+        if !self.is_connected() || self.active_links.iter().any(|&index| self.links[index].can_list_nodes()) {
+            self.authentication_time = now + AUTHENTICATION_DELAY;
+        }
         let is_busy = !self.is_connected() || self.active_links.iter().any(|&index| self.links[index].is_busy(now));
         self.tick_time = now + if is_busy { BUSY_TICK_INTERVAL } else { IDLE_TICK_INTERVAL };
+    }
+
+    /// Returns whether a session must make a request, because no open connection may request the node list.
+    pub fn poll_authentication(&mut self, now: Timestamp) -> bool {
+        let is_due = self.options.is_discovery_enabled && now >= self.authentication_time;
+        if is_due {
+            self.authentication_time = now + AUTHENTICATION_DELAY;
+        }
+        is_due
     }
 
     /// Refreshes the node list after a sign that nodes have left or joined, while some known node still answers.
@@ -313,7 +330,7 @@ impl RequestRouter {
         if !self.options.is_discovery_enabled || now < self.node_list_time {
             return;
         }
-        let is_usable = |&index: &usize| self.links[index].is_healthy() && self.links[index].is_authenticated;
+        let is_usable = |&index: &usize| self.links[index].can_list_nodes();
         if let Some(link_index) = self.active_links.iter().copied().filter(is_usable).choose(&mut self.random) {
             self.node_list_retry_time = now + NODE_LIST_RETRY_INTERVAL;
             self.node_list_time = self.node_list_retry_time;

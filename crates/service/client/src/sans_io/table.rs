@@ -186,6 +186,15 @@ impl<T> SessionTable<T> {
         self.expect_response(session.shard(), now);
     }
 
+    /// Probes one idle session, whose answer authenticates a connection. A waiting session sends its own probes.
+    pub(super) fn probe_idle_session(&mut self, now: Timestamp) {
+        let idle_sessions =
+            self.sessions.iter().filter(|(_, state)| state.end_reason().is_none() && !state.is_waiting());
+        if let Some(session) = idle_sessions.map(|(&session, _)| session).min() {
+            self.probe_session(session, now);
+        }
+    }
+
     /// Submits the session's next command and returns its sequence number. Without a `tag`, a reply goes to the inbox.
     ///
     /// While the cluster is overloaded, a call can be refused at once. Clients refuse at the same moments if their `now`

@@ -74,6 +74,23 @@ fn follows_nodes_that_change_their_addresses_one_at_a_time() {
     }
 }
 
+#[test]
+fn idle_client_follows_a_cluster_whose_nodes_are_replaced_one_at_a_time() {
+    let (mut model, session) = start_model(RoutingOptions::default());
+    for node in 1..=3 * NODE_COUNT {
+        model.node_count += 1;
+        model.run_for_ms(35_000);
+        model.paused_nodes.insert(node);
+        model.elect_leader(model.node_count, false);
+        model.run_for_ms(35_000);
+    }
+    complete_call(&mut model, session, 1);
+    model.run_for_ms(5_000);
+    model.request_nodes.clear();
+    model.run_for_ms(100_000);
+    assert!(model.request_nodes.is_empty(), "an idle session sends nothing while a connection is authenticated");
+}
+
 fn create_gateway_options() -> RoutingOptions {
     RoutingOptions { max_direct_worker_count: 0, ..RoutingOptions::default() }
 }
