@@ -58,6 +58,42 @@ fn timer_that_is_set_again_in_the_past_starves_no_other_timer() {
 }
 
 #[test]
+fn short_chain_of_timers_in_the_past_runs_before_later_deadlines() {
+    let mut harness = Harness::new();
+    // Each timer sets one with half of its id as id and deadline, down to 1.
+    let handler = Program::new()
+        .divide_words(INPUT_ID, Literal(2))
+        .call_kernel(Syscall::SetTimer, &[&[load_result(0), load_result(0)]])
+        .cancel_timer(Literal(0), 0)
+        .report_word(INPUT_ID);
+    let vat = harness.spawn_contract(&[(InputKind::Timer, handler)]);
+    // The later rounds have no deadline after those of the first.
+    for _ in 0..3 {
+        let program = Program::new().set_timer(Literal(8), 8).set_timer(Literal(12), 12).set_timer(Literal(1), 20);
+        let output = harness.run_message(create_call(vat, &program).without_reply());
+        assert_eq!(get_reports(&output), [8, 4, 2, 1, 12, 6, 3, 1, 1]);
+        harness.advance_time(10 * SECOND_US);
+    }
+}
+
+#[test]
+fn loops_of_timers_in_the_past_starve_neither_each_other_nor_a_later_deadline() {
+    let mut harness = Harness::new();
+    let handler = Program::new().report_word(INPUT_ID).call_kernel(Syscall::SetTimer, &[&[INPUT_ID, INPUT_ID]]);
+    let vat = harness.spawn_contract(&[(InputKind::Timer, handler)]);
+    let program = Program::new().set_timer(Literal(1), 1).set_timer(Literal(2), 2);
+    harness.deliver(create_call(vat, &program.set_timer(Literal(3), START_TIME_US + SECOND_US)).without_reply());
+    for _ in 0..2 {
+        harness.output.clear();
+        for _ in 0..20 {
+            harness.run_iteration();
+            harness.advance_time(SECOND_US / 2);
+        }
+        assert_eq!(BTreeSet::from_iter(get_reports(&harness.output)), BTreeSet::from([1, 2, 3]));
+    }
+}
+
+#[test]
 fn timers_that_are_set_in_the_past_keep_their_order_and_can_be_cancelled() {
     for has_failover in [false, true] {
         let mut harness = Harness::new();

@@ -17,6 +17,8 @@ use super::vat::is_system_contract;
 const WINDOW_TIMER_COUNT: usize = 16_384;
 /// The most timers that one read adds to an empty window.
 const READ_TIMER_COUNT: usize = 1024;
+/// How long a contract's timers that are set in the past may overtake its other due timers.
+const MAX_OVERTAKING_DURATION_US: u64 = 1_000_000;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Timer {
@@ -51,6 +53,10 @@ pub struct Timers {
     deferral_time_us: u64,
     /// The deadline of the timer that ran last.
     last_deadline_us: Option<u64>,
+    /// The latest deadline of a timer that has run.
+    max_deadline_us: u64,
+    /// When a new timer first overtook a due one. It is reset when `max_deadline_us` advances, or no due timer waits.
+    overtaking_start_us: Option<u64>,
     unwritten: BTreeMap<Timer, UnwrittenChange>,
     /// The changes that a read of the state may not show yet.
     uncommitted: VecDeque<(Epoch, Timer, Option<AccountId>)>,
@@ -69,6 +75,8 @@ impl Timers {
             deferred,
             deferral_time_us,
             last_deadline_us,
+            max_deadline_us: 0,
+            overtaking_start_us: None,
             unwritten,
             uncommitted,
         }
@@ -109,8 +117,8 @@ impl Timers {
         first.into_iter().chain(self.deferred.keys().next()).map(|timer| timer.deadline_us).min()
     }
 
-    /// Like [`Self::update_timer`], for the request of a turn at `time_us`. A contract's new timer whose deadline is not
-    /// after that of the last one runs after those that are due. A loop with a fixed deadline would otherwise starve them.
+    /// Like [`Self::update_timer`], for the request of a turn at `time_us`. A loop with a fixed deadline would starve
+    /// the contract's other due timers, so after [`MAX_OVERTAKING_DURATION_US`] its next timer runs after them.
     pub fn apply_request(&mut self, timer: Timer, account: Option<AccountId>, time_us: u64) {
         let is_deferred = account.is_some() && self.must_defer(timer, time_us);
         self.update_timer(timer, account);
@@ -122,15 +130,17 @@ impl Timers {
         }
     }
 
-    fn must_defer(&self, timer: Timer, time_us: u64) -> bool {
-        let is_overtaking = if self.deferred.is_empty() {
-            Some(timer.deadline_us) <= self.last_deadline_us
-                && !is_system_contract(self.vat)
-                && self.window.keys().next().is_some_and(|first| first.deadline_us <= time_us)
-        } else {
-            timer.deadline_us <= self.deferral_time_us
-        };
-        is_overtaking && !self.window.contains_key(&timer)
+    fn must_defer(&mut self, timer: Timer, time_us: u64) -> bool {
+        if Some(timer.deadline_us) > self.last_deadline_us
+            || is_system_contract(self.vat)
+            || self.window.contains_key(&timer)
+        {
+            return false;
+        }
+        !self.deferred.is_empty()
+            || self.window.keys().next().is_some_and(|first| first.deadline_us <= time_us)
+                && time_us.saturating_sub(*self.overtaking_start_us.get_or_insert(time_us))
+                    >= MAX_OVERTAKING_DURATION_US
     }
 
     /// Sets `timer`, or cancels it if `account` is `None`.
@@ -173,7 +183,17 @@ impl Timers {
         }
         let first = self.window.first_key_value().map(|(timer, account)| (*timer, *account));
         let due_timer = first.filter(|(timer, _)| timer.deadline_us <= time_us);
-        Ok(due_timer.inspect(|(timer, _)| self.last_deadline_us = Some(timer.deadline_us)))
+        Ok(due_timer.inspect(|(timer, _)| self.record_run(timer.deadline_us, time_us)))
+    }
+
+    /// Records that the window's first timer, with `deadline_us`, runs at `time_us`.
+    fn record_run(&mut self, deadline_us: u64, time_us: u64) {
+        self.overtaking_start_us.take_if(|_| {
+            let has_waiting_timer = !self.deferred.is_empty()
+                || self.window.keys().nth(1).is_some_and(|second| second.deadline_us <= time_us);
+            deadline_us > self.max_deadline_us || !has_waiting_timer
+        });
+        (self.last_deadline_us, self.max_deadline_us) = (Some(deadline_us), self.max_deadline_us.max(deadline_us));
     }
 
     /// Fills the empty window with the timers from `start` on.
