@@ -24,7 +24,11 @@ whose failure dropped that task. An independent test found worse bugs than the h
 **Shared futures.** If two tasks awaited one `futures::Shared`, `Cleanup` dropped the last to poll it, and the other got no result. A waiter that
 outlives its task now gets the failure as an `Application` result, and is woken in a later turn.
 
-**Tests.** `panic_of_a_woken_method_leaves_no_call_unanswered`, `method_whose_drop_makes_a_worker_panic_fails_and_the_worker_keeps_its_state`,
+**Two errors of this fix,** found by an independent test of the SDK. Each delay wrapped the task once more, until a long-lived method overflowed the stack. The task now
+replaces its wrapper when the timer has fired. And attempt 3 ran a delayed task that is not a method, failed again, and kept its start timer. After 16 of those, no
+delayed task started. Attempt 3 now only frees that timer.
+
+**Tests.** `method_survives_thousands_of_delays`, `delayed_tasks_that_cannot_be_dropped_delay_no_later_method`, `panic_of_a_woken_method_leaves_no_call_unanswered`, `method_whose_drop_makes_a_worker_panic_fails_and_the_worker_keeps_its_state`,
 `panic_after_a_shared_future_leaves_no_call_unanswered`, `failed_cleanup_is_repeated_only_on_request_and_at_most_twice`.
 `woken_tasks_run_in_the_turn_that_wakes_them` guards the order.
 
@@ -34,5 +38,8 @@ outlives its task now gets the failure as an `Application` result, and is woken 
 lock's waiters get no answer. Committing the release would drop a worker's state, as the reverted attempt did. Attempt 3 also answers no `Reply` that
 a method takes as a parameter or that a spawned task holds. An upgrade with `drop_tasks` answers all of these.
 
-`known_issue_panic_of_a_woken_task_undoes_the_call_that_releases_its_lock`, `known_issue_reply_parameter_of_a_method_whose_drop_fails_is_answered` and
+A panic also fails the method that has woken the task. With a lock that wakes one waiter at a time, such as `futures::lock::Mutex`, that is each earlier waiter in turn.
+
+`known_issue_panic_of_a_woken_method_spares_the_method_that_woke_it`, `known_issue_panic_of_a_woken_task_undoes_the_call_that_releases_its_lock`,
+`known_issue_reply_parameter_of_a_method_whose_drop_fails_is_answered` and
 `known_issue_reply_of_a_spawned_task_whose_drop_fails_is_answered` are expected to fail.

@@ -186,6 +186,23 @@ impl Probe {
         result.map(|()| quotient)
     }
 
+    /// Starts a new shared sleep, and spawns a task that panics if it fails.
+    pub async fn spawn_sleep_waiter(this: Shared<Self>) {
+        this.borrow_mut().shared_sleep = SharedSleep::default();
+        kenvat::spawn(
+            async move { poll_fn(|context| this.borrow_mut().shared_sleep.poll_result(context)).await.unwrap() },
+        );
+    }
+
+    /// Is woken by each release of the lock, and never ends.
+    pub async fn watch_lock(this: Shared<Self>) {
+        poll_fn(|context| {
+            this.borrow_mut().wakers.push(context.waker().clone());
+            Poll::Pending
+        })
+        .await
+    }
+
     pub fn list_quotients(&self) -> Vec<u64> {
         self.quotients.clone()
     }

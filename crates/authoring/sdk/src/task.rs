@@ -5,7 +5,7 @@ use alloc::boxed::Box;
 use alloc::collections::VecDeque;
 use alloc::vec::Vec;
 use core::cell::{Cell, RefCell};
-use core::future::poll_fn;
+use core::future::{pending, poll_fn};
 use core::pin::Pin;
 use core::ptr;
 use core::task::{Context, Poll, RawWaker, RawWakerVTable, Waker};
@@ -21,6 +21,13 @@ const MAX_START_TIMER_COUNT: u32 = 16;
 pub type TaskId = usize;
 type Task = Pin<Box<dyn Future<Output = ()>>>;
 
+#[derive(Clone, Copy)]
+struct DelayedTask {
+    task_id: TaskId,
+    /// Whether it is a suspended `async` method, whose poll in a `Cleanup` turn can fail its call.
+    is_method: bool,
+}
+
 struct Executor {
     /// The entry of the running task is `None`.
     tasks: RefCell<IdMap<Option<Task>>>,
@@ -30,7 +37,7 @@ struct Executor {
     /// Set while a task is ready or delayed. It is a pointer so that a contract without tasks does not link the executor.
     run_hook: Cell<Option<fn()>>,
     /// The tasks of an import or a cleanup that have no [`StartTimer`] yet, oldest first.
-    delayed_tasks: RefCell<VecDeque<TaskId>>,
+    delayed_tasks: RefCell<VecDeque<DelayedTask>>,
     start_timer_count: Cell<u32>,
     /// Set while `delayed_tasks` is not empty. It is a pointer so that a contract without `Upgrade` does not link it.
     delay_hook: Cell<Option<fn()>>,
@@ -64,12 +71,16 @@ pub fn spawn(future: impl Future<Output = ()> + 'static) {
 
 /// Starts a task in a later turn of its own.
 pub fn spawn_delayed(future: impl Future<Output = ()> + 'static) {
-    delay_task(insert_task(Box::pin(future)));
+    enqueue_delayed_task(DelayedTask { task_id: insert_task(Box::pin(future)), is_method: false });
 }
 
-/// Polls a task in a later turn of its own.
+/// Polls the task of an `async` method in a later turn of its own.
 pub fn delay_task(task_id: TaskId) {
-    EXECUTOR.delayed_tasks.borrow_mut().push_back(task_id);
+    enqueue_delayed_task(DelayedTask { task_id, is_method: true });
+}
+
+fn enqueue_delayed_task(task: DelayedTask) {
+    EXECUTOR.delayed_tasks.borrow_mut().push_back(task);
     EXECUTOR.delay_hook.set(Some(|| _ = set_start_timers()));
     EXECUTOR.run_hook.set(Some(poll_ready_tasks));
 }
@@ -106,7 +117,8 @@ pub fn run_tasks() {
 ///
 /// It fails if the timer of the first task is refused.
 pub fn delay_ready_tasks() -> Result {
-    EXECUTOR.delayed_tasks.replace(EXECUTOR.ready_tasks.take().into());
+    let task_ids = EXECUTOR.ready_tasks.take().into_iter();
+    EXECUTOR.delayed_tasks.replace(task_ids.map(|task_id| DelayedTask { task_id, is_method: false }).collect());
     EXECUTOR.delay_hook.set(Some(|| _ = set_start_timers()));
     let result = set_start_timers();
     run_tasks();
@@ -125,7 +137,7 @@ impl Drop for StartTimer {
 /// Sets the timers of the next delayed tasks. After an error, the next turn continues with the same task.
 fn set_start_timers() -> Result {
     let mut task_ids = EXECUTOR.delayed_tasks.borrow_mut();
-    while let Some(&task_id) = task_ids.front() {
+    while let Some(&DelayedTask { task_id, is_method }) = task_ids.front() {
         if EXECUTOR.start_timer_count.get() == MAX_START_TIMER_COUNT {
             return Ok(());
         }
@@ -137,7 +149,13 @@ fn set_start_timers() -> Result {
             _ = poll_fn(|context| if is_failing_call() { Poll::Ready(Ok(())) } else { timer.0.poll_expiry(context) })
                 .await;
             drop(timer);
-            task.await;
+            // Any other task would fail this last attempt too, and so keep its start timer.
+            if is_method || !is_failing_call() {
+                // The task replaces this future, so that repeated delays do not nest.
+                EXECUTOR.tasks.borrow_mut().insert(task_id as u64, Some(task));
+                schedule_task(task_id);
+            }
+            pending().await
         };
         // The task keeps its id, which its wakers and waiters hold.
         EXECUTOR.tasks.borrow_mut().insert(task_id as u64, Some(Box::pin(delayed_task)));
@@ -171,7 +189,11 @@ fn poll_task(task_id: TaskId) {
     if is_finished {
         drop_task(task_id);
     } else {
-        EXECUTOR.tasks.borrow_mut().insert(task_id as u64, Some(task));
+        let mut tasks = EXECUTOR.tasks.borrow_mut();
+        if let Some(replacement @ Some(_)) = tasks.insert(task_id as u64, Some(task)) {
+            // See `set_start_timers`.
+            tasks.insert(task_id as u64, replacement);
+        }
     }
 }
 

@@ -165,6 +165,44 @@ fn panic_after_a_shared_future_leaves_no_call_unanswered() {
     }
 }
 
+#[test]
+fn delayed_tasks_that_cannot_be_dropped_delay_no_later_method() {
+    let Setup { mut market, probe, .. } = create_probe();
+    // The count exceeds the SDK's limit on start timers.
+    for _ in 0..20 {
+        market.query::<()>(probe, "spawn_sleep_waiter");
+        assert_error::<u64>(
+            market.call(probe, "divide_after_shared_sleep", &(0,)),
+            Status::TurnFailed,
+            "divide by zero",
+        );
+        market.advance_time(Duration::from_secs(1));
+    }
+    market.start_call(probe, "panic_with_lock", &NoArguments);
+    check_lock_waiters(&mut market, probe, &[0, 2], |market| market.advance_time(Duration::from_secs(2)));
+}
+
+#[test]
+fn method_survives_thousands_of_delays() {
+    let Setup { mut market, probe, .. } = create_probe();
+    let watch_call = market.start_call(probe, "watch_lock", &NoArguments);
+    for _ in 0..3000 {
+        market.start_call(probe, "panic_with_lock", &NoArguments);
+        assert_error::<u64>(market.call(probe, "divide_with_lock", &(0,)), Status::TurnFailed, "divide by zero");
+    }
+    assert_eq!(market.poll_reply::<()>(watch_call), None);
+}
+
+/// See `journal/woken-task-panic-hangs.md`.
+#[test]
+#[should_panic(expected = "the lock's holder fails")]
+fn known_issue_panic_of_a_woken_method_spares_the_method_that_woke_it() {
+    let Setup { mut market, probe, .. } = create_probe();
+    let holder_call = market.start_call(probe, "divide_with_lock", &(1, 1000));
+    market.start_call(probe, "divide_with_lock", &(0,));
+    assert_eq!(market.wait_for_reply(holder_call), Ok(100_u64), "the lock's holder fails");
+}
+
 /// See `journal/woken-task-panic-hangs.md`.
 #[test]
 #[should_panic(expected = "the call that releases the lock fails")]
