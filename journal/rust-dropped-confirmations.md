@@ -11,6 +11,9 @@ replies of 250 KB, request 270 found the session full.
 are still to come. It gives them up once the shard has been silent for `request_timeout`. The HTTP API's cache does not use it, because an eviction
 must free the session's memory at once.
 
-**Test:** `awaited_reply_is_confirmed_although_its_session_and_client_are_dropped`.
+**A regression of this fix,** found by an independent test: the task confirmed an early reply 20 ms later. That request took the events from the client that had
+resumed the session meanwhile, whose call then waited 300 ms for a probe. The confirmation now follows the reply's event at once. One that the network delays can still do this.
+
+**Tests:** `awaited_reply_is_confirmed_although_its_session_and_client_are_dropped`, `dropped_session_confirms_an_early_reply_without_a_delay`.
 
 **Cost:** Such a drop sends one or two more requests, and keeps the client's connections until they are answered.

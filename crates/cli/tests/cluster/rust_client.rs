@@ -9,8 +9,9 @@ use std::time::Duration;
 
 use anyhow::Result;
 use futures_util::future::try_join_all;
+use kenvat_client::interface::{LedgerOptions, Supply};
 use kenvat_client::json::{convert_bytes, encode_json};
-use kenvat_client::objects::{Home, hash_secret};
+use kenvat_client::objects::{Home, Purse, hash_secret};
 use kenvat_client::protocol::session::{
     Command, EventKind, MAX_DROPPED_SLOT_COUNT, MAX_FENCED_SEQUENCE_COUNT, ReceivedReference,
 };
@@ -111,6 +112,49 @@ async fn dropped_calls_are_admitted_although_their_replies_exceed_the_event_quot
     // An overloaded machine may refuse some of the calls, so the counter's value proves less than their admission.
     let client = connect_client(&fixture.cluster)?;
     wait_until(async || Ok(client.resume_session(&saved).await?.position().admitted_sequence == 1 + CALL_COUNT)).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn resume_directly_after_a_dropped_call_accepts_calls_behind_it() -> Result<()> {
+    let fixture = Fixture::start(3).await?;
+    let counter = fixture.spawn_vat(COUNTER, None).await?;
+    let (saved, received) = (counter.session().save(), ReceivedReference { slot: counter.slot(), vat: counter.vat() });
+    drop((counter, fixture.home));
+    let client = connect_client(&fixture.cluster)?;
+    for round in 1..=20 {
+        drop(client.resume_session(&saved).await?.bind_reference(received).call_json("add", &json!([1])));
+        let reference = client.resume_session(&saved).await?.bind_reference(received);
+        assert_eq!(call_method(&reference, "get_count", json!([])).await?, round);
+    }
+    Ok(())
+}
+
+/// A delayed request would take the session's events from a client that has resumed it.
+#[tokio::test(flavor = "multi_thread")]
+async fn dropped_session_confirms_an_early_reply_without_a_delay() -> Result<()> {
+    let fixture = Fixture::start(3).await?;
+    let saved = fixture.home.0.session().save();
+    let purse = loop {
+        let mint = fixture.home.create_ledger(&LedgerOptions::new("coin", Supply::Units(7))).await?.root;
+        if mint.0.vat().shard() != saved.credential.session.shard() {
+            let Purse(purse) = mint.get_treasury().await?;
+            break ReceivedReference { slot: purse.slot(), vat: purse.vat() };
+        }
+    };
+    drop((fixture.home, fixture.client));
+    let wait_for_tasks = || wait_until(async || Ok(tokio::runtime::Handle::current().metrics().num_alive_tasks() == 0));
+    wait_for_tasks().await?;
+    let mut options = ClientOptions { request_timeout: TEST_TIMEOUT, ..ClientOptions::default() };
+    options.session.reorder_delay = 2 * TEST_TIMEOUT;
+    for _ in 0..5 {
+        let client = Client::connect_lazily(&fixture.cluster.admin_profile(), options.clone())?;
+        let session = client.resume_session(&saved).await?;
+        assert_eq!(session.list_events(0, 1), []);
+        call_method(&session.bind_reference(purse), "get_balance", json!([])).await?;
+        drop((session, client));
+        wait_for_tasks().await?;
+    }
+    Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread")]

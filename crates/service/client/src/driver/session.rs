@@ -69,6 +69,8 @@ struct Registration {
     is_background: bool,
     /// Whether the shard has been silent for `request_timeout`. Confirmations alone then no longer keep the session.
     has_timed_out: bool,
+    /// How many background tasks in a row have held the session, including this one.
+    attempt_count: u64,
 }
 
 impl Drop for Registration {
@@ -98,6 +100,7 @@ impl Drop for Registration {
                 changed,
                 is_background: true,
                 has_timed_out: false,
+                attempt_count: self.attempt_count + 1,
             }));
             self.shared.runtime.spawn(session.deliver_commands());
         }
@@ -143,6 +146,7 @@ impl Session {
             changed,
             is_background: false,
             has_timed_out: false,
+            attempt_count: 0,
         })))
     }
 
@@ -152,13 +156,22 @@ impl Session {
         let has_delivered = |state: &SessionState<ReplySender>| (!state.has_unadmitted_commands()).then_some(());
         _ = self.wait_until(has_delivered).await;
         let has_timed_out = self.wait_for_probe().await.is_err();
-        if self.read_state(SessionState::has_pending_confirmations) {
+        // The event of an early reply needs a second attempt. A delayed one would take the events from the session's next user.
+        if self.0.attempt_count > 1 && self.read_state(SessionState::has_pending_confirmations) {
             sleep(self.0.shared.options.session.reorder_delay).await;
         }
         self.0.shared.state.lock().session_users.entry(self.id()).or_default().task_count -= 1;
         // The drop starts another task if a confirmation remains, or another handle has submitted a command meanwhile.
         let registration = Arc::get_mut(&mut self.0).expect("the task has the only clone");
         (registration.is_background, registration.has_timed_out) = (false, has_timed_out);
+    }
+
+    /// Waits until the session accepts new calls. It ignores a timeout, because a full session must be read to continue.
+    pub(super) async fn wait_for_released_commands(&self) {
+        if self.read_state(SessionState::is_awaiting_released_commands) {
+            self.request_position();
+            _ = self.wait_for_shard(|state| !state.is_awaiting_released_commands()).await;
+        }
     }
 
     pub fn id(&self) -> VatId {

@@ -173,6 +173,8 @@ pub struct SessionState<T> {
     consumed_bytes: usize,
     /// The size of the replies to released commands since the last release.
     released_reply_bytes: usize,
+    /// The last command before the latest resume. The resumed session's user expects their replies as events.
+    last_resumed_sequence: u64,
     /// Whether events may arrive although no command is pending.
     is_listening: bool,
     resume_delay: Duration,
@@ -233,6 +235,7 @@ impl<T> SessionState<T> {
             consumed_replies: BTreeSet::new(),
             consumed_bytes: 0,
             released_reply_bytes: 0,
+            last_resumed_sequence: 0,
             // A restored session may have calls in progress that this process did not make.
             is_listening: position.is_none(),
             resume_delay: context.options.resume_delay,
@@ -278,6 +281,11 @@ impl<T> SessionState<T> {
     /// Returns whether a command that this client has numbered is not known to be admitted, and still can be.
     pub fn has_unadmitted_commands(&self) -> bool {
         self.end_reason.is_none() && self.last_assigned_sequence > self.position.unwrap_or_default().admitted_sequence
+    }
+
+    /// Returns whether a new call must wait for the admission of released commands, which its fence would skip.
+    pub fn is_awaiting_released_commands(&self) -> bool {
+        self.needs_fence && self.has_unadmitted_commands()
     }
 
     /// Returns whether the shard may still keep an event that a caller has consumed, or has got as an early reply.
@@ -372,6 +380,7 @@ impl<T> SessionState<T> {
     /// A command of this client that is still on its way shows that no other process has been using the session.
     pub(super) fn require_fence(&mut self) {
         self.needs_fence |= !self.has_unadmitted_commands();
+        self.last_resumed_sequence = self.last_sequence;
     }
 
     /// Numbers and submits `command`. A restored session first skips every number that an earlier process may have used:
@@ -406,6 +415,8 @@ impl<T> SessionState<T> {
             self.last_sequence -= FENCE_SEQUENCE_COUNT;
             self.last_assigned_sequence -= FENCE_SEQUENCE_COUNT;
             self.sent_sequence = self.sent_sequence.min(self.last_sequence);
+            // Another released client may use the numbers after these.
+            self.needs_fence = true;
         }
         self.send_resume(context);
     }
@@ -836,7 +847,8 @@ impl<T> SessionState<T> {
         if let EventKind::Reply { sequence, .. } = event.kind {
             let pending = self.pending_commands.remove(&sequence);
             self.record_admission(sequence, context);
-            let is_released = pending.as_ref().is_some_and(|pending| pending.is_released);
+            let is_released =
+                sequence > self.last_resumed_sequence && pending.as_ref().is_some_and(|pending| pending.is_released);
             if is_released {
                 self.released_reply_bytes += measure_event(&event);
             }

@@ -331,6 +331,65 @@ fn call_of_a_released_session_never_replaces_a_call_of_its_successor() {
 }
 
 #[test]
+fn resumed_session_keeps_the_replies_to_its_released_calls() {
+    let (mut model, session) = start_model(RoutingOptions::default());
+    model.submit_call(session, 1);
+    let (link, SessionRequest::Submit { credential, sequence, .. }) = model.intercept_commands().remove(0) else {
+        panic!("the call was not sent");
+    };
+    // The fence stands for a call whose reply comes later.
+    model.handle_session_request(
+        link,
+        SessionRequest::Submit { credential, sequence, confirmed_event: 0, command: Command::Fence },
+    );
+    assert!(model.client.sessions_mut().release_session(session, model.now));
+    model.run_until(|model| !model.get_state(session).has_unadmitted_commands());
+
+    model.client.sessions_mut().require_fence(session, model.now);
+    model.submit_call(session, 2);
+    model.add_event(session, EventKind::Reply { sequence, status: 0 }, vec![0; 1 << 20].into());
+    wait_for_reply(&mut model, 2);
+    assert_eq!(model.get_state(session).inbox().len(), 1);
+}
+
+/// Restores the session in a new client, and releases it after one call. Returns the number of that call.
+fn release_first_call(model: &mut Model, credential: SessionCredential) -> u64 {
+    model.restart_client();
+    model.client.sessions_mut().restore_session(credential, model.now);
+    model.run_for_ms(100);
+    model.submit_call(credential.session, 1);
+    assert!(model.client.sessions_mut().release_session(credential.session, model.now));
+    model.get_state(credential.session).next_sequence() - 1
+}
+
+#[test]
+fn call_after_a_release_takes_no_number_of_another_released_client() {
+    let (mut model, session) = start_model(RoutingOptions::default());
+    let credential = model.get_state(session).credential();
+    let released_sequence = release_first_call(&mut model, credential);
+    loop {
+        model.client.sessions_mut().require_fence(session, model.now);
+        if let Ok(sequence) = model.client.sessions_mut().submit_command(session, create_call(2), Some(2), model.now) {
+            assert!(sequence > released_sequence + MAX_FENCED_SEQUENCE_COUNT);
+            break;
+        }
+        model.run_until(|model| !model.get_state(session).has_unadmitted_commands());
+    }
+    wait_for_reply(&mut model, 2);
+    assert_eq!(model.sessions[&session].executed.len(), 3);
+}
+
+/// See `journal/rust-dropped-sessions-collide.md`.
+#[test]
+#[should_panic(expected = "two calls have one number")]
+fn known_issue_calls_of_two_released_clients_have_different_numbers() {
+    let (mut model, session) = start_model(RoutingOptions::default());
+    let credential = model.get_state(session).credential();
+    let sequences = [(); 2].map(|()| release_first_call(&mut model, credential));
+    assert_ne!(sequences[0], sequences[1], "two calls have one number");
+}
+
+#[test]
 fn fence_follows_numbered_commands_and_skips_none() {
     let (mut model, session) = start_model(RoutingOptions::default());
     let credential = model.get_state(session).credential();

@@ -1,0 +1,18 @@
+# Two dropped Rust sessions used the same numbers (partly open)
+
+**Found by** an independent test of [the fix for dropped calls](rust-dropped-call.md).
+
+**Symptom.** Two clients in turn resumed a session, made a call and dropped both. The second then resumed again, and its awaited call got the reply to a
+dropped call of the first, in 13 of 100 rounds.
+
+**Cause.** If both read the position before either fence is admitted, both withdraw their second fence and use the numbers after the first. A further resume
+sent no fence while its own dropped calls were unadmitted.
+
+**Fix.** A withdrawal makes the next call send new fences. `resume_session` first waits for the admission of the dropped calls, which those would skip.
+
+**Test.** `call_after_a_release_takes_no_number_of_another_released_client`, and `resume_directly_after_a_dropped_call_accepts_calls_behind_it` for the wait.
+
+**Cost.** Such a resume takes one more commit. If the session is full, it returns after `request_timeout`, and refuses calls until the dropped ones are admitted.
+
+**What remains.** The dropped calls of the two clients still share numbers, and only one runs under each. A client cannot tell its own fence from another
+with the same number, so a fix needs an owner for each fence in the protocol. `known_issue_calls_of_two_released_clients_have_different_numbers` is expected to fail.
