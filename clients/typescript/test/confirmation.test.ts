@@ -347,3 +347,38 @@ test("a node returns no event that was confirmed while it was paused", TEST_OPTI
     assert.deepEqual(await events, []);
   }
 });
+
+test("a repeated PUT returns no reply that was confirmed while its node was paused", TEST_OPTIONS, async (context) => {
+  const cluster = await startCluster(context);
+  const send = createNodeTransport(cluster.options.caCertificate);
+  // The reply is on its way to the paused node only if another one leads the shard, and the pause follows the submission.
+  for (let round = 0; round < 18; round++) {
+    const processId = cluster.nodes[round % 3]!.process_id;
+    const [pausedUrl, otherUrl] = [0, 1].map((offset) => cluster.options.urls[(round + offset) % 3]!);
+    const session = await new Client(cluster.options).openSession(cluster.token);
+    await session.detach();
+    const sendRequest = async (url: string, path: string, body?: string) => {
+      const headers = { authorization: `Bearer ${session.exposeSecret()}` };
+      const request = { method: body ? "PUT" : "GET", headers, body, signal: AbortSignal.timeout(60_000) };
+      let response = await send(`${url}/v1/sessions/${session.id}${path}`, request);
+      while (response.status === 503) response = await send(`${url}/v1/sessions/${session.id}${path}`, request);
+      return response.status;
+    };
+    const submitCall = (url: string) => sendRequest(url, "/calls/1", '{"target":0,"method":"get_account"}');
+    await Promise.all([sendRequest(pausedUrl!, ""), sendRequest(pausedUrl!, "")]);
+    const firstStatus = submitCall(pausedUrl!);
+    await setTimeout(1 + (round % 2));
+    process.kill(processId, "SIGSTOP");
+    let repeatStatus;
+    try {
+      assert.equal(await submitCall(otherUrl!), 200);
+      await sendRequest(otherUrl!, "?confirm=1");
+      repeatStatus = submitCall(pausedUrl!);
+      await setTimeout(50);
+    } finally {
+      process.kill(processId, "SIGCONT");
+    }
+    await firstStatus;
+    assert.equal(await repeatStatus, 409, `round ${round}`);
+  }
+});

@@ -215,6 +215,11 @@ impl Session {
         self.update_table(|table, now| table.submit_numbered_command(self.id(), sequence, command, now))
     }
 
+    /// See [`SessionState::is_submitted`].
+    pub fn is_submitted(&self, sequence: u64) -> bool {
+        self.read_state(|state| state.is_submitted(sequence))
+    }
+
     /// Waits for the reply to a numbered command. Fails with [`ClientError::OutcomeUnknown`] if that reply was confirmed,
     /// or the number has none.
     pub async fn wait_for_reply(&self, sequence: u64) -> Result<Event, ClientError> {

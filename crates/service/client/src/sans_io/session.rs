@@ -274,6 +274,11 @@ impl<T> SessionState<T> {
         self.last_sequence + 1
     }
 
+    /// Returns whether command `sequence` is known to be admitted, or this client has submitted it.
+    pub fn is_submitted(&self, sequence: u64) -> bool {
+        sequence <= self.position.unwrap_or_default().admitted_sequence || self.pending_commands.contains_key(&sequence)
+    }
+
     pub fn pending_command_count(&self) -> usize {
         self.pending_commands.len()
     }

@@ -279,7 +279,8 @@ pub async fn submit_call(
 ) -> ApiResult<Response> {
     let serve_request = async |lease: SessionLease| {
         let command = request.parse_body(body, parse_command).await?;
-        let is_repeat = sequence <= lease.session.position().admitted_sequence;
+        // The reply to an earlier attempt may still be on its way here, although it was confirmed through another node.
+        let is_repeat = lease.session.is_submitted(sequence);
         // Only a report of the shard reveals that a command has no reply.
         let needs_report = matches!(command, Command::Drop { .. } | Command::Fence);
         submit_commands(&lease.session, sequence, vec![command])?;
