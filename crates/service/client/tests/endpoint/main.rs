@@ -352,6 +352,22 @@ fn resumed_session_keeps_the_replies_to_its_released_calls() {
     assert_eq!(model.get_state(session).inbox().len(), 1);
 }
 
+/// See `journal/rust-dropped-calls-stall.md`.
+#[test]
+#[should_panic(expected = "is_released true")]
+fn known_issue_released_calls_are_admitted_within_a_small_event_quota() {
+    for is_released in [false, true] {
+        let (mut model, session) = start_model(RoutingOptions::default());
+        model.max_saved_event_count = 10;
+        (1..=30).for_each(|number| model.submit_call(session, number));
+        if is_released {
+            model.client.sessions_mut().release_session(session, model.now);
+        }
+        model.run_for_ms(100_000);
+        assert_eq!(model.sessions[&session].executed.len(), 31, "is_released {is_released}");
+    }
+}
+
 /// Restores the session in a new client, and releases it after one call. Returns the number of that call.
 fn release_first_call(model: &mut Model, credential: SessionCredential) -> u64 {
     model.restart_client();

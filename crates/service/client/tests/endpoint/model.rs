@@ -61,6 +61,8 @@ pub struct Model {
     pub links: BTreeMap<LinkId, u32>,
     /// These nodes have added [`MOVED_ADDRESS_SUFFIX`] to their addresses, and accept no connection at the old ones.
     pub moved_nodes: BTreeSet<u32>,
+    /// A session with this many unconfirmed events admits no call.
+    pub max_saved_event_count: u64,
     term: u64,
     random: SmallRng,
     packets: BTreeMap<(Timestamp, u64), Packet>,
@@ -86,6 +88,7 @@ impl Model {
             request_nodes: Vec::new(),
             links: BTreeMap::new(),
             moved_nodes: BTreeSet::new(),
+            max_saved_event_count: u64::MAX,
             term: 1,
             random: SmallRng::seed_from_u64(seed),
             packets: BTreeMap::new(),
@@ -281,9 +284,11 @@ impl Model {
                 }
             }
             SessionRequest::Submit { credential, sequence, confirmed_event, command } => {
+                let max_count = self.max_saved_event_count;
                 if let Some(state) = self.authenticate(link, credential, confirmed_event)
                     && let Command::Call { payload, .. } = command
                     && sequence == state.admitted_sequence + 1
+                    && state.events.len() as u64 - state.confirmed_event < max_count
                 {
                     state.admitted_sequence = sequence;
                     state.executed.push(payload.clone());
