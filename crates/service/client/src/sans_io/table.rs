@@ -169,7 +169,8 @@ impl<T> SessionTable<T> {
         self.resume_session(credential.session, now);
     }
 
-    /// Makes the next ordinary command skip the numbers that another process may have used, as after a restore.
+    /// Makes the next ordinary command skip the numbers that another process may have used, as after a restore. The
+    /// replies to earlier released commands then all go to the inbox.
     pub fn require_fence(&mut self, session: VatId, now: Timestamp) {
         self.update_session(session, now, |state, _| state.require_fence());
     }
@@ -184,6 +185,15 @@ impl<T> SessionTable<T> {
     pub fn probe_session(&mut self, session: VatId, now: Timestamp) {
         self.update_session(session, now, |state, context| state.send_probe(false, context));
         self.expect_response(session.shard(), now);
+    }
+
+    /// Probes one idle session, whose answer authenticates a connection. A waiting session sends its own probes.
+    pub(super) fn probe_idle_session(&mut self, now: Timestamp) {
+        let idle_sessions =
+            self.sessions.iter().filter(|(_, state)| state.end_reason().is_none() && !state.is_waiting());
+        if let Some(session) = idle_sessions.map(|(&session, _)| session).min() {
+            self.probe_session(session, now);
+        }
     }
 
     /// Submits the session's next command and returns its sequence number. Without a `tag`, a reply goes to the inbox.
@@ -207,7 +217,8 @@ impl<T> SessionTable<T> {
             return Err(ClientError::Rejected { status: Status::Overloaded, message });
         }
         if state.is_fence_blocked() {
-            let message = format!("resumed session {session} has numbered commands that are not admitted yet");
+            let message =
+                format!("resumed session {session} has numbered or dropped commands that are not admitted yet");
             return Err(ClientError::Rejected { status: Status::InvalidArgument, message });
         }
         if let Command::Drop { slots } = &command

@@ -74,6 +74,23 @@ fn follows_nodes_that_change_their_addresses_one_at_a_time() {
     }
 }
 
+#[test]
+fn idle_client_follows_a_cluster_whose_nodes_are_replaced_one_at_a_time() {
+    let (mut model, session) = start_model(RoutingOptions::default());
+    for node in 1..=3 * NODE_COUNT {
+        model.node_count += 1;
+        model.run_for_ms(35_000);
+        model.paused_nodes.insert(node);
+        model.elect_leader(model.node_count, false);
+        model.run_for_ms(35_000);
+    }
+    complete_call(&mut model, session, 1);
+    model.run_for_ms(5_000);
+    model.request_nodes.clear();
+    model.run_for_ms(100_000);
+    assert!(model.request_nodes.is_empty(), "an idle session sends nothing while a connection is authenticated");
+}
+
 fn create_gateway_options() -> RoutingOptions {
     RoutingOptions { max_direct_worker_count: 0, ..RoutingOptions::default() }
 }
@@ -311,6 +328,81 @@ fn call_of_a_released_session_never_replaces_a_call_of_its_successor() {
         let sequence = successor.submit_command(session, create_call(2), Some(2), model.now).unwrap();
         assert!(sequence > model.get_state(session).position().unwrap().admitted_sequence, "{release_delay_ms} ms");
     }
+}
+
+#[test]
+fn resumed_session_keeps_the_replies_to_its_released_calls() {
+    let (mut model, session) = start_model(RoutingOptions::default());
+    model.submit_call(session, 1);
+    let (link, SessionRequest::Submit { credential, sequence, .. }) = model.intercept_commands().remove(0) else {
+        panic!("the call was not sent");
+    };
+    // The fence stands for a call whose reply comes later.
+    model.handle_session_request(
+        link,
+        SessionRequest::Submit { credential, sequence, confirmed_event: 0, command: Command::Fence },
+    );
+    assert!(model.client.sessions_mut().release_session(session, model.now));
+    model.run_until(|model| !model.get_state(session).has_unadmitted_commands());
+
+    model.client.sessions_mut().require_fence(session, model.now);
+    model.submit_call(session, 2);
+    model.add_event(session, EventKind::Reply { sequence, status: 0 }, vec![0; 1 << 20].into());
+    wait_for_reply(&mut model, 2);
+    assert_eq!(model.get_state(session).inbox().len(), 1);
+}
+
+/// See `journal/rust-dropped-calls-stall.md`.
+#[test]
+#[should_panic(expected = "is_released true")]
+fn known_issue_released_calls_are_admitted_within_a_small_event_quota() {
+    for is_released in [false, true] {
+        let (mut model, session) = start_model(RoutingOptions::default());
+        model.max_saved_event_count = 10;
+        (1..=30).for_each(|number| model.submit_call(session, number));
+        if is_released {
+            model.client.sessions_mut().release_session(session, model.now);
+        }
+        model.run_for_ms(100_000);
+        assert_eq!(model.sessions[&session].executed.len(), 31, "is_released {is_released}");
+    }
+}
+
+/// Restores the session in a new client, and releases it after one call. Returns the number of that call.
+fn release_first_call(model: &mut Model, credential: SessionCredential) -> u64 {
+    model.restart_client();
+    model.client.sessions_mut().restore_session(credential, model.now);
+    model.run_for_ms(100);
+    model.submit_call(credential.session, 1);
+    assert!(model.client.sessions_mut().release_session(credential.session, model.now));
+    model.get_state(credential.session).next_sequence() - 1
+}
+
+#[test]
+fn call_after_a_release_takes_no_number_of_another_released_client() {
+    let (mut model, session) = start_model(RoutingOptions::default());
+    let credential = model.get_state(session).credential();
+    let released_sequence = release_first_call(&mut model, credential);
+    loop {
+        model.client.sessions_mut().require_fence(session, model.now);
+        if let Ok(sequence) = model.client.sessions_mut().submit_command(session, create_call(2), Some(2), model.now) {
+            assert!(sequence > released_sequence + MAX_FENCED_SEQUENCE_COUNT);
+            break;
+        }
+        model.run_until(|model| !model.get_state(session).has_unadmitted_commands());
+    }
+    wait_for_reply(&mut model, 2);
+    assert_eq!(model.sessions[&session].executed.len(), 3);
+}
+
+/// See `journal/rust-dropped-sessions-collide.md`.
+#[test]
+#[should_panic(expected = "two calls have one number")]
+fn known_issue_calls_of_two_released_clients_have_different_numbers() {
+    let (mut model, session) = start_model(RoutingOptions::default());
+    let credential = model.get_state(session).credential();
+    let sequences = [(); 2].map(|()| release_first_call(&mut model, credential));
+    assert_ne!(sequences[0], sequences[1], "two calls have one number");
 }
 
 #[test]
