@@ -7,7 +7,11 @@ omitted its first entries.
 
 **Cause.** The first did not look at the name's reference. The second kept the old vat's last index.
 
-**Fix.** The name is removed only if its vat is deleted. Each poll also asks for the vat's id. A first version looked for the last printed entry instead, and an independent
-test showed that it repeated entries on a nearly full disk, where old ones outlast newer ones.
+**Fix.** The name is removed only if its vat is deleted. Each poll reads the whole log, and prints the entries that the previous one lacked.
+Independent tests refuted two earlier versions. A search for the last printed entry repeated entries on a nearly full disk, where old ones outlast newer ones. A call of
+`describe` for the vat's id failed on a reference that permits only `get_logs`, and missed an index that went back after an accepted loss.
 
-**Tests.** `deletion_of_a_vat_keeps_its_former_name_for_another_object`, `followed_log_starts_again_when_its_name_gets_another_vat`
+**Cost.** A poll transfers up to 256 entries. Entries that a lost period had displaced are printed again.
+
+**Tests.** `deletion_of_a_vat_keeps_its_former_name_for_another_object`, `followed_log_starts_again_when_its_name_gets_another_vat`,
+`log_is_followed_through_a_control_reference_that_permits_only_get_logs`, `followed_log_continues_after_its_vat_has_lost_entries`

@@ -12,7 +12,6 @@ use crate::objects::{VatMethod, VatSelector};
 use crate::output::{Output, format_scalar};
 
 const GET_LOGS: VatMethod = VatMethod { by_owner: "get_logs", by_administrator: "get_vat_logs" };
-const DESCRIBE: VatMethod = VatMethod { by_owner: "describe", by_administrator: "describe_vat" };
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(clap::Args)]
@@ -28,21 +27,15 @@ pub struct Arguments {
 
 pub async fn run(Arguments { vat, follow, connection }: Arguments, output: Output) -> Result<()> {
     let print_logs = async |root: &Reference| {
-        let (mut last_index, mut vat_id) = (Value::Null, Value::Null);
+        let mut printed_entries = Vec::new();
         loop {
-            let page = vat.call_method(root, &GET_LOGS, vec![last_index.clone()]).await?;
-            if follow && matches!(vat, VatSelector::Name(_)) {
-                // The name may have been given to another vat, whose indexes start again.
-                let current_vat_id = vat.call_method(root, &DESCRIBE, Vec::new()).await?["vat"].take();
-                if current_vat_id != vat_id {
-                    (last_index, vat_id) = (Value::Null, current_vat_id);
-                    continue;
-                }
-            }
-            for entry in page.as_array().context("get_logs returned no list")? {
+            // An index is no cursor: it goes back if the name gets another vat, or if the vat's shard loses state.
+            let page = vat.call_method(root, &GET_LOGS, vec![Value::Null]).await?;
+            let entries: Vec<Value> = serde_json::from_value(page).context("get_logs returned no list")?;
+            for entry in entries.iter().filter(|entry| !printed_entries.contains(*entry)) {
                 output.print_result(entry, format_entry(entry))?;
-                last_index = entry["index"].clone();
             }
+            printed_entries = entries;
             if !follow {
                 return Ok(());
             }

@@ -173,6 +173,27 @@ async fn followed_log_starts_again_when_its_name_gets_another_vat() -> Result<()
     Ok(())
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn log_is_followed_through_a_control_reference_that_permits_only_get_logs() -> Result<()> {
+    let fixture = Fixture::start(3).await?;
+    fs::write(fixture.cluster.directory().join("counter.wasm"), COUNTER)?;
+    fixture.build_account_command("deploy counter counter.wasm").capture_output(true)?;
+    let control = fixture.home.get_reference("counter.control").await?;
+    fixture
+        .home
+        .set_reference("reader.control", &control.attenuate(Some(vec!["get_logs".into()]), None).await?)
+        .await?;
+    let mut command = fixture.build_account_command("logs reader --follow");
+    let mut process = ProcessGuard(command.stdout(Stdio::piped()).spawn()?);
+    let mut lines = BufReader::new(process.0.stdout.take().context("stdout is piped")?).lines();
+    for amount in 1..=3 {
+        fixture.build_account_command(&format!("call counter add {amount}")).capture_output(true)?;
+        let line = lines.next().context("the command has ended")??;
+        assert!(line.contains(&format!("added {amount};")), "expected amount {amount} in {line:?}");
+    }
+    Ok(())
+}
+
 #[test]
 fn local_cluster_starts_after_an_interrupted_creation() -> Result<()> {
     let directory = tempfile::tempdir()?;

@@ -1,5 +1,6 @@
 //! A cluster after its operator has accepted the loss of committed state.
 
+use std::io::{BufRead, BufReader};
 use std::process::Stdio;
 use std::time::Duration;
 
@@ -14,7 +15,8 @@ use kenvat_protocol::{ShardId, VatId};
 use serde_json::json;
 
 use crate::fixture::{
-    Fixture, RunCommand, ShardHealth, call_method, create_account, open_administration, wait_until, with_timeout,
+    Fixture, ProcessGuard, RunCommand, ShardHealth, call_method, create_account, open_administration, wait_until,
+    with_timeout,
 };
 
 /// Returns the last shard that shares no node with `other_shard`, and its nodes.
@@ -115,6 +117,35 @@ async fn reopening_delivers_a_call_that_was_made_after_the_accepted_loss() -> Re
     assert_eq!(with_timeout(waiting_call).await??, 120);
     fixture.build_admin_command("backup create after").assert_prints("Wrote backup");
     Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn followed_log_continues_after_its_vat_has_lost_entries() -> Result<()> {
+    let fixture = Fixture::start(6).await?;
+    // The command's session is on the root shard, which loses nothing.
+    let (shard, node_indexes) = find_disjoint_shard(&fixture, ShardId::ROOT)?;
+    let counter = fixture.spawn_vat(COUNTER, Some(shard)).await?;
+    let token = fixture.home.create_token(&counter, None).await?;
+    let add_units = async |amount: u64| {
+        let session = with_timeout(fixture.client.open_session(&token)).await??;
+        call_method(&session.root(), "add", json!([amount])).await.map(drop)
+    };
+    let mut command = fixture.build_admin_command(&format!("logs {} --follow", counter.vat()));
+    let mut process = ProcessGuard(command.stdout(Stdio::piped()).spawn()?);
+    let mut lines = BufReader::new(process.0.stdout.take().context("stdout is piped")?).lines();
+    let mut assert_next_amount = |amount: u64| {
+        let line = lines.next().context("the command has ended")??;
+        assert!(line.contains(&format!("added {amount};")), "expected amount {amount} in {line:?}");
+        anyhow::Ok(())
+    };
+    add_units(1).await?;
+    assert_next_amount(1)?;
+    fixture.wait_until_healthy()?;
+    lose_changes(&fixture, &node_indexes, async { add_units(2).await.and_then(|()| assert_next_amount(2)) }).await?;
+    reopen_all_channels(&fixture)?;
+    add_units(3).await?;
+    add_units(4).await?;
+    (3..=4).try_for_each(assert_next_amount)
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
