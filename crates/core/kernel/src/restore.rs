@@ -8,7 +8,7 @@ use kenvat_protocol::state::{StateError, StateKey, StateReader, WriteBatch};
 use kenvat_protocol::{ShardId, Timestamp};
 use rand::Rng;
 
-use crate::channels::{Channels, create_ambiguity_key};
+use crate::channels::Channels;
 use crate::tables::{
     ACCOUNT_COUNT, CHANNEL_COUNTERS, CHANNEL_JOURNAL, LAST_SERIAL, LEDGER_PARTITIONS, UNVERIFIED_CHANNELS, create_key,
 };
@@ -72,8 +72,6 @@ pub fn build_loss_batch(
         // The messages since an earlier loss may have reused numbers too.
         if peer != u64::from(shard.0) && state.read_value(key)?.is_none() {
             batch.put(key, &encode_value(&position.last_sequence));
-        } else if !is_prepared && position.held_count > 0 {
-            batch.put(create_ambiguity_key(ShardId(peer as u32)), &encode_value(&position.last_sequence));
         }
     }
     Ok(Some(batch))

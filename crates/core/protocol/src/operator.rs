@@ -71,20 +71,13 @@ pub struct ChannelPosition {
     pub discarded_sequence: u64,
     /// The last message that the shard has saved for its peer.
     pub last_sequence: u64,
-    /// How many of the last messages were saved after a possible loss of data, and never sent. A reopening keeps them.
-    pub held_count: u64,
     pub is_stopped: bool,
 }
 
 impl ChannelPosition {
-    /// Returns the last saved message that the peer may have received.
-    pub fn get_last_released_sequence(self) -> u64 {
-        self.last_sequence - self.held_count
-    }
-
     /// Returns whether this side has lost state, given a `peer_position` that was read no later than this one.
     pub fn is_behind(self, peer_position: Self) -> bool {
-        peer_position.accepted_sequence > self.get_last_released_sequence()
+        peer_position.accepted_sequence > self.last_sequence
             || peer_position.discarded_sequence > self.accepted_sequence
     }
 }

@@ -94,12 +94,11 @@ define_tables! {
     UNDELIVERED_MESSAGES = 17;
     /// `[record index]`: the messages that one batch sent, and the sequence numbers that it accepted.
     CHANNEL_JOURNAL = 32;
-    /// `[peer shard]`: a channel's counters. `[peer shard, 1]`: what its packets add to its stored sequence numbers.
+    /// `[peer shard]`: a channel's counters.
     CHANNEL_COUNTERS = 33;
     /// `[peer shard, chunk index]`: consecutive unacknowledged messages.
     OUTBOX_CHUNKS = 34;
     /// `[peer shard]`: a channel's last sequence number at a possible loss of data, until the peer has confirmed it.
-    /// `[peer shard, 1]`: its last one at a further possible loss before that.
     UNVERIFIED_CHANNELS = 120;
     /// In format version 1 only: the sizes of a flow's unreleased and held replies.
     VERSION_1_REPLY_WINDOWS = 36;

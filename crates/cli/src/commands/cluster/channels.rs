@@ -66,12 +66,11 @@ struct ChannelLoss {
 
 impl ChannelLoss {
     fn new(peer: ShardId, position: ChannelPosition, peer_position: ChannelPosition) -> Self {
-        let last_released_sequence = position.get_last_released_sequence();
-        let last_discarded_sequence = last_released_sequence.min(peer_position.accepted_sequence);
+        let last_discarded_sequence = position.last_sequence.min(peer_position.accepted_sequence);
         Self {
             peer,
             lost_incoming_count: peer_position.discarded_sequence.saturating_sub(position.accepted_sequence),
-            forgotten_outgoing_count: peer_position.accepted_sequence.saturating_sub(last_released_sequence),
+            forgotten_outgoing_count: peer_position.accepted_sequence.saturating_sub(position.last_sequence),
             discarded_outgoing_count: last_discarded_sequence.saturating_sub(position.discarded_sequence),
             peer_position,
         }

@@ -16,7 +16,7 @@ mod tests;
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use kenvat_protocol::codec::{DecodeError, Reader, decode_value, write_value};
+use kenvat_protocol::codec::{DecodeError, Reader, write_value};
 use kenvat_protocol::message::Message;
 use kenvat_protocol::state::{StateError, StateKey, StateReader, WriteBatch};
 use kenvat_protocol::status::{Metric, ShardStatus};
@@ -27,7 +27,7 @@ pub use self::credit::{CreditBudget, IMPLICIT_CREDIT_BYTES};
 use self::journal::{Entry, Journal};
 use self::outbox::{Outbox, SavedOutbox};
 pub use self::packet::InputState;
-use self::packet::{PacketHeader, Segment};
+use self::packet::PacketHeader;
 use self::receiver::{Feedback, Receiver};
 use self::sender::{ProbeCause, Sender};
 use crate::flow_control::Pressure;
@@ -71,10 +71,6 @@ struct Channel {
     /// After a possible loss of data, the last message that may be sent until the peer has answered. The peer may have
     /// received later numbers, and would drop their new messages as duplicates.
     unverified_sequence: Option<u64>,
-    /// The last message at a further possible loss during the verification. The lost period may have sent those through it.
-    ambiguous_sequence: Option<u64>,
-    /// What packets, positions and the records of a verification add to the numbers of `sender`. A reopening raises it.
-    sequence_offset: u64,
     is_stopped: bool,
     is_dirty: bool,
     is_ready: bool,
@@ -94,17 +90,8 @@ impl Channel {
     fn end_verification(&mut self, peer: ShardId, overlay: &mut StateOverlay) {
         if self.unverified_sequence.take().is_some() {
             overlay.delete(create_key(UNVERIFIED_CHANNELS, peer.0.into()));
-            if self.ambiguous_sequence.take().is_some() {
-                overlay.delete(create_ambiguity_key(peer));
-            }
             self.needs_save = true;
         }
-    }
-
-    /// Returns the number of the last messages that no leader has sent, not even in a lost period.
-    fn count_held_messages(&self) -> u64 {
-        let last_released_sequence = self.ambiguous_sequence.or(self.unverified_sequence);
-        last_released_sequence.map_or(0, |sequence| self.sender.outbox.last_sequence() - sequence)
     }
 
     fn has_output(&self) -> bool {
@@ -164,16 +151,6 @@ fn get_channel(channels: &mut Vec<Channel>, peer: ShardId) -> &mut Channel {
     &mut channels[index]
 }
 
-/// Returns the key of [`Channel::sequence_offset`].
-fn create_offset_key(peer: ShardId) -> StateKey {
-    StateKey::new(CHANNEL_COUNTERS, [peer.0.into(), 1, 0])
-}
-
-/// Returns the key of [`Channel::ambiguous_sequence`].
-pub fn create_ambiguity_key(peer: ShardId) -> StateKey {
-    StateKey::new(UNVERIFIED_CHANNELS, [peer.0.into(), 1, 0])
-}
-
 /// Adds `peer` to `peers` unless `is_member` says that it is there.
 fn insert_peer(peers: &mut Vec<ShardId>, is_member: &mut bool, peer: ShardId) {
     if !std::mem::replace(is_member, true) {
@@ -192,14 +169,8 @@ impl Channels {
         let mut this = Self::default();
         get_channel(&mut this.channels, shard).receiver.demand.is_loopback = true;
         let range = StateKey::get_prefix_range(CHANNEL_COUNTERS, &[]);
-        for (key, encoded) in this.chunks.scan_bytes(state, range, usize::MAX)? {
-            let peer = ShardId(key.parts[0] as u32);
-            let channel = get_channel(&mut this.channels, peer);
-            if key == create_offset_key(peer) {
-                channel.sequence_offset = decode_value(&encoded)?;
-                continue;
-            }
-            let saved: SavedChannel = decode_value(&encoded)?;
+        for (key, saved) in this.chunks.scan_records::<SavedChannel>(state, range, usize::MAX)? {
+            let channel = get_channel(&mut this.channels, ShardId(key.parts[0] as u32));
             channel.sender.outbox = Outbox::restore(&saved.outbox);
             channel.receiver.restore_sequence(saved.accepted_sequence);
             channel.is_stopped = saved.is_stopped;
@@ -213,14 +184,7 @@ impl Channels {
         })?;
         let range = StateKey::get_prefix_range(UNVERIFIED_CHANNELS, &[]);
         for (key, sequence) in this.chunks.scan_records::<u64>(state, range, usize::MAX)? {
-            let peer = ShardId(key.parts[0] as u32);
-            let channel = get_channel(&mut this.channels, peer);
-            let sequence = Some(sequence - channel.sequence_offset);
-            if key == create_ambiguity_key(peer) {
-                channel.ambiguous_sequence = sequence;
-            } else {
-                channel.unverified_sequence = sequence;
-            }
+            get_channel(&mut this.channels, ShardId(key.parts[0] as u32)).unverified_sequence = Some(sequence);
         }
         for (peer, channel) in (0..).map(ShardId).zip(&mut this.channels) {
             channel.sender.finish_restore();
@@ -241,17 +205,12 @@ impl Channels {
         let channel = get_channel(&mut self.channels, peer);
         if channel.unverified_sequence.is_none() && !channel.is_stopped {
             let sequence = channel.unverified_sequence.insert(channel.sender.committed_sequence);
-            self.chunks
-                .put_record(create_key(UNVERIFIED_CHANNELS, peer.0.into()), &(*sequence + channel.sequence_offset));
+            self.chunks.put_record(create_key(UNVERIFIED_CHANNELS, peer.0.into()), sequence);
             for update in self.gated_updates.iter_mut().filter(|update| update.peer == peer) {
                 update.last_sequence = *sequence;
             }
             insert_peer(&mut self.dirty_peers, &mut channel.is_dirty, peer);
             insert_peer(&mut self.ticking_peers, &mut channel.is_ticking, peer);
-        } else if !channel.is_stopped && channel.count_held_messages() > 0 {
-            let sequence = channel.ambiguous_sequence.insert(channel.sender.outbox.last_sequence());
-            self.chunks.put_record(create_ambiguity_key(peer), &(*sequence + channel.sequence_offset));
-            insert_peer(&mut self.dirty_peers, &mut channel.is_dirty, peer);
         }
     }
 
@@ -324,15 +283,11 @@ impl Channels {
         messages: &mut Vec<Message>,
     ) -> Result<(), DecodeError> {
         let mut reader = Reader::new(packet);
-        let mut header = PacketHeader::decode(&mut reader)?;
+        let header = PacketHeader::decode(&mut reader)?;
         let channel = get_channel(&mut self.channels, peer);
         if channel.is_stopped {
             return Ok(());
         }
-        // A peer that has lost its state may acknowledge less than the offset.
-        let is_peer_behind =
-            header.acknowledged_sequence < channel.sender.outbox.acknowledged_sequence() + channel.sequence_offset;
-        header.acknowledged_sequence = header.acknowledged_sequence.saturating_sub(channel.sequence_offset);
         if header.acknowledged_sequence > channel.sender.committed_sequence
             || header.segment.is_some_and(|segment| segment.discarded_sequence > channel.receiver.accepted_sequence())
         {
@@ -351,7 +306,9 @@ impl Channels {
         if part != PacketPart::Segment {
             channel.end_verification(peer, &mut self.chunks);
             // The peer may have lost messages that it has acknowledged. Only a segment tells it so.
-            if is_peer_behind && header.segment.is_some_and(|segment| segment.requested_bytes.is_some()) {
+            if header.acknowledged_sequence < channel.sender.outbox.acknowledged_sequence()
+                && header.segment.is_some_and(|segment| segment.requested_bytes.is_some())
+            {
                 channel.sender.due_probe.get_or_insert(ProbeCause::LeaderChange);
             }
             channel.needs_save |= channel.sender.handle_acknowledgment(&header, peer, &mut self.chunks, now);
@@ -519,12 +476,7 @@ impl Channels {
             return Ok(());
         }
         let credit_bytes = credit.get_share_bytes(&channel.receiver.demand);
-        let offset_segment = segment.map(|segment| Segment {
-            previous_sequence: segment.previous_sequence + channel.sequence_offset,
-            discarded_sequence: segment.discarded_sequence + channel.sequence_offset,
-            ..segment
-        });
-        channel.receiver.take_header(offset_segment, credit_bytes, self.input_state).encode(&mut self.buffer);
+        channel.receiver.take_header(segment, credit_bytes, self.input_state).encode(&mut self.buffer);
         if let Some(segment) = segment {
             self.counters.transmitted_messages +=
                 channel.sender.write_messages(segment, &self.journal, &mut self.buffer);

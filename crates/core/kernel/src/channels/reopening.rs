@@ -5,16 +5,15 @@ use kenvat_protocol::codec::decode_value;
 use kenvat_protocol::operator::{ChannelPosition, ChannelRequest};
 use kenvat_protocol::state::{StateError, StateReader};
 
-use super::{Channel, Channels, SavedChannel, create_offset_key, get_channel, insert_peer};
+use super::{Channel, Channels, SavedChannel, get_channel, insert_peer};
 use crate::tables::{CHANNEL_COUNTERS, create_key};
 
 impl Channel {
     fn get_position(&self) -> ChannelPosition {
         ChannelPosition {
             accepted_sequence: self.receiver.accepted_sequence(),
-            discarded_sequence: self.sender.outbox.acknowledged_sequence() + self.sequence_offset,
-            last_sequence: self.sender.outbox.last_sequence() + self.sequence_offset,
-            held_count: self.count_held_messages(),
+            discarded_sequence: self.sender.outbox.acknowledged_sequence(),
+            last_sequence: self.sender.outbox.last_sequence(),
             is_stopped: self.is_stopped,
         }
     }
@@ -48,19 +47,11 @@ impl Channels {
             return;
         }
         let channel = get_channel(&mut self.channels, peer);
-        let mut skipped_sequence = peer_position.accepted_sequence.saturating_sub(channel.sequence_offset);
-        let forgotten_count = peer_position.accepted_sequence.saturating_sub(position.get_last_released_sequence());
-        if position.held_count > 0 && forgotten_count > 0 {
-            // The held messages get the numbers after the peer's. An offset does that without rewriting them.
-            skipped_sequence -= forgotten_count;
-            channel.sequence_offset += forgotten_count;
-            self.chunks.put_record(create_offset_key(peer), &channel.sequence_offset);
-        }
         channel.end_verification(peer, &mut self.chunks);
         channel.receiver.skip_messages(peer_position.discarded_sequence);
-        channel.sender.skip_messages(skipped_sequence, peer, &mut self.chunks);
+        channel.sender.skip_messages(peer_position.accepted_sequence, peer, &mut self.chunks);
         // Until the new counters have committed, the peer's acknowledgments would stop the channel again.
-        channel.is_stopped = channel.sender.committed_sequence < skipped_sequence;
+        channel.is_stopped = channel.sender.committed_sequence < peer_position.accepted_sequence;
         channel.needs_save = true;
         insert_peer(&mut self.dirty_peers, &mut channel.is_dirty, peer);
     }

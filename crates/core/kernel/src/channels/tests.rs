@@ -655,45 +655,12 @@ fn reopen_stopped_channel(mesh: &mut Mesh) {
 }
 
 #[test]
-fn reopened_channel_delivers_the_messages_that_were_saved_after_each_loss() {
-    // The longer wait moves the messages into chunks.
-    for (is_accepted, new_count, step_count) in [(true, 2, 10), (true, 900, 9000), (false, 5, 10), (false, 2, 9000)] {
-        let mut mesh = create_mesh_with_forgotten_messages();
-        for loss_id in 1..=2 {
-            start_loss_verification(&mut mesh, is_accepted.then_some(loss_id));
-            mesh.send_messages(1, 2, new_count);
-            mesh.run_steps(1000);
-            start_loss_verification(&mut mesh, None);
-            mesh.send_messages(1, 2, new_count);
-            mesh.run_steps(step_count);
-            reopen_stopped_channel(&mut mesh);
-            mesh.assert_drained();
-
-            let state = mesh.endpoints[1].state.clone();
-            mesh.send_messages(1, 2, 4);
-            mesh.run_steps(200);
-            mesh.endpoints[1].state = state;
-        }
-    }
-}
-
-#[test]
-fn reopened_channel_repeats_no_message_that_awaited_a_verification_before_the_loss() {
+fn reopened_channel_does_not_deliver_the_messages_of_repeated_turns_again() {
     for loss_id in [Some(7), None] {
-        let mut mesh = Mesh::new(3);
-        mesh.unreachable_index = Some(2);
-        start_loss_verification(&mut mesh, None);
-        mesh.send_messages(1, 2, 3);
-        mesh.run_steps(10);
-        let state = mesh.endpoints[1].state.clone();
-        mesh.unreachable_index = None;
-        mesh.send_messages(1, 2, 2);
-        mesh.run_steps(5000);
-        mesh.assert_drained();
-
-        mesh.endpoints[1].state = state;
+        let mut mesh = create_mesh_with_forgotten_messages();
         start_loss_verification(&mut mesh, loss_id);
-        mesh.send_messages(1, 2, 1);
+        mesh.endpoints[1].counts.sent.clear();
+        mesh.send_messages(1, 2, 5);
         mesh.run_steps(1000);
         reopen_stopped_channel(&mut mesh);
         mesh.assert_drained();
