@@ -11,5 +11,7 @@
 
 **Tests.** `deletion_of_a_vat_does_not_wait_for_the_shard_of_another_object_with_its_name` and `audit_by_name_lists_the_unavailable_shard_of_the_ledger` failed before.
 
-**What remains.** An account that only holds a reference cannot learn the shards of a ledger's other partitions, so `audit NAME` does not list those. The ledger would have to name the partition
-that it awaits. `known_issue_audit_by_name_lists_the_unavailable_shard_of_another_partition` is expected to fail.
+**Partitions.** An account cannot learn the shards of a ledger's other partitions, so the audit omitted those. An independent test of the commands also showed that it named the first
+partition's shard for a purse of another. If a partitioned ledger gives no answer, the audit now probes every shard with `list_vats`. That takes 8 s more, and also lists the unavailable
+shards that hold no partition. `audit_by_name_lists_the_unavailable_shard_of_another_partition` and
+`audit_by_the_name_of_a_purse_lists_the_shard_of_its_partition_and_not_of_the_first` failed before.

@@ -6,12 +6,13 @@ use kenvat_client::audit::{
     ANSWER_TIMEOUT, AuditResult, AuditSummary, LedgerAudit, audit_facet, audit_ledgers, list_ledgers, list_stale_shards,
 };
 use kenvat_client::objects::{Administration, Auditor, Home, Purse};
-use kenvat_client::{Reference, Status};
+use kenvat_client::{ClientError, Reference, Status};
 use serde_json::json;
 
 use crate::connection::{Authority, ConnectionArguments};
 use crate::objects::{VatSelector, check_no_stale_shard, resolve_ledger_object, select_ledgers};
 use crate::output::{Output, format_records};
+use crate::vat_listing::list_available_vats;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -65,7 +66,8 @@ async fn run_audits(root: &Reference, ledger: Option<&VatSelector>, output: Outp
         let probe = tokio::time::timeout(ANSWER_TIMEOUT, Home(root.clone()).describe(&reference));
         let auditor = Auditor(reference.clone());
         let (mut audit, probe_result) = tokio::join!(audit_facet(&auditor), probe);
-        if probe_result.is_err() && audit.result.is_err() {
+        // The id of a partitioned ledger does not tell which shard the probe has reached.
+        if probe_result.is_err() && audit.result.is_err() && !audit.vat.is_partition() {
             audit.unavailable_shards.push(reference.vat().shard());
         }
         // A mint or a purse cannot audit, but gives the facet that can.
@@ -73,6 +75,13 @@ async fn run_audits(root: &Reference, ledger: Option<&VatSelector>, output: Outp
             && let Ok(ledger) = Purse(reference).get_ledger().await
         {
             audit = audit_facet(&Auditor(ledger.0)).await;
+        }
+        // An account cannot learn the shards of the other partitions, so it probes all. Its token may not permit that.
+        if audit.vat.is_partition()
+            && matches!(audit.result, Err(ClientError::Unavailable { .. }))
+            && let Ok((_, unavailable_shards)) = list_available_vats(root, None, 1).await
+        {
+            audit.unavailable_shards.extend(unavailable_shards);
         }
         return Ok(vec![audit]);
     }

@@ -2,12 +2,13 @@
 
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use futures_util::{TryStreamExt, stream};
 use kenvat_client::json::convert_bytes;
 use kenvat_client::objects::{Administration, Home};
 use kenvat_client::{ClientError, Reference, Status, retry_while_overloaded};
 use kenvat_protocol::ShardId;
+use kenvat_protocol::problem::format_ids;
 use serde_json::{Value, json};
 
 use super::build::load_module;
@@ -17,6 +18,7 @@ use crate::objects::{
     resolve_name,
 };
 use crate::output::{Output, format_records};
+use crate::vat_listing::list_available_vats;
 
 const CONCURRENT_CALL_COUNT: usize = 256;
 const DELETE: VatMethod = VatMethod { by_owner: "delete", by_administrator: "delete_vat" };
@@ -88,7 +90,9 @@ pub async fn run(Arguments { command, connection }: Arguments, output: Output) -
         }
         Command::List { account, .. } => {
             let authority = if account.is_some() { Authority::Administrator } else { Authority::Account };
-            let list = async |root: &Reference| list_vats(root, account.as_deref()).await;
+            let list = async |root: &Reference| {
+                list_items(root, "list_vats", find_account_id(root, account.as_deref()).await?).await
+            };
             let vats = connection.run_in_session(authority, list).await?;
             let keys = ["vat", "role", "state", "heap_bytes", "inbox_message_count"];
             return output.print_result(&vats, format_records(keys, &vats));
@@ -118,13 +122,10 @@ pub async fn run(Arguments { command, connection }: Arguments, output: Output) -
     print_state(&vat, state, output)
 }
 
-/// Lists the vats of the account with this name or id, or else of the token's own.
-async fn list_vats(root: &Reference, account: Option<&str>) -> Result<Vec<Value>> {
-    let account = match account {
-        Some(text) => Some(find_account(&Administration(root.clone()), text).await?.account),
-        None => None,
-    };
-    list_items(root, "list_vats", account).await
+/// Returns the id of the account with this name or id, if one is given.
+async fn find_account_id(root: &Reference, account: Option<&str>) -> Result<Option<u64>> {
+    let Some(text) = account else { return Ok(None) };
+    Ok(Some(find_account(&Administration(root.clone()), text).await?.account))
 }
 
 fn print_state(vat: &VatSelector, state: &str, output: Output) -> Result<()> {
@@ -144,7 +145,8 @@ async fn change_state(
             call_method(root, method, json!([vat])).await?;
             return print_state(&VatSelector::Id(vat), state, output);
         }
-        let mut vats = list_vats(root, account.as_deref()).await?;
+        let account = find_account_id(root, account.as_deref()).await?;
+        let (mut vats, unavailable_shards) = list_available_vats(root, account, usize::MAX).await?;
         vats.retain(|vat| vat["role"] == "contract");
         // A vat answers `Overloaded` until it has started, and must not delay the others.
         vats.sort_by_key(|vat| vat["state"] == "starting");
@@ -158,9 +160,15 @@ async fn change_state(
         let result = stream::iter(vats.iter().map(Ok)).try_for_each_concurrent(CONCURRENT_CALL_COUNT, change_vat).await;
         result.map_err(|error| describe_partial_failure(format!("only some contracts may be {state}"), error))?;
         output.print_result(
-            &json!({ "vat_count": vats.len(), "state": state }),
+            &json!({ "vat_count": vats.len(), "state": state, "unavailable_shards": unavailable_shards }),
             format!("{} contracts are {state}.", vats.len()),
-        )
+        )?;
+        ensure!(
+            unavailable_shards.is_empty(),
+            "shards {} gave no answer, so their contracts are unchanged; run the command again",
+            format_ids(&unavailable_shards)
+        );
+        Ok(())
     };
     connection.run_in_session(Authority::Administrator, change_vats).await
 }

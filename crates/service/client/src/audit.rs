@@ -186,7 +186,8 @@ pub async fn audit_facet(auditor: &Auditor) -> LedgerAudit {
         return LedgerAudit { vat, result: Err(error), unavailable_shards: Vec::new() };
     }
     let get_info = async {
-        let reason = format!("the ledger, on shard {}, gave no answer within {ANSWER_TIMEOUT:?}", vat.shard());
+        let location = if vat.is_partition() { String::new() } else { format!(", on shard {},", vat.shard()) };
+        let reason = format!("the ledger{location} gave no answer within {ANSWER_TIMEOUT:?}");
         timeout(ANSWER_TIMEOUT, auditor.get_info()).await.map_err(|_| ClientError::Unavailable { reason })?
     };
     let result = tokio::try_join!(biased; get_info, audit_ledger_with_timeout(&auditor.0, ANSWER_TIMEOUT));

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use kenvat_client::interface::{ByteString, LedgerOptions, Supply, Terms};
-use kenvat_client::objects::{Code, UpgradeOptions};
+use kenvat_client::objects::{Code, Ledger, UpgradeOptions};
 use kenvat_modules::{COUNTER, LEDGER, SDK_FIXTURE};
 use kenvat_protocol::ShardId;
 use serde_json::{Value, json};
@@ -53,6 +53,17 @@ async fn deletion_of_a_vat_does_not_wait_for_the_shard_of_another_object_with_it
     Ok(())
 }
 
+async fn create_ledger_on_shard(fixture: &Fixture, shard: ShardId, partition_count: Option<u32>) -> Result<Ledger> {
+    let options = LedgerOptions { partition_count, ..LedgerOptions::new("coin", Supply::Units(1000)) };
+    // A home places its ledgers on the shards in rotation.
+    loop {
+        let mint = fixture.home.create_ledger(&options).await?.root;
+        if mint.0.vat().shard() == shard {
+            return Ok(mint.get_ledger().await?);
+        }
+    }
+}
+
 /// Audits a ledger by its name during an outage of its first partition, or else of another one. Returns the shards that the
 /// command names, and a shard of the ledger that is unavailable.
 async fn audit_name_during_outage(is_first_partition_stopped: bool) -> Result<(Vec<Value>, Value)> {
@@ -60,14 +71,8 @@ async fn audit_name_during_outage(is_first_partition_stopped: bool) -> Result<(V
     let home_shard = fixture.home.0.vat().shard();
     let (shard, node_indexes) = find_disjoint_shard(&fixture, home_shard)?;
     let partition_count = (!is_first_partition_stopped).then_some(13);
-    let options = LedgerOptions { partition_count, ..LedgerOptions::new("coin", Supply::Units(1000)) };
-    // A home places its ledgers on the shards in rotation.
-    let ledger = loop {
-        let mint = fixture.home.create_ledger(&options).await?.root;
-        if mint.0.vat().shard() == if is_first_partition_stopped { shard } else { home_shard } {
-            break mint.get_ledger().await?;
-        }
-    };
+    let first_shard = if is_first_partition_stopped { shard } else { home_shard };
+    let ledger = create_ledger_on_shard(&fixture, first_shard, partition_count).await?;
     fixture.home.set_reference("coin", &ledger.0).await?;
     node_indexes.iter().try_for_each(|&node_index| fixture.cluster.kill_node(node_index))?;
     let audit: Value = serde_json::from_slice(&fixture.build_account_command("audit coin --json").output()?.stdout)?;
@@ -83,10 +88,24 @@ async fn audit_by_name_lists_the_unavailable_shard_of_the_ledger() -> Result<()>
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
-#[should_panic(expected = "the audit omits the shard")]
-async fn known_issue_audit_by_name_lists_the_unavailable_shard_of_another_partition() {
+async fn audit_by_name_lists_the_unavailable_shard_of_another_partition() {
     let (shards, expected_shard) = audit_name_during_outage(false).await.unwrap();
     assert!(shards.contains(&expected_shard), "the audit omits the shard");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn audit_by_the_name_of_a_purse_lists_the_shard_of_its_partition_and_not_of_the_first() -> Result<()> {
+    let fixture = Fixture::start(6).await?;
+    let home_shard = fixture.home.0.vat().shard();
+    let (shard, node_indexes) = find_disjoint_shard(&fixture, home_shard)?;
+    let ledger = create_ledger_on_shard(&fixture, home_shard, Some(13)).await?;
+    let purse = ledger.create_purse_in_partition((shard.0 + 12 - home_shard.0) % 12).await?;
+    fixture.home.set_reference("wallet", &purse.0).await?;
+    node_indexes.iter().try_for_each(|&node_index| fixture.cluster.kill_node(node_index))?;
+    let audit: Value = serde_json::from_slice(&fixture.build_account_command("audit wallet --json").output()?.stdout)?;
+    let shards = audit["unavailable_shards"].as_array().context("no list")?;
+    assert!(shards.contains(&json!(shard)) && !shards.contains(&json!(home_shard)), "{audit}");
+    Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
@@ -114,5 +133,28 @@ async fn ledger_upgrade_ends_if_a_shard_fails_during_it() -> Result<()> {
     node_indexes.iter().try_for_each(|&node_index| fixture.cluster.kill_node(node_index))?;
     let output = process.wait_with_output()?;
     assert!(String::from_utf8_lossy(&output.stdout).contains("Upgraded"), "{output:?}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn suspension_of_an_account_reaches_the_available_shards_and_names_the_others() -> Result<()> {
+    let fixture = Fixture::start(6).await?;
+    let (shard, node_indexes) = find_disjoint_shard(&fixture, ShardId::ROOT)?;
+    let counter = fixture.spawn_vat(COUNTER, Some(ShardId::ROOT)).await?;
+    fixture.spawn_vat(COUNTER, Some(shard)).await?;
+    node_indexes.iter().try_for_each(|&node_index| fixture.cluster.kill_node(node_index))?;
+    let administration = open_administration(&fixture.cluster, &fixture.client).await?;
+    for (command, expected_state) in [("suspend", "suspended"), ("resume", "running")] {
+        let mut command = fixture.build_admin_command(&format!("vat {command} --account tester --json"));
+        let output = command.output()?;
+        let description = administration.0.call_json("describe_vat", &json!([counter.vat().0])).await?.to_json()?;
+        assert_eq!(description["details"]["state"], expected_state, "{output:?}");
+        assert!(!output.status.success(), "{output:?}");
+        let report: Value = serde_json::from_slice(&output.stdout)?;
+        assert!(
+            report["unavailable_shards"].as_array().is_some_and(|shards| shards.contains(&json!(shard))),
+            "{report}"
+        );
+    }
     Ok(())
 }
