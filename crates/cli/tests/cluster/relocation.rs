@@ -3,6 +3,7 @@
 use std::fs;
 use std::net::Ipv4Addr;
 use std::path::Path;
+use std::process::Command;
 
 use anyhow::Result;
 use kenvat_client::objects::Home;
@@ -231,5 +232,46 @@ async fn rolled_back_founder_forms_no_second_cluster_with_other_nodes() -> Resul
     fixture.wait_for_status_text("healthy; 5 of 5 nodes are reachable").await?;
     fixture.build_admin_command("cluster form").assert_prints("The cluster is formed");
     assert_eq!(call_method(&counter, "add", json!([1])).await?, 6);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn original_directory_takes_its_address_back_once_its_marker_is_deleted() -> Result<()> {
+    for is_original_running in [true, false] {
+        let fixture = Fixture::start(3).await?;
+        let (cluster, counter) = (&fixture.cluster, fixture.spawn_vat(COUNTER, None).await?);
+        let (node, directory) = (cluster.get_node_id(2).expect("the node was ready"), cluster.get_data_directory(2));
+        let (addresses, copy_address) = (cluster.addresses(), get_spare_address(&fixture, 2, 2));
+        let wait_for_address = async |address: &str| {
+            wait_for_map(&fixture, 0, |map| map.get_node(node).unwrap().descriptor.address == address).await
+        };
+        if is_original_running {
+            cluster.pause_node(2)?
+        } else {
+            cluster.stop_nodes([2])?
+        }
+        Command::new("cp").arg("-r").arg(&directory).arg(cluster.directory().join("copy")).capture_output(true)?;
+        if is_original_running {
+            cluster.resume_node(2)?;
+        }
+        let arguments =
+            format!("--seed {},{} --address {copy_address} --data-directory copy", addresses[0], addresses[1]);
+        let copy = start_node(&fixture, "copy", &arguments)?;
+        wait_for_address(&copy_address).await?;
+        assert_eq!(call_method(&counter, "add", json!([1])).await?, 1);
+        drop(copy);
+        if !is_original_running {
+            cluster.restart_node(2)?;
+        }
+        wait_until(async || Ok(cluster.get_exit_status(2).is_some())).await?;
+
+        fs::remove_file(directory.join("superseded"))?;
+        cluster.kill_node(2)?;
+        cluster.restart_node(2)?;
+        wait_for_address(&addresses[2].to_string()).await?;
+        fixture.wait_until_healthy()?;
+        assert_eq!(call_method(&counter, "add", json!([1])).await?, 2);
+        wait_until(async || Ok(!directory.join("displaced").exists())).await?;
+    }
     Ok(())
 }

@@ -54,6 +54,8 @@ pub struct Node {
     /// If this start continues a crash loop, its alarm and that alarm's duration.
     crash_loop: Option<(Alarm, Duration)>,
     crash_evidence: CrashEvidence,
+    /// Whether an operator has chosen this directory over a copy that may have moved the node.
+    reclaims_address: bool,
     faults: Option<Arc<Faults>>,
 }
 
@@ -75,6 +77,7 @@ impl Node {
     pub fn start(mut config: NodeConfig, join_token: &JoinToken, faults: Option<Arc<Faults>>) -> Result<Self> {
         let data_directory = DataDirectory::open(config.get_data_directory()?, join_token.cluster_id())?;
         superseded::check_marker(config.get_data_directory()?)?;
+        let reclaims_address = superseded::is_displaced(config.get_data_directory()?);
         let stored_identity = data_directory.load_identity()?;
         let descriptor = match &stored_identity {
             Some(identity) => update_descriptor(identity, &config)?,
@@ -134,14 +137,17 @@ impl Node {
             run_history,
             crash_loop,
             crash_evidence,
+            reclaims_address,
             faults,
         };
         node.spawn_threads(socket.into(), polls)?;
-        if has_moved {
+        if has_moved || reclaims_address {
             let (seeds, secrets) = (node.config.seeds.clone(), join_token.derive_request_secrets().collect());
             let relocation =
                 Relocation { node: node.handle.clone(), mailboxes: node.handle.mailboxes.clone(), seeds, secrets };
-            node.handle.supervisor.spawn_thread("relocation", || relocation.run())?;
+            let directory = node.config.get_data_directory()?.to_owned();
+            let relocate = move || relocation.run().map(|()| superseded::clear_displacement(&directory));
+            node.handle.supervisor.spawn_thread("relocation", relocate)?;
         }
         Ok(node)
     }
@@ -245,7 +251,7 @@ impl Node {
         let (engine, faults) = (self.engine.clone(), self.faults.clone());
         let crash_loop = self.crash_loop.clone();
         let reported_engine = (id.index() == 0).then(|| engine.clone());
-        let address = self.identity.descriptor.address.clone();
+        let (address, reclaims_address) = (self.identity.descriptor.address.clone(), self.reclaims_address);
         let saved_map_version = (id.index() == 0).then_some(self.identity.initial_map.version);
         self.handle.supervisor.spawn_thread(&format!("worker-{}", id.index()), move || {
             let _span = error_span!("worker", %id).entered();
@@ -258,7 +264,7 @@ impl Node {
                 warn!(cause = alarm.cause, "this node is in a crash loop");
                 worker.raise_process_alarm(alarm, duration);
             }
-            worker.set_address(address);
+            worker.set_address(address, reclaims_address);
             spawn_job_threads(&supervisor, worker.job_queues(), &engine, &spare_core, &mailboxes, id.index())?;
             EventLoop {
                 worker,

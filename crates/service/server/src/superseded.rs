@@ -13,6 +13,8 @@ use tracing::warn;
 use crate::data_directory::write_private_file;
 
 const MARKER_FILE: &str = "superseded";
+/// Outlasts the marker, so that the start after an operator has deleted that takes the node's address back.
+const DISPLACED_FILE: &str = "displaced";
 
 pub(crate) fn check_marker(data_directory: &Path) -> Result<()> {
     let path = data_directory.join(MARKER_FILE);
@@ -25,11 +27,30 @@ pub(crate) fn check_marker(data_directory: &Path) -> Result<()> {
     Ok(())
 }
 
-/// Marks the directory if `error` says that this process is superseded, or was resumed from a snapshot.
-pub(crate) fn record_exit(data_directory: &Path, error: &Error) {
-    if let Some(reason @ (WorkerError::Superseded(_) | WorkerError::ResumedFromSnapshot(_))) = error.downcast_ref()
-        && let Err(error) = write_private_file(&data_directory.join(MARKER_FILE), format!("{reason}\n").as_bytes())
+pub(crate) fn is_displaced(data_directory: &Path) -> bool {
+    data_directory.join(DISPLACED_FILE).exists()
+}
+
+/// Records that the cluster map has this directory's address again.
+pub(crate) fn clear_displacement(data_directory: &Path) {
+    if is_displaced(data_directory)
+        && let Err(error) = fs::remove_file(data_directory.join(DISPLACED_FILE))
     {
+        warn!(%error, "cannot remove the file {DISPLACED_FILE} from the data directory");
+    }
+}
+
+/// Marks the directory if `error` says that another process has taken over, or that this one was resumed from a snapshot.
+pub(crate) fn record_exit(data_directory: &Path, error: &Error) {
+    // The marker comes first, since the other file alone would let the directory take over.
+    let file_names: &[&str] = match error.downcast_ref() {
+        Some(WorkerError::Superseded(_) | WorkerError::Moved { .. }) => &[MARKER_FILE, DISPLACED_FILE],
+        Some(WorkerError::ResumedFromSnapshot(_)) => &[MARKER_FILE],
+        _ => &[],
+    };
+    let reason = format!("{}\n", error.root_cause());
+    let write_file = |name| write_private_file(&data_directory.join(name), reason.as_bytes());
+    if let Err(error) = file_names.iter().try_for_each(write_file) {
         warn!(error = format!("{error:#}"), "cannot mark the data directory as superseded");
     }
 }

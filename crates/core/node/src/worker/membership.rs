@@ -41,8 +41,9 @@ impl Worker {
     }
 
     /// Tells the worker the address of its process, so that it accepts the map that moves its node there.
-    pub fn set_address(&mut self, address: String) {
-        self.address = Some(address);
+    /// With `reclaims_address`, it also accepts one map that moves the node away, which the process is about to undo.
+    pub fn set_address(&mut self, address: String, reclaims_address: bool) {
+        (self.address, self.reclaims_address) = (Some(address), reclaims_address);
     }
 
     /// Adopts `map` if it is newer than the current one. Returns the write that stores it.
@@ -59,8 +60,11 @@ impl Worker {
             && let Some(address) = &self.address
         {
             if known.address == *address && new.address != *address {
-                (self.foreign_address, self.has_conflicting_id) = (Some(new.address.clone()), true);
-                return None;
+                if !self.reclaims_address {
+                    (self.foreign_address, self.has_conflicting_id) = (Some(new.address.clone()), true);
+                    return None;
+                }
+                self.reclaims_address = false;
             }
         } else if known_descriptor != new_descriptor {
             self.has_conflicting_id = true;

@@ -80,7 +80,7 @@ pub enum WorkerError {
     ConflictingNodeId(NodeId),
     #[error(
         "node {node} now runs at {address}, from a copy of this data directory; \
-         erase this one before you start it again"
+         leave this one stopped"
     )]
     Moved { node: NodeId, address: String },
     #[error(
@@ -129,6 +129,8 @@ pub struct Worker {
     lost_nodes: BTreeMap<NodeId, u64>,
     /// Where this process listens, which differs from the map's address until a change has committed.
     address: Option<String>,
+    /// Whether the process takes its address back from a copy of its data directory.
+    reclaims_address: bool,
     /// The other address to which a newer map has moved this node.
     foreign_address: Option<String>,
     /// Whether a newer map has contradicted this node's identity. No frame leaves afterwards.
@@ -192,6 +194,7 @@ impl Worker {
             fenced_nodes: BTreeSet::new(),
             lost_nodes: BTreeMap::new(),
             address: None,
+            reclaims_address: false,
             foreign_address: None,
             has_conflicting_id: false,
             output_barrier: WriteSequence::default(),
