@@ -275,3 +275,26 @@ async fn original_directory_takes_its_address_back_once_its_marker_is_deleted() 
     }
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn node_at_the_former_address_of_a_moved_node_is_another_machine() -> Result<()> {
+    let fixture = Fixture::start(3).await?;
+    let start_node_at = async |name: &str, node: u32, host: u8| {
+        let (seed, address) = (fixture.cluster.addresses()[0], get_spare_address(&fixture, 0, host));
+        let arguments = format!("--seed {seed} --address {address} --workers 1 --data-directory {name}");
+        let process = start_node(&fixture, name, &arguments)?;
+        wait_for_map(&fixture, 0, |map| {
+            map.get_node(NodeId(node)).is_some_and(|node| node.descriptor.address == address)
+        })
+        .await?;
+        wait_until(async || Ok(fixture.cluster.directory().join(name).join("identity").exists())).await?;
+        anyhow::Ok(process)
+    };
+    drop(start_node_at("moved", 4, 2).await?);
+    let _nodes = [start_node_at("moved", 4, 3).await?, start_node_at("new", 5, 2).await?];
+    wait_for_map(&fixture, 0, |map| {
+        assert_ne!(map.nodes[3].descriptor.machine, map.nodes[4].descriptor.machine);
+        true
+    })
+    .await
+}

@@ -13,7 +13,7 @@ mod placement;
 
 pub use controller::{ControlOptions, Controller, LeaderReport, WorkerReport};
 pub use load::ShardLoad;
-pub use membership::create_founding_map;
+pub use membership::{choose_machine, create_founding_map};
 
 /// The number of replicas of every shard.
 pub const REPLICA_COUNT: usize = 3;

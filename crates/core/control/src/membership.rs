@@ -39,7 +39,28 @@ pub(crate) fn change_address(map: &mut ClusterMap, node: NodeId, address: &str) 
     Ok(())
 }
 
+fn get_host(descriptor: &NodeDescriptor) -> &str {
+    descriptor.address.rsplit_once(':').map_or("", |(host, _)| host.trim_matches(['[', ']']))
+}
+
+/// Returns the machine of a joining node. If `descriptor` names none, that is its host, with a suffix if a member that has
+/// moved away from the host has kept that name.
+pub fn choose_machine(map: &ClusterMap, descriptor: &NodeDescriptor) -> String {
+    if !descriptor.machine.is_empty() {
+        return descriptor.machine.clone();
+    }
+    let host = get_host(descriptor);
+    let members = map.members().map(|node| &node.descriptor);
+    let candidates = Vec::from_iter(members.filter(|member| member.machine.split('#').next() == Some(host)));
+    match candidates.iter().find(|member| get_host(member) == host) {
+        Some(member) => member.machine.clone(),
+        None if candidates.is_empty() => host.to_owned(),
+        None => format!("{host}#{}", map.nodes.len() + 1),
+    }
+}
+
 pub(crate) fn join_node(map: &mut ClusterMap, descriptor: &NodeDescriptor) -> Result<NodeId, String> {
+    let descriptor = &NodeDescriptor { machine: choose_machine(map, descriptor), ..descriptor.clone() };
     check_name("address", &descriptor.address)?;
     check_name("machine", &descriptor.machine)?;
     if descriptor.worker_count == 0 {

@@ -130,6 +130,9 @@ pub(crate) fn join_cluster(
         !addresses.is_empty(),
         "the data directory has no identity; set --seed to another node, or run `kenvat cluster create` for a new cluster"
     );
+    // The cluster chooses the default machine, since a moved node may have kept the name of this host.
+    ensure!(!descriptor.machine.is_empty(), "machine must not be empty");
+    let descriptor = NodeDescriptor { machine: config.machine.clone().unwrap_or_default(), ..descriptor };
     info!(seeds = addresses.join(","), address = descriptor.address, "joining the cluster");
     let profile = Profile { addresses, token: None, ca_certificate: tls_material.ca_certificate_pem.clone() };
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;

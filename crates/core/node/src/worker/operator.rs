@@ -189,6 +189,7 @@ impl Worker {
         let members = self.cluster_map().list_started_members();
         let members = members
             .filter(|node| node.descriptor.address == descriptor.address && !self.fenced_nodes.contains(&node.id));
-        members.min_by_key(|node| node.descriptor.machine != descriptor.machine).map(|node| node.id)
+        let machine = kenvat_control::choose_machine(self.cluster_map(), descriptor);
+        members.min_by_key(|node| node.descriptor.machine != machine).map(|node| node.id)
     }
 }
