@@ -18,3 +18,5 @@ before any call of the object, not only before a client's request.
 
 **Cost.** The account's own contracts lose their copies of the home too. Each call of a home reads one more key, which is
 new. Copies that survived a rotation under 0.2.0 need another rotation.
+That applies to the administration object too, as `rotation_of_the_admin_token_revokes_the_copies_that_have_survived_one_under_0_2_0`
+shows. The upgrade does not revoke them by itself: the manual of 0.2.0 says that they stay valid, and they equal the references and tokens that the operator has issued since.

@@ -107,7 +107,23 @@ fn rotation_revokes_an_unlisted_token() {
 
 #[test]
 fn rotation_of_the_admin_token_revokes_the_copies_of_the_administration_object() {
+    assert_rotation_revokes_the_administration_object(0);
+}
+
+#[test]
+fn rotation_of_the_admin_token_revokes_the_copies_that_have_survived_one_under_0_2_0() {
+    assert_rotation_revokes_the_administration_object(1);
+}
+
+/// Starts from the state that 0.2.0 has left after `generation` rotations, in which the object id is unchanged.
+fn assert_rotation_revokes_the_administration_object(generation: u64) {
     let mut harness = Harness::default();
+    let old_token = AdminToken { generation, hash: harness.cluster().admin_token().to_hash() };
+    harness.cluster().stop_shard(ShardId::ROOT);
+    let token_key = tables::create_key(tables::ADMIN_TOKEN, 0);
+    harness.cluster().get_state(ShardId::ROOT).values.insert(token_key, encode_value(&old_token)).unwrap();
+    harness.cluster().set_admin_token(old_token);
+    harness.cluster().start_shard(ShardId::ROOT);
     let (home, administration) = (harness.create_account("alice"), harness.administration());
     let home_token = harness.export_token(home, home).unwrap();
     // The operator cannot publish, so the test writes the reference into the home's names.
@@ -126,7 +142,7 @@ fn rotation_of_the_admin_token_revokes_the_copies_of_the_administration_object()
     // No client of the root shard makes it adopt the new token before the call arrives.
     harness.close_session(administration);
     let new_token = Token { secret: [7; 32], ..harness.cluster().admin_token() };
-    harness.cluster().set_admin_token(AdminToken { generation: 1, hash: new_token.to_hash() });
+    harness.cluster().set_admin_token(AdminToken { generation: generation + 1, hash: new_token.to_hash() });
     assert_error(harness.call::<Data>(copy, "list_accounts", &NoArguments), Status::Retired, "rotat");
     assert_error(harness.open_session(copy_token), Status::Forbidden, "revoked");
     let administration = harness.open_session(new_token).unwrap();
