@@ -13,7 +13,7 @@ use kenvat_client::json::convert_integer;
 use kenvat_client::objects::{Administration, Code, LedgerEntry, UpgradeOptions};
 use kenvat_client::{Reference, Status};
 use kenvat_modules::LEDGER;
-use kenvat_protocol::{CodeHash, ShardId, VatId};
+use kenvat_protocol::{ShardId, VatId};
 use serde_json::{Value, json};
 use tokio::time::timeout;
 
@@ -39,16 +39,11 @@ pub async fn upgrade_ledgers(selection: Option<u64>, connection: &ConnectionArgu
         let ledgers = list_ledgers(&administration).await?;
         ledgers.iter().for_each(|ledger| _ = lost_ledgers.remove(&VatId(ledger.vat)));
         let ledgers = select_ledgers(ledgers, selection)?;
-        let code_hash = CodeHash::from_code(LEDGER).to_string();
-        let code = match administration.upload(&ByteString(LEDGER.into())).await {
-            // On a nearly full disk, the upload of an earlier release may use up the quota.
-            Err(error) if error.status() == Some(Status::QuotaExceeded) => Code::Inline(LEDGER),
-            result => result.map(|_| Code::Hash(&code_hash))?,
-        };
+        let code_hash = administration.upload(&ByteString(LEDGER.into())).await?;
         let progress = output.start_progress("Upgrading ledgers", Some(ledgers.len() as u64));
         let unavailable_shards = RefCell::default();
         let upgrades = stream::iter(&ledgers).map(async |ledger| {
-            let result = upgrade_ledger(&administration, ledger, code, &code_hash, &unavailable_shards).await;
+            let result = upgrade_ledger(&administration, ledger, &code_hash, &unavailable_shards).await;
             progress.inc(1);
             (ledger.vat, result)
         });
@@ -82,7 +77,6 @@ pub async fn upgrade_ledgers(selection: Option<u64>, connection: &ConnectionArgu
 async fn upgrade_ledger(
     administration: &Administration,
     ledger: &LedgerEntry,
-    code: Code<'_>,
     code_hash: &str,
     unavailable_shards: &RefCell<BTreeSet<ShardId>>,
 ) -> Result<bool> {
@@ -108,7 +102,7 @@ async fn upgrade_ledger(
         }
     };
     let upgrade_vat = async |vat| {
-        let upgrade = administration.upgrade_system_contract(vat, UpgradeOptions { code });
+        let upgrade = administration.upgrade_system_contract(vat, UpgradeOptions { code: Code::Hash(code_hash) });
         tokio::select! {
             result = upgrade => anyhow::Ok(result?),
             error = wait_for_outage() => Err(error.context("the upgrade may finish later")),

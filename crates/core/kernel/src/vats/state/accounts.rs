@@ -10,6 +10,7 @@ use kenvat_protocol::{AccountId, HashMap, Timestamp, tables};
 use serde::{Deserialize, Serialize};
 
 use super::keys::GRANTED_BYTES_KEY;
+use crate::object_ids::OPERATOR_ACCOUNT;
 use crate::quotas::{AccountQuotas, NamedValues, QuotaOverrides, Quotas};
 use crate::storage_allowance::{QUEUED_MESSAGE_BYTES, StorageAllowance, get_granted_bytes};
 use crate::vats::{VatContext, Vats};
@@ -125,10 +126,13 @@ impl Vats {
     ) -> Result<AccountQuotas, StateError> {
         let accounts = &mut self.shared.accounts;
         accounts.load_overrides(account, context.state)?;
-        Ok(AccountQuotas {
-            configured: *accounts.get_configured_quotas(account),
-            lowered: accounts.get_quotas(account),
-        })
+        let (configured, mut lowered) = (*accounts.get_configured_quotas(account), accounts.get_quotas(account));
+        // An upgrade of the ledgers needs their old and their new module, which together exceed the lowest allowance.
+        if account == OPERATOR_ACCOUNT {
+            (lowered.max_uploaded_bytes, lowered.max_shard_module_bytes) =
+                (configured.max_uploaded_bytes, configured.max_shard_module_bytes);
+        }
+        Ok(AccountQuotas { configured, lowered })
     }
 
     /// Returns the stored overrides of up to `limit` accounts in the order of their ids, from `first_account`.
