@@ -2,9 +2,10 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
+use std::pin::pin;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, stream};
 use kenvat_client::audit::{ANSWER_TIMEOUT, list_ledgers, list_stale_shards};
@@ -81,14 +82,27 @@ async fn upgrade_ledger(
     unavailable_shards: &RefCell<BTreeSet<ShardId>>,
 ) -> Result<bool> {
     let describe_vat = async |vat: VatId| {
-        let mut answer = None;
-        if !unavailable_shards.borrow().contains(&vat.shard()) {
-            answer = timeout(ANSWER_TIMEOUT, administration.describe_vat(vat.0)).await.ok();
+        let check_shards =
+            || match [ShardId::ROOT, vat.shard()].iter().find(|shard| unavailable_shards.borrow().contains(shard)) {
+                Some(shard) => Err(anyhow!("shard {shard} is unavailable")),
+                None => Ok(()),
+            };
+        check_shards()?;
+        let mut call = pin!(administration.describe_vat(vat.0));
+        if let Ok(answer) = timeout(ANSWER_TIMEOUT, &mut call).await {
+            return Ok(answer);
         }
-        answer.with_context(|| {
-            unavailable_shards.borrow_mut().insert(vat.shard());
-            format!("shard {} is unavailable", vat.shard())
-        })
+        check_shards()?;
+        // Every call passes through the root shard, whose outage may have delayed this one.
+        let mut silent_shard = ShardId::ROOT;
+        if timeout(ANSWER_TIMEOUT, administration.list_stale_shards()).await.is_ok() {
+            match timeout(ANSWER_TIMEOUT, call).await {
+                Ok(answer) => return Ok(answer),
+                Err(_) => silent_shard = vat.shard(),
+            }
+        }
+        unavailable_shards.borrow_mut().insert(silent_shard);
+        bail!("shard {silent_shard} is unavailable")
     };
     // The result is `None` for a partition that its shard has lost.
     let is_current = async |vat: VatId| match describe_vat(vat).await? {

@@ -108,10 +108,11 @@ async fn audit_by_the_name_of_a_purse_lists_the_shard_of_its_partition_and_not_o
     Ok(())
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
-async fn ledger_upgrade_ends_if_a_shard_fails_during_it() -> Result<()> {
+/// Kills the root shard's nodes, or else the others, during `ledger upgrade`. Returns its output, and a shard on the others.
+async fn upgrade_ledgers_during_outage(is_root_stopped: bool) -> Result<(String, ShardId)> {
     let fixture = Fixture::start(6).await?;
-    let (shard, node_indexes) = find_disjoint_shard(&fixture, ShardId::ROOT)?;
+    let (shard, other_nodes) = find_disjoint_shard(&fixture, ShardId::ROOT)?;
+    let node_indexes = Vec::from_iter((0..6).filter(|index| other_nodes.contains(index) != is_root_stopped));
     let administration = open_administration(&fixture.cluster, &fixture.client).await?;
     // A custom section gives the module another hash.
     let old_hash = administration.upload(&ByteString([LEDGER, &[0, 2, 1, b'x']].concat())).await?;
@@ -133,6 +134,18 @@ async fn ledger_upgrade_ends_if_a_shard_fails_during_it() -> Result<()> {
     node_indexes.iter().try_for_each(|&node_index| fixture.cluster.kill_node(node_index))?;
     let output = process.wait_with_output()?;
     assert!(String::from_utf8_lossy(&output.stdout).contains("Upgraded"), "{output:?}");
+    Ok((String::from_utf8(output.stdout)?, shard))
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn ledger_upgrade_ends_if_a_shard_fails_during_it() -> Result<()> {
+    upgrade_ledgers_during_outage(false).await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn ledger_upgrade_names_no_available_shard_if_the_root_shard_fails_during_it() -> Result<()> {
+    let (text, available_shard) = upgrade_ledgers_during_outage(true).await?;
+    assert!(!text.contains(&format!("shard {available_shard} is unavailable")), "{text}");
     Ok(())
 }
 
