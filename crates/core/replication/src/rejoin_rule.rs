@@ -1,7 +1,7 @@
 //! When a starting replica, which cannot trust its disk, may take part in Raft. The model checker runs this code too.
 
 use kenvat_protocol::WorkerId;
-use kenvat_protocol::cluster::Placement;
+use kenvat_protocol::cluster::{ERA_VERSION_COUNT, Placement};
 use kenvat_protocol::defect::{Defect, is_injected};
 use kenvat_protocol::replica_storage::{DiskId, LogPosition};
 use serde::{Deserialize, Serialize};
@@ -96,7 +96,10 @@ pub fn decide_rejoin_step(
         reached_version = reached_version.max(report.reached_version);
     }
     let is_empty = highest.last.index == 0;
-    let is_outdated = reached_version.is_some_and(|version| is_empty || precedes_version(&highest.membership, version));
+    let is_outdated = reached_version.is_some_and(|version| {
+        is_empty
+            || precedes_version(&highest.membership, version) && !is_renumbered(&highest.membership, placement, version)
+    });
 
     let mut awaited: WorkerList = highest.membership.electors().collect();
     // A sole survivor makes a learner a voter with no transitional step.
@@ -163,6 +166,15 @@ fn precedes_version(membership: &Membership, version: u64) -> bool {
         || membership.placement_version == version && membership.electors().any(|id| !membership.target.contains(&id))
 }
 
+/// Returns whether `version` is that with which an era has started `placement`, and `membership` has the same replicas. A
+/// rejoin then awaits every replica that may have a later log.
+fn is_renumbered(membership: &Membership, placement: &Placement, version: u64) -> bool {
+    version == placement.version
+        && version.is_multiple_of(ERA_VERSION_COUNT)
+        && membership.electors().count() == placement.replicas.len()
+        && membership.electors().all(|id| placement.replicas.contains(&id))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -179,6 +191,23 @@ mod tests {
         };
         assert_eq!(decide_step(Some(0)), RejoinStep::Finish { term: 1 });
         assert_eq!(decide_step(Some(2)), RejoinStep::Await(WorkerList::new()));
+    }
+
+    #[test]
+    fn log_from_before_an_era_that_moved_no_replica_is_not_outdated_once_every_replica_has_reported() {
+        let replicas = Vec::from_iter((0..3).map(WorkerId));
+        let old_placement = Placement { replicas: replicas.clone(), is_initialized: true, ..Placement::default() };
+        let (last, membership) = (LogPosition { term: 1, index: 9 }, Membership::from_placement(&old_placement));
+        let placement = Placement { version: ERA_VERSION_COUNT, ..old_placement };
+        let own = Report { term: 1, last, membership, reached_version: Some(placement.version), ..Report::default() };
+        let decide_step = |report: &Report, peers: &[WorkerId]| {
+            let reports = Vec::from_iter(peers.iter().map(|&peer| (peer, report.clone())));
+            decide_rejoin_step(replicas[0], &own, &reports, &placement, |_| false)
+        };
+        assert_eq!(decide_step(&own, &replicas[1..2]), RejoinStep::Await(replicas[2..].into()));
+        assert_eq!(decide_step(&own, &replicas[1..]), RejoinStep::Finish { term: 1 });
+        let erased = Report { is_incomplete: true, ..Report::default() };
+        assert_eq!(decide_step(&erased, &replicas[1..]), RejoinStep::AwaitDisks(replicas[1..].into()));
     }
 
     #[test]

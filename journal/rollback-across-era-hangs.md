@@ -1,0 +1,15 @@
+# A shard whose logs all preceded an era never elected a leader
+
+**Found by** an independent test of the recovery.
+
+**Symptom.** The three replicas of a shard returned to disk copies from before a `reopen-channels`. The shard stayed unavailable, and `accept-data-loss` found nothing to accept.
+Version 0.2.0 served, and stopped the channels.
+
+**Cause.** An era [raises the version of every placement](lost-placement-stops-shards.md). A rejoin took each log with a lower version for that of replicas that have moved since,
+and waited for a newer one.
+
+**Fix.** A log is not outdated if the reached version is the first of an era, and the log's electors are that placement's replicas. The rejoin awaits all of those anyway.
+
+**What remains.** A rollback of all replicas to a time before the shard's last move, or at which it had two electors, still waits for a newer directory or a restore.
+
+**Test.** `log_from_before_an_era_that_moved_no_replica_is_not_outdated_once_every_replica_has_reported` failed before.
