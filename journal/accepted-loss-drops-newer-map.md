@@ -3,7 +3,8 @@
 **Found by** an independent test of the operator's tools.
 
 **Symptom.** The loss of the control group is accepted while every node with the newest cluster map is stopped. The shards and nodes that the
-older map lacks stay lost when those nodes start, although their disks are intact.
+older map lacks stay lost when those nodes start, although their disks are intact. A shard whose replica had moved in the newer map can also stay without a leader: the older one removes
+that replica, while the shard's log still names it. On six nodes this followed one `drain`. With every node started before the command, all shards continued.
 
 **Cause.** A map of the new [era](returning-disk-replaces-later-turns.md) replaces every earlier one.
 

@@ -16,7 +16,7 @@ the previous term. That one completes the start of the era.
 era then started while that voter might lack the announcement. During the start of an era, such a voter is now demoted like a failed one, once it has not answered
 for 5 s. `stalled_follower_stops_no_commits_at_the_start_of_an_era` failed before.
 
-**Cost.** The shard pauses until that demotion, as for [a voter that has just failed](era-discards-briefly-paused-voter.md), and has two voters until the stall ends.
+**Cost.** The shard pauses until that demotion, as for [a voter that has just failed](era-discards-briefly-paused-voter.md), and has two voters until the stall ends. If one of those crashes meanwhile, the shard waits until it returns or is declared lost, as an independent test has shown.
 
 **A shutdown.** A leader hands over nothing during the start of an era, but exits once that ends or no successor has a quorum.
 `leader_that_shuts_down_during_the_start_of_an_era_does_not_time_out` passed without a change.
