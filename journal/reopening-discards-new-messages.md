@@ -9,7 +9,7 @@ is never answered. A payout or a partition's transfer is lost in the same way. `
 
 **What was tried.** Reopening gave the messages that a channel had held back since the loss the numbers after the peer's. An independent test of the recovery showed that
 this created units. A third shard retransmitted a `transfer` whose turn was lost, the turn ran again, and the other partition was credited twice, although no count had shown it.
-The change was undone.
+It also still discarded those messages if one node restarted while the peers were down. The change was undone.
 
 **Why it is open.** The shard has lost the record of which inputs it had processed, and the peer keeps only a sequence number. So neither can tell the message of a repeated
 turn from a new one.
