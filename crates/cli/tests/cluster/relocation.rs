@@ -3,6 +3,7 @@
 use std::fs;
 use std::net::Ipv4Addr;
 use std::path::Path;
+use std::process::Command;
 
 use anyhow::Result;
 use kenvat_client::objects::Home;
@@ -232,4 +233,68 @@ async fn rolled_back_founder_forms_no_second_cluster_with_other_nodes() -> Resul
     fixture.build_admin_command("cluster form").assert_prints("The cluster is formed");
     assert_eq!(call_method(&counter, "add", json!([1])).await?, 6);
     Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn original_directory_takes_its_address_back_once_its_marker_is_deleted() -> Result<()> {
+    for is_original_running in [true, false] {
+        let fixture = Fixture::start(3).await?;
+        let (cluster, counter) = (&fixture.cluster, fixture.spawn_vat(COUNTER, None).await?);
+        let (node, directory) = (cluster.get_node_id(2).expect("the node was ready"), cluster.get_data_directory(2));
+        let (addresses, copy_address) = (cluster.addresses(), get_spare_address(&fixture, 2, 2));
+        let wait_for_address = async |address: &str| {
+            wait_for_map(&fixture, 0, |map| map.get_node(node).unwrap().descriptor.address == address).await
+        };
+        if is_original_running {
+            cluster.pause_node(2)?
+        } else {
+            cluster.stop_nodes([2])?
+        }
+        Command::new("cp").arg("-r").arg(&directory).arg(cluster.directory().join("copy")).capture_output(true)?;
+        if is_original_running {
+            cluster.resume_node(2)?;
+        }
+        let arguments =
+            format!("--seed {},{} --address {copy_address} --data-directory copy", addresses[0], addresses[1]);
+        let copy = start_node(&fixture, "copy", &arguments)?;
+        wait_for_address(&copy_address).await?;
+        assert_eq!(call_method(&counter, "add", json!([1])).await?, 1);
+        drop(copy);
+        if !is_original_running {
+            cluster.restart_node(2)?;
+        }
+        wait_until(async || Ok(cluster.get_exit_status(2).is_some())).await?;
+
+        fs::remove_file(directory.join("superseded"))?;
+        cluster.kill_node(2)?;
+        cluster.restart_node(2)?;
+        wait_for_address(&addresses[2].to_string()).await?;
+        fixture.wait_until_healthy()?;
+        assert_eq!(call_method(&counter, "add", json!([1])).await?, 2);
+        wait_until(async || Ok(!directory.join("displaced").exists())).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn node_at_the_former_address_of_a_moved_node_is_another_machine() -> Result<()> {
+    let fixture = Fixture::start(3).await?;
+    let start_node_at = async |name: &str, node: u32, host: u8| {
+        let (seed, address) = (fixture.cluster.addresses()[0], get_spare_address(&fixture, 0, host));
+        let arguments = format!("--seed {seed} --address {address} --workers 1 --data-directory {name}");
+        let process = start_node(&fixture, name, &arguments)?;
+        wait_for_map(&fixture, 0, |map| {
+            map.get_node(NodeId(node)).is_some_and(|node| node.descriptor.address == address)
+        })
+        .await?;
+        wait_until(async || Ok(fixture.cluster.directory().join(name).join("identity").exists())).await?;
+        anyhow::Ok(process)
+    };
+    drop(start_node_at("moved", 4, 2).await?);
+    let _nodes = [start_node_at("moved", 4, 3).await?, start_node_at("new", 5, 2).await?];
+    wait_for_map(&fixture, 0, |map| {
+        assert_ne!(map.nodes[3].descriptor.machine, map.nodes[4].descriptor.machine);
+        true
+    })
+    .await
 }
