@@ -7,6 +7,7 @@
 **Cause.** The test, not the escrow. It required a settlement in each random scenario. In 192 others, 2 to 27 offers were settled. In this one, all 32
 proposals named an offer that had ended, paid too little or did not balance.
 
-**Fix.** Such a scenario now passes through all other checks, and is then replaced, so 32 scenarios with a settlement must still pass. A third one fails the test.
+**Fix.** After its 400 random steps, with faults still on, each scenario proposes one settlement that is valid by construction, and asserts that it succeeds.
+A first fix replaced up to two scenarios without a settlement. An independent review found that weaker than the assertion, which is back.
 
 **Test.** The scenario's seed is in `proptest-regressions/properties.txt`.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use kenvat_harness::{Faults, HarnessOptions, PendingCall};
+use kenvat_harness::{Faults, HarnessOptions, PendingCall, ReceivedMessage};
 use kenvat_interface::{
     Allocation, Amount, Data, Encode, Encoder, Fee, Handle, ItemRange, OfferView, Outcome, Status, Supply, Terms,
 };
@@ -92,6 +92,7 @@ struct TrackedOffer {
 struct Proposal {
     call: PendingCall,
     offer_indexes: Vec<usize>,
+    is_known_valid: bool,
     fees: Vec<(usize, Amount)>,
 }
 
@@ -125,11 +126,15 @@ impl Scenario {
         Self { market, ledgers, purses, expected_balances, offers, received_offers, proposals }
     }
 
+    fn record_message(&mut self, message: ReceivedMessage) {
+        if let Ok((escrow, OfferView { id, .. }, offer_index)) = message.arguments.decode() {
+            self.received_offers.push((escrow, id, offer_index));
+        }
+    }
+
     fn apply_step(&mut self, step: Step) {
         while let Some(message) = self.market.poll_message(self.purses[0]) {
-            if let Ok((escrow, OfferView { id, .. }, offer_index)) = message.arguments.decode() {
-                self.received_offers.push((escrow, id, offer_index));
-            }
+            self.record_message(message);
         }
         match step {
             Step::Offer { source, destination, give, want, timeout_ms } => {
@@ -183,19 +188,50 @@ impl Scenario {
             |(index, amount): &(usize, Amount)| Fee { destination: self.purses[*index], amount: amount.clone() };
         let arguments = (allocations, Vec::from_iter(fees.iter().map(create_fee)));
         let call = self.market.start_call(selected[0].0, "settle", &arguments);
-        self.proposals.push(Proposal { call, offer_indexes: selected.iter().map(|offer| offer.2).collect(), fees });
+        let offer_indexes = selected.iter().map(|offer| offer.2).collect();
+        self.proposals.push(Proposal { call, offer_indexes, is_known_valid: false, fees });
     }
 
-    /// Checks every receipt and balance. Returns whether any offer was settled.
-    fn check_outcomes(mut self) -> bool {
+    /// Settles two matching offers of new purses, which no random step has debited. Every random proposal can be invalid.
+    fn settle_valid_offers(&mut self) {
+        const UNIT_COUNT: u64 = 7;
+        let (amount, first_index) = (Amount::Units(UNIT_COUNT), self.offers.len());
+        for (source, destination) in [(PURSE_COUNT, 4), (PURSE_COUNT + 1, 3)] {
+            self.purses.push(self.market.open_purse(self.ledgers[source % LEDGER_COUNT], UNIT_COUNT));
+            self.expected_balances.push(Tally::default());
+            self.expected_balances[source].add_amount(&amount, 1);
+            self.apply_step(Step::Offer {
+                source,
+                destination,
+                give: UNIT_COUNT,
+                want: UNIT_COUNT,
+                timeout_ms: 600_000,
+            });
+        }
+        while self.received_offers.iter().filter(|offer| offer.2 >= first_index).count() < 2 {
+            let message = self.market.wait_for_message(self.purses[0]);
+            self.record_message(message);
+        }
+        self.received_offers.retain(|offer| offer.2 >= first_index);
+        let allocate = |&(_, offer_id, _): &(_, _, _)| Allocation { offer_id, payout: amount.clone(), change: None };
+        let arguments = (Vec::from_iter(self.received_offers.iter().map(allocate)), Vec::<Fee>::new());
+        let call = self.market.start_call(self.received_offers[0].0, "settle", &arguments);
+        let offer_indexes = vec![first_index, first_index + 1];
+        self.proposals.push(Proposal { call, offer_indexes, is_known_valid: true, fees: Vec::new() });
+    }
+
+    /// Checks every receipt and balance.
+    fn check_outcomes(mut self) {
         let mut is_settled = vec![false; self.offers.len()];
-        for Proposal { call, offer_indexes, fees } in self.proposals {
-            if self.market.wait_for_reply::<()>(call).is_ok() {
+        for Proposal { call, offer_indexes, is_known_valid, fees } in self.proposals {
+            let result = self.market.wait_for_reply::<()>(call);
+            assert!(result.is_ok() || !is_known_valid, "a valid settlement was refused: {result:?}");
+            if result.is_ok() {
                 offer_indexes.into_iter().for_each(|index| is_settled[index] = true);
                 fees.iter().for_each(|(purse, fee)| self.expected_balances[*purse].add_amount(fee, 1));
             }
         }
-        let has_settlement = is_settled.contains(&true);
+        assert!(is_settled.contains(&true), "the scenario settled nothing");
         for (TrackedOffer { made, source, destination, terms }, is_settled) in self.offers.into_iter().zip(is_settled) {
             match self.market.wait_for_receipt(made) {
                 Ok(receipt) if is_settled => {
@@ -215,7 +251,6 @@ impl Scenario {
             assert_eq!(difference, Tally::default());
         }
         assert_eq!(self.ledgers.map(|ledger| self.market.audit_ledger(ledger).hold_count), [0; LEDGER_COUNT]);
-        has_settlement
     }
 }
 
@@ -272,7 +307,7 @@ fn generate_call() -> impl Strategy<Value = (&'static str, Value)> {
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig { max_shrink_iters: 200, max_global_rejects: 2, ..ProptestConfig::with_cases(32) })]
+    #![proptest_config(ProptestConfig { max_shrink_iters: 200, ..ProptestConfig::with_cases(32) })]
 
     #[test]
     fn units_are_conserved_and_offers_are_safe(
@@ -285,8 +320,8 @@ proptest! {
         steps.by_ref().take(200).for_each(|step| scenario.apply_step(step));
         scenario.market.cluster().set_faults(Faults::FREQUENT);
         steps.for_each(|step| scenario.apply_step(step));
-        // Rarely, every random settlement is invalid. Another case then replaces this one, at most twice.
-        prop_assume!(scenario.check_outcomes(), "the scenario settled nothing");
+        scenario.settle_valid_offers();
+        scenario.check_outcomes();
     }
 
     #[test]
