@@ -12,6 +12,6 @@
 **Tests.** `binding_offer_is_refunded_if_its_reference_to_the_agent_forbids_handle_offer`,
 `upgrade_refunds_a_stored_offer_whose_reference_to_the_agent_forbids_handle_offer`. Five tests had used such a reference to keep offers open.
 They now use the SDK's fixture as an agent that decides nothing, with the same offers and assertions. The fixture accepts large offers for that.
-`offers_through_many_ledgers_to_one_shard_slow_only_their_account` is unchanged, but its offers are now declined instead of expiring.
+So does `offers_through_many_ledgers_to_one_shard_slow_only_their_account`, which also asserts that its offers stay open.
 
 **Cost.** None. No format changed.

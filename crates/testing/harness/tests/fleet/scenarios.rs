@@ -215,15 +215,16 @@ fn offers_through_many_ledgers_to_one_shard_slow_only_their_account() {
     let mut fleet = Fleet::new();
     let home = fleet.harness.create_account("hostile");
     let vats = fleet.spawn_everywhere(home, HOSTILE);
-    let agent = vats[fleet.harness.get_vat_id(fleet.ledgers[0]).shard().0 as usize - 1];
+    let shard = fleet.harness.get_vat_id(fleet.ledgers[0]).shard();
+    let agent = fleet.spawn_vat(home, kenvat_modules::SDK_FIXTURE, shard);
     let purses = Vec::from_iter((0..vats.len()).map(|index| fleet.create_purse(home, 1 + index % 20)));
-    // The agent is never called, so it declines no offer for its backlog.
-    let agent = fleet.harness.attenuate(agent, Some(&["none"]), None).unwrap();
     fleet.run_second(NORMAL_RATES, |_| {});
     for (&vat, purse) in vats.iter().zip(purses) {
         fleet.harness.start_call(vat, "start_behavior", &("cheating_agent", ATTACK_S * 1_000_000, agent, purse));
     }
     (0..ATTACK_S).for_each(|_| fleet.run_second(NORMAL_RATES, |_| {}));
+    let open_count = fleet.harness.cluster().sum_metric("open_offers");
+    assert!(open_count > 10_000, "only {open_count} offers wait for their deadline");
     fleet.finish_run("offers to one shard");
     fleet.assert_undisturbed();
 }
