@@ -1,15 +1,18 @@
-# A failing transfer to another partition takes the key of the next call (open)
+# A failing transfer to another partition took the key of the next call
 
 **Found by** an independent test of the ledger. Version 0.2.0 has it too.
 
-**Symptom.** A caller pipelines a keyed transfer to a closed or revoked purse of another partition, and a valid one with the same key. The second fails with `Conflict`,
-or with the first one's `Retired`. An ordinary ledger runs it. No units move, and a later repeat succeeds.
+**Symptom.** A caller pipelined a keyed transfer to a closed or revoked purse of another partition, and a valid one with the same key. The second failed with `Conflict`,
+or with the first one's `Retired`. An ordinary ledger runs it. No units moved, and a later repeat succeeded. `issue` and `redeem` did the same.
 
-**Cause.** Only the destination's partition can refuse the first call, so its key has a record meanwhile. A call whose key has a record waits in no queue.
+**Cause.** Only the other partition can refuse the first call, so its key has a record meanwhile. A call whose key had a record waited in no queue.
 
-**Designs that were worked through.** None was built. If every call waited for such a record's result, each retry during an outage would block its caller's later calls
-of that purse. Making only calls with other arguments wait avoids that. It needs the exact destination in the record, since a fingerprint ignores revocations, and under
-a policy a way to tell a wait for the destination from one for the verdict.
+**Fix.** Until such an operation has ended, its partition keeps its *signature*: a hash of the method and the arguments that includes the epoch of the purse's reference. A call
+with that signature would be refused alike, so it joins the operation as before, and a retry during an outage blocks nothing. Any other call with the key waits
+in the queue, as do those behind it. It is then served as if it had just arrived, so it runs only if the record is gone, and nothing is paid twice. A reset of the partitions ends the wait.
 
-**Tests.** `known_issue_failing_transfer_to_another_partition_takes_the_key_of_the_next_call` is expected to fail.
-`transfer_to_a_closed_purse_leaves_the_key_to_the_next_call` shows an ordinary ledger's answers.
+**Tests.** `call_that_names_a_closed_or_revoked_purse_leaves_the_key_to_the_next_call`, `only_a_call_with_other_arguments_waits_for_the_check_of_an_unavailable_partition`,
+`call_that_waits_for_a_key_survives_an_upgrade`, `reset_ends_the_wait_for_a_keyed_transfer_that_is_not_answered`.
+
+**Cost.** A `Conflict` with such an operation comes only at its end, which an outage or a policy can delay, and its caller's later calls of those purses wait too. A keyed call that names
+another partition's purse takes one more hash. An exported key and call each have one more optional field.
