@@ -1,6 +1,7 @@
 //! The object ids of a ledger. A purse's facets are derived from its id, so they take no memory.
 
 use kenvat::rights::{LedgerRef, PurseId, PurseRef};
+pub use kenvat::system::{FIRST_PURSE_OBJECT, MINT_FLAG, is_purse_object};
 use kenvat::system::{
     create_direct_reference, get_direct_target, get_ledger_vat_id, get_reference_target, is_restricted,
 };
@@ -15,9 +16,6 @@ pub const RECOVERY_OBJECT: u64 = 2;
 pub const PUBLIC_OBJECT: u64 = 3;
 /// The object through which the operator resets a partitioned ledger. Only the kernel can name it.
 pub const REPAIR_OBJECT: u64 = 5;
-pub const FIRST_PURSE_OBJECT: u64 = 8;
-/// Marks the object id of a mint that replaces a revoked one. It is above the id of every purse's facet.
-pub const MINT_FLAG: u64 = 1 << 62;
 /// Marks the object id of an auditor facet that a mint has returned. Its low bits are that mint's epoch.
 pub const AUDITOR_FLAGS: u64 = MINT_FLAG | 1 << 61;
 /// Marks the object id of a purse's facet that has an [`Epoch`] from [`EPOCH_SHIFT`] up.
@@ -64,11 +62,6 @@ pub fn get_record_id(object_id: u64) -> PurseId {
 #[inline(always)]
 pub fn get_epoch(object_id: u64) -> Epoch {
     if object_id & EPOCH_FLAG == 0 { 0 } else { (object_id >> EPOCH_SHIFT) as Epoch & MAX_EPOCH }
-}
-
-#[inline(always)]
-pub fn is_purse_object(object_id: u64) -> bool {
-    object_id >= FIRST_PURSE_OBJECT && object_id & MINT_FLAG == 0
 }
 
 /// Returns a short hash of `purse` that is never 0. The reference to a spending facet has it in place of an epoch, so that

@@ -2,12 +2,12 @@
 
 use kenvat::rights::limits::MAX_TIMEOUT_US;
 use kenvat::rights::{Amount, EntryKind, HoldInfo, OfferId, OfferInfo, OfferState, PurseId, PurseRef, Receipt, Terms};
-use kenvat::system::{get_escrow_vat_id, get_ledger_vat_id};
+use kenvat::system::{get_escrow_vat_id, get_ledger_vat_id, get_reference_target};
 use kenvat::{Decode, Encode, Page, Reference, Reply, Result, Role, ensure, get_own_vat, get_time_us};
 
 use crate::LedgerState;
 use crate::budget::{Caller, Pool, weigh_amount};
-use crate::facets::Access;
+use crate::facets::{Access, is_purse_object};
 use crate::journal::Details;
 use crate::operations::Operation;
 use crate::payouts::create_refund_receipt;
@@ -52,6 +52,9 @@ impl OfferRequest {
         let is_agent = matches!(Role::from_vat_id(self.agent.get_vat()), Some(Role::Contract | Role::Session));
         ensure!(is_agent, InvalidArgument, "`agent` must be an object of a contract or of a client");
         ensure!(self.destination.has_role(Role::Ledger), InvalidArgument, "`destination` is not in a genuine ledger");
+        // Its payout would go to a new purse, which no policy can refuse.
+        let is_purse = is_purse_object(get_reference_target(&self.destination).1);
+        ensure!(is_purse, InvalidArgument, "`destination` is an object of a ledger, but not a purse");
         let Terms { deadline_us, timeout_us, .. } = self.terms;
         let lifetime_us = timeout_us.or(deadline_us.map(|deadline_us| deadline_us.saturating_sub(get_time_us())));
         ensure!(

@@ -336,3 +336,14 @@ define_codes! {
         UnusedDelegatedLedgerBytes = 4,
     }
 }
+
+/// The lowest object id of a ledger that is a purse or one of its facets.
+pub const FIRST_PURSE_OBJECT: u64 = 8;
+/// Marks the object id of a mint that replaces a revoked one. No purse's facet has it.
+pub const MINT_FLAG: u64 = 1 << 62;
+
+/// Returns whether object `object_id` of a ledger is a purse or one of its facets, which may be closed or revoked.
+#[inline(always)]
+pub const fn is_purse_object(object_id: u64) -> bool {
+    object_id >= FIRST_PURSE_OBJECT && object_id & MINT_FLAG == 0
+}

@@ -1,11 +1,11 @@
 //! Operations that the kernel permits only to ledgers and escrows.
 
 use kenvat_abi::{CALL_OVER_QUOTA, InputKind, SEND_ADMIT_NOW, SEND_PRE_ADMITTED, Syscall};
-pub use kenvat_abi::{Handle, ROOT_OBJECT};
 pub use kenvat_abi::{
-    MAX_READ_RECORD_COUNT, MAX_RECORD_BYTES, PEER_OBJECT, Quota, get_escrow_vat_id, get_ledger_vat_id,
-    is_delegated_session_id,
+    FIRST_PURSE_OBJECT, MAX_READ_RECORD_COUNT, MAX_RECORD_BYTES, MINT_FLAG, PEER_OBJECT, Quota, get_escrow_vat_id,
+    get_ledger_vat_id, is_delegated_session_id, is_purse_object,
 };
+pub use kenvat_abi::{Handle, ROOT_OBJECT};
 pub use kenvat_interface::{decode_payload, encode_payload};
 
 use crate::call_id::{Route, decode_id, encode_explicit_id};

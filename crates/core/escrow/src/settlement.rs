@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use kenvat_interface::limits::{MAX_ITEM_COUNT, MAX_SETTLEMENT_ENTRY_COUNT};
 use kenvat_interface::{Allocation, Amount, Encode, Fee, Handle, OfferId, format_error};
-use kenvat_protocol::abi::is_delegated_session_id;
+use kenvat_protocol::abi::{is_delegated_session_id, is_purse_object};
 use kenvat_protocol::message::{Message, ObjectReference, Reference};
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::{AccountId, VatId};
@@ -239,6 +239,12 @@ impl Operation<'_> {
             let ledger = destination.vat.get_ledger_vat();
             let create_error = || format_error!(InvalidArgument, "a fee goes to vat {ledger}, which no offer names");
             let distribution = settlement.distributions.get_mut(&ledger).ok_or_else(create_error)?;
+            let is_purse = is_purse_object(destination.object_id);
+            require!(
+                is_purse,
+                InvalidArgument,
+                "a fee's `destination` is an object of ledger {ledger}, but not a purse"
+            );
             let (account, amount, receipt) = (message.account.0, amount.clone(), NullableHandle(None));
             let origin = Some((self.time_us, is_delegated_session_id(message.sender.0), 0));
             distribution.account = Some(message.account);

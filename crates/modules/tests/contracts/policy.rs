@@ -692,6 +692,29 @@ fn known_issue_payment_of_the_policy_overtakes_its_own_debit() {
 }
 
 #[test]
+fn object_that_is_no_purse_is_refused_as_the_destination_of_an_offer_or_a_fee() -> Result {
+    let mut market = Market::default();
+    let policy = market.spawn_example(CURRENCY_ISSUER).root;
+    let (cash, ledger) = (market.open_ledger(UNITS), market.open_ledger_with_policy(UNITS, Some(policy)));
+    let (auditor, restricted_facet) =
+        (market.query(ledger.mint, "get_auditor"), market.attenuate(ledger.public_facet, Some(&["deposit"]), None)?);
+    let sale = market.open_offer(ledger.treasury, cash.treasury, create_terms(5, 0));
+    for destination in [ledger.public_facet, restricted_facet, ledger.mint, auditor] {
+        let allocation = kenvat_interface::Allocation { offer_id: sale.view.id, payout: 0.into(), change: None };
+        let fee = kenvat_interface::Fee { destination, amount: 5.into() };
+        let result = market.call::<()>(sale.escrow, "settle", &([allocation], [fee]));
+        assert_error(result, Status::InvalidArgument, "not a purse");
+        let offer = market.make_offer(cash.treasury, TEST_AGENT, destination, create_terms(5, 5));
+        assert_error(market.wait_for_receipt(offer), Status::InvalidArgument, "not a purse");
+        let arguments = ("order", TEST_AGENT, destination, create_terms(5, 5));
+        let result = market.call::<kenvat_interface::Data>(cash.treasury, "submit_offer", &arguments);
+        assert_error(result, Status::InvalidArgument, "not a purse");
+    }
+    market.assert_balance(cash.treasury, 1000);
+    Ok(())
+}
+
+#[test]
 #[should_panic(expected = "the blocked account has got a purse")]
 fn known_issue_payout_creates_a_purse_that_the_policy_would_refuse() {
     let mut market = Market::default();

@@ -138,7 +138,7 @@ fn payout_to_unusable_destination_becomes_a_new_purse() -> Result {
     let expiring_purse = market.attenuate(purse, None, Some(expiry_us))?;
     let restricted_purse = market.attenuate(purse, Some(&["get_balance"]), None)?;
     let read_only_facet = market.query(purse, "get_read_only_facet");
-    for destination in [expiring_purse, closed_purse, restricted_purse, read_only_facet, ledger.mint] {
+    for destination in [expiring_purse, closed_purse, restricted_purse, read_only_facet] {
         let receipt = pay_to(&mut market, ledger.treasury, destination)?;
         market.assert_balance(receipt.purse.expect("the receipt has the new purse"), 5);
     }
@@ -154,8 +154,9 @@ fn payouts_beyond_the_purse_quota_share_one_recoverable_purse() -> Result {
     let mut market = Market::default();
     let (home, ledger) = (market.home, market.open_ledger(UNITS));
     market.set_quota("alice", "max_purses", 1);
+    let read_only_facet = market.query(ledger.treasury, "get_read_only_facet");
     for _ in 0..3 {
-        let receipt = pay_to(&mut market, ledger.treasury, ledger.public_facet)?;
+        let receipt = pay_to(&mut market, ledger.treasury, read_only_facet)?;
         assert!(receipt.purse.is_none() && receipt.reason.unwrap().contains("recover_purses"));
     }
     let Page::<Handle> { entries, .. } = market.call(home, "recover_purses", &(ledger.public_facet,))?;
