@@ -76,25 +76,46 @@ impl LedgerState {
         destination: Option<PurseId>,
         account: u64,
         amount: Amount,
-        PayoutOrigin { payer, offer_key, payee }: PayoutOrigin,
+        origin: PayoutOrigin,
     ) -> Receipt {
+        let (purse, receipt) = self.prepare_payout(destination, account, amount, origin);
+        self.apply_payout(purse, &receipt.amount, origin);
+        receipt
+    }
+
+    /// Returns the purse that gets a payout, and its receipt. An empty payout with an unusable `destination` has no purse.
+    #[inline(always)]
+    fn prepare_payout(
+        &mut self,
+        destination: Option<PurseId>,
+        account: u64,
+        amount: Amount,
+        PayoutOrigin { payee, .. }: PayoutOrigin,
+    ) -> (Option<PurseId>, Receipt) {
         let mut receipt = Receipt { outcome: Outcome::Paid, amount, change: None, reason: None, purse: None };
         // Revocation leaves the offers intact that were open then.
         let was_valid = |purse| payee.is_none_or(|(epoch, origin)| self.revocations.was_valid(purse, epoch, &origin));
         let is_delegated = payee.is_some_and(|(_, origin)| origin.is_delegated);
         let purse = match destination.filter(|&purse| self.purses.contains_purse(purse) && was_valid(purse)) {
-            Some(purse) => purse,
-            None if receipt.amount.is_empty() => return receipt,
-            None => self.create_fallback_purse(Caller { account, is_delegated }, &mut receipt),
+            None if !receipt.amount.is_empty() => {
+                Some(self.create_fallback_purse(Caller { account, is_delegated }, &mut receipt))
+            }
+            purse => purse,
         };
-        self.apply_credit(purse, &receipt.amount);
-        self.record_entry(
-            EntryKind::Payout,
-            purse,
-            &receipt.amount,
-            Details { counterparty: payer, offer_key, memo: None },
-        );
-        receipt
+        (purse, receipt)
+    }
+
+    #[inline(always)]
+    fn apply_payout(
+        &mut self,
+        purse: Option<PurseId>,
+        amount: &Amount,
+        PayoutOrigin { payer, offer_key, .. }: PayoutOrigin,
+    ) {
+        if let Some(purse) = purse {
+            self.apply_credit(purse, amount);
+            self.record_entry(EntryKind::Payout, purse, amount, Details { counterparty: payer, offer_key, memo: None });
+        }
     }
 
     /// The overflow purse is not put in the receipt, because it may hold the payouts of the account's other vats.
@@ -157,12 +178,19 @@ impl LedgerPeer for LedgerState {
     ) {
         let (_, _, amount) = self.release_hold(hold);
         let (destination, payee) = resolve_payee(&destination, origin);
-        let details = Details { counterparty: destination, ..Details::from_offer(hold.1) };
-        self.record_entry(EntryKind::Release, hold.0, &amount, details);
+        let create_details = |counterparty| Details { counterparty, ..Details::from_offer(hold.1) };
         let origin = PayoutOrigin { payer: Some(hold.0), offer_key, payee };
         match self.locate_remote_purse(destination) {
-            None => send_receipt(receipt, account, self.credit_payout(destination, account, amount, origin)),
-            Some(location) => self.send_remote_payout(location, (account, amount, None), origin, receipt),
+            None => {
+                let (purse, paid_receipt) = self.prepare_payout(destination, account, amount, origin);
+                self.record_entry(EntryKind::Release, hold.0, &paid_receipt.amount, create_details(purse));
+                self.apply_payout(purse, &paid_receipt.amount, origin);
+                send_receipt(receipt, account, paid_receipt);
+            }
+            Some(location) => {
+                self.record_entry(EntryKind::Release, hold.0, &amount, create_details(destination));
+                self.send_remote_payout(location, (account, amount, None), origin, receipt);
+            }
         }
     }
 

@@ -55,6 +55,36 @@ fn assert_journal_explains_balances(market: &mut Market, ledger: Ledger, partiti
     assert_eq!(u128::from(held_count), market.audit_ledger(ledger).hold_total);
 }
 
+/// Swaps with an offer whose destination is a closed purse of the last partition. Returns the `counterparty` of the release
+/// that pays it, and the id of the purse that was paid.
+fn swap_to_closed_purse(partition_count: u32) -> Result<(Option<u64>, u64)> {
+    let mut market = Market::default();
+    let (ledger, other_ledger) = (market.open_partitioned_ledger(partition_count, None), market.open_ledger(UNITS));
+    market.call::<()>(ledger.mint, "enable_journal", &(1000,))?;
+    let closed_purse: Handle = market.call(ledger.public_facet, "create_purse", &(partition_count - 1,))?;
+    market.query::<()>(closed_purse, "close");
+    let sale = market.open_offer(ledger.treasury, other_ledger.treasury, create_terms(5, 5));
+    let purchase = market.open_offer(other_ledger.treasury, closed_purse, create_terms(5, 5));
+    market.call::<()>(sale.escrow, "swap", &(sale.view.id, purchase.view.id))?;
+    let paid_purse = market.wait_for_receipt(purchase.made)?.purse.expect("the receipt has the new purse");
+    let search: OutcomeSearch = market.call(ledger.treasury, "find_outcome", &(sale.made.key,))?;
+    Ok((search.entry.expect("the hold is released").counterparty, market.query(paid_purse, "get_id")))
+}
+
+#[test]
+fn release_names_the_new_purse_that_replaces_a_closed_destination() -> Result {
+    let (counterparty, paid_purse) = swap_to_closed_purse(1)?;
+    assert_eq!(counterparty, Some(paid_purse));
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "the release names a purse that was not paid")]
+fn known_issue_release_names_a_closed_destination_of_another_partition() {
+    let (counterparty, paid_purse) = swap_to_closed_purse(2).unwrap();
+    assert!(counterparty.is_none_or(|purse| purse == paid_purse), "the release names a purse that was not paid");
+}
+
 #[test]
 fn statement_lists_every_kind_of_change_and_the_end_of_each_offer() -> Result {
     for partition_count in [1, 3] {
