@@ -13,8 +13,8 @@ in the queue, as do those behind it. It is then served as if it had just arrived
 
 **Tests.** `call_that_names_a_closed_or_revoked_purse_leaves_the_key_to_the_next_call`, `only_a_call_with_other_arguments_waits_for_the_check_of_an_unavailable_partition`,
 `call_that_waits_for_a_key_survives_an_upgrade`, `reset_ends_the_wait_for_a_keyed_transfer_that_is_not_answered`.
-A random comparison with an ordinary ledger, in which payments shared keys, differed only in which of two true errors a call got: the repeat of a failing call gets its `Retired`
-although a `set_frozen` came in between.
+`repeat_of_a_failing_redemption_follows_its_callers_freeze` and `repeat_behind_a_freeze_blocks_no_call_for_a_whole_outage` cover a case that a random comparison with an ordinary ledger
+then found: an exact repeat overtook its caller's `set_frozen`. It now waits for that, which has a timeout.
 
 **Cost.** A `Conflict` with such an operation comes only at its end, which an outage or a policy can delay, and its caller's later calls of those purses wait too. A keyed call that names
 another partition's purse takes one more hash. An exported key and call each have one more optional field.

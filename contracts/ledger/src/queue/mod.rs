@@ -329,11 +329,13 @@ impl LedgerState {
     }
 
     /// Returns whether the record of a call's key determines its answer, so that its order does not matter. While another
-    /// partition may yet leave the key unused, that holds only for a call which it would refuse too, and which follows no other.
+    /// partition may yet leave the key unused, that holds only for a call which it would refuse too, and which follows
+    /// neither another call with the key nor a change of the ledger.
     fn is_repeat(&self, operation_id: u64, scope: &Scope) -> bool {
         let Some(record_id) = scope.key_id.filter(|&id| self.keys.records.contains_key(id)) else { return false };
         self.keys.remote_signatures.get(record_id).is_none_or(|&signature| {
             scope.signature == Some(signature)
+                && !scope.follows_change
                 && !self.pending.lanes.has_earlier_call(get_key_lane(record_id), operation_id)
         })
     }

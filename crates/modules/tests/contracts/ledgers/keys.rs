@@ -279,6 +279,39 @@ fn only_a_call_with_other_arguments_waits_for_the_check_of_an_unavailable_partit
 }
 
 #[test]
+fn repeat_of_a_failing_redemption_follows_its_callers_freeze() {
+    for partition_count in [1, 2] {
+        let mut market = Market::default();
+        let ledger = market.open_partitioned_ledger(partition_count, None);
+        let purse = open_purse(&mut market, ledger, 0, partition_count - 1);
+        market.query::<()>(purse, "close");
+        let first_call = start_keyed_call(&mut market, ledger, "redeem", purse, 5);
+        market.start_call(ledger.mint, "set_frozen", &(true,));
+        let repeat = start_keyed_call(&mut market, ledger, "redeem", purse, 5);
+        assert_error(market.wait_for_reply::<()>(first_call), Status::Retired, "closed");
+        assert_error(market.wait_for_reply::<()>(repeat), Status::Forbidden, "frozen");
+    }
+}
+
+#[test]
+fn repeat_behind_a_freeze_blocks_no_call_for_a_whole_outage() -> Result {
+    let mut market = Market::default();
+    let ledger = market.open_partitioned_ledger(4, None);
+    let (partition, shard) = find_stoppable_partition(&mut market);
+    let payee = open_purse(&mut market, ledger, 0, partition);
+    market.run_until_idle();
+    market.cluster().stop_shard(shard);
+    let first_call = start_keyed_call(&mut market, ledger, "transfer", payee, 5);
+    market.start_call(ledger.mint, "set_frozen", &(false,));
+    let repeat = start_keyed_call(&mut market, ledger, "transfer", payee, 5);
+    market.transfer(ledger.treasury, ledger.treasury, 1)?;
+    market.cluster().start_shard(shard);
+    [first_call, repeat].into_iter().try_for_each(|call| market.wait_for_reply::<()>(call))?;
+    market.assert_balance(payee, 5);
+    Ok(())
+}
+
+#[test]
 fn call_that_waits_for_a_key_survives_an_upgrade() -> Result {
     let mut market = Market::default();
     let policy = market.spawn_fixture().root;
