@@ -12,11 +12,11 @@ the previous term. That one completes the start of the era.
 
 **Test.** `followers_start_the_era_of_a_leader_whose_disk_stalls` failed before.
 
-**A stalled follower.** A voter with a stalled disk was never demoted, so the era waited for its whole timeout: an independent test measured a pause of 10.3 s. The
-era then started while that voter might lack the announcement. During the start of an era, such a voter is now demoted like a failed one, once it has not answered
-for 5 s. `stalled_follower_stops_no_commits_at_the_start_of_an_era` failed before.
+**What remains.** A voter with a stalled disk is not demoted, so the era waits for its whole timeout. An independent test measured a pause of 10.3 s with a
+stalled follower. `known_issue_stalled_follower_stops_no_commits_at_the_start_of_an_era` is expected to fail.
 
-**Cost.** The shard pauses until that demotion, as for [a voter that has just failed](era-discards-briefly-paused-voter.md), and has two voters until the stall ends. If one of those crashes meanwhile, the shard waits until it returns or is declared lost, as an independent test has shown.
+**Tried, and undone.** Demoting that voter after 5 s shortened the command from 11 to 6 s. But its groups then had two voters, and in an independent test a crash of
+one of those left them unavailable until that node returned, although the stall had ended. Without the demotion they recovered in 3 s.
 
 **A shutdown.** A leader hands over nothing during the start of an era, but exits once that ends or no successor has a quorum.
 `leader_that_shuts_down_during_the_start_of_an_era_does_not_time_out` passed without a change.

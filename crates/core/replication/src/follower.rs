@@ -153,12 +153,6 @@ impl Follower {
             && self.placement_version >= log.membership().placement_version
     }
 
-    /// Returns whether the follower's disk has held back its responses for the demotion timeout.
-    pub fn is_stalled(&self, context: &Context) -> bool {
-        context.worker.peers.get_fitness(self.id) != Fitness::Healthy
-            && self.unanswered_ticks >= context.worker.options.demotion_timeout_ticks
-    }
-
     pub fn get_health(&self, progress: &Progress, log: &ReplicaLog, context: &Context) -> MemberHealth {
         let (worker, membership) = (&context.worker, log.membership());
         let silent_ticks = worker.peers.get_silent_ticks(self.id);

@@ -132,10 +132,6 @@ impl Leader {
         let get_health = |member| {
             let follower = self.followers.iter().find(|follower| follower.id == member);
             follower.map_or(MemberHealth::InSync, |follower| {
-                // The start of an era waits for every voter, so one with a stalled disk counts as failed meanwhile.
-                if self.era_start.is_some() && follower.is_stalled(context) {
-                    return MemberHealth::Silent;
-                }
                 follower.get_health(consensus.get_progress(member), log, context)
             })
         };
