@@ -214,7 +214,7 @@ current figures.
 | [facet-deposit-overtakes-payment](facet-deposit-overtakes-payment.md) | A deposit from a spending facet overtook the payment into its purse |
 | [failed-handle-offer-keeps-hold](failed-handle-offer-keeps-hold.md) | An offer stayed open although `handle_offer` had failed |
 | [failed-resume-discards-replies](failed-resume-discards-replies.md) | A failed `resumeSession` discarded the replies that it was to recover |
-| [failing-transfer-takes-key](failing-transfer-takes-key.md) | A failing transfer to another partition takes the key of the next call (open) |
+| [failing-transfer-takes-key](failing-transfer-takes-key.md) | A failing transfer to another partition took the key of the next call |
 | [failover-parks-shared-queue](failover-parks-shared-queue.md) | After a failover, one account's stop held other accounts' messages |
 | [fee-follows-receipts](fee-follows-receipts.md) | A fee could reach its purse after the receipts |
 | [fenced-reply-hangs](fenced-reply-hangs.md) | `getReply` hung for a number that an earlier resume had skipped |
@@ -239,6 +239,7 @@ current figures.
 | [hold-check-has-long-turns](hold-check-has-long-turns.md) | The check of holds after an upgrade had long turns |
 | [http-backup-false-complete](http-backup-false-complete.md) | A backup request answered `complete` and wrote nothing |
 | [idle-channel-blocks-backups](idle-channel-blocks-backups.md) | An idle channel that had lost state blocked every backup |
+| [idle-client-loses-cluster](idle-client-loses-cluster.md) | An idle Rust client lost a cluster whose nodes were replaced |
 | [idle-shard-time-reverts](idle-shard-time-reverts.md) | An idle shard that was ahead of the clocks lost its elapsed time at each change of leader |
 | [immediate-resume-repeats-events](immediate-resume-repeats-events.md) | A resume within 100 ms of a detach got confirmed events again |
 | [import-task-waits-for-input](import-task-waits-for-input.md) | A task that `import_state` had spawned waited for the next input |
@@ -257,11 +258,14 @@ current figures.
 | [late-clock-shortens-timeouts](late-clock-shortens-timeouts.md) | One slightly late clock shortened timeouts |
 | [leader-hints-outlive-lost-terms](leader-hints-outlive-lost-terms.md) | Nodes ignored the leaders of a shard that had lost its latest terms |
 | [leak-runbook-leaves-home](leak-runbook-leaves-home.md) | A copy of the home survived the whole leak runbook |
+| [ledger-upgrade-needs-upload-quota](ledger-upgrade-needs-upload-quota.md) | An earlier upload prevented `ledger upgrade` on a nearly full disk |
 | [ledger-upgrade-waits-for-shard](ledger-upgrade-waits-for-shard.md) | `ledger upgrade` never ended if a shard failed during it |
 | [ledger-with-duplicate-partitions](ledger-with-duplicate-partitions.md) | A second argument of `create_ledger` chose the partitions of the ledger |
+| [limit-of-zero-hides-full-disk](limit-of-zero-hides-full-disk.md) | A ledger reported a "limit of 0 purses" on a nearly full disk |
 | [log-flood-in-small-turns](log-flood-in-small-turns.md) | Small turns evaded the pacing of a log flood |
 | [log-flood-slows-other-workers](log-flood-slows-other-workers.md) | A flood of log entries slowed the accounts of other workers |
 | [long-turn-blocks-other-accounts](long-turn-blocks-other-accounts.md) | An endless turn blocked the long turns of all other accounts |
+| [long-turn-draws-again](long-turn-draws-again.md) | A turn's cost biased its random bytes |
 | [long-turn-ignores-reserve](long-turn-ignores-reserve.md) | A long turn that used a reserve of `max_pending_calls` was discarded |
 | [long-turn-memory](long-turn-memory.md) | Finished long turns held uncounted memory |
 | [long-turns-exceed-quotas](long-turns-exceed-quotas.md) | Concurrent long turns each got the account's whole unused quota |
@@ -278,6 +282,7 @@ current figures.
 | [mass-rejection-floods-ledger](mass-rejection-floods-ledger.md) | Agents that decide many offers at once flood a ledger (open) |
 | [metrics-plain-text](metrics-plain-text.md) | `/metrics` labelled OpenMetrics as plain text |
 | [moved-node-cannot-rejoin](moved-node-cannot-rejoin.md) | A moved node without its identity could not join again |
+| [moved-node-keeps-machine-name](moved-node-keeps-machine-name.md) | A new machine counted as the moved node that had had its address |
 | [new-account-inherits-home](new-account-inherits-home.md) | After a loss of state, a new account got another's home |
 | [offer-filter-ignores-partition](offer-filter-ignores-partition.md) | `offer list --ledger` listed nothing for the id of a later partition |
 | [offer-list-waits-for-shard](offer-list-waits-for-shard.md) | `offer list` waited without limit for an unavailable shard |
@@ -327,12 +332,13 @@ current figures.
 | [refused-timeout-sends-its-call](refused-timeout-sends-its-call.md) | `with_timeout` returned `QuotaExceeded` after it had sent its call |
 | [rejoin-copies-own-demotion](rejoin-copies-own-demotion.md) | A rejoin took the only copy of its own demotion |
 | [relay-deadlocks-at-quota](relay-deadlocks-at-quota.md) | A relayed one-way call waited for a quota that only later messages could free |
+| [release-names-unpaid-purse](release-names-unpaid-purse.md) | A release names a purse that was not paid (open across partitions) |
 | [reload-pauses-account](reload-pauses-account.md) | Each read of a large contract took 10 s on a worker over its memory budget |
 | [remote-redemption-delays-cancel](remote-redemption-delays-cancel.md) | A redemption from another partition made its caller's cancel wait for the policy |
 | [removed-node-stays-ready](removed-node-stays-ready.md) | A removed node stayed ready, and answered from its old map |
 | [removed-tests-of-0-1-0](removed-tests-of-0-1-0.md) | The successors of the tests that 0.2.0 removed |
 | [reopen-channels-hangs](reopen-channels-hangs.md) | `reopen-channels` hung, and a repeat never reset the partitions |
-| [reopening-discards-new-messages](reopening-discards-new-messages.md) | Reopening discarded messages from after the loss |
+| [reopening-discards-new-messages](reopening-discards-new-messages.md) | Reopening discards messages from after the loss (open) |
 | [reopening-resets-intact-ledgers](reopening-resets-intact-ledgers.md) | `reopen-channels --yes` reset the ledgers of an intact shard |
 | [repeat-outwaits-cancel](repeat-outwaits-cancel.md) | A repeat through a spending facet still waited after its caller's cancel had ended |
 | [repeat-waits-for-outage](repeat-waits-for-outage.md) | The repeat of an open offer waited for another partition's outage |
@@ -340,6 +346,7 @@ current figures.
 | [replacement-exits-superseded](replacement-exits-superseded.md) | The replacement of a new node exited instead of the old process |
 | [reply-as-agent-strands-hold](reply-as-agent-strands-hold.md) | A right to reply as an offer's agent stranded its hold |
 | [reply-of-0-2-0-stays-stopped](reply-of-0-2-0-stays-stopped.md) | A reply that 0.2.0 had queued behind stopped calls still waited |
+| [reply-query-waits-for-budget](reply-query-waits-for-budget.md) | A query of confirmed replies waited for the account's work budget |
 | [reset-time-delays-cancel](reset-time-delays-cancel.md) | After `reset-time`, a cancel waited for an unavailable partition |
 | [reset-time-diverts-payout](reset-time-diverts-payout.md) | After wrong clocks, a revocation diverted the payouts of open offers |
 | [reset-time-revives-references](reset-time-revives-references.md) | `reset-time` revived expired references, and made offers end late |
@@ -364,15 +371,18 @@ current figures.
 | [revoke-mint-overwrites-name](revoke-mint-overwrites-name.md) | `ledger revoke-mint` replaced the name of a purse |
 | [revoked-mint-replaces-policy](revoked-mint-replaces-policy.md) | A revoked mint's waiting `replace_policy` took effect |
 | [revoked-treasury-fails-repeat](revoked-treasury-fails-repeat.md) | Revoking the treasury failed the waiting repeat of a paid key |
+| [rollback-across-era-hangs](rollback-across-era-hangs.md) | A shard whose logs all preceded an era never elected a leader |
 | [rollback-goes-unnoticed](rollback-goes-unnoticed.md) | A shard whose disks were all rolled back reused its numbers and ids |
 | [rollback-starts-no-era](rollback-starts-no-era.md) | After a rollback, only shards with a stopped channel started an era |
 | [rolled-back-session](rolled-back-session.md) | A client waited for ever after its session had lost data |
 | [rotation-misses-foreign-token](rotation-misses-foreign-token.md) | A rotation missed another account's token for the home |
 | [rust-client-keeps-old-addresses](rust-client-keeps-old-addresses.md) | A Rust client never learned a node's new address |
 | [rust-dropped-call](rust-dropped-call.md) | Dropping a call together with its `Session` cancelled it |
-| [rust-dropped-calls-stall](rust-dropped-calls-stall.md) | The replies to dropped calls kept the later ones from running |
+| [rust-dropped-calls-stall](rust-dropped-calls-stall.md) | The replies to dropped calls kept the later ones from running (partly open) |
 | [rust-dropped-confirmations](rust-dropped-confirmations.md) | Dropping a `Session` discarded its confirmations |
+| [rust-dropped-sessions-collide](rust-dropped-sessions-collide.md) | Two dropped Rust sessions used the same numbers (partly open) |
 | [rust-large-drop-hang](rust-large-drop-hang.md) | A large `drop_slots` freed nothing and blocked the session |
+| [rust-resume-loses-receipts](rust-resume-loses-receipts.md) | A resume directly after a drop lost receipts |
 | [rust-shared-session-hang](rust-shared-session-hang.md) | `wait_for_reply` hung after another process had submitted the command |
 | [rust-slow-transfer](rust-slow-transfer.md) | A slow transfer never ended in the Rust client |
 | [rust-unsent-calls](rust-unsent-calls.md) | Some Rust calls were sent only when polled |
@@ -420,9 +430,11 @@ current figures.
 | [storefront-invalid-memo](storefront-invalid-memo.md) | The storefront answered 503 for a memo that can never be sent |
 | [storefront-requests-of-0-2-0](storefront-requests-of-0-2-0.md) | The storefront paid a request of version 0.2.0 again (partly open) |
 | [superseded-batches-return-no-events](superseded-batches-return-no-events.md) | A session that kept making calls got no replies |
+| [superseded-original-cannot-return](superseded-original-cannot-return.md) | A superseded directory could not return after its copy had changed the address |
 | [superseded-voter-of-two](superseded-voter-of-two.md) | A superseded voter rebuilt the other voter of a two-voter group |
 | [suspend-account-skips-starting-contracts](suspend-account-skips-starting-contracts.md) | `vat suspend --account` skipped the contracts that were starting |
 | [suspension-holds-drained-calls](suspension-holds-drained-calls.md) | A suspension left the calls of a drain unanswered |
+| [suspension-waits-for-one-shard](suspension-waits-for-one-shard.md) | One unavailable shard prevented every suspension of an account |
 | [token-fills-escrow-quota](token-fills-escrow-quota.md) | A token could use its account's whole quota in an escrow |
 | [token-fills-ledger-bytes](token-fills-ledger-bytes.md) | A token could use its account's whole `max_shard_ledger_bytes` |
 | [token-fills-purse-quota](token-fills-purse-quota.md) | A token could use its account's whole `max_purses` |
@@ -456,4 +468,5 @@ current figures.
 | [waiting-calls-block-their-forwarder](waiting-calls-block-their-forwarder.md) | The calls that waited for a forwarder blocked it |
 | [waiting-key-pays-twice](waiting-key-pays-twice.md) | A keyed payment that waited in a partition was made twice |
 | [with-timeout-overflows](with-timeout-overflows.md) | `withTimeout` failed at once for more than 24.8 days |
+| [woken-node-repeats-confirmed-reply](woken-node-repeats-confirmed-reply.md) | A node that had been paused answered a repeated PUT with a confirmed reply |
 | [woken-task-panic-hangs](woken-task-panic-hangs.md) | A panic in a task that another task woke hung both (partly open) |
