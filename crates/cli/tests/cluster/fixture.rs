@@ -157,7 +157,10 @@ pub async fn open_administration(cluster: &LocalCluster, client: &Client) -> Res
 pub async fn create_account(cluster: &LocalCluster, client: &Client, name: &str) -> Result<(Home, Token)> {
     let (_, token) =
         with_timeout(open_administration(cluster, client).await?.create_account_with_token(name)).await??;
-    cluster.admin_profile().with_token(token).save(&cluster.directory().join(format!("{name}.toml")))?;
+    // The administrator's profile lists three seeds, and a test that stops a shard's nodes may stop all of them.
+    let mut profile = cluster.admin_profile().with_token(token);
+    profile.addresses = Vec::from_iter(cluster.addresses().iter().map(ToString::to_string));
+    profile.save(&cluster.directory().join(format!("{name}.toml")))?;
     Ok((Home(client.open_session(&token).await?.root()), token))
 }
 
