@@ -6,7 +6,7 @@ use kenvat::system::get_reference_target;
 use kenvat::{Encode, Reference, Reply, Result, get_target_object};
 
 use super::{Completion, ResultKind, ScopedKey, weigh_receipt_items};
-use crate::facets::{Facet, find_argument_object, get_epoch, get_record_id, identify_purse, is_purse_object};
+use crate::facets::{Facet, identify_purse, is_purse_object};
 use crate::offers::OfferRequest;
 use crate::operations::{Operation, Transfer};
 use crate::{LedgerState, check_text_size};
@@ -100,24 +100,6 @@ impl LedgerState {
         stored.filter(|&stored| (1..1 << N).any(|bits| hash_variant(bits) == stored)).unwrap_or_else(|| hash_variant(0))
     }
 
-    /// Returns the hash of a `transfer`, `issue` or `redeem` whose `purse` is in another partition. Unlike a fingerprint it
-    /// includes the epoch of that reference, so calls with one signature are refused alike.
-    #[inline(never)]
-    pub fn compute_signature(
-        &self,
-        method: &str,
-        purse: &PurseRef,
-        amount: &Amount,
-        text: Option<&str>,
-    ) -> Option<u64> {
-        let (facet, purse_method) =
-            if method == "redeem" { (Facet::Spending, "transfer") } else { (Facet::Deposit, "deposit") };
-        let object_id = find_argument_object(purse, facet, purse_method)?;
-        let (record_id, amount) = (get_record_id(object_id), (!amount.is_empty()).then_some(amount));
-        self.partitions.find_remote_partition(record_id)?;
-        Some(self.keys.hash_value(&(method, record_id, get_epoch(object_id), amount, text))[0])
-    }
-
     /// Repeats the operation of `key`, or calls `start` with the right to reply that records its result.
     fn run_once<T, U>(
         &mut self,
@@ -159,9 +141,8 @@ impl LedgerState {
             {
                 return Ok(Completion::Immediate(ledger.execute_local_transfer(&transfer)));
             }
-            let signature = ledger.compute_signature("transfer", &destination, &transfer.amount, memo);
             ledger.submit_operation(Operation::Transfer(transfer, reply.take()));
-            Ok(signature.map_or(Completion::Pending, Completion::Remote))
+            Ok(Completion::Pending)
         })
     }
 
@@ -245,10 +226,8 @@ impl KeyedMint for LedgerState {
             if ledger.options.policy.is_none() && !ledger.partitions.is_partitioned() {
                 return Ok(Completion::Immediate(ledger.execute_issue(&transfer, metadata)));
             }
-            let signature =
-                idempotency_key.and_then(|_| ledger.compute_signature("issue", &destination, &amount, metadata));
             ledger.submit_operation(Operation::Issue(transfer, reply.take(), metadata.map(Into::into)));
-            Ok(signature.map_or(Completion::Pending, Completion::Remote))
+            Ok(Completion::Pending)
         };
         let Some(key) = idempotency_key else {
             if let Completion::Immediate(result) = start_issue(self, reply)? {
@@ -273,9 +252,7 @@ impl KeyedMint for LedgerState {
         let (key, purse) = (self.scope_key(MINT_SCOPE, key)?, identify_purse(&source));
         let fingerprint = self.compute_fingerprint((key, false), [&amount], |[amount]| ("redeem", purse, amount));
         self.run_once((key, fingerprint), (ResultKind::Transfer, 0), reply, |ledger, reply| {
-            let signature = ledger.compute_signature("redeem", &source, &amount, None);
-            Mint::redeem(ledger, source, amount, reply)
-                .map(|()| signature.map_or(Completion::Pending, Completion::Remote))
+            Mint::redeem(ledger, source, amount, reply).map(|()| Completion::Pending)
         })
     }
 }

@@ -26,7 +26,6 @@ use crate::budget::{Caller, Pool, check_ledger_bytes};
 use crate::offers::OfferEntry;
 use crate::policy::set_required_timer;
 use crate::protocol::EscrowPeerRef;
-use crate::queue::get_key_lane;
 
 /// Marks the ids of this module's calls and timers. Their low bits are a record's id, unless [`EXPIRY_FLAG`] is set.
 pub const KEY_FLAG: u64 = REQUIRED_REPLY_FLAG;
@@ -77,8 +76,6 @@ struct ScopedKey<'a> {
 enum Completion {
     /// Its right to reply will be used.
     Pending,
-    /// The same, after another partition has checked its purse argument. See [`KeyTable::remote_signatures`].
-    Remote(u64),
     /// It has ended in this turn, which saves the commit of a message to this vat.
     Immediate(Result),
 }
@@ -168,10 +165,8 @@ impl LedgerState {
         self.keys
             .records
             .insert(key.record_id, KeyRecord::new(key.checksum, fingerprint, caller.account, Some(progress)));
-        match completion {
-            Completion::Pending => {}
-            Completion::Remote(signature) => _ = self.keys.remote_signatures.insert(key.record_id, signature),
-            Completion::Immediate(result) => self.store_result(key.record_id, result.map(|()| KeyedResult::Transfer)),
+        if let Completion::Immediate(result) = completion {
+            self.store_result(key.record_id, result.map(|()| KeyedResult::Transfer));
         }
         Ok(())
     }
@@ -267,17 +262,6 @@ impl LedgerState {
             } else {
                 self.schedule_key_expiry(record_id, retention_us);
             }
-            if self.keys.remote_signatures.remove(record_id).is_some() {
-                self.pending.wake_lane(get_key_lane(record_id));
-                self.pending.schedule_drain();
-            }
-        }
-    }
-
-    /// Stops waiting for the checks of other partitions, which a shard may have lost. The keys stay in use.
-    pub fn abandon_remote_checks(&mut self) {
-        for (record_id, _) in core::mem::take(&mut self.keys.remote_signatures).iter() {
-            self.pending.wake_lane(get_key_lane(record_id));
         }
     }
 

@@ -54,9 +54,6 @@ pub struct KeyTable {
     /// The key of the hash function, drawn on first use. Nobody can find colliding keys or arguments without it.
     secret: Option<(u64, u64)>,
     pub records: IdMap<KeyRecord>,
-    /// The signature of each unfinished operation whose purse argument only another partition can check, by record id. That
-    /// partition may yet refuse it, which leaves the key unused.
-    pub remote_signatures: IdMap<u64>,
     /// The first record of each expiry bucket. A bucket has a timer for as long as it is listed.
     first_id_by_bucket: IdMap<u64>,
 }
@@ -122,17 +119,8 @@ impl KeyTable {
             if let Some(progress) = progress {
                 let Progress { kind, retention_us, reserved_weight, is_delegated, is_accepted, has_result, .. } =
                     **progress;
-                let signature = self.remote_signatures.get(record_id);
                 writer
-                    .write_record(&(
-                        kind,
-                        retention_us,
-                        reserved_weight,
-                        is_delegated,
-                        is_accepted,
-                        has_result,
-                        signature,
-                    ))
+                    .write_record(&(kind, retention_us, reserved_weight, is_delegated, is_accepted, has_result))
                     .await;
                 writer.write_sequence(progress.waiters.iter().map(|reply| (reply,))).await;
                 writer.write_sequence(progress.receipt_waiters.iter().map(|reply| (reply,))).await;
@@ -144,18 +132,15 @@ impl KeyTable {
     /// Counts the records in `budget`.
     pub async fn import_state(reader: &mut StateReader, budget: &mut Budget) -> Result<Self> {
         let secret = reader.read_record().await?;
-        let mut table = Self { secret, first_id_by_bucket: reader.read_id_map().await?, ..Self::default() };
+        let mut table = Self { secret, records: IdMap::new(), first_id_by_bucket: reader.read_id_map().await? };
         while let Some((record_id, checksum, fingerprint, account, next_id, ByteString(result), has_progress)) =
             reader.read_element().await?
         {
             let result = split_into_chunks(&result);
             let mut record = KeyRecord { checksum, fingerprint, account, next_id, result, progress: None };
             if has_progress {
-                let (kind, retention_us, reserved_weight, is_delegated, is_accepted, has_result, signature) =
+                let (kind, retention_us, reserved_weight, is_delegated, is_accepted, has_result) =
                     reader.read_record().await?;
-                if let Some(signature) = signature {
-                    table.remote_signatures.insert(record_id, signature);
-                }
                 let (waiters, receipt_waiters) = (read_waiters(reader).await?, read_waiters(reader).await?);
                 let progress = Progress {
                     kind,

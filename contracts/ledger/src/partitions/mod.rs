@@ -350,7 +350,6 @@ impl PartitionPeer for LedgerState {
             self.pending.wake_purse(purse);
         }
         self.abandon_remote_calls();
-        self.abandon_remote_checks();
         self.settings.forget_direct_changes();
         self.rediscover_peers();
         self.pending.schedule_drain();

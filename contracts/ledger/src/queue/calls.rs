@@ -1,8 +1,5 @@
 //! Finds what a call of a partition concerns, and keeps the call if it must wait.
 
-use alloc::string::String;
-use core::mem::ManuallyDrop;
-
 use kenvat::rights::{Amount, PurseId, PurseRef, Terms};
 use kenvat::system::{Handle, StoredCall, estimate_deadline_us, get_steady_time_us};
 use kenvat::{Call, Decode, Decoder, Encode, Result, ensure, get_sender_vat};
@@ -116,12 +113,9 @@ impl ArgumentReader<'_, '_> {
 
     /// Returns the object id of the first argument, if that is a purse of this ledger which permits `facet` and `method`.
     fn read_purse(&self, facet: Facet, method: &str) -> Option<u64> {
-        find_argument_object(&*self.read_reference()?, facet, method)
-    }
-
-    /// Returns the first argument. The call still owns its handle.
-    fn read_reference(&self) -> Option<ManuallyDrop<PurseRef>> {
-        self.read_argument(0).map(ManuallyDrop::new)
+        // The call still owns the handle.
+        let purse = core::mem::ManuallyDrop::new(self.read_argument::<PurseRef>(0)?);
+        find_argument_object(&purse, facet, method)
     }
 
     fn read_amount(&self, index: usize) -> Amount {
@@ -142,7 +136,6 @@ impl LedgerState {
             || self.partition.in_flight.is_empty()
                 && self.pending.operations.is_empty()
                 && self.pending.locks.is_empty()
-                && self.keys.remote_signatures.is_empty()
     }
 
     /// Takes `call` and returns true if it must wait. After an error it has had no effect.
@@ -161,13 +154,8 @@ impl LedgerState {
         }
         .unwrap_or_default();
         let key_id = scope.purses.0.and_then(|_| self.read_key_id(object_id, call));
-        let signature = key_id
-            .filter(|&record_id| {
-                self.keys.remote_signatures.contains_key(record_id) || self.pending.has_keyed_call(record_id)
-            })
-            .and_then(|_| self.read_signature(call));
         let (operation_id, scope) =
-            (self.pending.last_id + 1, self.complete_scope(Scope { key_id, signature, ..scope }, get_sender_vat()));
+            (self.pending.last_id + 1, self.complete_scope(Scope { key_id, ..scope }, get_sender_vat()));
         if self.can_answer_repeat(operation_id, &scope, object_id)
             || !self.must_wait(operation_id, &scope, requirement.get_dependency())
         {
@@ -233,15 +221,6 @@ impl LedgerState {
             .decode_argument(index, |decoder| self.locate_key(object_id, decoder.read::<Option<_>>().ok()??))
     }
 
-    /// Returns [`Scope::signature`].
-    #[inline(never)]
-    fn read_signature(&self, call: &Call<'_>) -> Option<u64> {
-        let method = ["transfer", "issue", "redeem"].into_iter().find(|method| call.has_method(method))?;
-        let arguments = ArgumentReader(call);
-        let text = arguments.read_argument::<String>(2).filter(|_| method != "redeem");
-        self.compute_signature(method, &*arguments.read_reference()?, &arguments.read_amount(1), text.as_deref())
-    }
-
     /// Returns whether a call of `object_id` has a used key, and so no effect. Only its sender's `close` of that spending facet,
     /// which is urgent, could change its answer.
     pub(super) fn can_answer_repeat(&self, operation_id: u64, scope: &Scope, object_id: u64) -> bool {
@@ -250,7 +229,7 @@ impl LedgerState {
                 && Facet::from_object(object_id) == Facet::Spending
                 && self.pending.lanes.has_earlier_call((scope.stage, URGENT_CALLS, scope.sender), operation_id)
         };
-        self.is_repeat(operation_id, scope) && !may_follow_close()
+        scope.key_id.is_some_and(|record_id| self.keys.records.contains_key(record_id)) && !may_follow_close()
     }
 
     /// Returns `None` for a call that fails, or is repeated, whatever the waiting calls will do.

@@ -112,8 +112,6 @@ pub struct Scope {
     pub offer_key: Option<u64>,
     /// The id of the record for the call's idempotency key. That record need not exist.
     pub key_id: Option<u64>,
-    /// The result of [`crate::LedgerState::compute_signature`], if an earlier call with that key was unfinished at its arrival.
-    pub signature: Option<u64>,
 }
 
 /// A purse and a sender.

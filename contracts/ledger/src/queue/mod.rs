@@ -22,9 +22,8 @@ use kenvat::{Decode, Encode, Error, IdMap, Result, Shared, get_time_us};
 pub use self::calls::{DeferredCall, MAX_URGENT_DELAY_US};
 pub use self::lanes::{
     ALL_CALLS, ANY_SENDER, CallKind, LEDGER_CHANGES, Lane, Lock, POLICY_REPLACEMENTS, PurseGroup, Scope, Stage,
-    get_key_lane,
 };
-use self::lanes::{DETACHED, Lanes, Locks, URGENT_CALLS};
+use self::lanes::{DETACHED, Lanes, Locks, URGENT_CALLS, get_key_lane};
 use crate::budget::{Caller, Pool};
 use crate::facets::Access;
 use crate::operations::Operation;
@@ -309,7 +308,8 @@ impl LedgerState {
     /// operations wait for that verdict, so it follows them only in the lanes of its source, and only if it may need to.
     fn is_lane_required(&self, operation_id: u64, scope: &Scope, dependency: Dependency<'_>, lane: Lane) -> bool {
         if lane.0 == Stage::Keys {
-            return !self.is_repeat(operation_id, scope);
+            // Once the key has a record, the order of its repeats does not matter.
+            return scope.key_id.is_some_and(|record_id| !self.keys.records.contains_key(record_id));
         }
         if scope.stage != Stage::Policy || Some(lane.2) != self.get_policy_vat() {
             return true;
@@ -328,27 +328,12 @@ impl LedgerState {
         lane.1 == purse && (!self.is_covered(dependency) || follows_debit())
     }
 
-    /// Returns whether the record of a call's key determines its answer, so that its order does not matter. While another
-    /// partition may yet leave the key unused, that holds only for a call which it would refuse too, and which follows
-    /// neither another call with the key nor a change of the ledger.
-    fn is_repeat(&self, operation_id: u64, scope: &Scope) -> bool {
-        let Some(record_id) = scope.key_id.filter(|&id| self.keys.records.contains_key(id)) else { return false };
-        self.keys.remote_signatures.get(record_id).is_none_or(|&signature| {
-            scope.signature == Some(signature)
-                && !scope.follows_change
-                && !self.pending.lanes.has_earlier_call(get_key_lane(record_id), operation_id)
-        })
-    }
-
     fn is_covered(&self, dependency: Dependency<'_>) -> bool {
         matches!(dependency, Dependency::Funds(source, amount) if self.check_debit(source, amount).is_ok())
     }
 
     /// Returns whether an operation must wait for a call in `lane` that another partition has yet to finish.
     fn is_locked(&self, lane: Lane, scope: &Scope, dependency: Dependency<'_>) -> bool {
-        if lane.0 == Stage::Keys {
-            return scope.key_id.is_some_and(|record_id| self.keys.remote_signatures.contains_key(record_id));
-        }
         // Deposits commute with each other, with a refund, and with a debit that does not need them.
         let is_independent = || {
             let is_remote = scope.get_facet_lanes().contains(&Some(lane))

@@ -616,6 +616,25 @@ fn known_issue_verdict_of_an_ordinary_ledger_cannot_await_another_vats_read_behi
     read_purse_from_other_vat(1).unwrap();
 }
 
+/// The verdict on the first payment awaits a read of its destination.
+#[test]
+fn conflicting_key_among_the_payments_of_the_policy_does_not_block_its_read() -> Result {
+    let mut market = Market::default();
+    let (_, policy, [payer, local_payee, remote_payee]) = open_governed_purses(&mut market, [(100, 0), (0, 0), (0, 1)]);
+    let [wallet, reader] = [payer, local_payee].map(|purse| create_forwarder(&mut market, policy, purse));
+    let [first, second, conflicting, last] =
+        [(local_payee, 1, "a"), (remote_payee, 5, "b"), (remote_payee, 7, "b"), (local_payee, 2, "c")]
+            .map(|(payee, amount, key)| market.start_call(wallet, "transfer", &(payee, amount, "memo", key)));
+    let read = market.start_call(reader, "get_balance", &NoArguments);
+    market.advance_time(Duration::from_secs(1));
+    assert_eq!(market.poll_reply::<u64>(read), Some(Ok(0)), "the read waits for a verdict");
+    assert_error(market.poll_reply::<()>(conflicting).expect("the conflict waits"), Status::Conflict, "first used");
+    (3..6).for_each(|index| answer_request(&mut market, policy, index, None));
+    [first, second, last].into_iter().try_for_each(|call| market.wait_for_reply::<()>(call))?;
+    market.assert_balance(payer, 92);
+    Ok(())
+}
+
 /// No verdict awaits a call here, so none may time out, however late the verdicts are.
 #[test]
 fn random_calls_of_the_policy_and_of_others_are_all_answered_after_slow_verdicts() -> Result {

@@ -7,7 +7,7 @@ use kenvat_modules::{CURRENCY_ISSUER, LEDGER};
 use kenvat_protocol::ShardId;
 use kenvat_protocol::tables::{ACCOUNT_USAGE, MODULE_CODE, MODULE_COUNTS, TIMERS, VAT_DATA, VAT_RECORDS, WAKEUPS};
 
-use super::{NO_MEMO, find_stoppable_partition, open_purse};
+use super::{find_stoppable_partition, open_purse};
 use crate::escrow::stranded_holds::open_released_market;
 use crate::lost_state::lose_changes;
 use crate::market::{Ledger, Market, assert_error};
@@ -56,22 +56,6 @@ fn result_of_a_lost_deposit_answers_no_new_one() {
     market.advance_time(Duration::from_secs(1));
     market.cluster().start_shard(source_shard);
     assert_error(market.wait_for_reply::<()>(deposit), Status::InvalidArgument, "insufficient funds");
-}
-
-#[test]
-fn reset_ends_the_wait_for_a_keyed_transfer_that_is_not_answered() {
-    let mut market = Market::default();
-    let ledger = market.open_partitioned_ledger(4, None);
-    let (partition, shard) = find_stoppable_partition(&mut market);
-    let payee = open_purse(&mut market, ledger, 0, partition);
-    market.cluster().stop_shard(shard);
-    let [_, other_call] =
-        [1, 2].map(|amount| market.start_call(ledger.treasury, "transfer", &(payee, amount, NO_MEMO, "rent")));
-    market.advance_time(Duration::from_secs(1));
-    assert_eq!(market.poll_reply::<()>(other_call), None);
-    let (administration, vat) = (market.administration(), market.get_vat_id(ledger.mint).0);
-    market.start_call(administration, "reset_partitions", &(vat,));
-    assert_error(market.wait_for_reply::<()>(other_call), Status::Conflict, "first used");
 }
 
 #[test]
