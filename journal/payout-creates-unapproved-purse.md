@@ -19,5 +19,6 @@ Withholding it would also leave one side of a settled swap unpaid. The way forwa
 
 **Tests.** `object_that_is_no_purse_is_refused_as_the_destination_of_an_offer_or_a_fee`. `known_issue_payout_creates_a_purse_that_the_policy_would_refuse` is expected to fail.
 `payout_to_unusable_destination_becomes_a_new_purse` no longer names the mint, and `payouts_beyond_the_purse_quota_share_one_recoverable_purse` names a read-only facet instead of the public one.
+`payout_to_an_object_that_is_no_purse_becomes_a_new_purse` covers the offers that the code of 0.2.0 accepts, with and without an upgrade before their payout.
 
 **Cost.** A program that named the public facet must create a purse first.

@@ -2,8 +2,11 @@ use std::time::Duration;
 
 use kenvat_harness::HarnessOptions;
 use kenvat_interface::{Allocation, Amount, Fee, Handle, NoArguments, Page, Receipt, Result, Status};
+use kenvat_modules::LEDGER;
 
+use crate::escrow::stranded_holds::open_released_market;
 use crate::market::{ITEMS, Market, OpenOffer, UNITS, assert_error, create_payout_receipt, create_terms};
+use crate::upgrade::upgrade_system_contract;
 
 fn create_allocation(offer: &OpenOffer, payout: impl Into<Amount>, change: impl Into<Amount>) -> Allocation {
     Allocation { offer_id: offer.view.id, payout: payout.into(), change: Some(change.into()) }
@@ -146,6 +149,29 @@ fn payout_to_unusable_destination_becomes_a_new_purse() -> Result {
     assert_eq!(pay_to(&mut market, ledger.treasury, deposit_only)?, create_payout_receipt(5));
     market.assert_balance(purse, 5);
     market.audit_ledger(ledger);
+    Ok(())
+}
+
+/// Only the code of 0.2.0 accepts these offers. Either version can have to pay them.
+#[test]
+fn payout_to_an_object_that_is_no_purse_becomes_a_new_purse() -> Result {
+    for (partition_count, is_upgraded) in [(1, false), (1, true), (2, false), (2, true)] {
+        let mut market = open_released_market();
+        let ledger = market.open_partitioned_ledger(partition_count, None);
+        let offers = [ledger.mint, ledger.public_facet, market.query(ledger.mint, "get_auditor")]
+            .map(|destination| market.open_offer(ledger.treasury, destination, create_terms(5, 5)));
+        if is_upgraded {
+            upgrade_system_contract(&mut market, ledger.mint, LEDGER)?;
+        }
+        for offer in offers {
+            market.call::<()>(offer.escrow, "settle", &([create_allocation(&offer, 5, 0)], NoArguments))?;
+            let receipt = market.wait_for_receipt(offer.made)?;
+            market.assert_balance(receipt.purse.expect("the receipt has the new purse"), 5);
+        }
+        market.assert_balance(ledger.treasury, 985);
+        assert_eq!(market.audit_ledger(ledger).hold_count, 0);
+        market.assert_no_turn_failed();
+    }
     Ok(())
 }
 
