@@ -8,6 +8,8 @@
 proposals named an offer that had ended, paid too little or did not balance.
 
 **Fix.** After its 400 random steps, with faults still on, each scenario proposes one settlement that is valid by construction, and asserts that it succeeds.
-A first fix replaced up to two scenarios without a settlement. An independent review found that weaker than the assertion, which is back.
+That alone would accept an escrow that refuses every random proposal. `every_seeded_scenario_settles_a_random_proposal` therefore keeps the original assertion for 32
+scenarios with fixed seeds. For each partition count, it also requires settlements with a fee, with change and with items.
+Independent reviews found two earlier fixes weaker than the original test: replacing a scenario that settles nothing, and the valid settlement alone.
 
 **Test.** The scenario's seed is in `proptest-regressions/properties.txt`.

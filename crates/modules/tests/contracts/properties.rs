@@ -9,9 +9,13 @@ use kenvat_interface::{
 };
 use proptest::prelude::*;
 use proptest::sample::Index;
+use proptest::strategy::ValueTree;
+use proptest::test_runner::TestRunner;
 
 use crate::market::{ITEMS, Ledger, MadeOffer, Market, TEST_AGENT, UNITS, create_terms};
 
+const SCENARIO_COUNT: u32 = 32;
+const STEP_COUNT: usize = 400;
 const LEDGER_COUNT: usize = 3;
 const ITEM_LEDGER: usize = 2;
 const PURSE_COUNT: usize = 3 * LEDGER_COUNT;
@@ -93,6 +97,7 @@ struct Proposal {
     call: PendingCall,
     offer_indexes: Vec<usize>,
     is_known_valid: bool,
+    allocations: Vec<Allocation>,
     fees: Vec<(usize, Amount)>,
 }
 
@@ -186,10 +191,10 @@ impl Scenario {
             Vec::from_iter(surpluses.iter().map(Tally::to_amount).enumerate().filter(|(_, fee)| !fee.is_empty()));
         let create_fee =
             |(index, amount): &(usize, Amount)| Fee { destination: self.purses[*index], amount: amount.clone() };
-        let arguments = (allocations, Vec::from_iter(fees.iter().map(create_fee)));
+        let arguments = (&allocations, Vec::from_iter(fees.iter().map(create_fee)));
         let call = self.market.start_call(selected[0].0, "settle", &arguments);
         let offer_indexes = selected.iter().map(|offer| offer.2).collect();
-        self.proposals.push(Proposal { call, offer_indexes, is_known_valid: false, fees });
+        self.proposals.push(Proposal { call, offer_indexes, is_known_valid: false, allocations, fees });
     }
 
     /// Settles two matching offers of new purses, which no random step has debited. Every random proposal can be invalid.
@@ -214,24 +219,24 @@ impl Scenario {
         }
         self.received_offers.retain(|offer| offer.2 >= first_index);
         let allocate = |&(_, offer_id, _): &(_, _, _)| Allocation { offer_id, payout: amount.clone(), change: None };
-        let arguments = (Vec::from_iter(self.received_offers.iter().map(allocate)), Vec::<Fee>::new());
-        let call = self.market.start_call(self.received_offers[0].0, "settle", &arguments);
+        let allocations = Vec::from_iter(self.received_offers.iter().map(allocate));
+        let call = self.market.start_call(self.received_offers[0].0, "settle", &(&allocations, Vec::<Fee>::new()));
         let offer_indexes = vec![first_index, first_index + 1];
-        self.proposals.push(Proposal { call, offer_indexes, is_known_valid: true, fees: Vec::new() });
+        self.proposals.push(Proposal { call, offer_indexes, is_known_valid: true, allocations, fees: Vec::new() });
     }
 
-    /// Checks every receipt and balance.
-    fn check_outcomes(mut self) {
-        let mut is_settled = vec![false; self.offers.len()];
-        for Proposal { call, offer_indexes, is_known_valid, fees } in self.proposals {
-            let result = self.market.wait_for_reply::<()>(call);
-            assert!(result.is_ok() || !is_known_valid, "a valid settlement was refused: {result:?}");
+    /// Checks every receipt and balance. Returns the random proposals that the escrow has accepted.
+    fn check_outcomes(mut self) -> Vec<Proposal> {
+        let (mut is_settled, mut random_settlements) = (vec![false; self.offers.len()], Vec::new());
+        for proposal in self.proposals {
+            let result = self.market.wait_for_reply::<()>(proposal.call);
+            assert!(result.is_ok() || !proposal.is_known_valid, "a valid settlement was refused: {result:?}");
             if result.is_ok() {
-                offer_indexes.into_iter().for_each(|index| is_settled[index] = true);
-                fees.iter().for_each(|(purse, fee)| self.expected_balances[*purse].add_amount(fee, 1));
+                proposal.offer_indexes.iter().for_each(|&index| is_settled[index] = true);
+                proposal.fees.iter().for_each(|(purse, fee)| self.expected_balances[*purse].add_amount(fee, 1));
+                random_settlements.extend((!proposal.is_known_valid).then_some(proposal));
             }
         }
-        assert!(is_settled.contains(&true), "the scenario settled nothing");
         for (TrackedOffer { made, source, destination, terms }, is_settled) in self.offers.into_iter().zip(is_settled) {
             match self.market.wait_for_receipt(made) {
                 Ok(receipt) if is_settled => {
@@ -251,6 +256,37 @@ impl Scenario {
             assert_eq!(difference, Tally::default());
         }
         assert_eq!(self.ledgers.map(|ledger| self.market.audit_ledger(ledger).hold_count), [0; LEDGER_COUNT]);
+        random_settlements
+    }
+}
+
+/// Runs `steps`, the second half with faults, and returns the result of [`Scenario::check_outcomes`].
+fn run_scenario(seed: u64, partition_count: u32, steps: Vec<Step>) -> Vec<Proposal> {
+    let mut scenario = Scenario::new(seed, partition_count);
+    let mut steps = steps.into_iter();
+    steps.by_ref().take(STEP_COUNT / 2).for_each(|step| scenario.apply_step(step));
+    scenario.market.cluster().set_faults(Faults::FREQUENT);
+    steps.for_each(|step| scenario.apply_step(step));
+    scenario.settle_valid_offers();
+    scenario.check_outcomes()
+}
+
+/// The seeds are fixed, because in rare scenarios every random proposal is invalid.
+#[test]
+fn every_seeded_scenario_settles_a_random_proposal() {
+    let (mut runner, strategy) = (TestRunner::deterministic(), prop::collection::vec(generate_step(), STEP_COUNT));
+    for partition_count in [1, 3] {
+        let mut settlements = Vec::new();
+        for seed in 0..u64::from(SCENARIO_COUNT / 2) {
+            let accepted = run_scenario(seed, partition_count, strategy.new_tree(&mut runner).unwrap().current());
+            assert!(!accepted.is_empty(), "seed {seed} with {partition_count} partitions settled no random proposal");
+            settlements.extend(accepted);
+        }
+        assert!(settlements.iter().any(|settlement| !settlement.fees.is_empty()), "no settlement had a fee");
+        let allocations = Vec::from_iter(settlements.into_iter().flat_map(|settlement| settlement.allocations));
+        let mut changes = allocations.iter().flat_map(|allocation| &allocation.change);
+        assert!(changes.any(|change| !change.is_empty()), "no settlement had change");
+        assert!(allocations.iter().any(|allocation| !allocation.payout.items().is_empty()), "no settlement paid items");
     }
 }
 
@@ -307,21 +343,15 @@ fn generate_call() -> impl Strategy<Value = (&'static str, Value)> {
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig { max_shrink_iters: 200, ..ProptestConfig::with_cases(32) })]
+    #![proptest_config(ProptestConfig { max_shrink_iters: 200, ..ProptestConfig::with_cases(SCENARIO_COUNT) })]
 
     #[test]
     fn units_are_conserved_and_offers_are_safe(
         seed: u64,
         partition_count in prop::sample::select(&[1, 3]),
-        steps in prop::collection::vec(generate_step(), 400),
+        steps in prop::collection::vec(generate_step(), STEP_COUNT),
     ) {
-        let mut scenario = Scenario::new(seed, partition_count);
-        let mut steps = steps.into_iter();
-        steps.by_ref().take(200).for_each(|step| scenario.apply_step(step));
-        scenario.market.cluster().set_faults(Faults::FREQUENT);
-        steps.for_each(|step| scenario.apply_step(step));
-        scenario.settle_valid_offers();
-        scenario.check_outcomes();
+        run_scenario(seed, partition_count, steps);
     }
 
     #[test]
