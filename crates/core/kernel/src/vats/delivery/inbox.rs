@@ -290,6 +290,8 @@ impl Inbox {
             self.resumption_count = 0;
             let mut rotation = std::mem::take(&mut self.ready.rotation);
             self.refill_queues(state, read_bytes)?;
+            // The read has not seen the senders that can run, whose later messages may be spilled.
+            self.has_only_blocked_spills &= rotation.is_empty();
             rotation.append(&mut self.ready.rotation);
             self.ready.rotation = rotation;
         }
@@ -657,6 +659,33 @@ mod tests {
             message.sender.0 == SPILLED_SENDER
         });
         assert!(is_served);
+    }
+
+    #[test]
+    fn senders_that_resume_together_receive_all_their_spilled_messages() {
+        for sender_count in [50, 64, 70, 200] {
+            let (mut inbox, mut epochs, mut state) = (Inbox::default(), Epochs::default(), MemoryState::default());
+            let (account, mut batch) = (AccountId(0), WriteBatch::default());
+            let target = ReplyTarget { vat: VatId(0), call_id: 0, account };
+            for sender in (0..100).flat_map(|_| 0..sender_count).map(VatId) {
+                let message = Message::new_reply(sender, account, target, Status::Ok, vec![0; 1_000].into());
+                inbox.push_message(&message, true, &epochs);
+            }
+            inbox.write_changes(&mut batch, &epochs);
+            state.apply_batch(&batch.into_bytes()).unwrap();
+            epochs.handle_batch(BatchId(1));
+            epochs.handle_commit(BatchId(1));
+            inbox.handle_commit(&epochs);
+            let flow = Flow { target: VatId(0), account };
+            while inbox.peek_message(&mut state, 16 << 10).unwrap().is_some() {
+                inbox.postpone_next_sender(flow);
+            }
+            inbox.resume_flow(flow);
+            while inbox.peek_message(&mut state, 16 << 10).unwrap().is_some() {
+                inbox.consume_message(account, &epochs);
+            }
+            assert_eq!(inbox.counters().message_count, 0, "sender_count {sender_count}");
+        }
     }
 
     /// A blocked sender keeps the inbox spilled, so every other message passes through the store.
