@@ -64,6 +64,23 @@ fn assert_reference_works(harness: &mut Harness, vat: VatId) {
 }
 
 #[test]
+fn export_without_state_drops_no_reference_of_the_next_vat_that_is_upgraded() {
+    for is_ledger in [false, true] {
+        let (mut harness, vat) = create_old_vat(is_ledger);
+        let other_vat =
+            harness.spawn_contract(&[(InputKind::Export, Program::new().drop_handle(load_handle(OBJECT_ADDRESS)))]);
+        let program = Program::new().copy_bytes(OBJECT_ADDRESS, CONTENT_ADDRESS, 16);
+        let call = create_object_call(ObjectReference::new(other_vat, SILENT_OBJECT), &program);
+        harness.run_message(call.with_reference(create_remote_object(8)));
+        for (vat, expected_status) in [(other_vat, Status::TurnFailed), (vat, Status::Ok)] {
+            request_upgrade(&mut harness, vat, build_new_module(Program::new())).unwrap();
+            assert_eq!(get_replies(&harness.run_until_idle()).last(), Some(&(2, expected_status)));
+        }
+        assert_reference_works(&mut harness, vat);
+    }
+}
+
+#[test]
 fn upgrade_keeps_references_timers_and_queued_messages_through_a_failover_at_any_step() {
     for (is_ledger, step_count) in (1..20).flat_map(|step_count| [(false, step_count), (true, step_count)]) {
         let (mut harness, vat) = create_old_vat(is_ledger);

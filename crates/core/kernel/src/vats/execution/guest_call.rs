@@ -66,6 +66,7 @@ impl GuestCall {
         input: &Input,
         GuestEnvironment { executor, effects, accounts, state, overlay, rng, sink }: GuestEnvironment,
     ) -> Result<TimedOutcome, StateError> {
+        effects.begin_turn();
         let (heap, clist, timers) = instance.get_turn_state(input.kind);
         // A module can declare an initial memory that is larger than the quota.
         if heap.size_bytes() > self.limits.max_heap_bytes {

@@ -25,9 +25,6 @@ pub fn create_abandoned_reply(vat: VatId, account: AccountId, target: ReplyTarge
 impl TurnHost<'_> {
     /// Gives the vat the references of the input.
     pub fn import_references(&mut self) {
-        self.effects.input_handles.clear();
-        (self.effects.forwarded_call_index, self.effects.reported_error) = (None, None);
-        (self.effects.spare_call_count, self.effects.is_repeat_requested) = (None, false);
         let reply = self.input.reply.or_else(|| self.get_report_target());
         let reply = reply.map_or(Handle::NONE, |target| self.create_handle(&Reference::Reply(target)));
         self.effects.input_handles.push(reply);

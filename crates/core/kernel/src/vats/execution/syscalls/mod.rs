@@ -108,6 +108,18 @@ impl TurnEffects {
             + entry_count as u64 * ENTRY_BYTES
     }
 
+    /// Clears what only some outcomes of a turn consume. The previous turn may have been another vat's.
+    #[inline]
+    pub fn begin_turn(&mut self) {
+        self.input_handles.clear();
+        (self.forwarded_call_index, self.reported_error, self.state_chunk) = (None, None, None);
+        (self.spare_call_count, self.is_repeat_requested) = (None, false);
+        (self.trial_outcome, self.rejection_status) = (None, None);
+        if !self.dropped_slots.is_empty() {
+            self.dropped_slots.clear();
+        }
+    }
+
     pub fn discard_requests(&mut self) {
         self.content_bytes = 0;
         self.messages.clear();
