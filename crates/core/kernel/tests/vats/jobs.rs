@@ -125,6 +125,16 @@ fn random_bytes_do_not_depend_on_the_cost_of_their_turn() {
 }
 
 #[test]
+#[should_panic(expected = "the recent load omits the vat")]
+fn known_issue_recent_load_lists_a_vat_whose_turn_is_still_running() {
+    let (mut harness, vat) = start_long_turn();
+    harness.advance_time(5 * SECOND_US);
+    harness.run_slice();
+    let load = harness.vats.get_recent_load(harness.clock.now);
+    assert!(load.vats.iter().any(|&(key, _)| key == (vat, ALICE)), "the recent load omits the vat");
+}
+
+#[test]
 fn long_turn_cannot_evade_admission_control() {
     let (mut harness, vat) = start_long_turn();
     harness.sink.is_overloaded = true;
