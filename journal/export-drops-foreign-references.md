@@ -6,6 +6,6 @@
 
 **Cause.** The dropped slots are noted in the worker's `TurnEffects`. An export without `WriteState` ended without consuming them.
 
-**Fix.** Each turn starts by clearing every field of `TurnEffects` that only some outcomes consume.
+**Fix.** Each turn starts by clearing every field of `TurnEffects`.
 
 **Test.** `export_without_state_drops_no_reference_of_the_next_vat_that_is_upgraded` failed before.

@@ -57,6 +57,7 @@ impl MessageSink for Sink {
 pub struct CountingState {
     pub stored: MemoryState,
     pub read_key_count: usize,
+    pub do_scans_fail: bool,
 }
 
 impl StateReader for CountingState {
@@ -66,6 +67,9 @@ impl StateReader for CountingState {
     }
 
     fn scan_range(&mut self, range: RangeInclusive<StateKey>, visit: &mut ScanVisitor<'_>) -> Result<(), StateError> {
+        if self.do_scans_fail {
+            return Err(StateError("the block is damaged".into()));
+        }
         self.stored.scan_range(range, &mut |key, value| {
             self.read_key_count += 1;
             visit(key, value)

@@ -3,7 +3,7 @@
 use std::mem::offset_of;
 
 use kenvat_kernel::Flow;
-use kenvat_kernel::vats::{Quotas, VatOptions};
+use kenvat_kernel::vats::{Quotas, VatContext, VatOptions};
 use kenvat_protocol::abi::{InputHeader, InputKind, PEER_OBJECT, Quota, SEND_ADMIT_NOW, SEND_PRE_ADMITTED, Syscall};
 use kenvat_protocol::message::{Message, MessageKind, ObjectReference, Reference, ReplyTarget};
 use kenvat_protocol::operator::PayoutRequest;
@@ -21,6 +21,29 @@ fn create_faulty_program(report: Word) -> Program {
 
 fn create_peer_call(vat: VatId, program: &Program) -> Message {
     create_object_call(ObjectReference::new(vat, PEER_OBJECT), program).with_sender(REMOTE_LEDGER)
+}
+
+#[test]
+fn turn_that_meets_a_read_error_leaves_no_effect_to_the_next_vat_of_its_worker() {
+    for does_next_turn_fail in [false, true] {
+        let mut harness = Harness::new();
+        let (contract, ledger) = (harness.spawn_contract(&[]), harness.spawn_ledger());
+        let program = Program::new().copy_bytes(HEAP_ADDRESS, CONTENT_ADDRESS, 16);
+        harness.run_message(create_call(contract, &program).without_reply().with_reference(create_remote_object(9)));
+        let arguments = [Literal(0), Literal(1), Literal(HEAP_ADDRESS), Literal(HEAP_ADDRESS + 8)];
+        let program = Program::new().report_word(Literal(7)).call_kernel(Syscall::ReadRecords, &[&arguments]);
+        harness.deliver(create_call(ledger, &program).with_reference(create_remote_object(8)));
+        harness.state.do_scans_fail = true;
+        let Harness { vats, clock, state, runtime, sink, .. } = &mut harness;
+        assert!(vats.run_turns(&mut VatContext { clock: *clock, state, runtime }, sink).is_err());
+        harness.state.do_scans_fail = false;
+        harness.fail_over();
+        if does_next_turn_fail {
+            harness.run_message(create_call(contract, &Program::new().abort_turn("failure")).without_reply());
+        }
+        let call = create_call(contract, &Program::new().send_call(Send::to(load_handle(HEAP_ADDRESS))));
+        assert_eq!(get_reports(&harness.run_message(call.without_reply())), [9]);
+    }
 }
 
 #[test]

@@ -108,16 +108,15 @@ impl TurnEffects {
             + entry_count as u64 * ENTRY_BYTES
     }
 
-    /// Clears what only some outcomes of a turn consume. The previous turn may have been another vat's.
+    /// Clears every field. The previous turn may have been another shard's, and a read error may have ended it at any point.
     #[inline]
     pub fn begin_turn(&mut self) {
+        self.discard_requests();
+        self.undo_log.clear();
         self.input_handles.clear();
-        (self.forwarded_call_index, self.reported_error, self.state_chunk) = (None, None, None);
+        (self.forwarded_call_index, self.reported_error) = (None, None);
         (self.spare_call_count, self.is_repeat_requested) = (None, false);
         (self.trial_outcome, self.rejection_status) = (None, None);
-        if !self.dropped_slots.is_empty() {
-            self.dropped_slots.clear();
-        }
     }
 
     pub fn discard_requests(&mut self) {
