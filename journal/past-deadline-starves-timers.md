@@ -1,20 +1,20 @@
-# A loop of `sleep_until(0)` starved its contract's other timers
+# A loop of `sleep_until(0)` starves its contract's other timers (open)
 
-**Found** by reading the code, and reproduced in a test.
+**Found** by reading the code, and reproduced in a test. 0.2.0 has it too.
 
-**Symptom.** While a contract set a timer with a fixed, past deadline in each timer turn, none of its other timers fired, and so no timeout.
+**Symptom.** While a contract sets a timer with a fixed, past deadline in each timer turn, none of its other timers fires, and so no timeout.
 
-**Cause.** The earliest deadline always ran next.
+**Cause.** The earliest deadline always runs next.
 
-**Fix.** Once timers that are set in the past have overtaken other due timers for 1 s, in which no later deadline was reached, the next of them waits for
-those that are due. A timer whose deadline is after that of the last one, like a periodic timer that catches up after an outage, never waits.
+**Two fixes were built, and undone.** Independent tests of the kernel showed that each broke the order of deadlines, on which contracts of 0.2.0 rely:
 
-**A regression of the first fix,** found by an independent test of the kernel. That fix deferred the first such timer, and all due ones that were set meanwhile.
-One timer with a repeated deadline thus made a closing timer run before 9 of 10 earlier ticks.
+| Fix | Regression |
+|---|---|
+| A timer whose deadline does not advance waits for those that are due. | After an outage, a closing timer ran before 9 of 10 earlier ticks. |
+| It waits only once such timers have overtaken others for 1 s. | In a schedule that started in the past, a closing timer ran after 620 of 3,650 earlier timers, and the deferred ones filled `max_timers`. |
 
-**Considered.** Raising a past deadline to the current time in the SDK would reorder such periodic timers, and would cover neither `set_timer` nor deployed code.
+The kernel cannot tell an endless loop from a long, finite chain, whose order it must keep. Raising a past deadline to the current time in the SDK would reorder
+periodic timers that catch up, and would cover neither `set_timer` nor deployed code.
 
-**Tests.** `timer_that_is_set_again_in_the_past_starves_no_other_timer`, `timers_that_are_set_in_the_past_keep_their_order_and_can_be_cancelled`,
-`short_chain_of_timers_in_the_past_runs_before_later_deadlines`, `loops_of_timers_in_the_past_starve_neither_each_other_nor_a_later_deadline`.
-
-**Cost.** Such a loop delays other timers by about 1 s. 72 bytes per resident vat with timers. Nothing more is stored, so a reloaded vat starts with its earliest deadline.
+**Tests.** `known_issue_timer_that_is_set_again_in_the_past_starves_no_other_timer` is expected to fail. `timers_that_are_set_in_the_past_keep_their_order_and_can_be_cancelled` and
+`short_chain_of_timers_in_the_past_runs_before_later_deadlines` guard the order.

@@ -288,7 +288,7 @@ impl Dispatcher<'_, '_> {
         // A contract's timers are charged to its owner, so they need not store an account.
         let timer_account = if is_system_contract(id) { account } else { AccountId::default() };
         while let Some((timer, is_set)) = effects.timers.pop_first() {
-            instance.get_timers(id).apply_request(timer, is_set.then_some(timer_account), self.shared.clock.time_us());
+            instance.get_timers(id).update_timer(timer, is_set.then_some(timer_account));
         }
         if let Some(transfer) = &mut instance.transfer {
             transfer.messages.append(&mut effects.messages);

@@ -17,8 +17,6 @@ use super::vat::is_system_contract;
 const WINDOW_TIMER_COUNT: usize = 16_384;
 /// The most timers that one read adds to an empty window.
 const READ_TIMER_COUNT: usize = 1024;
-/// How long a contract's timers that are set in the past may overtake its other due timers.
-const MAX_OVERTAKING_DURATION_US: u64 = 1_000_000;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Timer {
@@ -42,21 +40,12 @@ struct UnwrittenChange {
 
 pub struct Timers {
     vat: VatId,
-    /// Every timer before `window_end` that is not blocked or deferred, with the account that is charged for it.
+    /// Every timer before `window_end` that is not blocked, with the account that is charged for it.
     window: BTreeMap<Timer, AccountId>,
     /// `None` if the window holds all timers.
     window_end: Option<Timer>,
     /// Timers whose turn failed and will be retried.
     blocked: BTreeMap<Timer, AccountId>,
-    /// Timers that were set in the past, and wait until those that were due at `deferral_time_us` have run.
-    deferred: BTreeMap<Timer, AccountId>,
-    deferral_time_us: u64,
-    /// The deadline of the timer that ran last.
-    last_deadline_us: Option<u64>,
-    /// The latest deadline of a timer that has run.
-    max_deadline_us: u64,
-    /// When a new timer first overtook a due one. It is reset when `max_deadline_us` advances, or no due timer waits.
-    overtaking_start_us: Option<u64>,
     unwritten: BTreeMap<Timer, UnwrittenChange>,
     /// The changes that a read of the state may not show yet.
     uncommitted: VecDeque<(Epoch, Timer, Option<AccountId>)>,
@@ -65,21 +54,8 @@ pub struct Timers {
 impl Timers {
     /// Returns the timers of a vat that has none stored.
     pub fn new(vat: VatId) -> Self {
-        let (window, blocked, deferred, deferral_time_us, last_deadline_us, unwritten, uncommitted) =
-            Default::default();
-        Self {
-            vat,
-            window,
-            window_end: None,
-            blocked,
-            deferred,
-            deferral_time_us,
-            last_deadline_us,
-            max_deadline_us: 0,
-            overtaking_start_us: None,
-            unwritten,
-            uncommitted,
-        }
+        let (window, blocked, unwritten, uncommitted) = Default::default();
+        Self { vat, window, window_end: None, blocked, unwritten, uncommitted }
     }
 
     /// Adds a stored timer.
@@ -96,15 +72,15 @@ impl Timers {
 
     /// Returns the number of timers in memory, which for a contract is all of them.
     pub fn get_loaded_count(&self) -> usize {
-        self.window.len() + self.blocked.len() + self.deferred.len()
+        self.window.len() + self.blocked.len()
     }
 
     pub fn iter_loaded(&self) -> impl Iterator<Item = &Timer> {
-        self.window.keys().chain(self.blocked.keys()).chain(self.deferred.keys())
+        self.window.keys().chain(self.blocked.keys())
     }
 
     pub fn is_loaded(&self, timer: Timer) -> bool {
-        self.window.contains_key(&timer) || self.blocked.contains_key(&timer) || self.deferred.contains_key(&timer)
+        self.window.contains_key(&timer) || self.blocked.contains_key(&timer)
     }
 
     pub fn has_blocked_timers(&self) -> bool {
@@ -113,40 +89,13 @@ impl Timers {
 
     /// Returns a lower bound of the earliest deadline that is not blocked.
     pub fn get_next_deadline_us(&self) -> Option<u64> {
-        let first = self.window.keys().next().or(self.window_end.as_ref());
-        first.into_iter().chain(self.deferred.keys().next()).map(|timer| timer.deadline_us).min()
-    }
-
-    /// Like [`Self::update_timer`], for the request of a turn at `time_us`. A loop with a fixed deadline would starve
-    /// the contract's other due timers, so after [`MAX_OVERTAKING_DURATION_US`] its next timer runs after them.
-    pub fn apply_request(&mut self, timer: Timer, account: Option<AccountId>, time_us: u64) {
-        let is_deferred = account.is_some() && self.must_defer(timer, time_us);
-        self.update_timer(timer, account);
-        if is_deferred {
-            if self.deferred.is_empty() {
-                self.deferral_time_us = time_us;
-            }
-            self.deferred.extend(self.window.remove_entry(&timer));
-        }
-    }
-
-    fn must_defer(&mut self, timer: Timer, time_us: u64) -> bool {
-        if Some(timer.deadline_us) > self.last_deadline_us
-            || is_system_contract(self.vat)
-            || self.window.contains_key(&timer)
-        {
-            return false;
-        }
-        !self.deferred.is_empty()
-            || self.window.keys().next().is_some_and(|first| first.deadline_us <= time_us)
-                && time_us.saturating_sub(*self.overtaking_start_us.get_or_insert(time_us))
-                    >= MAX_OVERTAKING_DURATION_US
+        self.window.keys().next().or(self.window_end.as_ref()).map(|timer| timer.deadline_us)
     }
 
     /// Sets `timer`, or cancels it if `account` is `None`.
     pub fn update_timer(&mut self, timer: Timer, account: Option<AccountId>) {
-        let was_waiting = self.blocked.remove(&timer).or_else(|| self.deferred.remove(&timer)).is_some();
-        let may_be_stored = self.update_window(timer, account) || was_waiting;
+        let was_blocked = self.blocked.remove(&timer).is_some();
+        let may_be_stored = self.update_window(timer, account) || was_blocked;
         self.unwritten.entry(timer).or_insert(UnwrittenChange { account, may_be_stored }).account = account;
     }
 
@@ -167,7 +116,7 @@ impl Timers {
         self.window_end = self.window.pop_last().map(|(timer, _)| timer);
     }
 
-    /// Returns the timer to run next, if one is due at `time_us`.
+    /// Returns the earliest timer, if it is due at `time_us`.
     pub fn find_due_timer(
         &mut self,
         time_us: u64,
@@ -176,24 +125,8 @@ impl Timers {
         while let Some(start) = self.window_end.filter(|end| self.window.is_empty() && end.deadline_us <= time_us) {
             self.read_window(start, state)?;
         }
-        if !self.deferred.is_empty()
-            && self.window.keys().next().is_none_or(|first| first.deadline_us > self.deferral_time_us.min(time_us))
-        {
-            self.window.extend(std::mem::take(&mut self.deferred));
-        }
         let first = self.window.first_key_value().map(|(timer, account)| (*timer, *account));
-        let due_timer = first.filter(|(timer, _)| timer.deadline_us <= time_us);
-        Ok(due_timer.inspect(|(timer, _)| self.record_run(timer.deadline_us, time_us)))
-    }
-
-    /// Records that the window's first timer, with `deadline_us`, runs at `time_us`.
-    fn record_run(&mut self, deadline_us: u64, time_us: u64) {
-        self.overtaking_start_us.take_if(|_| {
-            let has_waiting_timer = !self.deferred.is_empty()
-                || self.window.keys().nth(1).is_some_and(|second| second.deadline_us <= time_us);
-            deadline_us > self.max_deadline_us || !has_waiting_timer
-        });
-        (self.last_deadline_us, self.max_deadline_us) = (Some(deadline_us), self.max_deadline_us.max(deadline_us));
+        Ok(first.filter(|(timer, _)| timer.deadline_us <= time_us))
     }
 
     /// Fills the empty window with the timers from `start` on.
