@@ -1,16 +1,13 @@
-# The replies to dropped calls kept the later ones from running (partly open)
+# The replies to dropped calls keep the later ones from running (open)
 
 **Found by:** an independent test of [the fix for dropped calls](rust-dropped-call.md).
 
-**Symptom:** Of 700,000 calls whose futures and `Session` were dropped, 471,760 ran.
+**Symptom:** Of 700,000 calls whose futures and `Session` were dropped, 471,760 ran. A smaller `max_session_event_bytes` stops them earlier.
 
-**Cause:** Their replies stayed unconfirmed for the next resume. At 64 MiB, the session admitted no further call.
+**Cause:** Their replies stay unconfirmed for the next resume. A full session admits no further call until a resume confirms its events.
 
-**Fix:** Beyond 256 KiB, such replies are confirmed while later calls still await their admission, as they are while the `Session` exists.
+**Tried and undone:** confirming such replies beyond 256 KiB while later calls awaited their admission. That [lost receipts](rust-resume-loses-receipts.md), which is
+worse than a delay: the client cannot tell which replies a later resume needs. Calls also still stalled if the account had less than 256 KiB left, or after a
+resume that confirmed nothing.
 
-**Test:** `dropped_calls_are_admitted_although_their_replies_exceed_the_event_quota`.
-
-**Cost:** A later resume does not get those replies.
-
-**What remains:** If the account has less than 256 KiB of `max_session_event_bytes` left, the replies that are kept fill the session, until a resume confirms them.
-Keeping none would lose the receipts of small handlers. `known_issue_released_calls_are_admitted_within_a_small_event_quota` is expected to fail.
+**Test:** `known_issue_released_calls_are_admitted_although_their_replies_fill_the_session` is expected to fail.

@@ -8,11 +8,11 @@ dropped call of the first, in 13 of 100 rounds.
 **Cause.** If both read the position before either fence is admitted, both withdraw their second fence and use the numbers after the first. A further resume
 sent no fence while its own dropped calls were unadmitted.
 
-**Fix.** A withdrawal makes the next call send new fences. `resume_session` first waits for the admission of the dropped calls, which those would skip.
+**Fix.** A withdrawal makes the next call send new fences. They [wait](rust-resume-of-full-session.md) for the admission of the dropped calls, which they would skip.
 
 **Test.** `call_after_a_release_takes_no_number_of_another_released_client`, and `resume_directly_after_a_dropped_call_accepts_calls_behind_it` for the wait.
 
-**Cost.** Such a resume takes one more commit. If the session is full, it returns after `request_timeout`, and refuses calls until the dropped ones are admitted.
+**Cost.** The first call after such a resume takes one more commit.
 
 **What remains.** The dropped calls of the two clients still share numbers, and only one runs under each. A client cannot tell its own fence from another
 with the same number, so a fix needs an owner for each fence in the protocol. `known_issue_calls_of_two_released_clients_have_different_numbers` is expected to fail.

@@ -98,20 +98,29 @@ async fn call_runs_although_its_future_session_and_client_are_dropped() -> Resul
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn dropped_calls_are_admitted_although_their_replies_exceed_the_event_quota() -> Result<()> {
-    const CALL_COUNT: u64 = 60_000;
+async fn full_session_with_a_dropped_call_can_be_resumed_and_emptied() -> Result<()> {
     let fixture = Fixture::start(3).await?;
     let counter = fixture.spawn_vat(COUNTER, None).await?;
-    fixture.home.set_reference("counter", &counter).await?;
-    fixture.build_admin_command("account quotas tester max_session_event_bytes=2000000").capture_output(true)?;
-    let home = Home(fixture.client.open_session(&fixture.token).await?.root());
-    let reference = home.get_reference("counter").await?;
-    (0..CALL_COUNT).for_each(|_| drop(reference.call_json("add", &json!([1]))));
-    let saved = reference.session().save();
-    drop((home, reference));
-    // An overloaded machine may refuse some of the calls, so the counter's value proves less than their admission.
+    let (saved, received) = (counter.session().save(), ReceivedReference { slot: counter.slot(), vat: counter.vat() });
+    let (payload, handles) = Default::default();
+    let command =
+        Command::Call { target_slot: received.slot, method: "get_count".into(), payload, handles, is_urgent: false };
+    counter.session().synchronize().await?;
+    let first_sequence = counter.session().position().admitted_sequence + 1;
+    for sequence in first_sequence..first_sequence + 5_000 {
+        counter.session().submit_numbered_command(sequence, command.clone())?;
+    }
+    with_timeout(counter.session().wait_for_reply(first_sequence + 4_999)).await??;
+    fixture.build_admin_command("account quotas tester max_session_event_bytes=100000").capture_output(true)?;
+    drop((counter, fixture.home));
+
     let client = connect_client(&fixture.cluster)?;
-    wait_until(async || Ok(client.resume_session(&saved).await?.position().admitted_sequence == 1 + CALL_COUNT)).await
+    drop(client.resume_session(&saved).await?.bind_reference(received).call_json("add", &json!([1])));
+    let session = with_timeout(client.resume_session(&saved)).await??;
+    let reply = session.bind_reference(received).call_json("get_count", &json!([]));
+    session.confirm_events(session.position().last_event);
+    assert_eq!(with_timeout(reply).await??.to_json()?, 1);
+    Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -108,7 +108,6 @@ impl Client {
     pub async fn resume_session(&self, saved: &SavedSession) -> Result<Session, ClientError> {
         let session = Session::register(&self.shared, *saved)?;
         session.synchronize().await?;
-        session.wait_for_released_commands().await;
         // This client may have had the session before another process used it.
         self.shared.update_state(|state, now| state.endpoint.sessions_mut().require_fence(session.id(), now));
         Ok(session)

@@ -166,14 +166,6 @@ impl Session {
         (registration.is_background, registration.has_timed_out) = (false, has_timed_out);
     }
 
-    /// Waits until the session accepts new calls. It ignores a timeout, because a full session must be read to continue.
-    pub(super) async fn wait_for_released_commands(&self) {
-        if self.read_state(SessionState::is_awaiting_released_commands) {
-            self.request_position();
-            _ = self.wait_for_shard(|state| !state.is_awaiting_released_commands()).await;
-        }
-    }
-
     pub fn id(&self) -> VatId {
         self.0.saved.credential.session
     }

@@ -19,9 +19,6 @@ use super::timers::Timer;
 const MAX_REORDERED_EVENT_COUNT: usize = 65_536;
 /// Beyond this size, events are confirmed without waiting for a command to carry the confirmation.
 const MAX_UNCONFIRMED_BYTES: usize = 256 << 10;
-/// Beyond this size, the replies to released commands are confirmed while later commands await their admission. They would
-/// otherwise fill the session.
-const MAX_RELEASED_REPLY_BYTES: usize = 256 << 10;
 const EVENT_OVERHEAD_BYTES: usize = 64;
 /// Limits the rate of resends, however often a caller asks for the position or repeats a command.
 const RESEND_TIME_PER_BYTE: Duration = Duration::from_nanos(16);
@@ -102,14 +99,12 @@ struct PendingCommand<T> {
     tag: Option<T>,
     /// Whether the tag has gone with an early reply. The command stays until the event of that reply arrives.
     is_answered: bool,
-    /// Whether the tag was removed because no caller awaits the reply.
-    is_released: bool,
 }
 
 impl<T> PendingCommand<T> {
     /// Returns whether the command stays pending after its admission, until the event of its reply arrives.
     fn expects_event(&self) -> bool {
-        self.tag.is_some() || self.is_answered || self.is_released
+        self.tag.is_some() || self.is_answered
     }
 }
 
@@ -149,6 +144,8 @@ pub struct SessionState<T> {
     /// The [`Command::Fence`] that awaits its admission. No later command is sent meanwhile, because a successor of
     /// this process would choose the same fence and the same numbers after it.
     fence_sequence: Option<u64>,
+    /// The last released command, while the fences that follow it wait for its admission. They would otherwise skip it.
+    released_sequence: Option<u64>,
     pending_commands: BTreeMap<u64, PendingCommand<T>>,
     received_event: u64,
     reordered_events: BTreeMap<u64, Event>,
@@ -171,10 +168,6 @@ pub struct SessionState<T> {
     consumed_replies: BTreeSet<u64>,
     /// The size of those that no request has confirmed yet.
     consumed_bytes: usize,
-    /// The size of the replies to released commands since the last release.
-    released_reply_bytes: usize,
-    /// The last command before the latest resume. The resumed session's user expects their replies as events.
-    last_resumed_sequence: u64,
     /// Whether events may arrive although no command is pending.
     is_listening: bool,
     resume_delay: Duration,
@@ -220,6 +213,7 @@ impl<T> SessionState<T> {
             sent_sequence: 0,
             needs_fence: position.is_none(),
             fence_sequence: None,
+            released_sequence: None,
             pending_commands: BTreeMap::new(),
             received_event: 0,
             reordered_events: BTreeMap::new(),
@@ -234,8 +228,6 @@ impl<T> SessionState<T> {
             unconfirmed_bytes: 0,
             consumed_replies: BTreeSet::new(),
             consumed_bytes: 0,
-            released_reply_bytes: 0,
-            last_resumed_sequence: 0,
             // A restored session may have calls in progress that this process did not make.
             is_listening: position.is_none(),
             resume_delay: context.options.resume_delay,
@@ -286,11 +278,6 @@ impl<T> SessionState<T> {
     /// Returns whether a command that this client has numbered is not known to be admitted, and still can be.
     pub fn has_unadmitted_commands(&self) -> bool {
         self.end_reason.is_none() && self.last_assigned_sequence > self.position.unwrap_or_default().admitted_sequence
-    }
-
-    /// Returns whether a new call must wait for the admission of released commands, which its fence would skip.
-    pub fn is_awaiting_released_commands(&self) -> bool {
-        self.needs_fence && self.has_unadmitted_commands()
     }
 
     /// Returns whether the shard may still keep an event that a caller has consumed, or has got as an early reply.
@@ -379,13 +366,13 @@ impl<T> SessionState<T> {
 
     /// Returns whether the fence that is due would skip numbered commands of this process.
     pub(super) fn is_fence_blocked(&self) -> bool {
-        self.needs_fence && self.last_sequence > self.position.unwrap_or_default().admitted_sequence
+        let admitted_sequence = self.position.unwrap_or_default().admitted_sequence;
+        self.needs_fence && self.last_sequence > admitted_sequence.max(self.last_assigned_sequence)
     }
 
     /// A command of this client that is still on its way shows that no other process has been using the session.
     pub(super) fn require_fence(&mut self) {
         self.needs_fence |= !self.has_unadmitted_commands();
-        self.last_resumed_sequence = self.last_sequence;
     }
 
     /// Numbers and submits `command`. A restored session first skips every number that an earlier process may have used:
@@ -398,8 +385,11 @@ impl<T> SessionState<T> {
     ) -> u64 {
         if std::mem::take(&mut self.needs_fence) {
             let fence_sequence = self.last_sequence + FENCE_SEQUENCE_COUNT;
+            self.released_sequence = self.has_unadmitted_commands().then_some(self.last_sequence);
             self.submit_command(fence_sequence, Command::Fence, None, context);
-            self.fence_sequence = Some(fence_sequence);
+            if self.released_sequence.is_none() {
+                self.fence_sequence = Some(fence_sequence);
+            }
             self.submit_command(fence_sequence + FENCE_SEQUENCE_COUNT, Command::Fence, None, context);
             self.send_resume(context);
         }
@@ -408,22 +398,46 @@ impl<T> SessionState<T> {
         self.last_assigned_sequence
     }
 
-    /// Directs the pending replies to the inbox, where they stay unconfirmed within [`MAX_RELEASED_REPLY_BYTES`], and
-    /// withdraws a fence that was never sent.
+    /// Directs the pending replies to the inbox, where they stay unconfirmed, and withdraws the fences that were never sent.
     pub(super) fn release_commands(&mut self, context: &mut SessionContext<T>) {
-        self.pending_commands.values_mut().for_each(|pending| pending.is_released |= pending.tag.take().is_some());
-        self.released_reply_bytes = 0;
-        if let Some(second_fence) = self.find_second_fence() {
-            let later_commands = self.pending_commands.split_off(&second_fence).into_iter().skip(1);
-            self.pending_commands
-                .extend(later_commands.map(|(sequence, pending)| (sequence - FENCE_SEQUENCE_COUNT, pending)));
-            self.last_sequence -= FENCE_SEQUENCE_COUNT;
-            self.last_assigned_sequence -= FENCE_SEQUENCE_COUNT;
-            self.sent_sequence = self.sent_sequence.min(self.last_sequence);
-            // Another released client may use the numbers after these.
-            self.needs_fence = true;
+        self.pending_commands.values_mut().for_each(|pending| self.is_listening |= pending.tag.take().is_some());
+        let admitted_sequence = self.position.unwrap_or_default().admitted_sequence;
+        self.pending_commands.retain(|&sequence, pending| sequence > admitted_sequence || pending.expects_event());
+        self.unblock_first_fence();
+        if let Some(released_sequence) = self.released_sequence.take() {
+            // A successor skips the numbers that directly follow the released commands, but may use those after a further fence.
+            self.withdraw_fences(released_sequence + FENCE_SEQUENCE_COUNT, 2);
+        } else if let Some(second_fence) = self.find_second_fence() {
+            self.withdraw_fences(second_fence, 1);
         }
         self.send_resume(context);
+    }
+
+    /// Removes `fence_count` consecutive unsent fences from `first_sequence` on, and renumbers the commands after them.
+    fn withdraw_fences(&mut self, first_sequence: u64, fence_count: usize) {
+        let skipped_count = fence_count as u64 * FENCE_SEQUENCE_COUNT;
+        let later_commands = self.pending_commands.split_off(&first_sequence).into_iter().skip(fence_count);
+        self.pending_commands.extend(later_commands.map(|(sequence, pending)| (sequence - skipped_count, pending)));
+        self.last_sequence -= skipped_count;
+        self.last_assigned_sequence -= skipped_count;
+        self.sent_sequence = self.sent_sequence.min(self.last_sequence);
+        // Another released client may use the numbers after these.
+        self.needs_fence = true;
+    }
+
+    /// If `released_sequence` is admitted, lets the fence that follows it be sent and returns true.
+    fn unblock_first_fence(&mut self) -> bool {
+        let admitted_sequence = self.position.unwrap_or_default().admitted_sequence;
+        let Some(sequence) = self.released_sequence.take_if(|sequence| *sequence <= admitted_sequence) else {
+            return false;
+        };
+        self.fence_sequence = Some(sequence + FENCE_SEQUENCE_COUNT);
+        true
+    }
+
+    /// Returns the command whose admission all later commands wait for before they are sent.
+    fn get_blocking_sequence(&self) -> Option<u64> {
+        self.fence_sequence.or(self.released_sequence)
     }
 
     /// Returns the number of the fence that waits for the admission of the first.
@@ -457,7 +471,7 @@ impl<T> SessionState<T> {
         let command = self
             .pending_commands
             .entry(sequence)
-            .or_insert(PendingCommand { command, tag, is_answered: false, is_released: false })
+            .or_insert(PendingCommand { command, tag, is_answered: false })
             .command
             .clone();
         if self.pending_commands.len() == pending_count {
@@ -481,7 +495,7 @@ impl<T> SessionState<T> {
     }
 
     fn send_command(&mut self, sequence: u64, command: Command, context: &mut SessionContext<T>) {
-        if self.fence_sequence.is_some() {
+        if self.get_blocking_sequence().is_some() {
             return;
         }
         let confirmed_event = self.take_confirmation();
@@ -634,10 +648,13 @@ impl<T> SessionState<T> {
             self.sent_confirmation = reported.confirmed_event;
         }
         let is_gap_report = probe_id == 0;
-        if self.fence_sequence.is_some_and(|sequence| sequence <= reported.admitted_sequence) {
+        let is_fence_admitted = self.fence_sequence.is_some_and(|sequence| sequence <= reported.admitted_sequence);
+        if is_fence_admitted {
             self.fence_sequence = self.find_second_fence();
+        }
+        if self.unblock_first_fence() || is_fence_admitted {
             self.send_pending_commands(reported.admitted_sequence, context);
-            if self.fence_sequence.is_some() {
+            if self.get_blocking_sequence().is_some() {
                 self.send_resume(context);
             }
         } else if is_gap_report || answered_probe.is_some_and(|probe| reported.admitted_sequence < probe.last_sequence)
@@ -792,7 +809,7 @@ impl<T> SessionState<T> {
         let is_admitted = admitted_sequence >= self.sent_sequence;
         let max_count = MIN_RESEND_COUNT.max(if is_admitted { 2 * self.partial_resend_count } else { 0 });
         let (credential, confirmed_event) = (self.credential, self.take_confirmation());
-        let max_sequence = self.fence_sequence.unwrap_or(u64::MAX);
+        let max_sequence = self.get_blocking_sequence().unwrap_or(u64::MAX);
         let commands = self.pending_commands.range(admitted_sequence.saturating_add(1)..);
         let (mut commands, mut size_bytes) = (commands.take_while(|&(&sequence, _)| sequence <= max_sequence), 0);
         for (&sequence, pending) in commands.by_ref().take(max_count) {
@@ -852,16 +869,7 @@ impl<T> SessionState<T> {
         if let EventKind::Reply { sequence, .. } = event.kind {
             let pending = self.pending_commands.remove(&sequence);
             self.record_admission(sequence, context);
-            let is_released =
-                sequence > self.last_resumed_sequence && pending.as_ref().is_some_and(|pending| pending.is_released);
-            if is_released {
-                self.released_reply_bytes += measure_event(&event);
-            }
-            let is_discarded =
-                is_released && self.released_reply_bytes > MAX_RELEASED_REPLY_BYTES && self.has_unadmitted_commands();
-            if let Some(PendingCommand { tag, .. }) =
-                pending.filter(|pending| pending.tag.is_some() || pending.is_answered || is_discarded)
-            {
+            if let Some(PendingCommand { tag, .. }) = pending.filter(PendingCommand::expects_event) {
                 self.unconfirmed_bytes += EVENT_OVERHEAD_BYTES + event.payload.len();
                 if !self.inbox.is_empty() {
                     self.consumed_replies.insert(event.index);

@@ -169,8 +169,7 @@ impl<T> SessionTable<T> {
         self.resume_session(credential.session, now);
     }
 
-    /// Makes the next ordinary command skip the numbers that another process may have used, as after a restore. The
-    /// replies to earlier released commands then all go to the inbox.
+    /// Makes the next ordinary command skip the numbers that another process may have used, as after a restore.
     pub fn require_fence(&mut self, session: VatId, now: Timestamp) {
         self.update_session(session, now, |state, _| state.require_fence());
     }
@@ -217,8 +216,7 @@ impl<T> SessionTable<T> {
             return Err(ClientError::Rejected { status: Status::Overloaded, message });
         }
         if state.is_fence_blocked() {
-            let message =
-                format!("resumed session {session} has numbered or dropped commands that are not admitted yet");
+            let message = format!("resumed session {session} has numbered commands that are not admitted yet");
             return Err(ClientError::Rejected { status: Status::InvalidArgument, message });
         }
         if let Command::Drop { slots } = &command

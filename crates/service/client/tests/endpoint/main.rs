@@ -352,10 +352,38 @@ fn resumed_session_keeps_the_replies_to_its_released_calls() {
     assert_eq!(model.get_state(session).inbox().len(), 1);
 }
 
+#[test]
+fn replies_that_arrive_after_an_outage_stay_unconfirmed_for_a_released_session() {
+    const OFFER_COUNT: usize = 20;
+    let (mut model, session) = start_model(RoutingOptions::default());
+    (1..=OFFER_COUNT).for_each(|number| model.submit_call(session, number as u64));
+    let mut sequences = Vec::new();
+    for (link, request) in model.intercept_commands() {
+        let SessionRequest::Submit { credential, sequence, .. } = request else { unreachable!() };
+        // The fence stands for a call whose reply comes later.
+        let request = SessionRequest::Submit { credential, sequence, confirmed_event: 0, command: Command::Fence };
+        model.handle_session_request(link, request);
+        sequences.push(sequence);
+    }
+    model.run_for_ms(1_000);
+
+    model.paused_nodes.extend(1..=NODE_COUNT);
+    for sequence in sequences {
+        model.add_event(session, EventKind::Reply { sequence, status: 0 }, vec![0; 100_000].into());
+    }
+    model.submit_call(session, 0);
+    model.run_for_ms(500);
+    assert!(model.client.sessions_mut().release_session(session, model.now));
+    model.paused_nodes.clear();
+    model.run_for_ms(60_000);
+    assert_eq!(model.get_state(session).inbox().len(), OFFER_COUNT + 1);
+    assert_eq!(model.sessions[&session].confirmed_event, 1);
+}
+
 /// See `journal/rust-dropped-calls-stall.md`.
 #[test]
 #[should_panic(expected = "is_released true")]
-fn known_issue_released_calls_are_admitted_within_a_small_event_quota() {
+fn known_issue_released_calls_are_admitted_although_their_replies_fill_the_session() {
     for is_released in [false, true] {
         let (mut model, session) = start_model(RoutingOptions::default());
         model.max_saved_event_count = 10;
@@ -383,16 +411,56 @@ fn call_after_a_release_takes_no_number_of_another_released_client() {
     let (mut model, session) = start_model(RoutingOptions::default());
     let credential = model.get_state(session).credential();
     let released_sequence = release_first_call(&mut model, credential);
-    loop {
-        model.client.sessions_mut().require_fence(session, model.now);
-        if let Ok(sequence) = model.client.sessions_mut().submit_command(session, create_call(2), Some(2), model.now) {
-            assert!(sequence > released_sequence + MAX_FENCED_SEQUENCE_COUNT);
-            break;
-        }
-        model.run_until(|model| !model.get_state(session).has_unadmitted_commands());
-    }
+    model.client.sessions_mut().require_fence(session, model.now);
+    let sequence = model.client.sessions_mut().submit_command(session, create_call(2), Some(2), model.now).unwrap();
+    assert!(sequence > released_sequence + MAX_FENCED_SEQUENCE_COUNT);
     wait_for_reply(&mut model, 2);
     assert_eq!(model.sessions[&session].executed.len(), 3);
+}
+
+#[test]
+fn calls_wait_behind_the_released_calls_of_a_full_session() {
+    for (release_delay_ms, fault_probability) in (0..40).flat_map(|delay_ms| [(delay_ms, 0.0), (delay_ms, 0.2)]) {
+        let (mut model, session) = start_model(RoutingOptions::default());
+        let credential = model.get_state(session).credential();
+        model.max_saved_event_count = 0;
+        release_first_call(&mut model, credential);
+        model.fault_probability = fault_probability;
+        for number in 2..=3 {
+            model.client.sessions_mut().require_fence(session, model.now);
+            model.submit_call(session, number);
+            model.run_for_ms(release_delay_ms);
+            assert!(model.client.sessions_mut().release_session(session, model.now));
+        }
+        // A successor that has read the position before the first fence uses the numbers after this one.
+        assert!(model.get_state(session).next_sequence() < MAX_FENCED_SEQUENCE_COUNT);
+
+        model.client.sessions_mut().require_fence(session, model.now);
+        model.submit_call(session, 4);
+        model.run_for_ms(1_000);
+        model.max_saved_event_count = u64::MAX;
+        wait_for_reply(&mut model, 4);
+        let executed_numbers = Vec::from_iter(model.sessions[&session].executed.iter().map(|payload| payload[0]));
+        assert_eq!(executed_numbers, [0, 1, 2, 3, 4], "release_delay_ms {release_delay_ms}");
+    }
+}
+
+#[test]
+fn released_calls_run_in_order_at_any_stage_of_their_fences() {
+    for release_delay_ms in 0..12 {
+        let (mut model, session) = start_model(RoutingOptions::default());
+        let credential = model.get_state(session).credential();
+        release_first_call(&mut model, credential);
+        for number in 2..=5 {
+            model.client.sessions_mut().require_fence(session, model.now);
+            model.submit_call(session, number);
+            model.run_for_ms(release_delay_ms);
+            model.client.sessions_mut().release_session(session, model.now);
+        }
+        model.run_until(|model| !model.get_state(session).has_unadmitted_commands());
+        let executed_numbers = Vec::from_iter(model.sessions[&session].executed.iter().map(|payload| payload[0]));
+        assert_eq!(executed_numbers, [0, 1, 2, 3, 4, 5], "release_delay_ms {release_delay_ms}");
+    }
 }
 
 /// See `journal/rust-dropped-sessions-collide.md`.
