@@ -11,4 +11,4 @@
 before that, both fences are withdrawn: its calls then follow the earlier dropped ones, among the numbers that every successor skips.
 
 **Tests.** `full_session_with_a_dropped_call_can_be_resumed_and_emptied`, `calls_wait_behind_the_released_calls_of_a_full_session`,
-`released_calls_run_in_order_at_any_stage_of_their_fences`.
+`released_calls_run_in_order_at_any_stage_of_their_fences`, `release_sends_the_calls_behind_withdrawn_fences_at_once`.

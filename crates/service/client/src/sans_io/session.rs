@@ -407,6 +407,8 @@ impl<T> SessionState<T> {
         if let Some(released_sequence) = self.released_sequence.take() {
             // A successor skips the numbers that directly follow the released commands, but may use those after a further fence.
             self.withdraw_fences(released_sequence + FENCE_SEQUENCE_COUNT, 2);
+            self.sent_sequence = self.sent_sequence.min(released_sequence);
+            self.send_successors(context);
         } else if let Some(second_fence) = self.find_second_fence() {
             self.withdraw_fences(second_fence, 1);
         }

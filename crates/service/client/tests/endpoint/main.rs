@@ -445,6 +445,19 @@ fn calls_wait_behind_the_released_calls_of_a_full_session() {
     }
 }
 
+/// Until a released call is admitted, the fence of another client can skip it.
+#[test]
+fn release_sends_the_calls_behind_withdrawn_fences_at_once() {
+    let (mut model, session) = start_model(RoutingOptions::default());
+    let credential = model.get_state(session).credential();
+    let released_sequence = release_first_call(&mut model, credential);
+    model.run_until(|model| model.get_state(session).position().unwrap().admitted_sequence == released_sequence - 1);
+    model.submit_call(session, 2);
+    assert!(model.client.sessions_mut().release_session(session, model.now));
+    let last_request = model.intercept_commands().pop().unwrap().1;
+    assert!(matches!(last_request, SessionRequest::Submit { sequence, .. } if sequence == released_sequence + 1));
+}
+
 #[test]
 fn released_calls_run_in_order_at_any_stage_of_their_fences() {
     for release_delay_ms in 0..12 {
