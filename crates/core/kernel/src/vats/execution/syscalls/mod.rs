@@ -108,6 +108,17 @@ impl TurnEffects {
             + entry_count as u64 * ENTRY_BYTES
     }
 
+    /// Clears every field. The previous turn may have been another shard's, and a read error may have ended it at any point.
+    #[inline]
+    pub fn begin_turn(&mut self) {
+        self.discard_requests();
+        self.undo_log.clear();
+        self.input_handles.clear();
+        (self.forwarded_call_index, self.reported_error) = (None, None);
+        (self.spare_call_count, self.is_repeat_requested) = (None, false);
+        (self.trial_outcome, self.rejection_status) = (None, None);
+    }
+
     pub fn discard_requests(&mut self) {
         self.content_bytes = 0;
         self.messages.clear();
