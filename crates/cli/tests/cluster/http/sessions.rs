@@ -335,7 +335,7 @@ async fn later_page_of_a_pipelined_client_has_no_reply_that_was_confirmed_throug
 #[tokio::test(flavor = "multi_thread")]
 async fn immediate_page_of_a_pipelined_client_has_no_reply_that_was_confirmed_through_another_node() -> Result<()> {
     let api = Api::start().await?;
-    (0..10).try_for_each(|_| assert_pages_omit_confirmed_replies(&api, Duration::ZERO))
+    (0..100).try_for_each(|_| assert_pages_omit_confirmed_replies(&api, Duration::ZERO))
 }
 
 /// Requests pages from one node, starting `delay` after a confirmation through another.
