@@ -2,7 +2,7 @@
 
 use kenvat_harness::{HarnessOptions, StorageAllowance};
 use kenvat_interface::{
-    Allocation, Amount, Data, Fee, Handle, HoldInfo, NoArguments, Page, Result, Status, SubmittedOffer,
+    Allocation, Amount, Data, Fee, Handle, HoldInfo, LedgerOptions, NoArguments, Page, Result, Status, SubmittedOffer,
 };
 
 use super::{NO_MEMO, open_purse};
@@ -22,6 +22,19 @@ fn fill_ledger_bytes(market: &mut Market, purse: Handle, prefix: &str) -> Result
         let calls = Vec::from_iter(keys.map(|key| market.start_call(purse, "transfer", &(purse, 0, NO_MEMO, key))));
         Vec::from_iter(calls.into_iter().map(|call| market.wait_for_reply::<()>(call))).into_iter().collect()
     })
+}
+
+#[test]
+fn ledger_that_exceeds_the_ledger_bytes_is_refused_with_that_quota() {
+    let mut market = Market::default();
+    let (home, options) = (market.home, LedgerOptions::<Handle>::new("test", UNITS));
+    market.set_quota("alice", "max_vats", 1);
+    for limit_bytes in [0, 1, 100_000] {
+        market.set_quota("alice", "max_shard_ledger_bytes", limit_bytes);
+        assert_error(market.create_ledger(home, &options), Status::QuotaExceeded, "max_shard_ledger_bytes");
+    }
+    market.set_quota("alice", "max_shard_ledger_bytes", 1 << 20);
+    market.create_ledger(home, &options).unwrap();
 }
 
 #[test]

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use kenvat_protocol::abi::{NO_UPGRADE_SECTION, ROOT_OBJECT};
 use kenvat_protocol::message::{Message, MessageKind, ObjectReference, Reference, ReplyTarget};
 use kenvat_protocol::state::{StateError, StateKey};
-use kenvat_protocol::{AccountId, CodeHash, OverloadCause, Role, Status, VatId, tables};
+use kenvat_protocol::{AccountId, CodeHash, OverloadCause, Role, ShardId, Status, VatId, tables};
 use serde::Serialize;
 use smallvec::SmallVec;
 
@@ -23,6 +23,8 @@ use crate::vats::{Refusal, Shared, VatContext, Vats};
 const MAX_UNSAVED_CALL_COUNT: i64 = 64;
 /// Tag 39 around index 0.
 const CBOR_FIRST_REFERENCE: &[u8] = &[0xd8, 39, 0];
+/// The start of the text of [`kenvat_sandbox::TurnFailure::HeapLimitExceeded`].
+const HEAP_LIMIT_PREFIX: &str = "heap size ";
 
 /// What a new vat runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -79,6 +81,11 @@ pub fn create_deleted_refusal(vat: VatId) -> Refusal {
 
 pub fn create_suspended_refusal(vat: VatId) -> Refusal {
     Refusal::new(Status::VatSuspended, format!("vat {vat} is suspended"))
+}
+
+fn create_ledger_quota_refusal(account: AccountId, shard: ShardId) -> Refusal {
+    let reason = format!("account {account} has used up max_shard_ledger_bytes on shard {shard}");
+    Refusal::new(Status::QuotaExceeded, reason)
 }
 
 impl Vats {
@@ -156,8 +163,7 @@ impl Vats {
     ) -> Result<Result<(), Refusal>, StateError> {
         self.shared.accounts.load_account(account, context.state)?;
         if self.shared.accounts.get_unused_ledger_bytes(account) == 0 {
-            let reason = format!("account {account} has used up max_shard_ledger_bytes on shard {}", self.shared.shard);
-            return Ok(Err(Refusal::new(Status::QuotaExceeded, reason)));
+            return Ok(Err(create_ledger_quota_refusal(account, self.shared.shard)));
         }
         self.check_spawn_queue(account, Role::Ledger, context)
     }
@@ -435,7 +441,11 @@ impl Dispatcher<'_, '_> {
         result: Result<(), Refusal>,
     ) -> Result<(), StateError> {
         self.shared.consume_message(self.vat, source, message.account);
-        if let Err(refusal) = result {
+        if let Err(mut refusal) = result {
+            // The heap limit of a new ledger is what remains of the account's quota.
+            if self.vat.id.role() == Some(Role::Ledger) && refusal.reason.starts_with(HEAP_LIMIT_PREFIX) {
+                refusal = create_ledger_quota_refusal(message.account, self.shared.shard);
+            }
             self.refuse_message(message, &refusal);
             return self.shared.delete_record(self.vat, self.context);
         }
