@@ -16,6 +16,7 @@ mod exhaustion;
 mod fencing;
 mod fixture;
 mod http;
+mod identity_file;
 mod interposer;
 mod lost_nodes;
 mod membership;

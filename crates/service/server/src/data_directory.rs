@@ -52,6 +52,12 @@ impl DataDirectory {
         let path = self.path.join(IDENTITY_FILE);
         let contents = match fs::read(&path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            // The file may be intact, and a join from another address would add a member.
+            Err(error) if error.raw_os_error() == Some(libc::EIO) => bail!(
+                "cannot read {}: {error}; if the error persists, delete the file, \
+                 and start the node with its last address and a --seed",
+                path.display()
+            ),
             result => result.with_context(|| format!("cannot read {}", path.display()))?,
         };
         let parts = contents.split_first_chunk::<32>();

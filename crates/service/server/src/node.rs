@@ -1,6 +1,5 @@
 //! Starts the threads of a node, and waits for its end.
 
-use std::collections::VecDeque;
 use std::net::{SocketAddr, TcpListener};
 use std::num::NonZeroUsize;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -48,7 +47,7 @@ pub struct Node {
     config: NodeConfig,
     identity: Identity,
     join_token_hashes: Vec<TokenHash>,
-    data_directory: DataDirectory,
+    data_directory: Arc<DataDirectory>,
     engine: Engine,
     run_history: RunHistory,
     /// If this start continues a crash loop, its alarm and that alarm's duration.
@@ -132,7 +131,7 @@ impl Node {
             config,
             identity,
             join_token_hashes,
-            data_directory,
+            data_directory: Arc::new(data_directory),
             engine,
             run_history,
             crash_loop,
@@ -167,16 +166,15 @@ impl Node {
         let mut running_worker_count = self.handle.mailboxes.len();
         let mut shutdown_start: Option<Instant> = None;
         let shutdown_timeout = Duration::from_millis(self.config.shutdown_timeout_ms.into());
-        let mut events = VecDeque::new();
-        while running_worker_count > 0 {
+        let map_sender = self.spawn_map_saver()?;
+        let mut unsaved_map_count = 0;
+        while running_worker_count > 0 || unsaved_map_count > 0 {
             let timeout =
                 shutdown_start.map_or(Duration::MAX, |start| shutdown_timeout.saturating_sub(start.elapsed()));
-            let event = events.pop_front().map_or_else(|| self.lifecycle_events.recv_timeout(timeout), Ok);
-            events.extend(self.lifecycle_events.try_iter());
-            let has_newer_map = events.iter().any(|event| matches!(event, LifecycleEvent::MapChanged(_)));
-            match event {
-                Ok(LifecycleEvent::MapChanged(_)) if has_newer_map => {}
-                Ok(LifecycleEvent::MapChanged(map)) => self.save_map(map),
+            match self.lifecycle_events.recv_timeout(timeout) {
+                // The send fails only if the saver has panicked, which it reports.
+                Ok(LifecycleEvent::MapChanged(map)) => unsaved_map_count += usize::from(map_sender.send(map).is_ok()),
+                Ok(LifecycleEvent::MapsSaved { map_count }) => unsaved_map_count -= map_count,
                 Ok(LifecycleEvent::ShutdownRequested) if shutdown_start.is_none() => {
                     info!("shutting down");
                     shutdown_start = Some(Instant::now());
@@ -188,7 +186,7 @@ impl Node {
                     return Err(error);
                 }
                 Ok(LifecycleEvent::ShutdownRequested) | Err(_) => {
-                    warn!(running_worker_count, "stopping before all leadership is handed over");
+                    warn!(running_worker_count, unsaved_map_count, "stopping before all leadership is handed over");
                     break;
                 }
             }
@@ -198,11 +196,24 @@ impl Node {
         Ok(())
     }
 
-    /// A worker that loses its log starts from this map, and so knows which shards must not form again.
-    fn save_map(&self, initial_map: ClusterMap) {
-        if let Err(error) = self.data_directory.save_identity(&Identity { initial_map, ..self.identity.clone() }) {
-            warn!(error = format!("{error:#}"), "cannot save the cluster map in the identity file");
-        }
+    /// A worker that loses its log starts from the saved map, and so knows which shards must not form again. The saver
+    /// has its own thread, so that a stalled disk delays no other [`LifecycleEvent`].
+    fn spawn_map_saver(&self) -> Result<mpsc::Sender<ClusterMap>> {
+        let (sender, maps) = mpsc::channel();
+        let (data_directory, mut identity) = (self.data_directory.clone(), self.identity.clone());
+        let supervisor = self.handle.supervisor.clone();
+        self.handle.supervisor.spawn_thread("map-saver", move || {
+            while let Ok(map) = maps.recv() {
+                let (map_count, newest_map) = maps.try_iter().fold((1, map), |(count, _), map| (count + 1, map));
+                identity.initial_map = newest_map;
+                if let Err(error) = data_directory.save_identity(&identity) {
+                    warn!(error = format!("{error:#}"), "cannot save the cluster map in the identity file");
+                }
+                supervisor.report_event(LifecycleEvent::MapsSaved { map_count });
+            }
+            Ok(())
+        })?;
+        Ok(sender)
     }
 
     fn spawn_threads(&self, listener: TcpListener, polls: Vec<Poll>) -> Result<()> {

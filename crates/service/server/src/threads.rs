@@ -30,6 +30,10 @@ pub(crate) enum LifecycleEvent {
     WorkerStopped,
     /// The first worker has adopted a newer map.
     MapChanged(ClusterMap),
+    /// The attempt to save the newest of `map_count` changed maps has ended.
+    MapsSaved {
+        map_count: usize,
+    },
     ThreadFailed(Error),
 }
 

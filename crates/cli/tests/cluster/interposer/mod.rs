@@ -61,7 +61,7 @@ impl Interposer {
         Ok(paths)
     }
 
-    /// Returns whether a thread is blocked on a path that contains `stalled-mount`.
+    /// Returns whether a thread is blocked on a path that contains `stalled-mount`, or on a file beside `stalled-syncs`.
     pub fn has_stalled_thread(&self) -> bool {
         self.directory.path().join("stalled").exists()
     }
