@@ -11,5 +11,6 @@ and waited for a newer one.
 **Fix.** A log is not outdated if the reached version is the first of an era, and the log's electors are that placement's replicas. The rejoin awaits all of those anyway.
 
 **What remains.** A rollback of all replicas to a time before the shard's last move, or at which it had two electors, still waits for a newer directory or a restore.
+`known_issue_rollback_to_before_the_last_move_elects_no_leader` shows the first case in the rejoin rule.
 
 **Test.** `log_from_before_an_era_that_moved_no_replica_is_not_outdated_once_every_replica_has_reported` failed before.

@@ -210,6 +210,25 @@ mod tests {
         assert_eq!(decide_step(&erased, &replicas[1..]), RejoinStep::AwaitDisks(replicas[1..].into()));
     }
 
+    /// Worker 3 has replaced worker 2. Then their disks and those of the other replicas return to copies from before that move.
+    #[test]
+    #[should_panic(expected = "the rejoin waits although every worker has reported")]
+    fn known_issue_rollback_to_before_the_last_move_elects_no_leader() {
+        let create_placement = |version, replicas: [u32; 3]| Placement {
+            version,
+            replicas: replicas.map(WorkerId).into(),
+            is_initialized: true,
+            ..Placement::default()
+        };
+        let (old_placement, placement) = (create_placement(1, [0, 1, 2]), create_placement(2, [0, 1, 3]));
+        let (last, membership) = (LogPosition { term: 1, index: 9 }, Membership::from_placement(&old_placement));
+        let own = Report { term: 1, last, membership, reached_version: Some(placement.version), ..Report::default() };
+        let empty = Report { is_incomplete: true, reached_version: own.reached_version, ..Report::default() };
+        let reports = [(WorkerId(1), own.clone()), (WorkerId(2), own.clone()), (WorkerId(3), empty)];
+        let step = decide_rejoin_step(WorkerId(0), &own, &reports, &placement, |_| false);
+        assert_ne!(step, RejoinStep::Await(WorkerList::new()), "the rejoin waits although every worker has reported");
+    }
+
     #[test]
     fn two_damaged_replicas_of_a_new_group_wait_for_their_files() {
         let replicas = Vec::from_iter((0..3).map(WorkerId));

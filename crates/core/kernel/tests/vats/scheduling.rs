@@ -37,6 +37,33 @@ fn assert_equal_shares(code: VatCode) {
     assert!((45..=55).contains(&honest_percentage), "{honest_percentage}% of {} turns", reports.len());
 }
 
+/// Like a worker, this gives each shard a slice in turn, with one runtime. No account reaches `fuel_per_second`.
+#[test]
+#[should_panic(expected = "the account on one shard ran 25% of the turns")]
+fn known_issue_more_shards_gain_no_share() {
+    let create_harness = || Harness::with_options(VatOptions { slice_fuel: 1, ..VatOptions::default() }, &[]);
+    let mut runtime = create_harness().runtime;
+    let mut shards = [ALICE, BOB, BOB, BOB].map(|account| {
+        let mut harness = create_harness();
+        std::mem::swap(&mut harness.runtime, &mut runtime);
+        let vat = harness.spawn_for_account(account);
+        (0..1000).for_each(|_| harness.deliver(create_report_message(vat, (account == ALICE).into())));
+        std::mem::swap(&mut harness.runtime, &mut runtime);
+        harness
+    });
+    for _ in 0..20 {
+        for harness in &mut shards {
+            std::mem::swap(&mut harness.runtime, &mut runtime);
+            harness.advance_time(SECOND_US);
+            harness.run_iteration();
+            std::mem::swap(&mut harness.runtime, &mut runtime);
+        }
+    }
+    let reports = Vec::from_iter(shards.iter().flat_map(|harness| get_reports(&harness.output)));
+    let percentage = 100 * reports.iter().sum::<u64>() / reports.len() as u64;
+    assert!((45..=55).contains(&percentage), "the account on one shard ran {percentage}% of the turns");
+}
+
 #[test]
 fn account_that_keeps_returning_from_idleness_starves_nobody() {
     let mut harness = Harness::with_options(VatOptions { slice_fuel: 1, ..VatOptions::default() }, &[]);
