@@ -9,6 +9,8 @@ Version 0.2.0 served, and stopped the channels.
 and waited for a newer one.
 
 **Fix.** A log is not outdated if the reached version is the first of an era, and the log's electors are that placement's replicas. The rejoin awaits all of those anyway.
+It keeps waiting if one of them is empty or lost, since that disk may hold the era's entries. An independent test found that without this condition the other two served
+their old state, and lost its later turns when the disk returned.
 
 **What remains.** A rollback of all replicas to a time before the shard's last move, or at which it had two electors, still waits for a newer directory or a restore.
 `known_issue_rollback_to_before_the_last_move_elects_no_leader` shows the first case in the rejoin rule.

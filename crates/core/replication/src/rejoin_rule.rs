@@ -151,6 +151,11 @@ pub fn decide_rejoin_step(
         RejoinStep::AwaitAcceptance { lost: electors.into_iter().filter(|&peer| is_lost(peer)).collect() }
     } else if has_lost_quorum {
         RejoinStep::AwaitDisks(empty_electors)
+    } else if empty_electors.len() + lost_count > 0
+        && reached_version.is_some_and(|version| precedes_version(&highest.membership, version))
+    {
+        // The log is only renumbered, and the missing disk may hold the entries of the era.
+        RejoinStep::Await(WorkerList::new())
     } else if is_empty {
         RejoinStep::Form
     } else if source == id {
@@ -208,6 +213,13 @@ mod tests {
         assert_eq!(decide_step(&own, &replicas[1..]), RejoinStep::Finish { term: 1 });
         let erased = Report { is_incomplete: true, ..Report::default() };
         assert_eq!(decide_step(&erased, &replicas[1..]), RejoinStep::AwaitDisks(replicas[1..].into()));
+
+        let reports = [(replicas[1], own.clone()), (replicas[2], erased)];
+        let steps = [
+            decide_rejoin_step(replicas[0], &own, &reports, &placement, |_| false),
+            decide_rejoin_step(replicas[0], &own, &reports[..1], &placement, |peer| peer == replicas[2]),
+        ];
+        assert_eq!(steps, [(); 2].map(|()| RejoinStep::Await(WorkerList::new())), "the third disk may be newer");
     }
 
     /// Worker 3 has replaced worker 2. Then their disks and those of the other replicas return to copies from before that move.
