@@ -2,7 +2,7 @@
 
 use std::pin::pin;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, stream};
 use kenvat_client::audit::ANSWER_TIMEOUT;
 use kenvat_client::json::parse_integer;
@@ -14,13 +14,23 @@ use tokio::time::timeout;
 const CONCURRENT_SHARD_COUNT: usize = 64;
 
 /// Returns the vats of `account`, or else of the home `root`, and the shards that left a call unanswered. It reads at most
-/// `max_page_count` pages of each shard.
+/// `max_page_count` pages of each shard, and fails if the shard of `root` is unavailable.
 pub async fn list_available_vats(
     root: &Reference,
     account: Option<u64>,
     max_page_count: usize,
 ) -> Result<(Vec<Value>, Vec<ShardId>)> {
-    let list_shard = async |shard| (shard, list_shard_vats(root, account, shard, max_page_count).await);
+    let own_shard = root.vat().shard();
+    let list_shard = async |shard| {
+        let vats = list_shard_vats(root, account, shard, max_page_count).await?;
+        // Every call passes through `own_shard`, so during its outage a timeout does not even show that `shard` exists.
+        ensure!(
+            vats.is_some() || shard != own_shard && list_shard_vats(root, account, own_shard, 1).await?.is_some(),
+            "shard {own_shard} gave no answer; run the command again"
+        );
+        Ok(vats)
+    };
+    let list_shard = async |shard| (shard, list_shard(shard).await);
     let mut results = pin!(stream::iter((1..).map(ShardId)).map(list_shard).buffered(CONCURRENT_SHARD_COUNT));
     let (mut vats, mut unavailable_shards) = (Vec::new(), Vec::new());
     while let Some((shard, result)) = results.next().await {

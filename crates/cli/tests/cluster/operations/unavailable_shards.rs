@@ -4,6 +4,7 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use kenvat_client::audit::ANSWER_TIMEOUT;
 use kenvat_client::interface::{ByteString, LedgerOptions, Supply, Terms};
 use kenvat_client::objects::{Code, Ledger, UpgradeOptions};
 use kenvat_modules::{COUNTER, LEDGER, SDK_FIXTURE};
@@ -105,6 +106,27 @@ async fn audit_by_the_name_of_a_purse_lists_the_shard_of_its_partition_and_not_o
     let audit: Value = serde_json::from_slice(&fixture.build_account_command("audit wallet --json").output()?.stdout)?;
     let shards = audit["unavailable_shards"].as_array().context("no list")?;
     assert!(shards.contains(&json!(shard)) && !shards.contains(&json!(home_shard)), "{audit}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn audit_by_name_lists_no_nonexistent_shard_if_the_home_shard_fails_during_it() -> Result<()> {
+    let fixture = Fixture::start(6).await?;
+    let (shards, home_shard) = (fixture.wait_until_healthy()?, fixture.home.0.vat().shard());
+    let (_, node_indexes) = find_disjoint_shard(&fixture, home_shard)?;
+    fixture.home.set_reference("coin", &create_ledger_on_shard(&fixture, home_shard, Some(13)).await?.0).await?;
+    node_indexes.iter().try_for_each(|&node_index| fixture.cluster.kill_node(node_index))?;
+    let process = fixture.build_account_command("audit coin --json").stdout(Stdio::piped()).spawn()?;
+    // The pause starts during the audit's timeout, and outlasts that of the first probes.
+    let home_nodes = Vec::from_iter((0..6).filter(|index| !node_indexes.contains(index)).take(2));
+    tokio::time::sleep(ANSWER_TIMEOUT / 2).await;
+    home_nodes.iter().try_for_each(|&node_index| fixture.cluster.pause_node(node_index))?;
+    tokio::time::sleep(2 * ANSWER_TIMEOUT).await;
+    home_nodes.iter().try_for_each(|&node_index| fixture.cluster.resume_node(node_index))?;
+    let audit: Value = serde_json::from_slice(&process.wait_with_output()?.stdout)?;
+    assert_eq!(audit["result"], "incomplete");
+    let listed_shards: Vec<usize> = serde_json::from_value(audit["unavailable_shards"].clone())?;
+    assert!(listed_shards.iter().all(|&shard| shard < shards.len()), "{audit}");
     Ok(())
 }
 
