@@ -12,3 +12,7 @@
 such a name keeps it; drain it and join it again.
 
 **Test.** `node_at_the_former_address_of_a_moved_node_is_another_machine` failed before.
+
+**What remains.** A node keeps its machine when it moves to the host of another member, so a shard can have two replicas there while `status` is healthy. Since this fix that
+includes the return to its own former host, if a node has joined there meanwhile. Drain one of the two, and join it again with the other's `machine`. An independent test
+found it, and `known_issue_node_that_returns_to_a_reused_host_shares_its_machine` shows it.

@@ -134,3 +134,21 @@ pub(crate) fn rotate_admin_token(map: &mut ClusterMap, token: AdminToken) -> Res
     map.admin_token = token;
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "the nodes of one host count as two machines")]
+    fn known_issue_node_that_returns_to_a_reused_host_shares_its_machine() {
+        let describe_node =
+            |address: &str| NodeDescriptor { address: address.to_owned(), machine: String::new(), worker_count: 1 };
+        let mut map = ClusterMap::default();
+        let node = join_node(&mut map, &describe_node("a:1")).unwrap();
+        change_address(&mut map, node, "b:1").unwrap();
+        join_node(&mut map, &describe_node("a:2")).unwrap();
+        change_address(&mut map, node, "a:1").unwrap();
+        assert_eq!(count_active_machines(&map, |_| true), 1, "the nodes of one host count as two machines");
+    }
+}
