@@ -66,3 +66,24 @@ fn upgrade_fails_if_its_switch_would_drop_too_much() {
     assert_eq!(get_replies(&harness.run_until_idle()), [(2, Status::LimitExceeded)]);
     assert_eq!(harness.read_counter(vat), 0);
 }
+
+#[test]
+fn export_turn_fails_once_it_has_dropped_too_many_rights_to_reply() {
+    for (call_count, expected_text) in [(90, "did not call WriteState"), (128, "exceed the limit")] {
+        let mut harness = create_unlimited_harness();
+        let code = wat::parse_str(include_str!("reference_dropper.wat")).unwrap();
+        let vat = harness.spawn_with(code.into(), |_| {}).0;
+        for _ in 0..call_count {
+            harness.advance_time(SECOND_US);
+            assert_eq!(harness.run_message(create_call_with_rights_to_reply(vat, &Program::new())), []);
+        }
+        request_upgrade(&mut harness, vat, build_module(&[])).unwrap();
+        let output = Vec::from_iter((0..10).flat_map(|_| {
+            harness.advance_time(SECOND_US);
+            harness.run_until_idle()
+        }));
+        assert_eq!(get_replies(&output), [(2, Status::TurnFailed)]);
+        let text = String::from_utf8_lossy(&output[0].payload);
+        assert!(text.contains(expected_text), "{text}");
+    }
+}

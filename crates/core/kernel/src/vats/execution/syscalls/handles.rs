@@ -7,8 +7,10 @@ use kenvat_protocol::{AccountId, Role, Status, VatId};
 use kenvat_sandbox::Guest;
 
 use super::{
-    MESSAGE_FUEL, REFERENCE_FUEL, SyscallResult, TurnHost, charge_reference, check_condition, get_restriction_bytes,
+    ENTRY_BYTES, MESSAGE_FUEL, REFERENCE_FUEL, SyscallResult, TurnHost, charge_reference, check_condition,
+    get_restriction_bytes,
 };
+use crate::batch_limits::MESSAGE_OVERHEAD_BYTES;
 use crate::vats::SYSTEM_ACCOUNT;
 use crate::vats::delivery::refusal::create_report_target;
 use crate::vats::state::vat::is_system_contract;
@@ -123,6 +125,8 @@ impl TurnHost<'_> {
             let dropped_slots = &mut self.effects.dropped_slots;
             check_condition(!dropped_slots.contains_key(&name), Status::InvalidReference)?;
             dropped_slots.insert(name, (dropped_slots.len(), self.account));
+            let reply_bytes = if matches!(reference, Reference::Reply(_)) { MESSAGE_OVERHEAD_BYTES } else { 0 };
+            self.effects.dropped_slot_bytes += ENTRY_BYTES + reply_bytes;
             return Ok(0);
         }
         if let Reference::Reply(target) = reference {

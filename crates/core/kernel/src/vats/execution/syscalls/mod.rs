@@ -63,6 +63,8 @@ pub struct TurnEffects {
     /// The slots that an `Export` turn has dropped, each with its sequence and its charged account. They are freed after the
     /// turn, unless the state names them.
     pub dropped_slots: BTreeMap<u64, (usize, AccountId)>,
+    /// What freeing all of `dropped_slots` would add to a batch.
+    dropped_slot_bytes: u64,
     /// The result of a trial `Export` turn, which outlasts the failure that ends that turn.
     pub trial_outcome: Option<TrialOutcome>,
     /// The status with which the contract has rejected its call. It outlasts the failure too.
@@ -84,9 +86,9 @@ impl TurnEffects {
         self.trial_outcome.is_some() || self.rejection_status.is_some()
     }
 
-    /// Returns the number of messages and timers.
+    /// Returns the number of messages, timers and slots that an export has dropped.
     pub fn get_count(&self) -> u64 {
-        (self.messages.len() + self.timers.len()) as u64
+        (self.messages.len() + self.timers.len() + self.dropped_slots.len()) as u64
     }
 
     /// Returns the size of the payloads, restrictions, log entries and records.
@@ -130,6 +132,7 @@ impl TurnEffects {
         self.record_reservation = None;
         self.state_chunk = None;
         self.dropped_slots.clear();
+        self.dropped_slot_bytes = 0;
     }
 }
 
@@ -196,9 +199,11 @@ impl Host for TurnHost<'_> {
         guest.charge_fuel(SYSCALL_FUEL)?;
         let undo_position = self.effects.undo_log.get_position();
         match self.run_syscall(operation, arguments.into(), guest) {
-            Ok(_) if self.effects.estimate_batch_bytes() > MAX_TURN_EFFECT_BYTES => Err(TurnFailure::Aborted(format!(
-                "the turn's messages, timers, references and log entries exceed the limit of {MAX_TURN_EFFECT_BYTES} bytes"
-            ))),
+            Ok(_) if self.effects.estimate_batch_bytes() + self.effects.dropped_slot_bytes > MAX_TURN_EFFECT_BYTES => {
+                Err(TurnFailure::Aborted(format!(
+                    "the turn's messages, timers, references and log entries exceed the limit of {MAX_TURN_EFFECT_BYTES} bytes"
+                )))
+            }
             Ok(result) => Ok(result as i64),
             Err(SyscallError::Refused(status)) => {
                 self.clist.undo_changes(&mut self.effects.undo_log, undo_position);
