@@ -211,10 +211,12 @@ current figures.
 | [exhaustion-slows-swaps](exhaustion-slows-swaps.md) | One account's exhaustion attacks slow other accounts (open) |
 | [expiries-divide-their-own-share](expiries-divide-their-own-share.md) | One account's expiries got half of its share |
 | [export-clone-leaks-slots](export-clone-leaks-slots.md) | An export that cloned references leaked their slots |
+| [export-drops-foreign-references](export-drops-foreign-references.md) | A failed export deleted another vat's references |
+| [export-drops-stall-worker](export-drops-stall-worker.md) | An export that dropped very many references stalled its worker |
 | [facet-deposit-overtakes-payment](facet-deposit-overtakes-payment.md) | A deposit from a spending facet overtook the payment into its purse |
 | [failed-handle-offer-keeps-hold](failed-handle-offer-keeps-hold.md) | An offer stayed open although `handle_offer` had failed |
 | [failed-resume-discards-replies](failed-resume-discards-replies.md) | A failed `resumeSession` discarded the replies that it was to recover |
-| [failing-transfer-takes-key](failing-transfer-takes-key.md) | A failing transfer to another partition took the key of the next call |
+| [failing-transfer-takes-key](failing-transfer-takes-key.md) | A failing transfer to another partition takes the key of the next call (open) |
 | [failover-parks-shared-queue](failover-parks-shared-queue.md) | After a failover, one account's stop held other accounts' messages |
 | [fee-follows-receipts](fee-follows-receipts.md) | A fee could reach its purse after the receipts |
 | [fenced-reply-hangs](fenced-reply-hangs.md) | `getReply` hung for a number that an earlier resume had skipped |
@@ -258,10 +260,12 @@ current figures.
 | [late-clock-shortens-timeouts](late-clock-shortens-timeouts.md) | One slightly late clock shortened timeouts |
 | [leader-hints-outlive-lost-terms](leader-hints-outlive-lost-terms.md) | Nodes ignored the leaders of a shard that had lost its latest terms |
 | [leak-runbook-leaves-home](leak-runbook-leaves-home.md) | A copy of the home survived the whole leak runbook |
+| [ledger-quota-wrong-status](ledger-quota-wrong-status.md) | At `max_shard_ledger_bytes`, `create_ledger` blamed another quota |
 | [ledger-upgrade-needs-upload-quota](ledger-upgrade-needs-upload-quota.md) | An earlier upload prevented `ledger upgrade` on a nearly full disk |
 | [ledger-upgrade-waits-for-shard](ledger-upgrade-waits-for-shard.md) | `ledger upgrade` never ended if a shard failed during it |
 | [ledger-with-duplicate-partitions](ledger-with-duplicate-partitions.md) | A second argument of `create_ledger` chose the partitions of the ledger |
 | [limit-of-zero-hides-full-disk](limit-of-zero-hides-full-disk.md) | A ledger reported a "limit of 0 purses" on a nearly full disk |
+| [listing-outlasts-own-shard](listing-outlasts-own-shard.md) | `audit NAME` did not end while the account's own shard was unavailable |
 | [log-flood-in-small-turns](log-flood-in-small-turns.md) | Small turns evaded the pacing of a log flood |
 | [log-flood-slows-other-workers](log-flood-slows-other-workers.md) | A flood of log entries slowed the accounts of other workers |
 | [long-turn-blocks-other-accounts](long-turn-blocks-other-accounts.md) | An endless turn blocked the long turns of all other accounts |
@@ -278,6 +282,7 @@ current figures.
 | [lost-object-id-recurs](lost-object-id-recurs.md) | A reference to a contract's lost object reached a new one |
 | [lost-pipelined-command](lost-pipelined-command.md) | The TypeScript client did not repeat a lost command while events arrived |
 | [lost-placement-stops-shards](lost-placement-stops-shards.md) | A returning directory kept lost placements, and its shards elected no leader |
+| [map-save-blocks-shutdown](map-save-blocks-shutdown.md) | A node that saved its cluster map to a stalled disk ignored `SIGTERM` |
 | [mass-expiry-of-many-accounts](mass-expiry-of-many-accounts.md) | Expiries of many accounts flooded a ledger |
 | [mass-rejection-floods-ledger](mass-rejection-floods-ledger.md) | Agents that decide many offers at once flood a ledger (open) |
 | [metrics-plain-text](metrics-plain-text.md) | `/metrics` labelled OpenMetrics as plain text |
@@ -311,7 +316,7 @@ current figures.
 | [partition-reorders-calls](partition-reorders-calls.md) | One caller's calls to one partition took effect out of order |
 | [partitioned-node-keeps-client](partitioned-node-keeps-client.md) | A busy TypeScript client never left a partitioned node |
 | [partitions-disagree-after-loss](partitions-disagree-after-loss.md) | After a loss of data, partitions disagreed about freezes and the policy |
-| [past-deadline-starves-timers](past-deadline-starves-timers.md) | A loop of `sleep_until(0)` starved its contract's other timers |
+| [past-deadline-starves-timers](past-deadline-starves-timers.md) | A loop of `sleep_until(0)` starves its contract's other timers (open) |
 | [paused-replica-skips-era-check](paused-replica-skips-era-check.md) | A paused replica kept its lost entries in a new era |
 | [payment-cycle-times-out](payment-cycle-times-out.md) | Payments in a cycle time out under a policy that reads balances (open) |
 | [payout-creates-unapproved-purse](payout-creates-unapproved-purse.md) | A payout creates a purse that the policy would refuse (open) |
@@ -325,6 +330,7 @@ current figures.
 | [random-calls](random-calls.md) | Random pipelines of built-in and ledger calls |
 | [random-scenario-settles-nothing](random-scenario-settles-nothing.md) | A property test failed when every random settlement was invalid |
 | [raw-value-key](raw-value-key.md) | serde_json's parser bypassed two limits of the HTTP API |
+| [read-error-leaks-turn-effects](read-error-leaks-turn-effects.md) | A read error in one shard's turn damaged a vat of another |
 | [recovery-call-starts-ledger](recovery-call-starts-ledger.md) | Any account's `recover_purses` could start another's ledger |
 | [recurring-id-replaces-partition](recurring-id-replaces-partition.md) | After a loss of state, a new ledger replaced an intact partition |
 | [refused-call-reply-not-retained](refused-call-reply-not-retained.md) | The TypeScript client confirmed the reply to a refused call despite `retainsReplies` |
@@ -359,6 +365,7 @@ current figures.
 | [resume-full-session](resume-full-session.md) | `resumeSession` deadlocked on a full session |
 | [resume-redelivers-confirmed-replies](resume-redelivers-confirmed-replies.md) | A resumed TypeScript session got replies that were confirmed |
 | [resume-without-fence](resume-without-fence.md) | `resume_session` sent no fence if the client still had the session |
+| [resumed-senders-stall-inbox](resumed-senders-stall-inbox.md) | A ledger stopped reading its stored inbox after many senders resumed |
 | [resumed-snapshot-diverges](resumed-snapshot-diverges.md) | A resumed memory snapshot evaded fencing |
 | [resumed-vat-suspended-again](resumed-vat-suspended-again.md) | Another node suspended a vat again after the operator had resumed it |
 | [returning-disk-replaces-later-turns](returning-disk-replaces-later-turns.md) | A returning directory erased the turns that followed an accepted loss |
@@ -378,11 +385,12 @@ current figures.
 | [rotation-misses-foreign-token](rotation-misses-foreign-token.md) | A rotation missed another account's token for the home |
 | [rust-client-keeps-old-addresses](rust-client-keeps-old-addresses.md) | A Rust client never learned a node's new address |
 | [rust-dropped-call](rust-dropped-call.md) | Dropping a call together with its `Session` cancelled it |
-| [rust-dropped-calls-stall](rust-dropped-calls-stall.md) | The replies to dropped calls kept the later ones from running (partly open) |
+| [rust-dropped-calls-stall](rust-dropped-calls-stall.md) | The replies to dropped calls keep the later ones from running (open) |
 | [rust-dropped-confirmations](rust-dropped-confirmations.md) | Dropping a `Session` discarded its confirmations |
 | [rust-dropped-sessions-collide](rust-dropped-sessions-collide.md) | Two dropped Rust sessions used the same numbers (partly open) |
 | [rust-large-drop-hang](rust-large-drop-hang.md) | A large `drop_slots` freed nothing and blocked the session |
-| [rust-resume-loses-receipts](rust-resume-loses-receipts.md) | A resume directly after a drop lost receipts |
+| [rust-resume-loses-receipts](rust-resume-loses-receipts.md) | A resume after a drop lost receipts |
+| [rust-resume-of-full-session](rust-resume-of-full-session.md) | A resume of a full Rust session blocked, and its calls were refused |
 | [rust-shared-session-hang](rust-shared-session-hang.md) | `wait_for_reply` hung after another process had submitted the command |
 | [rust-slow-transfer](rust-slow-transfer.md) | A slow transfer never ended in the Rust client |
 | [rust-unsent-calls](rust-unsent-calls.md) | Some Rust calls were sent only when polled |
@@ -440,6 +448,7 @@ current figures.
 | [token-fills-purse-quota](token-fills-purse-quota.md) | A token could use its account's whole `max_purses` |
 | [token-survives-rotation](token-survives-rotation.md) | A token that was exported just before a rotation survived it |
 | [tokens-share-ledger-quotas](tokens-share-ledger-quotas.md) | One token can use up what an account's other tokens have in a ledger (open) |
+| [top-omits-running-turn](top-omits-running-turn.md) | `top` omits a turn that is still running (open) |
 | [trader-placeholder-purse](trader-placeholder-purse.md) | The example trader gave out a placeholder as a purse |
 | [transfer-before-partition-starts](transfer-before-partition-starts.md) | A transfer into a partition that had not started destroyed its units |
 | [transfer-to-missing-partition](transfer-to-missing-partition.md) | A transfer to a partition that does not exist destroyed its units |
@@ -451,6 +460,7 @@ current figures.
 | [unfillable-offers-block-seat](unfillable-offers-block-seat.md) | Unfillable offers kept the example ticket issuer from selling a free seat |
 | [unlisted-ledgers-not-upgraded](unlisted-ledgers-not-upgraded.md) | `ledger upgrade` and `audit` omitted the ledgers that 0.2.0 had not listed |
 | [unreachable-policy-consumes-key](unreachable-policy-consumes-key.md) | A policy that was never asked counted as a veto |
+| [unreadable-identity-stops-node](unreadable-identity-stops-node.md) | A node with an unreadable `identity` file exits at every start |
 | [unrestored-shards-count-as-available](unrestored-shards-count-as-available.md) | `status` called shards available that ran no kernel |
 | [upgrade-by-hash-runs-old-code](upgrade-by-hash-runs-old-code.md) | Calls ran on the old code while an upgrade fetched its module |
 | [upgrade-fails-for-lost-partition](upgrade-fails-for-lost-partition.md) | `ledger upgrade` always failed once a ledger had lost a partition |
@@ -470,3 +480,4 @@ current figures.
 | [with-timeout-overflows](with-timeout-overflows.md) | `withTimeout` failed at once for more than 24.8 days |
 | [woken-node-repeats-confirmed-reply](woken-node-repeats-confirmed-reply.md) | A node that had been paused answered a repeated PUT with a confirmed reply |
 | [woken-task-panic-hangs](woken-task-panic-hangs.md) | A panic in a task that another task woke hung both (partly open) |
+| [worker-share-grows-with-shards](worker-share-grows-with-shards.md) | An account gains share of a worker by using more of its shards |
