@@ -388,6 +388,7 @@ current figures.
 | [rust-dropped-calls-stall](rust-dropped-calls-stall.md) | The replies to dropped calls keep the later ones from running (open) |
 | [rust-dropped-confirmations](rust-dropped-confirmations.md) | Dropping a `Session` discarded its confirmations |
 | [rust-dropped-sessions-collide](rust-dropped-sessions-collide.md) | Two dropped Rust sessions used the same numbers (partly open) |
+| [rust-held-call-outlives-takeover](rust-held-call-outlives-takeover.md) | A Rust call that waited in a full session got a successor's reply |
 | [rust-large-drop-hang](rust-large-drop-hang.md) | A large `drop_slots` freed nothing and blocked the session |
 | [rust-resume-loses-receipts](rust-resume-loses-receipts.md) | A resume after a drop lost receipts |
 | [rust-resume-of-full-session](rust-resume-of-full-session.md) | A resume of a full Rust session blocked, and its calls were refused |

@@ -626,6 +626,7 @@ impl<T> SessionState<T> {
             return self
                 .handle_end(format!("its shard has lost data, and went back from {known:?} to {reported:?}"), context);
         }
+        self.abandon_held_commands(reported.admitted_sequence, context);
         self.abandon_foreign_commands(reported, context);
         if self.position.is_none() {
             self.initial_last_event = reported.last_event;
@@ -708,6 +709,7 @@ impl<T> SessionState<T> {
     pub(super) fn handle_early_reply(&mut self, reply: Event, after_event: u64, context: &mut SessionContext<T>) {
         if let EventKind::Reply { sequence, .. } = reply.kind
             && after_event <= self.received_event
+            && self.get_blocking_sequence().is_none_or(|blocking_sequence| sequence <= blocking_sequence)
             && let Some(pending) = self.pending_commands.get_mut(&sequence)
             && let Some(tag) = pending.tag.take()
         {
@@ -759,6 +761,23 @@ impl<T> SessionState<T> {
         self.sent_confirmation
     }
 
+    /// Gives up the commands that wait unsent behind a fence or a released command, if `admitted_sequence` has reached them.
+    /// Another process has then taken the session over, and they would take its replies or skip its numbers.
+    fn abandon_held_commands(&mut self, admitted_sequence: u64, context: &mut SessionContext<T>) {
+        let Some(blocking_sequence) = self.get_blocking_sequence() else { return };
+        // The numbers between two fences may be those of a predecessor's released commands.
+        if admitted_sequence < self.find_second_fence().unwrap_or(blocking_sequence + 1) {
+            return;
+        }
+        let is_held = |&sequence: &u64, _: &mut PendingCommand<T>| sequence <= self.last_assigned_sequence;
+        let commands = self.pending_commands.extract_if(blocking_sequence + 1.., is_held);
+        context.events.extend(commands.filter_map(|(_, pending)| pending.tag.map(create_takeover_event)));
+        (self.fence_sequence, self.released_sequence, self.needs_fence) = (None, None, true);
+        self.last_assigned_sequence = self.last_assigned_sequence.min(blocking_sequence);
+        self.last_sequence = self.pending_commands.keys().copied().fold(admitted_sequence, u64::max);
+        self.sent_sequence = self.sent_sequence.min(admitted_sequence);
+    }
+
     /// Ends the wait for each reply that another process may have confirmed, or whose number it may have taken or skipped.
     fn abandon_foreign_commands(&mut self, reported: SessionPosition, context: &mut SessionContext<T>) {
         // An older report may precede the admission of the command whose reply was missed.
@@ -771,9 +790,7 @@ impl<T> SessionState<T> {
         };
         let is_awaited = |_: &u64, pending: &mut PendingCommand<T>| pending.expects_event();
         let commands = self.pending_commands.extract_if(first_sequence..=reported.admitted_sequence, is_awaited);
-        let create_event =
-            |tag| SessionEvent::Unanswered { tag, reason: "another process has used the session".into() };
-        context.events.extend(commands.filter_map(|(_, pending)| pending.tag.map(create_event)));
+        context.events.extend(commands.filter_map(|(_, pending)| pending.tag.map(create_takeover_event)));
     }
 
     /// Records that commands through `sequence` are committed, and forgets those that no caller awaits.
@@ -869,6 +886,7 @@ impl<T> SessionState<T> {
             self.timer.deadline = Timestamp::MAX;
         }
         if let EventKind::Reply { sequence, .. } = event.kind {
+            self.abandon_held_commands(sequence, context);
             let pending = self.pending_commands.remove(&sequence);
             self.record_admission(sequence, context);
             if let Some(PendingCommand { tag, .. }) = pending.filter(PendingCommand::expects_event) {
@@ -888,4 +906,8 @@ impl<T> SessionState<T> {
         self.inbox.push_back(event);
         context.events.push_back(SessionEvent::Changed { session: self.credential.session });
     }
+}
+
+fn create_takeover_event<T>(tag: T) -> SessionEvent<T> {
+    SessionEvent::Unanswered { tag, reason: "another process has used the session".into() }
 }

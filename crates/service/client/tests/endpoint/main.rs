@@ -445,6 +445,37 @@ fn calls_wait_behind_the_released_calls_of_a_full_session() {
     }
 }
 
+#[test]
+fn held_call_neither_runs_after_a_successors_call_nor_gets_its_reply() {
+    for (has_released_call, has_successor_call) in [(false, true), (true, true), (true, false), (false, false)] {
+        let (mut model, session) = start_model(RoutingOptions::default());
+        let credential = model.get_state(session).credential();
+        let second_fence = model.sessions[&session].admitted_sequence + MAX_FENCED_SEQUENCE_COUNT + 2;
+        if has_released_call {
+            release_first_call(&mut model, credential);
+            model.client.sessions_mut().require_fence(session, model.now);
+        } else {
+            model.restart_client();
+            model.client.sessions_mut().restore_session(credential, model.now);
+            model.run_for_ms(100);
+        }
+        model.submit_call(session, 2);
+        // A successor has read the same position, and its commands arrive first.
+        let sequence = second_fence + u64::from(has_successor_call);
+        model.sessions.get_mut(&session).unwrap().admitted_sequence = sequence;
+        if has_successor_call {
+            model.add_event(session, EventKind::Reply { sequence, status: 0 }, Bytes::new());
+        }
+        model.run_for_ms(1_000);
+        let is_unanswered = |event: &SessionEvent<u64>| matches!(event, SessionEvent::Unanswered { tag: 2, .. });
+        assert!(model.client_events.iter().any(is_unanswered), "{has_released_call} {has_successor_call}");
+        assert_eq!(model.sessions[&session].admitted_sequence, sequence);
+        complete_call(&mut model, session, 3);
+        let executed_numbers = Vec::from_iter(model.sessions[&session].executed.iter().map(|payload| payload[0]));
+        assert_eq!(executed_numbers, [0, 3]);
+    }
+}
+
 /// Until a released call is admitted, the fence of another client can skip it.
 #[test]
 fn release_sends_the_calls_behind_withdrawn_fences_at_once() {

@@ -31,7 +31,7 @@ pub fn create_call(number: u64) -> Command {
 pub struct ShardSession {
     key: SessionKey,
     link: LinkId,
-    admitted_sequence: u64,
+    pub admitted_sequence: u64,
     /// The payload of each admitted call.
     pub executed: Vec<Bytes>,
     events: Vec<Event>,
