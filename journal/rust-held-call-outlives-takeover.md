@@ -8,6 +8,7 @@ and never ran. If it [waited behind a dropped call](rust-resume-of-full-session.
 **Cause.** A full session admits no fence, so both clients had read the same position and chosen the same numbers. The first took the successor's progress for its own.
 
 **Fix.** A client sends nothing behind the fence or dropped call for which it waits. An admission or a reply among those numbers is therefore another process's, and the
-held calls end with `OutcomeUnknown`.
+held calls end with `OutcomeUnknown`. The numbers before its second fence do not count, even if that fence was withdrawn: an independent test showed that the first version
+took a predecessor's dropped calls for a takeover.
 
-**Test.** `held_call_neither_runs_after_a_successors_call_nor_gets_its_reply` failed before.
+**Tests.** `held_call_neither_runs_after_a_successors_call_nor_gets_its_reply` and `released_calls_of_a_predecessor_end_no_held_call` failed before.

@@ -144,6 +144,8 @@ pub struct SessionState<T> {
     /// The [`Command::Fence`] that awaits its admission. No later command is sent meanwhile, because a successor of
     /// this process would choose the same fence and the same numbers after it.
     fence_sequence: Option<u64>,
+    /// The number of the latest second fence, even if it was withdrawn. A successor that has read the same position uses it too.
+    second_fence_sequence: u64,
     /// The last released command, while the fences that follow it wait for its admission. They would otherwise skip it.
     released_sequence: Option<u64>,
     pending_commands: BTreeMap<u64, PendingCommand<T>>,
@@ -213,6 +215,7 @@ impl<T> SessionState<T> {
             sent_sequence: 0,
             needs_fence: position.is_none(),
             fence_sequence: None,
+            second_fence_sequence: 0,
             released_sequence: None,
             pending_commands: BTreeMap::new(),
             received_event: 0,
@@ -388,7 +391,7 @@ impl<T> SessionState<T> {
             self.released_sequence = self.has_unadmitted_commands().then_some(self.last_sequence);
             self.submit_command(fence_sequence, Command::Fence, None, context);
             if self.released_sequence.is_none() {
-                self.fence_sequence = Some(fence_sequence);
+                self.await_first_fence(fence_sequence);
             }
             self.submit_command(fence_sequence + FENCE_SEQUENCE_COUNT, Command::Fence, None, context);
             self.send_resume(context);
@@ -433,8 +436,12 @@ impl<T> SessionState<T> {
         let Some(sequence) = self.released_sequence.take_if(|sequence| *sequence <= admitted_sequence) else {
             return false;
         };
-        self.fence_sequence = Some(sequence + FENCE_SEQUENCE_COUNT);
+        self.await_first_fence(sequence + FENCE_SEQUENCE_COUNT);
         true
+    }
+
+    fn await_first_fence(&mut self, sequence: u64) {
+        (self.fence_sequence, self.second_fence_sequence) = (Some(sequence), sequence + FENCE_SEQUENCE_COUNT);
     }
 
     /// Returns the command whose admission all later commands wait for before they are sent.
@@ -766,7 +773,7 @@ impl<T> SessionState<T> {
     fn abandon_held_commands(&mut self, admitted_sequence: u64, context: &mut SessionContext<T>) {
         let Some(blocking_sequence) = self.get_blocking_sequence() else { return };
         // The numbers between two fences may be those of a predecessor's released commands.
-        if admitted_sequence < self.find_second_fence().unwrap_or(blocking_sequence + 1) {
+        if admitted_sequence < self.second_fence_sequence.max(blocking_sequence + 1) {
             return;
         }
         let is_held = |&sequence: &u64, _: &mut PendingCommand<T>| sequence <= self.last_assigned_sequence;

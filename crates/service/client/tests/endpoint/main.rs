@@ -476,6 +476,19 @@ fn held_call_neither_runs_after_a_successors_call_nor_gets_its_reply() {
     }
 }
 
+#[test]
+fn released_calls_of_a_predecessor_end_no_held_call() {
+    let (mut model, session) = start_model(RoutingOptions::default());
+    let credential = model.get_state(session).credential();
+    let released_sequence = release_first_call(&mut model, credential);
+    model.client.sessions_mut().require_fence(session, model.now);
+    model.submit_call(session, 2);
+    // A predecessor has read the same position, and its two released calls arrive first.
+    model.sessions.get_mut(&session).unwrap().admitted_sequence = released_sequence + 1;
+    wait_for_reply(&mut model, 2);
+    assert_eq!(model.sessions[&session].executed.last().unwrap()[0], 2);
+}
+
 /// Until a released call is admitted, the fence of another client can skip it.
 #[test]
 fn release_sends_the_calls_behind_withdrawn_fences_at_once() {
