@@ -13,6 +13,24 @@ such a name keeps it; drain it and join it again.
 
 **Test.** `node_at_the_former_address_of_a_moved_node_is_another_machine` failed before.
 
-**What remains.** A node keeps its machine when it moves to the host of another member, so a shard can have two replicas there while `status` is healthy. Since this fix that
-includes the return to its own former host, if a node has joined there meanwhile. Drain one of the two, and join it again with the other's `machine`. An independent test
-found it, and `known_issue_node_that_returns_to_a_reused_host_shares_its_machine` shows it.
+## A moved node on the host of another member
+
+**Found by** an independent test of the fix above.
+
+**Symptom.** A node moved to the host of another member, or back to its own former one. Shards had two replicas there while `status` was healthy.
+
+**Cause.** Placement compared only the stored names.
+
+**Fix.** `resolve_machines` gives a common machine to the members of one host whose names are that host or an IP address. Placement, drains and `status` use it.
+The balancer moves a replica that shares a machine, and the shard is degraded until then. The stored names do not change, because a worker takes a map with
+another name for its node as a conflict of ids. So existing maps are covered, and a node that moves away counts separately again. Two members with the same address
+and port are not merged, since one has yet to change it. Nor are those of a cluster with a single host.
+
+**Cost.** No format changes. Machines that share one host's address through a proxy need `machine` names that are not IP addresses, unless all nodes are behind it.
+A cluster that is left with two machines refuses drains and new shards until it has a third.
+
+**Tests.** `separates_replicas_on_the_host_to_which_a_node_has_moved` and `shared_host_counts_as_one_machine_until_the_node_moves_away` failed before.
+`reports_replicas_on_the_host_to_which_a_node_has_moved` covers `status`.
+
+**What remains.** The map does not record whether a name is explicit, so the former host name of a moved node looks like an explicit `machine`, which must hold.
+Drain that node, and join it again. `known_issue_node_that_joined_by_host_name_shares_the_machine_of_its_new_host` shows it.

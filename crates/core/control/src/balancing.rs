@@ -69,13 +69,12 @@ impl<'a> Balancer<'a> {
         Self { map, occupancy, conditions, loads, mean_load, spread }
     }
 
-    /// Starts to replace the replicas on `nodes`, as far as the rate limit permits.
+    /// Starts to replace the replicas on `nodes` and those that share a machine, as far as the rate limit permits.
     pub fn evacuate_nodes(&mut self, nodes: &BTreeSet<NodeId>) {
         for index in 0..self.map.placements.len() {
             let (shard, placement) = (ShardId(index as u32), &self.map.placements[index]);
-            let Some(&source) = placement.replicas.iter().find(|worker| nodes.contains(&worker.node())) else {
-                continue;
-            };
+            let source = placement.replicas.iter().copied().find(|worker| nodes.contains(&worker.node()));
+            let Some(source) = source.or_else(|| self.find_colocated_replica(shard)) else { continue };
             // A shard that is already moving is exempt from the rate limit: its move cannot end without this one.
             let is_moving = !placement.outgoing.is_empty();
             let remaining = self.list_remaining_replicas(shard, source);
@@ -101,6 +100,16 @@ impl<'a> Balancer<'a> {
                 self.move_replica(shard, source, target);
             }
         }
+    }
+
+    /// Returns a follower on the machine of another replica, which results from a change of address. The move waits until
+    /// the shard is settled and its nodes respond, since they may be about to change their addresses too.
+    fn find_colocated_replica(&self, shard: ShardId) -> Option<WorkerId> {
+        let replicas = &self.map.placements[shard.0 as usize].replicas;
+        let index =
+            (1..replicas.len()).find(|&index| self.occupancy.shares_machine(replicas[index], &replicas[..index]))?;
+        let is_responsive = replicas.iter().all(|id| self.occupancy.workers.contains_key(id));
+        (is_responsive && self.conditions[shard.0 as usize].is_settled).then_some(replicas[index])
     }
 
     /// Moves follower replicas to workers that hold clearly fewer than the mean, one per worker at a time.

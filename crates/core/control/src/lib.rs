@@ -6,6 +6,7 @@
 mod balancing;
 mod controller;
 mod load;
+mod machines;
 mod membership;
 mod occupancy;
 mod partition_spread;
@@ -13,7 +14,8 @@ mod placement;
 
 pub use controller::{ControlOptions, Controller, LeaderReport, WorkerReport};
 pub use load::ShardLoad;
-pub use membership::{choose_machine, create_founding_map};
+pub use machines::{choose_machine, resolve_machines};
+pub use membership::create_founding_map;
 
 /// The number of replicas of every shard.
 pub const REPLICA_COUNT: usize = 3;

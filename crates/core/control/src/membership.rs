@@ -7,6 +7,7 @@ use kenvat_protocol::cluster::{AdminToken, ClusterMap, NodeDescriptor, NodeRecor
 use kenvat_protocol::{NodeId, ShardId, TokenHash};
 
 use crate::REPLICA_COUNT;
+use crate::machines::{choose_machine, resolve_machines};
 
 /// Includes removed nodes, whose ids are never reused.
 const MAX_NODE_COUNT: usize = 4096;
@@ -21,7 +22,8 @@ pub fn create_founding_map(descriptor: NodeDescriptor, admin_token_hash: TokenHa
 
 pub(crate) fn count_active_machines(map: &ClusterMap, is_counted: impl Fn(NodeId) -> bool) -> usize {
     let nodes = map.nodes.iter().filter(|node| node.state == NodeState::Active && is_counted(node.id));
-    nodes.map(|node| &node.descriptor.machine).collect::<BTreeSet<_>>().len()
+    let machines = resolve_machines(map);
+    nodes.map(|node| &machines[&node.id]).collect::<BTreeSet<_>>().len()
 }
 
 fn check_name(field: &str, value: &str) -> Result<(), String> {
@@ -37,26 +39,6 @@ pub(crate) fn change_address(map: &mut ClusterMap, node: NodeId, address: &str) 
     let record = map.nodes.iter_mut().find(|record| record.id == node);
     record.ok_or_else(|| format!("the cluster has no node {node}"))?.descriptor.address = address.to_owned();
     Ok(())
-}
-
-fn get_host(descriptor: &NodeDescriptor) -> &str {
-    descriptor.address.rsplit_once(':').map_or("", |(host, _)| host.trim_matches(['[', ']']))
-}
-
-/// Returns the machine of a joining node. If `descriptor` names none, that is its host, with a suffix if a member that has
-/// moved away from the host has kept that name.
-pub fn choose_machine(map: &ClusterMap, descriptor: &NodeDescriptor) -> String {
-    if !descriptor.machine.is_empty() {
-        return descriptor.machine.clone();
-    }
-    let host = get_host(descriptor);
-    let members = map.members().map(|node| &node.descriptor);
-    let candidates = Vec::from_iter(members.filter(|member| member.machine.split('#').next() == Some(host)));
-    match candidates.iter().find(|member| get_host(member) == host) {
-        Some(member) => member.machine.clone(),
-        None if candidates.is_empty() => host.to_owned(),
-        None => format!("{host}#{}", map.nodes.len() + 1),
-    }
 }
 
 pub(crate) fn join_node(map: &mut ClusterMap, descriptor: &NodeDescriptor) -> Result<NodeId, String> {
@@ -139,16 +121,55 @@ pub(crate) fn rotate_admin_token(map: &mut ClusterMap, token: AdminToken) -> Res
 mod tests {
     use super::*;
 
+    /// Joins a node for each of `nodes`, which are pairs of an address and a `machine`, and then applies `moves`.
+    fn count_machines(nodes: &[(&str, &str)], moves: &[(u32, &str)]) -> usize {
+        let mut map = ClusterMap::default();
+        for &(address, machine) in nodes {
+            join_node(&mut map, &describe_node(address, machine)).unwrap();
+        }
+        moves.iter().for_each(|&(node, address)| change_address(&mut map, NodeId(node), address).unwrap());
+        count_active_machines(&map, |_| true)
+    }
+
+    fn describe_node(address: &str, machine: &str) -> NodeDescriptor {
+        NodeDescriptor { address: address.to_owned(), machine: machine.to_owned(), worker_count: 1 }
+    }
+
+    #[test]
+    fn node_that_returns_to_a_reused_host_shares_its_machine() {
+        let mut map = ClusterMap::default();
+        let node = join_node(&mut map, &describe_node("a:1", "")).unwrap();
+        change_address(&mut map, node, "b:1").unwrap();
+        join_node(&mut map, &describe_node("a:2", "")).unwrap();
+        join_node(&mut map, &describe_node("c:1", "")).unwrap();
+        assert_eq!(count_active_machines(&map, |_| true), 3);
+        change_address(&mut map, node, "a:1").unwrap();
+        assert_eq!(count_active_machines(&map, |_| true), 2, "the nodes of one host count as two machines");
+    }
+
+    #[test]
+    fn nodes_that_move_to_one_host_share_no_machine_with_their_former_hosts() {
+        let nodes = ["[::1]:1", "[::1]:2", "[::2]:1", "[::2]:2"].map(|address| (address, ""));
+        assert_eq!(count_machines(&nodes, &[(1, "[::3]:1"), (3, "[::3]:2")]), 3);
+        assert_eq!(count_machines(&nodes, &[(1, "[::2]:3")]), 2);
+    }
+
+    #[test]
+    fn explicit_machines_stay_distinct_on_one_host() {
+        let nodes = [("10.0.0.1:1", ""), ("10.0.0.1:2", "a"), ("10.0.0.2:1", "b"), ("10.0.0.3:1", "c")];
+        assert_eq!(count_machines(&nodes, &[(3, "10.0.0.1:3")]), 4);
+    }
+
+    #[test]
+    fn cluster_that_moves_to_a_single_host_keeps_its_machines() {
+        let nodes = ["10.0.0.1:1", "10.0.0.2:1", "10.0.0.3:1"].map(|address| (address, ""));
+        assert_eq!(count_machines(&nodes, &[(1, "127.0.0.1:1"), (2, "127.0.0.1:2"), (3, "127.0.0.1:3")]), 3);
+    }
+
     #[test]
     #[should_panic(expected = "the nodes of one host count as two machines")]
-    fn known_issue_node_that_returns_to_a_reused_host_shares_its_machine() {
-        let describe_node =
-            |address: &str| NodeDescriptor { address: address.to_owned(), machine: String::new(), worker_count: 1 };
-        let mut map = ClusterMap::default();
-        let node = join_node(&mut map, &describe_node("a:1")).unwrap();
-        change_address(&mut map, node, "b:1").unwrap();
-        join_node(&mut map, &describe_node("a:2")).unwrap();
-        change_address(&mut map, node, "a:1").unwrap();
-        assert_eq!(count_active_machines(&map, |_| true), 1, "the nodes of one host count as two machines");
+    fn known_issue_node_that_joined_by_host_name_shares_the_machine_of_its_new_host() {
+        let machine_count = count_machines(&[("a:1", ""), ("b:1", ""), ("c:1", "")], &[(2, "a:2")]);
+        assert_eq!(machine_count, 2, "the nodes of one host count as two machines");
     }
 }

@@ -5,6 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use kenvat_protocol::cluster::{ClusterMap, NodeRecord, NodeState};
 use kenvat_protocol::{ShardId, WorkerId};
 
+use crate::machines::resolve_machines;
+
 #[derive(Default)]
 pub(crate) struct WorkerOccupancy {
     pub shards: Vec<ShardId>,
@@ -36,9 +38,9 @@ impl Occupancy {
             }
         }
         let mut machines = BTreeMap::new();
-        let machine_indexes = map.nodes.iter().map(|node| {
+        let machine_indexes = resolve_machines(map).into_values().map(|machine| {
             let next_index = machines.len();
-            *machines.entry(&node.descriptor.machine).or_insert(next_index)
+            *machines.entry(machine).or_insert(next_index)
         });
         Self { workers, machine_indexes: machine_indexes.collect() }
     }

@@ -38,8 +38,12 @@ impl TestCluster {
     }
 
     fn join_nodes(node_count: u32, nodes_per_machine: u32, worker_count: u8) -> Self {
+        Self::join_described_nodes(node_count, |index| describe_node(index, index / nodes_per_machine, worker_count))
+    }
+
+    fn join_described_nodes(node_count: u32, create_descriptor: impl Fn(u32) -> NodeDescriptor) -> Self {
         let settings = ClusterSettings { initial_node_count: node_count, shards_per_worker: 4, restore: None };
-        let map = create_founding_map(describe_node(0, 0, worker_count), TokenHash::default());
+        let map = create_founding_map(create_descriptor(0), TokenHash::default());
         let now = Timestamp::ZERO;
         let controller = Controller::new(map.clone(), settings, ControlOptions::default(), now);
         let (silent_nodes, starting_nodes, loads, backlog_counts, shard_costs, node_costs, partition_shards) =
@@ -57,8 +61,7 @@ impl TestCluster {
             partition_shards,
         };
         for index in 1..node_count {
-            let descriptor = describe_node(index, index / nodes_per_machine, worker_count);
-            cluster.send_request(ControlRequest::Join(descriptor)).unwrap();
+            cluster.send_request(ControlRequest::Join(create_descriptor(index))).unwrap();
             assert!(cluster.map.placements.is_empty(), "a join formed the cluster");
         }
         cluster
@@ -520,4 +523,54 @@ fn delayed_drain_does_not_undo_an_activation() {
         assert_eq!(cluster.map.nodes[1].state, NodeState::Active);
         cluster.set_draining(NodeId(2), true).unwrap();
     }
+}
+
+/// Returns a settled cluster whose nodes have joined at the hosts `10.0.0.1` and up, without a `machine`.
+fn start_cluster_with_default_machines(node_count: u32) -> TestCluster {
+    let mut cluster = TestCluster::join_described_nodes(node_count, |index| {
+        let host = format!("10.0.0.{}", index + 1);
+        NodeDescriptor { address: format!("{host}:1"), machine: host, worker_count: 1 }
+    });
+    cluster.send_request(ControlRequest::Form).unwrap();
+    cluster.run_seconds(10);
+    cluster
+}
+
+fn change_address(cluster: &mut TestCluster, node: u32, address: &str) {
+    cluster.send_request(ControlRequest::ChangeAddress { node: NodeId(node), address: address.to_owned() }).unwrap();
+}
+
+#[test]
+fn separates_replicas_on_the_host_to_which_a_node_has_moved() {
+    for moved_nodes in [2..3, 2..4] {
+        let mut cluster = start_cluster_with_default_machines(5);
+        moved_nodes.clone().for_each(|node| change_address(&mut cluster, node, &format!("10.0.0.1:{node}")));
+        cluster.run_seconds(30);
+        for placement in &cluster.map.placements {
+            let host_replica_count = placement.members().filter(|id| id.node().0 < moved_nodes.end).count();
+            assert!(host_replica_count <= 1, "one host has several replicas of {placement:?}");
+        }
+        cluster.assert_stable();
+    }
+}
+
+#[test]
+fn shared_host_counts_as_one_machine_until_the_node_moves_away() {
+    let mut cluster = start_cluster_with_default_machines(4);
+    change_address(&mut cluster, 2, "10.0.0.1:2");
+    let reason = cluster.set_draining(NodeId(4), true).unwrap_err();
+    assert!(reason.contains("would leave 2 machines"), "{reason}");
+    change_address(&mut cluster, 2, "10.0.0.9:1");
+    cluster.set_draining(NodeId(4), true).unwrap();
+}
+
+#[test]
+fn rotation_of_all_addresses_moves_no_replica() {
+    let mut cluster = start_cluster_with_default_machines(5);
+    let expected_placements = cluster.map.placements.clone();
+    for node in 1..=5 {
+        change_address(&mut cluster, node, &format!("10.0.0.{}:1", node % 5 + 1));
+        cluster.run_seconds(10);
+    }
+    assert_eq!(cluster.map.placements, expected_placements);
 }

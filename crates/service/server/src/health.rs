@@ -84,6 +84,8 @@ enum ShardCause {
     /// No machine has taken the replicas of these nodes, which were declared lost.
     ReplicasRemoved(BTreeSet<NodeId>),
     CatchingUp,
+    /// A change of address has put the replicas of these nodes on one machine.
+    SharedMachine(BTreeSet<NodeId>),
 }
 
 impl Display for Condition {
@@ -97,11 +99,12 @@ impl ClusterHealth {
     pub fn diagnose(settings: &ClusterSettings, map: &ClusterMap, statuses: &[WorkerStatus]) -> Self {
         let workers: BTreeMap<WorkerId, &WorkerStatus> =
             statuses.iter().map(|status| (status.worker, status)).collect();
-        let nodes: Vec<NodeHealth> = map.members().map(|record| summarize_node(record, &workers)).collect();
+        let machines = kenvat_control::resolve_machines(map);
+        let nodes = Vec::from_iter(map.members().map(|record| summarize_node(record, &machines[&record.id], &workers)));
         let mut shards = Vec::new();
         let mut shards_by_cause: BTreeMap<(Condition, ShardCause), Vec<ShardId>> = BTreeMap::new();
         for (shard, placement) in map.shards() {
-            let (health, cause) = diagnose_shard(shard, placement, map, &workers);
+            let (health, cause) = diagnose_shard(shard, placement, map, &machines, &workers);
             if let Some(cause) = cause {
                 shards_by_cause.entry((health.condition, cause)).or_default().push(shard);
             }
@@ -130,13 +133,13 @@ impl ClusterHealth {
     }
 }
 
-fn summarize_node(record: &NodeRecord, workers: &BTreeMap<WorkerId, &WorkerStatus>) -> NodeHealth {
+fn summarize_node(record: &NodeRecord, machine: &str, workers: &BTreeMap<WorkerId, &WorkerStatus>) -> NodeHealth {
     let statuses: Vec<_> = record.workers().filter_map(|worker| workers.get(&worker)).collect();
     let led_shards = statuses.iter().flat_map(|status| &status.shards);
     NodeHealth {
         node: record.id,
         address: record.descriptor.address.clone(),
-        machine: record.descriptor.machine.clone(),
+        machine: machine.to_owned(),
         state: record.state,
         is_reachable: statuses.len() == usize::from(record.descriptor.worker_count),
         version: statuses.first().map(|status| status.version.clone()),
@@ -154,6 +157,7 @@ fn diagnose_shard(
     shard: ShardId,
     placement: &Placement,
     map: &ClusterMap,
+    machines: &BTreeMap<NodeId, String>,
     workers: &BTreeMap<WorkerId, &WorkerStatus>,
 ) -> (ShardHealth, Option<ShardCause>) {
     let find_replica = |worker| workers.get(&worker)?.replicas.iter().find(|replica| replica.shard == shard);
@@ -192,7 +196,7 @@ fn diagnose_shard(
             if placement.is_initialized
                 && placement.replicas.iter().all(|worker| healthy_replicas.contains(&worker)) =>
         {
-            None
+            find_shared_machine(placement, machines)
         }
         None if !unreachable_nodes.is_empty() && unreachable_nodes.len() + removed_nodes.len() > 1 => {
             Some(ShardCause::QuorumLost(unreachable_nodes))
@@ -211,6 +215,14 @@ fn diagnose_shard(
         (_, None) => Condition::Healthy,
     };
     (ShardHealth { shard, condition, leader, replicas: placement.replicas.clone(), healthy_replica_count }, cause)
+}
+
+fn find_shared_machine(placement: &Placement, machines: &BTreeMap<NodeId, String>) -> Option<ShardCause> {
+    let nodes = placement.replicas.iter().map(|worker| worker.node());
+    let is_shared =
+        |node: &NodeId| nodes.clone().any(|other| other != *node && machines.get(&other) == machines.get(node));
+    let colocated_nodes = BTreeSet::from_iter(nodes.clone().filter(is_shared));
+    (!colocated_nodes.is_empty()).then_some(ShardCause::SharedMachine(colocated_nodes))
 }
 
 fn explain_shards(condition: Condition, cause: &ShardCause, shards: &[ShardId]) -> Problem {
@@ -250,6 +262,11 @@ fn explain_shards(condition: Condition, cause: &ShardCause, shards: &[ShardId]) 
             "run `kenvat status --wait`; if no machine is spare, start a node with an empty data directory".to_owned(),
         ),
         ShardCause::CatchingUp => ("a replica is catching up".to_owned(), "run `kenvat status --wait`".to_owned()),
+        ShardCause::SharedMachine(nodes) => (
+            format!("the replicas on nodes {} share a host, whose loss could lose turns", format_ids(nodes)),
+            "run `kenvat status --wait`; if no machine is spare, add one, or move one of those nodes to another host"
+                .to_owned(),
+        ),
     };
     let name_shard =
         |&shard: &ShardId| if shard == ShardId::CONTROL { "0 (control)".to_owned() } else { shard.to_string() };

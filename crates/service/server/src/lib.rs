@@ -10,6 +10,8 @@ mod data_directory;
 mod event_loop;
 mod faults;
 pub mod health;
+#[cfg(test)]
+mod health_tests;
 mod mailbox;
 mod membership;
 mod memory_holder;

@@ -1,0 +1,53 @@
+use kenvat_protocol::cluster::{ClusterMap, ClusterSettings, NodeDescriptor, NodeRecord, NodeState, Placement};
+use kenvat_protocol::status::{ReplicaRole, ReplicaStatus, WorkerStatus};
+use kenvat_protocol::{NodeId, ShardId, WorkerId};
+
+use crate::health::{ClusterHealth, Condition};
+
+/// Returns the map of a control group on three nodes, and statuses with `roles` for the first nodes.
+fn create_cluster(roles: &[ReplicaRole]) -> (ClusterMap, Vec<WorkerStatus>) {
+    let nodes = Vec::from_iter((1..=3).map(|id| NodeRecord {
+        id: NodeId(id),
+        descriptor: NodeDescriptor {
+            address: format!("10.0.0.{id}:1"),
+            machine: format!("10.0.0.{id}"),
+            worker_count: 1,
+        },
+        state: NodeState::Active,
+    }));
+    let replicas = Vec::from_iter(nodes.iter().map(|node| WorkerId::new(node.id, 0)));
+    let statuses = Vec::from_iter(replicas.iter().zip(roles).map(|(&worker, &role)| {
+        let replica = ReplicaStatus {
+            shard: ShardId::CONTROL,
+            role,
+            term: 1,
+            leader: (roles[0] == ReplicaRole::Leader).then_some(replicas[0]),
+            last_index: 9,
+            applied_index: 9,
+            voters: replicas.clone(),
+            learners: Vec::new(),
+            lagging_followers: Vec::new(),
+            awaited_peers: Vec::new(),
+            empty_replicas: Vec::new(),
+            is_behind: false,
+        };
+        WorkerStatus { worker, replicas: vec![replica], ..WorkerStatus::default() }
+    }));
+    let placements = vec![Placement { replicas, is_initialized: true, ..Placement::default() }];
+    (ClusterMap { nodes, placements, ..ClusterMap::default() }, statuses)
+}
+
+fn diagnose_cluster(map: &ClusterMap, statuses: &[WorkerStatus]) -> ClusterHealth {
+    ClusterHealth::diagnose(&ClusterSettings::default(), map, statuses)
+}
+
+#[test]
+fn reports_replicas_on_the_host_to_which_a_node_has_moved() {
+    let (mut map, statuses) = create_cluster(&[ReplicaRole::Leader, ReplicaRole::Follower, ReplicaRole::Follower]);
+    assert_eq!(diagnose_cluster(&map, &statuses).condition, Condition::Healthy);
+    map.nodes[1].descriptor.address = "10.0.0.1:2".to_owned();
+    let health = diagnose_cluster(&map, &statuses);
+    assert_eq!(health.condition, Condition::Degraded);
+    assert!(health.problems[0].cause.contains("nodes 1, 2 share a host"), "{health:?}");
+    assert_eq!(health.nodes[1].machine, "10.0.0.1");
+}
