@@ -13,6 +13,10 @@ It keeps waiting if one of them is empty or lost, since that disk may hold the e
 their old state, and lost its later turns when the disk returned.
 
 **What remains.** A rollback of all replicas to a time before the shard's last move, or at which it had two electors, still waits for a newer directory or a restore.
-`known_issue_rollback_to_before_the_last_move_elects_no_leader` shows the first case in the rejoin rule.
+`known_issue_rollback_to_before_the_last_move_elects_no_leader` shows the first case in the rejoin rule. The three tests `known_issue_rollback_across_an_era_…`
+show the second, and two old logs beside an empty or a lost replica.
+
+In these cases `status` advised checking the network or adding a node. It now names the newest directories and a restore;
+`suggests_a_rollback_only_if_no_rejoining_replica_awaits_a_peer` failed before.
 
 **Test.** `log_from_before_an_era_that_moved_no_replica_is_not_outdated_once_every_replica_has_reported` failed before.

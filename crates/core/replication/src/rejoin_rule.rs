@@ -237,8 +237,48 @@ mod tests {
         let own = Report { term: 1, last, membership, reached_version: Some(placement.version), ..Report::default() };
         let empty = Report { is_incomplete: true, reached_version: own.reached_version, ..Report::default() };
         let reports = [(WorkerId(1), own.clone()), (WorkerId(2), own.clone()), (WorkerId(3), empty)];
-        let step = decide_rejoin_step(WorkerId(0), &own, &reports, &placement, |_| false);
+        assert_rejoin_can_proceed(decide_rejoin_step(WorkerId(0), &own, &reports, &placement, |_| false));
+    }
+
+    /// Returns the placement of workers 0 to 2 in the second era, and the report of a log from before that era with `voters`.
+    fn create_rollback_across_era(voters: &[u32]) -> (Placement, Report) {
+        let old_placement =
+            Placement { replicas: Vec::from_iter((0..3).map(WorkerId)), is_initialized: true, ..Placement::default() };
+        let voters = voters.iter().copied().map(WorkerId).collect();
+        let membership = Membership { voters, ..Membership::from_placement(&old_placement) };
+        let (last, reached_version) = (LogPosition { term: 1, index: 9 }, Some(ERA_VERSION_COUNT));
+        let report = Report { term: 1, last, membership, reached_version, ..Report::default() };
+        (Placement { version: ERA_VERSION_COUNT, ..old_placement }, report)
+    }
+
+    /// An empty list of peers means that no further report can end the wait.
+    fn assert_rejoin_can_proceed(step: RejoinStep) {
         assert_ne!(step, RejoinStep::Await(WorkerList::new()), "the rejoin waits although every worker has reported");
+    }
+
+    #[test]
+    #[should_panic(expected = "the rejoin waits although every worker has reported")]
+    fn known_issue_rollback_across_an_era_to_two_electors_elects_no_leader() {
+        let (placement, own) = create_rollback_across_era(&[0, 1]);
+        let reports = [1, 2].map(|index| (WorkerId(index), own.clone()));
+        assert_rejoin_can_proceed(decide_rejoin_step(WorkerId(0), &own, &reports, &placement, |_| false));
+    }
+
+    /// The third disk may be newer, so a fix would wait for an operator to accept its loss.
+    #[test]
+    #[should_panic(expected = "the rejoin waits although every worker has reported")]
+    fn known_issue_rollback_across_an_era_beside_an_empty_replica_elects_no_leader() {
+        let (placement, own) = create_rollback_across_era(&[0, 1, 2]);
+        let reports = [(WorkerId(1), own.clone()), (WorkerId(2), Report { is_incomplete: true, ..Report::default() })];
+        assert_rejoin_can_proceed(decide_rejoin_step(WorkerId(0), &own, &reports, &placement, |_| false));
+    }
+
+    #[test]
+    #[should_panic(expected = "the rejoin waits although every worker has reported")]
+    fn known_issue_rollback_across_an_era_beside_a_lost_replica_elects_no_leader() {
+        let (placement, own) = create_rollback_across_era(&[0, 1, 2]);
+        let (reports, is_lost) = ([(WorkerId(1), own.clone())], |peer| peer == WorkerId(2));
+        assert_rejoin_can_proceed(decide_rejoin_step(WorkerId(0), &own, &reports, &placement, is_lost));
     }
 
     #[test]

@@ -77,6 +77,8 @@ enum ShardCause {
     /// The replicas on these nodes may have made a quorum, and have lost their data.
     DisksLost(BTreeSet<NodeId>),
     QuorumLost(BTreeSet<NodeId>),
+    /// Every reachable replica is rejoining, and has the reports that it needs.
+    RejoinUnfinished,
     NoLeader,
     /// The leader runs no kernel.
     NotServing,
@@ -189,6 +191,8 @@ fn diagnose_shard(
         replicas.values().flat_map(|replica| &replica.empty_replicas).map(|id| id.node()).collect();
     let has_kernel = |leader| workers[&leader].shards.iter().any(|status| status.shard == shard);
     let is_serving = leader.is_some_and(|leader| shard == ShardId::CONTROL || has_kernel(leader));
+    let is_rejoining =
+        |replica: &&ReplicaStatus| replica.role == ReplicaRole::Rejoining && replica.awaited_peers.is_empty();
     let cause = match leader {
         Some(_) if !is_serving => Some(ShardCause::NotServing),
         None if !empty_nodes.is_empty() => Some(ShardCause::DisksLost(empty_nodes)),
@@ -202,6 +206,9 @@ fn diagnose_shard(
             Some(ShardCause::QuorumLost(unreachable_nodes))
         }
         _ if !awaited_nodes.is_empty() => Some(ShardCause::RejoinBlocked(awaited_nodes)),
+        None if placement.is_initialized && replicas.len() > 1 && replicas.values().all(is_rejoining) => {
+            Some(ShardCause::RejoinUnfinished)
+        }
         _ if unreachable_nodes.is_empty() && placement.replicas.iter().any(|id| removed_nodes.contains(&id.node())) => {
             Some(ShardCause::ReplicasRemoved(removed_nodes))
         }
@@ -243,6 +250,12 @@ fn explain_shards(condition: Condition, cause: &ShardCause, shards: &[ShardId]) 
         ShardCause::QuorumLost(nodes) => (
             format!("a commit needs 2 of 3 replicas, and nodes {} are unreachable", format_ids(nodes)),
             "start those nodes with `kenvat node`, or repair the network".to_owned(),
+        ),
+        ShardCause::RejoinUnfinished => (
+            "no replica has finished its rejoin, and none waits for a peer".to_owned(),
+            "run `kenvat status --wait`; if it persists and disks were rolled back, start the shard's nodes with their \
+             newest data directories, or restore a backup"
+                .to_owned(),
         ),
         ShardCause::NoLeader => (
             "the replicas have not elected a leader".to_owned(),

@@ -51,3 +51,15 @@ fn reports_replicas_on_the_host_to_which_a_node_has_moved() {
     assert!(health.problems[0].cause.contains("nodes 1, 2 share a host"), "{health:?}");
     assert_eq!(health.nodes[1].machine, "10.0.0.1");
 }
+
+#[test]
+fn suggests_a_rollback_only_if_no_rejoining_replica_awaits_a_peer() {
+    for (third_state, status_count) in [(NodeState::Active, 3), (NodeState::Active, 2), (NodeState::Removed, 2)] {
+        let (mut map, mut statuses) = create_cluster(&[ReplicaRole::Rejoining; 3][..status_count]);
+        map.nodes[2].state = third_state;
+        let get_remedy = |statuses: &[WorkerStatus]| diagnose_cluster(&map, statuses).problems.remove(0).remedy;
+        assert!(get_remedy(&statuses).contains("rolled back"), "{}", get_remedy(&statuses));
+        statuses[0].replicas[0].awaited_peers.push(WorkerId::new(NodeId(2), 0));
+        assert!(!get_remedy(&statuses).contains("rolled back"), "{}", get_remedy(&statuses));
+    }
+}
