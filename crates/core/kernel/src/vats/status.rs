@@ -120,6 +120,6 @@ impl Vats {
         shared.orphaned_payouts.collect_status(status);
         shared.escrow.collect_status(status);
         status.alarms.extend(shared.crash_suspensions.list_alarms().take(MAX_ALARM_COUNT));
-        status.alarms.extend(shared.scheduling.blocked_inputs.list_alarms().take(MAX_ALARM_COUNT));
+        status.alarms.extend(shared.scheduling.blocked_inputs.list_alarms(MAX_ALARM_COUNT));
     }
 }

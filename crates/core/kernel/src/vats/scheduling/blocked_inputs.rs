@@ -84,15 +84,35 @@ impl BlockedInputs {
         self.vats.len()
     }
 
-    pub fn list_alarms(&self) -> impl Iterator<Item = Alarm> {
-        self.vats.iter().map(|(vat, BlockedVat { cause, .. })| {
-            let (kind, name) = match vat.role() {
-                Some(Role::Ledger) => (ProblemKind::BlockedLedger, "Ledger"),
-                _ => (ProblemKind::BlockedVat, "Vat"),
-            };
-            let cause = format!("it cannot run an input, which is kept and retried every second: {cause}");
-            let remedy = "remove that cause; the vat then continues by itself";
-            Alarm::new(kind, format!("{name} {vat} is blocked"), cause, remedy)
-        })
+    pub fn list_alarms(&self, max_count_per_kind: usize) -> impl Iterator<Item = Alarm> {
+        [(ProblemKind::BlockedVat, "Vat"), (ProblemKind::BlockedLedger, "Ledger")].into_iter().flat_map(
+            move |(kind, name)| {
+                let is_ledger = kind == ProblemKind::BlockedLedger;
+                let vats = self.vats.iter().filter(move |(vat, _)| (vat.role() == Some(Role::Ledger)) == is_ledger);
+                vats.take(max_count_per_kind).map(move |(vat, BlockedVat { cause, .. })| {
+                    let cause = format!("it cannot run an input, which is kept and retried every second: {cause}");
+                    let remedy = "remove that cause; the vat then continues by itself";
+                    Alarm::new(kind, format!("{name} {vat} is blocked"), cause, remedy)
+                })
+            },
+        )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kenvat_protocol::ShardId;
+
+    use super::*;
+
+    #[test]
+    fn older_blocked_contracts_do_not_hide_a_blocked_ledger() {
+        let mut inputs = BlockedInputs::default();
+        for (index, role) in [Role::Contract, Role::Contract, Role::Contract, Role::Ledger].into_iter().enumerate() {
+            let vat = VatId::new(ShardId::ROOT, role, index as u64);
+            inputs.schedule_retry(vat, InputSource::All, String::new(), Timestamp::ZERO);
+        }
+        let kinds = Vec::from_iter(inputs.list_alarms(2).map(|alarm| alarm.kind));
+        assert_eq!(kinds, [ProblemKind::BlockedVat, ProblemKind::BlockedVat, ProblemKind::BlockedLedger]);
     }
 }
