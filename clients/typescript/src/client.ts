@@ -21,9 +21,9 @@ export interface BackupSummary {
 }
 
 type BackupState =
-  | { state: "running"; copied_bytes: number; total_bytes: number }
+  | { state: "running"; job_id?: string; copied_bytes: number; total_bytes: number }
   | { state: "complete"; backup: BackupSummary }
-  | { state: "failed"; message: string };
+  | { state: "failed"; job_id?: string; message: string };
 
 const BACKUP_POLL_INTERVAL_MS = 200;
 /** Only one node knows a running backup, and a load balancer chooses any. After this many misses in a row, it starts again. */
@@ -67,14 +67,22 @@ export class Client {
       this.#nodes.sendWithRetries<BackupState>({ ...request, method }, this.#timeoutMs);
     const ignoreCode = (code: string) => (error: KenvatError) =>
       error.code === code ? undefined : Promise.reject(error);
-    let state = await sendRequest("PUT");
+    let jobId: string | undefined;
+    const startJob = async () => {
+      const state = await sendRequest("PUT");
+      if (state.state === "running") jobId = state.job_id;
+      return state;
+    };
+    let state = await startJob();
     for (let missCount = 0; state.state === "running";) {
       onProgress?.(state.copied_bytes, state.total_bytes);
       await new Promise((resolve) => setTimeout(resolve, BACKUP_POLL_INTERVAL_MS));
       let nextState = await sendRequest("GET").catch(ignoreCode("NotFound"));
+      // Another node may remember the failure of an earlier job with this name.
+      if (nextState?.state === "failed" && nextState.job_id !== jobId) nextState = undefined;
       // The backup's node has restarted or failed. Another may still be making another backup.
       if (!nextState && ++missCount >= MAX_BACKUP_MISS_COUNT)
-        nextState = await sendRequest("PUT").catch(ignoreCode("Conflict"));
+        nextState = await startJob().catch(ignoreCode("Conflict"));
       if (nextState) [state, missCount] = [nextState, 0];
     }
     if (state.state === "complete") return state.backup;

@@ -56,3 +56,19 @@ test("createBackup rejects with the cause of a failure", async () => {
   ]);
   await assert.rejects(client.createBackup("token", "daily"), { code: "BackupFailed", message: /the disk is full/ });
 });
+
+test("createBackup ignores the failure of an earlier job on another node", async () => {
+  const running = { ...RUNNING, job_id: "b" };
+  const earlierFailure: [number, unknown] = [200, { state: "failed", job_id: "a", message: "the disk is full" }];
+  const { client, requests } = createScriptedClient([
+    [200, running],
+    earlierFailure,
+    [200, running],
+    ...Array<[number, unknown]>(50).fill(earlierFailure),
+    [200, { ...RUNNING, job_id: "c" }],
+    earlierFailure,
+    [200, { state: "failed", job_id: "c", message: "access is denied" }],
+  ]);
+  await assert.rejects(client.createBackup("token", "daily"), { code: "BackupFailed", message: /access is denied/ });
+  assert.equal(requests.filter((request) => request.startsWith("PUT")).length, 2);
+});

@@ -217,3 +217,21 @@ async fn stalled_backup_location_blocks_neither_other_requests_nor_the_exit() ->
     request.stdout(Stdio::piped()).assert_prints("Unavailable");
     api.fixture.cluster.stop_nodes([0])
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn failed_backup_has_the_job_id_of_the_request_that_started_it() -> Result<()> {
+    let api = Api::start().await?;
+    let (administrator, directory) = (create_administrator(&api)?, api.fixture.cluster.directory());
+    // A link without a target holds no backup, and cannot become a directory.
+    fs::create_dir_all(directory.join("backups"))?;
+    std::os::unix::fs::symlink("missing/target", directory.join("backups/daily"))?;
+    let mut job_ids = Vec::new();
+    for node_index in 0..2 {
+        job_ids.push(administrator.send_request(node_index, "PUT /v1/backups/daily", "", 200)?["job_id"].clone());
+        let get_state = || administrator.send_request(node_index, "GET /v1/backups/daily", "", 200);
+        wait_until(async || Ok(get_state()?["state"] == "failed")).await?;
+        assert_eq!(get_state()?["job_id"], job_ids[node_index]);
+    }
+    assert_ne!(job_ids[0], job_ids[1]);
+    Ok(())
+}

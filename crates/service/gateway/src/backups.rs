@@ -32,6 +32,8 @@ pub struct Backups {
 }
 
 struct Job {
+    /// Tells this job's failure from that of an earlier one with the same name on another node.
+    id: String,
     name: String,
     progress: Progress,
     result: Mutex<Option<Result<(), String>>>,
@@ -44,7 +46,7 @@ impl Job {
 
     fn describe_progress(&self) -> Json<Value> {
         let (copied_bytes, total_bytes) = (self.progress.copied_bytes(), self.progress.total_bytes());
-        Json(json!({ "state": "running", "copied_bytes": copied_bytes, "total_bytes": total_bytes }))
+        Json(json!({ "state": "running", "job_id": self.id, "copied_bytes": copied_bytes, "total_bytes": total_bytes }))
     }
 
     /// Runs on a thread of its own, so that its checksums delay no request.
@@ -122,7 +124,8 @@ pub async fn start_backup(
         }
         None => {}
     }
-    let job = Arc::new(Job { name, progress: Progress::default(), result: Mutex::default() });
+    let id = format!("{:016x}", rand::random::<u64>());
+    let job = Arc::new(Job { id, name, progress: Progress::default(), result: Mutex::default() });
     let (running_job, response) = (job.clone(), job.describe_progress());
     let run_job = move || {
         let result = running_job.run(&operator, &location).map_err(|error| format!("{error:#}"));
@@ -144,14 +147,14 @@ pub async fn get_backup(
     if let Some(job) = job.as_ref().filter(|job| job.is_running()) {
         return Ok(job.describe_progress());
     }
-    let failure = job.and_then(|job| job.result.lock().clone()?.err());
+    let failure = job.and_then(|job| Some((job.id.clone(), job.result.lock().clone()?.err()?)));
     match (state.backups.read_summary(&location).await, failure) {
         (Ok(Some(summary)), _) => Ok(describe_complete_backup(&summary)),
-        (Ok(None), Some(message)) => Ok(Json(json!({ "state": "failed", "message": message }))),
+        (Ok(None), Some((id, message))) => Ok(Json(json!({ "state": "failed", "job_id": id, "message": message }))),
         (Ok(None), None) => Err(ApiError::new_not_found(format!("{location} holds no complete backup"))),
         (Err(error), None) => Err(ApiError::new_unavailable(error)),
         // The manifest of a failed job may have been written all the same.
-        (Err(error), Some(message)) => {
+        (Err(error), Some((_, message))) => {
             Err(ApiError::new_unavailable(format!("{error}; this node's last attempt ended with: {message}")))
         }
     }
