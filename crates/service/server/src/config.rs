@@ -11,7 +11,7 @@ use serde::Deserialize;
 
 use crate::Address;
 use crate::memory_limit::MemoryLimit;
-use crate::process::{count_cores, read_monotonic_time, read_thread_cpu_time};
+use crate::process::{count_cores, read_monotonic_time, read_thread_cpu_time, start_thread_timer};
 
 /// Divided among the workers. The memory that a node gains under a burst of writes follows the size of its memtables.
 /// See `journal/recovery-latency.md`.
@@ -156,6 +156,7 @@ impl NodeConfig {
         let mut options = self.worker.clone();
         options.read_time = Some(read_monotonic_time);
         options.kernel.vats.read_cpu_time = Some(read_thread_cpu_time);
+        options.kernel.vats.start_thread_timer = Some(start_thread_timer);
         options.kernel.vats.memory_budget_bytes = match self.vat_memory_mib {
             Some(vat_memory_mib) => (vat_memory_mib.get() as usize) << 20,
             None => {

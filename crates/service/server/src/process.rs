@@ -1,13 +1,15 @@
 //! Clocks, limits and resource usage of this process.
 
+use std::path::Path;
 use std::sync::LazyLock;
 use std::time::{Duration, SystemTime};
-use std::{io, thread};
+use std::{fs, io, thread};
 
+use kenvat_kernel::vats::ThreadTimer;
 use kenvat_protocol::status::{Metric, Metrics};
 use kenvat_protocol::{Clock, Timestamp};
 use procfs::FromRead;
-use procfs::process::StatM;
+use procfs::process::{Stat, StatM};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustix::time::{ClockId, clock_gettime};
 
@@ -28,6 +30,18 @@ pub(crate) fn read_clock(faults: Option<&Faults>) -> Clock {
 
 pub(crate) fn read_thread_cpu_time() -> Duration {
     read_system_clock(ClockId::ThreadCPUTime)
+}
+
+/// The timer advances in clock ticks, normally of 10 ms. It stays at zero if `/proc` cannot be read.
+pub(crate) fn start_thread_timer() -> ThreadTimer {
+    let stat_path = fs::read_link("/proc/thread-self").map(|task| Path::new("/proc").join(task).join("stat")).ok();
+    let initial_cpu_time = read_thread_cpu_time();
+    let read_cpu_time = move || {
+        let stat = stat_path.as_ref().and_then(|path| Stat::from_file(path).ok());
+        let tick_count = stat.map_or(0, |stat| stat.utime + stat.stime);
+        Duration::from_millis(tick_count * 1000 / procfs::ticks_per_second()).saturating_sub(initial_cpu_time)
+    };
+    ThreadTimer { started_at: read_monotonic_time(), read_cpu_time: Box::new(read_cpu_time) }
 }
 
 fn read_system_clock(clock: ClockId) -> Duration {
@@ -53,5 +67,20 @@ pub(crate) fn collect_process_metrics(metrics: &mut Metrics) {
     metrics.add(Metric::ProcessCpuMicrosecondsTotal, cpu_time.as_micros() as u64);
     if let Ok(memory) = StatM::from_file("/proc/self/statm") {
         metrics.add(Metric::ProcessResidentBytes, memory.resident * procfs::page_size());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn thread_timer_reports_the_cpu_time_of_its_own_thread_to_another() {
+        let spin_until = |cpu_time| while read_thread_cpu_time() < cpu_time {};
+        spin_until(Duration::from_millis(200));
+        let timer = start_thread_timer();
+        spin_until(read_thread_cpu_time() + Duration::from_millis(200));
+        let cpu_time = thread::spawn(timer.read_cpu_time).join().unwrap();
+        assert!((100..300).contains(&cpu_time.as_millis()), "cpu_time is {cpu_time:?}");
     }
 }

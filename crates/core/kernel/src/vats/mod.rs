@@ -42,6 +42,7 @@ pub(crate) use self::state::keys::LAST_VAT_INDEX_KEY;
 use self::state::logs;
 pub use self::state::logs::LogEntry;
 use self::state::vat::{Vat, VatState, Wait};
+pub use self::status::ThreadTimer;
 use crate::flow_control::Flow;
 pub use crate::quotas::{QuotaOverrides, Quotas};
 use crate::storage_allowance::StorageAllowance;

@@ -18,6 +18,7 @@ use super::scheduling::fuel_limiter::FuelLimiter;
 use super::scheduling::job_queues::{JobLane, JobQueues};
 use super::state::accounts::SYSTEM_ACCOUNT;
 use super::state::steady_clock::ClockContinuity;
+use super::status::ThreadTimer;
 use crate::quotas::Quotas;
 
 /// The budgets of one worker's vats.
@@ -46,6 +47,9 @@ pub struct VatOptions {
     /// always misses the cache, is scheduled by the time that it takes. It never changes the result of a turn. It is
     /// unset by default to keep simulations reproducible, and a server sets it. See `journal/vat-scheduling.md`.
     pub read_cpu_time: Option<fn() -> Duration>,
+    /// Starts a timer for the calling thread. With it, the recent load includes an extended turn while it runs. It affects
+    /// only that report, and a server sets it.
+    pub start_thread_timer: Option<fn() -> ThreadTimer>,
     /// Is told what each thread runs for a third party. A server sets it, to find `crash_suspects` for its next start.
     pub record_activity: Option<ActivityRecorder>,
     pub crash_suspects: CrashSuspects,
@@ -68,6 +72,7 @@ impl Default for VatOptions {
             max_resident_offer_count: kenvat_escrow::DEFAULT_RESIDENT_OFFER_COUNT,
             default_quotas: Quotas::default(),
             read_cpu_time: None,
+            start_thread_timer: None,
             record_activity: None,
             crash_suspects: CrashSuspects::default(),
             interrupted_activities: Vec::new(),

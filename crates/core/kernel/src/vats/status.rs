@@ -1,13 +1,17 @@
 //! What operators see of a shard's vats.
 
+mod extended_turns;
 mod load_tracker;
 
 use std::cmp::Reverse;
+use std::time::Duration;
 
 use kenvat_protocol::problem::{Alarm, ProblemKind};
 use kenvat_protocol::status::{Metric, RecentLoad, ShardStatus, VatActivity};
 use kenvat_protocol::{AccountId, Timestamp, VatId};
 
+use self::extended_turns::ExtendedTurns;
+pub use self::extended_turns::{ThreadTimer, TurnProgress};
 use self::load_tracker::LoadTracker;
 use super::Vats;
 use super::state::vat::{InboxKind, Vat};
@@ -33,12 +37,19 @@ pub struct Counters {
     hottest_threshold: u64,
     vat_load: LoadTracker<(VatId, AccountId)>,
     account_load: LoadTracker<AccountId>,
+    pub extended_turns: ExtendedTurns,
 }
 
 impl Counters {
-    pub fn record_turn(&mut self, vat: &Vat, account: AccountId, fuel_used: u64, now: Timestamp) {
-        self.vat_load.record_turn((vat.id, vat.record.account), fuel_used, now);
-        self.account_load.record_turn(account, fuel_used, now);
+    pub fn record_turn(&mut self, vat: &Vat, account: AccountId, fuel_used: u64, duration: Duration, now: Timestamp) {
+        let key = (vat.id, vat.record.account);
+        if duration.is_zero() {
+            self.vat_load.record_turn(key, fuel_used, now);
+            self.account_load.record_turn(account, fuel_used, now);
+        } else {
+            self.vat_load.record_period(key, 1, fuel_used, duration, now);
+            self.account_load.record_period(account, 1, fuel_used, duration, now);
+        }
         self.turn_count += 1;
         self.fuel_used += fuel_used;
         if vat.turn_count <= self.hottest_threshold {
@@ -68,7 +79,14 @@ impl Vats {
     }
 
     pub fn get_recent_load(&self, now: Timestamp) -> RecentLoad {
-        let Counters { vat_load, account_load, .. } = &self.shared.counters;
+        let counters = &self.shared.counters;
+        // A turn's estimate is added to copies, because its end records its whole fuel.
+        let (mut vat_load, mut account_load) = (counters.vat_load.clone(), counters.account_load.clone());
+        for turn in counters.extended_turns.list_turns() {
+            let (fuel, duration) = (turn.estimate_fuel(), turn.get_duration(now));
+            vat_load.record_period((turn.vat, turn.account), 0, fuel, duration, now);
+            account_load.record_period(turn.account, 0, fuel, duration, now);
+        }
         RecentLoad { vats: vat_load.list_busiest_keys(now), accounts: account_load.list_busiest_keys(now) }
     }
 

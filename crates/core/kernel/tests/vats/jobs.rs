@@ -1,12 +1,16 @@
 //! Long turns, module loads and heap loads leave the worker free, and change no result.
 
 use std::collections::BTreeSet;
+use std::sync::Barrier;
+use std::thread;
+use std::time::Duration;
 
 use bytes::Bytes;
-use kenvat_kernel::vats::{Quotas, Validation, VatOptions};
+use kenvat_kernel::vats::{Quotas, ThreadTimer, Validation, VatOptions};
 use kenvat_protocol::abi::{InputKind, Syscall};
 use kenvat_protocol::message::Message;
-use kenvat_protocol::{Status, VatId};
+use kenvat_protocol::status::RecentLoad;
+use kenvat_protocol::{Status, Timestamp, VatId};
 use kenvat_sandbox::{Engine, EngineOptions, ExecutionMode};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -125,13 +129,57 @@ fn random_bytes_do_not_depend_on_the_cost_of_their_turn() {
 }
 
 #[test]
-#[should_panic(expected = "the recent load omits the vat")]
-fn known_issue_recent_load_lists_a_vat_whose_turn_is_still_running() {
-    let (mut harness, vat) = start_long_turn();
-    harness.advance_time(5 * SECOND_US);
-    harness.run_slice();
-    let load = harness.vats.get_recent_load(harness.clock.now);
-    assert!(load.vats.iter().any(|&(key, _)| key == (vat, ALICE)), "the recent load omits the vat");
+fn recent_load_lists_a_vat_whose_turn_is_still_running() {
+    const JOB_THREAD_NAME: &str = "extended";
+    const JOB_START: Timestamp = Timestamp(7 * SECOND_US);
+    static BARRIER: Barrier = Barrier::new(2);
+    // The job reads its CPU time before and after the contract's code, and pauses each time.
+    let read_cpu_time = || {
+        if thread::current().name() == Some(JOB_THREAD_NAME) {
+            (0..2).for_each(|_| _ = BARRIER.wait());
+        }
+        Duration::ZERO
+    };
+    let start_thread_timer =
+        || ThreadTimer { started_at: JOB_START, read_cpu_time: Box::new(|| Duration::from_millis(500)) };
+    let options = VatOptions {
+        read_cpu_time: Some(read_cpu_time),
+        start_thread_timer: Some(start_thread_timer),
+        ..VatOptions::default()
+    };
+    let mut harness = Harness::with_options(options, &[]);
+    let vat = harness.spawn_contract(&[]);
+    let get_rates = |RecentLoad { vats, accounts }| {
+        assert_eq!(vats, Vec::from_iter(accounts.iter().map(|&(account, load)| ((vat, account), load))));
+        vats.first().map(|(_, load)| (load.turns_per_s, load.fuel_per_s))
+    };
+    harness.are_jobs_paused = true;
+    harness.run_message(create_call(vat, &Program::new().spin_loop(3_000_000)));
+    assert!(harness.runtime.run_next_job(), "the turn first runs in the long lane");
+    assert_eq!(harness.run_until_idle(), []);
+    harness.advance_time(JOB_START.0 - harness.clock.now.0);
+    assert_eq!(get_rates(harness.vats.get_recent_load(JOB_START)), None, "a job that waits is no load");
+
+    harness.advance_time(10 * SECOND_US);
+    let (initial_fuel, now) = (harness.vats.get_used_fuel(), harness.clock.now);
+    let [running_load, _] = thread::scope(|scope| {
+        let builder = thread::Builder::new().name(JOB_THREAD_NAME.into());
+        builder.spawn_scoped(scope, || harness.runtime.run_next_job()).unwrap();
+        [(); 2].map(|()| {
+            BARRIER.wait();
+            let load = harness.vats.get_recent_load(now);
+            BARRIER.wait();
+            load
+        })
+    });
+    assert_eq!(get_rates(running_load), Some((0, 50_000_000)), "the thread has run for 0.5 s of 10 s");
+    let unapplied_rates = get_rates(harness.vats.get_recent_load(now)).unwrap();
+    assert_eq!(get_replies(&harness.resume_jobs()), [(1, Status::Ok)]);
+    let (turns_per_s, fuel_per_s) = get_rates(harness.vats.get_recent_load(now)).unwrap();
+    let expected_fuel_per_s = (harness.vats.get_used_fuel() - initial_fuel) / 10;
+    assert!(fuel_per_s.abs_diff(expected_fuel_per_s) <= 1, "fuel_per_s is {fuel_per_s}, not {expected_fuel_per_s}");
+    assert_eq!((turns_per_s, unapplied_rates), (1, (0, fuel_per_s)));
+    assert_eq!(get_rates(harness.vats.get_recent_load(now + Duration::from_secs(4))), None);
 }
 
 #[test]

@@ -12,6 +12,8 @@
 //! within a [reservation](crate::vats::scheduling::extended_queue).
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
 
 use kenvat_protocol::abi::InputKind;
 use kenvat_protocol::message::{Message, MessageKind, ReplyTarget};
@@ -34,6 +36,7 @@ use crate::vats::scheduling::extended_queue::Reservation;
 use crate::vats::scheduling::job_queues::JobLane;
 use crate::vats::scheduling::jobs::{JobCost, JobOutcome, Waiter};
 use crate::vats::state::vat::{Vat, VatState, Wait};
+use crate::vats::status::TurnProgress;
 
 /// Takes some tens of milliseconds.
 pub const MAX_LONG_LANE_FUEL: u64 = 10_000_000;
@@ -72,6 +75,8 @@ struct JobResult {
     /// The unanswered calls of the account's contracts when the job was queued.
     initial_call_count: u64,
     checkpoint: Option<LargeCheckpoint>,
+    /// Only an extended turn has one.
+    progress: Option<Arc<TurnProgress>>,
     _reservation: Option<Reservation>,
 }
 
@@ -241,6 +246,9 @@ impl Dispatcher<'_, '_> {
         let mut rng = long_turn.rng.clone();
         let (estimated_fuel, held_bytes) = (call.limits.max_fuel, instance.charged_bytes);
         let cost = JobCost { lane: JobLane::Long, account, estimated_fuel, held_bytes };
+        let progress =
+            is_extended.then(|| self.shared.counters.extended_turns.register_turn(vat, account, limits.max_fuel));
+        let start_thread_timer = self.context.runtime.options.start_thread_timer;
         let run_job = move |executor: &mut Executor, reservation: Option<Reservation>| {
             let (mut effects, LongTurn { turn, admission, .. }) = (TurnEffects::default(), &mut *long_turn);
             let environment = GuestEnvironment {
@@ -254,7 +262,13 @@ impl Dispatcher<'_, '_> {
                 sink: admission,
             };
             let input = turn.to_input(vat, account);
+            if let (Some(progress), Some(start_thread_timer)) = (&progress, start_thread_timer) {
+                progress.timer.get_or_init(start_thread_timer);
+            }
             let outcome = call.run(&mut instance, &input, environment);
+            if let (Some(progress), Ok(outcome)) = (&progress, &outcome) {
+                progress.fuel_used.get_or_init(|| outcome.turn.fuel_used);
+            }
             let is_cut_short =
                 outcome.as_ref().is_ok_and(|outcome| is_limit_lowered(&outcome.turn.result, limits, budget.limits));
             // What an export writes is never saved.
@@ -269,6 +283,7 @@ impl Dispatcher<'_, '_> {
                 is_cut_short,
                 initial_call_count,
                 checkpoint,
+                progress,
                 _reservation: reservation,
             });
             JobOutcome::Turn(vat, FinishedTurn(long_turn))
@@ -317,7 +332,7 @@ impl Dispatcher<'_, '_> {
             self.vat.long_turn = Some(long_turn);
             return Ok(());
         }
-        let JobResult { instance, effects, outcome, is_cut_short, checkpoint, .. } = result;
+        let JobResult { instance, effects, outcome, is_cut_short, checkpoint, progress, .. } = result;
         let (mut outcome, account) = (outcome?, self.vat.record.account);
         // The steps of a large checkpoint have been charged, and an export has none.
         let large_bytes = if outcome.turn.written_bytes > MAX_SINGLE_BATCH_BYTES {
@@ -346,7 +361,8 @@ impl Dispatcher<'_, '_> {
         let is_applied = is_admitted && is_applicable;
         checkpoint.iter().for_each(|checkpoint| self.finish_checkpoint(checkpoint, is_applied));
         if is_applied {
-            let result = self.apply_outcome(account, outcome.turn);
+            let duration = progress.map_or(Duration::ZERO, |progress| progress.get_duration(self.context.clock.now));
+            let result = self.apply_outcome(account, outcome.turn, duration);
             return self.finish_turn(&long_turn.turn, result);
         }
         self.context.runtime.effects = TurnEffects::default();

@@ -1,5 +1,7 @@
 //! Runs one turn within its limits, and applies or undoes its effects.
 
+use std::time::Duration;
+
 use kenvat_protocol::abi::{CALL_OVER_QUOTA, InputKind, is_delegated_session_id};
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::{AccountId, Role, Timestamp};
@@ -60,7 +62,7 @@ impl Dispatcher<'_, '_> {
             self.defer_turn(turn.clone(), rng_position);
             return Ok(());
         };
-        let result = self.apply_outcome(account, outcome);
+        let result = self.apply_outcome(account, outcome, Duration::ZERO);
         self.finish_turn(turn, result)
     }
 
@@ -209,15 +211,22 @@ impl Dispatcher<'_, '_> {
     }
 
     /// Counts a turn that has ended. After a failure, the heap, the c-list and the timers are as before.
+    ///
+    /// The recent load spreads the fuel over `duration`, which is zero unless the turn is extended.
     #[inline]
-    pub fn apply_outcome(&mut self, account: AccountId, outcome: TurnOutcome) -> Result<(), TurnFailure> {
+    pub fn apply_outcome(
+        &mut self,
+        account: AccountId,
+        outcome: TurnOutcome,
+        duration: Duration,
+    ) -> Result<(), TurnFailure> {
         let usage = self.shared.accounts.modify_counters(account);
         usage.turn_count += 1;
         usage.fuel_used = usage.fuel_used.saturating_add(outcome.fuel_used);
         usage.written_bytes += outcome.written_bytes;
         self.vat.turn_count += 1;
         self.vat.mean_turn_fuel = (self.vat.mean_turn_fuel * 15 + outcome.fuel_used) / 16;
-        self.shared.counters.record_turn(self.vat, account, outcome.fuel_used, self.context.clock.now);
+        self.shared.counters.record_turn(self.vat, account, outcome.fuel_used, duration, self.context.clock.now);
         let instance = self.vat.get_instance();
         instance.is_recently_used = true;
         instance.last_change = self.shared.epochs.get_current();

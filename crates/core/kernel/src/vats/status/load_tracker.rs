@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::hash::{BuildHasher, Hash};
+use std::time::Duration;
 
 use kenvat_protocol::status::Load;
 use kenvat_protocol::{HashMap, Timestamp};
@@ -25,11 +26,13 @@ struct Entry<Key> {
 }
 
 /// One window's counts. Each set runs the Space-Saving algorithm, which keeps any key with over a quarter of its work.
+#[derive(Clone)]
 struct Window<Key> {
     index: u64,
     sets: [[Entry<Key>; ENTRIES_PER_SET]; SET_COUNT],
 }
 
+#[derive(Clone)]
 pub struct LoadTracker<Key> {
     /// Indexed by the parity of the window's index.
     windows: Box<[Window<Key>; 2]>,
@@ -50,7 +53,28 @@ impl<Key: Copy + Default> Default for LoadTracker<Key> {
 impl<Key: Copy + Default + Hash + Ord> LoadTracker<Key> {
     #[inline]
     pub fn record_turn(&mut self, key: Key, fuel: u64, now: Timestamp) {
-        let index = now.0 / WINDOW_US;
+        self.record_work(key, 1, fuel, now.0 / WINDOW_US);
+    }
+
+    /// Spreads `fuel` evenly over the `duration` before `now`, at which `turn_count` turns have ended.
+    pub fn record_period(&mut self, key: Key, turn_count: u64, fuel: u64, duration: Duration, now: Timestamp) {
+        let (index, duration_us) = (now.0 / WINDOW_US, duration.as_micros().max(1));
+        let get_fuel_within =
+            |period_us: u64| (u128::from(fuel) * duration_us.min(period_us.into()) / duration_us) as u64;
+        let current_us = (now.0 % WINDOW_US).max(1);
+        let current_fuel = get_fuel_within(current_us);
+        let previous_fuel = get_fuel_within(current_us + WINDOW_US) - current_fuel;
+        if previous_fuel > 0 && index > 0 {
+            self.record_work(key, 0, previous_fuel, index - 1);
+        }
+        if turn_count > 0 || current_fuel > 0 {
+            self.record_work(key, turn_count, current_fuel, index);
+        }
+    }
+
+    /// Adds to the window with number `index`.
+    #[inline]
+    fn record_work(&mut self, key: Key, turn_count: u64, fuel: u64, index: u64) {
         let window = &mut self.windows[index as usize % 2];
         if window.index != index {
             *window = Window::new(index);
@@ -65,8 +89,8 @@ impl<Key: Copy + Default + Hash + Ord> LoadTracker<Key> {
                 entry
             }
         };
-        entry.weight += fuel + TURN_OVERHEAD_FUEL;
-        entry.turn_count += 1;
+        entry.weight += fuel + turn_count * TURN_OVERHEAD_FUEL;
+        entry.turn_count += turn_count;
         entry.fuel += fuel;
     }
 
@@ -75,7 +99,7 @@ impl<Key: Copy + Default + Hash + Ord> LoadTracker<Key> {
         let first_index = (now.0 / WINDOW_US).saturating_sub(1);
         let mut totals = BTreeMap::<Key, (u64, u64)>::new();
         let recent_windows = self.windows.iter().filter(|window| window.index >= first_index);
-        for entry in recent_windows.flat_map(|window| window.sets.as_flattened()).filter(|entry| entry.turn_count > 0) {
+        for entry in recent_windows.flat_map(|window| window.sets.as_flattened()).filter(|entry| entry.weight > 0) {
             let (turn_count, fuel) = totals.entry(entry.key).or_default();
             (*turn_count, *fuel) = (*turn_count + entry.turn_count, *fuel + entry.fuel);
         }
