@@ -40,6 +40,7 @@ a method takes as a parameter or that a spawned task holds. An upgrade with `dro
 
 A panic also fails the method that has woken the task. With a lock that wakes one waiter at a time, such as `futures::lock::Mutex`, that is each earlier waiter in turn.
 
-`known_issue_panic_of_a_woken_method_spares_the_method_that_woke_it`, `known_issue_panic_of_a_woken_task_undoes_the_call_that_releases_its_lock`,
+`known_issue_panic_of_a_woken_method_spares_the_method_that_woke_it`, `known_issue_panic_of_a_mutex_waiter_spares_the_waiters_before_it`,
+`known_issue_panic_of_a_woken_task_undoes_the_call_that_releases_its_lock`,
 `known_issue_reply_parameter_of_a_method_whose_drop_fails_is_answered` and
 `known_issue_reply_of_a_spawned_task_whose_drop_fails_is_answered` are expected to fail.

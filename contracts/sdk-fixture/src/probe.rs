@@ -1,6 +1,7 @@
 //! An object whose tasks wake each other or hold many handles, and whose state shares and consumes references.
 
 use alloc::boxed::Box;
+use alloc::collections::BTreeMap;
 use alloc::rc::Rc;
 use alloc::string::String;
 use alloc::sync::Arc;
@@ -32,6 +33,8 @@ pub struct Probe {
     is_locked: bool,
     has_export_clones: bool,
     wakers: Vec<Waker>,
+    /// The holder of the mutex, and then its waiters, by ticket number.
+    mutex_queue: BTreeMap<u64, Waker>,
     quotients: Vec<u64>,
     options: Options,
     shared_targets: Vec<Rc<AccountRef>>,
@@ -98,6 +101,31 @@ async fn acquire_lock(this: &Shared<Probe>) -> LockGuard {
     .await
 }
 
+/// A ticket of the mutex's holder or of a waiter. Like `futures::lock::Mutex`, it wakes one waiter at a time.
+struct MutexTicket(Shared<Probe>, u64);
+
+impl Drop for MutexTicket {
+    fn drop(&mut self) {
+        let queue = &mut self.0.borrow_mut().mutex_queue;
+        queue.remove(&self.1);
+        if let Some((_, waker)) = queue.first_key_value().filter(|&(&number, _)| number > self.1) {
+            waker.wake_by_ref();
+        }
+    }
+}
+
+async fn acquire_mutex(this: &Shared<Probe>) -> MutexTicket {
+    let number = this.borrow_mut().mutex_queue.last_key_value().map_or(0, |(number, _)| number + 1);
+    let ticket = MutexTicket(this.clone(), number);
+    poll_fn(|context| {
+        let queue = &mut this.borrow_mut().mutex_queue;
+        queue.insert(number, context.waker().clone());
+        if queue.keys().next() == Some(&number) { Poll::Ready(()) } else { Poll::Pending }
+    })
+    .await;
+    ticket
+}
+
 /// Stores a clone of its reference when it is dropped.
 struct TargetGuard(Shared<Probe>, AccountRef);
 
@@ -126,6 +154,15 @@ impl Probe {
     pub async fn divide_with_lock(this: Shared<Self>, divisor: u64, delay_ms: Option<u64>) -> Result<u64> {
         let _guard = acquire_lock(&this).await;
         this.borrow_mut().quotients.push(100 / divisor);
+        if let Some(delay_ms) = delay_ms {
+            kenvat::sleep(Duration::from_millis(delay_ms)).await?;
+        }
+        Ok(100 / divisor)
+    }
+
+    /// Acquires the mutex, holds it for `delay_ms`, and divides 100 by `divisor`.
+    pub async fn divide_with_mutex(this: Shared<Self>, divisor: u64, delay_ms: Option<u64>) -> Result<u64> {
+        let _ticket = acquire_mutex(&this).await;
         if let Some(delay_ms) = delay_ms {
             kenvat::sleep(Duration::from_millis(delay_ms)).await?;
         }

@@ -205,6 +205,22 @@ fn known_issue_panic_of_a_woken_method_spares_the_method_that_woke_it() {
 
 /// See `journal/woken-task-panic-hangs.md`.
 #[test]
+#[should_panic(expected = "the earlier waiters fail")]
+fn known_issue_panic_of_a_mutex_waiter_spares_the_waiters_before_it() {
+    let Setup { mut market, probe, .. } = create_probe();
+    let mut run_waiters = |divisors: [u64; 5]| {
+        market.start_call(probe, "divide_with_mutex", &(1, 1000));
+        let calls = divisors.map(|divisor| market.start_call(probe, "divide_with_mutex", &(divisor,)));
+        calls.map(|call| market.wait_for_reply::<u64>(call).map_err(|error| error.status()))
+    };
+    assert_eq!(run_waiters([2, 4, 5, 10, 20]), [50, 25, 20, 10, 5].map(Ok));
+    let results = run_waiters([2, 4, 5, 0, 20]);
+    assert_eq!(results[3..], [Err(Status::TurnFailed), Ok(5)]);
+    assert_eq!(results[..3], [50, 25, 20].map(Ok), "the earlier waiters fail");
+}
+
+/// See `journal/woken-task-panic-hangs.md`.
+#[test]
 #[should_panic(expected = "the call that releases the lock fails")]
 fn known_issue_panic_of_a_woken_task_undoes_the_call_that_releases_its_lock() {
     let Setup { mut market, probe, .. } = create_probe();
