@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kenvat_harness::{HarnessOptions, SpawnOptions};
-use kenvat_interface::{Decode, Handle, NoArguments, Result};
+use kenvat_interface::{Decode, Encode, Handle, NoArguments, Result, Status};
 use kenvat_modules::{COUNTER, SEQUENCE_CHECKER, SWAP_AGENT};
 use kenvat_protocol::ShardId;
 
@@ -539,5 +539,50 @@ fn forwarder_to_its_own_vat_passes_on_a_backlog() -> Result {
     market.advance_time(Duration::from_secs(60));
     assert!(sent_count >= 5000, "only {sent_count} calls were accepted");
     assert_eq!(market.call(owner.root, "add", &(0,)), Ok(sent_count));
+    Ok(())
+}
+
+#[test]
+fn one_way_calls_of_a_home_do_not_accumulate_for_a_stopped_shard() -> Result {
+    for method in ["list_directory", "get_usage"] {
+        let mut options = HarnessOptions::default();
+        options.kernel.max_waiting_bytes = 64 << 10;
+        let mut market = Market::new(options);
+        let (home, shard) = (market.home, market.get_vat_id(market.home).shard());
+        assert_ne!(shard, ShardId::ROOT);
+        let [sender, remote_vat] = [shard, ShardId::ROOT].map(|shard| {
+            let options = SpawnOptions { shard: Some(shard), ..SpawnOptions::default() };
+            market.spawn_with_options(home, FIXTURE, &(0,), options).unwrap()
+        });
+        market.call::<String>(home, "publish", &("published", sender.root))?;
+        market.cluster().stop_shard(ShardId::ROOT);
+        let record_counts = [(); 2].map(|()| {
+            for _ in 0..100 {
+                market.call::<()>(sender.root, "send_one_way", &(home, method, 100)).unwrap();
+                market.advance_time(Duration::from_millis(100));
+            }
+            market.advance_time(Duration::from_secs(10));
+            market.cluster().get_state(shard).values.len()
+        });
+        assert!(record_counts[1] < record_counts[0] + 100, "{method} leaves {record_counts:?} records");
+        assert!(market.read_logs(sender.control)?.last().unwrap().contains("had no effect"));
+
+        let token_hash = "00".repeat(32);
+        let calls: [(&str, &dyn Encode); 4] = [
+            ("publish", &("refused", sender.root)),
+            ("unpublish", &("absent",)),
+            ("lookup", &("alice/published",)),
+            ("export_token", &(remote_vat.root, &token_hash)),
+        ];
+        for (method, arguments) in calls {
+            let error = market.call::<()>(home, method, arguments).unwrap_err();
+            assert_eq!(error.status(), Status::Overloaded, "{method}: {error}");
+        }
+        let removal = market.start_call(home, "unpublish", &("published",));
+        market.advance_time(Duration::from_secs(1));
+        market.cluster().start_shard(ShardId::ROOT);
+        market.wait_for_reply::<()>(removal)?;
+        market.call::<String>(home, "publish", &("refused", sender.root))?;
+    }
     Ok(())
 }

@@ -120,6 +120,7 @@ pub fn list_references(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) ->
 }
 
 pub fn publish_reference(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> MethodResult {
+    objects.admit_request(call, ShardId::ROOT)?;
     let mut entry = objects.insert_name(call, PUBLISHED_REFERENCES)?;
     entry.name = objects.get_directory_path(call.owner_account(), &entry.name)?;
     objects.forward_call(call, ShardId::ROOT, &PeerRequest::Publish(entry))
@@ -130,18 +131,22 @@ pub fn unpublish_reference(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>
     let path = objects.get_directory_path(account, &name)?;
     if !objects.has_record(create_name_key(PUBLISHED_REFERENCES, account.0, &name))? {
         // An earlier call may still be on its way to the directory. This lookup follows it, and gives the error.
+        objects.admit_request(call, ShardId::ROOT)?;
         return objects.forward_call(call, ShardId::ROOT, &PeerRequest::LookUp { path });
     }
+    // Each removal follows an admitted `publish`, so it needs no admission.
     objects.remove_name(call, PUBLISHED_REFERENCES)?;
     objects.forward_call(call, ShardId::ROOT, &PeerRequest::Unpublish { path })
 }
 
 pub fn look_up_path(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> MethodResult {
     let (path,) = call.decode_arguments()?;
+    objects.admit_request(call, ShardId::ROOT)?;
     objects.forward_call(call, ShardId::ROOT, &PeerRequest::LookUp { path })
 }
 
 pub fn list_directory(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> MethodResult {
     let cursor = objects.decode_cursor(call)?;
+    objects.admit_request(call, ShardId::ROOT)?;
     objects.forward_call(call, ShardId::ROOT, &PeerRequest::ListDirectory(cursor))
 }

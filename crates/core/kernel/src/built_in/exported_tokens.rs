@@ -194,6 +194,7 @@ pub fn export_token(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> Me
     let quotas = objects.get_quotas(account)?;
     check_quota!(quotas.max_tokens, record.token_count + 1)?;
     objects.check_token_hash_unused(account, hash)?;
+    objects.admit_request(call, target.vat.shard())?;
     if target.vat == account.home_vat() {
         objects.charge_work(call, SCAN_COST);
         check_size("home token count", objects.list_home_tokens(account)?.len() + 1, MAX_HOME_TOKEN_COUNT)?;

@@ -217,7 +217,7 @@ impl BuiltInObjects<'_, '_> {
         }
     }
 
-    /// Guards the requests that are large or cost `shard` much work.
+    /// Bounds the requests that wait for `shard`. No quota counts those of one-way calls.
     pub(super) fn admit_request(&mut self, call: &Call<'_>, shard: ShardId) -> Result<(), Failure> {
         let flow = Flow { target: get_kernel_vat(shard), account: call.caller.account };
         Ok(self.services.router.admit_call(get_kernel_vat(self.services.shard), flow, false)?)

@@ -163,6 +163,7 @@ impl BuiltInObjects<'_, '_> {
 
 pub fn get_own_usage(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> MethodResult {
     let () = call.decode_arguments()?;
+    (1..=call.shard_count).try_for_each(|shard| objects.admit_request(call, ShardId(shard)))?;
     objects.collect_usage(call, call.owner_account())
 }
 
