@@ -258,3 +258,63 @@ fn flood_of_short_ledger_turns_exceeds_its_rate_only_beside_other_accounts() {
         assert!(!harness.vats.exceeds_rate(Flow { target: ledger, account: BOB }));
     }
 }
+
+#[test]
+fn postponed_calls_stay_within_the_memory_budget() {
+    let options = VatOptions { inbox_memory_bytes: 64 << 10, ..VatOptions::default() };
+    let mut harness = Harness::with_options(options, &[]);
+    let ledger = harness.spawn_ledger();
+    harness.sink.overdrawn_flow = Some(BOB_FLOW);
+    for round in 0..100 {
+        for index in round * 100..(round + 1) * 100 {
+            harness.deliver(Message { account: BOB, ..create_report_message(ledger, index) });
+        }
+        harness.run_iteration();
+    }
+    let memory_bytes = harness.get_metric("inbox_memory_bytes");
+    assert!(memory_bytes <= 64 << 10, "inbox_memory_bytes is {memory_bytes}");
+    harness.sink.overdrawn_flow = None;
+    harness.run_slice();
+    assert!(harness.collect_reports_after(0).into_iter().eq(0..10_000));
+}
+
+#[test]
+fn full_inbox_with_postponed_senders_runs_all_other_calls_in_order() {
+    const SENDER_COUNT: u64 = 6;
+    for seed in 0..100 {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let options = VatOptions { inbox_memory_bytes: 16 << 10, slice_fuel: 1_000_000, ..VatOptions::default() };
+        let mut harness = Harness::with_options(options, &[]);
+        let ledger = harness.spawn_ledger();
+        // The even senders belong to the account whose flow is overdrawn.
+        let mut sent_counts = [0; SENDER_COUNT as usize];
+        for _ in 0..rng.random_range(1..300) {
+            harness.sink.overdrawn_flow = rng.random_bool(0.9).then_some(BOB_FLOW);
+            match rng.random_range(0..8) {
+                0 => _ = harness.take_batch(),
+                1 => _ = harness.commit_batch(),
+                2..5 => harness.run_slice(),
+                _ => {
+                    let sender = rng.random_range(0..SENDER_COUNT);
+                    let (sent_count, account) = (&mut sent_counts[sender as usize], [BOB, ALICE][sender as usize % 2]);
+                    for _ in 0..rng.random_range(1..40) {
+                        let message = create_report_message(ledger, *sent_count * SENDER_COUNT + sender);
+                        harness.deliver(Message { account, ..message.with_sender(create_sender(sender)) });
+                        *sent_count += 1;
+                    }
+                }
+            }
+        }
+        let mut reports = Vec::new();
+        for (overdrawn_flow, first_sender) in [(Some(BOB_FLOW), 1), (None, 0)] {
+            harness.sink.overdrawn_flow = overdrawn_flow;
+            harness.run_slice();
+            reports.extend(harness.collect_reports_after(0));
+            for sender in (first_sender..SENDER_COUNT).step_by(2) {
+                let indexes = reports.iter().filter(|&report| report % SENDER_COUNT == sender);
+                let indexes = indexes.map(|report| report / SENDER_COUNT);
+                assert!(indexes.eq(0..sent_counts[sender as usize]), "seed {seed}, sender {sender}");
+            }
+        }
+    }
+}

@@ -277,6 +277,7 @@ impl Inbox {
         &mut self,
         state: &mut dyn StateReader,
         read_bytes: u64,
+        is_memory_full: bool,
     ) -> Result<Option<Message>, StateError> {
         if let Some(sender) = self.postponed_senders.poll_sender() {
             self.ready.rotation.push_back(sender);
@@ -289,7 +290,7 @@ impl Inbox {
         {
             self.resumption_count = 0;
             let mut rotation = std::mem::take(&mut self.ready.rotation);
-            self.refill_queues(state, read_bytes)?;
+            self.refill_queues(state, read_bytes, is_memory_full)?;
             // The read has not seen the senders that can run, whose later messages may be spilled.
             self.has_only_blocked_spills &= rotation.is_empty();
             rotation.append(&mut self.ready.rotation);
@@ -427,8 +428,17 @@ impl Inbox {
         self.has_only_blocked_spills = false;
     }
 
-    fn refill_queues(&mut self, state: &mut dyn StateReader, read_bytes: u64) -> Result<(), StateError> {
+    fn refill_queues(
+        &mut self,
+        state: &mut dyn StateReader,
+        read_bytes: u64,
+        is_memory_full: bool,
+    ) -> Result<(), StateError> {
         if self.spilled_count == 0 {
+            // The queues of waiting senders would grow without limit. The tail's commit spills it, and schedules the vat.
+            if is_memory_full && self.ready.memory_bytes > 0 {
+                return Ok(());
+            }
             let limit_bytes = self.ready.memory_bytes + read_bytes;
             while (self.ready.rotation.is_empty() || self.ready.memory_bytes < limit_bytes)
                 && let Some(message) = self.tail.pop_message_if(|_| true)
@@ -595,7 +605,7 @@ mod tests {
                 epochs.handle_commit(batch_id);
                 inbox.handle_commit(&epochs);
 
-                let message = inbox.peek_message(&mut store, 16 << 10).unwrap().unwrap();
+                let message = inbox.peek_message(&mut store, 16 << 10, false).unwrap().unwrap();
                 let received_count = &mut received_counts[message.sender.0 as usize];
                 assert_eq!(message.payload[..], received_count.to_le_bytes());
                 *received_count += 1;
@@ -620,7 +630,7 @@ mod tests {
         for _ in 0..SENDER_COUNT / 5 {
             let mut remaining_counts = [5, 5];
             (0..2).for_each(|account| inbox.resume_flow(get_flow(AccountId(account))));
-            while let Some(Message { account, .. }) = inbox.peek_message(state, 0).unwrap() {
+            while let Some(Message { account, .. }) = inbox.peek_message(state, 0, false).unwrap() {
                 peek_count += 1;
                 match &mut remaining_counts[account.0 as usize] {
                     0 => inbox.postpone_next_sender(get_flow(account)),
@@ -654,7 +664,7 @@ mod tests {
             inbox.push_next_message(&create_message(sender));
             inbox.postpone_next_sender(flow);
             inbox.resume_flow(flow);
-            let message = inbox.peek_message(&mut state, 0).unwrap().unwrap();
+            let message = inbox.peek_message(&mut state, 0, false).unwrap().unwrap();
             inbox.consume_message(account, &epochs);
             message.sender.0 == SPILLED_SENDER
         });
@@ -677,11 +687,11 @@ mod tests {
             epochs.handle_commit(BatchId(1));
             inbox.handle_commit(&epochs);
             let flow = Flow { target: VatId(0), account };
-            while inbox.peek_message(&mut state, 16 << 10).unwrap().is_some() {
+            while inbox.peek_message(&mut state, 16 << 10, false).unwrap().is_some() {
                 inbox.postpone_next_sender(flow);
             }
             inbox.resume_flow(flow);
-            while inbox.peek_message(&mut state, 16 << 10).unwrap().is_some() {
+            while inbox.peek_message(&mut state, 16 << 10, false).unwrap().is_some() {
                 inbox.consume_message(account, &epochs);
             }
             assert_eq!(inbox.counters().message_count, 0, "sender_count {sender_count}");
@@ -715,7 +725,7 @@ mod tests {
                 inbox = Inbox::new(0, inbox.counters());
             }
             inbox.unblock_senders();
-            while let Some(message) = inbox.peek_message(&mut store, 2 << 10).unwrap() {
+            while let Some(message) = inbox.peek_message(&mut store, 2 << 10, false).unwrap() {
                 if message.sender.0 == BLOCKED_SENDER && round < 300 {
                     inbox.block_next_sender();
                     continue;

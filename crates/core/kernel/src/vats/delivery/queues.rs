@@ -100,12 +100,16 @@ impl Shared {
         }
     }
 
+    /// Returns whether the shard's inboxes have used their budget, or this one its part of that.
+    fn is_inbox_memory_full(&self, vat: &Vat, kind: InboxKind) -> bool {
+        let inbox_bytes = vat.inboxes[kind as usize].as_ref().map_or(0, |inbox| inbox.get_memory_bytes());
+        let budget_bytes = self.delivery.inbox_budget_bytes;
+        self.delivery.inbox_memory_bytes >= budget_bytes || inbox_bytes >= budget_bytes / INBOX_BUDGET_DIVISOR
+    }
+
     pub fn enqueue_message(&mut self, vat: &mut Vat, kind: InboxKind, message: &Message) {
-        let (used_bytes, budget_bytes) = (self.delivery.inbox_memory_bytes, self.delivery.inbox_budget_bytes);
-        self.update_messages(vat, kind, message.account, |inbox, epochs| {
-            let is_full = used_bytes >= budget_bytes || inbox.get_memory_bytes() >= budget_bytes / INBOX_BUDGET_DIVISOR;
-            inbox.push_message(message, is_full, epochs);
-        });
+        let is_full = self.is_inbox_memory_full(vat, kind);
+        self.update_messages(vat, kind, message.account, |inbox, epochs| inbox.push_message(message, is_full, epochs));
     }
 
     /// Returns the next message of `vat`, and the inbox in which it stays until [`Self::consume_message`] or
@@ -167,7 +171,8 @@ impl Shared {
         } else {
             MIN_READ_BYTES
         };
-        let message = self.update_inbox(vat, kind, |inbox, _| inbox.peek_message(state, read_bytes))?;
+        let is_full = self.is_inbox_memory_full(vat, kind);
+        let message = self.update_inbox(vat, kind, |inbox, _| inbox.peek_message(state, read_bytes, is_full))?;
         Ok(message.map(|message| (message, Some(kind))))
     }
 
