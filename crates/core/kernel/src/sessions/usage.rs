@@ -28,11 +28,22 @@ const GUARANTEED_BYTES: u64 = 96 << 10;
 /// Replaces it if the storage allowance does not cover that for all of the account's sessions.
 const MINIMAL_USAGE: SessionUsage = SessionUsage { pending_call_count: 1, event_bytes: 1, slot_bytes: 512 };
 
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub struct SessionUsage {
     pub pending_call_count: u64,
     pub event_bytes: u64,
     pub slot_bytes: u64,
+}
+
+impl SessionUsage {
+    /// Returns this charge without the calls or events if `current` has none. An idle session would keep those for ever.
+    fn release_unused(self, current: Self) -> Self {
+        Self {
+            pending_call_count: if current.pending_call_count == 0 { 0 } else { self.pending_call_count },
+            event_bytes: if current.event_bytes == 0 { 0 } else { self.event_bytes },
+            ..self
+        }
+    }
 }
 
 /// The calls to a session's objects. Accepted ones are saved beyond every limit, so their handlers' reserve counts from here.
@@ -102,15 +113,17 @@ impl ActiveSession<'_, '_> {
         let (charged, current) = (self.session.progress.charged_usage, self.session.get_usage());
         self.session.message_backlog.event_bytes = self.session.message_backlog.event_bytes.min(current.event_bytes);
         let guaranteed = self.get_guaranteed_usage()?;
-        if charged.pending_call_count.abs_diff(current.pending_call_count) < guaranteed.pending_call_count
+        let is_small_change = charged.pending_call_count.abs_diff(current.pending_call_count)
+            < guaranteed.pending_call_count
             && charged.event_bytes.abs_diff(current.event_bytes) < guaranteed.event_bytes
-            && charged.slot_bytes.abs_diff(current.slot_bytes) < guaranteed.slot_bytes
-        {
+            && charged.slot_bytes.abs_diff(current.slot_bytes) < guaranteed.slot_bytes;
+        let new_charge = if is_small_change { charged.release_unused(current) } else { current };
+        if new_charge == charged {
             return Ok(());
         }
-        self.session.progress.charged_usage = current;
+        self.session.progress.charged_usage = new_charge;
         self.mark_dirty();
-        replace_charged_usage(&self.session.record.token, [charged, current], self.services, self.context)
+        replace_charged_usage(&self.session.record.token, [charged, new_charge], self.services, self.context)
     }
 
     /// Returns whether the client must confirm events before `added_bytes` more are saved. `limit_bytes` is the session's limit,

@@ -239,3 +239,24 @@ fn replies_that_version_1_has_held_arrive_before_later_messages() {
     }
     assert_eq!(measure_settled_state(&mut harness).0, expected_record_count);
 }
+
+#[test]
+fn idle_session_is_charged_for_no_answered_call_or_confirmed_event() {
+    let mut harness = create_harness();
+    let home = harness.create_account("alice");
+    let callee = spawn_hostile(&mut harness, home, 2).root;
+    let token = harness.export_token(home, callee).unwrap();
+    let targets = [(); 2].map(|()| harness.open_session(token).unwrap());
+    // A large reply charges the first session while 20 calls are pending.
+    let mut calls = Vec::from_iter((0..20).map(|_| harness.start_call(targets[0], "withhold_reply", &NoArguments)));
+    assert_eq!(request_large_reply(&mut harness, targets[0], callee), Ok(REPLY_BYTES));
+    // The 32nd reply charges the second session while replies are unconfirmed.
+    calls.extend((0..32).map(|_| harness.start_call(targets[1], "withhold_reply", &NoArguments)));
+    harness.advance_time(Duration::from_secs(1));
+    assert_eq!(harness.call(callee, "answer_calls", &(calls.len(), 10)), Ok(0));
+    calls.into_iter().for_each(|call| _ = harness.wait_for_reply::<ByteString>(call).unwrap());
+    harness.advance_time(Duration::from_secs(10));
+    harness.crash_all_shards();
+    let usage = get_usage(&mut harness, home);
+    assert_eq!((usage["pending_call_count"], usage["session_event_bytes"]), (0, 0));
+}
