@@ -23,9 +23,9 @@ rest of a message about 14, and destinations are uniform.
 
 | Shards | Messages per batch | Log bytes per message | Packets per message | Packet bytes per message |
 |---|---|---|---|---|
-| 24 | 420 | 103.0 | 0.06 | 99.4 |
-| 48 | 8 | 102.7 | 0.99 | 102.3 |
-| 800 | 2 | 107.1 | 1.88 | 99.4 |
+| 24 | 420 | 198.5 | 0.07 | 100.8 |
+| 48 | 8 | 104.3 | 0.99 | 103.3 |
+| 800 | 2 | 108.1 | 1.88 | 100.4 |
 
 After 100.8 million messages between distinct vat pairs on 24 shards, 576 records remain, as after 3.8 million.
 

@@ -141,6 +141,17 @@ impl Mesh {
         (0..count).for_each(|_| _ = self.run_step());
     }
 
+    /// Runs until no endpoint has a deadline.
+    fn run_until_quiescent(&mut self) {
+        let timeout_end = self.now + Duration::from_secs(600);
+        let has_deadline = |Endpoint { channels, .. }: &Endpoint| {
+            channels.next_output_deadline().min(channels.next_write_deadline()) < Timestamp::MAX
+        };
+        while self.run_step() > 0 || self.endpoints.iter().any(has_deadline) {
+            assert!(self.now < timeout_end, "the channels are still active after 600 s");
+        }
+    }
+
     fn sum_metric(&self, name: &str) -> u64 {
         self.endpoints.iter().map(|endpoint| endpoint.get_status().metrics[name]).sum()
     }
@@ -482,7 +493,7 @@ fn measure_cost_per_message(endpoint_count: usize, messages_per_step: usize, ste
         }
         mesh.run_step();
     }
-    mesh.run_steps(3000);
+    mesh.run_until_quiescent();
     let (elapsed, message_count) = (start.elapsed(), mesh.sum_metric("channel_sent_messages_total") as f64);
     mesh.assert_drained();
     let states = mesh.endpoints.iter().map(|endpoint| &endpoint.state.values);
