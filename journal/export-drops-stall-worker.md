@@ -9,3 +9,6 @@
 **Fix.** Both count the noted slots.
 
 **Test.** `export_turn_fails_once_it_has_dropped_too_many_rights_to_reply` failed before.
+
+**What the limit permits.** An export turn can still drop about 520,000 references to objects, which the worker frees in one step. For 517,120, that slice took 83 ms and its batch of 4 MB
+another 20 ms, in one run of a test build on a loaded machine. They count 26 s of the account's default `fuel_per_second`.
