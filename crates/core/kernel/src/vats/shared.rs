@@ -89,6 +89,7 @@ impl Shared {
 
     /// Stops `vat` until all of its changes so far can be read from the state.
     pub fn wait_for_commit(&mut self, vat: &mut Vat) {
+        debug_assert!(vat.wait != Some(Wait::Job), "vat {} would run before its job has ended", vat.id);
         self.open_batch.mark_dirty(vat);
         vat.wait = Some(Wait::Commit(self.epochs.add_waiter(vat.id)));
     }

@@ -56,6 +56,31 @@ fn reply_does_not_overtake_the_deferred_calls_of_its_sender() {
 }
 
 #[test]
+fn reply_behind_an_uncommitted_call_does_not_end_the_wait_for_the_heap() {
+    let mut harness = Harness::new();
+    let vat = harness.spawn_contract(&[(InputKind::Timer, Program::new().add_to_counter(Literal(1)))]);
+    let program = Program::new().add_to_counter(Literal(1000)).set_timer(Literal(5), START_TIME_US + SECOND_US);
+    harness.run_program(vat, program.grow_memory(64).fill_memory(3 << 16, 1, 64 << 16));
+    harness.apply(|vats, context| vats.begin_module_wait(vat, context)).unwrap();
+    assert!(harness.run_message(create_report_message(vat, 1)).is_empty());
+    // The new leader has no instance, and its deferred inbox is spilled.
+    harness.fail_over();
+    harness.are_jobs_paused = true;
+    harness.deliver(create_report_message(vat, 2).with_sender(CALLEE));
+    harness.run_slice();
+    // The timer starts the job that maps the heap.
+    harness.advance_time(SECOND_US);
+    harness.deliver(create_reply(CALLEE, vat, 4));
+    harness.run_slice();
+    let mut output = harness.run_until_idle();
+    output.extend(harness.resume_jobs());
+    harness.vats.end_module_wait(vat);
+    output.extend(harness.run_until_idle());
+    assert_eq!(harness.read_counter(vat), 1001);
+    assert_eq!(get_reports(&output), [2, 1]);
+}
+
+#[test]
 fn reply_of_a_session_lets_none_of_its_deferred_calls_reach_the_old_code() {
     let session = VatId::new(ShardId(9), Role::Session, 1);
     for has_failover in [false, true] {

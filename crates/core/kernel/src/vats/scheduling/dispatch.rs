@@ -206,10 +206,11 @@ impl Dispatcher<'_, '_> {
             return self.run_next_message();
         }
         self.vat.is_timer_next ^= true;
+        // The first attempt can start a wait, such as for the job that maps the heap. The second could replace that wait.
         if self.vat.is_timer_next {
-            return Ok(self.run_next_timer()? || self.run_next_message()?);
+            return Ok(self.run_next_timer()? || (self.vat.wait.is_none() && self.run_next_message()?));
         }
-        Ok(self.run_next_message()? || self.run_next_timer()?)
+        Ok(self.run_next_message()? || (self.vat.wait.is_none() && self.run_next_timer()?))
     }
 
     fn run_next_timer(&mut self) -> Result<bool, StateError> {
