@@ -52,6 +52,10 @@ impl Maintenance {
             next_eviction: now,
         }
     }
+
+    pub fn restart_sweep(&mut self) {
+        (self.sweep_cursor, self.next_sweep_step) = (0, Timestamp::ZERO);
+    }
 }
 
 pub fn get_current_day(services: &mut Services, clock: Clock) -> u64 {
@@ -146,6 +150,7 @@ impl Sessions {
         Ok(key_budget < STEP_KEY_COUNT)
     }
 
+    /// Runs one step of the sweep, which also revokes the tokens for a home that a rotation has replaced.
     fn end_expired_sessions(&mut self, services: &mut Services, context: &mut Context<'_>) -> Result<(), StateError> {
         let timeout_days = SESSION_IDLE_TIMEOUT.as_secs() / SECONDS_PER_DAY;
         let first_valid_day = get_current_day(services, context.clock).saturating_sub(timeout_days);
@@ -156,6 +161,11 @@ impl Sessions {
             let progress = self.resident.get(&key.parts[0]).map_or(saved_progress, |session| &session.progress);
             if progress.last_request_day < first_valid_day || self.is_ended_by_restore(key.parts[0]) {
                 self.end_session(key.parts[0], "the session expired", services, context)?;
+            } else if let Some(SessionRecord { token, .. }) =
+                services.overlay.read_record(context.state, create_key(SESSIONS, key.parts[0]))?
+                && services.is_retired_home(&token.target, context.state)?
+            {
+                self.end_token_sessions(token.serial, services);
             }
         }
         let (cursor, delay) =

@@ -91,12 +91,13 @@ impl Sessions {
     }
 
     /// Ends the resident sessions whose root `current_home` has replaced, whichever account exported their tokens. The others
-    /// end when they are loaded.
+    /// end when they are loaded, or when the sweep that starts now reaches them.
     pub fn end_retired_home_sessions(&mut self, current_home: &ObjectReference, services: &mut Services) {
         let tokens = self.resident.values().map(|session| &session.record.token);
         let retired_tokens = tokens.filter(|token| token.target.vat == current_home.vat && is_home(&token.target));
         for serial in BTreeSet::from_iter(retired_tokens.map(|token| token.serial)) {
             self.end_token_sessions(serial, services);
         }
+        self.maintenance.restart_sweep();
     }
 }

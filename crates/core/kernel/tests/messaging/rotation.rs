@@ -8,6 +8,7 @@ use kenvat_modules::REGISTRY;
 use kenvat_protocol::cluster::AdminToken;
 use kenvat_protocol::codec::{decode_value, encode_value};
 use kenvat_protocol::message::ObjectReference;
+use kenvat_protocol::session::{SessionKey, SessionRequest};
 use kenvat_protocol::{Token, tables};
 
 use crate::support::{assert_error, get_usage, list_items};
@@ -85,6 +86,27 @@ fn rotation_revokes_a_token_for_the_home_that_another_account_has_exported() {
         harness.run_until_idle();
         assert_eq!(get_usage(&mut harness, other_home)["session_count"], 1);
     }
+}
+
+/// Only the end of a session refunds the offers to its agent.
+#[test]
+fn rotation_ends_an_idle_session_that_is_not_resident() {
+    let mut harness = Harness::default();
+    let (home, other_home) = (harness.create_account("alice"), harness.create_account("bob"));
+    let shared_home = harness.share_reference(home, other_home).unwrap();
+    let [revoked_token, valid_token] =
+        [shared_home, other_home].map(|target| harness.export_token(other_home, target).unwrap());
+    // The harness would resume a session of its own, which loads it.
+    for (request_id, token) in (1..).zip([revoked_token, valid_token]) {
+        let request = SessionRequest::Open { request_id, token_secret: token.secret, key: SessionKey([7; 16]) };
+        harness.cluster().send_request(token.shard, request);
+    }
+    harness.advance_time(Duration::from_secs(1));
+    harness.crash_all_shards();
+    assert_eq!(get_usage(&mut harness, other_home)["session_count"], 3);
+    rotate_account_token(&mut harness);
+    harness.advance_time(Duration::from_secs(1));
+    assert_eq!(get_usage(&mut harness, other_home)["session_count"], 2);
 }
 
 /// Version 0.2.0 could store a token for the home that no list had.
