@@ -173,7 +173,8 @@ define_tables! {
     ACCOUNT_COUNT = 61;
     /// `[account, code hash; 2]`: this shard holds the module for an upload of the account.
     UPLOAD_COPIES = 62;
-    /// `[0]`: the serial number of the last partitioned ledger whose first partition is on this shard. On the root shard,
+    /// `[0]`: the serial number of the last partitioned ledger whose first partition is on this shard.
+    /// `[account, 2]`: the number of partitions in the account's such ledgers that are starting. On the root shard,
     /// also `[ledger]`: where its partitions are, and `[ledger, 1]`: when its running upgrade began.
     LEDGER_PARTITIONS = 63;
     /// `[vat]`: an unanswered upgrade whose module comes from a home on another shard.

@@ -16,7 +16,7 @@ struct UsageReport {
     usage: BTreeMap<String, u64>,
 }
 
-fn get_ledger_bytes(market: &mut Market, home: Handle) -> u64 {
+pub fn get_ledger_bytes(market: &mut Market, home: Handle) -> u64 {
     market.query::<UsageReport>(home, "get_usage").usage["ledger_bytes"]
 }
 

@@ -25,6 +25,11 @@ use crate::work_budget::CALL_COST;
 
 const LAST_SERIAL_KEY: StateKey = create_key(LEDGER_PARTITIONS, 0);
 
+/// The key of the number of partitions in the account's ledgers that this shard has admitted, and that have not started.
+fn get_starting_count_key(account: AccountId) -> StateKey {
+    StateKey::new(LEDGER_PARTITIONS, [account.0, 2, 0])
+}
+
 /// Where a ledger's partitions are: on consecutive shards, which are led by different workers.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct PartitionLayout {
@@ -99,6 +104,11 @@ pub enum PartitionTask {
         references: Vec<ObjectReference>,
         missing_reply_count: u32,
     },
+    /// Follows the failure of a start, which has answered the caller. Each further failure releases another vat.
+    FailedStart {
+        account: AccountId,
+        missing_reply_count: u32,
+    },
 }
 
 /// Returns the options of a call of `create_ledger` that asks for partitions. An ordinary ledger checks its own.
@@ -170,7 +180,8 @@ impl BuiltInObjects<'_, '_> {
     /// Makes the last check that can refuse the ledger, so that either all partitions start or none does.
     fn allocate_ledger_serial(&mut self, account: AccountId) -> Result<u32, Failure> {
         let (shard, serial) = (self.services.shard, self.read_record::<u32>(LAST_SERIAL_KEY)?.unwrap_or(0) + 1);
-        self.services.vats.check_ledger_quotas(account, &mut self.context.as_vat_context())??;
+        let starting_count = self.read_record(get_starting_count_key(account))?.unwrap_or(0);
+        self.services.vats.check_ledger_quotas(account, starting_count, &mut self.context.as_vat_context())??;
         if serial >= MAX_PARTITIONED_LEDGERS_PER_SHARD {
             let reason = format!("shard {shard} has created {MAX_PARTITIONED_LEDGERS_PER_SHARD} partitioned ledgers");
             return Err(Failure::new_refusal(Status::LimitExceeded, reason));
@@ -179,11 +190,22 @@ impl BuiltInObjects<'_, '_> {
         Ok(serial)
     }
 
+    /// A ledger that version 0.2.0 has admitted was never added to the count.
+    fn update_starting_count(&mut self, account: AccountId, difference: i64) -> Result<(), StateError> {
+        let key = get_starting_count_key(account);
+        match self.read_record::<u64>(key)?.unwrap_or(0).saturating_add_signed(difference) {
+            0 => self.services.overlay.delete(key),
+            count => self.services.overlay.put_record(key, &count),
+        }
+        Ok(())
+    }
+
     fn start_partitions(&mut self, call: &Call<'_>, mut parameters: PartitionParameters) -> MethodResult {
         let (account, partition_count) = (parameters.account, parameters.layout.partition_count);
         parameters.layout.serial = self
             .allocate_ledger_serial(account)
             .inspect_err(|_| (0..partition_count).for_each(|_| self.report_released_vat(account)))?;
+        self.update_starting_count(account, partition_count.into())?;
         let references = Vec::from_iter(call.references.iter().filter_map(|reference| match reference {
             Reference::Object(object) => Some(object.clone()),
             Reference::Reply(_) => None,
@@ -280,14 +302,27 @@ impl BuiltInObjects<'_, '_> {
     ) -> Result<bool, StateError> {
         let create_refusal = || Refusal::new(status, String::from_utf8_lossy(&reply.payload));
         match *task {
-            PartitionTask::Start { account, .. } if status != Status::Ok => {
-                self.report_released_vat(account);
+            PartitionTask::Start { account, layout, missing_reply_count }
+            | PartitionTask::StartOthers {
+                parameters: PartitionParameters { account, layout, .. },
+                missing_reply_count,
+                ..
+            } if status != Status::Ok => {
+                if matches!(task, PartitionTask::StartOthers { .. }) {
+                    // The first partition is never started.
+                    self.report_released_vat(account);
+                }
+                self.update_starting_count(account, -i64::from(layout.partition_count))?;
                 self.forward_error(caller, status, reply);
+                *task = PartitionTask::FailedStart { account, missing_reply_count };
+                return self.continue_partition_task(task, caller, (target, status, reply));
             }
-            PartitionTask::StartOthers { ref parameters, .. } if status != Status::Ok => {
-                // Neither this partition nor the first exists.
-                (0..2).for_each(|_| self.report_released_vat(parameters.account));
-                self.forward_error(caller, status, reply);
+            PartitionTask::FailedStart { account, ref mut missing_reply_count } => {
+                if status != Status::Ok {
+                    self.report_released_vat(account);
+                }
+                *missing_reply_count -= 1;
+                return Ok(*missing_reply_count > 0);
             }
             PartitionTask::StartOthers { ref parameters, ref references, ref mut missing_reply_count } => {
                 *missing_reply_count -= 1;
@@ -303,6 +338,7 @@ impl BuiltInObjects<'_, '_> {
                 if *missing_reply_count > 0 {
                     return Ok(true);
                 }
+                self.update_starting_count(account, -i64::from(layout.partition_count))?;
                 let request = PeerRequest::Partition(PartitionRequest::Register(account, layout));
                 self.send_request(caller.account, ShardId::ROOT, &request, caller.reply);
             }

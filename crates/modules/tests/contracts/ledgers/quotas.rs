@@ -2,11 +2,17 @@
 
 use kenvat_harness::{HarnessOptions, StorageAllowance};
 use kenvat_interface::{
-    Allocation, Amount, Data, Fee, Handle, HoldInfo, LedgerOptions, NoArguments, Page, Result, Status, SubmittedOffer,
+    Allocation, Amount, Data, Decode, Fee, Handle, HoldInfo, LedgerOptions, NoArguments, Page, Result, Status,
+    SubmittedOffer,
 };
 
 use super::{NO_MEMO, open_purse};
+use crate::approval_charges::get_ledger_bytes;
 use crate::market::{ITEMS, Market, TEST_AGENT, UNITS, assert_error, create_refund_receipt, create_terms};
+
+#[derive(Decode)]
+#[value(crate = kenvat_interface, extensible)]
+struct CreatedLedger {}
 
 /// Returns `purse` as the session of a new token for it holds it.
 pub fn open_token_session(market: &mut Market, purse: Handle) -> Result<Handle> {
@@ -35,6 +41,28 @@ fn ledger_that_exceeds_the_ledger_bytes_is_refused_with_that_quota() {
     }
     market.set_quota("alice", "max_shard_ledger_bytes", 1 << 20);
     market.create_ledger(home, &options).unwrap();
+}
+
+#[test]
+fn pipelined_partitioned_ledgers_stay_within_the_ledger_bytes() {
+    const QUOTA_BYTES: u64 = 1 << 20;
+    for partition_count in [2, 3, 7] {
+        let mut market = Market::default();
+        let (home, options) = (market.home, LedgerOptions::<Handle>::new("test", UNITS));
+        let options = options.with_partition_count(partition_count);
+        market.set_quota("alice", "max_shard_ledger_bytes", QUOTA_BYTES);
+        let calls = [(); 60].map(|()| market.start_call(home, "create_ledger", &(&options,)));
+        let results = calls.map(|call| market.wait_for_reply::<CreatedLedger>(call).map(drop));
+        assert!(results[0].is_ok(), "{results:?}");
+        let ledger_bytes = get_ledger_bytes(&mut market, home);
+        assert!(ledger_bytes < 3 * 2 * QUOTA_BYTES, "{ledger_bytes} bytes on 3 shards");
+        for result in results.into_iter().filter(Result::is_err) {
+            assert_error(result, Status::QuotaExceeded, "max_shard_ledger_bytes");
+        }
+        // The finished creations reserve nothing.
+        let result = (0..60).try_for_each(|_| market.create_ledger(home, &options).map(drop));
+        assert_error(result, Status::QuotaExceeded, "has used up max_shard_ledger_bytes");
+    }
 }
 
 #[test]

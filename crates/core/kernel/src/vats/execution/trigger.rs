@@ -10,6 +10,7 @@ use kenvat_sandbox::TurnFailure;
 use super::input::Input;
 use crate::vats::Refusal;
 use crate::vats::delivery::refusal::report_one_way_error;
+use crate::vats::management::lifecycle::create_ledger_quota_refusal;
 use crate::vats::scheduling::blocked_inputs::InputSource;
 use crate::vats::scheduling::dispatch::Dispatcher;
 use crate::vats::state::logs::LEVEL_ERROR;
@@ -134,6 +135,13 @@ impl Dispatcher<'_, '_> {
 
     #[cold]
     fn handle_failure(&mut self, turn: &Turn, failure: &TurnFailure) -> Result<(), StateError> {
+        // The heap limit of a new ledger is what remains of the account's quota.
+        if let (Trigger::Start(message, source), TurnFailure::HeapLimitExceeded { .. }) = (&turn.trigger, failure)
+            && self.vat.id.role() == Some(Role::Ledger)
+        {
+            let refusal = create_ledger_quota_refusal(message.account, self.shared.shard);
+            return self.finish_start(message.clone(), *source, Err(refusal));
+        }
         if !matches!(turn.trigger, Trigger::Message(..) | Trigger::Timer(..)) {
             return self.consume_trigger(&turn.trigger, Err(failure.to_string()));
         }

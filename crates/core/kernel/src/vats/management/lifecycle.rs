@@ -23,8 +23,8 @@ use crate::vats::{Refusal, Shared, VatContext, Vats};
 const MAX_UNSAVED_CALL_COUNT: i64 = 64;
 /// Tag 39 around index 0.
 const CBOR_FIRST_REFERENCE: &[u8] = &[0xd8, 39, 0];
-/// The start of the text of [`kenvat_sandbox::TurnFailure::HeapLimitExceeded`].
-const HEAP_LIMIT_PREFIX: &str = "heap size ";
+/// What a partition that has not started yet reserves of `max_shard_ledger_bytes`. It covers the heap of a new ledger.
+const STARTING_PARTITION_BYTES: u64 = 192 << 10;
 
 /// What a new vat runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -83,7 +83,7 @@ pub fn create_suspended_refusal(vat: VatId) -> Refusal {
     Refusal::new(Status::VatSuspended, format!("vat {vat} is suspended"))
 }
 
-fn create_ledger_quota_refusal(account: AccountId, shard: ShardId) -> Refusal {
+pub fn create_ledger_quota_refusal(account: AccountId, shard: ShardId) -> Refusal {
     let reason = format!("account {account} has used up max_shard_ledger_bytes on shard {shard}");
     Refusal::new(Status::QuotaExceeded, reason)
 }
@@ -155,15 +155,25 @@ impl Vats {
         Ok(if is_exceeded { Err(create_overload_refusal(OverloadCause::QueueQuota)) } else { Ok(()) })
     }
 
-    /// Refuses a partitioned ledger of `account` if an ordinary one could not start on this shard.
+    /// Refuses a partitioned ledger of `account` if an ordinary one could not start on this shard, once the
+    /// `starting_partition_count` partitions that were admitted earlier are charged.
     pub fn check_ledger_quotas(
         &mut self,
         account: AccountId,
+        starting_partition_count: u64,
         context: &mut VatContext,
     ) -> Result<Result<(), Refusal>, StateError> {
         self.shared.accounts.load_account(account, context.state)?;
-        if self.shared.accounts.get_unused_ledger_bytes(account) == 0 {
-            return Ok(Err(create_ledger_quota_refusal(account, self.shared.shard)));
+        let (shard, unused_bytes) = (self.shared.shard, self.shared.accounts.get_unused_ledger_bytes(account));
+        if unused_bytes == 0 {
+            return Ok(Err(create_ledger_quota_refusal(account, shard)));
+        }
+        if unused_bytes <= starting_partition_count * STARTING_PARTITION_BYTES {
+            let reason = format!(
+                "{starting_partition_count} partitions of account {account} are starting, and reserve the rest of \
+                 max_shard_ledger_bytes on shard {shard}; retry once their ledgers exist"
+            );
+            return Ok(Err(Refusal::new(Status::QuotaExceeded, reason)));
         }
         self.check_spawn_queue(account, Role::Ledger, context)
     }
@@ -441,11 +451,7 @@ impl Dispatcher<'_, '_> {
         result: Result<(), Refusal>,
     ) -> Result<(), StateError> {
         self.shared.consume_message(self.vat, source, message.account);
-        if let Err(mut refusal) = result {
-            // The heap limit of a new ledger is what remains of the account's quota.
-            if self.vat.id.role() == Some(Role::Ledger) && refusal.reason.starts_with(HEAP_LIMIT_PREFIX) {
-                refusal = create_ledger_quota_refusal(message.account, self.shared.shard);
-            }
+        if let Err(refusal) = result {
             self.refuse_message(message, &refusal);
             return self.shared.delete_record(self.vat, self.context);
         }

@@ -1,6 +1,6 @@
 //! The root shard's lists, after it or another shard has lost committed state.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use kenvat_harness::interface::{Decode, LedgerOptions, Supply};
 use kenvat_harness::{Handle, Harness, HarnessOptions, NoArguments, ShardId, Status};
@@ -128,4 +128,23 @@ fn recurring_ledger_id_replaces_no_partition() {
     let errors = Vec::from_iter(results.into_iter().filter_map(Result::err));
     assert!(matches!(&errors[..], [error] if error.message().contains("has lost committed state")), "{errors:?}");
     assert_eq!(harness.call::<u64>(purse, "get_balance", &NoArguments).unwrap(), 100);
+}
+
+#[test]
+fn partitions_that_do_not_start_count_as_no_vats() {
+    let mut harness = create_harness();
+    let (home, administration) = (harness.create_account("alice"), harness.administration());
+    let quotas = BTreeMap::from([("max_vats", 2 * SHARD_COUNT)]);
+    harness.call::<BTreeMap<String, u64>>(administration, "set_quotas", &("alice", quotas)).unwrap();
+    // With one partition for each shard, every ledger has the same first shard.
+    let options = create_options(SHARD_COUNT);
+    let mint = harness.create_ledger(home, &options).unwrap();
+    let first_shard = harness.get_vat_id(mint).shard();
+    remove_keys(&mut harness, first_shard, |key| *key == tables::create_key(tables::LEDGER_PARTITIONS, 0));
+
+    assert_error(harness.create_ledger(home, &options), Status::Application, "has lost committed state");
+    harness.run_until_idle();
+    harness.create_ledger(home, &options).unwrap();
+    assert_error(harness.create_ledger(home, &options), Status::QuotaExceeded, "max_vats");
+    assert!(harness.cluster().get_state(first_shard).values.keys().all(|key| key.table != tables::PENDING_CALLS));
 }
