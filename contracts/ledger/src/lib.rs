@@ -43,7 +43,7 @@ use kenvat::{
 };
 
 use crate::audit::AuditState;
-use crate::budget::{Budget, Caller, Pool};
+use crate::budget::{Budget, Caller, Pool, check_ledger_bytes};
 use crate::facets::{
     AUDITOR_FLAGS, MINT_FLAG, PUBLIC_OBJECT, RECOVERY_OBJECT, REPAIR_OBJECT, SpendingLimit, is_purse_object,
 };
@@ -118,6 +118,15 @@ impl LedgerState {
     }
 
     fn insert_purse(&mut self, caller: Caller) -> Result<PurseId> {
+        // The kernel applies a token's half of the ledger bytes only to the turn that receives the token's call.
+        if caller.is_delegated && (self.pending.served_call.is_some() || !Caller::from_sender().is_delegated) {
+            check_ledger_bytes(caller)?;
+        }
+        self.insert_payout_purse(caller)
+    }
+
+    /// A payout can exceed a token's half of the ledger bytes.
+    fn insert_payout_purse(&mut self, caller: Caller) -> Result<PurseId> {
         self.budget.reserve_usage(caller, Pool::Purses, 1)?;
         Ok(self.purses.insert_record(caller.account))
     }

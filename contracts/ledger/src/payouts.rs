@@ -122,7 +122,7 @@ impl LedgerState {
     #[cold]
     #[inline(never)]
     fn create_fallback_purse(&mut self, caller @ Caller { account, .. }: Caller, receipt: &mut Receipt) -> PurseId {
-        if let Ok(purse) = self.insert_purse(caller) {
+        if let Ok(purse) = self.insert_payout_purse(caller) {
             receipt.purse = Some(create_full_facet(purse));
             return purse;
         }

@@ -9,7 +9,7 @@ use kenvat::rights::limits::MAX_REASON_BYTES;
 use kenvat::rights::{self, PolicyRef, PolicyRequest};
 use kenvat::{Error, Result, Role, Status, ensure, format_error, get_sender_vat, get_time_us};
 
-use crate::budget::Caller;
+use crate::budget::{Caller, check_ledger_bytes};
 use crate::facets::trim_restriction;
 use crate::failures::FinalFailure;
 use crate::offers::OfferEntry;
@@ -122,6 +122,13 @@ impl LedgerState {
         let request = self.options.policy.as_ref().and_then(|_| create_policy_request(caller.account, &operation));
         if request.is_none() && !self.must_wait(operation_id, &scope, operation.get_dependency()) {
             return self.execute_approved(caller, operation);
+        }
+        // Moving items can grow the heap, in a later turn that the kernel does not limit to a token's half.
+        if caller.is_delegated
+            && operation.get_debit().is_some_and(|(_, amount)| !amount.items().is_empty())
+            && let Err(error) = check_ledger_bytes(caller)
+        {
+            return operation.send_error(error);
         }
         let (pool, weight) = (self.get_pending_pool(&operation), operation.get_weight());
         if let Err(error) = self.budget.reserve_usage(caller, pool, weight) {

@@ -1,10 +1,11 @@
 //! What an account can do at its quotas, and what its tokens can take of them.
 
-use kenvat_harness::{HarnessOptions, StorageAllowance};
+use kenvat_harness::{HarnessOptions, PendingCall, StorageAllowance};
 use kenvat_interface::{
-    Allocation, Amount, Data, Decode, Fee, Handle, HoldInfo, LedgerOptions, NoArguments, Page, Result, Status,
-    SubmittedOffer,
+    Allocation, Amount, Data, Decode, DecodeOwned, Fee, Handle, HoldInfo, LedgerOptions, NoArguments, Page, Result,
+    Status, SubmittedOffer,
 };
+use kenvat_modules::CURRENCY_ISSUER;
 
 use super::{NO_MEMO, open_purse};
 use crate::approval_charges::get_ledger_bytes;
@@ -121,6 +122,47 @@ fn token_leaves_its_owner_half_of_the_ledger_bytes() -> Result {
     (0..2000).try_for_each(|index| {
         market.call(ledger.treasury, "transfer", &(ledger.treasury, 1, NO_MEMO, index.to_string()))
     })
+}
+
+/// Makes the calls that `start_call` starts for ascending indexes until one fails. That must leave a part of the quota.
+fn assert_token_leaves_ledger_bytes<T: DecodeOwned>(
+    market: &mut Market,
+    start_call: impl Fn(&mut Market, u64) -> PendingCall,
+) {
+    let result = (0..1000).try_for_each(|batch| {
+        let calls = Vec::from_iter((0..100).map(|index| start_call(market, batch * 100 + index)));
+        Vec::from_iter(calls.into_iter().map(|call| market.wait_for_reply::<T>(call).map(drop))).into_iter().collect()
+    });
+    assert_error(result, Status::QuotaExceeded, "a token's half of max_shard_ledger_bytes");
+}
+
+#[test]
+fn purses_that_a_policy_or_a_partition_delays_leave_the_owner_half_of_the_ledger_bytes() {
+    for (partition_count, has_policy) in [(1, true), (2, false), (2, true)] {
+        let mut market = Market::new(HarnessOptions { shard_count: 1, ..HarnessOptions::default() });
+        let policy = has_policy.then(|| market.spawn_example(CURRENCY_ISSUER).root);
+        let (ledger, partition) = (market.open_partitioned_ledger(partition_count, policy), partition_count - 1);
+        market.set_quota("alice", "max_shard_ledger_bytes", 2 << 20);
+        let customer = open_token_session(&mut market, ledger.treasury).unwrap();
+        assert_token_leaves_ledger_bytes::<Handle>(&mut market, |market, _| {
+            market.start_call(customer, "withdraw", &(0, partition))
+        });
+        (0..2000).for_each(|_| _ = open_purse(&mut market, ledger, 0, partition));
+    }
+}
+
+#[test]
+fn items_that_a_policy_delays_leave_the_owner_half_of_the_ledger_bytes() {
+    let mut market = Market::default();
+    let policy = market.spawn_example(CURRENCY_ISSUER).root;
+    let ledger = market.open_ledger_with_policy(ITEMS, Some(policy));
+    market.set_quota("alice", "max_shard_ledger_bytes", 2 << 20);
+    let customer = open_token_session(&mut market, ledger.treasury).unwrap();
+    let purse: Handle = market.call(customer, "withdraw", &(0,)).unwrap();
+    assert_token_leaves_ledger_bytes::<()>(&mut market, |market, index| {
+        market.start_call(customer, "transfer", &(purse, Amount::from([index << 32])))
+    });
+    (0..2000).for_each(|_| _ = market.open_purse(ledger, 0));
 }
 
 #[test]
