@@ -1,6 +1,8 @@
 //! Recovery from leaked references to a mint or a purse.
 
-use kenvat_harness::create_own_handle;
+use std::time::Duration;
+
+use kenvat_harness::{HarnessOptions, create_own_handle};
 use kenvat_interface::{Decode, Handle, LedgerInfo, NoArguments, Page, PurseInfo, Result, Status};
 use kenvat_modules::{COUNTER, CURRENCY_ISSUER, LEDGER, SWAP_AGENT};
 
@@ -328,5 +330,40 @@ fn revoked_mint_loses_its_waiting_redemption_after_the_last_revocation_of_the_tr
         market.run_until_idle();
         market.assert_balance(purse, 100);
     }
+    Ok(())
+}
+
+#[test]
+fn recovery_through_a_rotated_home_returns_no_reference_of_a_later_revocation() -> Result {
+    let mut market = Market::new(HarnessOptions { shard_count: 5, ..HarnessOptions::default() });
+    let (home, thief) = (market.home, market.create_account("mallory"));
+    let session_shards = [home, thief, market.administration()].map(|root| market.get_vat_id(root).shard());
+    let (ledger, first_shard) = loop {
+        let ledger = market.open_partitioned_ledger(2, None);
+        let shard = market.get_vat_id(ledger.mint).shard();
+        if !session_shards.contains(&shard) {
+            break (ledger, shard);
+        }
+    };
+    let purse: Handle = market.call(ledger.treasury, "withdraw", &(500, 1))?;
+    let (vat, purse_id) = (market.get_vat_id(ledger.mint).0, market.query::<u64>(purse, "get_id"));
+    market.call::<()>(home, "set_reference", &("till", purse))?;
+    let leaked_home = market.share_reference(home, thief)?;
+    assert_eq!(market.call::<Page<Handle>>(leaked_home, "recover_purses", &(vat, purse_id))?.entries.len(), 1);
+
+    market.cluster().stop_shard(first_shard);
+    let recovery = market.start_call(leaked_home, "recover_purses", &(vat, purse_id));
+    market.advance_time(Duration::from_millis(100));
+    let administration = market.administration();
+    let token = market.request_token(administration, "rotate_token", &"alice")?;
+    let home = market.open_session(token)?;
+    let purse: Handle = market.call(home, "get_reference", &("till",))?;
+    market.call::<Handle>(home, "revoke_purse", &(purse,))?;
+    let own_recovery = market.start_call(home, "recover_purses", &(vat, purse_id));
+    market.crash_all_shards();
+    market.cluster().start_shard(first_shard);
+    assert_error(market.wait_for_reply::<Page<Handle>>(recovery), Status::Retired, "rotation");
+    let page: Page<Handle> = market.wait_for_reply(own_recovery)?;
+    market.assert_balance(page.entries[0], 500);
     Ok(())
 }

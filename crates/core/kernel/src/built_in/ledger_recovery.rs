@@ -1,17 +1,20 @@
 //! Calls the two facets of a ledger that only the kernel can name: one that trusts the calling account, and the operator's.
 
-use kenvat_protocol::message::{MAX_PAYLOAD_BYTES, Message, MessageKind, ObjectReference};
-use kenvat_protocol::{Role, VatId};
+use kenvat_protocol::message::{MAX_PAYLOAD_BYTES, Message, MessageKind, ObjectReference, ReplyTarget};
+use kenvat_protocol::state::StateError;
+use kenvat_protocol::{Role, Status, VatId};
 use minicbor::data::Type;
 use minicbor::decode::Error;
 
 use super::arguments::{Argument, ArgumentReader, EncodedItem};
+use super::peer::{Caller, Continuation, PendingCall};
 use super::{BuiltInObjects, Call, MethodResult, Outcome};
 use crate::failure::{Failure, check_size};
 use crate::flow_control::Flow;
-use crate::object_ids::{LEDGER_RECOVERY_OBJECT, LEDGER_REPAIR_OBJECT};
+use crate::home_record::create_retired_home_refusal;
+use crate::object_ids::{LEDGER_RECOVERY_OBJECT, LEDGER_REPAIR_OBJECT, get_kernel_vat};
 use crate::value::Value;
-use crate::vats::MessageSink;
+use crate::vats::{MessageSink, Refusal};
 
 /// A ledger's vat id, or any reference into it.
 struct LedgerSelector(VatId);
@@ -50,12 +53,46 @@ impl BuiltInObjects<'_, '_> {
         });
         Ok(Outcome::Deferred)
     }
+
+    /// Passes the `reply` to `recover_purses` on, unless a rotation has revoked `home`. It may then contain references that
+    /// the owner's `revoke_purse` has created since.
+    pub(super) fn finish_purse_recovery(
+        &mut self,
+        home: &ObjectReference,
+        caller: Caller,
+        status: Status,
+        reply: &Message,
+    ) -> Result<(), StateError> {
+        let Some(target) = caller.reply else { return Ok(()) };
+        let sender = get_kernel_vat(self.services.shard);
+        let message = if self.services.is_retired_home(home, self.context.state)? {
+            let Refusal { status, reason } = create_retired_home_refusal();
+            Message::new_error_reply(sender, caller.account, target, status, reason)
+        } else {
+            let message = Message::new_reply(sender, caller.account, target, status, reply.payload.to_bytes());
+            Message { references: reply.references.clone(), ..message }
+        };
+        self.services.router.send(message);
+        Ok(())
+    }
 }
 
 pub fn recover_purses(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> MethodResult {
     let (LedgerSelector(vat), cursor): (_, Option<EncodedItem>) = call.decode_arguments()?;
     let cursor = cursor.map_or(Value::Null, |item| Value::Data(item.0.into()));
-    objects.call_ledger(call, ObjectReference::new(vat, LEDGER_RECOVERY_OBJECT), vec![cursor])
+    let facet = ObjectReference::new(vat, LEDGER_RECOVERY_OBJECT);
+    let Some(caller_reply) = call.caller.reply.filter(|_| vat.is_partition()) else {
+        return objects.call_ledger(call, facet, vec![cursor]);
+    };
+    // The partitions forward this call, so a later `revoke_purse` can overtake it. Its page therefore returns through the home.
+    let reply = ReplyTarget { account: caller_reply.account, ..objects.allocate_reply_target() };
+    objects.call_ledger(
+        &Call { caller: Caller { reply: Some(reply), ..call.caller }, ..*call },
+        facet,
+        vec![cursor],
+    )?;
+    objects.save_pending_call(reply.call_id, &PendingCall::new(call, Continuation::PurseRecovery(call.target.clone())));
+    Ok(Outcome::Deferred)
 }
 
 /// Serves `recover_mint` and `revoke_mint`.
