@@ -133,6 +133,8 @@ pub struct SessionState<T> {
     probe: Option<Probe>,
     sent_probe_id: u64,
     answered_probe_id: u64,
+    /// The newest probe whose answer a caller awaits. Even an idle session repeats it.
+    awaited_probe_id: u64,
     end_reason: Option<String>,
     last_sequence: u64,
     /// The last command that this client has numbered itself.
@@ -209,6 +211,7 @@ impl<T> SessionState<T> {
             probe: None,
             sent_probe_id: 0,
             answered_probe_id: 0,
+            awaited_probe_id: 0,
             end_reason: None,
             last_sequence: 0,
             last_assigned_sequence: 0,
@@ -358,13 +361,24 @@ impl<T> SessionState<T> {
 
     pub(super) fn set_listening(&mut self, is_listening: bool) {
         self.is_listening = is_listening;
+        if !is_listening {
+            self.awaited_probe_id = 0;
+        }
         if !self.is_waiting() {
             self.timer.deadline = Timestamp::MAX;
         }
     }
 
     pub(super) fn is_waiting(&self) -> bool {
-        self.end_reason.is_none() && (self.is_listening || !self.pending_commands.is_empty() || !self.is_synchronized())
+        self.end_reason.is_none()
+            && (self.is_listening
+                || !self.pending_commands.is_empty()
+                || !self.is_synchronized()
+                || self.answered_probe_id < self.awaited_probe_id)
+    }
+
+    pub(super) fn await_sent_probe(&mut self) {
+        self.awaited_probe_id = self.sent_probe_id;
     }
 
     /// Returns whether the fence that is due would skip numbered commands of this process.
@@ -373,9 +387,10 @@ impl<T> SessionState<T> {
         self.needs_fence && self.last_sequence > admitted_sequence.max(self.last_assigned_sequence)
     }
 
-    /// A command of this client that is still on its way shows that no other process has been using the session.
+    /// Another process may have used the session even while commands of this client are unadmitted, as in a full session.
+    /// Fences that are still unsent precede the next command already.
     pub(super) fn require_fence(&mut self) {
-        self.needs_fence |= !self.has_unadmitted_commands();
+        self.needs_fence |= self.released_sequence.is_none() && self.find_second_fence().is_none();
     }
 
     /// Numbers and submits `command`. A restored session first skips every number that an earlier process may have used:
@@ -416,6 +431,7 @@ impl<T> SessionState<T> {
             self.withdraw_fences(second_fence, 1);
         }
         self.send_resume(context);
+        self.await_sent_probe();
     }
 
     /// Removes `fence_count` consecutive unsent fences from `first_sequence` on, and renumbers the commands after them.
@@ -640,6 +656,7 @@ impl<T> SessionState<T> {
         }
         let is_newer = reported.admitted_sequence > self.reported_sequence;
         if is_newer {
+            self.abandon_skipped_commands(reported.admitted_sequence, &replyless, context);
             (self.reported_sequence, self.replyless) = (reported.admitted_sequence, replyless);
         }
         let previous_position = self.position;
@@ -797,6 +814,20 @@ impl<T> SessionState<T> {
         };
         let is_awaited = |_: &u64, pending: &mut PendingCommand<T>| pending.expects_event();
         let commands = self.pending_commands.extract_if(first_sequence..=reported.admitted_sequence, is_awaited);
+        context.events.extend(commands.filter_map(|(_, pending)| pending.tag.map(create_takeover_event)));
+    }
+
+    /// Ends the wait for each command since `reported_sequence` that another process's fence has skipped. A reply to that
+    /// process can advance the position before any report does, so [`Self::abandon_foreign_commands`] can miss them.
+    fn abandon_skipped_commands(
+        &mut self,
+        admitted_sequence: u64,
+        replyless: &ReplylessSequences,
+        context: &mut SessionContext<T>,
+    ) {
+        let is_skipped =
+            |&sequence: &u64, pending: &mut PendingCommand<T>| pending.expects_event() && replyless.contains(sequence);
+        let commands = self.pending_commands.extract_if(self.reported_sequence + 1..=admitted_sequence, is_skipped);
         context.events.extend(commands.filter_map(|(_, pending)| pending.tag.map(create_takeover_event)));
     }
 

@@ -176,13 +176,19 @@ impl<T> SessionTable<T> {
 
     /// Sends the session's confirmation, directs its events to this client, and requests its position.
     pub fn resume_session(&mut self, session: VatId, now: Timestamp) {
-        self.update_session(session, now, SessionState::recover);
+        self.update_session(session, now, |state, context| {
+            state.recover(context);
+            state.await_sent_probe();
+        });
         self.expect_response(session.shard(), now);
     }
 
     /// As [`Self::resume_session`], but does not make the shard repeat the events that are on their way to this client.
     pub fn probe_session(&mut self, session: VatId, now: Timestamp) {
-        self.update_session(session, now, |state, context| state.send_probe(false, context));
+        self.update_session(session, now, |state, context| {
+            state.send_probe(false, context);
+            state.await_sent_probe();
+        });
         self.expect_response(session.shard(), now);
     }
 
@@ -191,7 +197,8 @@ impl<T> SessionTable<T> {
         let idle_sessions =
             self.sessions.iter().filter(|(_, state)| state.end_reason().is_none() && !state.is_waiting());
         if let Some(session) = idle_sessions.map(|(&session, _)| session).min() {
-            self.probe_session(session, now);
+            self.update_session(session, now, |state, context| state.send_probe(false, context));
+            self.expect_response(session.shard(), now);
         }
     }
 

@@ -1,6 +1,7 @@
 //! Tests of the sans-IO client. All durations are virtual time.
 
 mod model;
+mod takeover;
 
 use std::collections::BTreeSet;
 use std::time::Duration;

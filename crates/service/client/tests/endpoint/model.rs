@@ -9,7 +9,8 @@ use kenvat_client::protocol::client::Party;
 use kenvat_client::protocol::client::{ClientRequest, ClientResponse, NodeEndpoint};
 use kenvat_client::protocol::codec::{Reader, encode_value};
 use kenvat_client::protocol::session::{
-    Command, Event, EventKind, SessionCredential, SessionKey, SessionRequest, SessionResponse,
+    Command, Event, EventKind, MAX_FENCED_SEQUENCE_COUNT, ReplylessSequences, SessionCredential, SessionKey,
+    SessionRequest, SessionResponse,
 };
 use kenvat_client::protocol::{NodeId, Role, ShardId, Timestamp, VatId, WorkerId};
 use kenvat_client::sans_io::{
@@ -22,6 +23,7 @@ pub const NODE_COUNT: u32 = 5;
 const SHARD: ShardId = ShardId(1);
 
 const MOVED_ADDRESS_SUFFIX: &str = ".moved";
+const GAP_REPORT_INTERVAL: Duration = Duration::from_millis(100);
 
 pub fn create_call(number: u64) -> Command {
     let payload = Bytes::copy_from_slice(&number.to_le_bytes());
@@ -36,6 +38,19 @@ pub struct ShardSession {
     pub executed: Vec<Bytes>,
     events: Vec<Event>,
     pub confirmed_event: u64,
+    /// The indexes of the replies that were confirmed singly.
+    confirmed_replies: BTreeSet<u64>,
+    next_gap_report: Timestamp,
+    replyless: ReplylessSequences,
+    /// The sequence number and the payload of each admitted call that [`Model::send_deferred_reply`] has yet to answer.
+    pub deferred_calls: Vec<(u64, Bytes)>,
+}
+
+impl ShardSession {
+    fn count_saved_events(&self) -> u64 {
+        let deleted_count = self.confirmed_replies.range(self.confirmed_event + 1..).count();
+        (self.events.len() - deleted_count) as u64 - self.confirmed_event
+    }
 }
 
 enum Packet {
@@ -61,8 +76,10 @@ pub struct Model {
     pub links: BTreeMap<LinkId, u32>,
     /// These nodes have added [`MOVED_ADDRESS_SUFFIX`] to their addresses, and accept no connection at the old ones.
     pub moved_nodes: BTreeSet<u32>,
-    /// A session with this many unconfirmed events admits no call.
+    /// A session with this many unconfirmed events admits no command.
     pub max_saved_event_count: u64,
+    /// The probability that an admitted call joins [`ShardSession::deferred_calls`], as an offer does.
+    pub deferral_probability: f64,
     term: u64,
     random: SmallRng,
     packets: BTreeMap<(Timestamp, u64), Packet>,
@@ -89,6 +106,7 @@ impl Model {
             links: BTreeMap::new(),
             moved_nodes: BTreeSet::new(),
             max_saved_event_count: u64::MAX,
+            deferral_probability: 0.0,
             term: 1,
             random: SmallRng::seed_from_u64(seed),
             packets: BTreeMap::new(),
@@ -112,6 +130,15 @@ impl Model {
             _ => None,
         });
         commands.collect()
+    }
+
+    /// Removes all packets from the network, and returns the shard's responses among them.
+    pub fn intercept_responses(&mut self) -> Vec<(LinkId, SessionResponse)> {
+        let responses = std::mem::take(&mut self.packets).into_values().filter_map(|packet| match packet {
+            Packet::Response(link, ClientResponse::Session { response, .. }) => Some((link, response)),
+            _ => None,
+        });
+        responses.collect()
     }
 
     pub fn open_sessions(&mut self, count: usize) -> Vec<VatId> {
@@ -165,6 +192,18 @@ impl Model {
         state.events.push(event.clone());
         let link = state.link;
         self.respond(link, SessionResponse::Event { session, event });
+    }
+
+    /// Answers the oldest deferred call as a ledger of another shard does: an early reply precedes the event.
+    pub fn send_deferred_reply(&mut self, session: VatId) {
+        let state = self.sessions.get_mut(&session).unwrap();
+        let (sequence, payload) = state.deferred_calls.remove(0);
+        let (link, after_event) = (state.link, state.events.len() as u64);
+        self.respond(
+            link,
+            SessionResponse::EarlyReply { session, sequence, status: 0, payload: payload.clone(), after_event },
+        );
+        self.add_event(session, EventKind::Reply { sequence, status: 0 }, payload);
     }
 
     fn advance_one_millisecond(&mut self) {
@@ -271,6 +310,10 @@ impl Model {
                     executed: Vec::new(),
                     events: Vec::new(),
                     confirmed_event: 0,
+                    confirmed_replies: BTreeSet::new(),
+                    next_gap_report: Timestamp::ZERO,
+                    replyless: ReplylessSequences::default(),
+                    deferred_calls: Vec::new(),
                 };
                 self.sessions.entry(session).or_insert(state);
                 self.respond(
@@ -278,34 +321,27 @@ impl Model {
                     SessionResponse::Opened { request_id, session, root_vat: session, party: Party::AUTHENTICATED },
                 );
             }
-            SessionRequest::Submit { credential, sequence, confirmed_event, command: Command::Fence } => {
-                if let Some(state) = self.authenticate(link, credential, confirmed_event) {
-                    state.admitted_sequence = state.admitted_sequence.max(sequence);
-                }
-            }
             SessionRequest::Submit { credential, sequence, confirmed_event, command } => {
-                let max_count = self.max_saved_event_count;
-                if let Some(state) = self.authenticate(link, credential, confirmed_event)
-                    && let Command::Call { payload, .. } = command
-                    && sequence == state.admitted_sequence + 1
-                    && state.events.len() as u64 - state.confirmed_event < max_count
-                {
-                    state.admitted_sequence = sequence;
-                    state.executed.push(payload.clone());
-                    self.add_event(credential.session, EventKind::Reply { sequence, status: 0 }, payload);
+                if self.authenticate(link, credential, confirmed_event).is_some() {
+                    self.admit_command(link, credential.session, sequence, command);
                 }
             }
             SessionRequest::Resume { credential, probe_id, confirmed_event, received_event } => {
                 let Some(state) = self.authenticate(link, credential, confirmed_event) else { return };
                 let (session, confirmed_event) = (credential.session, state.confirmed_event);
                 let saved_events = state.events.iter().skip(received_event.max(confirmed_event) as usize).take(8);
-                for event in Vec::from_iter(saved_events.cloned()) {
-                    self.respond(link, SessionResponse::Event { session, event });
+                let responses = saved_events.map(|event| match state.confirmed_replies.get(&event.index) {
+                    Some(&index) => SessionResponse::EventsSkipped { session, indexes: index..=index },
+                    None => SessionResponse::Event { session, event: event.clone() },
+                });
+                for response in Vec::from_iter(responses) {
+                    self.respond(link, response);
                 }
                 self.respond(link, self.report_position(session, probe_id));
             }
             SessionRequest::ConfirmReplies { credential, indexes } => {
-                if self.authenticate(link, credential, 0).is_some() {
+                if let Some(state) = self.authenticate(link, credential, 0) {
+                    state.confirmed_replies.extend(&indexes);
                     self.respond(link, SessionResponse::RepliesConfirmed { session: credential.session, indexes });
                 }
             }
@@ -319,6 +355,30 @@ impl Model {
         }
     }
 
+    /// Follows the kernel's `ActiveSession::submit_command`.
+    fn admit_command(&mut self, link: LinkId, session: VatId, sequence: u64, command: Command) {
+        let state = self.sessions.get_mut(&session).unwrap();
+        let Some(skipped_count) = sequence.checked_sub(state.admitted_sequence + 1) else { return };
+        let max_skipped_count = if command == Command::Fence { MAX_FENCED_SEQUENCE_COUNT } else { 0 };
+        if skipped_count > max_skipped_count || state.count_saved_events() >= self.max_saved_event_count {
+            if state.next_gap_report <= self.now {
+                state.next_gap_report = self.now + GAP_REPORT_INTERVAL;
+                self.respond(link, self.report_position(session, 0));
+            }
+            return;
+        }
+        (state.admitted_sequence, state.next_gap_report) = (sequence, Timestamp::ZERO);
+        let Command::Call { payload, .. } = command else {
+            return state.replyless.append_run(sequence - skipped_count..=sequence);
+        };
+        state.executed.push(payload.clone());
+        if self.deferral_probability > 0.0 && self.random.random_bool(self.deferral_probability) {
+            state.deferred_calls.push((sequence, payload));
+        } else {
+            self.add_event(session, EventKind::Reply { sequence, status: 0 }, payload);
+        }
+    }
+
     /// Makes the shard forget the session's commands and events, as a loss of committed data would.
     pub fn roll_back(&mut self, session: VatId) {
         let state = self.sessions.get_mut(&session).unwrap();
@@ -326,8 +386,9 @@ impl Model {
     }
 
     pub fn report_position(&self, session: VatId, probe_id: u64) -> SessionResponse {
-        let ShardSession { admitted_sequence, confirmed_event, ref events, .. } = self.sessions[&session];
-        let (last_event, replyless, party) = (events.len() as u64, Default::default(), Party::AUTHENTICATED);
+        let ShardSession { admitted_sequence, confirmed_event, ref events, ref replyless, .. } =
+            self.sessions[&session];
+        let (last_event, replyless, party) = (events.len() as u64, replyless.clone(), Party::AUTHENTICATED);
         SessionResponse::Resumed {
             session,
             probe_id,

@@ -1,0 +1,12 @@
+# A Rust call that a successor had skipped never ended
+
+**Found by** a randomized test of resumes, and by an independent test of the clients. 0.2.0 has it too.
+
+**Symptom.** Process B resumed A's session, awaited a call and exited. A's next call never ran, and was still pending after 100 s.
+
+**Cause.** The shard sends saved events before the position. B's reply advanced A's last number, so the position then showed no takeover.
+
+**Fix.** Each position lists the numbers that fences have skipped. An awaited call among them ends with `OutcomeUnknown`.
+
+**Tests.** `awaited_call_that_a_successors_fence_has_skipped_ends` and
+`clients_that_use_a_session_in_turn_get_their_own_replies_and_keep_their_order` failed before.
