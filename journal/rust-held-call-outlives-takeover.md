@@ -12,3 +12,6 @@ held calls end with `OutcomeUnknown`. The numbers before its second fence do not
 took a predecessor's dropped calls for a takeover.
 
 **Tests.** `held_call_neither_runs_after_a_successors_call_nor_gets_its_reply` and `released_calls_of_a_predecessor_end_no_held_call` failed before.
+
+**Left by that fix,** found by an independent test of the clients and by a randomized test of resumes: [fences with equal numbers](rust-fences-have-equal-numbers.md), and
+[the order of two waiting clients](rust-takeover-has-no-order.md).

@@ -5,12 +5,15 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use kenvat_protocol::client::Party;
+use kenvat_protocol::codec::{decode_value, encode_value};
 use kenvat_protocol::session::{
     CallState, ClientHandle, Command, Event, EventKind, MAX_CONFIRMED_REPLY_COUNT, MAX_FENCED_SEQUENCE_COUNT,
     ReplyReport, ReplylessSequences, SESSION_IDLE_TIMEOUT, SessionCredential, SessionRequest,
 };
 use kenvat_protocol::throttle::SessionAdvice;
 use kenvat_protocol::{ShardId, Timestamp};
+use rand::Rng;
+use rand::rngs::SmallRng;
 
 use super::SessionEvent;
 use super::timers::Timer;
@@ -27,9 +30,13 @@ const RESEND_TIME_PER_BYTE: Duration = Duration::from_nanos(16);
 const MIN_RESEND_COUNT: usize = 4096;
 /// A repeat of a larger pending command leaves its resend to the timers.
 const MAX_IMMEDIATE_RESEND_BYTES: usize = 16 << 10;
-/// A restored session skips the numbers of earlier processes with two fences, each of which takes this many. If it is
+/// A restored session skips the numbers of earlier processes with two fences, the first of which takes this many. If it is
 /// released before it has sent the second, its commands take numbers between the two, which every successor skips.
-const FENCE_SEQUENCE_COUNT: u64 = MAX_FENCED_SEQUENCE_COUNT / 2 + 1;
+const FIRST_FENCE_SEQUENCE_COUNT: u64 = MAX_FENCED_SEQUENCE_COUNT / 4 * 3;
+/// The second fence takes a random count in this range. A process that has read the same position sends the same first
+/// fence, so only the number of the second shows whose fence the shard has admitted.
+const SECOND_FENCE_SEQUENCE_COUNTS: RangeInclusive<u64> =
+    MAX_FENCED_SEQUENCE_COUNT / 4 + 2..=MAX_FENCED_SEQUENCE_COUNT / 2;
 
 #[derive(Clone, Debug)]
 pub struct SessionOptions {
@@ -84,6 +91,7 @@ pub(super) struct SessionContext<T> {
     pub last_request_id: u64,
     /// The shards whose connections are in the middle of a slow transfer, or have been since their last silence.
     pub slow_shards: BTreeSet<ShardId>,
+    pub random: SmallRng,
 }
 
 impl<T> SessionContext<T> {
@@ -146,8 +154,8 @@ pub struct SessionState<T> {
     /// The [`Command::Fence`] that awaits its admission. No later command is sent meanwhile, because a successor of
     /// this process would choose the same fence and the same numbers after it.
     fence_sequence: Option<u64>,
-    /// The number of the latest second fence, even if it was withdrawn. A successor that has read the same position uses it too.
-    second_fence_sequence: u64,
+    /// The lowest number that a second fence can have after the latest first fence, in this process or another.
+    min_second_fence_sequence: u64,
     /// The last released command, while the fences that follow it wait for its admission. They would otherwise skip it.
     released_sequence: Option<u64>,
     pending_commands: BTreeMap<u64, PendingCommand<T>>,
@@ -191,6 +199,12 @@ fn measure_event(event: &Event) -> usize {
     size_of::<Event>() + event.payload.len() + size_of_val(&*event.references)
 }
 
+/// Returns whether `replyless` contains all of `sequences`.
+fn contains_range(replyless: &ReplylessSequences, sequences: RangeInclusive<u64>) -> bool {
+    let runs: Vec<RangeInclusive<u64>> = decode_value(&encode_value(replyless)).expect("it is encoded as its runs");
+    runs.iter().any(|run| run.contains(sequences.start()) && run.contains(sequences.end()))
+}
+
 fn is_reply(event: &Event) -> bool {
     matches!(event.kind, EventKind::Reply { .. })
 }
@@ -218,7 +232,7 @@ impl<T> SessionState<T> {
             sent_sequence: 0,
             needs_fence: position.is_none(),
             fence_sequence: None,
-            second_fence_sequence: 0,
+            min_second_fence_sequence: 0,
             released_sequence: None,
             pending_commands: BTreeMap::new(),
             received_event: 0,
@@ -402,13 +416,14 @@ impl<T> SessionState<T> {
         context: &mut SessionContext<T>,
     ) -> u64 {
         if std::mem::take(&mut self.needs_fence) {
-            let fence_sequence = self.last_sequence + FENCE_SEQUENCE_COUNT;
+            let fence_sequence = self.last_sequence + FIRST_FENCE_SEQUENCE_COUNT;
             self.released_sequence = self.has_unadmitted_commands().then_some(self.last_sequence);
             self.submit_command(fence_sequence, Command::Fence, None, context);
             if self.released_sequence.is_none() {
                 self.await_first_fence(fence_sequence);
             }
-            self.submit_command(fence_sequence + FENCE_SEQUENCE_COUNT, Command::Fence, None, context);
+            let second_fence = fence_sequence + context.random.random_range(SECOND_FENCE_SEQUENCE_COUNTS);
+            self.submit_command(second_fence, Command::Fence, None, context);
             self.send_resume(context);
         }
         self.last_assigned_sequence = self.next_sequence();
@@ -424,20 +439,21 @@ impl<T> SessionState<T> {
         self.unblock_first_fence();
         if let Some(released_sequence) = self.released_sequence.take() {
             // A successor skips the numbers that directly follow the released commands, but may use those after a further fence.
-            self.withdraw_fences(released_sequence + FENCE_SEQUENCE_COUNT, 2);
+            self.withdraw_fences(released_sequence, 2);
             self.sent_sequence = self.sent_sequence.min(released_sequence);
             self.send_successors(context);
-        } else if let Some(second_fence) = self.find_second_fence() {
-            self.withdraw_fences(second_fence, 1);
+        } else if let Some(first_fence) = self.find_second_fence().and(self.fence_sequence) {
+            self.withdraw_fences(first_fence, 1);
         }
         self.send_resume(context);
         self.await_sent_probe();
     }
 
-    /// Removes `fence_count` consecutive unsent fences from `first_sequence` on, and renumbers the commands after them.
-    fn withdraw_fences(&mut self, first_sequence: u64, fence_count: usize) {
-        let skipped_count = fence_count as u64 * FENCE_SEQUENCE_COUNT;
-        let later_commands = self.pending_commands.split_off(&first_sequence).into_iter().skip(fence_count);
+    /// Removes the `fence_count` unsent fences that follow `previous_sequence`, and renumbers the commands after them.
+    fn withdraw_fences(&mut self, previous_sequence: u64, fence_count: usize) {
+        let mut later_commands = self.pending_commands.split_off(&(previous_sequence + 1)).into_iter();
+        let last_fence = later_commands.nth(fence_count - 1).map_or(previous_sequence, |(sequence, _)| sequence);
+        let skipped_count = last_fence - previous_sequence;
         self.pending_commands.extend(later_commands.map(|(sequence, pending)| (sequence - skipped_count, pending)));
         self.last_sequence -= skipped_count;
         self.last_assigned_sequence -= skipped_count;
@@ -452,12 +468,13 @@ impl<T> SessionState<T> {
         let Some(sequence) = self.released_sequence.take_if(|sequence| *sequence <= admitted_sequence) else {
             return false;
         };
-        self.await_first_fence(sequence + FENCE_SEQUENCE_COUNT);
+        self.await_first_fence(sequence + FIRST_FENCE_SEQUENCE_COUNT);
         true
     }
 
     fn await_first_fence(&mut self, sequence: u64) {
-        (self.fence_sequence, self.second_fence_sequence) = (Some(sequence), sequence + FENCE_SEQUENCE_COUNT);
+        self.fence_sequence = Some(sequence);
+        self.min_second_fence_sequence = sequence + SECOND_FENCE_SEQUENCE_COUNTS.start();
     }
 
     /// Returns the command whose admission all later commands wait for before they are sent.
@@ -467,8 +484,10 @@ impl<T> SessionState<T> {
 
     /// Returns the number of the fence that waits for the admission of the first.
     fn find_second_fence(&self) -> Option<u64> {
-        let sequence = self.fence_sequence? + FENCE_SEQUENCE_COUNT;
-        self.pending_commands.get(&sequence).filter(|pending| pending.command == Command::Fence).map(|_| sequence)
+        let first_fence = self.fence_sequence?;
+        let (&sequence, _) = self.pending_commands.range(first_fence + 1..).next()?;
+        // Only a fence follows a gap.
+        (sequence > first_fence + 1).then_some(sequence)
     }
 
     pub(super) fn submit_command(
@@ -649,7 +668,9 @@ impl<T> SessionState<T> {
             return self
                 .handle_end(format!("its shard has lost data, and went back from {known:?} to {reported:?}"), context);
         }
-        self.abandon_held_commands(reported.admitted_sequence, context);
+        if !self.is_own_second_fence(reported.admitted_sequence, &replyless) {
+            self.abandon_held_commands(reported.admitted_sequence, context);
+        }
         self.abandon_foreign_commands(reported, context);
         if self.position.is_none() {
             self.initial_last_event = reported.last_event;
@@ -785,14 +806,24 @@ impl<T> SessionState<T> {
         self.sent_confirmation
     }
 
-    /// Gives up the commands that wait unsent behind a fence or a released command, if `admitted_sequence` has reached them.
-    /// Another process has then taken the session over, and they would take its replies or skip its numbers.
+    /// Returns whether the shard's last command is this client's second fence, and no call has followed that of another process.
+    fn is_own_second_fence(&self, admitted_sequence: u64, replyless: &ReplylessSequences) -> bool {
+        self.fence_sequence == Some(admitted_sequence)
+            && admitted_sequence >= self.min_second_fence_sequence
+            && contains_range(replyless, self.min_second_fence_sequence..=admitted_sequence)
+    }
+
+    /// Gives up the commands that wait unsent behind a fence or a released command, if `admitted_sequence` shows the second
+    /// fence of another process. That has taken the session over, and they would take its replies or skip its numbers.
     fn abandon_held_commands(&mut self, admitted_sequence: u64, context: &mut SessionContext<T>) {
         let Some(blocking_sequence) = self.get_blocking_sequence() else { return };
         // The numbers between two fences may be those of a predecessor's released commands.
-        if admitted_sequence < self.second_fence_sequence.max(blocking_sequence + 1) {
+        let last_own_sequence = self.released_sequence.filter(|_| self.fence_sequence.is_none()).unwrap_or(0);
+        if admitted_sequence < self.min_second_fence_sequence.max(last_own_sequence + 1) {
             return;
         }
+        // A second fence that is not admitted yet must not be sent again.
+        let blocking_sequence = blocking_sequence.min(admitted_sequence);
         let is_held = |&sequence: &u64, _: &mut PendingCommand<T>| sequence <= self.last_assigned_sequence;
         let commands = self.pending_commands.extract_if(blocking_sequence + 1.., is_held);
         context.events.extend(commands.filter_map(|(_, pending)| pending.tag.map(create_takeover_event)));

@@ -11,6 +11,8 @@ use kenvat_protocol::session::{
     MAX_FENCED_SEQUENCE_COUNT, ReplyReport, SessionCredential, SessionKey, SessionRequest, SessionResponse,
 };
 use kenvat_protocol::{HashMap, ShardId, Status, Timestamp, Token, VatId};
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
 
 use super::link::SLOW_TRANSFER_TIMEOUT;
 use super::round_trip::RoundTripEstimator;
@@ -117,13 +119,20 @@ pub struct SessionTable<T> {
 }
 
 impl<T> SessionTable<T> {
+    /// As [`Self::with_seed`], with the seed 0.
     pub fn new(options: SessionOptions) -> Self {
+        Self::with_seed(options, 0)
+    }
+
+    /// `seed` decides the numbers of fences. Tables that restore the same session need different seeds.
+    pub fn with_seed(options: SessionOptions, seed: u64) -> Self {
         let context = SessionContext {
             options,
             requests: VecDeque::new(),
             events: VecDeque::new(),
             last_request_id: 0,
             slow_shards: BTreeSet::new(),
+            random: SmallRng::seed_from_u64(seed),
         };
         Self {
             context,

@@ -44,9 +44,9 @@ struct Client {
 }
 
 impl Client {
-    fn new(link: LinkId) -> Self {
+    fn new(link: LinkId, seed: u64) -> Self {
         Self {
-            table: SessionTable::new(SessionOptions::default()),
+            table: SessionTable::with_seed(SessionOptions::default(), seed),
             link,
             has_handle: false,
             has_crashed: false,
@@ -70,10 +70,13 @@ struct Scenario {
     clients: Vec<Client>,
     /// The client of the latest resume.
     owner: usize,
+    /// Whether another client can resume the session while a handle has `held_calls`. Their order is then not checked. See
+    /// `journal/rust-takeover-has-no-order.md`.
+    allows_held_predecessor: bool,
     call_count: u64,
     /// The calls since the last change of `owner`, which all must run unless they end with an unknown outcome.
     required_calls: BTreeSet<u64>,
-    /// The client of each call that was among its `held_calls` at a drop of its handle.
+    /// The client of each call that was among its `held_calls` at a drop of its handle or a crash.
     dropped_held_calls: BTreeMap<u64, usize>,
     packets: BTreeMap<(Timestamp, u64), (usize, Packet)>,
     packet_count: u64,
@@ -95,7 +98,9 @@ impl Scenario {
         model.run_until(|model| model.links.len() >= MAX_CLIENT_COUNT);
         model.intercept_responses();
         let credential = model.get_state(session).credential();
-        let mut clients = Vec::from_iter(model.links.keys().take(client_count).map(|&link| Client::new(link)));
+        let mut random = SmallRng::seed_from_u64(seed);
+        let mut clients =
+            Vec::from_iter(model.links.keys().take(client_count).map(|&link| Client::new(link, random.random())));
         let (table, token) = (&mut clients[0].table, Token { shard: session.shard(), secret: [1; 32] });
         let (request_id, party) = (table.open_session(&token, credential.key, model.now), Party::AUTHENTICATED);
         table.handle_response(SessionResponse::Opened { request_id, session, root_vat: session, party }, model.now);
@@ -105,13 +110,14 @@ impl Scenario {
             clients,
             model,
             owner: 0,
+            allows_held_predecessor: false,
             call_count: 0,
             required_calls: BTreeSet::new(),
             dropped_held_calls: BTreeMap::new(),
             packets: BTreeMap::new(),
             packet_count: 0,
             fault_probability: 0.0,
-            random: SmallRng::seed_from_u64(seed),
+            random,
             is_verbose: false,
         }
     }
@@ -138,9 +144,9 @@ impl Scenario {
             7..9 => self.drop_handle(self.owner),
             9 => self.drop_handle(index),
             10..12 => {
-                // An open issue excludes a takeover from a handle with held calls. See `journal/rust-held-call-outlives-takeover.md`.
                 let predecessor = &self.clients[self.owner];
-                let must_drop = !predecessor.held_calls.is_empty() || predecessor.resume_probe_id.is_some();
+                let must_drop = (!predecessor.held_calls.is_empty() && !self.allows_held_predecessor)
+                    || predecessor.resume_probe_id.is_some();
                 if index != self.owner && (must_drop || self.random.random()) {
                     self.drop_handle(self.owner);
                 }
@@ -205,7 +211,8 @@ impl Scenario {
     /// The client's requests stay in the network. It is never used again, so that no later process gets their responses.
     fn crash_client(&mut self, index: usize) {
         self.log_step(index, format_args!("crashes"));
-        self.clients[index] = Client { has_crashed: true, ..Client::new(self.clients[index].link) };
+        self.dropped_held_calls.extend(self.clients[index].held_calls.iter().map(|&number| (number, index)));
+        self.clients[index] = Client { has_crashed: true, ..Client::new(self.clients[index].link, 0) };
         if index == self.owner {
             self.required_calls.clear();
         }
@@ -361,11 +368,18 @@ impl Scenario {
     fn run_random_steps(&mut self) -> Result<(), String> {
         self.fault_probability = [0.0, 0.03, 0.2][self.random.random_range(0..3)];
         self.model.deferral_probability = 0.3;
+        self.allows_held_predecessor = self.random.random_bool(0.3);
         (0..STEP_COUNT).try_for_each(|_| self.run_random_step())?;
         self.recover()?;
         let numbers = self.list_executed_calls();
+        if BTreeSet::from_iter(&numbers).len() < numbers.len() {
+            return Err(format!("repeated call: the calls {numbers:?} ran"));
+        }
+        if self.allows_held_predecessor {
+            return Ok(());
+        }
         for (offset, &earlier) in numbers.iter().enumerate() {
-            if numbers[offset + 1..].iter().any(|&later| later <= earlier && !self.can_collide(earlier, later)) {
+            if numbers[offset + 1..].iter().any(|&later| later < earlier && !self.can_collide(earlier, later)) {
                 return Err(format!("wrong order: the calls {numbers:?} ran"));
             }
         }
@@ -426,4 +440,88 @@ fn idle_session_repeats_a_lost_resume() -> Result<(), String> {
     scenario.drain_output()?;
     scenario.reconnect_client(0);
     scenario.recover()
+}
+
+/// Returns a scenario in which client 1 has resumed the session while call 1 of client 0 waits behind a delayed fence.
+fn take_over_held_call(seed: u64) -> Result<Scenario, String> {
+    let mut scenario = Scenario::new(seed, 2);
+    scenario.complete_resume(0)?;
+    scenario.delay_requests(0, 50);
+    scenario.submit_call();
+    scenario.complete_resume(1)?;
+    Ok(scenario)
+}
+
+#[test]
+fn only_one_of_two_clients_whose_fences_arrive_together_sends_its_call() -> Result<(), String> {
+    for seed in 0..20 {
+        let mut scenario = take_over_held_call(seed)?;
+        scenario.clients[1].delivery_times = scenario.clients[0].delivery_times;
+        scenario.submit_call();
+        scenario.recover()?;
+        assert_eq!(scenario.list_executed_calls().len(), 1, "seed {seed}");
+    }
+    Ok(())
+}
+
+#[test]
+fn held_call_does_not_run_if_its_second_fence_arrives_after_a_successors_call() -> Result<(), String> {
+    for seed in 0..20 {
+        let mut scenario = take_over_held_call(seed)?;
+        // No reply reveals the call of the successor.
+        scenario.model.deferral_probability = 1.0;
+        scenario.delay_requests(0, 100);
+        scenario.run_for(Duration::from_millis(50))?;
+        scenario.submit_call();
+        scenario.recover()?;
+        assert_eq!(scenario.list_executed_calls(), [2], "seed {seed}");
+    }
+    Ok(())
+}
+
+#[test]
+fn call_behind_partly_admitted_dropped_calls_shares_no_number_with_a_successor() -> Result<(), String> {
+    for delay_ms in 0..10 {
+        let mut scenario = Scenario::new(delay_ms, 2);
+        scenario.model.max_saved_event_count = 1;
+        scenario.complete_resume(0)?;
+        (0..3).for_each(|_| scenario.submit_call());
+        scenario.drop_handle(0);
+        scenario.complete_resume(0)?;
+        scenario.submit_call();
+        scenario.complete_resume(1)?;
+        scenario.model.max_saved_event_count = u64::MAX;
+        for duration_ms in [5, delay_ms] {
+            scenario.reconnect_client(0);
+            scenario.run_for(Duration::from_millis(duration_ms))?;
+        }
+        (0..3).for_each(|_| scenario.submit_call());
+        scenario.recover()?;
+        assert_eq!(scenario.list_executed_calls()[..3], [1, 2, 3], "delay_ms {delay_ms}");
+    }
+    Ok(())
+}
+
+/// See `journal/rust-takeover-has-no-order.md`.
+#[test]
+#[should_panic(expected = "the successor's call did not run")]
+fn known_issue_successors_call_runs_after_a_predecessors_held_call() {
+    let mut scenario = take_over_held_call(0).unwrap();
+    scenario.run_for(Duration::from_millis(100)).unwrap();
+    assert_eq!(scenario.list_executed_calls(), [1]);
+    scenario.submit_call();
+    scenario.recover().unwrap();
+    assert_eq!(scenario.list_executed_calls(), [1, 2], "the successor's call did not run");
+}
+
+/// See `journal/rust-takeover-has-no-order.md`.
+#[test]
+#[should_panic(expected = "the calls [2, 1] ran")]
+fn known_issue_held_call_does_not_run_after_a_successors_dropped_call() {
+    let mut scenario = take_over_held_call(0).unwrap();
+    scenario.submit_call();
+    scenario.drop_handle(1);
+    scenario.recover().unwrap();
+    let numbers = scenario.list_executed_calls();
+    assert!(numbers.is_sorted(), "the calls {numbers:?} ran");
 }
