@@ -69,3 +69,18 @@ test("the reply to a refused call is retained until confirmReply", TEST_OPTIONS,
   for (const sequence of [1, 2]) await assert.rejects(resumed.getReply(sequence), { code: "NeverArrived" });
   await resumed.close();
 });
+
+test("detach sends the releases that precede it", TEST_OPTIONS, async (context) => {
+  const cluster = await startCluster(context);
+  const client = new Client(cluster.options);
+  const session = await client.openSession(cluster.token);
+  const references = await Promise.all(Array.from({ length: 1500 }, () => session.root.attenuate({})));
+  const [keptReference, ...savedReferences] = references.map((reference) => reference.toJSON());
+  for (const reference of references.slice(1)) reference.release();
+  await session.detach();
+  const resumed = await client.resumeSession(session.exposeSecret());
+  await resumed.restoreReference(keptReference!).call("get_account");
+  for (const saved of [savedReferences[0]!, savedReferences.at(-1)!])
+    await assert.rejects(resumed.restoreReference(saved).call("get_account"), { code: "InvalidReference" });
+  await resumed.close();
+});
