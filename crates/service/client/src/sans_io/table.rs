@@ -11,6 +11,8 @@ use kenvat_protocol::session::{
     MAX_FENCED_SEQUENCE_COUNT, ReplyReport, SessionCredential, SessionKey, SessionRequest, SessionResponse,
 };
 use kenvat_protocol::{HashMap, ShardId, Status, Timestamp, Token, VatId};
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
 
 use super::link::SLOW_TRANSFER_TIMEOUT;
 use super::round_trip::RoundTripEstimator;
@@ -117,13 +119,20 @@ pub struct SessionTable<T> {
 }
 
 impl<T> SessionTable<T> {
+    /// As [`Self::with_seed`], with the seed 0.
     pub fn new(options: SessionOptions) -> Self {
+        Self::with_seed(options, 0)
+    }
+
+    /// `seed` decides the numbers of fences. Tables that restore the same session need different seeds.
+    pub fn with_seed(options: SessionOptions, seed: u64) -> Self {
         let context = SessionContext {
             options,
             requests: VecDeque::new(),
             events: VecDeque::new(),
             last_request_id: 0,
             slow_shards: BTreeSet::new(),
+            random: SmallRng::seed_from_u64(seed),
         };
         Self {
             context,
@@ -176,13 +185,19 @@ impl<T> SessionTable<T> {
 
     /// Sends the session's confirmation, directs its events to this client, and requests its position.
     pub fn resume_session(&mut self, session: VatId, now: Timestamp) {
-        self.update_session(session, now, SessionState::recover);
+        self.update_session(session, now, |state, context| {
+            state.recover(context);
+            state.await_sent_probe();
+        });
         self.expect_response(session.shard(), now);
     }
 
     /// As [`Self::resume_session`], but does not make the shard repeat the events that are on their way to this client.
     pub fn probe_session(&mut self, session: VatId, now: Timestamp) {
-        self.update_session(session, now, |state, context| state.send_probe(false, context));
+        self.update_session(session, now, |state, context| {
+            state.send_probe(false, context);
+            state.await_sent_probe();
+        });
         self.expect_response(session.shard(), now);
     }
 
@@ -191,7 +206,8 @@ impl<T> SessionTable<T> {
         let idle_sessions =
             self.sessions.iter().filter(|(_, state)| state.end_reason().is_none() && !state.is_waiting());
         if let Some(session) = idle_sessions.map(|(&session, _)| session).min() {
-            self.probe_session(session, now);
+            self.update_session(session, now, |state, context| state.send_probe(false, context));
+            self.expect_response(session.shard(), now);
         }
     }
 
