@@ -241,7 +241,13 @@ impl CList {
             } else {
                 assert_eq!(self.free_indexes.pop(), Some(index), "changes are undone in reverse order");
             }
+            let was_stale = previous.stored.is_stale;
             self.replace_slot(index, previous);
+            // Nothing counts what an undone turn adds to a batch, so a slot that is as stored is not written again.
+            if !was_stale {
+                assert_eq!(self.stale_indexes.pop(), Some(index), "no batch is written before changes are undone");
+                self.slots[index as usize].stored.is_stale = false;
+            }
         }
     }
 
@@ -302,4 +308,49 @@ fn encode_entry(index: u32, slot: &Slot, patch: &mut Vec<u8>) {
     let account_mask = if slot.target & Handle::REPLY_FLAG == 0 { 0 } else { ACCOUNT_WORD_MASK };
     let word_mask = if slot.generation == 0 { GENERATION_WORD_MASK } else { ENTRY_WORD_MASK | account_mask };
     write_record(patch, (page_offset / BLOCK_BYTES) as u16, word_mask << (block_offset / WORD_BYTES), &block);
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{Rng, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+
+    #[test]
+    fn undone_changes_add_nothing_to_a_batch_and_hide_no_earlier_change() {
+        let (mut rng, vat) = (ChaCha8Rng::seed_from_u64(0), VatId(0));
+        // The second list gets only the changes that are not undone, and the first also all others.
+        let (mut clists, mut names) = ([CList::new(0), CList::new(0)], Vec::new());
+        for object_id in 0..5000 {
+            let (is_undone, mut undo_log) = (rng.random_bool(0.5), UndoLog::default());
+            let (initial_names, initial_generation) = (names.clone(), clists[0].last_generation);
+            for _ in 0..rng.random_range(1..5) {
+                let (first, second) = clists.split_at_mut(1);
+                let (first, second) = (&mut first[0], Some(&mut second[0]).filter(|_| !is_undone));
+                if names.is_empty() || (names.len() < 20 && rng.random()) {
+                    let object = ObjectReference::new(vat, object_id).attenuate(Some(vec!["run".into()]), None);
+                    let reference = Reference::Object(object.unwrap());
+                    second.map(|clist| clist.insert_reference(reference.clone(), &mut UndoLog::default()));
+                    names.push(first.insert_reference(reference, &mut undo_log));
+                } else {
+                    let name = names.swap_remove(rng.random_range(0..names.len()));
+                    second.into_iter().for_each(|clist| clist.remove_reference(name, &mut UndoLog::default()));
+                    first.remove_reference(name, &mut undo_log);
+                }
+            }
+            if is_undone {
+                clists[0].undo_changes(&mut undo_log, 0);
+                (names, clists[0].last_generation) = (initial_names, initial_generation);
+            }
+            if rng.random_bool(0.3) {
+                let [batch, expected_batch] = clists.each_mut().map(|clist| {
+                    let mut batch = WriteBatch::default();
+                    clist.write_changes(vat, &mut batch, &mut Vec::new());
+                    batch.into_bytes()
+                });
+                assert_eq!(batch, expected_batch, "object_id {object_id}");
+            }
+        }
+    }
 }
