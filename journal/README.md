@@ -148,6 +148,7 @@ current figures.
 | [backup-reports-first-attempt](backup-reports-first-attempt.md) | A backup reported the time of its first attempt |
 | [batch-503-at-event-quota](batch-503-at-event-quota.md) | An HTTP batch got 503 for ever at the account's event quota |
 | [bench-reuse-false-violations](bench-reuse-false-violations.md) | The benchmark reported violations on a reused deployment |
+| [blocked-contracts-hide-ledger](blocked-contracts-hide-ledger.md) | Blocked contracts hid a blocked ledger |
 | [both-lost-directories-return](both-lost-directories-return.md) | Two lost directories that return without the survivor serve their old state (open) |
 | [busy-contract-suspended-by-restarts](busy-contract-suspended-by-restarts.md) | Restarts of a node suspended an honest busy contract |
 | [cached-confirmed-reply](cached-confirmed-reply.md) | A node returned a reply that was confirmed through another node |
@@ -186,8 +187,10 @@ current figures.
 | [converted-offer-of-ended-session](converted-offer-of-ended-session.md) | An offer to a session that ended under 0.1.0 was never refunded |
 | [crash-during-era-start](crash-during-era-start.md) | A crash at the start of an era discarded two intact replicas |
 | [create-backup-behind-balancer](create-backup-behind-balancer.md) | Behind a load balancer, `createBackup` started several jobs |
+| [create-backup-reads-stale-failure](create-backup-reads-stale-failure.md) | A repeated `createBackup` reported the failure of an earlier job |
 | [damaged-metadata-stops-node](damaged-metadata-stops-node.md) | Damaged file-system metadata stopped the node at every start |
 | [deferred-inbox-blocks-others](deferred-inbox-blocks-others.md) | A deferred inbox held up unrelated messages |
+| [delayed-calls-pass-token-half](delayed-calls-pass-token-half.md) | A token's delayed calls could use its account's whole `max_shard_ledger_bytes` |
 | [delete-and-audit-during-outage](delete-and-audit-during-outage.md) | `vat delete` waited for another shard, and `audit NAME` listed none |
 | [delete-keeps-names](delete-keeps-names.md) | `vat delete` could not free the names of a deleted vat |
 | [deletion-during-backup-fills-disk](deletion-during-backup-fills-disk.md) | A deletion during a backup filled a nearly full disk |
@@ -197,6 +200,7 @@ current figures.
 | [dev-reset-erases-first](dev-reset-erases-first.md) | `dev --reset` erased the cluster before it could fail |
 | [directory-returns-before-first-election](directory-returns-before-first-election.md) | A directory that returned before an era's first election was kept |
 | [discarded-transfer-blocks-purse](discarded-transfer-blocks-purse.md) | A purse whose transfer 0.2.0 had discarded stayed blocked after the upgrade |
+| [drain-reload-loses-heap](drain-reload-loses-heap.md) | A contract that was reloaded during a drain lost its heap |
 | [drain-runs-old-code](drain-runs-old-code.md) | Calls that waited for an upgrade ran on the old code |
 | [dropped-tasks-invalidate-references](dropped-tasks-invalidate-references.md) | An upgrade that dropped 64 or more tasks left references invalid |
 | [empty-shard-blocks-data-loss](empty-shard-blocks-data-loss.md) | One shard without data made `accept-data-loss` refuse all others |
@@ -215,6 +219,7 @@ current figures.
 | [export-drops-stall-worker](export-drops-stall-worker.md) | An export that dropped very many references stalled its worker |
 | [facet-deposit-overtakes-payment](facet-deposit-overtakes-payment.md) | A deposit from a spending facet overtook the payment into its purse |
 | [failed-handle-offer-keeps-hold](failed-handle-offer-keeps-hold.md) | An offer stayed open although `handle_offer` had failed |
+| [failed-partitions-stay-charged](failed-partitions-stay-charged.md) | Partitions that did not start stayed in `max_vats` |
 | [failed-resume-discards-replies](failed-resume-discards-replies.md) | A failed `resumeSession` discarded the replies that it was to recover |
 | [failing-transfer-takes-key](failing-transfer-takes-key.md) | A failing transfer to another partition takes the key of the next call (open) |
 | [failover-parks-shared-queue](failover-parks-shared-queue.md) | After a failover, one account's stop held other accounts' messages |
@@ -239,9 +244,11 @@ current figures.
 | [handler-reply-stopped](handler-reply-stopped.md) | A full session admitted a handler's call, but not its reply |
 | [hidden-proxy-refusal](hidden-proxy-refusal.md) | A proxy's refusal without a status blocked a TypeScript session |
 | [hold-check-has-long-turns](hold-check-has-long-turns.md) | The check of holds after an upgrade had long turns |
+| [home-requests-accumulate](home-requests-accumulate.md) | A home's requests to a stopped shard accumulated without limit |
 | [http-backup-false-complete](http-backup-false-complete.md) | A backup request answered `complete` and wrote nothing |
 | [idle-channel-blocks-backups](idle-channel-blocks-backups.md) | An idle channel that had lost state blocked every backup |
 | [idle-client-loses-cluster](idle-client-loses-cluster.md) | An idle Rust client lost a cluster whose nodes were replaced |
+| [idle-session-keeps-charge](idle-session-keeps-charge.md) | An idle session stayed charged for answered calls |
 | [idle-shard-time-reverts](idle-shard-time-reverts.md) | An idle shard that was ahead of the clocks lost its elapsed time at each change of leader |
 | [immediate-resume-repeats-events](immediate-resume-repeats-events.md) | A resume within 100 ms of a detach got confirmed events again |
 | [import-task-waits-for-input](import-task-waits-for-input.md) | A task that `import_state` had spawned waited for the next input |
@@ -321,17 +328,21 @@ current figures.
 | [payment-cycle-times-out](payment-cycle-times-out.md) | Payments in a cycle time out under a policy that reads balances (open) |
 | [payout-creates-unapproved-purse](payout-creates-unapproved-purse.md) | A payout creates a purse that the policy would refuse (open) |
 | [pinned-node-takes-all-memory](pinned-node-takes-all-memory.md) | A pinned node budgeted the whole machine's memory |
+| [pipelined-ledgers-pass-quota](pipelined-ledgers-pass-quota.md) | Pipelined partitioned ledgers passed `max_shard_ledger_bytes` |
 | [pipelined-uploads-collapse](pipelined-uploads-collapse.md) | Pipelined TypeScript calls barely progressed on a slow uplink |
 | [placeholder-imitation](placeholder-imitation.md) | A contract's error could pass for `NeverArrived` |
 | [policy-debit-overtakes-hidden-debit](policy-debit-overtakes-hidden-debit.md) | Another waiting call reordered a policy's debits of one purse |
 | [policy-freeze-overtakes-issue](policy-freeze-overtakes-issue.md) | A policy's freeze overtook and failed its earlier issue |
 | [policy-issue-overtakes-its-transfer](policy-issue-overtakes-its-transfer.md) | A policy's issue overtakes its own debits and reads of the treasury (open) |
+| [postponed-calls-exceed-memory](postponed-calls-exceed-memory.md) | Postponed calls stayed in memory beyond the budget |
 | [proxy-url-limit-hangs-session](proxy-url-limit-hangs-session.md) | A proxy's URL limit hung a TypeScript session |
 | [random-calls](random-calls.md) | Random pipelines of built-in and ledger calls |
 | [random-scenario-settles-nothing](random-scenario-settles-nothing.md) | A property test failed when every random settlement was invalid |
 | [raw-value-key](raw-value-key.md) | serde_json's parser bypassed two limits of the HTTP API |
 | [read-error-leaks-turn-effects](read-error-leaks-turn-effects.md) | A read error in one shard's turn damaged a vat of another |
+| [rebuild-keeps-old-sdk](rebuild-keeps-old-sdk.md) | The upgrade steps left a project with its old SDK |
 | [recovery-call-starts-ledger](recovery-call-starts-ledger.md) | Any account's `recover_purses` could start another's ledger |
+| [recovery-outlasts-revocation](recovery-outlasts-revocation.md) | A leaked home recovered a purse after its rotation and revocation |
 | [recurring-id-replaces-partition](recurring-id-replaces-partition.md) | After a loss of state, a new ledger replaced an intact partition |
 | [refused-call-reply-not-retained](refused-call-reply-not-retained.md) | The TypeScript client confirmed the reply to a refused call despite `retainsReplies` |
 | [refused-call-shares-number](refused-call-shares-number.md) | A locally refused TypeScript call shared its number with the next |
@@ -382,18 +393,24 @@ current figures.
 | [rollback-goes-unnoticed](rollback-goes-unnoticed.md) | A shard whose disks were all rolled back reused its numbers and ids |
 | [rollback-starts-no-era](rollback-starts-no-era.md) | After a rollback, only shards with a stopped channel started an era |
 | [rolled-back-session](rolled-back-session.md) | A client waited for ever after its session had lost data |
+| [rotation-keeps-idle-session](rotation-keeps-idle-session.md) | A rotation did not end an idle session of another account's token |
 | [rotation-misses-foreign-token](rotation-misses-foreign-token.md) | A rotation missed another account's token for the home |
 | [rust-client-keeps-old-addresses](rust-client-keeps-old-addresses.md) | A Rust client never learned a node's new address |
 | [rust-dropped-call](rust-dropped-call.md) | Dropping a call together with its `Session` cancelled it |
 | [rust-dropped-calls-stall](rust-dropped-calls-stall.md) | The replies to dropped calls keep the later ones from running (open) |
 | [rust-dropped-confirmations](rust-dropped-confirmations.md) | Dropping a `Session` discarded its confirmations |
 | [rust-dropped-sessions-collide](rust-dropped-sessions-collide.md) | Two dropped Rust sessions used the same numbers (partly open) |
+| [rust-fences-have-equal-numbers](rust-fences-have-equal-numbers.md) | Two Rust clients took each other's fence for their own, and swapped replies |
 | [rust-held-call-outlives-takeover](rust-held-call-outlives-takeover.md) | A Rust call that waited in a full session got a successor's reply |
+| [rust-idle-resume-not-repeated](rust-idle-resume-not-repeated.md) | An idle Rust session did not repeat a lost resume |
 | [rust-large-drop-hang](rust-large-drop-hang.md) | A large `drop_slots` freed nothing and blocked the session |
 | [rust-resume-loses-receipts](rust-resume-loses-receipts.md) | A resume after a drop lost receipts |
 | [rust-resume-of-full-session](rust-resume-of-full-session.md) | A resume of a full Rust session blocked, and its calls were refused |
+| [rust-resume-omits-fence](rust-resume-omits-fence.md) | A Rust resume sent no fence while its client had unadmitted calls |
 | [rust-shared-session-hang](rust-shared-session-hang.md) | `wait_for_reply` hung after another process had submitted the command |
+| [rust-skipped-call-hangs](rust-skipped-call-hangs.md) | A Rust call that a successor had skipped never ended |
 | [rust-slow-transfer](rust-slow-transfer.md) | A slow transfer never ended in the Rust client |
+| [rust-takeover-has-no-order](rust-takeover-has-no-order.md) | A Rust client cannot tell its predecessor from its successor (open) |
 | [rust-unsent-calls](rust-unsent-calls.md) | Some Rust calls were sent only when polled |
 | [sale-queue-fills-heap](sale-queue-fills-heap.md) | One buyer's refunded orders filled the ticket issuer's heap |
 | [save-reference-order](save-reference-order.md) | `--save` named references in another order than it printed them |
@@ -449,15 +466,17 @@ current figures.
 | [token-fills-purse-quota](token-fills-purse-quota.md) | A token could use its account's whole `max_purses` |
 | [token-survives-rotation](token-survives-rotation.md) | A token that was exported just before a rotation survived it |
 | [tokens-share-ledger-quotas](tokens-share-ledger-quotas.md) | One token can use up what an account's other tokens have in a ledger (open) |
-| [top-omits-running-turn](top-omits-running-turn.md) | `top` omits a turn that is still running (open) |
+| [top-omits-running-turn](top-omits-running-turn.md) | `top` omitted a turn that was still running |
 | [trader-placeholder-purse](trader-placeholder-purse.md) | The example trader gave out a placeholder as a purse |
 | [transfer-before-partition-starts](transfer-before-partition-starts.md) | A transfer into a partition that had not started destroyed its units |
 | [transfer-to-missing-partition](transfer-to-missing-partition.md) | A transfer to a partition that does not exist destroyed its units |
 | [two-declared-lost-nodes](two-declared-lost-nodes.md) | A second `declare-lost` made the third replica unusable |
+| [typescript-detach-discards-release](typescript-detach-discards-release.md) | The TypeScript `detach` discarded earlier releases |
 | [typescript-slow-download](typescript-slow-download.md) | A slow transfer never ended in the TypeScript client |
 | [typescript-token-call-order](typescript-token-call-order.md) | Later TypeScript calls overtook the creation of a token |
 | [unconsumed-results-block-a-relay](unconsumed-results-block-a-relay.md) | A caller that consumes no results can block a relaying contract (open) |
 | [uncounted-rights-to-reply](uncounted-rights-to-reply.md) | Rights to reply that pass as arguments take no granted space (open) |
+| [undone-turn-rewrites-references](undone-turn-rewrites-references.md) | An undone turn wrote the references that it had dropped |
 | [unfillable-offers-block-seat](unfillable-offers-block-seat.md) | Unfillable offers kept the example ticket issuer from selling a free seat |
 | [unlisted-ledgers-not-upgraded](unlisted-ledgers-not-upgraded.md) | `ledger upgrade` and `audit` omitted the ledgers that 0.2.0 had not listed |
 | [unreachable-policy-consumes-key](unreachable-policy-consumes-key.md) | A policy that was never asked counted as a veto |
