@@ -9,6 +9,8 @@ use crate::message::Fitness;
 
 const SLOW_WRITE_TICKS: u64 = 2;
 const STALLED_WRITE_TICKS: u64 = 20;
+/// The age of a pending write at which the operator is told.
+const OVERDUE_WRITE_TICKS: u64 = 50;
 /// How long a disk counts as slow after its last slow write.
 const RECOVERY_TICKS: u64 = 10;
 
@@ -37,6 +39,10 @@ impl DiskMonitor {
 
     pub fn is_stalled(&self) -> bool {
         self.get_age_ticks() >= STALLED_WRITE_TICKS
+    }
+
+    pub fn has_overdue_write(&self) -> bool {
+        self.get_age_ticks() >= OVERDUE_WRITE_TICKS
     }
 
     fn get_age_ticks(&self) -> u64 {

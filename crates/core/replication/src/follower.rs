@@ -143,7 +143,9 @@ impl Follower {
     }
 
     pub fn is_catch_up_overdue(&self, progress: &Progress, log: &ReplicaLog) -> bool {
+        // A follower with a stalled disk is streaming until its window is full, although it acknowledges nothing.
         self.out_of_sync_ticks >= CATCH_UP_TIMEOUT_TICKS && !is_streaming(progress, log)
+            || self.unanswered_ticks >= CATCH_UP_TIMEOUT_TICKS
     }
 
     /// Returns whether the follower has confirmed everything that the leader knows.

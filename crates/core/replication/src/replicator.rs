@@ -320,6 +320,11 @@ impl Replicator {
         self.worker.disk.is_stalled()
     }
 
+    /// Returns whether a write has been waiting for as long as a leader takes to report a follower as lagging.
+    pub fn has_overdue_write(&self) -> bool {
+        self.worker.disk.has_overdue_write()
+    }
+
     /// Returns whether this worker has replicas, and each is complete or can be copied from two complete ones.
     pub fn has_sources_for_all_replicas(&self) -> bool {
         !self.replicas.is_empty() && self.replicas.values().all(|replica| replica.has_sources(&self.worker))

@@ -28,7 +28,11 @@ impl Worker {
 
     pub(super) fn list_alarms(&self) -> Vec<Alarm> {
         let (worker, own_node, now) = (self.id, self.id.node(), self.clock.now);
-        let mut alarms = Vec::from_iter(self.storage.alarms().into_iter().map(|cause| {
+        let mut storage_faults = self.storage.alarms();
+        if self.replicator.has_overdue_write() {
+            storage_faults.push("a write has been waiting for over 5 s, so its replicas store no turns".to_owned());
+        }
+        let mut alarms = Vec::from_iter(storage_faults.into_iter().map(|cause| {
             let summary = format!("Worker {worker} has a storage fault");
             Alarm::new(
                 ProblemKind::StorageFault,

@@ -30,6 +30,6 @@ impl Worker {
         let is_active = map.get_node(self.id.node()).is_some_and(|node| node.state == NodeState::Active);
         // Without a replica, readiness does not prove any contact with a peer.
         let is_unplaced = is_active && map.placements.iter().all(|shard| !shard.replicas.contains(&self.id));
-        self.is_ready() && !(is_unplaced && self.storage.has_unreadable_log())
+        self.has_caught_up() && !(is_unplaced && self.storage.has_unreadable_log())
     }
 }

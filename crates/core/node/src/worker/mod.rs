@@ -362,9 +362,14 @@ impl Worker {
         self.process_metrics = metrics;
     }
 
+    /// Returns whether this worker's replicas have caught up, and its disk completes their writes.
+    pub fn is_ready(&self) -> bool {
+        self.has_caught_up() && !self.replicator.has_overdue_write()
+    }
+
     /// Returns whether the cluster is formed, and each of this worker's replicas is a voter that has caught up with its leader.
     /// A worker without replicas must be in contact with another node.
-    pub fn is_ready(&self) -> bool {
+    fn has_caught_up(&self) -> bool {
         let mut replicas = self.replicator.get_status();
         // An outgoing replica may already have been dropped by its group. Until it has rejoined, it may be a missing voter.
         replicas.retain(|replica| {

@@ -130,6 +130,38 @@ fn learner_that_cannot_catch_up_becomes_the_third_voter_and_delays_no_commit() {
 }
 
 #[test]
+fn voter_with_a_stalled_disk_is_reported_as_lagging_until_it_acknowledges() {
+    for is_idle_after_stall in [false, true] {
+        let mut cluster = Cluster::with_one_shard(3);
+        cluster.run_for(seconds(1));
+        cluster.machines[2].sync_duration = seconds(20);
+        cluster.run_for(seconds(1));
+        if is_idle_after_stall {
+            cluster.environment.proposal_interval = None;
+        }
+        cluster.run_for(seconds(3));
+        assert_eq!(cluster.get_status(0).lagging_followers, []);
+        cluster.run_for(seconds(4));
+        assert_eq!(cluster.get_status(0).lagging_followers, [get_worker_id(2)]);
+        assert_eq!(cluster.get_voters(0), [0, 1, 2]);
+        cluster.machines[2].sync_duration = milliseconds(1);
+        cluster.run_for(seconds(14));
+        assert_eq!(cluster.get_status(0).lagging_followers, []);
+    }
+}
+
+#[test]
+fn voter_that_acknowledges_slowly_or_is_idle_is_not_reported_as_lagging() {
+    let mut cluster = Cluster::with_one_shard(3);
+    cluster.machines[2].sync_duration = seconds(2);
+    for step in 0..600 {
+        cluster.environment.proposal_interval = (step < 300).then_some(milliseconds(10));
+        cluster.run_for(milliseconds(100));
+        assert_eq!(cluster.get_status(0).lagging_followers, [], "at step {step}");
+    }
+}
+
+#[test]
 fn learner_that_cannot_catch_up_does_not_become_a_fourth_voter() {
     let mut cluster = start_saturated_cluster(4, 3);
     cluster.move_shard(SHARD, &[0, 1, 3]);

@@ -1,9 +1,11 @@
 //! Nodes that join, or are lost, at the worst moment.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use kenvat_protocol::cluster::NodeDescriptor;
 use kenvat_protocol::operator::{ControlRequest, OperatorRequest};
+use kenvat_protocol::problem::{Alarm, ProblemKind};
 use kenvat_protocol::status::ReplicaRole;
 use kenvat_protocol::{NodeId, ShardId, Status, Timestamp, Token};
 use kenvat_storage::DiskImage;
@@ -151,6 +153,31 @@ fn node_whose_disk_stays_stalled_keeps_no_other_from_restarting() {
             simulation.cluster.borrow_mut().stop_node(node_index, true);
         }
         workloads[0].run_probe().await
+    });
+}
+
+#[test]
+fn node_whose_disk_stays_stalled_raises_an_alarm_and_is_not_ready() {
+    run_script(3, async |simulation| {
+        let workloads = set_up_workloads(simulation).await?;
+        let stall_end = simulation.now() + Duration::from_secs(30);
+        simulation.cluster.borrow_mut().nodes[1].disk_stalled_until = stall_end;
+        let list_faulty_nodes = |cluster: &Cluster| {
+            let statuses = cluster.iter_workers().map(|(_, worker)| worker.get_status());
+            let has_fault = |alarm: &Alarm| alarm.kind == ProblemKind::StorageFault;
+            let faulty_statuses = statuses.filter(|status| status.alarms.iter().any(has_fault));
+            BTreeSet::from_iter(faulty_statuses.map(|status| status.worker.node()))
+        };
+        workloads[0].run_probe().await?;
+        simulation.sleep(Duration::from_secs(8)).await;
+        {
+            let cluster = simulation.cluster.borrow();
+            assert!(simulation.now() < stall_end);
+            assert_eq!(list_faulty_nodes(&cluster), BTreeSet::from_iter(cluster.nodes[1].id));
+            assert!(!cluster.is_ready());
+        }
+        simulation.wait_until(|cluster| cluster.is_ready() && list_faulty_nodes(cluster).is_empty()).await;
+        Ok(())
     });
 }
 
