@@ -77,6 +77,8 @@ enum ShardCause {
     /// The replicas on these nodes may have made a quorum, and have lost their data.
     DisksLost(BTreeSet<NodeId>),
     QuorumLost(BTreeSet<NodeId>),
+    /// The group has only two voters, and one is on these unreachable nodes.
+    RequiredVoterUnreachable(BTreeSet<NodeId>),
     /// Every reachable replica is rejoining, and has the reports that it needs.
     RejoinUnfinished,
     NoLeader,
@@ -189,6 +191,12 @@ fn diagnose_shard(
     let awaited_nodes: BTreeSet<_> = awaited_peers.filter(is_unreachable).map(WorkerId::node).collect();
     let empty_nodes: BTreeSet<_> =
         replicas.values().flat_map(|replica| &replica.empty_replicas).map(|id| id.node()).collect();
+    // A demoted replica may not have received its demotion, so the longest log has the newest known membership.
+    let newest_replica = replicas.values().max_by_key(|replica| replica.last_index);
+    let required_voters =
+        newest_replica.filter(|replica| replica.voters.len() == 2).map_or(&[][..], |replica| &replica.voters);
+    let required_nodes = required_voters.iter().copied().filter(is_unreachable).map(WorkerId::node);
+    let required_nodes: BTreeSet<_> = required_nodes.filter(|node| unreachable_nodes.contains(node)).collect();
     let has_kernel = |leader| workers[&leader].shards.iter().any(|status| status.shard == shard);
     let is_serving = leader.is_some_and(|leader| shard == ShardId::CONTROL || has_kernel(leader));
     let is_rejoining =
@@ -212,6 +220,7 @@ fn diagnose_shard(
         _ if unreachable_nodes.is_empty() && placement.replicas.iter().any(|id| removed_nodes.contains(&id.node())) => {
             Some(ShardCause::ReplicasRemoved(removed_nodes))
         }
+        None if !required_nodes.is_empty() => Some(ShardCause::RequiredVoterUnreachable(required_nodes)),
         None => Some(ShardCause::NoLeader),
         Some(_) if unreachable_nodes.is_empty() => Some(ShardCause::CatchingUp),
         Some(_) => Some(ShardCause::ReplicasUnreachable(unreachable_nodes)),
@@ -236,10 +245,11 @@ fn explain_shards(condition: Condition, cause: &ShardCause, shards: &[ShardId]) 
     let (cause, remedy) = match cause {
         ShardCause::RejoinBlocked(nodes) => (
             format!("a restarted replica cannot rule out that only node {} has the newest turns", format_ids(nodes)),
-            format!(
-                "start that node; if its disk is gone for good, run {}",
-                format_ids(nodes.iter().map(|node| format!("`kenvat cluster declare-lost {node} --yes`")))
-            ),
+            format_awaited_node_remedy(nodes),
+        ),
+        ShardCause::RequiredVoterUnreachable(nodes) => (
+            format!("the unreachable node {} is one of only two voters, and a commit needs both", format_ids(nodes)),
+            format_awaited_node_remedy(nodes),
         ),
         ShardCause::DisksLost(nodes) => (
             format!("nodes {} have lost their data, and only their disks may have the newest turns", format_ids(nodes)),
@@ -285,6 +295,11 @@ fn explain_shards(condition: Condition, cause: &ShardCause, shards: &[ShardId]) 
         |&shard: &ShardId| if shard == ShardId::CONTROL { "0 (control)".to_owned() } else { shard.to_string() };
     let summary = format!("Shards {condition}: {}", format_ids(shards.iter().map(name_shard)));
     Problem { kind: ProblemKind::UnhealthyShard, condition, summary, cause, remedy }
+}
+
+fn format_awaited_node_remedy(nodes: &BTreeSet<NodeId>) -> String {
+    let commands = nodes.iter().map(|node| format!("`kenvat cluster declare-lost {node} --yes`"));
+    format!("start that node; if its disk is gone for good, run {}", format_ids(commands))
 }
 
 fn explain_formation(settings: &ClusterSettings, nodes: &[NodeHealth]) -> Problem {

@@ -63,3 +63,21 @@ fn suggests_a_rollback_only_if_no_rejoining_replica_awaits_a_peer() {
         assert!(!get_remedy(&statuses).contains("rolled back"), "{}", get_remedy(&statuses));
     }
 }
+
+#[test]
+fn names_the_unreachable_one_of_two_voters() {
+    let (map, mut statuses) = create_cluster(&[ReplicaRole::Candidate; 2]);
+    let get_problem = |statuses: &[WorkerStatus]| diagnose_cluster(&map, statuses).problems.remove(0);
+    assert!(!get_problem(&statuses).remedy.contains("declare-lost"));
+
+    // Node 2 has been demoted, and its own log ends before that entry.
+    statuses[0].replicas[0].voters.remove(1);
+    statuses[1].replicas[0].last_index -= 1;
+    let problem = get_problem(&statuses);
+    assert!(problem.cause.contains("node 3 is one of only two voters"), "{problem:?}");
+    assert!(problem.remedy.contains("`kenvat cluster declare-lost 3 --yes`"), "{problem:?}");
+
+    // Node 2 has been promoted again, and the log of node 1 ends before that entry.
+    statuses[1].replicas[0].last_index += 2;
+    assert!(!get_problem(&statuses).remedy.contains("declare-lost"));
+}
