@@ -35,6 +35,7 @@ struct Disk {
     is_next_sync_failing: bool,
     failing_read_count: u64,
     is_full: bool,
+    refuses_table_files: bool,
     reported_space: DiskSpace,
 }
 
@@ -66,6 +67,7 @@ impl SimulatedFileSystem {
             is_next_sync_failing: false,
             failing_read_count: 0,
             is_full: false,
+            refuses_table_files: false,
             reported_space: DiskSpace { available_bytes: u64::MAX, total_bytes: u64::MAX },
         };
         Self { disk: Arc::new(Mutex::new(disk)) }
@@ -106,6 +108,11 @@ impl SimulatedFileSystem {
     /// While the disk is full, no file can be created or extended.
     pub fn set_full(&self, is_full: bool) {
         lock(&self.disk).is_full = is_full;
+    }
+
+    /// While `is_refused`, the disk has space for the log, but for no new table.
+    pub fn set_table_files_refused(&self, is_refused: bool) {
+        lock(&self.disk).refuses_table_files = is_refused;
     }
 
     /// Sets the result of `read_space`. It makes no write fail.
@@ -235,6 +242,9 @@ impl FileSystem for SimulatedFileSystem {
     fn create_file(&self, name: &str, _caching: Caching) -> io::Result<Arc<dyn File>> {
         let mut disk = self.begin_operation()?;
         disk.check_free_space()?;
+        if disk.refuses_table_files && name.ends_with(".table") {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
         let inode = SharedInode::default();
         disk.change_directory(DirectoryChange { removed: None, added: Some((name.to_owned(), inode.clone())) });
         Ok(Arc::new(SimulatedFile { file_system: self.clone(), inode }))

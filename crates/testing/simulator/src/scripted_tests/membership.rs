@@ -182,6 +182,38 @@ fn node_whose_disk_stays_stalled_raises_an_alarm_and_is_not_ready() {
 }
 
 #[test]
+fn replicas_leave_a_node_whose_disk_is_too_full_for_their_snapshots() {
+    run_script(4, async |simulation| {
+        let workloads = set_up_workloads(simulation).await?;
+        let disks = simulation.cluster.borrow().nodes[3].disks.clone();
+        // The logs are truncated, so that an empty replica needs a snapshot.
+        simulation.sleep(Duration::from_secs(5)).await;
+        simulation.cluster.borrow_mut().stop_node(3, true);
+        disks.iter().for_each(|disk| disk.restore_image(&DiskImage::new()));
+        disks.iter().for_each(|disk| disk.set_table_files_refused(true));
+        simulation.sleep(Duration::from_secs(20)).await;
+        assert!(!is_fully_replicated(&simulation.cluster.borrow(), 8));
+        let replication = simulation.wait_until(|cluster| is_fully_replicated(cluster, 8));
+        simulation.run_with_timeout(Duration::from_secs(60), replication).await.expect("a shard keeps two replicas");
+        workloads[0].run_probe().await
+    });
+}
+
+#[test]
+#[should_panic(expected = "a shard keeps two replicas")]
+fn known_issue_rebuild_avoids_a_disk_that_is_too_full_for_the_snapshot() {
+    run_script(5, async |simulation| {
+        set_up_workloads(simulation).await?;
+        simulation.sleep(Duration::from_secs(5)).await;
+        destroy_node(&mut simulation.cluster.borrow_mut(), 3);
+        simulation.cluster.borrow().nodes[4].disks.iter().for_each(|disk| disk.set_table_files_refused(true));
+        let replication = simulation.wait_until(|cluster| is_fully_replicated(cluster, 10));
+        simulation.run_with_timeout(Duration::from_secs(100), replication).await.expect("a shard keeps two replicas");
+        Ok(())
+    });
+}
+
+#[test]
 fn replicas_leave_a_node_whose_disk_stays_stalled() {
     run_script(4, async |simulation| {
         let workloads = set_up_workloads(simulation).await?;
