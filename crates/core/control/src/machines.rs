@@ -1,10 +1,12 @@
 //! The machine of each node: the name that it gets when it joins, and the one that counts after nodes have moved.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 
 use kenvat_protocol::NodeId;
 use kenvat_protocol::cluster::{ClusterMap, NodeDescriptor, NodeRecord};
+
+use crate::REPLICA_COUNT;
 
 fn get_host(descriptor: &NodeDescriptor) -> &str {
     descriptor.address.rsplit_once(':').map_or("", |(host, _)| host.trim_matches(['[', ']']))
@@ -36,29 +38,38 @@ pub fn choose_machine(map: &ClusterMap, descriptor: &NodeDescriptor) -> String {
     }
 }
 
-/// Returns the failure domain of every node. That is its stored `machine`, except that the members of one host with
-/// different default names get a common one. The result is not stored, so it follows later moves.
-pub fn resolve_machines(map: &ClusterMap) -> BTreeMap<NodeId, String> {
-    let mut machines = BTreeMap::from_iter(map.nodes.iter().map(|node| (node.id, node.descriptor.machine.clone())));
+/// Returns the pairs of members that have different default names but one host, with the lower id first.
+pub fn list_colocated_nodes(map: &ClusterMap) -> BTreeSet<(NodeId, NodeId)> {
     let mut hosts: BTreeMap<&str, Vec<&NodeRecord>> = BTreeMap::new();
     map.members().for_each(|node| hosts.entry(get_host(&node.descriptor)).or_default().push(node));
-    // A cluster with a single host is a test, or behind one proxy. As one machine it could place no replica.
+    let mut pairs = BTreeSet::new();
+    // A cluster with a single host is a test, or behind one proxy.
     if hosts.len() == 1 {
-        return machines;
+        return pairs;
     }
-    for (host, mut nodes) in hosts {
+    for mut nodes in hosts.into_values() {
         nodes.retain(|node| has_default_name(&node.descriptor));
-        let Some(first) = nodes.first() else { continue };
-        // Of two members with one address, one is stopped or has yet to change it, as when nodes exchange their addresses.
-        let is_distinct = |node: &&NodeRecord| {
-            node.descriptor.machine != first.descriptor.machine && node.descriptor.address != first.descriptor.address
-        };
-        if nodes.iter().any(is_distinct) {
-            // The name of a former host may still be that of the nodes which have stayed there.
-            let resident = nodes.iter().find(|node| get_unsuffixed_name(&node.descriptor) == host);
-            let name = resident.map_or_else(|| format!("{host}#{}", first.id), |node| node.descriptor.machine.clone());
-            machines.extend(nodes.iter().map(|node| (node.id, name.clone())));
+        for (index, NodeRecord { id, descriptor, .. }) in nodes.iter().enumerate() {
+            // Of two members with one address, one is stopped or has yet to change it, as when nodes exchange their addresses.
+            let others = nodes[..index].iter().filter(|other| {
+                other.descriptor.machine != descriptor.machine && other.descriptor.address != descriptor.address
+            });
+            pairs.extend(others.map(|other| (other.id, *id)));
         }
     }
-    machines
+    pairs
+}
+
+/// Returns the failure domain of every node. That is its stored `machine`, with the names of colocated nodes merged. Nodes
+/// with one stored name are never separated, because it may be explicit. The result is not stored, so it follows later moves.
+pub fn resolve_machines(map: &ClusterMap) -> BTreeMap<NodeId, String> {
+    let stored = BTreeMap::from_iter(map.nodes.iter().map(|node| (node.id, node.descriptor.machine.clone())));
+    let mut merged = stored.clone();
+    for (first, second) in list_colocated_nodes(map) {
+        let (kept_name, replaced_name) = (merged[&first].clone(), merged[&second].clone());
+        merged.values_mut().filter(|name| **name == replaced_name).for_each(|name| name.clone_from(&kept_name));
+    }
+    // With too few machines no replica could be placed, and two replicas on one host are better than a missing one.
+    let machine_count = BTreeSet::from_iter(map.members().map(|node| &merged[&node.id])).len();
+    if machine_count >= REPLICA_COUNT { merged } else { stored }
 }

@@ -142,16 +142,29 @@ mod tests {
         change_address(&mut map, node, "b:1").unwrap();
         join_node(&mut map, &describe_node("a:2", "")).unwrap();
         join_node(&mut map, &describe_node("c:1", "")).unwrap();
-        assert_eq!(count_active_machines(&map, |_| true), 3);
+        join_node(&mut map, &describe_node("d:1", "")).unwrap();
+        assert_eq!(count_active_machines(&map, |_| true), 4);
         change_address(&mut map, node, "a:1").unwrap();
-        assert_eq!(count_active_machines(&map, |_| true), 2, "the nodes of one host count as two machines");
+        assert_eq!(count_active_machines(&map, |_| true), 3, "the nodes of one host count as two machines");
     }
 
     #[test]
-    fn nodes_that_move_to_one_host_share_no_machine_with_their_former_hosts() {
-        let nodes = ["[::1]:1", "[::1]:2", "[::2]:1", "[::2]:2"].map(|address| (address, ""));
-        assert_eq!(count_machines(&nodes, &[(1, "[::3]:1"), (3, "[::3]:2")]), 3);
-        assert_eq!(count_machines(&nodes, &[(1, "[::2]:3")]), 2);
+    fn move_separates_no_nodes_with_one_name() {
+        let nodes = [("[::1]:1", ""), ("[::2]:1", ""), ("[::3]:1", ""), ("[::4]:1", "::3"), ("[::5]:1", "")];
+        assert_eq!(count_machines(&nodes, &[]), 4);
+        assert_eq!(count_machines(&nodes, &[(5, "[::4]:2")]), 3);
+    }
+
+    #[test]
+    fn exchange_of_addresses_leaves_enough_machines_for_a_shard() {
+        let nodes = ["[::1]:1", "[::1]:2", "[::2]:1", "[::3]:1"].map(|address| (address, ""));
+        assert_eq!(count_machines(&nodes, &[(2, "[::2]:1"), (3, "[::1]:2")]), 3);
+    }
+
+    #[test]
+    fn node_at_a_stopped_members_address_shares_the_machine_of_that_host() {
+        let nodes = ["[::1]:1", "[::2]:1", "[::3]:1", "[::3]:2", "[::4]:1"].map(|address| (address, ""));
+        assert_eq!(count_machines(&nodes, &[(5, "[::3]:1")]), 3);
     }
 
     #[test]
@@ -169,7 +182,7 @@ mod tests {
     #[test]
     #[should_panic(expected = "the nodes of one host count as two machines")]
     fn known_issue_node_that_joined_by_host_name_shares_the_machine_of_its_new_host() {
-        let machine_count = count_machines(&[("a:1", ""), ("b:1", ""), ("c:1", "")], &[(2, "a:2")]);
-        assert_eq!(machine_count, 2, "the nodes of one host count as two machines");
+        let machine_count = count_machines(&[("a:1", ""), ("b:1", ""), ("c:1", ""), ("d:1", "")], &[(2, "a:2")]);
+        assert_eq!(machine_count, 3, "the nodes of one host count as two machines");
     }
 }

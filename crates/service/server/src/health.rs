@@ -105,10 +105,11 @@ impl ClusterHealth {
             statuses.iter().map(|status| (status.worker, status)).collect();
         let machines = kenvat_control::resolve_machines(map);
         let nodes = Vec::from_iter(map.members().map(|record| summarize_node(record, &machines[&record.id], &workers)));
+        let colocated_pairs = kenvat_control::list_colocated_nodes(map);
         let mut shards = Vec::new();
         let mut shards_by_cause: BTreeMap<(Condition, ShardCause), Vec<ShardId>> = BTreeMap::new();
         for (shard, placement) in map.shards() {
-            let (health, cause) = diagnose_shard(shard, placement, map, &machines, &workers);
+            let (health, cause) = diagnose_shard(shard, placement, map, &colocated_pairs, &workers);
             if let Some(cause) = cause {
                 shards_by_cause.entry((health.condition, cause)).or_default().push(shard);
             }
@@ -161,7 +162,7 @@ fn diagnose_shard(
     shard: ShardId,
     placement: &Placement,
     map: &ClusterMap,
-    machines: &BTreeMap<NodeId, String>,
+    colocated_pairs: &BTreeSet<(NodeId, NodeId)>,
     workers: &BTreeMap<WorkerId, &WorkerStatus>,
 ) -> (ShardHealth, Option<ShardCause>) {
     let find_replica = |worker| workers.get(&worker)?.replicas.iter().find(|replica| replica.shard == shard);
@@ -208,7 +209,7 @@ fn diagnose_shard(
             if placement.is_initialized
                 && placement.replicas.iter().all(|worker| healthy_replicas.contains(&worker)) =>
         {
-            find_shared_machine(placement, machines)
+            find_shared_machine(placement, colocated_pairs)
         }
         None if !unreachable_nodes.is_empty() && unreachable_nodes.len() + removed_nodes.len() > 1 => {
             Some(ShardCause::QuorumLost(unreachable_nodes))
@@ -233,11 +234,10 @@ fn diagnose_shard(
     (ShardHealth { shard, condition, leader, replicas: placement.replicas.clone(), healthy_replica_count }, cause)
 }
 
-fn find_shared_machine(placement: &Placement, machines: &BTreeMap<NodeId, String>) -> Option<ShardCause> {
-    let nodes = placement.replicas.iter().map(|worker| worker.node());
-    let is_shared =
-        |node: &NodeId| nodes.clone().any(|other| other != *node && machines.get(&other) == machines.get(node));
-    let colocated_nodes = BTreeSet::from_iter(nodes.clone().filter(is_shared));
+fn find_shared_machine(placement: &Placement, colocated_pairs: &BTreeSet<(NodeId, NodeId)>) -> Option<ShardCause> {
+    let has_replica = |node| placement.replicas.iter().any(|worker| worker.node() == node);
+    let pairs = colocated_pairs.iter().filter(|&&(first, second)| has_replica(first) && has_replica(second));
+    let colocated_nodes = BTreeSet::from_iter(pairs.flat_map(|&(first, second)| [first, second]));
     (!colocated_nodes.is_empty()).then_some(ShardCause::SharedMachine(colocated_nodes))
 }
 

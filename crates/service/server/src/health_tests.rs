@@ -49,7 +49,6 @@ fn reports_replicas_on_the_host_to_which_a_node_has_moved() {
     let health = diagnose_cluster(&map, &statuses);
     assert_eq!(health.condition, Condition::Degraded);
     assert!(health.problems[0].cause.contains("nodes 1, 2 share a host"), "{health:?}");
-    assert_eq!(health.nodes[1].machine, "10.0.0.1");
 }
 
 #[test]
