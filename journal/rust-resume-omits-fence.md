@@ -13,3 +13,6 @@ skipped that call. In 2 of 200,000 seeds, A's call got the reply to one of B's.
 `clients_that_use_a_session_in_turn_get_their_own_replies_and_keep_their_order` failed before.
 
 **Cost.** The first call after such a resume waits for that admission and two more commits.
+
+**A regression of this fix,** found by an independent test: A took B's first fence for a takeover, and gave up its held calls. The threshold for a takeover now starts
+from the position at which the fences are numbered. `first_fence_of_a_predecessor_ends_no_call_behind_unadmitted_calls` failed before.

@@ -10,3 +10,6 @@
 
 **Tests.** `awaited_call_that_a_successors_fence_has_skipped_ends` and
 `clients_that_use_a_session_in_turn_get_their_own_replies_and_keep_their_order` failed before.
+
+**Left by that fix,** found by an independent test: the shard lists only the last 64 runs of skipped numbers. A reply to a number beyond the client's own now also ends the
+awaited calls that were not known to be admitted. `skipped_call_ends_although_the_shard_has_forgotten_its_fence` failed before.

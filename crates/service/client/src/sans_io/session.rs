@@ -421,6 +421,11 @@ impl<T> SessionState<T> {
             self.submit_command(fence_sequence, Command::Fence, None, context);
             if self.released_sequence.is_none() {
                 self.await_first_fence(fence_sequence);
+            } else if self.fence_sequence.is_none() {
+                // A successor reads at least this position. A lower fence may be the first of a predecessor.
+                let admitted_sequence = self.position.unwrap_or_default().admitted_sequence;
+                self.min_second_fence_sequence =
+                    admitted_sequence + FIRST_FENCE_SEQUENCE_COUNT + SECOND_FENCE_SEQUENCE_COUNTS.start();
             }
             let second_fence = fence_sequence + context.random.random_range(SECOND_FENCE_SEQUENCE_COUNTS);
             self.submit_command(second_fence, Command::Fence, None, context);
@@ -843,8 +848,11 @@ impl<T> SessionState<T> {
             Some(position) if reported.admitted_sequence > self.last_sequence => position.admitted_sequence + 1,
             _ => return,
         };
-        let is_awaited = |_: &u64, pending: &mut PendingCommand<T>| pending.expects_event();
-        let commands = self.pending_commands.extract_if(first_sequence..=reported.admitted_sequence, is_awaited);
+        self.abandon_awaited_commands(first_sequence..=reported.admitted_sequence, context);
+    }
+
+    fn abandon_awaited_commands(&mut self, sequences: RangeInclusive<u64>, context: &mut SessionContext<T>) {
+        let commands = self.pending_commands.extract_if(sequences, |_, pending| pending.expects_event());
         context.events.extend(commands.filter_map(|(_, pending)| pending.tag.map(create_takeover_event)));
     }
 
@@ -956,6 +964,9 @@ impl<T> SessionState<T> {
         }
         if let EventKind::Reply { sequence, .. } = event.kind {
             self.abandon_held_commands(sequence, context);
+            if sequence > self.last_sequence {
+                self.abandon_awaited_commands(admitted_sequence + 1..=sequence, context);
+            }
             let pending = self.pending_commands.remove(&sequence);
             self.record_admission(sequence, context);
             if let Some(PendingCommand { tag, .. }) = pending.filter(PendingCommand::expects_event) {

@@ -80,6 +80,8 @@ pub struct Model {
     pub max_saved_event_count: u64,
     /// The probability that an admitted call joins [`ShardSession::deferred_calls`], as an offer does.
     pub deferral_probability: f64,
+    /// The most saved events in the answer to one `Resume`.
+    pub max_resent_event_count: usize,
     term: u64,
     random: SmallRng,
     packets: BTreeMap<(Timestamp, u64), Packet>,
@@ -107,6 +109,7 @@ impl Model {
             moved_nodes: BTreeSet::new(),
             max_saved_event_count: u64::MAX,
             deferral_probability: 0.0,
+            max_resent_event_count: 8,
             term: 1,
             random: SmallRng::seed_from_u64(seed),
             packets: BTreeMap::new(),
@@ -327,9 +330,11 @@ impl Model {
                 }
             }
             SessionRequest::Resume { credential, probe_id, confirmed_event, received_event } => {
+                let max_count = self.max_resent_event_count;
                 let Some(state) = self.authenticate(link, credential, confirmed_event) else { return };
                 let (session, confirmed_event) = (credential.session, state.confirmed_event);
-                let saved_events = state.events.iter().skip(received_event.max(confirmed_event) as usize).take(8);
+                let saved_events =
+                    state.events.iter().skip(received_event.max(confirmed_event) as usize).take(max_count);
                 let responses = saved_events.map(|event| match state.confirmed_replies.get(&event.index) {
                     Some(&index) => SessionResponse::EventsSkipped { session, indexes: index..=index },
                     None => SessionResponse::Event { session, event: event.clone() },

@@ -525,3 +525,34 @@ fn known_issue_held_call_does_not_run_after_a_successors_dropped_call() {
     let numbers = scenario.list_executed_calls();
     assert!(numbers.is_sorted(), "the calls {numbers:?} ran");
 }
+
+#[test]
+fn first_fence_of_a_predecessor_ends_no_call_behind_unadmitted_calls() -> Result<(), String> {
+    let mut scenario = Scenario::new(0, 2);
+    scenario.model.max_saved_event_count = 0;
+    for index in 0..2 {
+        scenario.submit_call();
+        scenario.drop_handle(index);
+        scenario.complete_resume(1 - index)?;
+    }
+    scenario.delay_requests(0, 5_000);
+    scenario.submit_call();
+    scenario.recover()?;
+    assert_eq!(scenario.list_executed_calls(), [2, 3]);
+    Ok(())
+}
+
+#[test]
+fn skipped_call_ends_although_the_shard_has_forgotten_its_fence() -> Result<(), String> {
+    let mut scenario = Scenario::new(0, 2);
+    scenario.delay_requests(0, 5_000);
+    scenario.submit_call();
+    scenario.model.max_resent_event_count = usize::MAX;
+    for _ in 0..70 {
+        scenario.complete_resume(1)?;
+        scenario.submit_call();
+        scenario.drop_handle(1);
+        scenario.run_for(Duration::from_millis(10))?;
+    }
+    scenario.recover()
+}
