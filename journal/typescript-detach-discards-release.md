@@ -1,4 +1,4 @@
-# The TypeScript `detach` discarded earlier releases
+# The TypeScript `detach` discards earlier releases (open)
 
 **Found by** an independent test of the clients. 0.2.0 has it too.
 
@@ -6,8 +6,7 @@
 
 **Cause.** `release` only queues its command, and returns nothing to await. `detach` stopped the pipeline before its next request.
 
-**Fix.** After its confirmations, `detach` sends the drops that directly follow the admitted commands. It still sends no call, and so no drop behind an unadmitted one.
+**Tried and undone:** `detach` sent the drops that directly followed the admitted commands. An independent test showed that in a full session it then took 3 s, and a drop
+could be admitted after it had resolved, in place of a plain HTTP successor's call. That is worse than an unused slot. It also missed a drop behind a recently admitted offer.
 
-**Test.** `detach sends the releases that precede it` failed before.
-
-**Cost.** Such a `detach` takes one more request. In a session that stays full, that request times out, and the slots stay in use.
+**Test.** `known_issue: detach discards the releases that precede it` passes only while the bug exists.

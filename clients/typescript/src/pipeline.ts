@@ -189,27 +189,6 @@ export class Pipeline {
     this.#abortRequests();
   }
 
-  /**
-   * After `stop`, sends the drops that directly follow the admitted commands, since no caller can await them. It gives up
-   * at the first failure, because a full session admits none.
-   */
-  async flushDrops(): Promise<void> {
-    const path = `/v1/sessions/${this.#owner.id}/calls?pipelined=true&after=${MAX_EVENT_INDEX}&wait_ms=0`;
-    for (let firstSequence = this.#admittedSequence + 1; !this.#fenceSequence;) {
-      const commands: string[] = [];
-      while (commands.length < WINDOW_COMMAND_COUNT) {
-        const command = this.#commands.get(firstSequence + commands.length);
-        if (!command?.startsWith('{"drop":')) break;
-        commands.push(command);
-      }
-      if (commands.length === 0) return;
-      const { body } = createBatch(firstSequence, commands);
-      const request = { method: "POST", path, secret: this.#owner.exposeSecret(), body };
-      if (!(await this.#nodes.sendRequest<EventPage>(request).catch(() => undefined))) return;
-      firstSequence += commands.length;
-    }
-  }
-
   #isWindowFull(): boolean {
     return (
       this.#sentSequence - this.#admittedSequence >= WINDOW_COMMAND_COUNT || this.#sentLength >= this.#windowLength

@@ -224,11 +224,10 @@ export class Session {
     if (this.#endError.code !== "SessionStopped") throw this.#endError;
   }
 
-  /** Stops using the session and sends its confirmations and releases. The session stays open in the cluster. */
+  /** Stops using the session and sends its confirmations. The session stays open in the cluster. */
   async detach(): Promise<void> {
     const [replies, { confirmableIndex }] = [this.#consumedReplies, this.#pipeline];
     const indexes = [...replies.sentLists, replies.indexes].flat().filter((index) => index > confirmableIndex);
-    const wasActive = !this.#endError;
     await this.#stop("GET", "detach");
     let deadlineMs = performance.now() + this.#options.timeoutMs;
     while (indexes.length > 0) {
@@ -248,7 +247,6 @@ export class Session {
       indexes.splice(0, sentIndexes.length);
       deadlineMs = performance.now() + this.#options.timeoutMs;
     }
-    if (wasActive) await this.#pipeline.flushDrops();
   }
 
   /** Ends the session for good and frees its references. Unanswered calls get the outcome `unknown`. */
