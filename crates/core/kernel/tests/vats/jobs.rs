@@ -8,9 +8,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use kenvat_kernel::vats::{Quotas, ThreadTimer, Validation, VatOptions};
 use kenvat_protocol::abi::{InputKind, Syscall};
-use kenvat_protocol::message::Message;
+use kenvat_protocol::message::{Message, ObjectReference};
 use kenvat_protocol::status::RecentLoad;
-use kenvat_protocol::{Status, Timestamp, VatId};
+use kenvat_protocol::{Status, Timestamp, VatId, tables};
 use kenvat_sandbox::{Engine, EngineOptions, ExecutionMode};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -197,6 +197,84 @@ fn deletion_discards_a_running_long_turn() {
     harness.apply(|vats, context| vats.delete(vat, context)).unwrap();
     assert_eq!(get_replies(&harness.resume_jobs()), [(1, Status::VatDeleted)]);
     assert_eq!(["resident_vats", "resident_vat_bytes"].map(|name| harness.get_metric(name)), [0, 0]);
+}
+
+#[test]
+fn deleted_vat_keeps_no_instance_from_a_turn_that_was_cut_short() {
+    // The lane limits the fuel and the growth of the heap.
+    for handler in [Program::new().spin_loop(3_000_000), create_long_program().grow_memory(200)] {
+        let mut harness = Harness::new();
+        let vat = harness.spawn_contract(&[(InputKind::Timer, handler)]);
+        harness.are_jobs_paused = true;
+        harness.run_program(vat, Program::new().set_timer(Literal(1), 0));
+        harness.apply(|vats, context| vats.delete(vat, context)).unwrap();
+        assert_eq!(harness.run_until_idle(), []);
+        assert_eq!(harness.resume_jobs(), []);
+        assert_eq!(["resident_vats", "resident_vat_bytes"].map(|name| harness.get_metric(name)), [0, 0]);
+    }
+}
+
+#[test]
+fn deletion_during_any_job_answers_each_call_once_and_leaves_nothing() {
+    const HELD_REPLY_ADDRESS: u64 = HEAP_ADDRESS + 8;
+    let drop_held_reply = || Program::new().drop_handle(load_handle(HELD_REPLY_ADDRESS));
+    let work_programs = [
+        drop_held_reply().spin_loop(100_000),
+        drop_held_reply().spin_loop(3_000_000),
+        drop_held_reply().spin_loop(100_000).grow_memory(200).fill_memory(1 << 20, 1, 9 << 20),
+    ];
+    let mut harness = Harness::new();
+    harness.spawn_contract(&[]);
+    // The shard creates some of its own counters later.
+    let list_keys = |harness: &Harness| {
+        Vec::from_iter(harness.get_stored_keys().into_iter().filter(|key| key.table != tables::SHARD_VALUES))
+    };
+    let initial_keys = list_keys(&harness);
+    for seed in 0..300 {
+        harness.fail_over();
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let [call, timer, export, import] = [(); 4].map(|()| work_programs[rng.random_range(0..3)].clone());
+        let export = export.call_kernel(Syscall::WriteState, &[&[Literal(HEAP_ADDRESS), Literal(24), Literal(1)]]);
+        let vat = harness.spawn_contract(&[(InputKind::Timer, timer), (InputKind::Export, export)]);
+        // A job maps the heap of the larger vat after a failover.
+        let hold = Program::new().copy_bytes(HELD_REPLY_ADDRESS, REPLY_ADDRESS, 16).grow_memory(64 * (seed % 2));
+        harness.run_message(create_object_call(ObjectReference::new(vat, SILENT_OBJECT), &hold));
+        let mut expected_ids = vec![1, 1];
+        match rng.random_range(0..3) {
+            0 => harness.deliver(create_call(vat, &call)),
+            1 => harness.deliver(create_call(vat, &Program::new().set_timer(Literal(1), 0))),
+            _ => {
+                request_upgrade(&mut harness, vat, build_module(&[(InputKind::Import, import)])).unwrap();
+                expected_ids = vec![1, 2];
+            }
+        }
+        let deletion_index = rng.random_range(0..30);
+        for index in 0..60 {
+            if index == deletion_index {
+                harness.apply(|vats, context| vats.delete(vat, context)).unwrap();
+            }
+            if index == 0 || index == deletion_index {
+                harness.take_batch();
+                while harness.commit_batch() {}
+            }
+            harness.are_jobs_paused = rng.random_bool(0.7);
+            harness.advance_time(SECOND_US);
+            match rng.random_range(0..30) {
+                0 => harness.fail_over(),
+                1..3 => _ = harness.apply(|vats, context| vats.set_suspended(vat, rng.random_bool(0.3), context)),
+                3..15 => _ = harness.run_iteration(),
+                _ => harness.run_slice(),
+            }
+        }
+        let mut output = harness.resume_jobs();
+        harness.advance_time(100 * SECOND_US);
+        output.extend(harness.run_until_idle());
+        let mut call_ids = Vec::from_iter(get_replies(&output).into_iter().map(|(call_id, _)| call_id));
+        call_ids.sort_unstable();
+        assert_eq!(call_ids, expected_ids, "seed {seed}");
+        assert_eq!(list_keys(&harness), initial_keys, "seed {seed}");
+        assert_eq!(harness.get_metric("resident_vats"), 0, "seed {seed}");
+    }
 }
 
 #[test]

@@ -348,7 +348,8 @@ impl Dispatcher<'_, '_> {
         let is_admitted = outcome.turn.result.is_err() || long_turn.admission.verify_messages(&effects, self.sink);
         self.context.runtime.effects = effects;
         self.charge_contract_turn(&outcome, outcome.scheduling_fuel);
-        if is_cut_short {
+        // The reclamation of a deleted vat may have begun, so nothing must write its instance again.
+        if is_cut_short && !self.is_stopped() {
             if let Err(TurnFailure::HeapLimitExceeded { requested_bytes, .. }) = outcome.turn.result {
                 long_turn.requested_heap_bytes = requested_bytes;
             }
