@@ -239,8 +239,11 @@ impl Channels {
         self.input_state.is_recovering || self.find_sender(peer).is_some_and(|sender| sender.is_recovering(now))
     }
 
+    /// Returns whether messages reach `peer`. A stopped or unverified channel sends none, so none is unacknowledged.
     pub fn is_live(&self, peer: ShardId, now: Timestamp) -> bool {
-        self.find_sender(peer).is_some_and(|sender| sender.is_live(now))
+        self.channels.get(peer.0 as usize).is_some_and(|channel| {
+            !channel.is_stopped && channel.unverified_sequence.is_none() && channel.sender.is_live(now)
+        })
     }
 
     /// Returns whether a new message would wait for credit more than `factor` times as long as it may.

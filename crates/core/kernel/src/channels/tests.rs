@@ -597,6 +597,32 @@ fn verification_finds_a_reused_number_also_after_a_failover() {
 }
 
 #[test]
+fn unavailable_peer_of_an_unverified_channel_is_not_live() {
+    let (mut mesh, peer) = (Mesh { unreachable_index: Some(1), ..Mesh::new(2) }, ShardId(1));
+    mesh.endpoints[0].channels.start_verification(peer);
+    mesh.send_messages(0, 1, 1);
+    mesh.run_steps(1500);
+    assert!(!mesh.endpoints[0].channels.is_live(peer, mesh.now));
+    mesh.unreachable_index = None;
+    mesh.run_steps(1500);
+    assert!(mesh.endpoints[0].channels.is_live(peer, mesh.now));
+}
+
+#[test]
+fn peer_of_a_stopped_channel_is_not_live() {
+    let (mut mesh, peer) = (Mesh::new(2), ShardId(1));
+    mesh.send_messages(0, 1, 1);
+    mesh.run_steps(200);
+    mesh.endpoints[0] = Endpoint::new(0);
+    mesh.send_messages(1, 0, 1);
+    mesh.run_steps(1500);
+    assert_eq!(mesh.endpoints[0].get_status().stopped_channels, [peer]);
+    mesh.send_messages(0, 1, 1);
+    mesh.run_steps(1500);
+    assert!(!mesh.endpoints[0].channels.is_live(peer, mesh.now));
+}
+
+#[test]
 fn accepted_loss_stops_only_the_channels_that_disagree_even_if_their_numbers_are_reused() {
     for (from, to, new_count) in [(1, 2, 5), (1, 2, 0), (2, 1, 0)] {
         let mut mesh = Mesh::new(4);
