@@ -18,5 +18,7 @@ show the second, and two old logs beside an empty or a lost replica.
 
 In these cases `status` advised checking the network or adding a node. It now names the newest directories and a restore;
 `suggests_a_rollback_only_if_no_rejoining_replica_awaits_a_peer` failed before.
+An independent test then found the old advice after a rollback to before a move, because the replicas await the former one. That peer is now ignored if it is reachable
+and has no replica; `suggests_a_rollback_if_the_replicas_await_only_a_reachable_former_replica` failed before. While it is stopped, `status` first advises starting it.
 
 **Test.** `log_from_before_an_era_that_moved_no_replica_is_not_outdated_once_every_replica_has_reported` failed before.

@@ -79,7 +79,7 @@ enum ShardCause {
     QuorumLost(BTreeSet<NodeId>),
     /// The group has only two voters, and one is on these unreachable nodes.
     RequiredVoterUnreachable(BTreeSet<NodeId>),
-    /// Every reachable replica is rejoining, and has the reports that it needs.
+    /// Every reachable replica is rejoining, and has the reports that it can get.
     RejoinUnfinished,
     NoLeader,
     /// The leader runs no kernel.
@@ -199,8 +199,13 @@ fn diagnose_shard(
     let required_nodes: BTreeSet<_> = required_nodes.filter(|node| unreachable_nodes.contains(node)).collect();
     let has_kernel = |leader| workers[&leader].shards.iter().any(|status| status.shard == shard);
     let is_serving = leader.is_some_and(|leader| shard == ShardId::CONTROL || has_kernel(leader));
-    let is_rejoining =
-        |replica: &&ReplicaStatus| replica.role == ReplicaRole::Rejoining && replica.awaited_peers.is_empty();
+    // A log that was rolled back to before a move names a worker that has since erased its replica.
+    let has_no_replica = |peer: &WorkerId| {
+        !is_unreachable(peer) && find_replica(*peer).is_none() && placement.members().all(|member| member != *peer)
+    };
+    let is_rejoining = |replica: &&ReplicaStatus| {
+        replica.role == ReplicaRole::Rejoining && replica.awaited_peers.iter().all(has_no_replica)
+    };
     let cause = match leader {
         Some(_) if !is_serving => Some(ShardCause::NotServing),
         None if !empty_nodes.is_empty() => Some(ShardCause::DisksLost(empty_nodes)),
@@ -262,7 +267,7 @@ fn explain_shards(condition: Condition, cause: &ShardCause, shards: &[ShardId]) 
             "start those nodes with `kenvat node`, or repair the network".to_owned(),
         ),
         ShardCause::RejoinUnfinished => (
-            "no replica has finished its rejoin, and none waits for a peer".to_owned(),
+            "no replica has finished its rejoin, and none waits for another replica".to_owned(),
             "run `kenvat status --wait`; if it persists and disks were rolled back, start the shard's nodes with their \
              newest data directories, or restore a backup"
                 .to_owned(),

@@ -81,3 +81,13 @@ fn names_the_unreachable_one_of_two_voters() {
     statuses[1].replicas[0].last_index += 2;
     assert!(!get_problem(&statuses).remedy.contains("declare-lost"));
 }
+
+#[test]
+fn suggests_a_rollback_if_the_replicas_await_only_a_reachable_former_replica() {
+    let (map, mut statuses) = create_cluster(&[ReplicaRole::Rejoining; 3]);
+    let former_replica = WorkerId::new(NodeId(4), 0);
+    statuses.iter_mut().for_each(|status| status.replicas[0].awaited_peers.push(former_replica));
+    statuses.push(WorkerStatus { worker: former_replica, ..WorkerStatus::default() });
+    let problem = diagnose_cluster(&map, &statuses).problems.remove(0);
+    assert!(problem.remedy.contains("rolled back"), "{problem:?}");
+}
