@@ -120,6 +120,7 @@ define_tables! {
     TOKEN_USAGE = 18;
     /// `[]`: the last serial number given to a session, token or pending call. `[1]`: the last one before a restore.
     /// `[2]`: the id of the last accepted loss of data. `[3]`: the id epoch. `[4]`: a loss that a channel has revealed.
+    /// `[5]`: a rotation's sweep of the sessions is incomplete.
     LAST_SERIAL = 35;
     /// `[token hash; 3]`: a token's target.
     TOKENS = 40;

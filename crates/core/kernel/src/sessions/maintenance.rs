@@ -13,7 +13,7 @@ use super::usage::{SessionUsage, replace_charged_usage};
 use crate::Context;
 use crate::services::Services;
 use crate::tables::{
-    ENDED_SESSIONS, REVOKED_TOKENS, SESSION_EVENTS, SESSION_PROGRESS, SESSION_REPLYLESS, SESSION_SLOTS,
+    ENDED_SESSIONS, LAST_SERIAL, REVOKED_TOKENS, SESSION_EVENTS, SESSION_PROGRESS, SESSION_REPLYLESS, SESSION_SLOTS,
     SESSION_UNANSWERED_CALLS, SESSIONS, TOKEN_SESSIONS, create_key,
 };
 
@@ -25,6 +25,8 @@ const FIRST_SWEEP_DELAY: Duration = Duration::from_secs(600);
 const SWEEP_INTERVAL: Duration = Duration::from_secs(6 * 3600);
 const SWEEP_STEP_INTERVAL: Duration = Duration::from_millis(20);
 const EVICTION_INTERVAL: Duration = Duration::from_secs(1);
+/// Exists from a rotation until the sweep that it has started is complete.
+pub const ROTATION_SWEEP_KEY: StateKey = create_key(LAST_SERIAL, 5);
 
 pub struct Maintenance {
     /// The next cleanup step runs once this batch has committed.
@@ -53,7 +55,8 @@ impl Maintenance {
         }
     }
 
-    pub fn restart_sweep(&mut self) {
+    pub fn restart_sweep(&mut self, services: &mut Services) {
+        services.overlay.put_record(ROTATION_SWEEP_KEY, &());
         (self.sweep_cursor, self.next_sweep_step) = (0, Timestamp::ZERO);
     }
 }
@@ -167,6 +170,9 @@ impl Sessions {
             {
                 self.end_token_sessions(token.serial, services);
             }
+        }
+        if entries.is_empty() && services.overlay.read_bytes(context.state, ROTATION_SWEEP_KEY)?.is_some() {
+            services.overlay.delete(ROTATION_SWEEP_KEY);
         }
         let (cursor, delay) =
             entries.last().map_or((0, SWEEP_INTERVAL), |(key, _)| (key.parts[0] + 1, SWEEP_STEP_INTERVAL));

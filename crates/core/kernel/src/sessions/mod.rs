@@ -28,7 +28,7 @@ use kenvat_protocol::{AccountId, BatchId, HashMap, OverloadCause, Role, ShardId,
 
 use self::commands::ActiveSession;
 use self::early_commands::EarlyCommands;
-use self::maintenance::{Maintenance, get_current_day};
+use self::maintenance::{Maintenance, ROTATION_SWEEP_KEY, get_current_day};
 use self::overflow::Overflows;
 pub use self::session::send_saved_events;
 use self::session::{
@@ -93,7 +93,7 @@ impl Sessions {
         let range = StateKey::get_prefix_range(REVOKED_TOKENS, &[]);
         let revoked_tokens = services.overlay.scan_bytes(context.state, range, usize::MAX)?;
         let last_ended_index = crate::restore::read_last_ended_session(context.state)?;
-        let mut is_sweep_due = false;
+        let mut is_sweep_due = services.overlay.read_bytes(context.state, ROTATION_SWEEP_KEY)?.is_some();
         for flag in [0, DELEGATED_SESSION_FLAG].into_iter().filter(|_| last_ended_index > 0) {
             let ended_range =
                 create_key(SESSION_PROGRESS, flag)..=create_key(SESSION_PROGRESS, flag | last_ended_index);

@@ -98,6 +98,6 @@ impl Sessions {
         for serial in BTreeSet::from_iter(retired_tokens.map(|token| token.serial)) {
             self.end_token_sessions(serial, services);
         }
-        self.maintenance.restart_sweep();
+        self.maintenance.restart_sweep(services);
     }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kenvat_harness::interface::{ByteString, Data, Decode, LedgerOptions, Supply};
-use kenvat_harness::{Handle, Harness, NoArguments, Result, ShardId, Status, Timing};
+use kenvat_harness::{Handle, Harness, HarnessOptions, NoArguments, Result, ShardId, Status, Timing};
 use kenvat_modules::REGISTRY;
 use kenvat_protocol::cluster::AdminToken;
 use kenvat_protocol::codec::{decode_value, encode_value};
@@ -12,6 +12,7 @@ use kenvat_protocol::session::{SessionKey, SessionRequest};
 use kenvat_protocol::{Token, tables};
 
 use crate::support::{assert_error, get_usage, list_items};
+use crate::work_limits::collect_responses;
 
 /// The result of `get_escrow`.
 #[derive(Decode)]
@@ -107,6 +108,34 @@ fn rotation_ends_an_idle_session_that_is_not_resident() {
     rotate_account_token(&mut harness);
     harness.advance_time(Duration::from_secs(1));
     assert_eq!(get_usage(&mut harness, other_home)["session_count"], 2);
+}
+
+#[test]
+fn new_leader_completes_the_sweep_of_a_rotation() {
+    const VALID_SESSION_COUNT: u64 = 5_000;
+    let mut harness = Harness::new(HarnessOptions { shard_count: 1, ..HarnessOptions::default() });
+    let (home, other_home) = (harness.create_account("alice"), harness.create_account("bob"));
+    let shared_home = harness.share_reference(home, other_home).unwrap();
+    let [revoked_token, valid_token] =
+        [shared_home, other_home].map(|target| harness.export_token(other_home, target).unwrap());
+    // The sweep reaches the session of the revoked token last.
+    for request_id in 0..=VALID_SESSION_COUNT {
+        let token = if request_id < VALID_SESSION_COUNT { valid_token } else { revoked_token };
+        let key = SessionKey(u128::from(request_id).to_le_bytes());
+        harness
+            .cluster()
+            .send_request(token.shard, SessionRequest::Open { request_id, token_secret: token.secret, key });
+        collect_responses(&mut harness, Duration::from_millis(1));
+    }
+    collect_responses(&mut harness, Duration::from_secs(1));
+    harness.crash_all_shards();
+    rotate_account_token(&mut harness);
+    harness.crash_all_shards();
+    assert_eq!(get_usage(&mut harness, other_home)["session_count"], VALID_SESSION_COUNT + 2);
+    harness.advance_time(Duration::from_secs(2));
+    assert_eq!(get_usage(&mut harness, other_home)["session_count"], VALID_SESSION_COUNT + 1);
+    let marker_key = tables::create_key(tables::LAST_SERIAL, 5);
+    assert!(!harness.cluster().get_state(valid_token.shard).values.contains_key(&marker_key));
 }
 
 /// Version 0.2.0 could store a token for the home that no list had.
