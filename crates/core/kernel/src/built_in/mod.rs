@@ -30,6 +30,7 @@ mod vat_listing;
 use std::time::Duration;
 
 use bytes::Bytes;
+use kenvat_protocol::abi::is_delegated_session_id;
 use kenvat_protocol::message::{Message, MessageKind, ObjectReference, Reference};
 use kenvat_protocol::state::{StateError, StateKey};
 use kenvat_protocol::{AccountId, OverloadCause, Role, Status};
@@ -201,8 +202,10 @@ impl BuiltInObjects<'_, '_> {
         Ok(if is_administration { administration::METHODS } else { home::METHODS })
     }
 
+    /// A forwarded request keeps its right to reply, which shows whether it comes from a delegated token.
     fn check_budget(&mut self, call: &Call<'_>) -> Result<(), Failure> {
-        if self.services.work_budget.has_budget(call.caller.account, self.context.clock.now) {
+        let is_delegated = call.caller.reply.is_some_and(|reply| is_delegated_session_id(reply.vat.0));
+        if self.services.work_budget.has_budget_for_token(call.caller.account, is_delegated, self.context.clock.now) {
             return Ok(());
         }
         Err(self.services.router.flow_control.count_refusal(OverloadCause::WorkRate).into())

@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use kenvat_harness::interface::ByteString;
-use kenvat_harness::{Faults, Handle, Harness, HarnessOptions, NoArguments, SpawnOptions, SpawnedVat, Status};
+use kenvat_harness::interface::{ByteString, Data, OverloadCause};
+use kenvat_harness::{Faults, Handle, Harness, HarnessOptions, NoArguments, ShardId, SpawnOptions, SpawnedVat, Status};
 use kenvat_modules::COUNTER;
 use kenvat_protocol::{Role, Token, VatId};
 
-use crate::support::{assert_error, create_map, get_usage, set_quota};
+use crate::support::{Page, assert_error, create_map, get_usage, set_quota};
 
 fn spawn_counter_at_home(harness: &mut Harness, home: Handle) -> SpawnedVat {
     let options = SpawnOptions { shard: Some(harness.get_vat_id(home).shard()), is_upgradable: false };
@@ -112,4 +112,33 @@ fn usage_returns_to_its_start_despite_faults() {
         }
         assert_eq!(usage, initial_usage);
     }
+}
+
+#[test]
+fn listings_of_a_delegated_token_leave_work_for_the_owner_on_the_root_shard() {
+    let mut harness = Harness::default();
+    let homes = ["alice", "bob"].map(|name| harness.create_account(name));
+    let home = homes.into_iter().find(|&home| harness.get_vat_id(home).shard() != ShardId::ROOT).unwrap();
+    let counter = spawn_counter_at_home(&mut harness, home).root;
+    let paths = Vec::from_iter(
+        (0..256).map(|index| harness.call::<String>(home, "publish", &(format!("entry-{index}"), counter)).unwrap()),
+    );
+    let reader = harness.attenuate(home, Some(&["list_directory"]), None).unwrap();
+    let reader = harness.export_token(home, reader).and_then(|token| harness.open_session(token)).unwrap();
+    // A listing costs the root shard more than the home's shard.
+    let (mut listings, mut owner_calls) = (Vec::new(), Vec::new());
+    for _ in 0..3_000 {
+        listings.extend([(); 10].map(|()| harness.start_call(reader, "list_directory", &NoArguments)));
+        let lookup = harness.start_call(home, "lookup", &(&paths[0],));
+        owner_calls.push((lookup, harness.start_call(home, "publish", &("entry-0", counter, true))));
+        harness.advance_time(Duration::from_millis(1));
+    }
+    for (lookup, publication) in owner_calls {
+        harness.wait_for_reply::<Handle>(lookup).unwrap();
+        harness.wait_for_reply::<String>(publication).unwrap();
+    }
+    let errors =
+        Vec::from_iter(listings.into_iter().filter_map(|call| harness.wait_for_reply::<Page<Data>>(call).err()));
+    assert!(!errors.is_empty(), "the listings have not used up their half of the work");
+    assert!(errors.iter().all(|error| error.overload_cause() == Some(OverloadCause::WorkRate)), "{}", errors[0]);
 }
