@@ -193,6 +193,7 @@ current figures.
 | [delayed-calls-pass-token-half](delayed-calls-pass-token-half.md) | A token's delayed calls could use its account's whole `max_shard_ledger_bytes` |
 | [delete-and-audit-during-outage](delete-and-audit-during-outage.md) | `vat delete` waited for another shard, and `audit NAME` listed none |
 | [delete-keeps-names](delete-keeps-names.md) | `vat delete` could not free the names of a deleted vat |
+| [deleted-vat-answers-twice](deleted-vat-answers-twice.md) | A contract that was deleted during a long turn answered calls twice |
 | [deletion-during-backup-fills-disk](deletion-during-backup-fills-disk.md) | A deletion during a backup filled a nearly full disk |
 | [deletion-frees-no-space](deletion-frees-no-space.md) | Deletions freed no disk space in a quiet cluster |
 | [deposit-overtakes-imported-calls](deposit-overtakes-imported-calls.md) | After an upgrade from 0.2.0, a deposit overtook its caller's waiting calls |
@@ -235,6 +236,7 @@ current figures.
 | [frozen-partition-still-debits](frozen-partition-still-debits.md) | A ledger reported `is_frozen` while later partitions still debited |
 | [fuel-debt-outlasts-quota](fuel-debt-outlasts-quota.md) | Raising `fuel_per_second` did not unblock an account |
 | [full-disk-drops-relayed-results](full-disk-drops-relayed-results.md) | A nearly full disk discarded the results of relayed calls |
+| [full-disk-keeps-replicas](full-disk-keeps-replicas.md) | A node whose disk was too full for a snapshot kept its replicas |
 | [full-disk-refuses-deletion-session](full-disk-refuses-deletion-session.md) | A nearly full disk refused the session that a deletion needs |
 | [full-disk-stops-logs](full-disk-stops-logs.md) | A nearly full disk stopped the logs of an account with a few vats |
 | [gateway-backlog-exceeds-cache](gateway-backlog-exceeds-cache.md) | A session's backlog could exceed a node's HTTP cache |
@@ -438,6 +440,7 @@ current figures.
 | [stale-token-timeout](stale-token-timeout.md) | After an outage, `openSession` failed at one paused node |
 | [stalled-backup-mount-blocks-http](stalled-backup-mount-blocks-http.md) | A stalled backup location stopped all HTTP |
 | [stalled-disk-never-evacuated](stalled-disk-never-evacuated.md) | A node whose disk stayed stalled kept its replicas |
+| [stalled-disk-reported-healthy](stalled-disk-reported-healthy.md) | A follower whose disk hung was reported as healthy |
 | [stalled-leader-starts-era](stalled-leader-starts-era.md) | A leader whose disk stalled at the start of an era left its shard without a leader |
 | [standby-loses-quotas](standby-loses-quotas.md) | A leader that adopted a standby forgot an account's quotas |
 | [start-function-in-heap-comparison](start-function-in-heap-comparison.md) | A random test compared a start function's scratch memory |
@@ -465,13 +468,15 @@ current figures.
 | [token-fills-ledger-bytes](token-fills-ledger-bytes.md) | A token could use its account's whole `max_shard_ledger_bytes` |
 | [token-fills-purse-quota](token-fills-purse-quota.md) | A token could use its account's whole `max_purses` |
 | [token-survives-rotation](token-survives-rotation.md) | A token that was exported just before a rotation survived it |
+| [token-uses-owners-work](token-uses-owners-work.md) | A token's listings got its owner's calls refused |
 | [tokens-share-ledger-quotas](tokens-share-ledger-quotas.md) | One token can use up what an account's other tokens have in a ledger (open) |
 | [top-omits-running-turn](top-omits-running-turn.md) | `top` omitted a turn that was still running |
 | [trader-placeholder-purse](trader-placeholder-purse.md) | The example trader gave out a placeholder as a purse |
 | [transfer-before-partition-starts](transfer-before-partition-starts.md) | A transfer into a partition that had not started destroyed its units |
 | [transfer-to-missing-partition](transfer-to-missing-partition.md) | A transfer to a partition that does not exist destroyed its units |
 | [two-declared-lost-nodes](two-declared-lost-nodes.md) | A second `declare-lost` made the third replica unusable |
-| [typescript-detach-discards-release](typescript-detach-discards-release.md) | The TypeScript `detach` discarded earlier releases |
+| [two-voter-wait-not-explained](two-voter-wait-not-explained.md) | `status` did not explain the wait for one of two voters |
+| [typescript-detach-discards-release](typescript-detach-discards-release.md) | The TypeScript `detach` discards earlier releases (open) |
 | [typescript-slow-download](typescript-slow-download.md) | A slow transfer never ended in the TypeScript client |
 | [typescript-token-call-order](typescript-token-call-order.md) | Later TypeScript calls overtook the creation of a token |
 | [unconsumed-results-block-a-relay](unconsumed-results-block-a-relay.md) | A caller that consumes no results can block a relaying contract (open) |
@@ -482,6 +487,7 @@ current figures.
 | [unreachable-policy-consumes-key](unreachable-policy-consumes-key.md) | A policy that was never asked counted as a veto |
 | [unreadable-identity-stops-node](unreadable-identity-stops-node.md) | A node with an unreadable `identity` file exits at every start |
 | [unrestored-shards-count-as-available](unrestored-shards-count-as-available.md) | `status` called shards available that ran no kernel |
+| [unverified-channel-counts-as-live](unverified-channel-counts-as-live.md) | An unavailable shard counted as live after a restart |
 | [upgrade-by-hash-runs-old-code](upgrade-by-hash-runs-old-code.md) | Calls ran on the old code while an upgrade fetched its module |
 | [upgrade-fails-for-lost-partition](upgrade-fails-for-lost-partition.md) | `ledger upgrade` always failed once a ledger had lost a partition |
 | [upgrade-invalidates-references](upgrade-invalidates-references.md) | An upgrade left exported references invalid |
