@@ -54,9 +54,21 @@ impl BuiltInObjects<'_, '_> {
         Ok(Outcome::Deferred)
     }
 
-    /// Passes the `reply` to `recover_purses` on, unless a rotation has revoked `home`. It may then contain references that
-    /// the owner's `revoke_purse` has created since.
-    pub(super) fn finish_purse_recovery(
+    /// Passes `call` on to the recovery facet of `ledger`. The result returns through the home, because calls from elsewhere
+    /// can overtake this one and create the purse, the mint or the reference that it returns.
+    fn request_references(&mut self, call: &Call<'_>, ledger: VatId, arguments: Vec<Value>) -> MethodResult {
+        let facet = ObjectReference::new(ledger, LEDGER_RECOVERY_OBJECT);
+        let Some(caller_reply) = call.caller.reply else { return self.call_ledger(call, facet, arguments) };
+        let reply = ReplyTarget { account: caller_reply.account, ..self.allocate_reply_target() };
+        self.call_ledger(&Call { caller: Caller { reply: Some(reply), ..call.caller }, ..*call }, facet, arguments)?;
+        let continuation = Continuation::LedgerRecovery(call.target.clone());
+        self.save_pending_call(reply.call_id, &PendingCall::new(call, continuation));
+        Ok(Outcome::Deferred)
+    }
+
+    /// Passes the `reply` of a recovery facet on, unless a rotation has revoked `home`. It may then contain references that
+    /// were created since.
+    pub(super) fn finish_ledger_recovery(
         &mut self,
         home: &ObjectReference,
         caller: Caller,
@@ -80,27 +92,16 @@ impl BuiltInObjects<'_, '_> {
 pub fn recover_purses(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> MethodResult {
     let (LedgerSelector(vat), cursor): (_, Option<EncodedItem>) = call.decode_arguments()?;
     let cursor = cursor.map_or(Value::Null, |item| Value::Data(item.0.into()));
-    let facet = ObjectReference::new(vat, LEDGER_RECOVERY_OBJECT);
-    let Some(caller_reply) = call.caller.reply.filter(|_| vat.is_partition()) else {
-        return objects.call_ledger(call, facet, vec![cursor]);
-    };
-    // The partitions forward this call, so a later `revoke_purse` can overtake it. Its page therefore returns through the home.
-    let reply = ReplyTarget { account: caller_reply.account, ..objects.allocate_reply_target() };
-    objects.call_ledger(
-        &Call { caller: Caller { reply: Some(reply), ..call.caller }, ..*call },
-        facet,
-        vec![cursor],
-    )?;
-    objects.save_pending_call(reply.call_id, &PendingCall::new(call, Continuation::PurseRecovery(call.target.clone())));
-    Ok(Outcome::Deferred)
+    objects.request_references(call, vat, vec![cursor])
 }
 
 /// Serves `recover_mint` and `revoke_mint`.
 pub fn request_mint(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> MethodResult {
     let (LedgerSelector(vat),) = call.decode_arguments()?;
-    objects.call_ledger(call, ObjectReference::new(vat, LEDGER_RECOVERY_OBJECT), Vec::new())
+    objects.request_references(call, vat, Vec::new())
 }
 
+/// The result names only the purse in the argument, whose later revocations follow this call in its flow.
 pub fn revoke_purse(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> MethodResult {
     let (purse,): (ObjectReference,) = call.decode_arguments()?;
     objects.call_ledger(call, ObjectReference::new(purse.vat, LEDGER_RECOVERY_OBJECT), vec![Value::Reference(purse)])

@@ -118,8 +118,8 @@ pub enum Continuation {
     OneWayCall(Bytes),
     /// Like `UsageQuery`, which only version 0.2.0 or earlier has saved, but it extends to the shards that the answers reveal.
     UsageQueryWithScope(UsageQuery, QueryScope),
-    /// Waits for a page of purses that was requested through this reference to a home.
-    PurseRecovery(ObjectReference),
+    /// Waits for a mint or a page of purses that was requested through this reference to a home.
+    LedgerRecovery(ObjectReference),
 }
 
 /// A built-in method that waits for replies.
@@ -340,8 +340,8 @@ impl BuiltInObjects<'_, '_> {
                 self.finish_revocation(*account, *hash, call_id)?;
                 self.forward_error(pending_call.caller, status, reply);
             }
-            Continuation::PurseRecovery(home) => {
-                self.finish_purse_recovery(home, pending_call.caller, status, reply)?
+            Continuation::LedgerRecovery(home) => {
+                self.finish_ledger_recovery(home, pending_call.caller, status, reply)?
             }
             Continuation::OneWayCall(encoded_call) => self.report_one_way_outcome(encoded_call, status, reply)?,
             Continuation::UsageQueryWithScope(query, scope) => {

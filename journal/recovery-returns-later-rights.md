@@ -1,0 +1,17 @@
+# A leaked home recovered rights that were created after its rotation
+
+**Found by** an independent test of the rights.
+
+**Symptom.** A `recover_purses` of an ordinary ledger, or a `recover_mint` of the next vat id, that was sent through a leaked home before `rotate_token` returned a purse or a
+mint that the owner created after the rotation. It took a backlog at the ledger's shard, or a pause of it.
+
+**Cause.** The home checked its reference only on arrival. The call then waited in the flow from the home to the ledger, which `create_purse`, `withdraw` and `create_ledger`
+do not use. The [earlier fix](recovery-outlasts-revocation.md) covered only the pages of partitioned ledgers.
+
+**Fix.** The results of `recover_purses`, `recover_mint` and `revoke_mint` return through the home's shard for every ledger, and are replaced by `Retired` after a rotation. That of
+`revoke_purse` still goes straight to its caller: it names only the purse in the argument, and the owner's later `revoke_purse` follows in the same flow.
+
+**Test.** `rotation_refuses_the_result_of_each_waiting_recovery` failed before.
+
+**Cost.** One more message and a stored pending call for each of these calls. A `revoke_mint` that a rotation overtakes takes effect although it gets `Retired`. The new home's
+`recover_mint` follows it, and returns the current mint.
