@@ -16,7 +16,7 @@ use crate::queue::{DRAIN_TIMER, PendingOperation};
 use crate::revocation::{RecordedTime, Revocations};
 
 /// Version 1 lacks the partitions and the records at the end. Version 2 lacks the journal, version 3 the idempotency
-/// keys, and version 4 the scopes of pending operations and the records after the keys.
+/// keys, and version 4 the scopes of pending operations, the objects that keys' waiters have called, and the records after the keys.
 const STATE_VERSION: u64 = 5;
 /// Starts what an import cannot do, because it sends messages. No operation has this id.
 pub const UPGRADE_TIMER: u64 = DRAIN_TIMER + 1;

@@ -10,12 +10,13 @@ mod results;
 mod table;
 
 use alloc::collections::LinkedList;
+use alloc::vec::Vec;
 
 use kenvat::rights::{Amount, IdempotencyKey, PurseId};
 use kenvat::system::{
     REQUIRED_REPLY_FLAG, create_own_reply, estimate_deadline_us, get_sender_account, get_steady_time_us, run_as_account,
 };
-use kenvat::{Decode, Encode, Reply, Response, Result, ensure, format_error, get_time_us};
+use kenvat::{Decode, Encode, Reply, Response, Result, ensure, format_error, get_target_object, get_time_us};
 
 pub use self::methods::{KeyedMint, KeyedPurse};
 use self::results::{CHUNK_BYTES, KeyedResult};
@@ -59,9 +60,18 @@ struct Progress {
     is_accepted: bool,
     has_result: bool,
     /// The calls that started or repeated the operation. Each of these and of `receipt_waiters` weighs 1.
-    waiters: LinkedList<Reply>,
+    waiters: LinkedList<Waiter>,
     /// The calls of `wait_for_receipt`.
-    receipt_waiters: LinkedList<Reply>,
+    receipt_waiters: LinkedList<Waiter>,
+}
+
+/// A call that waits for the result of a keyed operation.
+#[derive(Encode, Decode)]
+#[value(positional)]
+struct Waiter {
+    reply: Reply,
+    /// The object that was called. It is absent for the call that started the operation, and in state of version 4.
+    object_id: Option<u64>,
 }
 
 /// A key within its scope.
@@ -125,7 +135,7 @@ impl LedgerState {
             Some(progress) => {
                 self.budget.reserve_usage(Caller::from_sender(), Pool::Keys, 1)?;
                 let waiters = if wants_receipt { &mut progress.receipt_waiters } else { &mut progress.waiters };
-                waiters.push_back(reply.take());
+                waiters.push_back(Waiter { reply: reply.take(), object_id: Some(get_target_object()) });
             }
         }
         Ok(())
@@ -159,7 +169,7 @@ impl LedgerState {
             is_delegated: caller.is_delegated,
             is_accepted: false,
             has_result: false,
-            waiters: LinkedList::from([reply.take()]),
+            waiters: LinkedList::from([Waiter { reply: reply.take(), object_id: None }]),
             receipt_waiters: LinkedList::new(),
         };
         self.keys
@@ -239,9 +249,13 @@ impl LedgerState {
         let answer_weight = 1 + record.result.len() as u32;
         let mut answered_count = 0;
         let mut is_exhausted = false;
+        let mut guarded_waiters = Vec::new();
         run_as_account(account, || {
-            while let Some((reply, wants_receipt)) = progress.pop_ready_waiter() {
-                result.send_to(reply, wants_receipt);
+            while let Some((Waiter { reply, object_id }, wants_receipt)) = progress.pop_ready_waiter() {
+                match object_id.filter(|_| result.has_purse()) {
+                    Some(object_id) => guarded_waiters.push((reply, object_id, wants_receipt)),
+                    None => result.send_to(reply, wants_receipt),
+                }
                 answered_count += 1;
                 is_exhausted = answered_count * answer_weight >= WEIGHT_PER_TURN;
                 if is_exhausted {
@@ -263,6 +277,15 @@ impl LedgerState {
                 self.schedule_key_expiry(record_id, retention_us);
             }
         }
+        // The purse in `result` can be newer than the revocation of the reference that a waiter has called.
+        run_as_account(account, || {
+            for (mut reply, object_id, wants_receipt) in guarded_waiters {
+                match self.resolve_spender(object_id) {
+                    Ok(_) => result.send_to(reply, wants_receipt),
+                    Err(error) => reply.send_error(error),
+                }
+            }
+        });
     }
 
     fn schedule_key_expiry(&mut self, record_id: u64, retention_us: u64) {
@@ -311,9 +334,9 @@ impl LedgerState {
 
 impl Progress {
     /// Returns the next call that can be answered, and whether it wants the receipt.
-    fn pop_ready_waiter(&mut self) -> Option<(Reply, bool)> {
+    fn pop_ready_waiter(&mut self) -> Option<(Waiter, bool)> {
         match self.waiters.pop_front() {
-            Some(reply) => Some((reply, false)),
+            Some(waiter) => Some((waiter, false)),
             None if self.has_result => Some((self.receipt_waiters.pop_front()?, true)),
             None => None,
         }

@@ -85,6 +85,10 @@ impl KeyedResult {
         !is_final_failure(Status::from_code(*code).unwrap_or(Status::Application), message)
     }
 
+    pub fn has_purse(&self) -> bool {
+        matches!(self, Self::Withdrawal(_) | Self::Receipt(StoredReceipt { purse: Some(_), .. }))
+    }
+
     /// Returns what is stored instead of a receipt that is too large: the same, with the number of items as its amount.
     pub fn summarize_receipt(self) -> Self {
         let Self::Receipt(receipt) = self else { return self };

@@ -5,10 +5,10 @@ use alloc::collections::LinkedList;
 use alloc::vec::Vec;
 use core::hash::Hasher;
 
-use kenvat::{ByteString, Encode, Encoder, IdMap, Reply, Result, StateReader, StateWriter};
+use kenvat::{ByteString, Encode, Encoder, IdMap, Result, StateReader, StateWriter};
 
-use super::Progress;
 use super::results::{Chunks, split_into_chunks};
+use super::{Progress, Waiter};
 use crate::budget::{Budget, Pool};
 
 /// A record's id leaves room for two flags in the id of a call or a timer.
@@ -122,8 +122,8 @@ impl KeyTable {
                 writer
                     .write_record(&(kind, retention_us, reserved_weight, is_delegated, is_accepted, has_result))
                     .await;
-                writer.write_sequence(progress.waiters.iter().map(|reply| (reply,))).await;
-                writer.write_sequence(progress.receipt_waiters.iter().map(|reply| (reply,))).await;
+                writer.write_sequence(progress.waiters.iter()).await;
+                writer.write_sequence(progress.receipt_waiters.iter()).await;
             }
         }
         writer.write_record(&()).await;
@@ -161,10 +161,10 @@ impl KeyTable {
     }
 }
 
-async fn read_waiters(reader: &mut StateReader) -> Result<LinkedList<Reply>> {
+async fn read_waiters(reader: &mut StateReader) -> Result<LinkedList<Waiter>> {
     let mut waiters = LinkedList::new();
-    while let Some((reply,)) = reader.read_element().await? {
-        waiters.push_back(reply);
+    while let Some(waiter) = reader.read_element().await? {
+        waiters.push_back(waiter);
     }
     Ok(waiters)
 }
