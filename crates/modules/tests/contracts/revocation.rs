@@ -3,12 +3,16 @@
 use std::time::Duration;
 
 use kenvat_harness::{HarnessOptions, create_own_handle};
-use kenvat_interface::{Decode, Handle, LedgerInfo, NoArguments, Page, PurseInfo, Result, Status};
+use kenvat_interface::{
+    Decode, Handle, JournalPage, LedgerInfo, NoArguments, Page, PurseInfo, Receipt, Result, Status, SubmittedOffer,
+};
 use kenvat_modules::{COUNTER, CURRENCY_ISSUER, LEDGER, SWAP_AGENT};
 
+use crate::escrow::stranded_holds::open_released_market;
 use crate::market::{
-    Market, TEST_AGENT, UNITS, assert_error, create_payout_receipt, create_refund_receipt, create_terms,
+    Ledger, Market, TEST_AGENT, UNITS, assert_error, create_payout_receipt, create_refund_receipt, create_terms,
 };
+use crate::partitions::{find_stoppable_partition, list_partitions};
 use crate::policy::{answer_request, open_governed_ledger};
 use crate::upgrade::upgrade_system_contract;
 
@@ -366,4 +370,199 @@ fn recovery_through_a_rotated_home_returns_no_reference_of_a_later_revocation() 
     let page: Page<Handle> = market.wait_for_reply(own_recovery)?;
     market.assert_balance(page.entries[0], 500);
     Ok(())
+}
+
+/// Opens a ledger whose first partition shares no shard with any of `session_roots`.
+fn open_separate_ledger(market: &mut Market, partition_count: u32, session_roots: &[Handle]) -> Ledger {
+    loop {
+        let ledger = market.open_partitioned_ledger(partition_count, None);
+        let shard = market.get_vat_id(ledger.mint).shard();
+        if session_roots.iter().all(|&root| market.get_vat_id(root).shard() != shard) {
+            return ledger;
+        }
+    }
+}
+
+#[test]
+fn rotation_refuses_the_result_of_each_waiting_recovery() -> Result {
+    for partition_count in [1, 2] {
+        let mut market = Market::new(HarnessOptions { shard_count: 7, ..HarnessOptions::default() });
+        let (home, thief, administration) = (market.home, market.create_account("mallory"), market.administration());
+        let ledger = open_separate_ledger(&mut market, partition_count, &[home, thief, administration]);
+        let (vat, leaked_home) = (market.get_vat_id(ledger.mint), market.share_reference(home, thief)?);
+        market.cluster().stop_shard(vat.shard());
+        let calls = ["recover_purses", "recover_mint", "revoke_mint"]
+            .map(|method| market.start_call(leaked_home, method, &(vat.0,)));
+        market.advance_time(Duration::from_millis(100));
+        let home = rotate_token(&mut market)?;
+        let own_recovery = market.start_call(home, "recover_mint", &(vat.0,));
+        market.crash_all_shards();
+        market.cluster().start_shard(vat.shard());
+        assert_error(market.wait_for_reply::<Page<Handle>>(calls[0]).map(drop), Status::Retired, "rotation");
+        for call in &calls[1..] {
+            assert_error(market.wait_for_reply::<Handle>(*call), Status::Retired, "rotation");
+        }
+        let mint: Handle = market.wait_for_reply(own_recovery)?;
+        let treasury = market.query(mint, "get_treasury");
+        market.assert_balance(treasury, 1000);
+    }
+    Ok(())
+}
+
+#[test]
+fn waiter_of_a_revoked_reference_gets_no_payout_purse() -> Result {
+    for (partition_count, is_destination_closed) in [(1, true), (3, true), (1, false)] {
+        let mut market = Market::default();
+        let (ledger, home) = (market.open_partitioned_ledger(partition_count, None), market.home);
+        let (treasury, agent) = (ledger.treasury, market.spawn_example(SWAP_AGENT).root);
+        let [leaked_purse, destination] = [10, 0].map(|amount| market.open_purse(ledger, amount));
+        let arguments = ("order", agent, destination, create_terms(10, 20).with_data(&1));
+        market.call::<SubmittedOffer>(leaked_purse, "submit_offer", &arguments)?;
+        if is_destination_closed {
+            market.call::<()>(destination, "close", &NoArguments)?;
+        }
+        let revoked_waiter = market.start_call(leaked_purse, "wait_for_receipt", &("order",));
+        market.run_until_idle();
+        let purse: Handle = market.call(home, "revoke_purse", &(leaked_purse,))?;
+        let waiter = market.start_call(purse, "wait_for_receipt", &("order",));
+        market.run_until_idle();
+        upgrade_system_contract(&mut market, ledger.mint, LEDGER)?;
+        market.make_offer(treasury, agent, treasury, create_terms(20, 10).with_data(&1));
+        let receipt: Receipt = market.wait_for_reply(waiter)?;
+        market.assert_balance(receipt.purse.unwrap_or(destination), 20);
+        match market.wait_for_reply::<Receipt>(revoked_waiter) {
+            result if is_destination_closed => assert_error(result, Status::Retired, "revoked"),
+            result => assert_eq!(result?, create_payout_receipt(20)),
+        }
+        market.assert_no_turn_failed();
+    }
+    Ok(())
+}
+
+#[test]
+fn waiting_repeat_through_a_revoked_reference_gets_no_withdrawn_purse() -> Result {
+    let mut market = Market::default();
+    let (ledger, home) = (market.open_partitioned_ledger(4, None), market.home);
+    let partitions = list_partitions(&mut market);
+    let partition = find_stoppable_partition(&market, &partitions);
+    let leaked_purse: Handle = market.call(ledger.treasury, "withdraw", &(10, 0))?;
+    let (remote_shard, arguments) = (partitions[partition].shard(), (7, partition as u32, "wallet"));
+    market.run_until_idle();
+    market.cluster().stop_shard(remote_shard);
+    let [first_call, repeat] = [(); 2].map(|()| market.start_call(leaked_purse, "withdraw", &arguments));
+    market.advance_time(Duration::from_millis(100));
+    let purse: Handle = market.call(home, "revoke_purse", &(leaked_purse,))?;
+    market.cluster().start_shard(remote_shard);
+    assert_error(market.wait_for_reply::<Handle>(repeat), Status::Retired, "revoked");
+    for wallet in [market.wait_for_reply(first_call)?, market.call(purse, "withdraw", &arguments)?] {
+        market.assert_balance(wallet, 7);
+    }
+    market.assert_balance(purse, 3);
+    Ok(())
+}
+
+/// Returns a purse that was withdrawn before `revoke_mint`, and the result of that key's first use with the new treasury.
+fn repeat_withdrawal_after_revocation(market: &mut Market) -> Result<[Handle; 2]> {
+    let (ledger, home, arguments) = (market.open_ledger(UNITS), market.home, (0, 0, "wallet"));
+    let leaked_purse = market.call(ledger.treasury, "withdraw", &arguments)?;
+    let mint: Handle = market.call(home, "revoke_mint", &(ledger.mint,))?;
+    let treasury = market.query(mint, "get_treasury");
+    Ok([leaked_purse, market.call(treasury, "withdraw", &arguments)?])
+}
+
+#[test]
+#[should_panic(expected = "the leaked reference names the wallet")]
+fn known_issue_keyed_withdrawal_returns_a_purse_from_before_the_revocation() {
+    let mut market = Market::default();
+    let [leaked_purse, wallet] = repeat_withdrawal_after_revocation(&mut market).unwrap();
+    let is_same_purse = market.call::<u64>(leaked_purse, "get_id", &NoArguments) == Ok(market.query(wallet, "get_id"));
+    assert!(!is_same_purse, "the leaked reference names the wallet");
+}
+
+#[test]
+fn revoking_every_recovered_purse_revokes_the_results_of_keys() -> Result {
+    let mut market = Market::default();
+    let ([leaked_purse, wallet], home) = (repeat_withdrawal_after_revocation(&mut market)?, market.home);
+    let page: Page<Handle> = market.call(home, "recover_purses", &(wallet,))?;
+    for purse in page.entries {
+        market.call::<Handle>(home, "revoke_purse", &(purse,))?;
+    }
+    for purse in [leaked_purse, wallet] {
+        assert_error(market.call::<u64>(purse, "get_id", &NoArguments), Status::Retired, "revoked");
+    }
+    let wallet: Handle = market.call(home, "revoke_purse", &(wallet,))?;
+    market.assert_balance(wallet, 0);
+    Ok(())
+}
+
+#[test]
+fn revoked_spending_facet_can_only_be_closed() -> Result {
+    let mut market = Market::default();
+    let (ledger, home) = (market.open_ledger(UNITS), market.home);
+    let facet: Handle = market.call(ledger.treasury, "create_spending_facet", &(5,))?;
+    let treasury: Handle = market.call(home, "revoke_purse", &(ledger.treasury,))?;
+    assert_error(market.transfer(facet, treasury, 1), Status::Retired, "revoked");
+    market.call::<()>(facet, "close", &NoArguments)?;
+    assert_eq!(market.call::<Page<Handle>>(home, "recover_purses", &(treasury,))?.entries.len(), 1);
+    market.assert_balance(treasury, 1000);
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "the revoked auditor has read a later entry")]
+fn known_issue_forwarded_read_of_an_auditor_outlasts_its_revocation() {
+    let mut market = Market::new(HarnessOptions { shard_count: 7, ..HarnessOptions::default() });
+    let (ledger, home) = (market.open_partitioned_ledger(2, None), market.home);
+    let partitions = list_partitions(&mut market);
+    let [source, destination]: [Handle; 2] =
+        [(); 2].map(|()| market.call(ledger.treasury, "withdraw", &(10, 1)).unwrap());
+    market.call::<()>(ledger.mint, "enable_journal", &(1000,)).unwrap();
+    let auditor: Handle = market.query(ledger.mint, "get_auditor");
+    let [first_shard, second_shard] = [partitions[0].shard(), partitions[1].shard()];
+    assert!(![first_shard, second_shard].contains(&market.get_vat_id(home).shard()));
+    market.run_until_idle();
+    market.cluster().stop_shard(second_shard);
+    let read = market.start_call(auditor, "read_journal", &(1,));
+    market.advance_time(Duration::from_millis(100));
+    market.call::<Handle>(home, "revoke_mint", &(ledger.mint,)).unwrap();
+    market.cluster().stop_shard(first_shard);
+    market.cluster().start_shard(second_shard);
+    market.call::<()>(source, "transfer", &(destination, 1, "later")).unwrap();
+    market.cluster().start_shard(first_shard);
+    let entries = market.wait_for_reply::<JournalPage>(read).map_or(Vec::new(), |page| page.entries);
+    let has_later_entry = entries.iter().any(|entry| entry.memo.as_deref() == Some("later"));
+    assert!(!has_later_entry, "the revoked auditor has read a later entry");
+}
+
+/// Returns the answer to a `wait_for_receipt` that the code of 0.2.0 has stored, for a payout into a new purse.
+fn wait_for_receipt_across_upgrade(market: &mut Market, is_source_revoked: bool) -> Result<Receipt> {
+    let (ledger, agent) = (market.open_ledger(UNITS), market.spawn_example(SWAP_AGENT).root);
+    let [source, destination] = [10, 0].map(|amount| market.open_purse(ledger, amount));
+    let arguments = ("order", agent, destination, create_terms(10, 20).with_data(&1));
+    market.call::<SubmittedOffer>(source, "submit_offer", &arguments)?;
+    market.call::<()>(destination, "close", &NoArguments)?;
+    let waiter = market.start_call(source, "wait_for_receipt", &("order",));
+    market.run_until_idle();
+    upgrade_system_contract(market, ledger.mint, LEDGER)?;
+    if is_source_revoked {
+        let home = market.home;
+        market.call::<Handle>(home, "revoke_purse", &(source,))?;
+    }
+    market.make_offer(ledger.treasury, agent, ledger.treasury, create_terms(20, 10).with_data(&1));
+    market.wait_for_reply(waiter)
+}
+
+#[test]
+fn waiter_from_version_0_2_0_gets_its_payout_purse_after_the_upgrade() -> Result {
+    let mut market = open_released_market();
+    let receipt = wait_for_receipt_across_upgrade(&mut market, false)?;
+    market.assert_balance(receipt.purse.expect("the destination is closed"), 20);
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "the revoked waiter has received a purse")]
+fn known_issue_waiter_from_version_0_2_0_outlasts_its_revocation() {
+    let result = wait_for_receipt_across_upgrade(&mut open_released_market(), true);
+    assert!(!result.is_ok_and(|receipt| receipt.purse.is_some()), "the revoked waiter has received a purse");
 }
