@@ -14,7 +14,7 @@ use super::{BuiltInObjects, Call, MethodResult, Outcome, PeerRequest, REPLY_NULL
 use crate::object_ids::{OPERATOR_ACCOUNT, get_kernel_vat};
 use crate::overlay::StateOverlay;
 use crate::quotas::QuotaOverrides;
-use crate::tables::QUOTA_OVERRIDES;
+use crate::tables::{ACCOUNTS, QUOTA_OVERRIDES};
 use crate::vats::MessageSink;
 
 const PROGRESS_KEY: StateKey = StateKey::new(QUOTA_OVERRIDES, [0, 2, 0]);
@@ -24,7 +24,7 @@ const PAGE_ACCOUNT_COUNT: usize = 256;
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 enum Progress {
-    /// No shard that has created something here had any overrides then.
+    /// No shard that has created something here had any overrides then. A later copy holds nothing.
     NotStarted,
     Running,
     Complete,
@@ -102,7 +102,9 @@ impl BuiltInObjects<'_, '_> {
                     }
                 }
                 if let Some(first_account) = next_account {
-                    self.save_copy_progress(Progress::Running);
+                    if !self.has_vat_or_home()? {
+                        self.save_copy_progress(Progress::Running);
+                    }
                     let receiver = self.services.shard;
                     self.send_copy_request(source, QuotaCopyRequest::SendPage { receiver, first_account });
                 } else {
@@ -125,6 +127,13 @@ impl BuiltInObjects<'_, '_> {
         let parts = [HELD_REPLY_PREFIX[0], HELD_REPLY_PREFIX[1], self.services.allocate_serial()];
         self.services.overlay.put_bytes(StateKey::new(QUOTA_OVERRIDES, parts), encoded.into());
         Outcome::Deferred
+    }
+
+    /// A shard that had a vat or a home before its first page has been sent every change since, so it need not wait for the copy.
+    fn has_vat_or_home(&mut self) -> Result<bool, StateError> {
+        let range = StateKey::get_prefix_range(ACCOUNTS, &[]);
+        Ok(!self.services.vats.is_empty()
+            || !self.services.overlay.scan_bytes(self.context.state, range, 1)?.is_empty())
     }
 
     fn send_quota_page(

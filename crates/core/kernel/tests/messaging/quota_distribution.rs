@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use kenvat_harness::interface::{LedgerOptions, Supply};
+use kenvat_harness::interface::{ByteString, LedgerOptions, Supply};
 use kenvat_harness::{Faults, Handle, Harness, HarnessOptions, NoArguments, ShardId, SpawnOptions, Status};
 use kenvat_modules::{COUNTER, CURRENCY_ISSUER};
 use kenvat_protocol::codec::encode_value;
 use kenvat_protocol::tables;
 
-use crate::support::{NamedValues, UsageReport, assert_error, set_quota};
+use crate::support::{NamedValues, UsageReport, assert_error, create_map, set_quota};
 
 const ADDED_SHARD: ShardId = ShardId(3);
 const MAX_PURSE_COUNT: usize = 5;
@@ -158,4 +158,34 @@ fn added_shard_confirms_no_vat_or_account_before_it_has_copied_many_quotas() {
         }
         assert!(harness.cluster().get_state(ADDED_SHARD).values.contains_key(&key), "seed {seed}");
     }
+}
+
+#[test]
+fn shard_that_is_in_use_starts_vats_while_the_source_of_its_copy_is_stopped() {
+    let mut harness = Harness::default();
+    let homes = ["alice", "bob", "carol"].map(|name| harness.create_account(name));
+    let (source_shard, target_shard) = (ShardId(2), ShardId(3));
+    let [source_home, target_home] = [source_shard, target_shard]
+        .map(|shard| homes.into_iter().find(|&home| harness.get_vat_id(home).shard() == shard).unwrap());
+    for name in (0..1500).map(|index| format!("other-{index}")) {
+        harness.create_account(&name);
+        let changes = NamedValues::from([("max_names".into(), 1)]);
+        harness.call::<NamedValues>(harness.administration(), "set_quotas", &(name, changes)).unwrap();
+    }
+    let code = ByteString(COUNTER.into());
+    let arguments = create_map([("code", &code), ("shard", &target_shard.0)]);
+    harness.start_call(source_home, "spawn", &(arguments,));
+    // The request follows the first page.
+    harness.wait_until("the vat is created", |harness| {
+        harness
+            .cluster()
+            .get_state(target_shard)
+            .values
+            .keys()
+            .any(|key| key.table == tables::VAT_RECORDS)
+            .then_some(())
+    });
+    harness.cluster().stop_shard(source_shard);
+    let options = SpawnOptions { shard: Some(target_shard), ..Default::default() };
+    harness.spawn_with_options(target_home, COUNTER, &NoArguments, options).unwrap();
 }
