@@ -19,6 +19,8 @@ use kenvat::{Contract, Decode, Reference, Result, Role, Shared, Status, ensure, 
 const MAX_SCANNED_ORDER_COUNT: usize = 256;
 /// Bounds the search for a combination of orders. A single order of the required quantity is found regardless.
 const MAX_COMBINATION_COUNT: usize = 32_768;
+/// Bounds the fuel of that search, in which each combination can be compared with every later order.
+const MAX_COMPARISON_COUNT: usize = 1 << 20;
 const OVERLOAD_DELAY: Duration = Duration::from_millis(10);
 const BASIS_POINTS_PER_UNIT: u64 = 10_000;
 /// Keeps all sums and fees within 64 bits.
@@ -61,6 +63,7 @@ impl Order {
 #[derive(Default)]
 struct CombinationSearch {
     combination_count: usize,
+    comparison_count: usize,
     /// For each total that was not reached, how many orders were available, and how many could be used.
     failed_totals: BTreeMap<u64, (usize, usize)>,
 }
@@ -73,12 +76,14 @@ impl CombinationSearch {
             return None;
         }
         for (index, order) in orders.iter().enumerate() {
+            self.comparison_count += 1;
             if order.quantity == total {
                 return Some(vec![*order]);
             }
             if order.quantity < total
                 && max_count > 1
                 && self.combination_count < MAX_COMBINATION_COUNT
+                && self.comparison_count < MAX_COMPARISON_COUNT
                 && let Some(mut found) = self.find_orders(&orders[index + 1..], total - order.quantity, max_count - 1)
             {
                 found.push(*order);
@@ -151,7 +156,7 @@ impl Book {
     fn take_makers(&mut self, taker: &Order) -> Option<Vec<Order>> {
         let resting_orders = self.resting_orders[1 - taker.side as usize].values().take(MAX_SCANNED_ORDER_COUNT);
         let (mut candidates, mut total, time_us) = (Vec::new(), 0, get_time_us());
-        for maker in resting_orders.filter(|maker| time_us < maker.deadline_us) {
+        for maker in resting_orders.filter(|maker| time_us < maker.deadline_us && maker.quantity <= taker.quantity) {
             // No later order is needed if the best ones add up.
             if !taker.accepts_price(maker.price)
                 || total == taker.quantity && candidates.len() < MAX_SETTLEMENT_ENTRY_COUNT

@@ -20,8 +20,12 @@ struct Exchange {
 
 impl Exchange {
     fn new(seed: u64) -> Self {
+        Self::with_supply(seed, 1_000_000)
+    }
+
+    fn with_supply(seed: u64, unit_count: u64) -> Self {
         let mut market = Market::new(HarnessOptions { seed, ..HarnessOptions::default() });
-        let [base, quote] = [(); 2].map(|()| market.open_ledger(Supply::Units(1_000_000)).treasury);
+        let [base, quote] = [(); 2].map(|()| market.open_ledger(Supply::Units(unit_count)).treasury);
         let (home, shards) = (market.home, Vec::from_iter(market.cluster().shard_ids()));
         let options = SpawnOptions { shard: Some(shards[seed as usize % shards.len()]), ..SpawnOptions::default() };
         let book = market.spawn_with_options(home, ORDER_BOOK, &(base, quote, 0), options).unwrap().root;
@@ -156,6 +160,22 @@ fn order_book_finds_the_best_orders_that_add_up() {
         exchange.start_buy_order(buy_quantity, 10);
         let expected_orders = Vec::from_iter(expected_quantities.iter().map(|&quantity| (10, quantity)));
         assert_eq!((exchange.list_orders("buy"), exchange.list_orders("sell")), (vec![], expected_orders));
+    }
+}
+
+#[test]
+fn order_book_searches_many_orders_that_do_not_add_up_within_the_fuel_of_a_turn() {
+    // No sum of even quantities reaches it.
+    const BUY_QUANTITY: u64 = (1 << 17) - 1;
+    for large_quantity in [BUY_QUANTITY - 1, BUY_QUANTITY + 1] {
+        let mut exchange = Exchange::with_supply(0, 100_000_000);
+        let quantities = (1..=16).map(|exponent| 1 << exponent).chain([large_quantity; 239]).chain([BUY_QUANTITY]);
+        quantities.for_each(|quantity| _ = exchange.place_sell_order(quantity, 1));
+        for expected_orders in [vec![], vec![(1, BUY_QUANTITY)]] {
+            exchange.start_buy_order(BUY_QUANTITY, 1);
+            assert_eq!(exchange.list_orders("buy"), expected_orders, "large_quantity {large_quantity}");
+            assert_eq!(exchange.list_orders("sell").len(), 255, "large_quantity {large_quantity}");
+        }
     }
 }
 
