@@ -27,6 +27,9 @@ rest of a message about 14, and destinations are uniform.
 | 48 | 8 | 104.3 | 0.99 | 103.3 |
 | 800 | 2 | 108.1 | 1.88 | 100.4 |
 
+The first row was 103.0 until each message in flight also took 256 bytes of credit, a change that precedes 0.2.0. Its load now exceeds the test's 256 KiB of credit, so a
+backlog builds and most messages are written again to chunks. Without that overhead the row is 104.3, and a tenth of the run gives 140.3 in both 0.2.0 and 0.3.0.
+
 After 100.8 million messages between distinct vat pairs on 24 shards, 576 records remain, as after 3.8 million.
 
 ## In memory: reference counts or ring buffers
