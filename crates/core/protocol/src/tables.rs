@@ -49,7 +49,7 @@ define_tables! {
     RECLAMATIONS = 11;
     /// `[index]`: one value of the whole shard, such as its time limit or its count of vats.
     SHARD_VALUES = 12;
-    /// `[vat]`: what an unfinished upgrade does about tasks.
+    /// `[vat]`: what an unfinished upgrade does about tasks. `[vat, 1]`: the vat's deferred messages are older than its drain.
     DRAIN_POLICIES = 13;
     /// `[vat, call_id]`: a call that a task of an upgradable contract awaits.
     AWAITED_CALLS = 14;

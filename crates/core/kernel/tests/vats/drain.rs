@@ -259,3 +259,27 @@ fn known_issue_upgrade_waits_for_a_call_that_was_sent_under_the_first_release() 
     harness.fail_over();
     assert!(harness.run_until_idle().is_empty(), "the upgrade dropped a task");
 }
+
+#[test]
+fn failover_holds_no_call_that_was_deferred_before_the_upgrade() {
+    for (is_own_call, iteration_count) in (0..3).flat_map(|count| [(false, count), (true, count)]) {
+        let (mut harness, vat) = start_upgrade(4);
+        let sender = if is_own_call { vat } else { VatId::new(ShardId(9), Role::Escrow, 1) };
+        harness.apply(|vats, context| vats.set_suspended(vat, true, context)).unwrap();
+        (1000..4000).for_each(|value| harness.deliver(create_report_message(vat, value).with_sender(sender)));
+        assert_eq!(get_replies(&harness.run_until_idle()), [(2, Status::VatSuspended)]);
+        harness.apply(|vats, context| vats.set_suspended(vat, false, context)).unwrap();
+        request_upgrade_with_policy(&mut harness, vat, build_module(&[]), DrainPolicy::default()).unwrap();
+        (0..=iteration_count).for_each(|_| _ = harness.run_iteration());
+        harness.fail_over();
+        let reports = get_reports(&harness.run_until_idle());
+        assert!(reports.iter().copied().eq(1000..4000), "{} of 3000 calls have run", reports.len());
+
+        // A call that the drain itself defers still waits for the new code.
+        assert_eq!(harness.run_message(create_report_message(vat, 1)), []);
+        harness.fail_over();
+        assert_eq!(harness.run_until_idle(), []);
+        assert_eq!(get_reports(&harness.run_message(create_reply(CALLEE, vat, 4))), [OLD_REPLY_REPORT, 1]);
+        assert!(harness.get_stored_keys().iter().all(|key| key.table != kenvat_protocol::tables::DRAIN_POLICIES));
+    }
+}

@@ -6,12 +6,13 @@
 use std::time::Duration;
 
 use kenvat_protocol::abi::is_task_id;
-use kenvat_protocol::state::StateError;
-use kenvat_protocol::{Status, Timestamp};
+use kenvat_protocol::state::{StateError, StateKey};
+use kenvat_protocol::{Status, Timestamp, VatId, tables};
 use serde::{Deserialize, Serialize};
 
 use crate::vats::execution::trigger::{Trigger, Turn};
 use crate::vats::scheduling::dispatch::Dispatcher;
+use crate::vats::state::keys::encode_vat;
 use crate::vats::state::vat::{InboxKind, Vat, is_system_contract};
 use crate::vats::{Refusal, Shared, VatContext, Vats};
 
@@ -55,8 +56,15 @@ pub struct Drain {
     busy_turn_count: Option<u64>,
     /// False while the messages that were deferred before the upgrade still run.
     is_deferring: bool,
+    /// Whether the key of [`get_marker_key`] is stored.
+    has_marker: bool,
     /// The awaited call that the last trial found. A scan from it passes few deleted keys.
     awaited_call_id: u64,
+}
+
+/// Returns the key that tells a new leader that the deferred inbox of `vat` is older than its drain.
+fn get_marker_key(vat: VatId) -> StateKey {
+    StateKey::new(tables::DRAIN_POLICIES, [encode_vat(vat), 1, 0])
 }
 
 impl Vat {
@@ -69,19 +77,45 @@ impl Vat {
 
 impl Shared {
     /// Continues the drain of an earlier leader, or a wait for the module.
-    pub fn resume_drain(&mut self, vat: &mut Vat, policy: DrainPolicy, now: Timestamp) {
-        self.begin_drain(vat, policy, now);
+    pub fn resume_drain(
+        &mut self,
+        vat: &mut Vat,
+        policy: DrainPolicy,
+        context: &mut VatContext,
+    ) -> Result<(), StateError> {
+        self.insert_drain(vat, policy, context.clock.now);
+        let has_marker = self.overlay.read_bytes(context.state, get_marker_key(vat.id))?.is_some();
         // A drain defers no reply, so an inbox with one is older, and tasks may await it.
         let has_replies =
             vat.find_inbox(InboxKind::Deferred).is_some_and(|inbox| inbox.counters().get_reply_bytes() > 0);
-        vat.drain.iter_mut().for_each(|drain| drain.is_deferring = !has_replies);
+        if let Some(drain) = &mut vat.drain {
+            (drain.is_deferring, drain.has_marker) = (!has_marker && !has_replies, has_marker);
+        }
+        Ok(())
     }
 
     pub fn begin_drain(&mut self, vat: &mut Vat, policy: DrainPolicy, now: Timestamp) {
+        self.insert_drain(vat, policy, now);
+        if vat.find_inbox(InboxKind::Deferred).is_some()
+            && let Some(drain) = &mut vat.drain
+        {
+            drain.has_marker = true;
+            self.overlay.put_record(get_marker_key(vat.id), &());
+        }
+    }
+
+    fn insert_drain(&mut self, vat: &mut Vat, policy: DrainPolicy, now: Timestamp) {
         if policy != DrainPolicy::DROP_AT_ONCE && !is_system_contract(vat.id) {
             let deadline = now + Duration::from_millis(policy.timeout_ms);
             self.scheduling.drain_deadlines.insert((deadline, vat.id));
-            let drain = Drain { policy, deadline, busy_turn_count: None, is_deferring: false, awaited_call_id: 0 };
+            let drain = Drain {
+                policy,
+                deadline,
+                busy_turn_count: None,
+                is_deferring: false,
+                has_marker: false,
+                awaited_call_id: 0,
+            };
             vat.drain = Some(Box::new(drain));
         }
     }
@@ -89,6 +123,9 @@ impl Shared {
     pub fn end_drain(&mut self, vat: &mut Vat) {
         if let Some(drain) = vat.drain.take() {
             self.scheduling.drain_deadlines.remove(&(drain.deadline, vat.id));
+            if drain.has_marker {
+                self.overlay.delete(get_marker_key(vat.id));
+            }
         }
     }
 }
@@ -113,6 +150,9 @@ impl Dispatcher<'_, '_> {
         let (is_stopped, is_empty) = (self.is_stopped(), self.vat.find_inbox(InboxKind::Deferred).is_none());
         let drain = self.vat.drain.as_mut()?;
         drain.is_deferring |= is_empty;
+        if is_empty && std::mem::take(&mut drain.has_marker) {
+            self.shared.overlay.delete(get_marker_key(self.vat.id));
+        }
         (!is_stopped && self.context.clock.now < drain.deadline).then_some(drain)
     }
 

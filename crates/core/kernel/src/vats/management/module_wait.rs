@@ -53,7 +53,7 @@ impl Vats {
         let range = StateKey::get_prefix_range(tables::DRAIN_POLICIES, &[u64::MAX]);
         for (key, _) in self.shared.overlay.scan_bytes(context.state, range, usize::MAX)? {
             let (vat, shared) = self.load_vat(decode_vat(self.shared.shard, key.parts[1]), context)?;
-            shared.resume_drain(vat, DrainPolicy::default(), context.clock.now);
+            shared.resume_drain(vat, DrainPolicy::default(), context)?;
             shared.schedule_vat(vat);
         }
         Ok(())

@@ -65,18 +65,20 @@ impl Vats {
             Ok(found) => found,
             Err(refusal) => return Ok(Err(refusal)),
         };
-        Ok(shared.retain_module(code_hash, context)?.map(|()| {
-            let has_deferred_calls = vat.is_awaiting_module() && vat.is_deferring();
-            shared.end_module_wait(vat);
-            let upgrade = vat.upgrade.insert(Box::new(PendingUpgrade { code_hash, reply, heap_section: None }));
-            shared.overlay.put_record(get_vat_key(tables::UPGRADES, id), upgrade);
-            shared.overlay.put_record(get_vat_key(tables::DRAIN_POLICIES, id), &policy);
-            if has_deferred_calls {
-                shared.resume_drain(vat, policy, context.clock.now);
-            } else {
-                shared.begin_drain(vat, policy, context.clock.now);
-            }
-        }))
+        if let Err(refusal) = shared.retain_module(code_hash, context)? {
+            return Ok(Err(refusal));
+        }
+        let has_deferred_calls = vat.is_awaiting_module() && vat.is_deferring();
+        shared.end_module_wait(vat);
+        let upgrade = vat.upgrade.insert(Box::new(PendingUpgrade { code_hash, reply, heap_section: None }));
+        shared.overlay.put_record(get_vat_key(tables::UPGRADES, id), upgrade);
+        shared.overlay.put_record(get_vat_key(tables::DRAIN_POLICIES, id), &policy);
+        if has_deferred_calls {
+            shared.resume_drain(vat, policy, context)?;
+        } else {
+            shared.begin_drain(vat, policy, context.clock.now);
+        }
+        Ok(Ok(()))
     }
 
     /// Schedules the upgrades that an earlier leader did not finish.
@@ -86,7 +88,7 @@ impl Vats {
             let (vat, shared) = self.load_vat(decode_vat(self.shared.shard, key.parts[0]), context)?;
             vat.upgrade = Some(upgrade);
             let policy = shared.overlay.read_record(context.state, get_vat_key(tables::DRAIN_POLICIES, vat.id))?;
-            shared.resume_drain(vat, policy.unwrap_or_default(), context.clock.now);
+            shared.resume_drain(vat, policy.unwrap_or_default(), context)?;
             shared.schedule_vat(vat);
         }
         self.open_module_waits(context)
