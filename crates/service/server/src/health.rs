@@ -77,7 +77,9 @@ enum ShardCause {
     /// The replicas on these nodes may have made a quorum, and have lost their data.
     DisksLost(BTreeSet<NodeId>),
     QuorumLost(BTreeSet<NodeId>),
-    /// Every reachable replica is rejoining, and has the reports that it needs.
+    /// The group has only two voters, and one is on these unreachable nodes.
+    RequiredVoterUnreachable(BTreeSet<NodeId>),
+    /// Every reachable replica is rejoining, and has the reports that it can get.
     RejoinUnfinished,
     NoLeader,
     /// The leader runs no kernel.
@@ -103,10 +105,11 @@ impl ClusterHealth {
             statuses.iter().map(|status| (status.worker, status)).collect();
         let machines = kenvat_control::resolve_machines(map);
         let nodes = Vec::from_iter(map.members().map(|record| summarize_node(record, &machines[&record.id], &workers)));
+        let colocated_pairs = kenvat_control::list_colocated_nodes(map);
         let mut shards = Vec::new();
         let mut shards_by_cause: BTreeMap<(Condition, ShardCause), Vec<ShardId>> = BTreeMap::new();
         for (shard, placement) in map.shards() {
-            let (health, cause) = diagnose_shard(shard, placement, map, &machines, &workers);
+            let (health, cause) = diagnose_shard(shard, placement, map, &colocated_pairs, &workers);
             if let Some(cause) = cause {
                 shards_by_cause.entry((health.condition, cause)).or_default().push(shard);
             }
@@ -159,7 +162,7 @@ fn diagnose_shard(
     shard: ShardId,
     placement: &Placement,
     map: &ClusterMap,
-    machines: &BTreeMap<NodeId, String>,
+    colocated_pairs: &BTreeSet<(NodeId, NodeId)>,
     workers: &BTreeMap<WorkerId, &WorkerStatus>,
 ) -> (ShardHealth, Option<ShardCause>) {
     let find_replica = |worker| workers.get(&worker)?.replicas.iter().find(|replica| replica.shard == shard);
@@ -189,10 +192,21 @@ fn diagnose_shard(
     let awaited_nodes: BTreeSet<_> = awaited_peers.filter(is_unreachable).map(WorkerId::node).collect();
     let empty_nodes: BTreeSet<_> =
         replicas.values().flat_map(|replica| &replica.empty_replicas).map(|id| id.node()).collect();
+    // A demoted replica may not have received its demotion, so the longest log has the newest known membership.
+    let newest_replica = replicas.values().max_by_key(|replica| replica.last_index);
+    let required_voters =
+        newest_replica.filter(|replica| replica.voters.len() == 2).map_or(&[][..], |replica| &replica.voters);
+    let required_nodes = required_voters.iter().copied().filter(is_unreachable).map(WorkerId::node);
+    let required_nodes: BTreeSet<_> = required_nodes.filter(|node| unreachable_nodes.contains(node)).collect();
     let has_kernel = |leader| workers[&leader].shards.iter().any(|status| status.shard == shard);
     let is_serving = leader.is_some_and(|leader| shard == ShardId::CONTROL || has_kernel(leader));
-    let is_rejoining =
-        |replica: &&ReplicaStatus| replica.role == ReplicaRole::Rejoining && replica.awaited_peers.is_empty();
+    // A log that was rolled back to before a move names a worker that has since erased its replica.
+    let has_no_replica = |peer: &WorkerId| {
+        !is_unreachable(peer) && find_replica(*peer).is_none() && placement.members().all(|member| member != *peer)
+    };
+    let is_rejoining = |replica: &&ReplicaStatus| {
+        replica.role == ReplicaRole::Rejoining && replica.awaited_peers.iter().all(has_no_replica)
+    };
     let cause = match leader {
         Some(_) if !is_serving => Some(ShardCause::NotServing),
         None if !empty_nodes.is_empty() => Some(ShardCause::DisksLost(empty_nodes)),
@@ -200,7 +214,7 @@ fn diagnose_shard(
             if placement.is_initialized
                 && placement.replicas.iter().all(|worker| healthy_replicas.contains(&worker)) =>
         {
-            find_shared_machine(placement, machines)
+            find_shared_machine(placement, colocated_pairs)
         }
         None if !unreachable_nodes.is_empty() && unreachable_nodes.len() + removed_nodes.len() > 1 => {
             Some(ShardCause::QuorumLost(unreachable_nodes))
@@ -212,6 +226,7 @@ fn diagnose_shard(
         _ if unreachable_nodes.is_empty() && placement.replicas.iter().any(|id| removed_nodes.contains(&id.node())) => {
             Some(ShardCause::ReplicasRemoved(removed_nodes))
         }
+        None if !required_nodes.is_empty() => Some(ShardCause::RequiredVoterUnreachable(required_nodes)),
         None => Some(ShardCause::NoLeader),
         Some(_) if unreachable_nodes.is_empty() => Some(ShardCause::CatchingUp),
         Some(_) => Some(ShardCause::ReplicasUnreachable(unreachable_nodes)),
@@ -224,11 +239,10 @@ fn diagnose_shard(
     (ShardHealth { shard, condition, leader, replicas: placement.replicas.clone(), healthy_replica_count }, cause)
 }
 
-fn find_shared_machine(placement: &Placement, machines: &BTreeMap<NodeId, String>) -> Option<ShardCause> {
-    let nodes = placement.replicas.iter().map(|worker| worker.node());
-    let is_shared =
-        |node: &NodeId| nodes.clone().any(|other| other != *node && machines.get(&other) == machines.get(node));
-    let colocated_nodes = BTreeSet::from_iter(nodes.clone().filter(is_shared));
+fn find_shared_machine(placement: &Placement, colocated_pairs: &BTreeSet<(NodeId, NodeId)>) -> Option<ShardCause> {
+    let has_replica = |node| placement.replicas.iter().any(|worker| worker.node() == node);
+    let pairs = colocated_pairs.iter().filter(|&&(first, second)| has_replica(first) && has_replica(second));
+    let colocated_nodes = BTreeSet::from_iter(pairs.flat_map(|&(first, second)| [first, second]));
     (!colocated_nodes.is_empty()).then_some(ShardCause::SharedMachine(colocated_nodes))
 }
 
@@ -236,10 +250,11 @@ fn explain_shards(condition: Condition, cause: &ShardCause, shards: &[ShardId]) 
     let (cause, remedy) = match cause {
         ShardCause::RejoinBlocked(nodes) => (
             format!("a restarted replica cannot rule out that only node {} has the newest turns", format_ids(nodes)),
-            format!(
-                "start that node; if its disk is gone for good, run {}",
-                format_ids(nodes.iter().map(|node| format!("`kenvat cluster declare-lost {node} --yes`")))
-            ),
+            format_awaited_node_remedy(nodes),
+        ),
+        ShardCause::RequiredVoterUnreachable(nodes) => (
+            format!("the unreachable node {} is one of only two voters, and a commit needs both", format_ids(nodes)),
+            format_awaited_node_remedy(nodes),
         ),
         ShardCause::DisksLost(nodes) => (
             format!("nodes {} have lost their data, and only their disks may have the newest turns", format_ids(nodes)),
@@ -252,7 +267,7 @@ fn explain_shards(condition: Condition, cause: &ShardCause, shards: &[ShardId]) 
             "start those nodes with `kenvat node`, or repair the network".to_owned(),
         ),
         ShardCause::RejoinUnfinished => (
-            "no replica has finished its rejoin, and none waits for a peer".to_owned(),
+            "no replica has finished its rejoin, and none waits for another replica".to_owned(),
             "run `kenvat status --wait`; if it persists and disks were rolled back, start the shard's nodes with their \
              newest data directories, or restore a backup"
                 .to_owned(),
@@ -285,6 +300,11 @@ fn explain_shards(condition: Condition, cause: &ShardCause, shards: &[ShardId]) 
         |&shard: &ShardId| if shard == ShardId::CONTROL { "0 (control)".to_owned() } else { shard.to_string() };
     let summary = format!("Shards {condition}: {}", format_ids(shards.iter().map(name_shard)));
     Problem { kind: ProblemKind::UnhealthyShard, condition, summary, cause, remedy }
+}
+
+fn format_awaited_node_remedy(nodes: &BTreeSet<NodeId>) -> String {
+    let commands = nodes.iter().map(|node| format!("`kenvat cluster declare-lost {node} --yes`"));
+    format!("start that node; if its disk is gone for good, run {}", format_ids(commands))
 }
 
 fn explain_formation(settings: &ClusterSettings, nodes: &[NodeHealth]) -> Problem {

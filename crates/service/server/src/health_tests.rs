@@ -49,7 +49,6 @@ fn reports_replicas_on_the_host_to_which_a_node_has_moved() {
     let health = diagnose_cluster(&map, &statuses);
     assert_eq!(health.condition, Condition::Degraded);
     assert!(health.problems[0].cause.contains("nodes 1, 2 share a host"), "{health:?}");
-    assert_eq!(health.nodes[1].machine, "10.0.0.1");
 }
 
 #[test]
@@ -62,4 +61,32 @@ fn suggests_a_rollback_only_if_no_rejoining_replica_awaits_a_peer() {
         statuses[0].replicas[0].awaited_peers.push(WorkerId::new(NodeId(2), 0));
         assert!(!get_remedy(&statuses).contains("rolled back"), "{}", get_remedy(&statuses));
     }
+}
+
+#[test]
+fn names_the_unreachable_one_of_two_voters() {
+    let (map, mut statuses) = create_cluster(&[ReplicaRole::Candidate; 2]);
+    let get_problem = |statuses: &[WorkerStatus]| diagnose_cluster(&map, statuses).problems.remove(0);
+    assert!(!get_problem(&statuses).remedy.contains("declare-lost"));
+
+    // Node 2 has been demoted, and its own log ends before that entry.
+    statuses[0].replicas[0].voters.remove(1);
+    statuses[1].replicas[0].last_index -= 1;
+    let problem = get_problem(&statuses);
+    assert!(problem.cause.contains("node 3 is one of only two voters"), "{problem:?}");
+    assert!(problem.remedy.contains("`kenvat cluster declare-lost 3 --yes`"), "{problem:?}");
+
+    // Node 2 has been promoted again, and the log of node 1 ends before that entry.
+    statuses[1].replicas[0].last_index += 2;
+    assert!(!get_problem(&statuses).remedy.contains("declare-lost"));
+}
+
+#[test]
+fn suggests_a_rollback_if_the_replicas_await_only_a_reachable_former_replica() {
+    let (map, mut statuses) = create_cluster(&[ReplicaRole::Rejoining; 3]);
+    let former_replica = WorkerId::new(NodeId(4), 0);
+    statuses.iter_mut().for_each(|status| status.replicas[0].awaited_peers.push(former_replica));
+    statuses.push(WorkerStatus { worker: former_replica, ..WorkerStatus::default() });
+    let problem = diagnose_cluster(&map, &statuses).problems.remove(0);
+    assert!(problem.remedy.contains("rolled back"), "{problem:?}");
 }

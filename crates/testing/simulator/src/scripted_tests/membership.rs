@@ -1,9 +1,11 @@
 //! Nodes that join, or are lost, at the worst moment.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use kenvat_protocol::cluster::NodeDescriptor;
 use kenvat_protocol::operator::{ControlRequest, OperatorRequest};
+use kenvat_protocol::problem::{Alarm, ProblemKind};
 use kenvat_protocol::status::ReplicaRole;
 use kenvat_protocol::{NodeId, ShardId, Status, Timestamp, Token};
 use kenvat_storage::DiskImage;
@@ -151,6 +153,63 @@ fn node_whose_disk_stays_stalled_keeps_no_other_from_restarting() {
             simulation.cluster.borrow_mut().stop_node(node_index, true);
         }
         workloads[0].run_probe().await
+    });
+}
+
+#[test]
+fn node_whose_disk_stays_stalled_raises_an_alarm_and_is_not_ready() {
+    run_script(3, async |simulation| {
+        let workloads = set_up_workloads(simulation).await?;
+        let stall_end = simulation.now() + Duration::from_secs(30);
+        simulation.cluster.borrow_mut().nodes[1].disk_stalled_until = stall_end;
+        let list_faulty_nodes = |cluster: &Cluster| {
+            let statuses = cluster.iter_workers().map(|(_, worker)| worker.get_status());
+            let has_fault = |alarm: &Alarm| alarm.kind == ProblemKind::StorageFault;
+            let faulty_statuses = statuses.filter(|status| status.alarms.iter().any(has_fault));
+            BTreeSet::from_iter(faulty_statuses.map(|status| status.worker.node()))
+        };
+        workloads[0].run_probe().await?;
+        simulation.sleep(Duration::from_secs(8)).await;
+        {
+            let cluster = simulation.cluster.borrow();
+            assert!(simulation.now() < stall_end);
+            assert_eq!(list_faulty_nodes(&cluster), BTreeSet::from_iter(cluster.nodes[1].id));
+            assert!(!cluster.is_ready());
+        }
+        simulation.wait_until(|cluster| cluster.is_ready() && list_faulty_nodes(cluster).is_empty()).await;
+        Ok(())
+    });
+}
+
+#[test]
+fn replicas_leave_a_node_whose_disk_is_too_full_for_their_snapshots() {
+    run_script(4, async |simulation| {
+        let workloads = set_up_workloads(simulation).await?;
+        let disks = simulation.cluster.borrow().nodes[3].disks.clone();
+        // The logs are truncated, so that an empty replica needs a snapshot.
+        simulation.sleep(Duration::from_secs(5)).await;
+        simulation.cluster.borrow_mut().stop_node(3, true);
+        disks.iter().for_each(|disk| disk.restore_image(&DiskImage::new()));
+        disks.iter().for_each(|disk| disk.set_table_files_refused(true));
+        simulation.sleep(Duration::from_secs(20)).await;
+        assert!(!is_fully_replicated(&simulation.cluster.borrow(), 8));
+        let replication = simulation.wait_until(|cluster| is_fully_replicated(cluster, 8));
+        simulation.run_with_timeout(Duration::from_secs(60), replication).await.expect("a shard keeps two replicas");
+        workloads[0].run_probe().await
+    });
+}
+
+#[test]
+#[should_panic(expected = "a shard keeps two replicas")]
+fn known_issue_rebuild_avoids_a_disk_that_is_too_full_for_the_snapshot() {
+    run_script(5, async |simulation| {
+        set_up_workloads(simulation).await?;
+        simulation.sleep(Duration::from_secs(5)).await;
+        destroy_node(&mut simulation.cluster.borrow_mut(), 3);
+        simulation.cluster.borrow().nodes[4].disks.iter().for_each(|disk| disk.set_table_files_refused(true));
+        let replication = simulation.wait_until(|cluster| is_fully_replicated(cluster, 10));
+        simulation.run_with_timeout(Duration::from_secs(100), replication).await.expect("a shard keeps two replicas");
+        Ok(())
     });
 }
 
