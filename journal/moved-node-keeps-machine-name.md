@@ -21,21 +21,19 @@ such a name keeps it; drain it and join it again.
 
 **Cause.** Placement compared only the stored names.
 
-**Fix.** `resolve_machines` merges the names of members on one host, if each is that host or an IP address. Placement and drains use the result.
-The balancer moves a replica that shares a machine, and the shard is degraded until then. The stored names do not change, because a worker takes a map with
-another name for its node as a conflict of ids. So existing maps are covered, and a node that moves away counts separately again. Two members with the same address
-and port are not merged, since one has yet to change it. Nor are those of a cluster with a single host. If fewer than three machines would remain, placement
-uses the stored names, and `status` still reports the shared host.
+**Fix.** Two members on one host are colocated if each one's name is that host or an IP address. New shards, rebuilds and the balancer avoid such a pair, a shard
+that has one is degraded until a replica has moved, and a drain must leave three hosts. Different stored names remain the only strict rule of placement, so no rebuild
+is prevented. The stored names do not change, because a worker takes a map with another name for its node as a conflict of ids. So existing maps are covered, and a node
+that moves away counts separately again. Two members with the same address and port are no pair, since one has yet to change it. Nor are those of a cluster with a single host.
 
-A first version renamed only the nodes of the shared host. An independent test showed that this separated two nodes with one explicit name, that an exchange of
-addresses left three hosts as two machines, and that a stopped member hid a shared host.
+**What failed.** Independent tests broke two versions that computed one machine for each node. Renaming the nodes of a shared host separated two nodes with one explicit name.
+Merging their names also merged nodes on other hosts, so that after an exchange of addresses a dead node's replicas were not rebuilt.
 
 **Cost.** No format changes. Machines that share one host's address through a proxy need `machine` names that are not IP addresses, unless all nodes are behind it.
-A merged name includes its nodes on other hosts, so a drain can be refused although three hosts would remain. Replacing the moved nodes ends that.
+A shard stays degraded if no single move separates its replicas, until a node is added.
 
 **Tests.** `separates_replicas_on_the_host_to_which_a_node_has_moved` and `shared_host_counts_as_one_machine_until_the_node_moves_away` failed before.
-`move_separates_no_nodes_with_one_name`, `exchange_of_addresses_leaves_enough_machines_for_a_shard` and
-`node_at_a_stopped_members_address_shares_the_machine_of_that_host` failed with the first version.
+`exchange_of_addresses_separates_replicas_on_three_hosts` and `exchange_of_addresses_prevents_no_rebuild` failed with merged names.
 `reports_replicas_on_the_host_to_which_a_node_has_moved` covers `status`.
 
 **What remains.** The map does not record whether a name is explicit, so the former host name of a moved node looks like an explicit `machine`, which must hold.

@@ -69,47 +69,61 @@ impl<'a> Balancer<'a> {
         Self { map, occupancy, conditions, loads, mean_load, spread }
     }
 
-    /// Starts to replace the replicas on `nodes` and those that share a machine, as far as the rate limit permits.
+    /// Starts to replace the replicas on `nodes` and those that share a host, as far as the rate limit permits.
     pub fn evacuate_nodes(&mut self, nodes: &BTreeSet<NodeId>) {
         for index in 0..self.map.placements.len() {
             let (shard, placement) = (ShardId(index as u32), &self.map.placements[index]);
-            let source = placement.replicas.iter().copied().find(|worker| nodes.contains(&worker.node()));
-            let Some(source) = source.or_else(|| self.find_colocated_replica(shard)) else { continue };
-            // A shard that is already moving is exempt from the rate limit: its move cannot end without this one.
-            let is_moving = !placement.outgoing.is_empty();
-            let remaining = self.list_remaining_replicas(shard, source);
-            let is_saturated = |worker: &WorkerId| {
-                self.occupancy.workers.get(worker).is_some_and(|worker| worker.move_count >= MAX_REPAIRS_PER_WORKER)
+            let replacement = match placement.replicas.iter().find(|worker| nodes.contains(&worker.node())) {
+                Some(&source) => self.find_repair_target(shard, source).map(|target| (source, target)),
+                None => self.find_separating_move(shard),
             };
-            let is_rate_limited = !is_moving && remaining.iter().any(is_saturated);
-            if !self.conditions[index].has_leader || is_rate_limited {
-                continue;
-            }
-            let candidates = self.occupancy.workers.iter();
-            let target = candidates
-                .filter(|(id, _)| !self.occupancy.shares_machine(**id, &remaining) && (is_moving || !is_saturated(id)))
-                .min_by_key(|(id, worker)| {
-                    // A second voter on one machine is the last resort, for a node that is replaced in a cluster of
-                    // three machines. The source and the outgoing replicas vote until the move ends.
-                    let other_members = Vec::from_iter(placement.members().filter(|member| member != *id));
-                    let shares_machine = self.occupancy.shares_machine(**id, &other_members);
-                    let cost = worker.shards.len() + self.count_new_partners(**id, &remaining);
-                    (shares_machine, self.is_hot(**id), cost)
-                });
-            if let Some((&target, _)) = target {
+            if let Some((source, target)) = replacement {
                 self.move_replica(shard, source, target);
             }
         }
     }
 
-    /// Returns a follower on the machine of another replica, which results from a change of address. The move waits until
-    /// the shard is settled and its nodes respond, since they may be about to change their addresses too.
-    fn find_colocated_replica(&self, shard: ShardId) -> Option<WorkerId> {
+    fn find_repair_target(&self, shard: ShardId, source: WorkerId) -> Option<WorkerId> {
+        let placement = &self.map.placements[shard.0 as usize];
+        // A shard that is already moving is exempt from the rate limit: its move cannot end without this one.
+        let is_moving = !placement.outgoing.is_empty();
+        let remaining = self.list_remaining_replicas(shard, source);
+        let is_saturated = |worker: &WorkerId| {
+            self.occupancy.workers.get(worker).is_some_and(|worker| worker.move_count >= MAX_REPAIRS_PER_WORKER)
+        };
+        let is_rate_limited = !is_moving && remaining.iter().any(is_saturated);
+        if !self.conditions[shard.0 as usize].has_leader || is_rate_limited {
+            return None;
+        }
+        let candidates = self.occupancy.workers.iter();
+        let target = candidates
+            .filter(|(id, _)| !self.occupancy.shares_machine(**id, &remaining) && (is_moving || !is_saturated(id)))
+            .min_by_key(|(id, worker)| {
+                // A second voter on one machine is the last resort, for a node that is replaced in a cluster of
+                // three machines. The source and the outgoing replicas vote until the move ends.
+                let other_members = Vec::from_iter(placement.members().filter(|member| member != *id));
+                let shares_machine = self.occupancy.shares_machine(**id, &other_members);
+                let cost = worker.shards.len() + self.count_new_partners(**id, &remaining);
+                // A replica on a shared host is better than a missing one.
+                (self.occupancy.shares_host(**id, &remaining), shares_machine, self.is_hot(**id), cost)
+            });
+        target.map(|(&id, _)| id)
+    }
+
+    /// Returns a replica on the host of another, and a target on a host of its own. The move waits until the shard is
+    /// settled and its nodes respond, since they may be about to change their addresses too.
+    fn find_separating_move(&self, shard: ShardId) -> Option<(WorkerId, WorkerId)> {
         let replicas = &self.map.placements[shard.0 as usize].replicas;
-        let index =
-            (1..replicas.len()).find(|&index| self.occupancy.shares_machine(replicas[index], &replicas[..index]))?;
-        let is_responsive = replicas.iter().all(|id| self.occupancy.workers.contains_key(id));
-        (is_responsive && self.conditions[shard.0 as usize].is_settled).then_some(replicas[index])
+        let is_responsive = |id: &WorkerId| self.occupancy.workers.contains_key(id);
+        // The leader is first, and moves only if no follower can.
+        let sources = replicas.iter().rev().filter(|&&source| self.occupancy.shares_host(source, replicas));
+        let mut sources =
+            sources.filter(|_| self.conditions[shard.0 as usize].is_settled && replicas.iter().all(is_responsive));
+        sources.find_map(|&source| {
+            let target = self.find_repair_target(shard, source)?;
+            let remaining = self.list_remaining_replicas(shard, source);
+            (!self.occupancy.shares_host(target, &remaining)).then_some((source, target))
+        })
     }
 
     /// Moves follower replicas to workers that hold clearly fewer than the mean, one per worker at a time.
@@ -143,7 +157,9 @@ impl<'a> Balancer<'a> {
             let remaining = self.list_remaining_replicas(shard, source);
             let score = workers[&source].shards.len() - self.count_new_partners(target, &remaining);
             // The source counts too: during the move both vote, and one machine must not hold half of the voters.
-            (!self.occupancy.shares_machine(target, replicas)).then_some((score, shard, source))
+            let is_separate =
+                !self.occupancy.shares_machine(target, replicas) && !self.occupancy.shares_host(target, replicas);
+            is_separate.then_some((score, shard, source))
         });
         candidates.max().map(|(_, shard, source)| (shard, source))
     }

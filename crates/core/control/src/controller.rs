@@ -13,7 +13,7 @@ use crate::balancing::{Balancer, ShardCondition};
 use crate::load::{AverageLoad, CostModel, ShardLoad};
 use crate::occupancy::Occupancy;
 use crate::partition_spread::PartitionSpread;
-use crate::{REPLICA_COUNT, membership, placement};
+use crate::{REPLICA_COUNT, machines, membership, placement};
 
 /// A node or leader counts as responsive for this many report intervals after its last report.
 const RESPONSIVE_INTERVAL_COUNT: u32 = 5;
@@ -300,7 +300,7 @@ impl Controller {
         let is_counted = |node: &&NodeRecord| is_running(node.id) || node.state == NodeState::Removed;
         let node_count = self.map.nodes.iter().filter(is_counted).count();
         let initial_node_count = self.settings.initial_node_count as usize;
-        let machine_count = membership::count_active_machines(&self.map, is_running);
+        let machine_count = machines::count_active_machines(&self.map, is_running);
         if node_count < initial_node_count || machine_count < REPLICA_COUNT {
             let stopped_node = self.map.members().find(|node| !is_running(node.id));
             let remedy = stopped_node.map(|NodeRecord { id, descriptor, .. }| {

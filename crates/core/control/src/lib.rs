@@ -14,7 +14,7 @@ mod placement;
 
 pub use controller::{ControlOptions, Controller, LeaderReport, WorkerReport};
 pub use load::ShardLoad;
-pub use machines::{choose_machine, list_colocated_nodes, resolve_machines};
+pub use machines::{choose_machine, list_colocated_nodes};
 pub use membership::create_founding_map;
 
 /// The number of replicas of every shard.

@@ -1,12 +1,10 @@
-//! The machine of each node: the name that it gets when it joins, and the one that counts after nodes have moved.
+//! The machine of each node: the name that it gets when it joins, and the hosts that nodes share after they have moved.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 
 use kenvat_protocol::NodeId;
-use kenvat_protocol::cluster::{ClusterMap, NodeDescriptor, NodeRecord};
-
-use crate::REPLICA_COUNT;
+use kenvat_protocol::cluster::{ClusterMap, NodeDescriptor, NodeRecord, NodeState};
 
 fn get_host(descriptor: &NodeDescriptor) -> &str {
     descriptor.address.rsplit_once(':').map_or("", |(host, _)| host.trim_matches(['[', ']']))
@@ -38,17 +36,22 @@ pub fn choose_machine(map: &ClusterMap, descriptor: &NodeDescriptor) -> String {
     }
 }
 
-/// Returns the pairs of members that have different default names but one host, with the lower id first.
-pub fn list_colocated_nodes(map: &ClusterMap) -> BTreeSet<(NodeId, NodeId)> {
+/// Returns the members with default names by their current host. A cluster with a single host is a test, or behind one
+/// proxy, so it has none.
+fn group_by_host(map: &ClusterMap) -> Vec<Vec<&NodeRecord>> {
     let mut hosts: BTreeMap<&str, Vec<&NodeRecord>> = BTreeMap::new();
     map.members().for_each(|node| hosts.entry(get_host(&node.descriptor)).or_default().push(node));
-    let mut pairs = BTreeSet::new();
-    // A cluster with a single host is a test, or behind one proxy.
     if hosts.len() == 1 {
-        return pairs;
+        return Vec::new();
     }
-    for mut nodes in hosts.into_values() {
-        nodes.retain(|node| has_default_name(&node.descriptor));
+    hosts.values_mut().for_each(|nodes| nodes.retain(|node| has_default_name(&node.descriptor)));
+    hosts.into_values().collect()
+}
+
+/// Returns the pairs of members that have different default names but one host, with the lower id first.
+pub fn list_colocated_nodes(map: &ClusterMap) -> BTreeSet<(NodeId, NodeId)> {
+    let mut pairs = BTreeSet::new();
+    for nodes in group_by_host(map) {
         for (index, NodeRecord { id, descriptor, .. }) in nodes.iter().enumerate() {
             // Of two members with one address, one is stopped or has yet to change it, as when nodes exchange their addresses.
             let others = nodes[..index].iter().filter(|other| {
@@ -60,16 +63,13 @@ pub fn list_colocated_nodes(map: &ClusterMap) -> BTreeSet<(NodeId, NodeId)> {
     pairs
 }
 
-/// Returns the failure domain of every node. That is its stored `machine`, with the names of colocated nodes merged. Nodes
-/// with one stored name are never separated, because it may be explicit. The result is not stored, so it follows later moves.
-pub fn resolve_machines(map: &ClusterMap) -> BTreeMap<NodeId, String> {
-    let stored = BTreeMap::from_iter(map.nodes.iter().map(|node| (node.id, node.descriptor.machine.clone())));
-    let mut merged = stored.clone();
-    for (first, second) in list_colocated_nodes(map) {
-        let (kept_name, replaced_name) = (merged[&first].clone(), merged[&second].clone());
-        merged.values_mut().filter(|name| **name == replaced_name).for_each(|name| name.clone_from(&kept_name));
-    }
-    // With too few machines no replica could be placed, and two replicas on one host are better than a missing one.
-    let machine_count = BTreeSet::from_iter(map.members().map(|node| &merged[&node.id])).len();
-    if machine_count >= REPLICA_COUNT { merged } else { stored }
+/// Returns the number of `machine` names among the active nodes that `is_counted` accepts, or that of their hosts if moves
+/// have made it lower.
+pub(crate) fn count_active_machines(map: &ClusterMap, is_counted: impl Fn(NodeId) -> bool) -> usize {
+    let is_active = |node: &&NodeRecord| node.state == NodeState::Active && is_counted(node.id);
+    let names = Vec::from_iter(map.nodes.iter().filter(is_active).map(|node| &node.descriptor.machine));
+    let surplus_counts =
+        group_by_host(map).into_iter().map(|nodes| nodes.into_iter().filter(is_active).count().saturating_sub(1));
+    let host_count = names.len() - surplus_counts.sum::<usize>();
+    BTreeSet::from_iter(names).len().min(host_count)
 }

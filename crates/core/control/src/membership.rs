@@ -1,13 +1,11 @@
 //! Changes to the set of nodes and to the administrator token. Each function is idempotent, and leaves the map unchanged
 //! when it returns an error.
 
-use std::collections::BTreeSet;
-
 use kenvat_protocol::cluster::{AdminToken, ClusterMap, NodeDescriptor, NodeRecord, NodeState};
 use kenvat_protocol::{NodeId, ShardId, TokenHash};
 
 use crate::REPLICA_COUNT;
-use crate::machines::{choose_machine, resolve_machines};
+use crate::machines::{choose_machine, count_active_machines};
 
 /// Includes removed nodes, whose ids are never reused.
 const MAX_NODE_COUNT: usize = 4096;
@@ -18,12 +16,6 @@ pub fn create_founding_map(descriptor: NodeDescriptor, admin_token_hash: TokenHa
     let founder = NodeRecord { id: NodeId::FOUNDER, descriptor, state: NodeState::Active };
     let admin_token = AdminToken { generation: 0, hash: admin_token_hash };
     ClusterMap { version: 1, nodes: vec![founder], placements: Vec::new(), admin_token }
-}
-
-pub(crate) fn count_active_machines(map: &ClusterMap, is_counted: impl Fn(NodeId) -> bool) -> usize {
-    let nodes = map.nodes.iter().filter(|node| node.state == NodeState::Active && is_counted(node.id));
-    let machines = resolve_machines(map);
-    nodes.map(|node| &machines[&node.id]).collect::<BTreeSet<_>>().len()
 }
 
 fn check_name(field: &str, value: &str) -> Result<(), String> {
@@ -146,13 +138,6 @@ mod tests {
         assert_eq!(count_active_machines(&map, |_| true), 4);
         change_address(&mut map, node, "a:1").unwrap();
         assert_eq!(count_active_machines(&map, |_| true), 3, "the nodes of one host count as two machines");
-    }
-
-    #[test]
-    fn move_separates_no_nodes_with_one_name() {
-        let nodes = [("[::1]:1", ""), ("[::2]:1", ""), ("[::3]:1", ""), ("[::4]:1", "::3"), ("[::5]:1", "")];
-        assert_eq!(count_machines(&nodes, &[]), 4);
-        assert_eq!(count_machines(&nodes, &[(5, "[::4]:2")]), 3);
     }
 
     #[test]

@@ -2,7 +2,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use kenvat_control::{ControlOptions, Controller, LeaderReport, ShardLoad, WorkerReport, create_founding_map};
-use kenvat_protocol::cluster::{AdminToken, ClusterMap, ClusterSettings, NodeDescriptor, NodeState};
+use kenvat_protocol::cluster::{AdminToken, ClusterMap, ClusterSettings, NodeDescriptor, NodeState, Placement};
 use kenvat_protocol::operator::ControlRequest;
 use kenvat_protocol::{NodeId, ShardId, Timestamp, TokenHash, VatId, WorkerId};
 use rand::seq::SliceRandom;
@@ -573,4 +573,49 @@ fn rotation_of_all_addresses_moves_no_replica() {
         cluster.run_seconds(10);
     }
     assert_eq!(cluster.map.placements, expected_placements);
+}
+
+/// Returns a cluster with the nodes 1 and 2 on one host and all others alone, after nodes 2 and 3 have exchanged their addresses.
+fn start_cluster_with_exchanged_addresses(node_count: u32) -> TestCluster {
+    let mut cluster = TestCluster::join_described_nodes(node_count, |index| {
+        let host = format!("10.0.0.{}", index.max(1));
+        NodeDescriptor { address: format!("{host}:{index}"), machine: host, worker_count: 1 }
+    });
+    cluster.send_request(ControlRequest::Form).unwrap();
+    cluster.run_seconds(10);
+    change_address(&mut cluster, 2, "10.0.0.2:2");
+    change_address(&mut cluster, 3, "10.0.0.1:1");
+    cluster.run_seconds(30);
+    cluster
+}
+
+fn has_replicas_on(placement: &Placement, nodes: [u32; 2]) -> bool {
+    nodes.iter().all(|&node| placement.members().any(|worker| worker.node() == NodeId(node)))
+}
+
+#[test]
+fn exchange_of_addresses_separates_replicas_on_three_hosts() {
+    let mut cluster = start_cluster_with_exchanged_addresses(4);
+    assert!(!cluster.map.placements.iter().any(|placement| has_replicas_on(placement, [1, 3])));
+    cluster.assert_stable();
+}
+
+#[test]
+fn exchange_of_addresses_prevents_no_rebuild() {
+    let mut cluster = start_cluster_with_exchanged_addresses(5);
+    cluster.silent_nodes.insert(NodeId(5));
+    cluster.run_seconds(120);
+    assert_eq!(cluster.count_replicas(NodeId(5)), 0);
+    assert!(!cluster.map.placements.iter().any(|placement| has_replicas_on(placement, [1, 3])));
+}
+
+#[test]
+fn new_shards_avoid_a_shared_host() {
+    let mut cluster = start_cluster_with_default_machines(5);
+    change_address(&mut cluster, 2, "10.0.0.1:2");
+    let shard_count = cluster.map.shard_count();
+    cluster.send_request(ControlRequest::GrowShards { shard_count: shard_count + 20 }).unwrap();
+    let new_placements = &cluster.map.placements[shard_count as usize + 1..];
+    assert_eq!(new_placements.len(), 20);
+    assert!(!new_placements.iter().any(|placement| has_replicas_on(placement, [1, 2])));
 }

@@ -103,8 +103,7 @@ impl ClusterHealth {
     pub fn diagnose(settings: &ClusterSettings, map: &ClusterMap, statuses: &[WorkerStatus]) -> Self {
         let workers: BTreeMap<WorkerId, &WorkerStatus> =
             statuses.iter().map(|status| (status.worker, status)).collect();
-        let machines = kenvat_control::resolve_machines(map);
-        let nodes = Vec::from_iter(map.members().map(|record| summarize_node(record, &machines[&record.id], &workers)));
+        let nodes: Vec<NodeHealth> = map.members().map(|record| summarize_node(record, &workers)).collect();
         let colocated_pairs = kenvat_control::list_colocated_nodes(map);
         let mut shards = Vec::new();
         let mut shards_by_cause: BTreeMap<(Condition, ShardCause), Vec<ShardId>> = BTreeMap::new();
@@ -138,13 +137,13 @@ impl ClusterHealth {
     }
 }
 
-fn summarize_node(record: &NodeRecord, machine: &str, workers: &BTreeMap<WorkerId, &WorkerStatus>) -> NodeHealth {
+fn summarize_node(record: &NodeRecord, workers: &BTreeMap<WorkerId, &WorkerStatus>) -> NodeHealth {
     let statuses: Vec<_> = record.workers().filter_map(|worker| workers.get(&worker)).collect();
     let led_shards = statuses.iter().flat_map(|status| &status.shards);
     NodeHealth {
         node: record.id,
         address: record.descriptor.address.clone(),
-        machine: machine.to_owned(),
+        machine: record.descriptor.machine.clone(),
         state: record.state,
         is_reachable: statuses.len() == usize::from(record.descriptor.worker_count),
         version: statuses.first().map(|status| status.version.clone()),
