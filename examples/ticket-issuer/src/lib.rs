@@ -10,7 +10,7 @@ use std::rc::Rc;
 use kenvat::rights::{Agent, Amount, CloseReason, Offer, OfferId, PurseRef, fill_offer};
 use kenvat::{Contract, Encode, Result, Role, Shared, ensure};
 
-use crate::queues::{Budget, QueueEntry, Queues, Reservation};
+use crate::queues::{Budget, QueueEntry, Queues, Reservation, wake_first_entries};
 
 /// All waiting calls of `get_seat_state` share the budget of this account, which makes no offers.
 const QUERY_ACCOUNT: u64 = 0;
@@ -24,7 +24,7 @@ enum SeatState {
 #[derive(Clone, Copy, Default)]
 struct SeatCounts {
     paid: u64,
-    /// In purchases that can still fail.
+    /// In purchases that can still fail, including those that wait for their seats.
     pending: u64,
 }
 
@@ -35,10 +35,11 @@ struct Sales {
     seat_count_by_account: BTreeMap<u64, SeatCounts>,
     /// The seats whose purchase can still fail.
     pending_seats: BTreeSet<u64>,
-    /// The open offers that have not reserved their seats yet, with their entries in `seat_queues`.
+    /// The open offers that have not reserved their seats yet, with the entries on which they wait.
     waiting_offers: BTreeMap<OfferId, Rc<QueueEntry>>,
-    /// A purchase stays in the queues of its seats and of its account until it has ended.
+    /// A purchase stays in the queues of its seats until it has ended.
     seat_queues: Shared<Queues>,
+    /// The offers that are not within their account's limit yet.
     account_queues: Shared<Queues>,
     budget: Shared<Budget>,
 }
@@ -57,22 +58,56 @@ impl Sales {
     }
 }
 
+/// Counts an offer's seats as pending in its account until it is dropped.
+struct LimitReservation {
+    sales: Shared<Sales>,
+    account: u64,
+    seat_count: u64,
+}
+
+impl LimitReservation {
+    fn new(sales: &Shared<Sales>, offer: &Offer) -> Self {
+        let (account, seat_count) = (offer.account, offer.want.items().len() as u64);
+        sales.borrow_mut().seat_count_by_account.entry(account).or_default().pending += seat_count;
+        Self { sales: sales.clone(), account, seat_count }
+    }
+}
+
+impl Drop for LimitReservation {
+    fn drop(&mut self) {
+        self.sales.borrow_mut().seat_count_by_account.entry(self.account).or_default().pending -= self.seat_count;
+        wake_first_entries(&self.sales.borrow().account_queues, &[self.account]);
+    }
+}
+
 /// Reserves seats until it is dropped. A failed turn drops it with an unknown outcome, and the seats then count as sold.
 struct Purchase {
     sales: Shared<Sales>,
     account: u64,
     seats: Vec<u64>,
     has_failed: bool,
-    _queue_entries: (Rc<QueueEntry>, QueueEntry),
+    _seat_entry: Rc<QueueEntry>,
+    _limit_reservation: LimitReservation,
 }
 
 impl Purchase {
-    fn new(sales: &Shared<Sales>, offer: &Offer, queue_entries: (Rc<QueueEntry>, QueueEntry)) -> Self {
+    fn new(
+        sales: &Shared<Sales>,
+        offer: &Offer,
+        seat_entry: Rc<QueueEntry>,
+        limit_reservation: LimitReservation,
+    ) -> Self {
         let (account, seats) = (offer.account, offer.want.items().to_vec());
-        sales.borrow_mut().seat_count_by_account.entry(account).or_default().pending += seats.len() as u64;
         sales.borrow_mut().seats.extend(seats.iter().map(|&seat| (seat, SeatState::Sold)));
         sales.borrow_mut().pending_seats.extend(&seats);
-        Self { sales: sales.clone(), account, seats, has_failed: false, _queue_entries: queue_entries }
+        Self {
+            sales: sales.clone(),
+            account,
+            seats,
+            has_failed: false,
+            _seat_entry: seat_entry,
+            _limit_reservation: limit_reservation,
+        }
     }
 }
 
@@ -80,36 +115,33 @@ impl Drop for Purchase {
     fn drop(&mut self) {
         let mut sales = self.sales.borrow_mut();
         self.seats.iter().for_each(|seat| _ = sales.pending_seats.remove(seat));
-        let counts = sales.seat_count_by_account.entry(self.account).or_default();
-        counts.pending -= self.seats.len() as u64;
         if self.has_failed {
             self.seats.iter().for_each(|seat| _ = sales.seats.remove(seat));
         } else {
-            counts.paid += self.seats.len() as u64;
+            sales.seat_count_by_account.entry(self.account).or_default().paid += self.seats.len() as u64;
         }
     }
 }
 
 /// Waits for the purchases whose outcomes decide `offer`, and then reserves its seats.
+///
+/// The offer joins its seats' queues only once it is within `limit`, so one account has at most `limit` entries in them.
 async fn reserve_seats(sales: &Shared<Sales>, offer: &Offer, limit: u64) -> Result<Purchase> {
-    let get_seat_entry = || sales.borrow().waiting_offers.get(&offer.id).cloned().ok_or("the offer has closed");
+    let get_entry = || sales.borrow().waiting_offers.get(&offer.id).cloned().ok_or("the offer has closed");
     let check_purchase = || {
-        get_seat_entry()?;
+        get_entry()?;
         sales.borrow().check_purchase(offer.account, offer.want.items(), limit)
     };
-    check_purchase()?;
-    let seat_entry = get_seat_entry()?;
-    seat_entry.wait_until_first().await;
-    loop {
-        let account_entry = QueueEntry::new(&sales.borrow().account_queues, &[offer.account]);
-        if !check_purchase()? {
-            account_entry.wait_until_first().await;
-        }
-        // A later offer of the account that was within the limit may be pending by now.
-        if check_purchase()? {
-            return Ok(Purchase::new(sales, offer, (seat_entry, account_entry)));
-        }
+    if !check_purchase()? {
+        get_entry()?.wait_until_first_and(|| !matches!(check_purchase(), Ok(false))).await;
+        check_purchase()?;
     }
+    let limit_reservation = LimitReservation::new(sales, offer);
+    let seat_entry = QueueEntry::new(&sales.borrow().seat_queues, offer.want.items());
+    sales.borrow_mut().waiting_offers.insert(offer.id, Rc::new(seat_entry));
+    get_entry()?.wait_until_first().await;
+    check_purchase()?;
+    Ok(Purchase::new(sales, offer, get_entry()?, limit_reservation))
 }
 
 struct TicketIssuer {
@@ -158,8 +190,8 @@ impl Agent for TicketIssuer {
             Ok(reservation) => reservation,
             Err(error) => return offer.reject(error.message()),
         };
-        let seat_entry = QueueEntry::new(&sales.borrow().seat_queues, offer.want.items());
-        sales.borrow_mut().waiting_offers.insert(offer.id, Rc::new(seat_entry));
+        let account_entry = QueueEntry::new(&sales.borrow().account_queues, &[offer.account]);
+        sales.borrow_mut().waiting_offers.insert(offer.id, Rc::new(account_entry));
         kenvat::spawn(async move {
             let result = reserve_seats(&sales, &offer, limit).await;
             drop(reservation);
@@ -176,8 +208,8 @@ impl Agent for TicketIssuer {
     }
 
     fn handle_offer_closed(&mut self, offer_id: OfferId, _: CloseReason, (): ()) {
-        if let Some(seat_entry) = self.sales.borrow_mut().waiting_offers.remove(&offer_id) {
-            seat_entry.leave_queues();
+        if let Some(entry) = self.sales.borrow_mut().waiting_offers.remove(&offer_id) {
+            entry.leave_queues();
         }
     }
 }

@@ -78,10 +78,15 @@ impl QueueEntry {
 
     /// Returns once the entry is the first in all its queues, or has left them.
     pub async fn wait_until_first(&self) {
+        self.wait_until_first_and(|| true).await;
+    }
+
+    /// Also waits until `is_ready` returns true. Call [`wake_first_entries`] when its result may have changed.
+    pub async fn wait_until_first_and(&self, is_ready: impl Fn() -> bool) {
         for &key in &self.keys {
             poll_fn(|context| {
                 let entries = &mut self.queues.borrow_mut().entries;
-                if entries.range((key, 0)..(key, self.sequence)).next().is_some()
+                if (entries.range((key, 0)..(key, self.sequence)).next().is_some() || !is_ready())
                     && let Some(waker) = entries.get_mut(&(key, self.sequence))
                 {
                     *waker = Some(context.waker().clone());
@@ -111,6 +116,12 @@ impl Drop for QueueEntry {
     fn drop(&mut self) {
         self.leave_queues();
     }
+}
+
+/// Wakes the first entry in the queue of each of `keys`.
+pub fn wake_first_entries(queues: &Shared<Queues>, keys: &[u64]) {
+    // An entry that leaves a queue wakes its first entry.
+    drop(QueueEntry::new(queues, keys));
 }
 
 /// Wakes one task in each turn, because a turn has no fuel to resume any number of them.

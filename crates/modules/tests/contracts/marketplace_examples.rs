@@ -353,6 +353,54 @@ fn unfillable_offers_delay_the_sale_of_their_seat_only_by_their_own_attempts() -
     Ok(())
 }
 
+fn share_with_other_account(market: &mut Market, handles: [Handle; 3]) -> [Handle; 3] {
+    let home = market.create_account("bob");
+    handles.map(|handle| market.share_reference(handle, home).unwrap())
+}
+
+#[test]
+fn offers_beyond_the_limit_of_their_account_do_not_delay_another_account() -> Result {
+    // The second offer exceeds the limit while the first is pending. It may also share a seat with it.
+    for waiting_seats in [[3, 4], [2, 3]] {
+        let mut market = Market::default();
+        let (money, policy) = (market.open_ledger(UNITS).treasury, market.spawn_fixture().root);
+        let (seats, home) = (market.open_ledger_with_policy(ITEMS, Some(policy)).treasury, market.home);
+        let issuer = market.spawn(home, TICKET_ISSUER, &(seats, money, 5, 2))?.root;
+        let [other_money, other_issuer, other_seats] = share_with_other_account(&mut market, [money, issuer, seats]);
+        // The policy holds the first purchase until the other account's offer has ended.
+        let offers =
+            [[1, 2], waiting_seats].map(|want| market.make_offer(money, issuer, seats, create_terms(10, want)));
+        market.advance_time(Duration::from_millis(100));
+        // A funded offer would wait in the ledger, behind the treasury's held debit.
+        let terms = create_terms(1, [3]).with_timeout(Duration::from_secs(1));
+        let underfunded_offer = market.make_offer(other_money, other_issuer, other_seats, terms);
+        let reason = market.wait_for_receipt(underfunded_offer)?.reason.unwrap();
+        assert!(reason.starts_with("rejected: the price is 5 units"), "{waiting_seats:?}: {reason}");
+        for (index, veto_reason) in [Some("no"), None].into_iter().enumerate() {
+            market.call::<()>(policy, "answer_policy_request", &(index, veto_reason))?;
+            market.advance_time(Duration::from_millis(100));
+        }
+        assert_eq!(market.wait_for_receipt(offers[1])?, create_payout_receipt(waiting_seats));
+    }
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "the purchase has expired behind unfillable ones")]
+fn known_issue_purchases_beyond_the_treasury_delay_other_buyers_of_currency() {
+    let mut market = Market::default();
+    let [money, stock] = [UNITS, Supply::Units(50)].map(|supply| market.open_ledger(supply).treasury);
+    let home = market.home;
+    let sale = market.spawn(home, CURRENCY_SALE, &(stock, money, 0, 100)).unwrap().root;
+    let [other_money, other_sale, other_stock] = share_with_other_account(&mut market, [money, sale, stock]);
+    (0..900).for_each(|_| _ = market.make_offer(money, sale, stock, create_terms(1, 60)));
+    market.advance_time(Duration::from_millis(100));
+    let terms = create_terms(1, 1).with_timeout(Duration::from_secs(1));
+    let purchase = market.make_offer(other_money, other_sale, other_stock, terms);
+    let reason = market.wait_for_receipt(purchase).unwrap().reason;
+    assert_ne!(reason.as_deref(), Some("expired"), "the purchase has expired behind unfillable ones");
+}
+
 #[test]
 fn cancelled_offer_leaves_the_queues_of_all_its_seats() -> Result {
     let mut market = Market::default();
