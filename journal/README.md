@@ -132,6 +132,7 @@ current figures.
 |---|---|
 | [acceptance-reports-waiting-shards](acceptance-reports-waiting-shards.md) | `accept-data-loss` said that waiting shards continue |
 | [accepted-loss-drops-newer-map](accepted-loss-drops-newer-map.md) | An accepted loss drops a newer map that only stopped nodes hold (open) |
+| [account-queue-blocks-seats](account-queue-blocks-seats.md) | One account's unfillable offers kept the ticket issuer from selling any seat |
 | [activity-mapping-kills-node](activity-mapping-kills-node.md) | A store to the activity file killed a node on a full disk |
 | [added-shard-expires-reference](added-shard-expires-reference.md) | A reference that an added shard had shortened was expired at once |
 | [added-shard-ignores-quotas](added-shard-ignores-quotas.md) | An account's quotas did not apply on added shards |
@@ -223,10 +224,12 @@ current figures.
 | [failed-partitions-stay-charged](failed-partitions-stay-charged.md) | Partitions that did not start stayed in `max_vats` |
 | [failed-resume-discards-replies](failed-resume-discards-replies.md) | A failed `resumeSession` discarded the replies that it was to recover |
 | [failing-transfer-takes-key](failing-transfer-takes-key.md) | A failing transfer to another partition takes the key of the next call (open) |
+| [failover-holds-awaited-calls](failover-holds-awaited-calls.md) | After a change of leader, a drain held the calls that its tasks awaited |
 | [failover-parks-shared-queue](failover-parks-shared-queue.md) | After a failover, one account's stop held other accounts' messages |
 | [fee-follows-receipts](fee-follows-receipts.md) | A fee could reach its purse after the receipts |
 | [fenced-reply-hangs](fenced-reply-hangs.md) | `getReply` hung for a number that an earlier resume had skipped |
 | [floods-shrink-honest-share](floods-shrink-honest-share.md) | Floods shrank the share of a busy honest account |
+| [forwarded-audit-outlasts-revocation](forwarded-audit-outlasts-revocation.md) | An auditor's forwarded read outlasts `revoke_mint` (open) |
 | [forwarder-drops-messages](forwarder-drops-messages.md) | A forwarder dropped accepted one-way calls |
 | [forwarders-deadlock-at-queue-quota](forwarders-deadlock-at-queue-quota.md) | Forwarders and their receiver on one shard deadlocked at `max_queued_messages` |
 | [forwarders-in-a-cycle-deadlock](forwarders-in-a-cycle-deadlock.md) | Contracts that forward one-way calls to each other deadlocked |
@@ -236,7 +239,7 @@ current figures.
 | [frozen-partition-still-debits](frozen-partition-still-debits.md) | A ledger reported `is_frozen` while later partitions still debited |
 | [fuel-debt-outlasts-quota](fuel-debt-outlasts-quota.md) | Raising `fuel_per_second` did not unblock an account |
 | [full-disk-drops-relayed-results](full-disk-drops-relayed-results.md) | A nearly full disk discarded the results of relayed calls |
-| [full-disk-keeps-replicas](full-disk-keeps-replicas.md) | A node whose disk was too full for a snapshot kept its replicas |
+| [full-disk-keeps-replicas](full-disk-keeps-replicas.md) | A replica waits on a disk that is too full for its snapshot (open) |
 | [full-disk-refuses-deletion-session](full-disk-refuses-deletion-session.md) | A nearly full disk refused the session that a deletion needs |
 | [full-disk-stops-logs](full-disk-stops-logs.md) | A nearly full disk stopped the logs of an account with a few vats |
 | [gateway-backlog-exceeds-cache](gateway-backlog-exceeds-cache.md) | A session's backlog could exceed a node's HTTP cache |
@@ -262,6 +265,7 @@ current figures.
 | [journal-stops-at-outage](journal-stops-at-outage.md) | `enable_journal` stopped at the first unavailable partition |
 | [keep-sessions-renews-wrong-token](keep-sessions-renews-wrong-token.md) | `--keep-sessions` could renew a token that the account had exported |
 | [kept-files-fill-disk](kept-files-fill-disk.md) | Kept files left no room for a repair |
+| [keyed-withdrawal-returns-leaked-purse](keyed-withdrawal-returns-leaked-purse.md) | A keyed withdrawal returns a thief's purse (open) |
 | [killed-compiler-never-retried](killed-compiler-never-retried.md) | A killed compiler process counted as the module's fault |
 | [lapsed-acceptance-shares-era](lapsed-acceptance-shares-era.md) | A lapsed acceptance let empty disks replace later turns |
 | [large-entry-deposes-leaders](large-entry-deposes-leaders.md) | A large entry on a slow link caused elections |
@@ -312,6 +316,7 @@ current figures.
 | [order-book-crossed-after-cancel](order-book-crossed-after-cancel.md) | The example order book stayed crossed after a cancel had beaten a settlement |
 | [order-book-missed-match](order-book-missed-match.md) | One small order kept equal orders from matching |
 | [order-book-retry-price](order-book-retry-price.md) | The order book traded at the newer order's limit |
+| [order-book-search-exceeds-fuel](order-book-search-exceeds-fuel.md) | The order book's search exceeded the fuel of a turn |
 | [outdated-node-refuses-new-token](outdated-node-refuses-new-token.md) | A node that had missed a rotation refused the new administrator token |
 | [outdated-seed-reuses-node-id](outdated-seed-reuses-node-id.md) | An outdated seed gave away the id of a lost or moved node |
 | [overlapping-refusals-end-session](overlapping-refusals-end-session.md) | Two refusals of one call ended a TypeScript session |
@@ -338,6 +343,7 @@ current figures.
 | [policy-issue-overtakes-its-transfer](policy-issue-overtakes-its-transfer.md) | A policy's issue overtakes its own debits and reads of the treasury (open) |
 | [postponed-calls-exceed-memory](postponed-calls-exceed-memory.md) | Postponed calls stayed in memory beyond the budget |
 | [proxy-url-limit-hangs-session](proxy-url-limit-hangs-session.md) | A proxy's URL limit hung a TypeScript session |
+| [quota-copy-holds-starts](quota-copy-holds-starts.md) | A shard in use started no vat while the source of its quota copy was down |
 | [random-calls](random-calls.md) | Random pipelines of built-in and ledger calls |
 | [random-scenario-settles-nothing](random-scenario-settles-nothing.md) | A property test failed when every random settlement was invalid |
 | [raw-value-key](raw-value-key.md) | serde_json's parser bypassed two limits of the HTTP API |
@@ -345,6 +351,7 @@ current figures.
 | [rebuild-keeps-old-sdk](rebuild-keeps-old-sdk.md) | The upgrade steps left a project with its old SDK |
 | [recovery-call-starts-ledger](recovery-call-starts-ledger.md) | Any account's `recover_purses` could start another's ledger |
 | [recovery-outlasts-revocation](recovery-outlasts-revocation.md) | A leaked home recovered a purse after its rotation and revocation |
+| [recovery-returns-later-rights](recovery-returns-later-rights.md) | A leaked home recovered rights that were created after its rotation |
 | [recurring-id-replaces-partition](recurring-id-replaces-partition.md) | After a loss of state, a new ledger replaced an intact partition |
 | [refused-call-reply-not-retained](refused-call-reply-not-retained.md) | The TypeScript client confirmed the reply to a refused call despite `retainsReplies` |
 | [refused-call-shares-number](refused-call-shares-number.md) | A locally refused TypeScript call shared its number with the next |
@@ -390,6 +397,7 @@ current figures.
 | [revocation-waits-for-policy](revocation-waits-for-policy.md) | Revocation did not end the operations that await a policy |
 | [revoke-mint-overwrites-name](revoke-mint-overwrites-name.md) | `ledger revoke-mint` replaced the name of a purse |
 | [revoked-mint-replaces-policy](revoked-mint-replaces-policy.md) | A revoked mint's waiting `replace_policy` took effect |
+| [revoked-spending-facet-accepts-close](revoked-spending-facet-accepts-close.md) | The manual omitted that a revoked spending facet accepts `close` |
 | [revoked-treasury-fails-repeat](revoked-treasury-fails-repeat.md) | Revoking the treasury failed the waiting repeat of a paid key |
 | [rollback-across-era-hangs](rollback-across-era-hangs.md) | A shard whose logs all preceded an era never elected a leader |
 | [rollback-goes-unnoticed](rollback-goes-unnoticed.md) | A shard whose disks were all rolled back reused its numbers and ids |
@@ -425,6 +433,7 @@ current figures.
 | [session-load-restarts](session-load-restarts.md) | A TypeScript session with a large backlog could not move to another node |
 | [session-reply-releases-deferred-calls](session-reply-releases-deferred-calls.md) | A session's reply made its waiting calls run on the old code |
 | [shard-forms-again-empty](shard-forms-again-empty.md) | A shard with a confirmed turn formed again, empty |
+| [short-treasury-delays-buyers](short-treasury-delays-buyers.md) | Purchases that exceed the currency sale's treasury delay its other buyers (open) |
 | [skipped-call-after-second-resume](skipped-call-after-second-resume.md) | Calls that never ran got `ReplyConfirmed` after a second resume (partly open) |
 | [skipped-call-reported-as-confirmed](skipped-call-reported-as-confirmed.md) | `getReply` reported `ReplyConfirmed` for calls that never ran |
 | [slewed-clock-stalls-shards](slewed-clock-stalls-shards.md) | A slewed clock made running nodes rejoin |
@@ -499,6 +508,7 @@ current figures.
 | [upload-aborted-by-next-call](upload-aborted-by-next-call.md) | A queued call kept aborting a slow TypeScript upload |
 | [urgent-cancel-refused-in-backlog](urgent-cancel-refused-in-backlog.md) | A backlog refused urgent cancels |
 | [verdict-awaits-another-vat](verdict-awaits-another-vat.md) | A verdict that awaits another vat's read times out (open) |
+| [waiter-outlasts-revocation](waiter-outlasts-revocation.md) | A waiting call of a revoked reference received a new purse |
 | [waiters-poll-quadratically](waiters-poll-quadratically.md) | Waiting for many numbered calls took quadratic CPU time |
 | [waiting-call-blocks-other-callers](waiting-call-blocks-other-callers.md) | A call that waited for one purse blocked the other callers of another |
 | [waiting-calls-block-their-forwarder](waiting-calls-block-their-forwarder.md) | The calls that waited for a forwarder blocked it |

@@ -1,20 +1,18 @@
-# A node whose disk was too full for a snapshot kept its replicas
+# A replica waits on a disk that is too full for its snapshot (open)
 
-**Found by** an independent test of the operator's commands.
+**Found by** an independent test of the operator's commands. Version 0.2.0 has the first case too.
 
-**Symptom.** A node returned with 20 MiB available, and its replicas needed snapshots. Their shards kept two copies for good, although a machine was spare.
+**Symptom.** A node returned with 20 MiB available, and its replicas needed snapshots. Their shards kept two copies although a machine was spare. `status` reports
+`storage_fault`, and a drain ends it. A move or a rebuild onto such a disk waits too. In one run with four nearly full disks, the rebuild of a dead node's replicas filled the others, and every
+shard stopped until space was freed. No turn was lost.
 
-**Cause.** Only a pending log write counted as [a stalled disk](stalled-disk-never-evacuated.md). A replica that downloads a snapshot appends no entry.
+**Cause.** Only a pending log write counts as [a stalled disk](stalled-disk-never-evacuated.md), and a replica that downloads a snapshot appends no entry. The controller knows
+neither the disks' space nor the shards' sizes, and an install writes until the disk is full and keeps its partial tables.
 
-**Fix.** A worker also reports a stall while its disk is full and it has snapshot chunks to write for a shard that is not moving.
+**What was tried.** A worker also reported a stall while a full disk blocked the snapshot of a shard that was not moving. That repaired the first case. But an independent test showed that
+the evacuation then filled the other nearly full disks and stopped all shards, which had kept serving without it. The change was undone.
 
-**Test.** `replicas_leave_a_node_whose_disk_is_too_full_for_their_snapshots` failed before.
+**Why it is open.** A fix needs the space and the sizes in the workers' reports, and installs that leave the log's reserve free.
 
-**Cost.** As with any stall, all of the node's replicas may leave it, and it counts towards the third of silent nodes that stops evacuations.
-
-**What remains.** The controller does not know the disks' space, so it can move a replica to a node that has no room for it. That move waits until the
-operator frees space or drains the node. Its outgoing replica stays, so the shard has two copies only if that one has failed.
-`known_issue_rebuild_avoids_a_disk_that_is_too_full_for_the_snapshot` is expected to fail. Reporting a stall for moves too was not tried: by the code, the
-balancer would repeat the move after each evacuation, and in a cluster of five the second silent node would stop the evacuation of a dead one.
-
-A node that has room for some of its share can be filled and evacuated repeatedly: with a 128 MiB disk under load, that happened twice in 110 s, and two shards had two copies for about 40 s each time.
+**Tests.** `known_issue_replicas_leave_a_node_whose_disk_is_too_full_for_their_snapshots` and `known_issue_rebuild_avoids_a_disk_that_is_too_full_for_the_snapshot` are
+expected to fail. Neither shows the stop of other replicas, since the simulated disk has no size.

@@ -51,7 +51,7 @@ pub struct WorkerReport {
     pub incarnation: u64,
     /// `None` until a replica has rejoined, because the worker may run on an empty directory while its volume is not mounted.
     pub disk: Option<DiskId>,
-    /// Whether its writes have been waiting for seconds, or its disk is too full for a shard's third copy.
+    /// Whether its writes have been waiting for seconds, so that its replicas store nothing.
     pub is_disk_stalled: bool,
     /// The era of the worker's map. In an earlier one than the controller's, shard and node ids may have other meanings.
     pub era: u64,

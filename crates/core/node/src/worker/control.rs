@@ -101,19 +101,7 @@ impl Worker {
         shards.any(|&shard| self.is_uninitialized(shard))
     }
 
-    /// Returns whether a full disk blocks the snapshot for a shard that has no third copy. That writes nothing to the log.
-    /// A move does not count: its outgoing replica stays, and the balancer would repeat it after each evacuation.
-    fn lacks_space_for_required_snapshot(&self) -> bool {
-        self.storage.was_disk_full_recently()
-            && self.cluster_map().shards().any(|(shard, placement)| {
-                placement.outgoing.is_empty()
-                    && placement.replicas.contains(&self.id)
-                    && self.storage.is_install_pending(shard)
-            })
-    }
-
     pub(super) fn send_report(&mut self) {
-        let is_disk_stalled = self.replicator.is_disk_stalled() || self.lacks_space_for_required_snapshot();
         // These run no kernel until the control group has marked them as initialized, or has given them a replica.
         let mut waiting_shards = self.replicator.list_sole_survivor_shards();
         waiting_shards.retain(|shard| *shard != ShardId::CONTROL && !self.led_shards.contains_key(shard));
@@ -139,7 +127,7 @@ impl Worker {
         let report = WorkerReport {
             incarnation: self.replicator.epoch().0,
             disk: self.replicator.has_started().then(|| self.storage.get_disk_id()),
-            is_disk_stalled,
+            is_disk_stalled: self.replicator.is_disk_stalled(),
             era: self.router.map().get_era(),
             led_shards: led_shards.collect(),
             lost_nodes: self.list_unremoved_lost_nodes().collect(),
