@@ -132,7 +132,12 @@ impl ReplylessSequences {
     pub const MAX_RUN_COUNT: usize = 64;
 
     pub fn contains(&self, sequence: u64) -> bool {
-        self.0.iter().any(|run| run.contains(&sequence))
+        self.contains_range(sequence..=sequence)
+    }
+
+    /// Returns whether it contains all of `sequences`, which must not be empty.
+    pub fn contains_range(&self, sequences: RangeInclusive<u64>) -> bool {
+        self.0.iter().any(|run| run.contains(sequences.start()) && run.contains(sequences.end()))
     }
 
     /// `sequences` must follow all earlier ones.
@@ -306,6 +311,7 @@ mod tests {
         let later_sequences = (1..ReplylessSequences::MAX_RUN_COUNT as u64).map(|index| 1000 + 2 * index);
         later_sequences.clone().for_each(|sequence| sequences.append_run(sequence..=sequence));
         assert!(sequences.contains(1) && sequences.contains(1000) && !sequences.contains(1001));
+        assert!(sequences.contains_range(1..=1000) && !sequences.contains_range(1000..=1002));
         sequences.append_run(5000..=6000);
         assert!(
             !sequences.contains(1000) && later_sequences.chain([5500]).all(|sequence| sequences.contains(sequence))

@@ -5,7 +5,6 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use kenvat_protocol::client::Party;
-use kenvat_protocol::codec::{decode_value, encode_value};
 use kenvat_protocol::session::{
     CallState, ClientHandle, Command, Event, EventKind, MAX_CONFIRMED_REPLY_COUNT, MAX_FENCED_SEQUENCE_COUNT,
     ReplyReport, ReplylessSequences, SESSION_IDLE_TIMEOUT, SessionCredential, SessionRequest,
@@ -197,12 +196,6 @@ pub struct SessionState<T> {
 
 fn measure_event(event: &Event) -> usize {
     size_of::<Event>() + event.payload.len() + size_of_val(&*event.references)
-}
-
-/// Returns whether `replyless` contains all of `sequences`.
-fn contains_range(replyless: &ReplylessSequences, sequences: RangeInclusive<u64>) -> bool {
-    let runs: Vec<RangeInclusive<u64>> = decode_value(&encode_value(replyless)).expect("it is encoded as its runs");
-    runs.iter().any(|run| run.contains(sequences.start()) && run.contains(sequences.end()))
 }
 
 fn is_reply(event: &Event) -> bool {
@@ -815,7 +808,7 @@ impl<T> SessionState<T> {
     fn is_own_second_fence(&self, admitted_sequence: u64, replyless: &ReplylessSequences) -> bool {
         self.fence_sequence == Some(admitted_sequence)
             && admitted_sequence >= self.min_second_fence_sequence
-            && contains_range(replyless, self.min_second_fence_sequence..=admitted_sequence)
+            && replyless.contains_range(self.min_second_fence_sequence..=admitted_sequence)
     }
 
     /// Gives up the commands that wait unsent behind a fence or a released command, if `admitted_sequence` shows the second
