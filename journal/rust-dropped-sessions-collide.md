@@ -16,3 +16,5 @@ sent no fence while its own dropped calls were unadmitted.
 
 **What remains.** The dropped calls of the two clients still share numbers, and only one runs under each. A client cannot tell its own fence from another
 with the same number, so a fix needs an owner for each fence in the protocol. `known_issue_calls_of_two_released_clients_have_different_numbers` is expected to fail.
+The delayed first fence of a client that has crashed likewise skips the dropped calls that another has added to a full session after its own resume:
+`known_issue_dropped_call_runs_after_a_predecessor_has_crashed_with_a_held_call` is expected to fail too.

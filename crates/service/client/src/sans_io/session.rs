@@ -29,6 +29,8 @@ const RESEND_TIME_PER_BYTE: Duration = Duration::from_nanos(16);
 const MIN_RESEND_COUNT: usize = 4096;
 /// A repeat of a larger pending command leaves its resend to the timers.
 const MAX_IMMEDIATE_RESEND_BYTES: usize = 16 << 10;
+/// After missed events, the shard is asked about this many awaited commands. Later ones end with an unknown outcome.
+const MAX_QUERIED_CALL_COUNT: usize = 1024;
 /// A restored session skips the numbers of earlier processes with two fences, the first of which takes this many. If it is
 /// released before it has sent the second, its commands take numbers between the two, which every successor skips.
 const FIRST_FENCE_SEQUENCE_COUNT: u64 = MAX_FENCED_SEQUENCE_COUNT / 4 * 3;
@@ -166,6 +168,10 @@ pub struct SessionState<T> {
     initial_last_event: u64,
     /// Whether a later event was skipped since the last `Resumed`, because another process had confirmed it.
     has_missed_events: bool,
+    /// The admitted commands whose replies may be among the missed events, until the shard has reported their state.
+    queried_sequences: BTreeSet<u64>,
+    /// The id of the queries since the last missed event.
+    call_query_id: u64,
     /// The inbox's replies through this index may have been confirmed through another client.
     pub(super) last_possible_gap: u64,
     inbox: VecDeque<Event>,
@@ -233,6 +239,8 @@ impl<T> SessionState<T> {
             skipped_ranges: BTreeMap::new(),
             initial_last_event: 0,
             has_missed_events: false,
+            queried_sequences: BTreeSet::new(),
+            call_query_id: 0,
             last_possible_gap: 0,
             inbox: VecDeque::new(),
             inbox_bytes: 0,
@@ -624,6 +632,16 @@ impl<T> SessionState<T> {
         if let Some(probe) = &mut self.probe {
             probe.last_sequence = self.last_sequence;
         }
+        self.send_call_queries(context);
+    }
+
+    fn send_call_queries(&mut self, context: &mut SessionContext<T>) {
+        self.queried_sequences.retain(|sequence| self.pending_commands.contains_key(sequence));
+        let (credential, query_id) = (self.credential, self.call_query_id);
+        for &sequence in &self.queried_sequences {
+            let request = SessionRequest::QueryCall { credential, query_id, sequence };
+            context.requests.push_back((credential.session.shard(), request));
+        }
     }
 
     /// Requests the position. Without `needs_events`, it requests events only if some are known to be missing. The answer
@@ -709,9 +727,21 @@ impl<T> SessionState<T> {
         }
     }
 
-    pub(super) fn handle_call_report(&mut self, query_id: u64, state: CallState, context: &mut SessionContext<T>) {
+    pub(super) fn handle_call_report(
+        &mut self,
+        query_id: u64,
+        sequence: u64,
+        state: CallState,
+        context: &mut SessionContext<T>,
+    ) {
         if let (Some(position), CallState::Answered { last_event }) = (&mut self.position, state) {
             position.last_event = position.last_event.max(last_event);
+        }
+        // `Unanswered` for an older query may precede the missed events. The other states are final.
+        if state != CallState::Unanswered && self.queried_sequences.remove(&sequence) {
+            self.abandon_awaited_commands(sequence..=sequence, context);
+        } else if query_id == self.call_query_id {
+            self.queried_sequences.remove(&sequence);
         }
         context.events.push_back(SessionEvent::CallReported { query_id, state });
     }
@@ -831,17 +861,31 @@ impl<T> SessionState<T> {
         self.sent_sequence = self.sent_sequence.min(admitted_sequence);
     }
 
-    /// Ends the wait for each reply that another process may have confirmed, or whose number it may have taken or skipped.
+    /// Ends the wait for each reply whose number another process may have taken or skipped, and queries those that it may
+    /// have confirmed.
     fn abandon_foreign_commands(&mut self, reported: SessionPosition, context: &mut SessionContext<T>) {
         // An older report may precede the admission of the command whose reply was missed.
         let has_missed_events = self.has_missed_events;
         self.has_missed_events &= reported.last_event < self.received_event;
-        let first_sequence = match self.position {
-            Some(_) if has_missed_events || reported.confirmed_event > self.received_event => 0,
-            Some(position) if reported.admitted_sequence > self.last_sequence => position.admitted_sequence + 1,
-            _ => return,
-        };
-        self.abandon_awaited_commands(first_sequence..=reported.admitted_sequence, context);
+        let Some(position) = self.position else { return };
+        if reported.admitted_sequence > self.last_sequence {
+            self.abandon_awaited_commands(position.admitted_sequence + 1..=reported.admitted_sequence, context);
+        }
+        if has_missed_events || reported.confirmed_event > self.received_event {
+            self.query_awaited_commands(reported.admitted_sequence, context);
+        }
+    }
+
+    /// Asks the shard which of the awaited commands through `admitted_sequence` can still get their replies.
+    fn query_awaited_commands(&mut self, admitted_sequence: u64, context: &mut SessionContext<T>) {
+        let commands = self.pending_commands.range(..=admitted_sequence).filter(|(_, pending)| pending.expects_event());
+        let mut sequences = commands.map(|(&sequence, _)| sequence);
+        self.queried_sequences.extend(sequences.by_ref().take(MAX_QUERIED_CALL_COUNT));
+        if let Some(first_sequence) = sequences.next() {
+            self.abandon_awaited_commands(first_sequence..=admitted_sequence, context);
+        }
+        self.call_query_id = context.allocate_request_id();
+        self.send_call_queries(context);
     }
 
     fn abandon_awaited_commands(&mut self, sequences: RangeInclusive<u64>, context: &mut SessionContext<T>) {
@@ -948,10 +992,10 @@ impl<T> SessionState<T> {
     fn deliver_event(&mut self, event: Event, context: &mut SessionContext<T>) {
         self.received_event = event.index;
         let admitted_sequence = self.position.unwrap_or_default().admitted_sequence;
-        // Other events must not postpone the `Resume` that would reveal a lost command.
+        // Other events must not postpone the `Resume` that would reveal a lost command, or repeat a lost query.
         let is_progress = self.last_sequence <= admitted_sequence
             || matches!(event.kind, EventKind::Reply { sequence, .. } if sequence > admitted_sequence);
-        if is_progress && self.unconfirmed_bytes <= MAX_UNCONFIRMED_BYTES {
+        if is_progress && self.queried_sequences.is_empty() && self.unconfirmed_bytes <= MAX_UNCONFIRMED_BYTES {
             self.resume_delay = context.options.resume_delay;
             self.timer.deadline = Timestamp::MAX;
         }

@@ -378,9 +378,9 @@ impl<T> SessionTable<T> {
                     state.handle_resumed(probe_id, position, replyless, now, context)
                 });
             }
-            SessionResponse::CallReported { session, query_id, state: call_state, .. } => {
+            SessionResponse::CallReported { session, query_id, sequence, state: call_state } => {
                 self.update_session(session, now, |state, context| {
-                    state.handle_call_report(query_id, call_state, context)
+                    state.handle_call_report(query_id, sequence, call_state, context)
                 });
             }
             SessionResponse::RepliesConfirmed { session, indexes } => {

@@ -9,7 +9,7 @@ use kenvat_client::protocol::client::Party;
 use kenvat_client::protocol::client::{ClientRequest, ClientResponse, NodeEndpoint};
 use kenvat_client::protocol::codec::{Reader, encode_value};
 use kenvat_client::protocol::session::{
-    Command, Event, EventKind, MAX_FENCED_SEQUENCE_COUNT, ReplylessSequences, SessionCredential, SessionKey,
+    CallState, Command, Event, EventKind, MAX_FENCED_SEQUENCE_COUNT, ReplylessSequences, SessionCredential, SessionKey,
     SessionRequest, SessionResponse,
 };
 use kenvat_client::protocol::{NodeId, Role, ShardId, Timestamp, VatId, WorkerId};
@@ -50,6 +50,17 @@ impl ShardSession {
     fn count_saved_events(&self) -> u64 {
         let deleted_count = self.confirmed_replies.range(self.confirmed_event + 1..).count();
         (self.events.len() - deleted_count) as u64 - self.confirmed_event
+    }
+
+    /// Follows the kernel's `ActiveSession::report_call`.
+    fn get_call_state(&self, sequence: u64) -> CallState {
+        if self.replyless.contains(sequence) {
+            CallState::Replyless
+        } else if sequence > self.admitted_sequence || self.deferred_calls.iter().any(|call| call.0 == sequence) {
+            CallState::Unanswered
+        } else {
+            CallState::Answered { last_event: self.events.len() as u64 }
+        }
     }
 }
 
@@ -350,9 +361,13 @@ impl Model {
                     self.respond(link, SessionResponse::RepliesConfirmed { session: credential.session, indexes });
                 }
             }
-            SessionRequest::QueryCall { .. } | SessionRequest::QueryReplies { .. } => {
-                unreachable!("only the driver sends queries")
+            SessionRequest::QueryCall { credential, query_id, sequence } => {
+                if let Some(state) = self.authenticate(link, credential, 0) {
+                    let (session, state) = (credential.session, state.get_call_state(sequence));
+                    self.respond(link, SessionResponse::CallReported { session, query_id, sequence, state });
+                }
             }
+            SessionRequest::QueryReplies { .. } => unreachable!("only the driver queries replies"),
             SessionRequest::Close { credential } => {
                 self.sessions.remove(&credential.session);
                 self.authenticate(link, credential, 0);

@@ -6,9 +6,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use bytes::Bytes;
 use kenvat_client::Token;
 use kenvat_client::protocol::client::Party;
-use kenvat_client::protocol::session::{Command, SessionCredential, SessionRequest, SessionResponse};
+use kenvat_client::protocol::session::{Command, EventKind, SessionCredential, SessionRequest, SessionResponse};
 use kenvat_client::protocol::{Timestamp, VatId};
 use kenvat_client::sans_io::{LinkId, RoutingOptions, SessionEvent, SessionOptions, SessionState, SessionTable};
 use rand::rngs::SmallRng;
@@ -293,8 +294,12 @@ impl Scenario {
                     }
                     SessionEvent::Unanswered { tag, reason } => {
                         self.log_step(index, format_args!("call {tag} ends: {reason}"));
-                        if self.clients[index].awaited_calls.remove(&tag) && self.clients.len() == 1 {
+                        let is_awaited = self.clients[index].awaited_calls.remove(&tag);
+                        if is_awaited && self.clients.len() == 1 {
                             return Err(format!("false takeover: call {tag} of the only client ended with {reason:?}"));
+                        }
+                        if is_awaited && self.must_await_reply(tag) {
+                            return Err(format!("false takeover: deferred call {tag} ended with {reason:?}"));
                         }
                         self.clients[index].held_calls.remove(&tag);
                         self.required_calls.remove(&tag);
@@ -304,6 +309,14 @@ impl Scenario {
             }
         }
         Ok(())
+    }
+
+    /// Returns whether the shard has admitted call `number` of the current owner, and has yet to answer it.
+    fn must_await_reply(&self, number: u64) -> bool {
+        let deferred_calls = &self.model.sessions[&self.session()].deferred_calls;
+        !self.allows_held_predecessor
+            && self.required_calls.contains(&number)
+            && deferred_calls.iter().any(|(_, payload)| decode_number(payload) == number)
     }
 
     fn run_for(&mut self, duration: Duration) -> Result<(), String> {
@@ -445,6 +458,7 @@ fn idle_session_repeats_a_lost_resume() -> Result<(), String> {
 /// Returns a scenario in which client 1 has resumed the session while call 1 of client 0 waits behind a delayed fence.
 fn take_over_held_call(seed: u64) -> Result<Scenario, String> {
     let mut scenario = Scenario::new(seed, 2);
+    scenario.allows_held_predecessor = true;
     scenario.complete_resume(0)?;
     scenario.delay_requests(0, 50);
     scenario.submit_call();
@@ -555,4 +569,76 @@ fn skipped_call_ends_although_the_shard_has_forgotten_its_fence() -> Result<(), 
         scenario.run_for(Duration::from_millis(10))?;
     }
     scenario.recover()
+}
+
+/// Returns a scenario in which client 1 awaits call 2, and has missed the reply to call 1 that client 0 has confirmed.
+fn miss_reply_of_predecessor() -> Result<Scenario, String> {
+    let mut scenario = Scenario::new(0, 2);
+    scenario.model.deferral_probability = 1.0;
+    for index in 0..2 {
+        scenario.complete_resume(index)?;
+        scenario.submit_call();
+        scenario.run_for(Duration::from_secs(1))?;
+    }
+    scenario.delay_requests(1, 5_000);
+    scenario.reconnect_client(0);
+    scenario.run_for(Duration::from_millis(10))?;
+    scenario.model.send_deferred_reply(scenario.session());
+    scenario.run_for(Duration::from_millis(4_000))?;
+    assert_eq!(scenario.model.sessions[&scenario.session()].confirmed_event, 1);
+    Ok(scenario)
+}
+
+#[test]
+fn successors_call_gets_its_reply_after_a_predecessor_has_confirmed_another() -> Result<(), String> {
+    let mut scenario = miss_reply_of_predecessor()?;
+    scenario.run_for(Duration::from_secs(60))?;
+    assert_eq!(scenario.clients[1].awaited_calls, [2].into());
+    scenario.recover()?;
+    assert!(scenario.required_calls.contains(&2), "call 2 ended with an unknown outcome");
+    Ok(())
+}
+
+#[test]
+fn call_whose_reply_was_missed_ends_although_its_query_is_lost_and_events_keep_arriving() -> Result<(), String> {
+    let mut scenario = miss_reply_of_predecessor()?;
+    let (session, now) = (scenario.session(), scenario.model.now);
+    scenario.model.send_deferred_reply(session);
+    scenario.model.sessions.get_mut(&session).unwrap().confirmed_event = 2;
+    scenario.model.intercept_responses();
+    scenario.packets.clear();
+    scenario.clients[1].delivery_times = [now; 2];
+    scenario.reconnect_client(1);
+    scenario.run_for(Duration::from_millis(2))?;
+    let is_query = |packet: &Packet| matches!(packet, Packet::Request(SessionRequest::QueryCall { .. }));
+    assert_eq!(scenario.packets.extract_if(.., |_, (_, packet)| is_query(packet)).count(), 1);
+    for _ in 0..100 {
+        scenario.model.add_event(session, EventKind::Message { object_id: 1, method: "notify".into() }, Bytes::new());
+        scenario.run_for(Duration::from_millis(100))?;
+    }
+    assert_eq!(scenario.clients[1].awaited_calls, [].into());
+    Ok(())
+}
+
+/// See `journal/rust-dropped-sessions-collide.md`.
+#[test]
+#[should_panic(expected = "dropped call 3 did not run")]
+fn known_issue_dropped_call_runs_after_a_predecessor_has_crashed_with_a_held_call() {
+    let mut scenario = Scenario::new(0, 2);
+    scenario.model.max_saved_event_count = 0;
+    scenario.submit_call();
+    scenario.drop_handle(0);
+    scenario.complete_resume(1).unwrap();
+    // The first fence of client 1 is still in the network at its crash.
+    scenario.delay_requests(1, 100);
+    scenario.submit_call();
+    scenario.drain_output().unwrap();
+    scenario.crash_client(1);
+    scenario.complete_resume(0).unwrap();
+    scenario.submit_call();
+    scenario.drop_handle(0);
+    scenario.run_for(Duration::from_millis(50)).unwrap();
+    scenario.delay_requests(0, 200);
+    scenario.recover().unwrap();
+    assert!(scenario.list_executed_calls().contains(&3), "dropped call 3 did not run");
 }

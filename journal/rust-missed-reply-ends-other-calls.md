@@ -1,0 +1,18 @@
+# A missed reply ended all awaited Rust calls
+
+**Found by** an independent test of the clients.
+
+**Symptom.** Process A awaited an offer. Process B resumed the session and awaited its own. When A got and confirmed its receipt, B's open offer failed with
+`OutcomeUnknown`, in 13 of 50 rounds. B's receipt later arrived as an event.
+
+**Cause.** Events go to the connection of the latest request, so B could miss A's receipt. B cannot tell which call a missed event has answered, and gave up
+all that were admitted, so that none would hang.
+
+**Fix.** B sends a `QueryCall` for each of them, and repeats it with each `Resume`. A call continues if a query since the last missed event reports it as
+`Unanswered`. Any other state ends it as before. The same 50 rounds had no failure.
+
+**Tests.** `successors_call_gets_its_reply_after_a_predecessor_has_confirmed_another`, and `call_whose_reply_was_missed_ends_although_its_query_is_lost_and_events_keep_arriving`.
+The randomized test of resumes now requires that an admitted and unanswered call of the latest client does not end.
+
+**Cost and limits.** After a missed event, each awaited call takes one request, and one whose reply is lost fails one round trip later. A call still ends with
+`OutcomeUnknown` if it is not among the oldest 1,024, or if its reply goes to the other process between the report of the position and the query.
