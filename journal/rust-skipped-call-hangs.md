@@ -13,3 +13,8 @@
 
 **Left by that fix,** found by an independent test: the shard lists only the last 64 runs of skipped numbers. A reply to a number beyond the client's own now also ends the
 awaited calls that were not known to be admitted. `skipped_call_ends_although_the_shard_has_forgotten_its_fence` failed before.
+
+**Left by the second fix,** found by an independent test: if later calls of A waited behind fences, B's numbers were not beyond A's own, and 4 of 12 cut-off backends
+still had calls that hung. When the position advances to a number that A has not sent, A now [asks the shard](rust-missed-reply-ends-other-calls.md) about each awaited
+call that it passes. The same run then had no hang. `skipped_call_before_held_calls_ends_although_the_shard_has_forgotten_its_fence` failed before.
+`clients_that_use_a_session_in_turn_do_not_depend_on_old_replyless_runs` had 9 hangs in 300,000 seeds before, none among the 20,000 that CI runs, and has none now.

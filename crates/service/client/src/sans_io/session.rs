@@ -29,7 +29,7 @@ const RESEND_TIME_PER_BYTE: Duration = Duration::from_nanos(16);
 const MIN_RESEND_COUNT: usize = 4096;
 /// A repeat of a larger pending command leaves its resend to the timers.
 const MAX_IMMEDIATE_RESEND_BYTES: usize = 16 << 10;
-/// After missed events, the shard is asked about this many awaited commands. Later ones end with an unknown outcome.
+/// The shard is asked about this many awaited commands at a time. Later ones end with an unknown outcome.
 const MAX_QUERIED_CALL_COUNT: usize = 1024;
 /// A restored session skips the numbers of earlier processes with two fences, the first of which takes this many. If it is
 /// released before it has sent the second, its commands take numbers between the two, which every successor skips.
@@ -168,9 +168,10 @@ pub struct SessionState<T> {
     initial_last_event: u64,
     /// Whether a later event was skipped since the last `Resumed`, because another process had confirmed it.
     has_missed_events: bool,
-    /// The admitted commands whose replies may be among the missed events, until the shard has reported their state.
+    /// The admitted commands that another process may have skipped, or whose replies it may have confirmed, until
+    /// the shard has reported their state.
     queried_sequences: BTreeSet<u64>,
-    /// The id of the queries since the last missed event.
+    /// The id of the queries since the last addition to `queried_sequences`.
     call_query_id: u64,
     /// The inbox's replies through this index may have been confirmed through another client.
     pub(super) last_possible_gap: u64,
@@ -872,17 +873,36 @@ impl<T> SessionState<T> {
             self.abandon_awaited_commands(position.admitted_sequence + 1..=reported.admitted_sequence, context);
         }
         if has_missed_events || reported.confirmed_event > self.received_event {
-            self.query_awaited_commands(reported.admitted_sequence, context);
+            self.query_awaited_commands(0..=reported.admitted_sequence, context);
+        } else {
+            self.query_overtaken_commands(reported.admitted_sequence, context);
         }
     }
 
-    /// Asks the shard which of the awaited commands through `admitted_sequence` can still get their replies.
-    fn query_awaited_commands(&mut self, admitted_sequence: u64, context: &mut SessionContext<T>) {
-        let commands = self.pending_commands.range(..=admitted_sequence).filter(|(_, pending)| pending.expects_event());
-        let mut sequences = commands.map(|(&sequence, _)| sequence);
+    /// If another process has submitted the newly admitted command `sequence`, queries the awaited commands before it. A
+    /// fence may have skipped them, and the shard may have forgotten its run of [`ReplylessSequences`].
+    fn query_overtaken_commands(&mut self, sequence: u64, context: &mut SessionContext<T>) {
+        let admitted_sequence = self.position.unwrap_or_default().admitted_sequence;
+        if sequence <= admitted_sequence {
+            return;
+        }
+        let is_held = self.get_blocking_sequence().is_some_and(|blocking_sequence| sequence > blocking_sequence);
+        if is_held || !self.pending_commands.contains_key(&sequence) {
+            self.query_awaited_commands(admitted_sequence + 1..=sequence, context);
+        }
+    }
+
+    /// Asks the shard which of the awaited commands among the admitted `sequences` can still get their replies.
+    fn query_awaited_commands(&mut self, sequences: RangeInclusive<u64>, context: &mut SessionContext<T>) {
+        let last_sequence = *sequences.end();
+        let commands = self.pending_commands.range(sequences).filter(|(_, pending)| pending.expects_event());
+        let mut sequences = commands.map(|(&sequence, _)| sequence).peekable();
+        if sequences.peek().is_none() {
+            return;
+        }
         self.queried_sequences.extend(sequences.by_ref().take(MAX_QUERIED_CALL_COUNT));
         if let Some(first_sequence) = sequences.next() {
-            self.abandon_awaited_commands(first_sequence..=admitted_sequence, context);
+            self.abandon_awaited_commands(first_sequence..=last_sequence, context);
         }
         self.call_query_id = context.allocate_request_id();
         self.send_call_queries(context);
@@ -1004,6 +1024,7 @@ impl<T> SessionState<T> {
             if sequence > self.last_sequence {
                 self.abandon_awaited_commands(admitted_sequence + 1..=sequence, context);
             }
+            self.query_overtaken_commands(sequence, context);
             let pending = self.pending_commands.remove(&sequence);
             self.record_admission(sequence, context);
             if let Some(PendingCommand { tag, .. }) = pending.filter(PendingCommand::expects_event) {

@@ -91,6 +91,8 @@ pub struct Model {
     pub max_saved_event_count: u64,
     /// The probability that an admitted call joins [`ShardSession::deferred_calls`], as an offer does.
     pub deferral_probability: f64,
+    /// Whether each call makes the shard forget all earlier runs of [`ReplylessSequences`], as many later runs would.
+    pub forgets_replyless_runs: bool,
     /// The most saved events in the answer to one `Resume`.
     pub max_resent_event_count: usize,
     term: u64,
@@ -120,6 +122,7 @@ impl Model {
             moved_nodes: BTreeSet::new(),
             max_saved_event_count: u64::MAX,
             deferral_probability: 0.0,
+            forgets_replyless_runs: false,
             max_resent_event_count: 8,
             term: 1,
             random: SmallRng::seed_from_u64(seed),
@@ -392,6 +395,9 @@ impl Model {
             return state.replyless.append_run(sequence - skipped_count..=sequence);
         };
         state.executed.push(payload.clone());
+        if self.forgets_replyless_runs {
+            state.replyless = ReplylessSequences::default();
+        }
         if self.deferral_probability > 0.0 && self.random.random_bool(self.deferral_probability) {
             state.deferred_calls.push((sequence, payload));
         } else {

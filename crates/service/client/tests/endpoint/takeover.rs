@@ -416,6 +416,15 @@ fn clients_that_use_a_session_in_turn_get_their_own_replies_and_keep_their_order
 }
 
 #[test]
+fn clients_that_use_a_session_in_turn_do_not_depend_on_old_replyless_runs() {
+    for seed in 0..SEED_COUNT {
+        let mut scenario = Scenario::new(seed, 1 + seed as usize % MAX_CLIENT_COUNT);
+        scenario.model.forgets_replyless_runs = true;
+        assert_eq!(scenario.run_random_steps(), Ok(()), "seed {seed}");
+    }
+}
+
+#[test]
 fn awaited_call_that_a_successors_fence_has_skipped_ends() -> Result<(), String> {
     let mut scenario = Scenario::new(0, 2);
     scenario.delay_requests(0, 200);
@@ -561,6 +570,23 @@ fn skipped_call_ends_although_the_shard_has_forgotten_its_fence() -> Result<(), 
     let mut scenario = Scenario::new(0, 2);
     scenario.delay_requests(0, 5_000);
     scenario.submit_call();
+    forget_fence_and_recover(scenario)
+}
+
+#[test]
+fn skipped_call_before_held_calls_ends_although_the_shard_has_forgotten_its_fence() -> Result<(), String> {
+    let mut scenario = Scenario::new(0, 2);
+    scenario.model.max_saved_event_count = 0;
+    scenario.submit_call();
+    scenario.complete_resume(0)?;
+    scenario.delay_requests(0, 5_000);
+    scenario.submit_call();
+    scenario.model.max_saved_event_count = u64::MAX;
+    forget_fence_and_recover(scenario)
+}
+
+/// Client 1 resumes the session until the shard has forgotten its first fence, and confirms no event.
+fn forget_fence_and_recover(mut scenario: Scenario) -> Result<(), String> {
     scenario.model.max_resent_event_count = usize::MAX;
     for _ in 0..70 {
         scenario.complete_resume(1)?;
