@@ -5,7 +5,6 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use kenvat_protocol::client::Party;
-use kenvat_protocol::codec::{decode_value, encode_value};
 use kenvat_protocol::session::{
     CallState, ClientHandle, Command, Event, EventKind, MAX_CONFIRMED_REPLY_COUNT, MAX_FENCED_SEQUENCE_COUNT,
     ReplyReport, ReplylessSequences, SESSION_IDLE_TIMEOUT, SessionCredential, SessionRequest,
@@ -30,6 +29,8 @@ const RESEND_TIME_PER_BYTE: Duration = Duration::from_nanos(16);
 const MIN_RESEND_COUNT: usize = 4096;
 /// A repeat of a larger pending command leaves its resend to the timers.
 const MAX_IMMEDIATE_RESEND_BYTES: usize = 16 << 10;
+/// The shard is asked about this many awaited commands at a time. Later ones end with an unknown outcome.
+const MAX_QUERIED_CALL_COUNT: usize = 1024;
 /// A restored session skips the numbers of earlier processes with two fences, the first of which takes this many. If it is
 /// released before it has sent the second, its commands take numbers between the two, which every successor skips.
 const FIRST_FENCE_SEQUENCE_COUNT: u64 = MAX_FENCED_SEQUENCE_COUNT / 4 * 3;
@@ -167,6 +168,11 @@ pub struct SessionState<T> {
     initial_last_event: u64,
     /// Whether a later event was skipped since the last `Resumed`, because another process had confirmed it.
     has_missed_events: bool,
+    /// The admitted commands that another process may have skipped, or whose replies it may have confirmed, until
+    /// the shard has reported their state.
+    queried_sequences: BTreeSet<u64>,
+    /// The id of the queries since the last addition to `queried_sequences`.
+    call_query_id: u64,
     /// The inbox's replies through this index may have been confirmed through another client.
     pub(super) last_possible_gap: u64,
     inbox: VecDeque<Event>,
@@ -197,12 +203,6 @@ pub struct SessionState<T> {
 
 fn measure_event(event: &Event) -> usize {
     size_of::<Event>() + event.payload.len() + size_of_val(&*event.references)
-}
-
-/// Returns whether `replyless` contains all of `sequences`.
-fn contains_range(replyless: &ReplylessSequences, sequences: RangeInclusive<u64>) -> bool {
-    let runs: Vec<RangeInclusive<u64>> = decode_value(&encode_value(replyless)).expect("it is encoded as its runs");
-    runs.iter().any(|run| run.contains(sequences.start()) && run.contains(sequences.end()))
 }
 
 fn is_reply(event: &Event) -> bool {
@@ -240,6 +240,8 @@ impl<T> SessionState<T> {
             skipped_ranges: BTreeMap::new(),
             initial_last_event: 0,
             has_missed_events: false,
+            queried_sequences: BTreeSet::new(),
+            call_query_id: 0,
             last_possible_gap: 0,
             inbox: VecDeque::new(),
             inbox_bytes: 0,
@@ -631,6 +633,16 @@ impl<T> SessionState<T> {
         if let Some(probe) = &mut self.probe {
             probe.last_sequence = self.last_sequence;
         }
+        self.send_call_queries(context);
+    }
+
+    fn send_call_queries(&mut self, context: &mut SessionContext<T>) {
+        self.queried_sequences.retain(|sequence| self.pending_commands.contains_key(sequence));
+        let (credential, query_id) = (self.credential, self.call_query_id);
+        for &sequence in &self.queried_sequences {
+            let request = SessionRequest::QueryCall { credential, query_id, sequence };
+            context.requests.push_back((credential.session.shard(), request));
+        }
     }
 
     /// Requests the position. Without `needs_events`, it requests events only if some are known to be missing. The answer
@@ -716,9 +728,21 @@ impl<T> SessionState<T> {
         }
     }
 
-    pub(super) fn handle_call_report(&mut self, query_id: u64, state: CallState, context: &mut SessionContext<T>) {
+    pub(super) fn handle_call_report(
+        &mut self,
+        query_id: u64,
+        sequence: u64,
+        state: CallState,
+        context: &mut SessionContext<T>,
+    ) {
         if let (Some(position), CallState::Answered { last_event }) = (&mut self.position, state) {
             position.last_event = position.last_event.max(last_event);
+        }
+        // `Unanswered` for an older query may precede the missed events. The other states are final.
+        if state != CallState::Unanswered && self.queried_sequences.remove(&sequence) {
+            self.abandon_awaited_commands(sequence..=sequence, context);
+        } else if query_id == self.call_query_id {
+            self.queried_sequences.remove(&sequence);
         }
         context.events.push_back(SessionEvent::CallReported { query_id, state });
     }
@@ -815,7 +839,7 @@ impl<T> SessionState<T> {
     fn is_own_second_fence(&self, admitted_sequence: u64, replyless: &ReplylessSequences) -> bool {
         self.fence_sequence == Some(admitted_sequence)
             && admitted_sequence >= self.min_second_fence_sequence
-            && contains_range(replyless, self.min_second_fence_sequence..=admitted_sequence)
+            && replyless.contains_range(self.min_second_fence_sequence..=admitted_sequence)
     }
 
     /// Gives up the commands that wait unsent behind a fence or a released command, if `admitted_sequence` shows the second
@@ -838,17 +862,50 @@ impl<T> SessionState<T> {
         self.sent_sequence = self.sent_sequence.min(admitted_sequence);
     }
 
-    /// Ends the wait for each reply that another process may have confirmed, or whose number it may have taken or skipped.
+    /// Ends the wait for each reply whose number another process may have taken or skipped, and queries those that it may
+    /// have confirmed.
     fn abandon_foreign_commands(&mut self, reported: SessionPosition, context: &mut SessionContext<T>) {
         // An older report may precede the admission of the command whose reply was missed.
         let has_missed_events = self.has_missed_events;
         self.has_missed_events &= reported.last_event < self.received_event;
-        let first_sequence = match self.position {
-            Some(_) if has_missed_events || reported.confirmed_event > self.received_event => 0,
-            Some(position) if reported.admitted_sequence > self.last_sequence => position.admitted_sequence + 1,
-            _ => return,
-        };
-        self.abandon_awaited_commands(first_sequence..=reported.admitted_sequence, context);
+        let Some(position) = self.position else { return };
+        if reported.admitted_sequence > self.last_sequence {
+            self.abandon_awaited_commands(position.admitted_sequence + 1..=reported.admitted_sequence, context);
+        }
+        if has_missed_events || reported.confirmed_event > self.received_event {
+            self.query_awaited_commands(0..=reported.admitted_sequence, context);
+        } else {
+            self.query_overtaken_commands(reported.admitted_sequence, context);
+        }
+    }
+
+    /// If another process has submitted the newly admitted command `sequence`, queries the awaited commands before it. A
+    /// fence may have skipped them, and the shard may have forgotten its run of [`ReplylessSequences`].
+    fn query_overtaken_commands(&mut self, sequence: u64, context: &mut SessionContext<T>) {
+        let admitted_sequence = self.position.unwrap_or_default().admitted_sequence;
+        if sequence <= admitted_sequence {
+            return;
+        }
+        let is_held = self.get_blocking_sequence().is_some_and(|blocking_sequence| sequence > blocking_sequence);
+        if is_held || !self.pending_commands.contains_key(&sequence) {
+            self.query_awaited_commands(admitted_sequence + 1..=sequence, context);
+        }
+    }
+
+    /// Asks the shard which of the awaited commands among the admitted `sequences` can still get their replies.
+    fn query_awaited_commands(&mut self, sequences: RangeInclusive<u64>, context: &mut SessionContext<T>) {
+        let last_sequence = *sequences.end();
+        let commands = self.pending_commands.range(sequences).filter(|(_, pending)| pending.expects_event());
+        let mut sequences = commands.map(|(&sequence, _)| sequence).peekable();
+        if sequences.peek().is_none() {
+            return;
+        }
+        self.queried_sequences.extend(sequences.by_ref().take(MAX_QUERIED_CALL_COUNT));
+        if let Some(first_sequence) = sequences.next() {
+            self.abandon_awaited_commands(first_sequence..=last_sequence, context);
+        }
+        self.call_query_id = context.allocate_request_id();
+        self.send_call_queries(context);
     }
 
     fn abandon_awaited_commands(&mut self, sequences: RangeInclusive<u64>, context: &mut SessionContext<T>) {
@@ -955,10 +1012,10 @@ impl<T> SessionState<T> {
     fn deliver_event(&mut self, event: Event, context: &mut SessionContext<T>) {
         self.received_event = event.index;
         let admitted_sequence = self.position.unwrap_or_default().admitted_sequence;
-        // Other events must not postpone the `Resume` that would reveal a lost command.
+        // Other events must not postpone the `Resume` that would reveal a lost command, or repeat a lost query.
         let is_progress = self.last_sequence <= admitted_sequence
             || matches!(event.kind, EventKind::Reply { sequence, .. } if sequence > admitted_sequence);
-        if is_progress && self.unconfirmed_bytes <= MAX_UNCONFIRMED_BYTES {
+        if is_progress && self.queried_sequences.is_empty() && self.unconfirmed_bytes <= MAX_UNCONFIRMED_BYTES {
             self.resume_delay = context.options.resume_delay;
             self.timer.deadline = Timestamp::MAX;
         }
@@ -967,6 +1024,7 @@ impl<T> SessionState<T> {
             if sequence > self.last_sequence {
                 self.abandon_awaited_commands(admitted_sequence + 1..=sequence, context);
             }
+            self.query_overtaken_commands(sequence, context);
             let pending = self.pending_commands.remove(&sequence);
             self.record_admission(sequence, context);
             if let Some(PendingCommand { tag, .. }) = pending.filter(PendingCommand::expects_event) {

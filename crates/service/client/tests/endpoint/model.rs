@@ -9,7 +9,7 @@ use kenvat_client::protocol::client::Party;
 use kenvat_client::protocol::client::{ClientRequest, ClientResponse, NodeEndpoint};
 use kenvat_client::protocol::codec::{Reader, encode_value};
 use kenvat_client::protocol::session::{
-    Command, Event, EventKind, MAX_FENCED_SEQUENCE_COUNT, ReplylessSequences, SessionCredential, SessionKey,
+    CallState, Command, Event, EventKind, MAX_FENCED_SEQUENCE_COUNT, ReplylessSequences, SessionCredential, SessionKey,
     SessionRequest, SessionResponse,
 };
 use kenvat_client::protocol::{NodeId, Role, ShardId, Timestamp, VatId, WorkerId};
@@ -51,6 +51,17 @@ impl ShardSession {
         let deleted_count = self.confirmed_replies.range(self.confirmed_event + 1..).count();
         (self.events.len() - deleted_count) as u64 - self.confirmed_event
     }
+
+    /// Follows the kernel's `ActiveSession::report_call`.
+    fn get_call_state(&self, sequence: u64) -> CallState {
+        if self.replyless.contains(sequence) {
+            CallState::Replyless
+        } else if sequence > self.admitted_sequence || self.deferred_calls.iter().any(|call| call.0 == sequence) {
+            CallState::Unanswered
+        } else {
+            CallState::Answered { last_event: self.events.len() as u64 }
+        }
+    }
 }
 
 enum Packet {
@@ -80,6 +91,8 @@ pub struct Model {
     pub max_saved_event_count: u64,
     /// The probability that an admitted call joins [`ShardSession::deferred_calls`], as an offer does.
     pub deferral_probability: f64,
+    /// Whether each call makes the shard forget all earlier runs of [`ReplylessSequences`], as many later runs would.
+    pub forgets_replyless_runs: bool,
     /// The most saved events in the answer to one `Resume`.
     pub max_resent_event_count: usize,
     term: u64,
@@ -109,6 +122,7 @@ impl Model {
             moved_nodes: BTreeSet::new(),
             max_saved_event_count: u64::MAX,
             deferral_probability: 0.0,
+            forgets_replyless_runs: false,
             max_resent_event_count: 8,
             term: 1,
             random: SmallRng::seed_from_u64(seed),
@@ -350,9 +364,13 @@ impl Model {
                     self.respond(link, SessionResponse::RepliesConfirmed { session: credential.session, indexes });
                 }
             }
-            SessionRequest::QueryCall { .. } | SessionRequest::QueryReplies { .. } => {
-                unreachable!("only the driver sends queries")
+            SessionRequest::QueryCall { credential, query_id, sequence } => {
+                if let Some(state) = self.authenticate(link, credential, 0) {
+                    let (session, state) = (credential.session, state.get_call_state(sequence));
+                    self.respond(link, SessionResponse::CallReported { session, query_id, sequence, state });
+                }
             }
+            SessionRequest::QueryReplies { .. } => unreachable!("only the driver queries replies"),
             SessionRequest::Close { credential } => {
                 self.sessions.remove(&credential.session);
                 self.authenticate(link, credential, 0);
@@ -377,6 +395,9 @@ impl Model {
             return state.replyless.append_run(sequence - skipped_count..=sequence);
         };
         state.executed.push(payload.clone());
+        if self.forgets_replyless_runs {
+            state.replyless = ReplylessSequences::default();
+        }
         if self.deferral_probability > 0.0 && self.random.random_bool(self.deferral_probability) {
             state.deferred_calls.push((sequence, payload));
         } else {
