@@ -414,6 +414,7 @@ current figures.
 | [rust-held-call-outlives-takeover](rust-held-call-outlives-takeover.md) | A Rust call that waited in a full session got a successor's reply |
 | [rust-idle-resume-not-repeated](rust-idle-resume-not-repeated.md) | An idle Rust session did not repeat a lost resume |
 | [rust-large-drop-hang](rust-large-drop-hang.md) | A large `drop_slots` freed nothing and blocked the session |
+| [rust-missed-reply-ends-other-calls](rust-missed-reply-ends-other-calls.md) | A missed reply ended all awaited Rust calls |
 | [rust-resume-loses-receipts](rust-resume-loses-receipts.md) | A resume after a drop lost receipts |
 | [rust-resume-of-full-session](rust-resume-of-full-session.md) | A resume of a full Rust session blocked, and its calls were refused |
 | [rust-resume-omits-fence](rust-resume-omits-fence.md) | A Rust resume sent no fence while its client had unadmitted calls |

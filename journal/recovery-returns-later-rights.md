@@ -15,3 +15,6 @@ do not use. The [earlier fix](recovery-outlasts-revocation.md) covered only the 
 
 **Cost.** One more message and a stored pending call for each of these calls. A `revoke_mint` that a rotation overtakes takes effect although it gets `Retired`. The new home's
 `recover_mint` follows it, and returns the current mint.
+
+**A regression.** An independent test showed that the returning pages were charged to the work of the home's owner, while only the caller's budget limited the calls. A flood through a
+leaked home got `revoke_mint` refused for a minute after the rotation. The caller now pays. `pages_that_another_account_recovers_use_none_of_the_owners_work` failed before.

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use kenvat_harness::{HarnessOptions, create_own_handle};
 use kenvat_interface::{
-    Decode, Handle, JournalPage, LedgerInfo, NoArguments, Page, PurseInfo, Receipt, Result, Status, SubmittedOffer,
+    Data, Decode, Handle, JournalPage, LedgerInfo, NoArguments, OverloadCause, Page, PurseInfo, Receipt, Result,
+    Status, SubmittedOffer,
 };
 use kenvat_modules::{COUNTER, CURRENCY_ISSUER, LEDGER, SWAP_AGENT};
 
@@ -407,6 +408,28 @@ fn rotation_refuses_the_result_of_each_waiting_recovery() -> Result {
         market.assert_balance(treasury, 1000);
     }
     Ok(())
+}
+
+#[test]
+fn pages_that_another_account_recovers_use_none_of_the_owners_work() -> Result {
+    let mut market = Market::default();
+    let (ledger, home, other_home) =
+        (market.open_partitioned_ledger(1, None), market.home, market.create_account("bob"));
+    (0..256).for_each(|_| _ = market.open_purse(ledger, 0));
+    let (vat, shared_home) = (market.get_vat_id(ledger.mint).0, market.share_reference(home, other_home)?);
+    let token = market.export_token(other_home, shared_home)?;
+    // The references in the pages would fill a lasting session.
+    for _ in 0..200 {
+        let session = market.open_session(token)?;
+        let calls = [(); 150].map(|()| market.start_call(session, "recover_purses", &(vat,)));
+        let outcome = market.wait_for_reply::<Data>(calls[149]);
+        market.close_session(session);
+        market.call::<Data>(home, "get_account", &NoArguments)?;
+        if outcome.is_err_and(|error| error.overload_cause() == Some(OverloadCause::WorkRate)) {
+            return Ok(());
+        }
+    }
+    panic!("the caller has not used up its work");
 }
 
 #[test]

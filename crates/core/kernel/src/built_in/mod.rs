@@ -123,21 +123,24 @@ impl BuiltInObjects<'_, '_> {
         Ok(())
     }
 
-    /// Whatever the method is, the message's account is charged for the payload and for all that is read and written.
+    /// Whatever the method is, an account is charged for the payload and for all that is read and written.
     fn handle_and_charge_message(&mut self, message: Message) -> Result<(), StateError> {
         let Context { clock, state, runtime, shard_count } = self.context;
-        let (account, mut state) = (message.account, MeteredState::new(*state));
+        let mut state = MeteredState::new(*state);
         let mut cost = CALL_COST + PAYLOAD_BYTE_COST * get_content_bytes(&message) as u32;
         let initial_bytes = self.services.estimate_batch_bytes();
         let context = &mut Context { clock: *clock, state: &mut state, runtime, shard_count: *shard_count };
-        BuiltInObjects { services: self.services, sessions: self.sessions, context }.handle_message(message)?;
+        let account =
+            BuiltInObjects { services: self.services, sessions: self.sessions, context }.handle_message(message)?;
         cost += state.get_cost()
             + WRITTEN_BYTE_COST * self.services.estimate_batch_bytes().saturating_sub(initial_bytes) as u32;
         self.services.work_budget.charge_work(account, cost, clock.now);
         Ok(())
     }
 
-    fn handle_message(&mut self, message: Message) -> Result<(), StateError> {
+    /// Returns the account to charge.
+    fn handle_message(&mut self, message: Message) -> Result<AccountId, StateError> {
+        let account = message.account;
         let shard_count = self.record_named_shards(&message);
         let (target, method, reply) = match &message.kind {
             MessageKind::Reply { target, status } => {
@@ -148,7 +151,7 @@ impl BuiltInObjects<'_, '_> {
         let report_target = self.allocate_report_target(&message);
         let call = Call {
             target,
-            caller: Caller { account: message.account, reply: reply.or(report_target) },
+            caller: Caller { account, reply: reply.or(report_target) },
             payload: &message.payload.to_bytes(),
             references: &message.references,
             signature: ("", ""),
@@ -165,7 +168,7 @@ impl BuiltInObjects<'_, '_> {
             }
             Err(failure) => self.services.router.refuse_message(message, &failure.into_refusal()?),
         }
-        Ok(())
+        Ok(account)
     }
 
     fn call_method(&mut self, method: &[u8], call: Call<'_>) -> MethodResult {

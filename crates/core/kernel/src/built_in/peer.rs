@@ -314,14 +314,15 @@ impl BuiltInObjects<'_, '_> {
         self.services.overlay.put_record(create_key(PENDING_CALLS, call_id), pending_call);
     }
 
+    /// Returns the account to charge for `reply`.
     pub(super) fn resume_pending_call(
         &mut self,
         target: ReplyTarget,
         status: Status,
         reply: &Message,
-    ) -> Result<(), StateError> {
+    ) -> Result<AccountId, StateError> {
         let (call_id, key) = (target.call_id, create_key(PENDING_CALLS, target.call_id));
-        let Some(mut pending_call) = self.read_record::<PendingCall>(key)? else { return Ok(()) };
+        let Some(mut pending_call) = self.read_record::<PendingCall>(key)? else { return Ok(reply.account) };
         self.services.overlay.delete(key);
         match &mut pending_call.continuation {
             Continuation::Spawn(account) => self.finish_spawn(*account, pending_call.caller, status, reply),
@@ -356,6 +357,9 @@ impl BuiltInObjects<'_, '_> {
                 }
             }
         }
-        Ok(())
+        // A ledger answers in the name of the home's owner, but only the caller's budget limits these calls.
+        let is_for_caller =
+            matches!(pending_call.continuation, Continuation::LedgerRecovery(_) | Continuation::OneWayCall(_));
+        Ok(if is_for_caller { pending_call.caller.account } else { reply.account })
     }
 }
