@@ -29,7 +29,7 @@ const RESEND_TIME_PER_BYTE: Duration = Duration::from_nanos(16);
 const MIN_RESEND_COUNT: usize = 4096;
 /// A repeat of a larger pending command leaves its resend to the timers.
 const MAX_IMMEDIATE_RESEND_BYTES: usize = 16 << 10;
-/// The shard is asked about this many awaited commands at a time. Later ones end with an unknown outcome.
+/// The shard is asked about this many awaited commands at a time.
 const MAX_QUERIED_CALL_COUNT: usize = 1024;
 /// A restored session skips the numbers of earlier processes with two fences, the first of which takes this many. If it is
 /// released before it has sent the second, its commands take numbers between the two, which every successor skips.
@@ -171,6 +171,8 @@ pub struct SessionState<T> {
     /// The admitted commands that another process may have skipped, or whose replies it may have confirmed, until
     /// the shard has reported their state.
     queried_sequences: BTreeSet<u64>,
+    /// The later ones of `queried_sequences` wait until all earlier ones are reported.
+    last_queried_sequence: u64,
     /// The id of the queries since the last addition to `queried_sequences`.
     call_query_id: u64,
     /// The inbox's replies through this index may have been confirmed through another client.
@@ -241,6 +243,7 @@ impl<T> SessionState<T> {
             initial_last_event: 0,
             has_missed_events: false,
             queried_sequences: BTreeSet::new(),
+            last_queried_sequence: 0,
             call_query_id: 0,
             last_possible_gap: 0,
             inbox: VecDeque::new(),
@@ -639,7 +642,8 @@ impl<T> SessionState<T> {
     fn send_call_queries(&mut self, context: &mut SessionContext<T>) {
         self.queried_sequences.retain(|sequence| self.pending_commands.contains_key(sequence));
         let (credential, query_id) = (self.credential, self.call_query_id);
-        for &sequence in &self.queried_sequences {
+        for &sequence in self.queried_sequences.iter().take(MAX_QUERIED_CALL_COUNT) {
+            self.last_queried_sequence = sequence;
             let request = SessionRequest::QueryCall { credential, query_id, sequence };
             context.requests.push_back((credential.session.shard(), request));
         }
@@ -743,6 +747,9 @@ impl<T> SessionState<T> {
             self.abandon_awaited_commands(sequence..=sequence, context);
         } else if query_id == self.call_query_id {
             self.queried_sequences.remove(&sequence);
+        }
+        if self.queried_sequences.first().is_some_and(|&sequence| sequence > self.last_queried_sequence) {
+            self.send_call_queries(context);
         }
         context.events.push_back(SessionEvent::CallReported { query_id, state });
     }
@@ -894,16 +901,12 @@ impl<T> SessionState<T> {
 
     /// Asks the shard which of the awaited commands among the admitted `sequences` can still get their replies.
     fn query_awaited_commands(&mut self, sequences: RangeInclusive<u64>, context: &mut SessionContext<T>) {
-        let last_sequence = *sequences.end();
         let commands = self.pending_commands.range(sequences).filter(|(_, pending)| pending.expects_event());
         let mut sequences = commands.map(|(&sequence, _)| sequence).peekable();
         if sequences.peek().is_none() {
             return;
         }
-        self.queried_sequences.extend(sequences.by_ref().take(MAX_QUERIED_CALL_COUNT));
-        if let Some(first_sequence) = sequences.next() {
-            self.abandon_awaited_commands(first_sequence..=last_sequence, context);
-        }
+        self.queried_sequences.extend(sequences);
         self.call_query_id = context.allocate_request_id();
         self.send_call_queries(context);
     }

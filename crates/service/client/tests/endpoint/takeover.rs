@@ -597,13 +597,14 @@ fn forget_fence_and_recover(mut scenario: Scenario) -> Result<(), String> {
     scenario.recover()
 }
 
-/// Returns a scenario in which client 1 awaits call 2, and has missed the reply to call 1 that client 0 has confirmed.
-fn miss_reply_of_predecessor() -> Result<Scenario, String> {
+/// Returns a scenario in which client 1 awaits `call_count` calls from 2 on, and has missed the reply to call 1 that client 0
+/// has confirmed.
+fn miss_reply_of_predecessor(call_count: u64) -> Result<Scenario, String> {
     let mut scenario = Scenario::new(0, 2);
     scenario.model.deferral_probability = 1.0;
-    for index in 0..2 {
+    for (index, call_count) in [(0, 1), (1, call_count)] {
         scenario.complete_resume(index)?;
-        scenario.submit_call();
+        (0..call_count).for_each(|_| scenario.submit_call());
         scenario.run_for(Duration::from_secs(1))?;
     }
     scenario.delay_requests(1, 5_000);
@@ -617,7 +618,7 @@ fn miss_reply_of_predecessor() -> Result<Scenario, String> {
 
 #[test]
 fn successors_call_gets_its_reply_after_a_predecessor_has_confirmed_another() -> Result<(), String> {
-    let mut scenario = miss_reply_of_predecessor()?;
+    let mut scenario = miss_reply_of_predecessor(1)?;
     scenario.run_for(Duration::from_secs(60))?;
     assert_eq!(scenario.clients[1].awaited_calls, [2].into());
     scenario.recover()?;
@@ -626,8 +627,24 @@ fn successors_call_gets_its_reply_after_a_predecessor_has_confirmed_another() ->
 }
 
 #[test]
+fn missed_replies_end_only_their_own_calls_among_thousands() -> Result<(), String> {
+    let mut scenario = miss_reply_of_predecessor(3_000)?;
+    let session = scenario.session();
+    scenario.model.sessions.get_mut(&session).unwrap().deferred_calls.rotate_right(1);
+    scenario.model.send_deferred_reply(session);
+    scenario.model.sessions.get_mut(&session).unwrap().confirmed_event = 2;
+    scenario.model.intercept_responses();
+    scenario.packets.clear();
+    scenario.clients[1].delivery_times = [scenario.model.now; 2];
+    scenario.reconnect_client(1);
+    scenario.run_for(Duration::from_millis(50))?;
+    assert!(scenario.clients[1].awaited_calls.iter().copied().eq(2..3_001), "only the last call has lost its reply");
+    Ok(())
+}
+
+#[test]
 fn call_whose_reply_was_missed_ends_although_its_query_is_lost_and_events_keep_arriving() -> Result<(), String> {
-    let mut scenario = miss_reply_of_predecessor()?;
+    let mut scenario = miss_reply_of_predecessor(1)?;
     let (session, now) = (scenario.session(), scenario.model.now);
     scenario.model.send_deferred_reply(session);
     scenario.model.sessions.get_mut(&session).unwrap().confirmed_event = 2;
