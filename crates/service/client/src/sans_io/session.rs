@@ -169,8 +169,8 @@ pub struct SessionState<T> {
     /// Whether a later event was skipped since the last `Resumed`, because another process had confirmed it.
     has_missed_events: bool,
     /// The admitted commands that another process may have skipped, or whose replies it may have confirmed, until
-    /// the shard has reported their state.
-    queried_sequences: BTreeSet<u64>,
+    /// the shard has reported their state. Each has the last event that can be its reply, or `u64::MAX` if that is unknown.
+    queried_sequences: BTreeMap<u64, u64>,
     /// The later ones of `queried_sequences` wait until all earlier ones are reported.
     last_queried_sequence: u64,
     /// The id of the queries since the last addition to `queried_sequences`.
@@ -242,7 +242,7 @@ impl<T> SessionState<T> {
             skipped_ranges: BTreeMap::new(),
             initial_last_event: 0,
             has_missed_events: false,
-            queried_sequences: BTreeSet::new(),
+            queried_sequences: BTreeMap::new(),
             last_queried_sequence: 0,
             call_query_id: 0,
             last_possible_gap: 0,
@@ -640,9 +640,9 @@ impl<T> SessionState<T> {
     }
 
     fn send_call_queries(&mut self, context: &mut SessionContext<T>) {
-        self.queried_sequences.retain(|sequence| self.pending_commands.contains_key(sequence));
+        self.queried_sequences.retain(|sequence, _| self.pending_commands.contains_key(sequence));
         let (credential, query_id) = (self.credential, self.call_query_id);
-        for &sequence in self.queried_sequences.iter().take(MAX_QUERIED_CALL_COUNT) {
+        for &sequence in self.queried_sequences.keys().take(MAX_QUERIED_CALL_COUNT) {
             self.last_queried_sequence = sequence;
             let request = SessionRequest::QueryCall { credential, query_id, sequence };
             context.requests.push_back((credential.session.shard(), request));
@@ -742,13 +742,25 @@ impl<T> SessionState<T> {
         if let (Some(position), CallState::Answered { last_event }) = (&mut self.position, state) {
             position.last_event = position.last_event.max(last_event);
         }
-        // `Unanswered` for an older query may precede the missed events. The other states are final.
-        if state != CallState::Unanswered && self.queried_sequences.remove(&sequence) {
-            self.abandon_awaited_commands(sequence..=sequence, context);
-        } else if query_id == self.call_query_id {
-            self.queried_sequences.remove(&sequence);
+        if let Some(last_reply_index) = self.queried_sequences.get_mut(&sequence) {
+            let is_resolved = match state {
+                // For an older query, this state may precede the missed events.
+                CallState::Unanswered => query_id == self.call_query_id,
+                CallState::Replyless => true,
+                // The reply may be among the events that the shard has yet to resend.
+                CallState::Answered { last_event } => {
+                    *last_reply_index = last_event.min(*last_reply_index);
+                    *last_reply_index <= self.received_event || !self.pending_commands.contains_key(&sequence)
+                }
+            };
+            if is_resolved {
+                self.queried_sequences.remove(&sequence);
+            }
+            if is_resolved && state != CallState::Unanswered {
+                self.abandon_awaited_commands(sequence..=sequence, context);
+            }
         }
-        if self.queried_sequences.first().is_some_and(|&sequence| sequence > self.last_queried_sequence) {
+        if self.queried_sequences.keys().next().is_some_and(|&sequence| sequence > self.last_queried_sequence) {
             self.send_call_queries(context);
         }
         context.events.push_back(SessionEvent::CallReported { query_id, state });
@@ -906,7 +918,7 @@ impl<T> SessionState<T> {
         if sequences.peek().is_none() {
             return;
         }
-        self.queried_sequences.extend(sequences);
+        sequences.for_each(|sequence| _ = self.queried_sequences.entry(sequence).or_insert(u64::MAX));
         self.call_query_id = context.allocate_request_id();
         self.send_call_queries(context);
     }

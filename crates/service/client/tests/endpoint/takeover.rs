@@ -643,6 +643,25 @@ fn missed_replies_end_only_their_own_calls_among_thousands() -> Result<(), Strin
 }
 
 #[test]
+fn queried_call_waits_for_a_saved_reply_behind_many_events() -> Result<(), String> {
+    let mut scenario = miss_reply_of_predecessor(1)?;
+    let session = scenario.session();
+    scenario.model.max_resent_event_count = 2;
+    for _ in 0..20 {
+        scenario.model.add_event(session, EventKind::Message { object_id: 1, method: "notify".into() }, Bytes::new());
+    }
+    scenario.model.send_deferred_reply(session);
+    scenario.model.intercept_responses();
+    scenario.packets.clear();
+    scenario.crash_client(0);
+    scenario.clients[1].delivery_times = [scenario.model.now; 2];
+    scenario.reconnect_client(1);
+    scenario.recover()?;
+    assert!(scenario.required_calls.contains(&2), "call 2 ended with an unknown outcome");
+    Ok(())
+}
+
+#[test]
 fn call_whose_reply_was_missed_ends_although_its_query_is_lost_and_events_keep_arriving() -> Result<(), String> {
     let mut scenario = miss_reply_of_predecessor(1)?;
     let (session, now) = (scenario.session(), scenario.model.now);
