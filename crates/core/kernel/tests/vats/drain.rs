@@ -283,3 +283,15 @@ fn failover_holds_no_call_that_was_deferred_before_the_upgrade() {
         assert!(harness.get_stored_keys().iter().all(|key| key.table != kenvat_protocol::tables::DRAIN_POLICIES));
     }
 }
+
+#[test]
+fn module_that_arrives_during_a_suspension_holds_no_call_from_before_the_upgrade() {
+    let (mut harness, vat) = start_upgrade(4);
+    harness.apply(|vats, context| vats.set_suspended(vat, true, context)).unwrap();
+    (1000..1010).for_each(|value| harness.deliver(create_report_message(vat, value).with_sender(vat)));
+    assert_eq!(get_replies(&harness.run_until_idle()), [(2, Status::VatSuspended)]);
+    harness.apply(|vats, context| vats.begin_module_wait(vat, context)).unwrap();
+    request_upgrade_with_policy(&mut harness, vat, build_module(&[]), DrainPolicy::default()).unwrap();
+    harness.apply(|vats, context| vats.set_suspended(vat, false, context)).unwrap();
+    assert_eq!(get_reports(&harness.run_until_idle()), Vec::from_iter(1000..1010));
+}

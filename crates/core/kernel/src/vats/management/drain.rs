@@ -71,7 +71,13 @@ impl Vat {
     /// Returns whether the messages in the deferred inbox must keep waiting.
     #[inline]
     pub fn is_deferring(&self) -> bool {
-        self.record.is_suspended || self.drain.as_ref().is_some_and(|drain| drain.is_deferring)
+        self.record.is_suspended || self.is_drain_deferring()
+    }
+
+    /// Returns whether the vat has a drain, and no deferred message is older than that.
+    #[inline]
+    pub fn is_drain_deferring(&self) -> bool {
+        self.drain.as_ref().is_some_and(|drain| drain.is_deferring)
     }
 }
 

@@ -68,7 +68,7 @@ impl Vats {
         if let Err(refusal) = shared.retain_module(code_hash, context)? {
             return Ok(Err(refusal));
         }
-        let has_deferred_calls = vat.is_awaiting_module() && vat.is_deferring();
+        let has_deferred_calls = vat.is_awaiting_module() && vat.is_drain_deferring();
         shared.end_module_wait(vat);
         let upgrade = vat.upgrade.insert(Box::new(PendingUpgrade { code_hash, reply, heap_section: None }));
         shared.overlay.put_record(get_vat_key(tables::UPGRADES, id), upgrade);
