@@ -28,6 +28,8 @@ that moves away counts separately again. Two members with the same address and p
 
 **What failed.** Independent tests broke two versions that computed one machine for each node. Renaming the nodes of a shared host separated two nodes with one explicit name.
 Merging their names also merged nodes on other hosts, so that after an exchange of addresses a dead node's replicas were not rebuilt.
+Separating moves at first ran beside repairs, and delayed some by 40 s when they replaced the controller. They now wait until every replica is on an active node that responds
+(`no_replicas_are_separated_before_a_silent_nodes_are_rebuilt`).
 
 **Cost.** No format changes. Machines that share one host's address through a proxy need `machine` names that are not IP addresses, unless all nodes are behind it.
 A shard stays degraded if no single move separates its replicas, until a node is added.

@@ -71,11 +71,15 @@ impl<'a> Balancer<'a> {
 
     /// Starts to replace the replicas on `nodes` and those that share a host, as far as the rate limit permits.
     pub fn evacuate_nodes(&mut self, nodes: &BTreeSet<NodeId>) {
+        // A silent node may be about to change its address too. And a separation must not delay a repair.
+        let mut replicas = self.map.placements.iter().flat_map(|placement| &placement.replicas);
+        let can_separate = replicas.all(|id| self.occupancy.workers.contains_key(id));
         for index in 0..self.map.placements.len() {
             let (shard, placement) = (ShardId(index as u32), &self.map.placements[index]);
             let replacement = match placement.replicas.iter().find(|worker| nodes.contains(&worker.node())) {
                 Some(&source) => self.find_repair_target(shard, source).map(|target| (source, target)),
-                None => self.find_separating_move(shard),
+                None if can_separate && self.conditions[index].is_settled => self.find_separating_move(shard),
+                None => None,
             };
             if let Some((source, target)) = replacement {
                 self.move_replica(shard, source, target);
@@ -110,15 +114,11 @@ impl<'a> Balancer<'a> {
         target.map(|(&id, _)| id)
     }
 
-    /// Returns a replica on the host of another, and a target on a host of its own. The move waits until the shard is
-    /// settled and its nodes respond, since they may be about to change their addresses too.
+    /// Returns a replica on the host of another, and a target on a host of its own.
     fn find_separating_move(&self, shard: ShardId) -> Option<(WorkerId, WorkerId)> {
         let replicas = &self.map.placements[shard.0 as usize].replicas;
-        let is_responsive = |id: &WorkerId| self.occupancy.workers.contains_key(id);
         // The leader is first, and moves only if no follower can.
-        let sources = replicas.iter().rev().filter(|&&source| self.occupancy.shares_host(source, replicas));
-        let mut sources =
-            sources.filter(|_| self.conditions[shard.0 as usize].is_settled && replicas.iter().all(is_responsive));
+        let mut sources = replicas.iter().rev().filter(|&&source| self.occupancy.shares_host(source, replicas));
         sources.find_map(|&source| {
             let target = self.find_repair_target(shard, source)?;
             let remaining = self.list_remaining_replicas(shard, source);

@@ -619,3 +619,17 @@ fn new_shards_avoid_a_shared_host() {
     assert_eq!(new_placements.len(), 20);
     assert!(!new_placements.iter().any(|placement| has_replicas_on(placement, [1, 2])));
 }
+
+#[test]
+fn no_replicas_are_separated_before_a_silent_nodes_are_rebuilt() {
+    let mut cluster = start_cluster_with_default_machines(6);
+    cluster.silent_nodes.insert(NodeId(5));
+    cluster.run_seconds(10);
+    let expected_placements = cluster.map.placements.clone();
+    change_address(&mut cluster, 2, "10.0.0.1:2");
+    cluster.run_seconds(20);
+    assert_eq!(cluster.map.placements, expected_placements);
+    cluster.run_seconds(60);
+    assert_eq!(cluster.count_replicas(NodeId(5)), 0);
+    assert!(!cluster.map.placements.iter().any(|placement| has_replicas_on(placement, [1, 2])));
+}
