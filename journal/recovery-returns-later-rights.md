@@ -18,3 +18,7 @@ do not use. The [earlier fix](recovery-outlasts-revocation.md) covered only the 
 
 **A regression.** An independent test showed that the returning pages were charged to the work of the home's owner, while only the caller's budget limited the calls. A flood through a
 leaked home got `revoke_mint` refused for a minute after the rotation. The caller now pays. `pages_that_another_account_recovers_use_none_of_the_owners_work` failed before.
+
+**A second one.** The pages return outside flow control, and are charged after their calls were admitted. So 60,000 pipelined calls delayed another account's by 3 s, and calls that had
+accumulated in an outage of 3 s got the owner's refused for 25 s. An account can now await 512 pages from each shard, and its delegated tokens as many again. Further calls get `work_rate`.
+`recoveries_do_not_accumulate_while_their_ledger_is_unavailable` failed without the limit.

@@ -8,7 +8,7 @@ use kenvat_protocol::{Clock, ShardId, Status};
 use rand::Rng;
 
 use crate::Context;
-use crate::built_in::{KNOWN_SHARD_COUNT_KEY, QuotaCopy, QuotaDistribution};
+use crate::built_in::{KNOWN_SHARD_COUNT_KEY, PendingPages, QuotaCopy, QuotaDistribution};
 use crate::channels::Channels;
 use crate::flow_control::{FlowControl, Transport};
 use crate::gate::OutputGate;
@@ -38,6 +38,7 @@ pub struct Services {
     pub known_shard_count: u32,
     pub quota_distribution: QuotaDistribution,
     pub quota_copy: QuotaCopy,
+    pub pending_pages: PendingPages,
     pub token_usages: TokenUsages,
     /// The shard of the last vat that a home on this shard has placed. It starts at random.
     pub placement_cursor: u32,
@@ -65,6 +66,7 @@ impl Services {
             own_requests: VecDeque::new(),
             known_shard_count: overlay.read_record(context.state, KNOWN_SHARD_COUNT_KEY)?.unwrap_or(0),
             quota_distribution: QuotaDistribution::open(&overlay, context.state)?,
+            pending_pages: PendingPages::default(),
             token_usages: TokenUsages::default(),
             placement_cursor: context.runtime.rng.random(),
             last_serial: overlay.read_record(context.state, create_key(LAST_SERIAL, 0))?.unwrap_or(0),

@@ -422,7 +422,7 @@ fn pages_that_another_account_recovers_use_none_of_the_owners_work() -> Result {
     for _ in 0..200 {
         let session = market.open_session(token)?;
         let calls = [(); 150].map(|()| market.start_call(session, "recover_purses", &(vat,)));
-        let outcome = market.wait_for_reply::<Data>(calls[149]);
+        let outcome = market.wait_for_reply::<Page<Handle>>(calls[149]);
         market.close_session(session);
         market.call::<Data>(home, "get_account", &NoArguments)?;
         if outcome.is_err_and(|error| error.overload_cause() == Some(OverloadCause::WorkRate)) {
@@ -430,6 +430,32 @@ fn pages_that_another_account_recovers_use_none_of_the_owners_work() -> Result {
         }
     }
     panic!("the caller has not used up its work");
+}
+
+#[test]
+fn recoveries_do_not_accumulate_while_their_ledger_is_unavailable() -> Result {
+    let mut market = Market::new(HarnessOptions { shard_count: 7, ..HarnessOptions::default() });
+    let home = market.home;
+    let mint = open_separate_ledger(&mut market, 1, &[home]).mint;
+    let available_mint = open_separate_ledger(&mut market, 1, &[home, mint]).mint;
+    let (vat, available_vat) = (market.get_vat_id(mint), market.get_vat_id(available_mint));
+    let reader = market.attenuate(home, Some(&["recover_purses"]), None)?;
+    let reader = market.export_token(home, reader).and_then(|token| market.open_session(token))?;
+    for _ in 0..2 {
+        market.cluster().stop_shard(vat.shard());
+        let calls = Vec::from_iter((0..3_000).map(|_| market.start_call(reader, "recover_purses", &(vat.0,))));
+        market.advance_time(Duration::from_millis(500));
+        market.call::<Page<Handle>>(reader, "recover_purses", &(available_vat.0,))?;
+        let own_call = market.start_call(home, "recover_purses", &(vat.0,));
+        market.advance_time(Duration::from_millis(100));
+        market.cluster().start_shard(vat.shard());
+        market.wait_for_reply::<Page<Handle>>(own_call)?;
+        let errors =
+            Vec::from_iter(calls.into_iter().filter_map(|call| market.wait_for_reply::<Page<Handle>>(call).err()));
+        assert_eq!(errors.len(), 3_000 - 512);
+        assert!(errors.iter().all(|error| error.overload_cause() == Some(OverloadCause::WorkRate)), "{}", errors[0]);
+    }
+    Ok(())
 }
 
 #[test]

@@ -2,12 +2,13 @@
 
 use kenvat_protocol::message::{MAX_PAYLOAD_BYTES, Message, MessageKind, ObjectReference, ReplyTarget};
 use kenvat_protocol::state::StateError;
-use kenvat_protocol::{Role, Status, VatId};
+use kenvat_protocol::{OverloadCause, Role, Status, VatId};
 use minicbor::data::Type;
 use minicbor::decode::Error;
 
 use super::arguments::{Argument, ArgumentReader, EncodedItem};
 use super::peer::{Caller, Continuation, PendingCall};
+use super::pending_pages::PageRequester;
 use super::{BuiltInObjects, Call, MethodResult, Outcome};
 use crate::failure::{Failure, check_size};
 use crate::flow_control::Flow;
@@ -56,13 +57,23 @@ impl BuiltInObjects<'_, '_> {
 
     /// Passes `call` on to the recovery facet of `ledger`. The result returns through the home, because calls from elsewhere
     /// can overtake this one and create the purse, the mint or the reference that it returns.
-    fn request_references(&mut self, call: &Call<'_>, ledger: VatId, arguments: Vec<Value>) -> MethodResult {
+    /// With a `requester`, it counts as a pending page.
+    fn request_references(
+        &mut self,
+        call: &Call<'_>,
+        ledger: VatId,
+        arguments: Vec<Value>,
+        requester: Option<PageRequester>,
+    ) -> MethodResult {
         let facet = ObjectReference::new(ledger, LEDGER_RECOVERY_OBJECT);
         let Some(caller_reply) = call.caller.reply else { return self.call_ledger(call, facet, arguments) };
         let reply = ReplyTarget { account: caller_reply.account, ..self.allocate_reply_target() };
         self.call_ledger(&Call { caller: Caller { reply: Some(reply), ..call.caller }, ..*call }, facet, arguments)?;
         let continuation = Continuation::LedgerRecovery(call.target.clone());
         self.save_pending_call(reply.call_id, &PendingCall::new(call, continuation));
+        if let Some(requester) = requester {
+            self.services.pending_pages.insert_call(reply.call_id, requester);
+        }
         Ok(Outcome::Deferred)
     }
 
@@ -92,13 +103,18 @@ impl BuiltInObjects<'_, '_> {
 pub fn recover_purses(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> MethodResult {
     let (LedgerSelector(vat), cursor): (_, Option<EncodedItem>) = call.decode_arguments()?;
     let cursor = cursor.map_or(Value::Null, |item| Value::Data(item.0.into()));
-    objects.request_references(call, vat, vec![cursor])
+    let requester =
+        PageRequester { account: call.caller.account, is_delegated: call.is_delegated(), ledger_shard: vat.shard() };
+    if objects.services.pending_pages.is_full(requester) {
+        return Err(objects.services.router.flow_control.count_refusal(OverloadCause::WorkRate).into());
+    }
+    objects.request_references(call, vat, vec![cursor], Some(requester))
 }
 
 /// Serves `recover_mint` and `revoke_mint`.
 pub fn request_mint(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> MethodResult {
     let (LedgerSelector(vat),) = call.decode_arguments()?;
-    objects.request_references(call, vat, Vec::new())
+    objects.request_references(call, vat, Vec::new(), None)
 }
 
 /// The result names only the purse in the argument, whose later revocations follow this call in its flow.

@@ -17,6 +17,7 @@ mod one_way_calls;
 mod paging;
 mod partitions;
 mod peer;
+mod pending_pages;
 mod quota_copy;
 mod quota_distribution;
 mod registry;
@@ -38,6 +39,7 @@ use serde::de::DeserializeOwned;
 
 use self::arguments::{Argument, ArgumentReader};
 use self::peer::{Caller, PeerRequest};
+pub use self::pending_pages::PendingPages;
 pub use self::quota_copy::QuotaCopy;
 pub use self::quota_distribution::QuotaDistribution;
 pub use self::registry::create_stale_shard_key;
@@ -92,6 +94,11 @@ impl Call<'_> {
     /// Returns the account for which the target acts, if that is a home or the administration object.
     fn owner_account(&self) -> AccountId {
         AccountId(self.target.vat.0)
+    }
+
+    /// A forwarded request keeps its right to reply, which shows whether it comes from a delegated token.
+    fn is_delegated(&self) -> bool {
+        self.caller.reply.is_some_and(|reply| is_delegated_session_id(reply.vat.0))
     }
 
     /// Decodes the arguments as the tuple `T`.
@@ -205,9 +212,8 @@ impl BuiltInObjects<'_, '_> {
         Ok(if is_administration { administration::METHODS } else { home::METHODS })
     }
 
-    /// A forwarded request keeps its right to reply, which shows whether it comes from a delegated token.
     fn check_budget(&mut self, call: &Call<'_>) -> Result<(), Failure> {
-        let is_delegated = call.caller.reply.is_some_and(|reply| is_delegated_session_id(reply.vat.0));
+        let is_delegated = call.is_delegated();
         if self.services.work_budget.has_budget_for_token(call.caller.account, is_delegated, self.context.clock.now) {
             return Ok(());
         }

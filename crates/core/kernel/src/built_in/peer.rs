@@ -342,6 +342,7 @@ impl BuiltInObjects<'_, '_> {
                 self.forward_error(pending_call.caller, status, reply);
             }
             Continuation::LedgerRecovery(home) => {
+                self.services.pending_pages.remove_call(call_id);
                 self.finish_ledger_recovery(home, pending_call.caller, status, reply)?
             }
             Continuation::OneWayCall(encoded_call) => self.report_one_way_outcome(encoded_call, status, reply)?,
