@@ -11,7 +11,7 @@ call never ran, in 7 of 36 rounds. A call that waited behind partly admitted dro
 followed another second fence. Any other position in that range ends its held calls with `OutcomeUnknown`. The first fence is longer, so that both still skip 4,194,304 numbers.
 
 **What remains.** Two clients that race in this way share numbers if their random counts differ by less than the number of their unanswered calls: for single calls, in about one
-race of a million. [Either can prevail](rust-takeover-has-no-order.md), and sometimes the calls of both end with `OutcomeUnknown`.
+race of a million, as `known_issue_racing_clients_with_equal_random_fences_share_no_reply` shows. [Either can prevail](rust-takeover-has-no-order.md), and sometimes the calls of both end with `OutcomeUnknown`.
 
 **Tests.** `only_one_of_two_clients_whose_fences_arrive_together_sends_its_call` and `call_behind_partly_admitted_dropped_calls_shares_no_number_with_a_successor` fail with a
 constant count. `held_call_does_not_run_if_its_second_fence_arrives_after_a_successors_call` fails without the check for other calls.

@@ -17,4 +17,5 @@ An independent test showed that a first version gave up the calls beyond the old
 The randomized test of resumes now requires that an admitted and unanswered call of the latest client does not end.
 
 **Cost and limits.** After a missed event, each awaited call takes one request, and one whose reply is lost fails one round trip later. A call still ends with
-`OutcomeUnknown` if the other process confirms its reply first.
+`OutcomeUnknown` if the other process confirms its reply first; behind a full inbox, only once the application has confirmed events.
+A predecessor that keeps polling with 5,000 awaited offers repeats its queries, which about halved its successor's throughput.

@@ -291,7 +291,8 @@ fn explain_shards(condition: Condition, cause: &ShardCause, shards: &[ShardId]) 
         ShardCause::CatchingUp => ("a replica is catching up".to_owned(), "run `kenvat status --wait`".to_owned()),
         ShardCause::SharedMachine(nodes) => (
             format!("the replicas on nodes {} share a host, whose loss could lose turns", format_ids(nodes)),
-            "run `kenvat status --wait`; if no machine is spare, add one, or move one of those nodes to another host"
+            "start any stopped node, and run `kenvat status --wait`; if no machine is spare, add one, or move one of \
+             those nodes to another host"
                 .to_owned(),
         ),
     };

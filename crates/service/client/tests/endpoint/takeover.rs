@@ -487,6 +487,22 @@ fn only_one_of_two_clients_whose_fences_arrive_together_sends_its_call() -> Resu
     Ok(())
 }
 
+/// See `journal/rust-fences-have-equal-numbers.md`.
+#[test]
+#[should_panic(expected = "got the reply")]
+fn known_issue_racing_clients_with_equal_random_fences_share_no_reply() {
+    let mut scenario = Scenario::new(0, 2);
+    scenario.allows_held_predecessor = true;
+    scenario.clients = Vec::from_iter(scenario.clients.iter().map(|client| Client::new(client.link, 0)));
+    scenario.complete_resume(0).unwrap();
+    scenario.delay_requests(0, 50);
+    scenario.submit_call();
+    scenario.complete_resume(1).unwrap();
+    scenario.clients[1].delivery_times = scenario.clients[0].delivery_times;
+    scenario.submit_call();
+    scenario.recover().unwrap();
+}
+
 #[test]
 fn held_call_does_not_run_if_its_second_fence_arrives_after_a_successors_call() -> Result<(), String> {
     for seed in 0..20 {
