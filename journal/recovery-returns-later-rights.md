@@ -22,3 +22,7 @@ leaked home got `revoke_mint` refused for a minute after the rotation. The calle
 **A second one.** The pages return outside flow control, and are charged after their calls were admitted. So 60,000 pipelined calls delayed another account's by 3 s, and calls that had
 accumulated in an outage of 3 s got the owner's refused for 25 s. An account can now await 512 pages from each shard, and its delegated tokens as many again. Further calls get `work_rate`.
 `recoveries_do_not_accumulate_while_their_ledger_is_unavailable` failed without the limit.
+
+**What remains.** A call counts for the shard of the first partition. So 512 calls that wait for another partition get the account's calls for all ledgers on that shard refused until
+the outage ends; `revoke_mint` still works. A limit for each ledger or each generation of the home would let an account with many of them flood the channel again.
+`known_issue_recoveries_that_await_a_partition_get_none_in_another_ledger_refused` is expected to fail.

@@ -458,6 +458,29 @@ fn recoveries_do_not_accumulate_while_their_ledger_is_unavailable() -> Result {
     Ok(())
 }
 
+/// See `journal/recovery-returns-later-rights.md`.
+#[test]
+#[should_panic(expected = "a recovery in an available ledger is refused after 512 calls")]
+fn known_issue_recoveries_that_await_a_partition_get_none_in_another_ledger_refused() {
+    let mut market = Market::default();
+    market.open_partitioned_ledger(4, None);
+    let partitions = list_partitions(&mut market);
+    let stopped_shard = partitions[find_stoppable_partition(&market, &partitions)].shard();
+    let mints = Vec::from_iter((0..6).map(|_| market.open_ledger(UNITS).mint));
+    let mut vats = mints.iter().map(|&mint| market.get_vat_id(mint));
+    let available_vat = vats.find(|vat| vat.shard() == partitions[0].shard()).unwrap();
+    // Each partition forwards the call of an account without purses to the next.
+    let homes = ["bob", "carol", "dave"].map(|name| market.create_account(name));
+    let home = homes.into_iter().find(|&home| market.get_vat_id(home).shard() != stopped_shard).unwrap();
+    market.run_until_idle();
+    market.cluster().stop_shard(stopped_shard);
+    for call_count in 1..=600 {
+        market.start_call(home, "recover_purses", &(partitions[0].0,));
+        let page = market.call::<Page<Handle>>(home, "recover_purses", &(available_vat.0,));
+        assert!(page.is_ok(), "a recovery in an available ledger is refused after {call_count} calls");
+    }
+}
+
 #[test]
 fn waiter_of_a_revoked_reference_gets_no_payout_purse() -> Result {
     for (partition_count, is_destination_closed) in [(1, true), (3, true), (1, false)] {

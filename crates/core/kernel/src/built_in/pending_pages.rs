@@ -11,7 +11,7 @@ pub struct PageRequester {
     pub account: AccountId,
     /// Delegated tokens have their own limit, so that they cannot use up the owner's.
     pub is_delegated: bool,
-    /// An unavailable shard gets no call for another one refused.
+    /// The shard of the ledger or of its first partition, which forwards the call to the others.
     pub ledger_shard: ShardId,
 }
 
