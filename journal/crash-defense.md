@@ -13,7 +13,7 @@ the next one.
 | A panic hook or a signal handler | Sees nothing of an out-of-memory kill, which was the cause in all three cases. |
 | A replicated "about to run" record | Adds a commit to every turn. |
 | A write to a file before each turn | A system call costs as much as a trivial turn. |
-| **Two stores to a shared mapping of a file, per thread** | Chosen. The page cache outlasts the process. It was [replaced](activity-mapping-kills-node.md), because a store can block or fail. |
+| **Two stores to a shared mapping of a file, per thread** | Chosen. The page cache outlasts the process. It was [replaced](bugs/activity-mapping-kills-node.md), because a store can block or fail. |
 
 ## What counts as evidence
 

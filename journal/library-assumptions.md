@@ -43,7 +43,7 @@ store uses no library.
   which matters only for data segments, and instrumentation removes those. Only inserted code addresses the control memory.
 - `max_wasm_stack` reserves nothing. Every thread that runs turns has 16 MiB, the job threads too. Signal stacks are set up per
   thread on first use.
-- Native frames can exceed their counted size (docs/sandbox.md). A function that repeats 1,000 products on both sides of a
+- Native frames can exceed their counted size (docs/internals/sandbox.md). A function that repeats 1,000 products on both sides of a
   recursive call, 400 deep, did not make the engines differ.
 
 **rustls**

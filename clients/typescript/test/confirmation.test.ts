@@ -273,7 +273,7 @@ test("a call gets NeverArrived if a delayed fence has skipped its placeholder", 
   await assert.rejects(reply, { code: "NeverArrived" }).finally(() => session.close());
 });
 
-// See journal/skipped-call-after-second-resume.md. The quota stands for the 64 MiB of a session, and holds 65,536 placeholders.
+// See journal/bugs/skipped-call-after-second-resume.md. The quota stands for the 64 MiB of a session, and holds 65,536 placeholders.
 test("known_issue: the outcomes of unsent calls fill a resumed session", TEST_OPTIONS, async (context) => {
   const cluster = await startCluster(context);
   const client = new Client(cluster.options);

@@ -70,7 +70,7 @@ test("the reply to a refused call is retained until confirmReply", TEST_OPTIONS,
   await resumed.close();
 });
 
-// See journal/typescript-detach-discards-release.md.
+// See journal/bugs/typescript-detach-discards-release.md.
 test("known_issue: detach discards the releases that precede it", TEST_OPTIONS, async (context) => {
   const cluster = await startCluster(context);
   const client = new Client(cluster.options);

@@ -102,7 +102,7 @@ test("a memo that cannot be encoded gets a status that asks for no repeat", TEST
   assert.equal(status, 422);
 });
 
-// See journal/storefront-requests-of-0-2-0.md.
+// See journal/bugs/storefront-requests-of-0-2-0.md.
 test("known_issue_request_of_0_2_0_is_paid_again_if_first_repeated_late", TEST_OPTIONS, async (context) => {
   const { scope, forgetKeys } = await createShop(context);
   await payWithoutRecords(scope);

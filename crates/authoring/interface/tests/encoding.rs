@@ -127,7 +127,7 @@ fn claimed_lengths_and_depth_cost_nothing() {
     assert_eq!(Decoder::new(&nested_arrays, &mut []).skip_value(), Ok(false));
 }
 
-/// See `journal/some-becomes-none.md`.
+/// See `journal/bugs/some-becomes-none.md`.
 #[test]
 #[should_panic(expected = "a message has lost a `Some`")]
 fn known_issue_message_encodes_some_null_as_none() {

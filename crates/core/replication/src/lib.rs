@@ -1,4 +1,4 @@
-//! The Raft groups of one worker: commit, failover, rejoin and membership. See `docs/replication.md`.
+//! The Raft groups of one worker: commit, failover, rejoin and membership. See `docs/internals/replication.md`.
 
 mod budget;
 mod consensus;

@@ -1,7 +1,7 @@
 //! One worker's disk: a write-ahead log for all its replicas, and a log-structured page store for each.
 //!
 //! [`Storage`] reads synchronously, but never writes after it has opened. It hands out [`DiskJob`]s, which the caller
-//! runs on other threads. `docs/storage.md` describes the formats and limits.
+//! runs on other threads. `docs/internals/storage.md` describes the formats and limits.
 
 mod disk;
 mod error;

@@ -458,7 +458,7 @@ fn recoveries_do_not_accumulate_while_their_ledger_is_unavailable() -> Result {
     Ok(())
 }
 
-/// See `journal/recovery-returns-later-rights.md`.
+/// See `journal/bugs/recovery-returns-later-rights.md`.
 #[test]
 #[should_panic(expected = "a recovery in an available ledger is refused after 512 calls")]
 fn known_issue_recoveries_that_await_a_partition_get_none_in_another_ledger_refused() {

@@ -92,7 +92,7 @@ fn upgrade_keeps_references_and_replies_that_the_export_consumes() -> Result {
     Ok(())
 }
 
-/// See `journal/some-becomes-none.md`.
+/// See `journal/bugs/some-becomes-none.md`.
 #[test]
 #[should_panic(expected = "the upgrade has lost a `Some`")]
 fn known_issue_upgrade_encodes_some_null_as_none() {
@@ -193,7 +193,7 @@ fn method_survives_thousands_of_delays() {
     assert_eq!(market.poll_reply::<()>(watch_call), None);
 }
 
-/// See `journal/woken-task-panic-hangs.md`.
+/// See `journal/bugs/woken-task-panic-hangs.md`.
 #[test]
 #[should_panic(expected = "the lock's holder fails")]
 fn known_issue_panic_of_a_woken_method_spares_the_method_that_woke_it() {
@@ -203,7 +203,7 @@ fn known_issue_panic_of_a_woken_method_spares_the_method_that_woke_it() {
     assert_eq!(market.wait_for_reply(holder_call), Ok(100_u64), "the lock's holder fails");
 }
 
-/// See `journal/woken-task-panic-hangs.md`.
+/// See `journal/bugs/woken-task-panic-hangs.md`.
 #[test]
 #[should_panic(expected = "the earlier waiters fail")]
 fn known_issue_panic_of_a_mutex_waiter_spares_the_waiters_before_it() {
@@ -219,7 +219,7 @@ fn known_issue_panic_of_a_mutex_waiter_spares_the_waiters_before_it() {
     assert_eq!(results[..3], [50, 25, 20].map(Ok), "the earlier waiters fail");
 }
 
-/// See `journal/woken-task-panic-hangs.md`.
+/// See `journal/bugs/woken-task-panic-hangs.md`.
 #[test]
 #[should_panic(expected = "the call that releases the lock fails")]
 fn known_issue_panic_of_a_woken_task_undoes_the_call_that_releases_its_lock() {
@@ -239,14 +239,14 @@ fn check_reply_of_a_task_whose_drop_fails(is_spawned: bool) {
     assert!(market.poll_reply::<()>(call).expect("the call is unanswered").is_err());
 }
 
-/// See `journal/woken-task-panic-hangs.md`.
+/// See `journal/bugs/woken-task-panic-hangs.md`.
 #[test]
 #[should_panic(expected = "the call is unanswered")]
 fn known_issue_reply_parameter_of_a_method_whose_drop_fails_is_answered() {
     check_reply_of_a_task_whose_drop_fails(false);
 }
 
-/// See `journal/woken-task-panic-hangs.md`.
+/// See `journal/bugs/woken-task-panic-hangs.md`.
 #[test]
 #[should_panic(expected = "the call is unanswered")]
 fn known_issue_reply_of_a_spawned_task_whose_drop_fails_is_answered() {

@@ -1,4 +1,4 @@
-//! `stateright` models of kenvat's two most intricate protocols. `docs/models.md` lists what they cover and omit.
+//! `stateright` models of kenvat's two most intricate protocols. `docs/internals/models.md` lists what they cover and omit.
 
 pub mod escrow;
 pub mod escrow_batches;

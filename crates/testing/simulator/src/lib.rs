@@ -1,6 +1,6 @@
 //! Runs real workers, contracts and clients on a simulated network, disks and clock, and checks the promises.
 //!
-//! One seed determines the cluster, its options, the workload and the faults. See `docs/simulator.md`.
+//! One seed determines the cluster, its options, the workload and the faults. See `docs/internals/simulator.md`.
 
 mod client;
 mod cluster;

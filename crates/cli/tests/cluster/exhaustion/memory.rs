@@ -1,4 +1,4 @@
-//! A node's resident memory stays within the bound of `docs/vats.md`.
+//! A node's resident memory stays within the bound of `docs/internals/vats.md`.
 
 use std::time::Duration;
 

@@ -1,4 +1,4 @@
-//! Keeps two processes from acting as one worker. See "Fencing" in `docs/replication.md`.
+//! Keeps two processes from acting as one worker. See "Fencing" in `docs/internals/replication.md`.
 //!
 //! Safety rests on epochs alone. A worker stores the highest [`Epoch`] of each peer before it reports to a rejoin, and drops
 //! the messages of lower ones. A process that learns of a higher epoch of its own worker falls silent.

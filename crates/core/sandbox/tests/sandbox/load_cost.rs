@@ -7,7 +7,7 @@ use crate::arbitrary_modules::generate_arbitrary_contract;
 use crate::fixture::build_contract;
 use crate::repeated_forms::build_repeated_forms;
 
-/// These bounds are documented in docs/sandbox.md.
+/// These bounds are documented in docs/internals/sandbox.md.
 const MAX_RESIDENT_BYTES_PER_BYTE: usize = 24;
 const MAX_PEAK_BYTES_PER_BYTE: usize = 160;
 /// Covers the table, and the analyses of one function with the largest count of locals.

@@ -381,7 +381,7 @@ fn replies_that_arrive_after_an_outage_stay_unconfirmed_for_a_released_session()
     assert_eq!(model.sessions[&session].confirmed_event, 1);
 }
 
-/// See `journal/rust-dropped-calls-stall.md`.
+/// See `journal/bugs/rust-dropped-calls-stall.md`.
 #[test]
 #[should_panic(expected = "is_released true")]
 fn known_issue_released_calls_are_admitted_although_their_replies_fill_the_session() {
@@ -521,7 +521,7 @@ fn released_calls_run_in_order_at_any_stage_of_their_fences() {
     }
 }
 
-/// See `journal/rust-dropped-sessions-collide.md`.
+/// See `journal/bugs/rust-dropped-sessions-collide.md`.
 #[test]
 #[should_panic(expected = "two calls have one number")]
 fn known_issue_calls_of_two_released_clients_have_different_numbers() {

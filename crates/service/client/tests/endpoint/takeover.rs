@@ -72,7 +72,7 @@ struct Scenario {
     /// The client of the latest resume.
     owner: usize,
     /// Whether another client can resume the session while a handle has `held_calls`. Their order is then not checked. See
-    /// `journal/rust-takeover-has-no-order.md`.
+    /// `journal/bugs/rust-takeover-has-no-order.md`.
     allows_held_predecessor: bool,
     call_count: u64,
     /// The calls since the last change of `owner`, which all must run unless they end with an unknown outcome.
@@ -368,7 +368,7 @@ impl Scenario {
         Ok(())
     }
 
-    /// See `journal/rust-dropped-sessions-collide.md`.
+    /// See `journal/bugs/rust-dropped-sessions-collide.md`.
     fn can_collide(&self, number: u64, other_number: u64) -> bool {
         let find_client = |number| self.dropped_held_calls.get(&number);
         find_client(number).zip(find_client(other_number)).is_some_and(|(index, other_index)| index != other_index)
@@ -487,7 +487,7 @@ fn only_one_of_two_clients_whose_fences_arrive_together_sends_its_call() -> Resu
     Ok(())
 }
 
-/// See `journal/rust-fences-have-equal-numbers.md`.
+/// See `journal/bugs/rust-fences-have-equal-numbers.md`.
 #[test]
 #[should_panic(expected = "got the reply")]
 fn known_issue_racing_clients_with_equal_random_fences_share_no_reply() {
@@ -541,7 +541,7 @@ fn call_behind_partly_admitted_dropped_calls_shares_no_number_with_a_successor()
     Ok(())
 }
 
-/// See `journal/rust-takeover-has-no-order.md`.
+/// See `journal/bugs/rust-takeover-has-no-order.md`.
 #[test]
 #[should_panic(expected = "the successor's call did not run")]
 fn known_issue_successors_call_runs_after_a_predecessors_held_call() {
@@ -553,7 +553,7 @@ fn known_issue_successors_call_runs_after_a_predecessors_held_call() {
     assert_eq!(scenario.list_executed_calls(), [1, 2], "the successor's call did not run");
 }
 
-/// See `journal/rust-takeover-has-no-order.md`.
+/// See `journal/bugs/rust-takeover-has-no-order.md`.
 #[test]
 #[should_panic(expected = "the calls [2, 1] ran")]
 fn known_issue_held_call_does_not_run_after_a_successors_dropped_call() {
@@ -698,7 +698,7 @@ fn call_whose_reply_was_missed_ends_although_its_query_is_lost_and_events_keep_a
     Ok(())
 }
 
-/// See `journal/rust-dropped-sessions-collide.md`.
+/// See `journal/bugs/rust-dropped-sessions-collide.md`.
 #[test]
 #[should_panic(expected = "dropped call 3 did not run")]
 fn known_issue_dropped_call_runs_after_a_predecessor_has_crashed_with_a_held_call() {

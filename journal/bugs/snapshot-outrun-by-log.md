@@ -16,4 +16,4 @@ of the disk is available. Commits do not wait for the truncation of this part.
 **Cost.** During a transfer the log, its index in memory and the time of a restart can be larger.
 
 **What remains.** A replica whose disk or link is slower than the load stays behind, and the newest turns then have two copies, as
-promised. [A replica that cannot catch up](lagging-replicas.md) explains why the leader does not slow down for it.
+promised. [A replica that cannot catch up](../lagging-replicas.md) explains why the leader does not slow down for it.

@@ -1,7 +1,7 @@
 # The benchmark reported violations on a reused deployment
 
 **Found by** an independent test of the operator's tools. A run was killed with 12 open offers, and the next run on its
-deployment reported 12 purses with too many units. This is the mechanism that [account-credit](account-credit.md)
+deployment reported 12 purses with too many units. This is the mechanism that [account-credit](../account-credit.md)
 suspected behind two runs on 200 machines, which cannot be traced any more.
 
 **Cause.** A reused run takes the balances that it reads as its initial amounts. A balance excludes holds, so each later

@@ -5,7 +5,7 @@
 **Symptom.** A default upgrade of a contract built with SDK 0.1.0 drops a task that holds no reference, right to reply or timer, if it waits
 on a hand-written waker or for a call that was sent while the nodes ran 0.1.0.
 
-**Cause.** Such a task exists only in the heap. The [trial export](upgrade-drain.md) drops it without a syscall, and the kernel has no record
+**Cause.** Such a task exists only in the heap. The [trial export](../upgrade-drain.md) drops it without a syscall, and the kernel has no record
 of its call.
 
 **Tried.** Counting all code that does not report its tasks as busy ends the silent loss, but saves no task: such a contract can then be

@@ -3,7 +3,7 @@
 **Found by** an independent reading of the code, and then on three nodes: with a sparse `activity` file on a full tmpfs, the
 node died of `SIGBUS` under calls to a counter. It survived with the file's blocks allocated.
 
-**Cause.** Each turn [stored its activity](crash-defense.md) in a shared mapping of that file. A store to a page without a block
+**Cause.** Each turn [stored its activity](../crash-defense.md) in a shared mapping of that file. A store to a page without a block
 must allocate one, and can report a failure only as a signal. A copy-on-write file system needs a new block after each writeback, and on a
 stalled disk the same page fault blocks the worker. Those two were not run.
 

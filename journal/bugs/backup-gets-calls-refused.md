@@ -5,7 +5,7 @@
 **How it shows.** One run at 69e364b rejected 18,724 swaps, 1,275 of them in the warm-up. The others came from about 23 s after the backup's start,
 as latency rose, so its hold is not the cause.
 
-**Cause.** The backup shares one disk with the logs of six nodes, and [slows their commits](online-backup.md#under-load). The busiest account's windows then send less than it needs.
+**Cause.** The backup shares one disk with the logs of six nodes, and [slows their commits](../online-backup.md#under-load). The busiest account's windows then send less than it needs.
 
 **Tried.** With [larger windows for slow commits](slow-commits-shrink-windows.md), but before queues could hold four round trips, one run rejected 5,426. The logged refusals
 were of three accounts, and the longest queues were at the popular ledger. The whole change, and a backup to another disk, were not measured.

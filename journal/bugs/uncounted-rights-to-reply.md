@@ -3,7 +3,7 @@
 **Found** by reading the code. No disk was filled.
 
 **Symptom.** A right to reply takes about 20 bytes in a message, and its reply up to 576. Small replies are never refused, and wait on their
-sender's disk behind a large one that the caller does not consume. A disk's [granted space](reply-windows.md) counts only the rights that
+sender's disk behind a large one that the caller does not consume. A disk's [granted space](../reply-windows.md) counts only the rights that
 contracts hold. An account with millions of unanswered calls on many shards can therefore pass them to one shard as arguments, and have
 them answered there.
 

@@ -19,7 +19,7 @@ are over 90% busy in most seconds. One run for each group, at 20,000 swaps/s, wh
 | The four whose turns fail | 85, 299 | 0 | Only the first two seconds are slow. |
 | `heap_writes`, `large_messages`, `large_uploads` | 116, 1,004 | 89 | Latency rises while the cores get more idle, which points to the disk. |
 
-`slow_compilation` was not run alone. With all behaviors and the data on a tmpfs, [three runs](../docs/performance.md#hostile-contracts) rejected no swap, and
+`slow_compilation` was not run alone. With all behaviors and the data on a tmpfs, [three runs](../../docs/performance.md#hostile-contracts) rejected no swap, and
 their p99 was about a tenth of that on the shared disk. The refusals and the stalls of seconds therefore come from that disk. In the first of those runs, the cores had no
 idle time during the attack.
 
