@@ -22,6 +22,6 @@ pub use options::StorageOptions;
 pub use storage::{ReplicaReader, Storage};
 
 /// The version of the log's format, and of the tables that the log names.
-pub const FORMAT_VERSION: u16 = 3;
-/// Versions 1 and 2 have the same layout. Their shard states lack the records that later releases added.
+pub const FORMAT_VERSION: u16 = 4;
+/// Versions 1 to 3 have the same layout. Their shard states lack the records that later releases added.
 const OLDEST_FORMAT_VERSION: u16 = 1;

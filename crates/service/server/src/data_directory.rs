@@ -13,7 +13,7 @@ use sha2::{Digest, Sha256};
 use tracing::warn;
 
 /// Covers the directory's layout and the identity file. The workers' files carry their own version.
-const FORMAT_VERSION: u32 = 3;
+const FORMAT_VERSION: u32 = 4;
 const OLDEST_FORMAT_VERSION: u32 = 1;
 /// A SHA-256 checksum of the rest, then the format version, then the [`Identity`].
 const IDENTITY_FILE: &str = "identity";
@@ -176,8 +176,8 @@ mod tests {
     #[test]
     fn refuses_an_unknown_version() {
         let (root, directory, identity) = create_directory();
-        fs::write(root.path().join(IDENTITY_FILE), encode_identity(4, &identity)).unwrap();
-        assert!(directory.load_identity().unwrap_err().to_string().contains("has format version 4"));
+        fs::write(root.path().join(IDENTITY_FILE), encode_identity(5, &identity)).unwrap();
+        assert!(directory.load_identity().unwrap_err().to_string().contains("has format version 5"));
     }
 
     #[test]
