@@ -1,0 +1,6 @@
+//! A shard's ledger service: the purses and holds of all ledgers on that shard, and the order of their calls.
+
+mod encoding;
+pub mod ids;
+pub mod messages;
+pub mod settlement;
