@@ -7,10 +7,11 @@ use kenvat_interface::{Amount, Data, Decode, Decoder, Error, Handle, OfferId, de
 use kenvat_protocol::message::{ObjectReference, Reference, ReplyTarget};
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::{AccountId, VatId};
+use kenvat_shard_state::{Host, VatStatus};
 
+use crate::Escrow;
 use crate::offer::{HoldKey, Offer};
 use crate::operation::{IMPLIED_ACCOUNT, Operation};
-use crate::{AgentState, Escrow, Host};
 
 /// Both the SDK's format and the escrow's had this version.
 const EXPORT_VERSION: u64 = 1;
@@ -47,7 +48,7 @@ impl Escrow {
         let offers = decode_chunk(chunk, take_slot).map_err(create_error)?;
         Operation::run(self, host, |operation| {
             for mut offer in offers {
-                if operation.host.get_agent_state(offer.agent.vat)? == AgentState::Deleted {
+                if operation.host.get_vat_status(offer.agent.vat)? == VatStatus::Deleted {
                     offer.mark_agent_deleted(operation.time_us);
                 }
                 operation.escrow.offers.prepare_record(&offer);

@@ -55,7 +55,7 @@ impl Operation<'_> {
             queue.insert_account(account);
         }
         while let Some(account) = self.escrow.expiries.rotation.pop_front() {
-            if self.host.should_postpone_expiries(account) {
+            if self.should_postpone_expiries(account) {
                 self.escrow.expiries.postponed_accounts.push(account);
             } else if self.expire_quantum(account)? {
                 self.escrow.expiries.rotation.push_back(account);

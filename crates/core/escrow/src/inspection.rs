@@ -5,8 +5,8 @@ use kenvat_interface::{AccountUsage, CloseReason, OfferFilter, OfferId, OfferInf
 use kenvat_protocol::message::Message;
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::{AccountId, VatId};
+use kenvat_shard_state::VatStatus;
 
-use crate::AgentState;
 use crate::arguments::decode_arguments;
 use crate::offer::Offer;
 use crate::operation::{MethodResult, Operation, create_method_error};
@@ -85,7 +85,7 @@ impl Operation<'_> {
             want_ledger: Some(offer.get_want_ledger().0),
             deadline_us: Some(offer.deadline_us),
             account: Some(offer.account.0),
-            is_agent_suspended: Some(self.host.get_agent_state(offer.agent.vat)? == AgentState::Suspended),
+            is_agent_suspended: Some(self.host.get_vat_status(offer.agent.vat)? == VatStatus::Suspended),
             give: offer.give,
             want: Some(offer.want),
         })

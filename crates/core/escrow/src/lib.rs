@@ -11,12 +11,10 @@ mod arguments;
 mod conversion;
 mod deleted_agents;
 mod expiry;
-mod host;
 mod inspection;
 mod lifecycle;
 mod offer;
 mod operation;
-mod outgoing;
 mod settlement;
 mod store;
 mod time_reset;
@@ -24,15 +22,14 @@ mod time_reset;
 use kenvat_protocol::message::Message;
 use kenvat_protocol::state::{StateError, StateReader, WriteBatch};
 use kenvat_protocol::{BatchId, Role, ShardId, VatId};
+use kenvat_shard_state::Host;
 
-pub use self::host::{AgentState, Host};
-pub use self::lifecycle::create_failure_report;
 pub use self::offer::BYTES_PER_WEIGHT;
 use self::operation::Operation;
 use self::{deleted_agents::DeletedAgents, expiry::ExpiryQueue, store::OfferStore, time_reset::TimeoutScan};
 
 /// The object that the kernel gives to the operator.
-pub const OPERATOR_OBJECT: u64 = 1;
+pub const OPERATOR_OBJECT: u64 = kenvat_shard_state::object_ids::ESCROW_INSPECTION_OBJECT;
 /// The default number of offers that an escrow keeps in memory. They take at most 24 MiB, and 7 MiB at an ordinary size.
 pub const DEFAULT_RESIDENT_OFFER_COUNT: usize = 32_768;
 
@@ -74,6 +71,7 @@ impl Escrow {
     /// Refunds expired offers and those of deleted agents, for about `max_fuel`.
     pub fn run_step(&mut self, max_fuel: u64, host: &mut dyn Host) -> Result<(), StateError> {
         Operation::run(self, host, |operation| {
+            operation.is_expiring = true;
             operation.mark_orphaned_offers(max_fuel / 2)?;
             operation.correct_timeouts(max_fuel / 2)?;
             operation.expire_offers(max_fuel)

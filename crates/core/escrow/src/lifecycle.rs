@@ -1,40 +1,19 @@
 //! Opens offers, and refunds them.
 
-use kenvat_interface::limits::MAX_REASON_BYTES;
 use kenvat_interface::{CloseReason, Decoder, Error, Handle, OfferId, Receipt, Terms};
 use kenvat_protocol::abi::{PEER_OBJECT, ROOT_OBJECT};
 use kenvat_protocol::message::{Message, MessageKind, ObjectReference};
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::{AccountId, Role, VatId};
+use kenvat_shard_state::outgoing::{Call, NEXT_REFERENCE};
+use kenvat_shard_state::{OFFER_METHOD, VatStatus, truncate_reason};
 
-use crate::AgentState;
 use crate::arguments::{decode_arguments, resolve_object};
 use crate::offer::{HoldKey, Offer, Origin, ShardTimes};
 use crate::operation::{ARCHIVE_FUEL, MethodResult, Operation, get_reply_target};
-use crate::outgoing::{Call, NEXT_REFERENCE};
 use crate::store::StoredOffer;
 
-const OFFER_METHOD: &str = "handle_offer";
 const RESTRICTION_REASON: &str = "declined: the agent's reference does not permit handle_offer";
-
-/// Shortens a third party's text to the length that a receipt may carry.
-fn truncate_reason(reason: &str) -> &str {
-    &reason[..reason.floor_char_boundary(MAX_REASON_BYTES)]
-}
-
-/// If `message` is an escrow's `handle_offer`, returns the call that makes the escrow refund the offer. The kernel sends it
-/// when the agent's turn has failed or the agent does not exist. No third party has a reference to the call's target.
-pub fn create_failure_report(message: &Message, cause: &str) -> Option<Message> {
-    let MessageKind::Call { target, method, .. } = &message.kind else { return None };
-    if message.sender.role() != Some(Role::Escrow) || method != OFFER_METHOD {
-        return None;
-    }
-    let mut handles = [NEXT_REFERENCE];
-    let mut decoder = Decoder::new(&message.payload, &mut handles);
-    decoder.begin_array().and_then(|_| decoder.take_handle()).and_then(|_| decoder.begin_array()).ok()?;
-    let arguments = (decoder.read_u64().ok()?, truncate_reason(cause));
-    Some(Call::to_peer(message.sender, "decline", &arguments).into_message(target.vat, message.account))
-}
 
 impl Offer {
     /// Returns the reference through which the escrow calls the agent. An offer that could be announced must also end with
@@ -128,7 +107,7 @@ impl Operation<'_> {
         for (id, hold) in holds {
             match self.find_offer(id)?.filter(|stored| stored.offer.hold_vat == message.sender) {
                 None => unknown_holds.push((id, hold)),
-                Some(stored) if self.host.get_agent_state(stored.offer.agent.vat)? == AgentState::Deleted => {
+                Some(stored) if self.host.get_vat_status(stored.offer.agent.vat)? == VatStatus::Deleted => {
                     self.escrow.offers.modify_offer(stored, |offer| offer.mark_agent_deleted(self.time_us), self.host);
                 }
                 Some(stored) if stored.offer.is_announcement_forbidden() => {
@@ -147,7 +126,7 @@ impl Operation<'_> {
     #[inline]
     fn prepare_offer(&mut self, offer: &Offer) -> Result<Option<String>, StateError> {
         let (offers, account, agent) = (&mut self.escrow.offers, offer.account, offer.agent.vat);
-        let (weight, limit) = (offers.prepare_record(offer), self.host.get_offer_quota(account)?);
+        let (weight, limit) = (offers.prepare_record(offer), self.host.get_quotas(account)?.max_open_offers);
         // As in a ledger, a token for less than the whole account leaves half of the quota to its owner.
         let limit = limit >> u32::from(offer.is_delegated());
         Ok(Some(if offer.deadline_us <= self.time_us {
@@ -162,7 +141,7 @@ impl Operation<'_> {
         } else if offers.get_usage(account) + weight > limit {
             let vat = self.escrow.id;
             format!("declined: account {account} would exceed its limit of {limit} open offers in vat {vat}")
-        } else if !self.host.can_call_agent(account, agent) {
+        } else if !self.can_call_agent(account, agent) {
             format!("declined: agent {agent} is overloaded; retry later")
         } else {
             return Ok(None);

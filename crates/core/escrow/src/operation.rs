@@ -5,10 +5,11 @@ use kenvat_protocol::abi::{PEER_OBJECT, ROOT_OBJECT};
 use kenvat_protocol::message::{Message, MessageKind, Reference, ReplyTarget};
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::{AccountId, Role, Status, VatId};
+use kenvat_shard_state::outgoing::{Call, encode_payload};
+use kenvat_shard_state::{EXPIRY_ACCOUNT, Flow, Host, Refusal, refuse_message};
 
-use crate::outgoing::{Call, encode_payload};
 use crate::store::StoredOffer;
-use crate::{Escrow, Host, OPERATOR_OBJECT};
+use crate::{Escrow, OPERATOR_OBJECT};
 
 // A unit of fuel is about a fifth of a nanosecond, as in a contract.
 const MESSAGE_FUEL: u64 = 1_500;
@@ -58,6 +59,8 @@ pub struct Operation<'a> {
     pub host: &'a mut dyn Host,
     pub time_us: u64,
     pub fuel_used: u64,
+    /// Whether [`Escrow::run_step`] is running, whose only calls to ledgers are the refunds of expired offers.
+    pub is_expiring: bool,
 }
 
 pub fn get_reply_target(message: &Message) -> Option<ReplyTarget> {
@@ -75,7 +78,7 @@ impl Operation<'_> {
         host: &mut dyn Host,
         function: impl FnOnce(&mut Operation<'_>) -> Result<(), StateError>,
     ) -> Result<u64, StateError> {
-        let mut operation = Operation { escrow, time_us: host.get_time_us(), host, fuel_used: 0 };
+        let mut operation = Operation { escrow, time_us: host.get_time_us(), host, fuel_used: 0, is_expiring: false };
         function(&mut operation).map(|()| operation.fuel_used)
     }
 
@@ -179,7 +182,26 @@ impl Operation<'_> {
     #[inline]
     pub fn send_call(&mut self, account: AccountId, call: Call) {
         self.fuel_used += MESSAGE_FUEL + call.payload.len() as u64 * BYTE_FUEL;
-        self.host.send_message(call.into_message(self.escrow.id, account));
+        let message = call.into_message(self.escrow.id, account);
+        if self.is_expiring && message.receiver().role() == Some(Role::Ledger) {
+            self.host.send_expiry_refund(message);
+        } else {
+            self.host.send_message(message);
+        }
+    }
+
+    /// Returns whether `account` may send a new call to `agent` now.
+    #[inline]
+    pub fn can_call_agent(&mut self, account: AccountId, agent: VatId) -> bool {
+        self.host.get_admission().admit_call(self.escrow.id, Flow { target: agent, account }, false).is_ok()
+    }
+
+    /// Returns whether the refunds of the expired offers of `account` must wait. Such offers cannot settle meanwhile.
+    pub fn should_postpone_expiries(&mut self, account: AccountId) -> bool {
+        let admission = self.host.get_admission();
+        [account, EXPIRY_ACCOUNT]
+            .iter()
+            .any(|&account| admission.find_flow_exceeding_window(account, Role::Ledger).is_some())
     }
 
     /// Answers `call` if it has requested a reply.
@@ -211,9 +233,8 @@ impl Operation<'_> {
 
     #[cold]
     fn refuse_message(&mut self, message: &Message, error: &Error) {
-        for reply in self.host.create_refusals(message, error.status(), error.message()) {
-            self.send_reply(message, reply);
-        }
+        let refusal = Refusal::new(error.status(), error.message());
+        refuse_message(message.clone(), &refusal, |reply| self.send_reply(message, reply));
     }
 }
 

@@ -8,12 +8,12 @@ use kenvat_protocol::abi::{is_delegated_session_id, is_purse_object};
 use kenvat_protocol::message::{Message, ObjectReference, Reference};
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::{AccountId, VatId};
+use kenvat_shard_state::outgoing::{Call, NEXT_REFERENCE};
 use smallvec::SmallVec;
 
 use crate::arguments::{decode_arguments, resolve_object};
 use crate::offer::{HoldKey, Offer, PayoutOrigin, ShardTimes};
 use crate::operation::{Failure, MethodResult, Operation, get_reply_target, require};
-use crate::outgoing::{Call, NEXT_REFERENCE};
 use crate::store::StoredOffer;
 
 const REFUSAL_METHOD: &str = "handle_settlement_refused";
@@ -301,7 +301,7 @@ impl Operation<'_> {
         let Some(stored) = first_offer else { return Ok(()) };
         // Otherwise an agent could fill its own inbox without bound, by repeating a bad proposal.
         let is_pre_admitted = !stored.offer.is_refusal_sent;
-        if is_pre_admitted || self.host.can_call_agent(message.account, message.sender) {
+        if is_pre_admitted || self.can_call_agent(message.account, message.sender) {
             let call = Call::new(stored.offer.get_agent_target(), REFUSAL_METHOD, &(open_offer_ids, error.message()));
             self.send_call(message.account, Call { is_pre_admitted, ..call });
         }

@@ -8,9 +8,8 @@ use std::collections::VecDeque;
 use kenvat_protocol::ShardId;
 use kenvat_protocol::message::Message;
 use kenvat_protocol::state::{StateError, StateKey, StateReader, WriteBatch};
-
-use crate::overlay::StateOverlay;
-use crate::tables::UNDELIVERED_MESSAGES;
+use kenvat_protocol::tables::UNDELIVERED_MESSAGES;
+use kenvat_shard_state::StateOverlay;
 
 #[derive(Default)]
 pub struct DeliveryQueue {

@@ -5,13 +5,13 @@
 use kenvat_protocol::abi::ROOT_OBJECT;
 use kenvat_protocol::message::ObjectReference;
 use kenvat_protocol::state::{StateError, StateKey, StateReader};
+use kenvat_protocol::tables::ACCOUNTS;
 use kenvat_protocol::{AccountId, Role, Status};
+use kenvat_shard_state::Refusal;
+use kenvat_shard_state::object_ids::ADMINISTRATION;
 use serde::{Deserialize, Serialize};
 
-use crate::object_ids::ADMINISTRATION;
 use crate::services::Services;
-use crate::tables::ACCOUNTS;
-use crate::vats::Refusal;
 
 /// These low bits of a home's object id are zero. In the id of a control facet they hold a role.
 const ROLE_BIT_COUNT: u32 = 4;

@@ -2,9 +2,8 @@
 
 use std::collections::VecDeque;
 
+use kenvat_channels::{Pressure, compute_pressure};
 use kenvat_protocol::Timestamp;
-
-use crate::flow_control::{Pressure, compute_pressure};
 
 pub struct InputQueue<T> {
     /// Each input, after its arrival time and its size.

@@ -1,37 +1,28 @@
-//! One shard of a cluster, as a sans-IO state machine: vats, channels, sessions and built-in objects.
+//! One shard of a cluster, as a sans-IO state machine. It routes messages between the shard's vats, native services,
+//! sessions and built-in objects, and its channels to other shards.
 //!
 //! A [`Shard`] exists on the leader only. It runs ahead of the disk, hands its changes out as write batches, and holds
 //! back all output until the batch that the output reveals has committed.
 
-mod batch_limits;
 mod built_in;
-mod channels;
 mod delivery_queue;
-mod failure;
-mod flow_control;
-mod gate;
+mod escrow;
+mod flow_receiver;
 mod home_record;
 mod input_queue;
 #[cfg(test)]
 mod limits_page;
 mod metered_state;
-mod object_ids;
-mod overlay;
-mod quotas;
+mod migrations;
 pub mod restore;
 mod router;
 mod runtime;
 mod services;
 mod sessions;
 mod shard;
-mod storage_allowance;
-mod value;
-pub mod vats;
 mod work_budget;
 
-pub use flow_control::Flow;
-use kenvat_protocol::tables;
+pub use kenvat_shard_state::{MIN_SHARD_RESERVE_BYTES, Quotas, StorageAllowance};
+pub use kenvat_vats::{self as vats, JobLane, JobQueues, SystemModules};
 pub use runtime::{Context, KernelOptions, Runtime};
 pub use shard::{Output, Shard};
-pub use storage_allowance::{MIN_SHARD_RESERVE_BYTES, StorageAllowance};
-pub use vats::{JobLane, JobQueues, SystemModules};

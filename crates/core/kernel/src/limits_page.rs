@@ -7,9 +7,7 @@ use std::{env, fs};
 use kenvat_interface::limits as rights;
 use kenvat_protocol::{abi, session};
 use kenvat_sandbox::limits as sandbox;
-
-use crate::batch_limits;
-use crate::quotas::Quotas;
+use kenvat_shard_state::{Quotas, batch_limits};
 
 const PAGE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../docs/limits.md");
 const START_MARKER: &str = "<!-- generated: start -->\n";

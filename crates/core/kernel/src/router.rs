@@ -1,12 +1,12 @@
 //! Takes every message that this shard's vats, sessions and built-in objects send.
 
+use kenvat_flow_control::{FlowControl, Transport};
 use kenvat_protocol::abi::is_required_reply;
 use kenvat_protocol::message::{Message, MessageKind, ReplyTarget};
-use kenvat_protocol::{AccountId, OverloadCause, Role, ShardId, Status, VatId};
-
-use crate::flow_control::{Flow, FlowControl, MAX_SMALL_REPLY_BYTES, Transport};
-use crate::value::Value;
-use crate::vats::{MessageSink, Refusal, get_content_bytes, refuse_message};
+use kenvat_protocol::{AccountId, OverloadCause, Role, Status, VatId};
+use kenvat_shard_state::{
+    Admission, Flow, MAX_SMALL_REPLY_BYTES, MessageSink, Refusal, Value, get_content_bytes, refuse_message,
+};
 
 pub struct Router {
     pub flow_control: FlowControl,
@@ -36,25 +36,7 @@ impl Router {
     }
 }
 
-/// A vat sees another vat's turn only after it has committed, so such messages take a channel even within a shard.
-/// A session's calls and replies carry nothing of a turn, and a session or the kernel shows what it receives only to gated output.
-/// An agent and its escrow call each other within one batch, and the escrow shows a contract only committed turns and
-/// that contract's own decisions. The kind of pair decides, never the message, or messages would overtake each other.
-#[inline]
-pub fn is_immediate(message: &Message, shard: ShardId) -> bool {
-    let receiver = message.receiver();
-    let is_reply = matches!(message.kind, MessageKind::Reply { .. });
-    receiver.shard() == shard
-        && (receiver.role() == Some(Role::Session)
-            || matches!(
-                (message.sender.role(), receiver.role()),
-                (Some(Role::Escrow), Some(Role::Contract)) | (Some(Role::Contract), Some(Role::Escrow))
-            )
-            || (receiver.role() == Some(Role::Kernel) && (is_reply || message.sender == receiver))
-            || message.sender.role() == Some(Role::Session))
-}
-
-impl MessageSink for Router {
+impl Admission for Router {
     #[inline]
     fn admit_call(&mut self, sender: VatId, flow: Flow, is_urgent: bool) -> Result<(), OverloadCause> {
         self.flow_control.admit_call(sender, flow, is_urgent, &self.transport.channels)
@@ -74,25 +56,31 @@ impl MessageSink for Router {
     }
 
     #[inline]
-    fn is_overdrawn(&self, flow: Flow) -> bool {
-        self.flow_control.is_overdrawn(flow, &self.transport.channels)
+    fn exceeds_window(&self, flow: Flow) -> bool {
+        self.flow_control.exceeds_window(flow, &self.transport.channels)
     }
 
     #[inline]
-    fn find_overdrawn_flow(&self, account: AccountId, role: Role) -> Option<Flow> {
-        self.flow_control.find_overdrawn_flow(account, role, &self.transport.channels)
+    fn find_flow_exceeding_window(&self, account: AccountId, role: Role) -> Option<Flow> {
+        self.flow_control.find_flow_exceeding_window(account, role, &self.transport.channels)
     }
 
     fn take_freed_reply_space(&mut self) -> bool {
         self.flow_control.take_freed_reply_space()
     }
 
-    fn send_expiry_refund(&mut self, message: Message) {
-        self.flow_control.send_expiry_refund(message, &mut self.transport);
+    fn has_blocked_forwarder(&self, predicate: &dyn Fn(VatId) -> bool) -> bool {
+        self.flow_control.has_blocked_forwarder(predicate)
     }
 
     fn count_refusal(&mut self, cause: OverloadCause) {
         self.flow_control.count_refusal(cause);
+    }
+}
+
+impl MessageSink for Router {
+    fn send_expiry_refund(&mut self, message: Message) {
+        self.flow_control.send_expiry_refund(message, &mut self.transport);
     }
 
     fn send(&mut self, message: Message) {
@@ -112,19 +100,19 @@ impl MessageSink for Router {
 
 #[cfg(test)]
 mod tests {
-    use kenvat_protocol::Timestamp;
     use kenvat_protocol::state::MemoryState;
+    use kenvat_protocol::{ShardId, Timestamp};
 
     use super::*;
-    use crate::KernelOptions;
-    use crate::channels::Channels;
+    use kenvat_channels::Channels;
+    use kenvat_flow_control::FlowOptions;
 
     #[test]
     fn holds_no_message_for_a_system_contract() {
         let (shard, account, now, state) = (ShardId(1), AccountId(2), Timestamp::ZERO, &mut MemoryState::default());
         let transport = Transport::new(shard, Channels::open(shard, state, now).unwrap());
         let mut router =
-            Router { flow_control: FlowControl::open(state, &KernelOptions::default(), now).unwrap(), transport };
+            Router { flow_control: FlowControl::open(state, FlowOptions::default(), now).unwrap(), transport };
         let escrow = VatId::new(shard, Role::Escrow, 0);
         for (role, is_held) in [(Role::Ledger, false), (Role::Contract, true)] {
             let target = ReplyTarget { vat: VatId::new(ShardId(2), role, 1), call_id: 1, account };

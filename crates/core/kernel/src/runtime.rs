@@ -2,16 +2,15 @@
 
 use std::time::Duration;
 
+use kenvat_channels::CreditBudget;
+use kenvat_flow_control::{FlowOptions, GrantBudget, LoadShedder};
 use kenvat_protocol::cluster::AdminToken;
 use kenvat_protocol::state::StateReader;
 use kenvat_protocol::{Clock, TokenHash};
 use kenvat_sandbox::Engine;
+use kenvat_vats::{JobQueues, SystemModules, VatContext, VatOptions, VatRuntime};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha12Rng;
-
-use crate::channels::CreditBudget;
-use crate::flow_control::{GrantBudget, LoadShedder};
-use crate::vats::{JobQueues, SystemModules, VatContext, VatOptions, VatRuntime};
 
 /// The kernel's limits and budgets.
 #[derive(Clone, Debug)]
@@ -30,21 +29,32 @@ pub struct KernelOptions {
     pub max_waiting_bytes: u64,
     /// Above this count, a shard evicts the sessions that were least recently used.
     pub max_resident_sessions: usize,
+    /// The open offers that each shard's escrow keeps in memory. The others are on disk only.
+    pub max_resident_offer_count: usize,
     pub vats: VatOptions,
 }
 
 impl Default for KernelOptions {
     fn default() -> Self {
+        let FlowOptions { receive_credit_bytes, min_window_bytes, max_waiting_bytes } = FlowOptions::default();
         Self {
             max_batch_bytes: 2 << 20,
             max_uncommitted_bytes: 16 << 20,
             max_queued_input_bytes: 32 << 20,
-            receive_credit_bytes: 2 << 20,
-            min_window_bytes: 3 << 10,
-            max_waiting_bytes: 1 << 30,
+            receive_credit_bytes,
+            min_window_bytes,
+            max_waiting_bytes,
             max_resident_sessions: 100_000,
+            max_resident_offer_count: kenvat_escrow::DEFAULT_RESIDENT_OFFER_COUNT,
             vats: VatOptions::default(),
         }
+    }
+}
+
+impl KernelOptions {
+    pub(crate) fn get_flow_options(&self) -> FlowOptions {
+        let Self { receive_credit_bytes, min_window_bytes, max_waiting_bytes, .. } = *self;
+        FlowOptions { receive_credit_bytes, min_window_bytes, max_waiting_bytes }
     }
 }
 
@@ -143,6 +153,11 @@ pub struct Context<'a> {
 impl Context<'_> {
     #[inline]
     pub fn as_vat_context(&mut self) -> VatContext<'_> {
-        VatContext { clock: self.clock, state: self.state, runtime: &mut self.runtime.vats }
+        VatContext {
+            clock: self.clock,
+            state: self.state,
+            runtime: &mut self.runtime.vats,
+            shard_count: self.shard_count,
+        }
     }
 }

@@ -2,26 +2,27 @@
 
 use std::collections::VecDeque;
 
+use kenvat_channels::Channels;
+use kenvat_flow_control::{FlowControl, Transport};
 use kenvat_protocol::message::{Message, ObjectReference};
 use kenvat_protocol::state::{StateError, WriteBatch};
+use kenvat_protocol::tables::{LAST_SERIAL, create_key};
 use kenvat_protocol::{Clock, ShardId, Status};
+use kenvat_shard_state::{OutputGate, Refusal, StateOverlay};
+use kenvat_vats::{Standby, Vats};
 use rand::Rng;
 
 use crate::Context;
 use crate::built_in::{KNOWN_SHARD_COUNT_KEY, PendingPages, QuotaCopy, QuotaDistribution};
-use crate::channels::Channels;
-use crate::flow_control::{FlowControl, Transport};
-use crate::gate::OutputGate;
-use crate::overlay::StateOverlay;
+use crate::escrow::EscrowRunner;
 use crate::router::Router;
 use crate::sessions::TokenUsages;
-use crate::tables::{LAST_SERIAL, create_key};
-use crate::vats::{Refusal, Standby, Vats};
 use crate::work_budget::WorkBudget;
 
 pub struct Services {
     pub shard: ShardId,
     pub vats: Vats,
+    pub escrow: EscrowRunner,
     pub router: Router,
     pub gate: OutputGate,
     /// For writes that may be read again before they commit.
@@ -49,13 +50,15 @@ impl Services {
     pub fn open(shard: ShardId, standby: Option<Standby>, context: &mut Context<'_>) -> Result<Self, StateError> {
         let overlay = StateOverlay::default();
         let channels = Channels::open(shard, context.state, context.clock.now)?;
-        let mut flow_control = FlowControl::open(context.state, &context.runtime.options, context.clock.now)?;
-        flow_control.set_shard_count(context.shard_count, &context.runtime.options);
+        let mut flow_control =
+            FlowControl::open(context.state, context.runtime.options.get_flow_options(), context.clock.now)?;
+        flow_control.set_shard_count(context.shard_count, context.runtime.options.get_flow_options());
         let quota_copy = QuotaCopy::open(shard, &overlay, context.state)?;
         let mut vats = Vats::open(shard, standby, &mut context.as_vat_context())?;
         vats.set_starts_held(quota_copy.is_in_progress());
         Ok(Self {
             shard,
+            escrow: EscrowRunner::open(shard, &vats, context)?,
             vats,
             quota_copy,
             router: Router { flow_control, transport: Transport::new(shard, channels) },
@@ -92,7 +95,13 @@ impl Services {
 
     /// Estimates all writes of the open batch.
     pub fn estimate_batch_bytes(&self) -> usize {
-        self.get_written_bytes() + self.vats.estimate_unwritten_bytes()
+        self.get_written_bytes() + self.estimate_unwritten_bytes()
+    }
+
+    /// Estimates the changes that the vats and the native services have yet to add to the open batch.
+    #[inline]
+    pub fn estimate_unwritten_bytes(&self) -> usize {
+        self.vats.estimate_unwritten_bytes() + self.escrow.escrow.estimate_unwritten_bytes()
     }
 
     /// Returns the size of the open batch, apart from the changes that the vats have yet to write.

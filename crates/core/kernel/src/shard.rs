@@ -4,6 +4,10 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
+use kenvat_channels::{InputState, PacketPart};
+use kenvat_flow_control::{
+    CatchUpPeriod, LONG_SLICE_INPUT_COUNT, RequestQueue, RequestWait, decode_feedback, is_feedback,
+};
 use kenvat_protocol::client::ClientAddress;
 use kenvat_protocol::defect::{Defect, is_injected};
 use kenvat_protocol::message::{Message, MessageKind};
@@ -12,22 +16,20 @@ use kenvat_protocol::session::{SessionRequest, SessionResponse};
 use kenvat_protocol::state::{StateError, WriteBatch};
 use kenvat_protocol::status::{Metric, ShardStatus};
 use kenvat_protocol::{BatchId, Role, ShardId, Timestamp};
-
-use crate::batch_limits::{DELIVERY_LIMIT_FACTOR, MAX_INPUT_BYTES, MAX_UNCOMMITTED_BYTES, TURN_LIMIT_FACTOR};
-use crate::built_in::{BuiltInObjects, create_stale_shard_key};
-use crate::channels::{InputState, PacketPart};
-use crate::delivery_queue::DeliveryQueue;
-use crate::flow_control::{
-    Charge, Class, FlowReceiver, LONG_SLICE_INPUT_COUNT, Recovery, RequestQueue, RequestWait, decode_feedback,
-    is_feedback,
+use kenvat_shard_state::batch_limits::{
+    DELIVERY_LIMIT_FACTOR, MAX_INPUT_BYTES, MAX_UNCOMMITTED_BYTES, TURN_LIMIT_FACTOR,
 };
-use crate::gate::GatedOutput;
+use kenvat_shard_state::{Charge, Class, GatedOutput, ResetOutcome, StorageAllowance, get_content_bytes};
+use kenvat_vats::{Standby, StandbyRole, WorkingSet};
+
+use crate::built_in::{BuiltInObjects, create_stale_shard_key};
+use crate::delivery_queue::DeliveryQueue;
+use crate::flow_receiver::FlowReceiver;
 use crate::input_queue::InputQueue;
+use crate::migrations::{EscrowConversion, ReplyWindowMigration};
 use crate::router::Router;
 use crate::services::Services;
 use crate::sessions::{Sessions, get_request_bytes, send_saved_events};
-use crate::storage_allowance::StorageAllowance;
-use crate::vats::{Standby, StandbyRole, WorkingSet, get_content_bytes};
 use crate::{Context, Runtime};
 
 /// The most capacity that a new batch reserves on the evidence of the last one.
@@ -63,9 +65,9 @@ pub struct Shard {
     packet_lead_bytes: usize,
     /// The messages that may still be delivered before the next slice. The rest of a packet makes it negative.
     remaining_input_count: i64,
-    recovery: Recovery,
-    /// While a stored escrow awaits its conversion, the last message in the shard's channel to itself.
-    conversion_sequence: Option<u64>,
+    catch_up_period: CatchUpPeriod,
+    escrow_conversion: Option<EscrowConversion>,
+    reply_window_migration: Option<ReplyWindowMigration>,
     received_messages: Vec<Message>,
     /// Each with its size, and the time at which it was taken.
     uncommitted_batches: VecDeque<(BatchId, usize, Timestamp)>,
@@ -89,18 +91,15 @@ impl Shard {
         // A hand-over leaves no backlog, and short slices would give a busy shard one.
         let is_hand_over = standby.as_ref().is_some_and(|standby| standby.role == StandbyRole::Successor);
         let mut services = Services::open(id, standby, context)?;
-        let position = services.router.transport.channels.handle_operator_request(
-            id,
-            ChannelRequest::GetPosition,
-            context.state,
-        )?;
-        let conversion_sequence = services.vats.is_converting_escrow().then_some(position.last_sequence);
+        let escrow_conversion = EscrowConversion::open(&mut services, context.state)?;
+        let reply_window_migration = ReplyWindowMigration::open(context.state)?;
+        services.router.flow_control.is_migrating = reply_window_migration.is_some();
         let sessions = Sessions::open(&services, context)?;
         let (now, options) = (context.clock.now, &context.runtime.options);
-        let recovery = if services.vats.is_empty() {
-            Recovery::default()
+        let catch_up_period = if services.vats.is_empty() {
+            CatchUpPeriod::default()
         } else {
-            Recovery::from_failover(!is_hand_over, context.runtime.load_shedder.is_overloaded(), now)
+            CatchUpPeriod::from_failover(!is_hand_over, context.runtime.load_shedder.is_overloaded(), now)
         };
         Ok(Self {
             services,
@@ -109,9 +108,10 @@ impl Shard {
             queued_packets: InputQueue::new(options.max_queued_input_bytes),
             queued_requests: RequestQueue::new(options.max_queued_input_bytes),
             packet_lead_bytes: 0,
-            remaining_input_count: MAX_SLICE_INPUT_COUNT.min(recovery.get_input_limit(now)),
-            recovery,
-            conversion_sequence,
+            remaining_input_count: MAX_SLICE_INPUT_COUNT.min(catch_up_period.get_input_limit(now)),
+            catch_up_period,
+            escrow_conversion,
+            reply_window_migration,
             received_messages: Vec::new(),
             uncommitted_batches: VecDeque::new(),
             uncommitted_bytes: 0,
@@ -209,14 +209,20 @@ impl Shard {
         self.services.vats.handle_payout_request(request, context.state)
     }
 
-    /// See [`crate::vats::Vats::reset_time`].
+    /// Starts `generation`, and sets the shard's time to the cluster's if it is more than `max_lead` ahead. Returns whether
+    /// both have committed.
     pub fn reset_time(
         &mut self,
         max_lead: Duration,
         generation: u32,
         context: &mut Context<'_>,
     ) -> Result<bool, StateError> {
-        self.services.vats.reset_time(max_lead, generation, context.shard_count, &mut context.as_vat_context())
+        let outcome = self.services.vats.reset_time(max_lead, generation, &mut context.as_vat_context())?;
+        if let ResetOutcome::Decreased { .. } = outcome {
+            self.services
+                .call_escrow(context, |escrow, host| escrow.handle_time_reset(|key| host.put_value(key, Bytes::new())));
+        }
+        Ok(outcome == ResetOutcome::Committed)
     }
 
     /// Adapts the quotas to the disks of the shard's replicas.
@@ -241,7 +247,7 @@ impl Shard {
         let now = context.clock.now;
         let Services { shard, router, .. } = &mut self.services;
         router.flow_control.now = now;
-        router.flow_control.set_shard_count(context.shard_count, &context.runtime.options);
+        router.flow_control.set_shard_count(context.shard_count, context.runtime.options.get_flow_options());
         router.transport.channels.drain_packet(
             *shard,
             context.state,
@@ -263,8 +269,7 @@ impl Shard {
             self.run_turns(context)?;
             BuiltInObjects { services: &mut self.services, sessions: &mut self.sessions, context }
                 .distribute_quotas()?;
-            let Router { flow_control, transport } = &mut self.services.router;
-            flow_control.release_messages(transport, context.state)?;
+            self.release_messages(context)?;
             self.deliver_immediate_messages(context)?;
             // What turns send to sessions is no input, or timers could keep the count negative.
             self.remaining_input_count = remaining_input_count;
@@ -286,26 +291,35 @@ impl Shard {
 
     /// The escrow goes first, so that agents hear of its refunds in this slice.
     fn run_turns(&mut self, context: &mut Context<'_>) -> Result<(), StateError> {
-        // Version 0.1.0 sent the calls between agents and their escrow through the channel. New ones must not overtake them.
-        if let Some(sequence) = self.conversion_sequence {
-            if self.handle_channel_request(self.services.shard, ChannelRequest::GetPosition, context)?.accepted_sequence
-                < sequence
-            {
-                return Ok(());
+        if let Some(conversion) = &self.escrow_conversion {
+            if !conversion.run_turns(&mut self.services, context)? {
+                self.escrow_conversion = None;
             }
-            self.conversion_sequence = None;
+            return Ok(());
         }
-        self.services.vats.run_escrow(&mut context.as_vat_context(), &mut self.services.router)?;
+        self.services.run_escrow(context)?;
         self.deliver_immediate_messages(context)?;
         self.services.vats.run_turns(&mut context.as_vat_context(), &mut self.services.router)
+    }
+
+    /// Sends the waiting messages that may follow now, after those that a migration holds.
+    fn release_messages(&mut self, context: &mut Context<'_>) -> Result<(), StateError> {
+        if let Some(migration) = &mut self.reply_window_migration {
+            if migration.run_step(&mut self.services, context.state)? {
+                return Ok(());
+            }
+            (self.reply_window_migration, self.services.router.flow_control.is_migrating) = (None, false);
+        }
+        let Router { flow_control, transport } = &mut self.services.router;
+        flow_control.release_messages(transport, context.state)
     }
 
     /// Sets what the next packets say about the input that the slice has left waiting.
     fn update_input_state(&mut self, now: Timestamp) {
         if self.has_queued_input() || self.services.vats.get_backlog() > LONG_SLICE_INPUT_COUNT {
-            self.recovery.record_backlog(now);
+            self.catch_up_period.record_backlog(now);
         }
-        let is_recovering = self.recovery.is_active(now);
+        let is_recovering = self.catch_up_period.is_active(now);
         let pressure = if is_recovering { 0 } else { self.queued_packets.get_pressure(now) };
         self.services.router.transport.channels.input_state = InputState { pressure, is_recovering };
     }
@@ -317,14 +331,14 @@ impl Shard {
             let added_count = runtime.options.vats.slice_fuel.div_ceil(BEHIND_INPUT_FUEL) as i64;
             self.remaining_input_count.min(0) + added_count.min(MAX_SLICE_INPUT_COUNT)
         } else {
-            MAX_SLICE_INPUT_COUNT.min(self.recovery.get_input_limit(now))
+            MAX_SLICE_INPUT_COUNT.min(self.catch_up_period.get_input_limit(now))
         };
     }
 
     /// Turns get a margin above the input's limit, so that constant input cannot starve them.
     fn can_run_turns(&self) -> bool {
         self.services.get_open_bytes() / DELIVERY_LIMIT_FACTOR < self.max_batch_bytes
-            && self.services.vats.estimate_unwritten_bytes() / TURN_LIMIT_FACTOR < self.max_batch_bytes
+            && self.services.estimate_unwritten_bytes() / TURN_LIMIT_FACTOR < self.max_batch_bytes
             && self.uncommitted_bytes < self.max_uncommitted_bytes
     }
 
@@ -342,7 +356,7 @@ impl Shard {
                 self.process_packet(from, &packet, part, context)?;
             } else if let Some((size_bytes, wait, (from, request))) = self.queued_requests.poll_request(now) {
                 self.packet_lead_bytes = self.packet_lead_bytes.saturating_sub(size_bytes);
-                let wait = if self.recovery.is_active(now) { RequestWait::default() } else { wait };
+                let wait = if self.catch_up_period.is_active(now) { RequestWait::default() } else { wait };
                 self.process_request(from, request, wait, context)?;
             }
         }
@@ -416,7 +430,7 @@ impl Shard {
     #[inline]
     fn can_deliver(&self) -> bool {
         self.services.get_written_bytes() / DELIVERY_LIMIT_FACTOR < self.max_batch_bytes
-            && self.services.vats.estimate_unwritten_bytes() / TURN_LIMIT_FACTOR < self.max_batch_bytes
+            && self.services.estimate_unwritten_bytes() / TURN_LIMIT_FACTOR < self.max_batch_bytes
     }
 
     fn resume_deliveries(&mut self, context: &mut Context<'_>) -> Result<(), StateError> {
@@ -461,9 +475,7 @@ impl Shard {
             Some(Role::Kernel | Role::Account) => {
                 BuiltInObjects { services, sessions, context }.deliver_message(message)
             }
-            Some(Role::Escrow) => {
-                services.vats.deliver_to_escrow(message, &mut context.as_vat_context(), &mut services.router)
-            }
+            Some(Role::Escrow) => services.deliver_to_escrow(message, context),
             _ => services.vats.deliver(message, &mut context.as_vat_context()),
         }?;
         if is_call || class == Class::Stoppable {
@@ -475,11 +487,12 @@ impl Shard {
     /// Returns the changes since the last batch. An empty batch fences reads and refusals, and must commit too.
     pub fn take_batch(&mut self, context: &mut Context<'_>) -> Option<(BatchId, Bytes)> {
         let has_open_bytes = self.services.get_open_bytes() > 0;
-        let Services { vats, router, gate, overlay, batch, retained_bytes, .. } = &mut self.services;
+        let Services { vats, escrow, router, gate, overlay, batch, retained_bytes, .. } = &mut self.services;
         let has_changes = has_open_bytes
             || gate.needs_batch()
             || self.sessions.has_changes()
             || vats.has_changes()
+            || escrow.escrow.estimate_unwritten_bytes() > 0
             || router.transport.channels.has_changes(context.clock.now);
         if !has_changes {
             return None;
@@ -490,9 +503,10 @@ impl Shard {
         );
         let batch_id = gate.seal_batch();
         if router.transport.channels.has_found_loss {
-            batch.put(crate::restore::FOUND_LOSS_KEY, &[]);
+            batch.put(kenvat_shard_state::keys::FOUND_LOSS_KEY, &[]);
         }
         vats.write_changes(batch, batch_id, &mut context.as_vat_context());
+        escrow.escrow.write_changes(batch, batch_id);
         router.transport.channels.write_changes(batch, batch_id, context.clock.now);
         router.flow_control.write_changes(batch, batch_id);
         self.sessions.write_changes(batch);
@@ -520,7 +534,7 @@ impl Shard {
     pub fn handle_commit(&mut self, batch: BatchId, context: &mut Context<'_>) {
         let now = context.clock.now;
         if let Some(&(.., start)) = self.uncommitted_batches.front() {
-            self.recovery.record_commit(now - start, context.runtime.load_shedder.is_overloaded(), now);
+            self.catch_up_period.record_commit(now - start, context.runtime.load_shedder.is_overloaded(), now);
             self.update_input_state(now);
         }
         while let Some((_, size_bytes, _)) = self.uncommitted_batches.pop_front_if(|(batch_id, ..)| *batch_id <= batch)
@@ -528,6 +542,7 @@ impl Shard {
             self.uncommitted_bytes -= size_bytes;
         }
         self.services.vats.handle_commit(batch);
+        self.services.escrow.escrow.handle_commit(batch);
         self.services.router.transport.channels.handle_commit(batch);
         self.services.router.flow_control.handle_commit(batch);
         self.services.overlay.handle_commit(batch);
@@ -571,7 +586,7 @@ impl Shard {
     /// Returns when [`Self::run`] or [`Self::drain_output`] next has work, or [`Timestamp::ZERO`] if one has now. A batch
     /// that waits to be taken does not count.
     pub fn next_deadline(&self) -> Timestamp {
-        let Services { vats, router, gate, .. } = &self.services;
+        let Services { vats, escrow, router, gate, .. } = &self.services;
         if gate.has_released_output()
             || (self.has_queued_input() && !self.is_saturated() && self.undelivered.is_empty())
         {
@@ -586,8 +601,11 @@ impl Shard {
         }
         let write_deadline =
             Some(router.transport.channels.next_write_deadline()).filter(|_| self.uncommitted_batches.is_empty());
-        let work_deadline =
-            vats.next_deadline().min(self.sessions.next_deadline()).min(router.flow_control.next_deadline());
+        let work_deadline = vats
+            .next_deadline()
+            .min(escrow.next_deadline(vats))
+            .min(self.sessions.next_deadline())
+            .min(router.flow_control.next_deadline());
         output_deadline.min(work_deadline).min(write_deadline.unwrap_or(Timestamp::MAX))
     }
 
@@ -607,6 +625,7 @@ impl Shard {
     pub fn get_status(&self) -> ShardStatus {
         let mut status = ShardStatus { shard: self.services.shard, ..ShardStatus::default() };
         self.services.vats.collect_status(&mut status);
+        self.services.escrow.collect_status(&mut status);
         self.services.router.flow_control.collect_status(&mut status);
         self.services.router.transport.channels.collect_status(&mut status);
         for (metric, value) in [

@@ -4,8 +4,7 @@
 use std::time::Duration;
 
 use kenvat_protocol::{AccountId, HashMap, Timestamp};
-
-use crate::object_ids::OPERATOR_ACCOUNT;
+use kenvat_shard_state::object_ids::OPERATOR_ACCOUNT;
 
 /// An account may use one part in this many of the time.
 const TIME_SHARE_DIVISOR: u32 = 4;

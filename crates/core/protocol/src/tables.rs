@@ -93,7 +93,7 @@ define_tables! {
     /// `[index, sender's shard]`: an accepted message that waits for a batch with room for its effects.
     UNDELIVERED_MESSAGES = 17;
     /// `[record index]`: the messages that one batch sent, and the sequence numbers that it accepted.
-    CHANNEL_JOURNAL = 32;
+    CHANNEL_LOG = 32;
     /// `[peer shard]`: a channel's counters.
     CHANNEL_COUNTERS = 33;
     /// `[peer shard, chunk index]`: consecutive unacknowledged messages.

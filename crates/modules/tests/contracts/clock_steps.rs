@@ -141,7 +141,7 @@ fn reset_does_not_extend_the_retention_of_a_key() -> Result {
 fn offers_end_on_time_after_a_reset() -> Result {
     for (max_resident_offer_count, has_failover) in [(1000, false), (2, false), (2, true)] {
         let mut options = HarnessOptions::default();
-        options.kernel.vats.max_resident_offer_count = max_resident_offer_count;
+        options.kernel.max_resident_offer_count = max_resident_offer_count;
         let mut market = Market::new(options);
         let purse = market.open_ledger(UNITS).treasury;
         let mut offers = Vec::new();

@@ -31,7 +31,7 @@ fn count_events(market: &mut Market, text: &str) -> usize {
 fn check_conversion(seed: u64, crash_probability: f64) -> Result {
     let mut options = HarnessOptions { shard_count: 1, seed, ..HarnessOptions::default() };
     // Each slice converts one chunk, and most offers go to the archive.
-    (options.kernel.vats.slice_fuel, options.kernel.vats.max_resident_offer_count) = (50_000, 100);
+    (options.kernel.vats.slice_fuel, options.kernel.max_resident_offer_count) = (50_000, 100);
     let mut market = Market::new(options);
     let (secret, batch) = FIXTURE.split_first_chunk().unwrap();
     market.cluster().stop_shard(SHARD);

@@ -66,7 +66,7 @@ fn offer_and_decision_need_one_commit_which_the_payouts_await() -> Result {
 #[test]
 fn deletion_of_an_agent_refunds_its_binding_offers() -> Result {
     let mut options = HarnessOptions::default();
-    options.kernel.vats.max_resident_offer_count = 50;
+    options.kernel.max_resident_offer_count = 50;
     let mut market = Market::new(options);
     let (purse, agents) = (market.open_ledger(UNITS).treasury, [(); 4].map(|()| market.spawn_example(SWAP_AGENT)));
     let (deleted_agent, other_agent) = (agents[0], agents[3]);

@@ -8,11 +8,11 @@ use kenvat_protocol::codec::{decode_value, encode_value};
 use kenvat_protocol::state::{StateError, StateKey, StateReader};
 use kenvat_protocol::tables::{ACCOUNT_SUMMARIES, OFFERS_BY_AGENT, OFFERS_BY_DEADLINE};
 use kenvat_protocol::{AccountId, HashMap, VatId};
+use kenvat_shard_state::Host;
 use serde::{Deserialize, Serialize};
 
 use super::keys::get_id_key;
 use super::{StoredOffer, scan_table};
-use crate::Host;
 use crate::offer::{Offer, get_weight};
 
 /// Bounds the memory of `Archive::id_limits`.

@@ -15,11 +15,11 @@ use bytes::Bytes;
 use kenvat_interface::OfferId;
 use kenvat_protocol::state::{StateError, StateKey, StateReader, WriteBatch};
 use kenvat_protocol::{AccountId, BatchId};
+use kenvat_shard_state::Host;
 
 use self::archive::Archive;
 use self::resident::ResidentOffers;
 use self::usage::Usage;
-use crate::Host;
 use crate::offer::{Offer, get_weight};
 
 /// A larger record is never resident, which bounds the memory of a slot.

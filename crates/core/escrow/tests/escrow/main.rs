@@ -83,7 +83,7 @@ fn mass_expiry_takes_bounded_steps_and_delays_no_other_account() {
     (0..20_000).for_each(|id| assert!(add_offer(&mut driver, id, 0, "")));
     assert!(add_offer(&mut driver, 20_000, 1, "") && add_offer(&mut driver, 20_001, 2, ""));
     let host = &mut driver.current.host;
-    (host.time_us, host.postponed_account) = (DEADLINE_US, Some(get_account(2)));
+    (host.time.time_us, host.postponed_account) = (DEADLINE_US, Some(get_account(2)));
     let ids = driver.run_step(2_000_000);
     assert!(ids.contains(&20_000) && !ids.contains(&20_001) && ids.len() < 500, "{} refunds", ids.len());
     driver.current.host.postponed_account = None;
@@ -152,9 +152,14 @@ fn every_refused_add_is_refunded() {
             is_urgent: false,
         };
         let payload = encode_payload(&(7, (3, 4), account.0, handle, handle, terms)).0.into();
+        let passed_right_count = usize::from(matches!(agent, Reference::Reply(_)));
         let message = Message { sender: ledger, account, kind, references: [agent, object.clone()].into(), payload };
         driver.escrow.handle_message(message, &mut driver.current.host).unwrap();
-        let [refund] = &std::mem::take(&mut driver.current.host.messages)[..] else { panic!("expected one message") };
+        let [refund, others @ ..] = &std::mem::take(&mut driver.current.host.messages)[..] else {
+            panic!("no message")
+        };
+        // The escrow defers the error for a right to reply among the arguments, because its caller is a contract of the shard.
+        assert_eq!(Vec::from_iter(others.iter().map(Message::receiver)), vec![escrow; passed_right_count]);
         assert_eq!((refund.receiver(), get_method(refund)), (ledger, &b"refund"[..]));
         assert!(matches!(refund.kind, MessageKind::Call { reply: Some(target), .. } if target == reply));
         let (hold, reason): ((u64, u64), &str) = decode_payload(&refund.payload, &mut []).unwrap();

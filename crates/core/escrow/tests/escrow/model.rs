@@ -5,15 +5,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
-use kenvat_escrow::{AgentState, Escrow, Host, OPERATOR_OBJECT};
+use kenvat_escrow::{Escrow, OPERATOR_OBJECT};
 use kenvat_interface::{
     Allocation, Amount, Decoder, Encode, Handle, NoArguments, OfferFilter, OfferId, OfferInfo, Page, Terms,
     decode_payload, encode_payload,
 };
 use kenvat_protocol::abi::{PEER_OBJECT, ROOT_OBJECT};
-use kenvat_protocol::message::{Message, MessageKind, ObjectReference, Reference, ReplyTarget};
-use kenvat_protocol::state::{MemoryState, StateError, StateKey, WriteBatch};
-use kenvat_protocol::{AccountId, BatchId, Role, ShardId, Status, VatId};
+use kenvat_protocol::message::{Message, MessageKind, ObjectReference, Reference, ReplyTarget, ShardTime};
+use kenvat_protocol::state::{MemoryState, StateError, StateKey, StateReader, WriteBatch};
+use kenvat_protocol::{AccountId, BatchId, OverloadCause, Role, ShardId, VatId};
+use kenvat_shard_state::{AccountQuotas, Admission, Flow, Host, Quotas, Usage, VatStatus};
 
 const SHARD: ShardId = ShardId(1);
 const SESSION: VatId = VatId::new(ShardId(2), Role::Session, 1);
@@ -32,7 +33,7 @@ pub fn get_account(index: u8) -> AccountId {
 
 #[derive(Clone, Default)]
 pub struct TestHost {
-    pub time_us: u64,
+    pub time: ShardTime,
     pub state: MemoryState,
     pub messages: Vec<Message>,
     pub postponed_account: Option<AccountId>,
@@ -44,12 +45,8 @@ pub struct TestHost {
 }
 
 impl Host for TestHost {
-    fn has_expired(&self, expiry: &kenvat_protocol::message::Expiry) -> bool {
-        expiry.get_time_us().is_some_and(|expiry_us| expiry_us <= self.time_us)
-    }
-
-    fn get_time_us(&self) -> u64 {
-        self.time_us
+    fn get_time(&self) -> &ShardTime {
+        &self.time
     }
 
     fn get_max_clock_lag_us(&self) -> u64 {
@@ -57,7 +54,7 @@ impl Host for TestHost {
     }
 
     fn get_steady_time_us(&self) -> u64 {
-        self.time_us
+        self.time.time_us
     }
 
     fn read_value(&mut self, key: StateKey) -> Result<Option<Bytes>, StateError> {
@@ -86,29 +83,62 @@ impl Host for TestHost {
         self.deleted_keys.insert(key);
     }
 
-    fn get_offer_quota(&mut self, _account: AccountId) -> Result<u64, StateError> {
-        Ok(self.quota)
+    fn get_committed_state(&mut self) -> &mut dyn StateReader {
+        &mut self.state
     }
 
-    fn get_agent_state(&mut self, _agent: VatId) -> Result<AgentState, StateError> {
-        Ok(AgentState::Running)
+    fn get_shard_count(&self) -> u32 {
+        2
     }
 
-    fn can_call_agent(&mut self, _account: AccountId, _agent: VatId) -> bool {
-        true
+    fn get_id_epoch(&self) -> u32 {
+        0
+    }
+
+    fn get_admin_token_generation(&self) -> u64 {
+        0
+    }
+
+    fn generate_random_u64(&mut self) -> u64 {
+        unreachable!("the escrow is deterministic")
+    }
+
+    fn get_quotas(&mut self, _account: AccountId) -> Result<Quotas, StateError> {
+        Ok(Quotas { max_open_offers: self.quota, ..Quotas::default() })
+    }
+
+    fn get_account_quotas(&mut self, account: AccountId) -> Result<AccountQuotas, StateError> {
+        self.get_quotas(account).map(|quotas| AccountQuotas { configured: quotas, lowered: quotas })
+    }
+
+    fn get_usage(&mut self, _account: AccountId) -> Result<&Usage, StateError> {
+        unreachable!("the escrow counts its offers itself")
+    }
+
+    fn modify_usage(&mut self, _account: AccountId) -> Result<&mut Usage, StateError> {
+        unreachable!("the escrow counts its offers itself")
+    }
+
+    fn get_vat_status(&mut self, _agent: VatId) -> Result<VatStatus, StateError> {
+        Ok(VatStatus::Running)
+    }
+
+    fn get_admission(&mut self) -> &mut dyn Admission {
+        self
     }
 
     fn send_message(&mut self, message: Message) {
         self.messages.push(message);
     }
+}
 
-    fn create_refusals(&self, message: &Message, status: Status, reason: &str) -> Vec<Message> {
-        let MessageKind::Call { reply: Some(target), .. } = message.kind else { return Vec::new() };
-        vec![Message::new_error_reply(message.receiver(), message.account, target, status, reason)]
+impl Admission for TestHost {
+    fn admit_call(&mut self, _: VatId, _: Flow, _: bool) -> Result<(), OverloadCause> {
+        Ok(())
     }
 
-    fn should_postpone_expiries(&mut self, account: AccountId) -> bool {
-        self.postponed_account == Some(account)
+    fn find_flow_exceeding_window(&self, account: AccountId, _: Role) -> Option<Flow> {
+        (self.postponed_account == Some(account)).then_some(Flow { target: get_ledger(0), account })
     }
 }
 
@@ -161,7 +191,11 @@ fn list_released_holds(message: &Message) -> Vec<OfferId> {
 impl Driver {
     pub fn new(max_resident_count: usize) -> Self {
         let mut current = Snapshot {
-            host: TestHost { time_us: 1000, quota: u64::MAX, ..TestHost::default() },
+            host: TestHost {
+                time: ShardTime { time_us: 1000, ..ShardTime::default() },
+                quota: u64::MAX,
+                ..TestHost::default()
+            },
             ..Snapshot::default()
         };
         let escrow = Escrow::open(SHARD, max_resident_count, &mut current.host.state).unwrap();
@@ -257,19 +291,19 @@ impl Driver {
 
     fn is_due(&self, id: OfferId) -> bool {
         let (offer, current) = (&self.current.offers[&id], &self.current);
-        let has_ended =
-            offer.terms.deadline_us <= Some(current.host.time_us) || offer.agent.index() <= current.first_agent_index;
+        let has_ended = offer.terms.deadline_us <= Some(current.host.time.time_us)
+            || offer.agent.index() <= current.first_agent_index;
         has_ended && current.host.postponed_account != Some(offer.account)
     }
 
     pub fn run_until_idle(&mut self, max_fuel: u64) {
         self.run_step(max_fuel);
-        while self.escrow.next_deadline_us().is_some_and(|deadline_us| deadline_us <= self.current.host.time_us) {
+        while self.escrow.next_deadline_us().is_some_and(|deadline_us| deadline_us <= self.current.host.time.time_us) {
             self.run_step(max_fuel);
         }
         // The offers of a deleted agent may wait until a time that was set back has caught up.
         let is_late = |(&id, offer): (&OfferId, &OpenOffer)| {
-            let time_us = self.current.host.time_us;
+            let time_us = self.current.host.time.time_us;
             self.is_due(id) && (time_us >= self.max_time_us || offer.terms.deadline_us <= Some(time_us))
         };
         assert!(!self.current.offers.iter().any(is_late), "an offer has outlived its deadline");
@@ -281,14 +315,14 @@ impl Driver {
 
     fn find_decidable_offer(&self, id: OfferId, agent: VatId) -> Option<&OpenOffer> {
         let is_open =
-            |offer: &&OpenOffer| offer.agent == agent && offer.terms.deadline_us > Some(self.current.host.time_us);
+            |offer: &&OpenOffer| offer.agent == agent && offer.terms.deadline_us > Some(self.current.host.time.time_us);
         self.current.offers.get(&id).filter(is_open)
     }
 
     fn check_new_offer(&mut self, [id, parties, amounts, lifetime]: [u8; 4]) {
         // Some offers are too large to be resident, and some reuse an id.
         let data = "x".repeat(if amounts >= 224 { 600 } else { 0 });
-        let deadline_us = self.current.host.time_us + u64::from(lifetime);
+        let deadline_us = self.current.host.time.time_us + u64::from(lifetime);
         let terms = Terms::new(u64::from(amounts % 2 + 1), u64::from(amounts / 2 % 3))
             .with_data(&data)
             .with_deadline_us(deadline_us);
@@ -364,8 +398,8 @@ impl Driver {
                 third < 128,
             ),
             18 | 19 => self.check_refund(self.select_id(first), second),
-            20 => host.time_us += u64::from(first / 4),
-            21 => host.time_us -= u64::from(first / 8).min(host.time_us - 1),
+            20 => host.time.time_us += u64::from(first / 4),
+            21 => host.time.time_us -= u64::from(first / 8).min(host.time.time_us - 1),
             22 => _ = self.run_step(u64::from(first) * 200),
             23 => self.run_until_idle(u64::from(first) * 200),
             24 => host.postponed_account = (first < 128).then(|| get_account(first)),
@@ -390,14 +424,14 @@ impl Driver {
                 self.take_output();
             }
         }
-        self.max_time_us = self.max_time_us.max(self.current.host.time_us);
+        self.max_time_us = self.max_time_us.max(self.current.host.time.time_us);
         assert_eq!(self.escrow.open_offer_count(), self.current.offers.len() as u64);
     }
 
     /// Lets every offer expire, which must leave no key and no usage.
     pub fn check_end(&mut self) {
         self.check_listing(None);
-        (self.current.host.time_us, self.current.host.postponed_account) = (u64::MAX / 2, None);
+        (self.current.host.time.time_us, self.current.host.postponed_account) = (u64::MAX / 2, None);
         self.run_until_idle(100_000);
         self.commit_batch();
         assert_eq!(self.current.host.state, MemoryState::default());

@@ -3,7 +3,10 @@
 use kenvat_protocol::abi::ROOT_OBJECT;
 use kenvat_protocol::message::ObjectReference;
 use kenvat_protocol::state::StateError;
+use kenvat_protocol::tables::{ACCOUNT_COUNT, ACCOUNT_NAMES, ACCOUNTS, create_key, create_name_key};
 use kenvat_protocol::{AccountId, Role, ShardId, TokenHash, VatId};
+use kenvat_shard_state::object_ids::OPERATOR_ACCOUNT;
+use kenvat_shard_state::{Failure, Value};
 use minicbor::data::Type;
 use minicbor::decode::Error;
 use serde::{Deserialize, Serialize};
@@ -11,12 +14,8 @@ use serde::{Deserialize, Serialize};
 use super::arguments::{Argument, ArgumentReader, Name};
 use super::exported_tokens::{ISSUED_TOKEN_LABEL, create_duplicate_error};
 use super::{BuiltInObjects, Call, Caller, MethodResult, Outcome, PeerRequest, data_map};
-use crate::failure::Failure;
 use crate::home_record::HomeRecord;
-use crate::object_ids::OPERATOR_ACCOUNT;
 use crate::sessions::find_token;
-use crate::tables::{ACCOUNT_COUNT, ACCOUNT_NAMES, ACCOUNTS, create_key, create_name_key};
-use crate::value::Value;
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct AccountRecord {

@@ -3,12 +3,12 @@
 use kenvat_protocol::cluster::AdminToken;
 use kenvat_protocol::message::ObjectReference;
 use kenvat_protocol::state::{StateError, StateKey};
+use kenvat_protocol::tables::{ACCOUNTS, ADMIN_TOKEN, create_key};
+use kenvat_shard_state::object_ids::{ADMINISTRATION, OPERATOR_ACCOUNT};
 
 use super::BuiltInObjects;
 use crate::home_record::HomeRecord;
-use crate::object_ids::{ADMINISTRATION, OPERATOR_ACCOUNT};
 use crate::sessions::insert_token;
-use crate::tables::{ACCOUNTS, ADMIN_TOKEN, create_key};
 
 const ADMIN_TOKEN_KEY: StateKey = create_key(ADMIN_TOKEN, 0);
 

@@ -3,8 +3,12 @@
 use bytes::Bytes;
 use kenvat_protocol::message::Message;
 use kenvat_protocol::state::{StateError, StateKey};
+use kenvat_protocol::tables::{UPLOAD_COPIES, UPLOADS, create_hash_key};
 use kenvat_protocol::{AccountId, CodeHash, Role, ShardId, Status, VatId};
 use kenvat_sandbox::limits::MAX_MODULE_BYTES;
+use kenvat_shard_state::object_ids::OPERATOR_ACCOUNT;
+use kenvat_shard_state::{Failure, Refusal, Value, check_quota, check_size};
+use kenvat_vats::{DrainPolicy, Validation, VatCode};
 use minicbor::data::Type;
 use minicbor::decode::Error;
 use serde::{Deserialize, Serialize};
@@ -13,12 +17,6 @@ use super::arguments::{Argument, ArgumentReader};
 use super::peer::{Caller, Continuation, PendingCall};
 use super::spawn::VatParameters;
 use super::{BuiltInObjects, Call, MethodResult, Outcome, PeerRequest, REPLY_NULL, data_map};
-use crate::failure::{Failure, check_size};
-use crate::object_ids::OPERATOR_ACCOUNT;
-use crate::quotas::check_quota;
-use crate::tables::{UPLOAD_COPIES, UPLOADS, create_hash_key};
-use crate::value::Value;
-use crate::vats::{DrainPolicy, Refusal, Validation, VatCode};
 use crate::work_budget::HASHED_BYTE_COST;
 
 /// What an upload counts towards its quota besides the module, so that the number of uploads is bounded too.

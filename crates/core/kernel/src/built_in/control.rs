@@ -1,15 +1,13 @@
 //! Operations on one vat: those of its control facet, the operator's, and attestation for any holder of a reference.
 
 use kenvat_protocol::message::{ObjectReference, Restriction};
-
 use kenvat_protocol::{Role, Status, VatId};
+use kenvat_shard_state::{Failure, Value};
+use kenvat_vats::VatDescription;
 use serde::{Deserialize, Serialize};
 
 use super::code::{CodeSource, CodeUse, UpgradeOptions};
 use super::{BuiltInObjects, Call, Method, MethodResult, Outcome, PeerRequest, REPLY_NULL};
-use crate::failure::Failure;
-use crate::value::Value;
-use crate::vats::VatDescription;
 use crate::work_budget::SCAN_COST;
 
 /// The methods of a control facet.
@@ -90,6 +88,7 @@ impl BuiltInObjects<'_, '_> {
             VatOperation::Delete => {
                 let VatDescription { account, state, .. } = self.get_vat_description(vat)?;
                 self.services.vats.delete(vat, &mut self.context.as_vat_context())??;
+                self.services.refund_agent_offers(vat, self.context);
                 // A spawn that is still waiting fails, and releases the vat itself.
                 if state != "starting" {
                     self.report_released_vat(account);

@@ -2,16 +2,14 @@
 
 use kenvat_protocol::message::ObjectReference;
 use kenvat_protocol::state::StateKey;
+use kenvat_protocol::tables::{DIRECTORY, NAMED_REFERENCES, PUBLISHED_REFERENCES, create_name_key};
 use kenvat_protocol::{AccountId, ShardId};
+use kenvat_shard_state::{Failure, Value, check_quota};
 use serde::{Deserialize, Serialize};
 
 use super::arguments::Name;
 use super::paging::Cursor;
 use super::{BuiltInObjects, Call, MethodResult, Outcome, PeerRequest, REPLY_NULL, data_map};
-use crate::failure::Failure;
-use crate::quotas::check_quota;
-use crate::tables::{DIRECTORY, NAMED_REFERENCES, PUBLISHED_REFERENCES, create_name_key};
-use crate::value::Value;
 
 #[derive(Serialize, Deserialize)]
 pub struct NamedReference {

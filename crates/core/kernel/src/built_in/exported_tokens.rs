@@ -3,17 +3,16 @@
 use kenvat_protocol::abi::ROOT_OBJECT;
 use kenvat_protocol::message::ObjectReference;
 use kenvat_protocol::state::{StateError, StateKey};
+use kenvat_protocol::tables::{EXPORTED_TOKENS, HOME_TOKENS, TOKEN_REVOCATIONS, create_hash_key};
 use kenvat_protocol::{AccountId, ShardId, TokenHash, VatId};
+use kenvat_shard_state::{Failure, check_quota, check_size};
 use serde::{Deserialize, Serialize};
 
 use super::accounts::AccountRecord;
 use super::peer::Continuation;
 use super::{BuiltInObjects, Call, MethodResult, Outcome, PeerRequest, REPLY_NULL, data_map};
-use crate::failure::{Failure, check_size};
 use crate::home_record::{HomeRecord, create_retired_home_refusal};
-use crate::quotas::check_quota;
 use crate::sessions::{find_token, insert_token};
-use crate::tables::{EXPORTED_TOKENS, HOME_TOKENS, TOKEN_REVOCATIONS, create_hash_key};
 use crate::work_budget::SCAN_COST;
 
 /// Bounds the work of a rotation, which revokes all of them in one batch.

@@ -3,6 +3,8 @@
 use kenvat_protocol::message::{MAX_PAYLOAD_BYTES, Message, MessageKind, ObjectReference, ReplyTarget};
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::{OverloadCause, Role, Status, VatId};
+use kenvat_shard_state::object_ids::{LEDGER_RECOVERY_OBJECT, LEDGER_REPAIR_OBJECT, get_kernel_vat};
+use kenvat_shard_state::{Admission, Failure, Flow, MessageSink, Refusal, Value, check_size};
 use minicbor::data::Type;
 use minicbor::decode::Error;
 
@@ -10,12 +12,7 @@ use super::arguments::{Argument, ArgumentReader, EncodedItem};
 use super::peer::{Caller, Continuation, PendingCall};
 use super::pending_pages::PageRequester;
 use super::{BuiltInObjects, Call, MethodResult, Outcome};
-use crate::failure::{Failure, check_size};
-use crate::flow_control::Flow;
 use crate::home_record::create_retired_home_refusal;
-use crate::object_ids::{LEDGER_RECOVERY_OBJECT, LEDGER_REPAIR_OBJECT, get_kernel_vat};
-use crate::value::Value;
-use crate::vats::{MessageSink, Refusal};
 
 /// A ledger's vat id, or any reference into it.
 struct LedgerSelector(VatId);

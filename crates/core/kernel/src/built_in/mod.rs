@@ -35,6 +35,8 @@ use kenvat_protocol::abi::is_delegated_session_id;
 use kenvat_protocol::message::{Message, MessageKind, ObjectReference, Reference};
 use kenvat_protocol::state::{StateError, StateKey};
 use kenvat_protocol::{AccountId, OverloadCause, Role, Status};
+use kenvat_shard_state::object_ids::{ADMINISTRATION, KERNEL_PEER_OBJECT};
+use kenvat_shard_state::{Failure, References, Value, get_content_bytes};
 use serde::de::DeserializeOwned;
 
 use self::arguments::{Argument, ArgumentReader};
@@ -45,22 +47,18 @@ pub use self::quota_distribution::QuotaDistribution;
 pub use self::registry::create_stale_shard_key;
 pub use self::shard_count::KNOWN_SHARD_COUNT_KEY;
 use crate::Context;
-use crate::failure::Failure;
 use crate::home_record::{create_retired_home_refusal, is_home};
 use crate::metered_state::MeteredState;
-use crate::object_ids::{ADMINISTRATION, KERNEL_PEER_OBJECT};
 use crate::services::Services;
 use crate::sessions::Sessions;
-use crate::value::{References, Value};
-use crate::vats::get_content_bytes;
 use crate::work_budget::{CALL_COST, PAYLOAD_BYTE_COST, WRITTEN_BYTE_COST};
 
 /// Builds a [`Value::Map`] whose fields are serializable data.
 macro_rules! data_map {
     ($($name:ident: $value:expr),* $(; $($reference_name:ident: $reference:expr),*)?) => {
-        $crate::value::Value::Map(vec![
-            $((stringify!($name), $crate::value::Value::from_data($value)),)*
-            $($((stringify!($reference_name), $crate::value::Value::Reference($reference)),)*)?
+        kenvat_shard_state::Value::Map(vec![
+            $((stringify!($name), kenvat_shard_state::Value::from_data($value)),)*
+            $($((stringify!($reference_name), kenvat_shard_state::Value::Reference($reference)),)*)?
         ])
     };
 }

@@ -6,11 +6,10 @@ use bytes::Bytes;
 use kenvat_protocol::message::{Message, MessageKind, ReplyTarget};
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::{Role, Status};
+use kenvat_shard_state::{References, Refusal};
 
 use super::peer::{Continuation, PendingCall};
 use super::{BuiltInObjects, Call};
-use crate::value::References;
-use crate::vats::Refusal;
 
 impl BuiltInObjects<'_, '_> {
     /// Returns a target for the outcome of `message`, if that is a contract's one-way call.

@@ -1,14 +1,13 @@
 //! Lists a table in pages of bounded size.
 
 use kenvat_protocol::state::StateKey;
+use kenvat_shard_state::{Failure, Value};
 use minicbor::decode::Error;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::arguments::{Argument, ArgumentReader};
 use super::{BuiltInObjects, Call, MethodResult, Outcome};
-use crate::failure::Failure;
-use crate::value::Value;
 use crate::work_budget::SCAN_COST;
 
 const PAGE_ITEM_COUNT: usize = 256;

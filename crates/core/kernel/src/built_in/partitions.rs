@@ -9,18 +9,17 @@ use kenvat_interface::{Handle, LedgerOptions, decode_payload, encode_payload};
 use kenvat_protocol::abi::{MAX_PARTITIONED_LEDGERS_PER_SHARD, MAX_PARTITIONS_PER_SHARD, create_partition_vat_id};
 use kenvat_protocol::message::{Message, ObjectReference, Reference, ReplyTarget};
 use kenvat_protocol::state::{StateError, StateKey};
+use kenvat_protocol::tables::{LEDGER_PARTITIONS, create_key};
 use kenvat_protocol::{AccountId, ShardId, Status, VatId};
+use kenvat_shard_state::object_ids::{ADMINISTRATION, OPERATOR_ACCOUNT};
+use kenvat_shard_state::{Failure, References, Refusal, Value};
+use kenvat_vats::{SpawnRequest, VatCode};
 use serde::{Deserialize, Serialize};
 
 use super::code::{CodeSource, CodeUse};
 use super::peer::{Caller, Continuation, PendingCall};
 use super::upgrade_requests::{UPGRADE_LOCK_TIMEOUT_US, create_busy_error};
 use super::{BuiltInObjects, Call, MethodResult, Outcome, PeerRequest};
-use crate::failure::Failure;
-use crate::object_ids::{ADMINISTRATION, OPERATOR_ACCOUNT};
-use crate::tables::{LEDGER_PARTITIONS, create_key};
-use crate::value::{References, Value};
-use crate::vats::{Refusal, SpawnRequest, VatCode};
 use crate::work_budget::CALL_COST;
 
 const LAST_SERIAL_KEY: StateKey = create_key(LEDGER_PARTITIONS, 0);

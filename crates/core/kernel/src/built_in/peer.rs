@@ -5,7 +5,14 @@ use bytes::Bytes;
 use kenvat_protocol::codec::{decode_value, encode_value};
 use kenvat_protocol::message::{Message, MessageKind, ObjectReference, ReplyTarget};
 use kenvat_protocol::state::StateError;
+use kenvat_protocol::tables::{PENDING_CALLS, create_key};
 use kenvat_protocol::{AccountId, CodeHash, ShardId, Status, TokenHash, VatId};
+use kenvat_shard_state::object_ids::{KERNEL_PEER_OBJECT, get_kernel_vat};
+use kenvat_shard_state::{
+    Admission, Failure, Flow, MessageSink, NamedValues, QuotaOverrides, References, SYSTEM_ACCOUNT, Value,
+    get_content_bytes,
+};
+use kenvat_vats::{DrainPolicy, VatCode};
 use serde::{Deserialize, Serialize};
 
 use super::accounts::retry_account;
@@ -19,13 +26,6 @@ use super::registry::RegistryRequest;
 use super::spawn::VatParameters;
 use super::usage::{QueryScope, UsageQuery};
 use super::{BuiltInObjects, Call, MethodResult, Outcome, REPLY_NULL};
-use crate::failure::Failure;
-use crate::flow_control::Flow;
-use crate::object_ids::{KERNEL_PEER_OBJECT, get_kernel_vat};
-use crate::quotas::{NamedValues, QuotaOverrides};
-use crate::tables::{PENDING_CALLS, create_key};
-use crate::value::{References, Value};
-use crate::vats::{DrainPolicy, MessageSink, SYSTEM_ACCOUNT, VatCode, get_content_bytes};
 use crate::work_budget::WRITTEN_BYTE_COST;
 
 /// Outboxes store the encoding, so new variants go at the end. `ReleaseReply` has no effect, and only an outbox of

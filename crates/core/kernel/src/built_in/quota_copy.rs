@@ -6,16 +6,14 @@
 
 use kenvat_protocol::message::Message;
 use kenvat_protocol::state::{StateError, StateKey, StateReader};
+use kenvat_protocol::tables::{ACCOUNTS, QUOTA_OVERRIDES};
 use kenvat_protocol::{AccountId, HashSet, ShardId};
+use kenvat_shard_state::object_ids::{OPERATOR_ACCOUNT, get_kernel_vat};
+use kenvat_shard_state::{MessageSink, QuotaOverrides, StateOverlay};
 use serde::{Deserialize, Serialize};
 
 use super::quota_distribution::FIRST_ACCOUNT;
 use super::{BuiltInObjects, Call, MethodResult, Outcome, PeerRequest, REPLY_NULL};
-use crate::object_ids::{OPERATOR_ACCOUNT, get_kernel_vat};
-use crate::overlay::StateOverlay;
-use crate::quotas::QuotaOverrides;
-use crate::tables::{ACCOUNTS, QUOTA_OVERRIDES};
-use crate::vats::MessageSink;
 
 const PROGRESS_KEY: StateKey = StateKey::new(QUOTA_OVERRIDES, [0, 2, 0]);
 /// The first two parts of the keys of the replies that wait for the last page.

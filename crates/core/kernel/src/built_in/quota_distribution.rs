@@ -1,11 +1,11 @@
 //! Sends the quota overrides of a shard's homes to the shards that were added after the operator set them.
 
 use kenvat_protocol::state::{StateError, StateKey, StateReader};
+use kenvat_protocol::tables::QUOTA_OVERRIDES;
 use kenvat_protocol::{AccountId, ShardId};
+use kenvat_shard_state::StateOverlay;
 
 use super::{BuiltInObjects, PeerRequest};
-use crate::overlay::StateOverlay;
-use crate::tables::QUOTA_OVERRIDES;
 
 const COVERED_SHARD_COUNT_KEY: StateKey = StateKey::new(QUOTA_OVERRIDES, [0, 1, 0]);
 pub(super) const FIRST_ACCOUNT: AccountId = AccountId(1);

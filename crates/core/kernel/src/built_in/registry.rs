@@ -8,7 +8,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use kenvat_protocol::codec::{decode_value, encode_value};
 use kenvat_protocol::state::{StateError, StateKey};
+use kenvat_protocol::tables::{
+    ACCOUNT_NAMES, ACCOUNTS, DIRECTORY, LEDGERS, PUBLISHED_REFERENCES, create_key, create_name_key,
+};
 use kenvat_protocol::{AccountId, Role, ShardId, VatId};
+use kenvat_shard_state::object_ids::OPERATOR_ACCOUNT;
+use kenvat_shard_state::{Failure, Value};
 use minicbor::decode::Error;
 use serde::{Deserialize, Serialize};
 
@@ -16,10 +21,6 @@ use super::accounts::{AccountRecord, NamedAccount};
 use super::arguments::{Argument, ArgumentReader};
 use super::directory::NamedReference;
 use super::{BuiltInObjects, Call, MethodResult, Outcome, PeerRequest, REPLY_NULL};
-use crate::failure::Failure;
-use crate::object_ids::OPERATOR_ACCOUNT;
-use crate::tables::{ACCOUNT_NAMES, ACCOUNTS, DIRECTORY, LEDGERS, PUBLISHED_REFERENCES, create_key, create_name_key};
-use crate::value::Value;
 
 const PAGE_RECORD_COUNT: usize = 128;
 /// Most vats are contracts, which yield no entry.

@@ -5,9 +5,9 @@
 
 use kenvat_protocol::message::{Message, Reference};
 use kenvat_protocol::state::StateKey;
+use kenvat_protocol::tables::{KNOWN_SHARD_COUNT, create_key};
 
 use super::BuiltInObjects;
-use crate::tables::{KNOWN_SHARD_COUNT, create_key};
 
 pub const KNOWN_SHARD_COUNT_KEY: StateKey = create_key(KNOWN_SHARD_COUNT, 0);
 

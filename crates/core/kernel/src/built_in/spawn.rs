@@ -5,6 +5,9 @@ use kenvat_protocol::abi::ROOT_OBJECT;
 use kenvat_protocol::message::{MAX_PAYLOAD_BYTES, Message, ObjectReference, Reference};
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::{AccountId, Role, ShardId, Status};
+use kenvat_shard_state::object_ids::get_control_facet;
+use kenvat_shard_state::{Failure, Refusal, Value, check_quota, check_size};
+use kenvat_vats::{SpawnRequest, VatCode};
 use minicbor::data::Type;
 use minicbor::decode::Error;
 use serde::{Deserialize, Serialize};
@@ -15,11 +18,6 @@ use super::code::{CodeSource, CodeUse};
 use super::partitions::decode_partitioned_options;
 use super::peer::{Caller, Continuation, PendingCall};
 use super::{BuiltInObjects, Call, MethodResult, PeerRequest, REPLY_NULL, data_map};
-use crate::failure::{Failure, check_size};
-use crate::object_ids::get_control_facet;
-use crate::quotas::check_quota;
-use crate::value::Value;
-use crate::vats::{Refusal, SpawnRequest, VatCode};
 
 #[derive(Serialize, Deserialize)]
 pub struct VatParameters {

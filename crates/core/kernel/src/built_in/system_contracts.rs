@@ -3,15 +3,15 @@
 use kenvat_protocol::abi::ROOT_OBJECT;
 use kenvat_protocol::message::ObjectReference;
 use kenvat_protocol::state::{StateError, StateKey};
+use kenvat_protocol::tables::LEDGERS;
 use kenvat_protocol::{AccountId, Role, VatId};
+use kenvat_shard_state::Failure;
+use kenvat_shard_state::object_ids::{get_inspection_object, get_listed_auditor_facet};
 
 use super::code::{CodeUse, UpgradeOptions};
 use super::paging::create_page_reply;
 use super::partitions::PartitionLayout;
 use super::{BuiltInObjects, Call, MethodResult, Outcome, data_map};
-use crate::failure::Failure;
-use crate::object_ids::{get_inspection_object, get_listed_auditor_facet};
-use crate::tables::LEDGERS;
 
 fn create_index_key(ledger: VatId) -> StateKey {
     StateKey::new(LEDGERS, [1, ledger.0, 0])

@@ -2,15 +2,14 @@
 
 use kenvat_protocol::message::{Message, ReplyTarget};
 use kenvat_protocol::state::{StateError, StateKey};
+use kenvat_protocol::tables::{PENDING_CALLS, UPGRADE_REQUESTS, create_key};
 use kenvat_protocol::{OverloadCause, Role, ShardId, Status, VatId};
+use kenvat_shard_state::object_ids::get_kernel_vat;
+use kenvat_shard_state::{Failure, Refusal};
 use serde::{Deserialize, Serialize};
 
 use super::peer::{Caller, Continuation, PendingCall};
 use super::{BuiltInObjects, Call, MethodResult, Outcome, PeerRequest};
-use crate::failure::Failure;
-use crate::object_ids::get_kernel_vat;
-use crate::tables::{PENDING_CALLS, UPGRADE_REQUESTS, create_key};
-use crate::vats::Refusal;
 
 /// An upgrade stops excluding others after this long, because a shard that lost committed state may never reply.
 pub const UPGRADE_LOCK_TIMEOUT_US: u64 = 3_600_000_000;

@@ -3,13 +3,11 @@
 use kenvat_protocol::message::ReplyTarget;
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::{AccountId, ShardId};
+use kenvat_shard_state::{AccountQuotas, Failure, NamedValues, QuotaOverrides, Value};
 use serde::{Deserialize, Serialize};
 
 use super::peer::{Caller, Continuation, PendingCall};
 use super::{BuiltInObjects, Call, MethodResult, Outcome, PeerRequest, data_map};
-use crate::failure::Failure;
-use crate::quotas::{AccountQuotas, NamedValues, QuotaOverrides};
-use crate::value::Value;
 use crate::work_budget::MESSAGE_COST;
 
 /// Beside its usage, a shard answers with the number of shards that it knows of.

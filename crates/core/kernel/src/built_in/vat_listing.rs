@@ -1,11 +1,10 @@
 //! Lists an account's vats by scanning the records of each shard in turn, which costs spawning no index.
 
 use kenvat_protocol::{AccountId, Role, ShardId, Status, VatId};
+use kenvat_shard_state::object_ids::get_control_facet;
+use kenvat_shard_state::{Failure, Value};
 
 use super::{BuiltInObjects, Call, MethodResult, Outcome, PeerRequest, data_map};
-use crate::failure::Failure;
-use crate::object_ids::get_control_facet;
-use crate::value::Value;
 
 /// The records that one page covers, whichever account they belong to.
 const SCANNED_RECORD_COUNT: usize = 1024;

@@ -7,10 +7,9 @@ use std::collections::BTreeMap;
 
 use kenvat_protocol::VatId;
 use kenvat_protocol::state::{StateError, StateKey, StateReader};
+use kenvat_protocol::tables::SESSION_UNANSWERED_CALLS;
+use kenvat_shard_state::StateOverlay;
 use serde::{Deserialize, Serialize};
-
-use crate::overlay::StateOverlay;
-use crate::tables::SESSION_UNANSWERED_CALLS;
 
 const MAX_RECENT_WORD_COUNT: usize = 16;
 

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use kenvat_flow_control::UPDATE_INTERVAL;
 use kenvat_protocol::codec::write_value;
 use kenvat_protocol::message::{
     MAX_METHOD_BYTES, MAX_PAYLOAD_BYTES, MAX_REFERENCE_COUNT, MAX_RESTRICTION_METHOD_COUNT, Message, MessageKind,
@@ -14,16 +15,13 @@ use kenvat_protocol::session::{
 };
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::{AccountId, OverloadCause, Role, Status, VatId};
+use kenvat_shard_state::{Admission, Failure, Flow, MessageSink, Refusal, Value, check_size, get_content_bytes};
 use smallvec::SmallVec;
 
 use super::session::Session;
 use super::slots::{Slots, insert_reference};
 use crate::Context;
-use crate::failure::{Failure, check_size};
-use crate::flow_control::{Flow, UPDATE_INTERVAL};
 use crate::services::Services;
-use crate::value::Value;
-use crate::vats::{MessageSink, Refusal, get_content_bytes};
 use crate::work_budget::{LOOKUP_COST, MESSAGE_COST, WorkBudget};
 
 /// Stands for a right to reply in an event. A client cannot hold one, so this slot is always empty.

@@ -8,9 +8,9 @@ use std::collections::VecDeque;
 use kenvat_protocol::message::{Message, MessageKind};
 use kenvat_protocol::session::SessionResponse;
 use kenvat_protocol::{BatchId, Role, VatId};
+use kenvat_shard_state::MAX_SMALL_REPLY_BYTES;
 
 use super::ActiveSession;
-use crate::flow_control::MAX_SMALL_REPLY_BYTES;
 
 /// With more uncommitted events than this, a session's replies wait for their commit.
 const MAX_SEARCHED_EVENT_COUNT: usize = 64;

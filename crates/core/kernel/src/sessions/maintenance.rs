@@ -5,6 +5,10 @@ use std::time::Duration;
 
 use kenvat_protocol::session::{SESSION_IDLE_TIMEOUT, SessionResponse};
 use kenvat_protocol::state::{StateError, StateKey};
+use kenvat_protocol::tables::{
+    ENDED_SESSIONS, LAST_SERIAL, REVOKED_TOKENS, SESSION_EVENTS, SESSION_PROGRESS, SESSION_REPLYLESS, SESSION_SLOTS,
+    SESSION_UNANSWERED_CALLS, SESSIONS, TOKEN_SESSIONS, create_key,
+};
 use kenvat_protocol::{BatchId, Clock, Role, Timestamp, VatId};
 
 use super::Sessions;
@@ -12,10 +16,6 @@ use super::session::{Progress, Session, SessionRecord};
 use super::usage::{SessionUsage, replace_charged_usage};
 use crate::Context;
 use crate::services::Services;
-use crate::tables::{
-    ENDED_SESSIONS, LAST_SERIAL, REVOKED_TOKENS, SESSION_EVENTS, SESSION_PROGRESS, SESSION_REPLYLESS, SESSION_SLOTS,
-    SESSION_UNANSWERED_CALLS, SESSIONS, TOKEN_SESSIONS, create_key,
-};
 
 const SECONDS_PER_DAY: u64 = 24 * 3600;
 const STEP_KEY_COUNT: usize = 256;
@@ -124,7 +124,7 @@ impl Sessions {
             .update_usage(services, context, |usage| usage.session_count = usage.session_count.saturating_sub(1))?;
         // The scan for the remaining events starts after the confirmed ones, whose deleted keys can number millions.
         services.batch.put(StateKey::new(ENDED_SESSIONS, [index, confirmed_event, 0]), &[]);
-        services.vats.refund_agent_offers(VatId::new(services.shard, Role::Session, index));
+        services.refund_agent_offers(VatId::new(services.shard, Role::Session, index), context);
         self.schedule_cleanup(services);
         let Some(session) = self.resident.remove(&index) else { return Ok(()) };
         self.resident_weight -= session.get_resident_weight();

@@ -24,7 +24,9 @@ use kenvat_protocol::session::{
     SessionCredential, SessionKey, SessionRequest, SessionResponse,
 };
 use kenvat_protocol::state::{StateError, StateKey, WriteBatch};
+use kenvat_protocol::tables::{REVOKED_TOKENS, SESSION_PROGRESS, SESSION_REPLYLESS, SESSIONS, create_key};
 use kenvat_protocol::{AccountId, BatchId, HashMap, OverloadCause, Role, ShardId, Status, Timestamp, TokenHash, VatId};
+use kenvat_shard_state::{Failure, Flow, GatedOutput, Refusal, SYSTEM_ACCOUNT, check_quota, get_content_bytes};
 
 use self::commands::ActiveSession;
 use self::early_commands::EarlyCommands;
@@ -38,13 +40,7 @@ use self::slots::Slots;
 pub use self::token_usage::TokenUsages;
 pub use self::tokens::{find_token, insert_token};
 use crate::Context;
-use crate::failure::Failure;
-use crate::flow_control::Flow;
-use crate::gate::GatedOutput;
-use crate::quotas::check_quota;
 use crate::services::Services;
-use crate::tables::{REVOKED_TOKENS, SESSION_PROGRESS, SESSION_REPLYLESS, SESSIONS, create_key};
-use crate::vats::{Refusal, SYSTEM_ACCOUNT, get_content_bytes};
 use crate::work_budget::{LOOKUP_COST, PAYLOAD_BYTE_COST, WorkBudget};
 
 const GAP_REPORT_INTERVAL: Duration = Duration::from_millis(100);

@@ -7,18 +7,17 @@ use kenvat_protocol::client::ClientAddress;
 use kenvat_protocol::codec::{Reader, decode_value, write_value};
 use kenvat_protocol::session::{EventKind, MAX_RESUME_BYTES, ReplylessSequences, SessionKey, SessionResponse};
 use kenvat_protocol::state::{StateError, StateKey, StateReader, WriteBatch};
+use kenvat_protocol::tables::{
+    SESSION_EVENTS, SESSION_PROGRESS, SESSION_REPLYLESS, SESSIONS, TOKEN_SESSIONS, create_key, create_name_key,
+};
 use kenvat_protocol::{AccountId, BatchId, Timestamp, VatId};
+use kenvat_shard_state::{BYTES_PER_WEIGHT, StateOverlay, get_weight};
 use serde::{Deserialize, Serialize};
 
 use super::call_log::CallLog;
 use super::early_replies::UncommittedEvents;
 use super::tokens::TokenRecord;
 use super::usage::{MessageBacklog, SessionUsage};
-use crate::overlay::StateOverlay;
-use crate::tables::{
-    SESSION_EVENTS, SESSION_PROGRESS, SESSION_REPLYLESS, SESSIONS, TOKEN_SESSIONS, create_key, create_name_key,
-};
-use crate::vats::{BYTES_PER_WEIGHT, get_weight};
 
 /// What an event counts besides its encoding. It also bounds the number of events, and so the memory for their sizes.
 pub const EVENT_OVERHEAD_BYTES: usize = 128;

@@ -3,12 +3,11 @@
 use kenvat_protocol::message::ObjectReference;
 use kenvat_protocol::session::ROOT_SLOT;
 use kenvat_protocol::state::{StateError, StateKey, StateReader};
+use kenvat_protocol::tables::SESSION_SLOTS;
 use kenvat_protocol::{HashMap, VatId};
+use kenvat_shard_state::{StateOverlay, get_weight};
 
 use super::session::Session;
-use crate::overlay::StateOverlay;
-use crate::tables::SESSION_SLOTS;
-use crate::vats::get_weight;
 
 /// The cache is emptied at this size, which takes 10 to 20 MiB. A restricted reference counts as several.
 const MAX_CACHED_SLOT_COUNT: u64 = 220_000;

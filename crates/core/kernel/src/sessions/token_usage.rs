@@ -4,14 +4,14 @@
 
 use kenvat_protocol::HashMap;
 use kenvat_protocol::state::{StateError, StateKey, StateReader};
+use kenvat_protocol::tables::{TOKEN_USAGE, create_key};
+use kenvat_shard_state::object_ids::OPERATOR_ACCOUNT;
 use serde::{Deserialize, Serialize};
 
 use super::tokens::TokenRecord;
 use super::usage::SessionUsage;
 use crate::Context;
-use crate::object_ids::OPERATOR_ACCOUNT;
 use crate::services::Services;
-use crate::tables::{TOKEN_USAGE, create_key};
 
 /// The cache is emptied at this size.
 const MAX_CACHED_TOKEN_COUNT: usize = 100_000;

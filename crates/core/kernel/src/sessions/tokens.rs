@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use kenvat_protocol::client::Party;
 use kenvat_protocol::message::ObjectReference;
 use kenvat_protocol::state::{StateError, StateKey};
+use kenvat_protocol::tables::{REVOKED_TOKENS, TOKENS, create_key, truncate_hash};
 use kenvat_protocol::{AccountId, TokenHash};
 use serde::{Deserialize, Serialize};
 
@@ -12,7 +13,6 @@ use super::Sessions;
 use crate::Context;
 use crate::home_record::is_home;
 use crate::services::Services;
-use crate::tables::{REVOKED_TOKENS, TOKENS, create_key, truncate_hash};
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct TokenRecord {

@@ -1,11 +1,12 @@
 //! Bounds what an account's sessions on one shard make it save.
 //!
 //! A reply that arrives is always saved. The quotas therefore stop commands: one limits the events and references that are
-//! saved, and the other the number of replies that can still arrive. [`crate::flow_control`] bounds their size.
+//! saved, and the other the number of replies that can still arrive. [`kenvat_flow_control`] bounds their size.
 
 use kenvat_protocol::session::{MAX_SAVED_EVENT_BYTES, MAX_SLOT_COUNT};
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::{Role, Status, VatId};
+use kenvat_shard_state::{Failure, QUEUED_MESSAGE_BYTES, Quotas, Usage, check_lowered_limit};
 use serde::{Deserialize, Serialize};
 
 use super::MIN_STOP_BYTES;
@@ -13,11 +14,7 @@ use super::commands::ActiveSession;
 use super::token_usage::TokenUsage;
 use super::tokens::TokenRecord;
 use crate::Context;
-use crate::failure::Failure;
-use crate::quotas::check_lowered_limit;
 use crate::services::Services;
-use crate::storage_allowance::QUEUED_MESSAGE_BYTES;
-use crate::vats::{Quotas, Usage};
 
 /// What a session can use whatever the account's other sessions use, so that an abandoned one stops no other. A smaller
 /// change is not added to the account's usage either, which saves most calls a write.

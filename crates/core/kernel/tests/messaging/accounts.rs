@@ -9,9 +9,10 @@ use kenvat_harness::{Handle, Harness, NoArguments, SpawnedVat, Status};
 use kenvat_modules::{REGISTRY, SEQUENCE_CHECKER};
 use kenvat_protocol::cluster::AdminToken;
 use kenvat_protocol::{ShardId, Token, tables};
+use kenvat_shard_state::NamedValues;
 
 use crate::support::{
-    NamedValues, UsageReport, assert_error, create_map, get_counts, get_usage, list_items, set_quota, spawn_checker,
+    UsageReport, assert_error, create_map, get_counts, get_usage, list_items, set_quota, spawn_checker,
 };
 
 #[derive(Debug, Decode)]

@@ -7,8 +7,9 @@ use kenvat_harness::{Faults, Handle, Harness, HarnessOptions, NoArguments, Shard
 use kenvat_modules::{COUNTER, CURRENCY_ISSUER};
 use kenvat_protocol::codec::encode_value;
 use kenvat_protocol::tables;
+use kenvat_shard_state::NamedValues;
 
-use crate::support::{NamedValues, UsageReport, assert_error, create_map, set_quota};
+use crate::support::{UsageReport, assert_error, create_map, set_quota};
 
 const ADDED_SHARD: ShardId = ShardId(3);
 const MAX_PURSE_COUNT: usize = 5;

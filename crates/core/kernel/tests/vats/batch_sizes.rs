@@ -1,9 +1,9 @@
 //! No turn, refusal or upgrade makes a batch that could not be replicated.
 
-use kenvat_kernel::vats::Quotas;
 use kenvat_protocol::abi::{Handle, InputKind, Syscall};
 use kenvat_protocol::message::{Message, ObjectReference, Reference};
 use kenvat_protocol::{Status, VatId};
+use kenvat_shard_state::Quotas;
 
 use crate::harness::*;
 use crate::program::*;

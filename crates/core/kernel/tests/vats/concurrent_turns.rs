@@ -1,8 +1,9 @@
 //! Long turns and upgrades that are in progress at the same time stay within the quotas and the memory budget.
 
-use kenvat_kernel::vats::{Quotas, VatOptions};
+use kenvat_kernel::vats::VatOptions;
 use kenvat_protocol::abi::{InputKind, SEND_FORWARDED, SEND_URGENT, Syscall};
 use kenvat_protocol::{AccountId, Status};
+use kenvat_shard_state::Quotas;
 
 use crate::harness::*;
 use crate::program::*;

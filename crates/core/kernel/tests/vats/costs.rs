@@ -3,9 +3,10 @@
 
 use std::time::{Duration, Instant};
 
-use kenvat_kernel::vats::{Quotas, VatOptions};
+use kenvat_kernel::vats::VatOptions;
 use kenvat_protocol::abi::{Handle, InputKind, MAX_PAYLOAD_BYTES, Syscall};
 use kenvat_protocol::message::{Message, MessageKind, ObjectReference, Reference};
+use kenvat_shard_state::Quotas;
 
 use crate::harness::*;
 use crate::program::*;

@@ -1,11 +1,11 @@
 //! An input whose turn meets a quota that only a nearly full disk has lowered is kept, and runs once space is freed.
 
 use kenvat_kernel::StorageAllowance;
-use kenvat_kernel::vats::Quotas;
 use kenvat_protocol::Status;
 use kenvat_protocol::abi::{InputKind, SEND_FORWARDED};
 use kenvat_protocol::message::{Message, MessageKind, Reference, ReplyTarget};
 use kenvat_protocol::problem::ProblemKind;
+use kenvat_shard_state::Quotas;
 
 use crate::harness::*;
 use crate::program::*;

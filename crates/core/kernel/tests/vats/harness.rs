@@ -4,10 +4,8 @@ use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
-use kenvat_kernel::Flow;
 use kenvat_kernel::vats::{
-    MessageSink, QuotaOverrides, Quotas, SpawnRequest, Standby, StandbyRole, SystemModules, VatCode, VatContext,
-    VatOptions, VatRuntime, Vats,
+    SpawnRequest, Standby, StandbyRole, SystemModules, VatCode, VatContext, VatOptions, VatRuntime, Vats,
 };
 use kenvat_protocol::abi::InputKind;
 use kenvat_protocol::message::{Message, MessageKind, ObjectReference, Reference, ReplyTarget};
@@ -15,6 +13,7 @@ use kenvat_protocol::state::{MemoryState, ScanVisitor, StateError, StateKey, Sta
 use kenvat_protocol::status::ShardStatus;
 use kenvat_protocol::{AccountId, BatchId, Clock, CodeHash, OverloadCause, Role, ShardId, Status, Timestamp, VatId};
 use kenvat_sandbox::{Engine, EngineOptions};
+use kenvat_shard_state::{Admission, Flow, MessageSink, QuotaOverrides, Quotas};
 
 use crate::program::{Literal, Program, build_module};
 
@@ -35,19 +34,21 @@ pub struct Sink {
     pub overdrawn_flow: Option<Flow>,
 }
 
-impl MessageSink for Sink {
+impl Admission for Sink {
     fn admit_call(&mut self, _: VatId, _: Flow, _: bool) -> Result<(), OverloadCause> {
         if self.is_overloaded { Err(OverloadCause::FlowQueue) } else { Ok(()) }
     }
 
-    fn is_overdrawn(&self, flow: Flow) -> bool {
+    fn exceeds_window(&self, flow: Flow) -> bool {
         self.overdrawn_flow == Some(flow)
     }
 
-    fn find_overdrawn_flow(&self, account: AccountId, _: Role) -> Option<Flow> {
+    fn find_flow_exceeding_window(&self, account: AccountId, _: Role) -> Option<Flow> {
         self.overdrawn_flow.filter(|flow| flow.account == account)
     }
+}
 
+impl MessageSink for Sink {
     fn send(&mut self, message: Message) {
         self.messages.push(message);
     }
@@ -107,8 +108,12 @@ impl Harness {
         let mut runtime = VatRuntime::new(engine, options, SystemModules { ledger: code }, [1; 32]);
         let clock = Clock { now: Timestamp(SECOND_US), unix_time_us: START_TIME_US };
         let mut state = CountingState::default();
-        let vats =
-            Vats::open(SHARD, None, &mut VatContext { clock, state: &mut state, runtime: &mut runtime }).unwrap();
+        let vats = Vats::open(
+            SHARD,
+            None,
+            &mut VatContext { clock, state: &mut state, runtime: &mut runtime, shard_count: 1 },
+        )
+        .unwrap();
         let (sink, output, standby, uncommitted_batches) = Default::default();
         Self {
             vats,
@@ -125,7 +130,8 @@ impl Harness {
     }
 
     pub fn apply<T>(&mut self, operation: impl FnOnce(&mut Vats, &mut VatContext) -> Result<T, StateError>) -> T {
-        let mut context = VatContext { clock: self.clock, state: &mut self.state, runtime: &mut self.runtime };
+        let mut context =
+            VatContext { clock: self.clock, state: &mut self.state, runtime: &mut self.runtime, shard_count: 1 };
         operation(&mut self.vats, &mut context).unwrap()
     }
 
@@ -218,7 +224,12 @@ impl Harness {
     pub fn run_standby_step(&mut self) -> bool {
         let standby = self.standby.as_mut().expect("a working set was sent");
         standby
-            .run_step(&mut VatContext { clock: self.clock, state: &mut self.state, runtime: &mut self.runtime })
+            .run_step(&mut VatContext {
+                clock: self.clock,
+                state: &mut self.state,
+                runtime: &mut self.runtime,
+                shard_count: 1,
+            })
             .unwrap();
         standby.is_prepared()
     }
@@ -283,7 +294,7 @@ impl Harness {
     }
 
     pub fn find_stop(&mut self, target: VatId, account: AccountId) -> Option<OverloadCause> {
-        self.apply(|vats, context| vats.find_stop(Flow { target, account }, &Default::default(), context.state))
+        self.apply(|vats, context| vats.find_stop(Flow { target, account }, &Sink::default(), context.state))
             .map(|(_, cause)| cause)
     }
 

@@ -1,9 +1,9 @@
 //! Contracts that try to exhaust the node or to keep part of a failed turn.
 
-use kenvat_kernel::vats::Quotas;
 use kenvat_protocol::Status;
 use kenvat_protocol::abi::{InputKind, MAX_PAYLOAD_BYTES, SEND_ADMIT_NOW, SEND_PRE_ADMITTED, Syscall};
 use kenvat_protocol::message::{Message, MessageKind, ObjectReference, Reference, ReplyTarget};
+use kenvat_shard_state::Quotas;
 use proptest::prelude::*;
 
 use crate::harness::*;

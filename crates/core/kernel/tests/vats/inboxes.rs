@@ -1,9 +1,9 @@
 //! Queued messages run exactly once and in order per sender, with bounded memory.
 
-use kenvat_kernel::Flow;
-use kenvat_kernel::vats::{Quotas, VatOptions};
+use kenvat_kernel::vats::VatOptions;
 use kenvat_protocol::message::{Message, ObjectReference, Reference};
 use kenvat_protocol::{AccountId, Role, ShardId, Status, VatId};
+use kenvat_shard_state::{Flow, Quotas};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 

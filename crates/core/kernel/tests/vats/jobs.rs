@@ -6,12 +6,13 @@ use std::thread;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kenvat_kernel::vats::{Quotas, ThreadTimer, Validation, VatOptions};
+use kenvat_kernel::vats::{ThreadTimer, Validation, VatOptions};
 use kenvat_protocol::abi::{InputKind, Syscall};
 use kenvat_protocol::message::{Message, ObjectReference};
 use kenvat_protocol::status::RecentLoad;
 use kenvat_protocol::{Status, Timestamp, VatId, tables};
 use kenvat_sandbox::{Engine, EngineOptions, ExecutionMode};
+use kenvat_shard_state::Quotas;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 

@@ -1,10 +1,10 @@
 //! With default quotas, a turn can compute and write in proportion to its heap, and no batch grows with it.
 
-use kenvat_kernel::vats::Usage;
 use kenvat_protocol::abi::{InputKind, Syscall};
 use kenvat_protocol::codec::encode_value;
 use kenvat_protocol::state::StateKey;
 use kenvat_protocol::{Status, VatId};
+use kenvat_shard_state::Usage;
 
 use crate::harness::*;
 use crate::program::*;

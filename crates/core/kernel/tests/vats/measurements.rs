@@ -3,9 +3,10 @@
 
 use std::time::{Duration, Instant};
 
-use kenvat_kernel::vats::{Quotas, VatOptions};
+use kenvat_kernel::vats::VatOptions;
 use kenvat_protocol::Status;
 use kenvat_sandbox::{Engine, EngineOptions, ExecutionMode};
+use kenvat_shard_state::Quotas;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 

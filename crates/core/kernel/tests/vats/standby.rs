@@ -1,12 +1,13 @@
 //! A standby holds exactly the committed state, whenever it is loaded and adopted.
 
-use kenvat_kernel::vats::{Quotas, Standby, StandbyRole, SystemModules, VatContext, VatOptions, VatRuntime};
+use kenvat_kernel::vats::{Standby, StandbyRole, SystemModules, VatContext, VatOptions, VatRuntime};
 use kenvat_protocol::abi::{InputKind, Syscall};
 use kenvat_protocol::message::{Message, ObjectReference, Reference};
 use kenvat_protocol::state::MemoryState;
 use kenvat_protocol::status::Metrics;
 use kenvat_protocol::{CodeHash, Status, VatId, tables};
 use kenvat_sandbox::{CompileLane, Engine, EngineOptions, ExecutionMode};
+use kenvat_shard_state::Quotas;
 
 use crate::harness::*;
 use crate::program::*;
@@ -160,7 +161,8 @@ fn follower_loads_and_compiles_a_busy_module_on_other_threads() {
     let mut runtime = VatRuntime::new(engine.clone(), VatOptions::default(), system_modules, [2; 32]);
     let mut standby = Standby::new(SHARD, &runtime);
     standby.set_working_set(harness.vats.describe_working_set(StandbyRole::Follower, &runtime), &runtime);
-    let context = &mut VatContext { clock: harness.clock, state: &mut harness.state, runtime: &mut runtime };
+    let context =
+        &mut VatContext { clock: harness.clock, state: &mut harness.state, runtime: &mut runtime, shard_count: 1 };
 
     standby.run_step(context).unwrap();
     assert!(engine.find_module(CodeHash::from_code(&code)).is_none() && context.runtime.run_next_job());

@@ -2,12 +2,12 @@
 
 use std::mem::offset_of;
 
-use kenvat_kernel::Flow;
-use kenvat_kernel::vats::{Quotas, VatContext, VatOptions};
+use kenvat_kernel::vats::{VatContext, VatOptions};
 use kenvat_protocol::abi::{InputHeader, InputKind, PEER_OBJECT, Quota, SEND_ADMIT_NOW, SEND_PRE_ADMITTED, Syscall};
 use kenvat_protocol::message::{Message, MessageKind, ObjectReference, Reference, ReplyTarget};
 use kenvat_protocol::operator::PayoutRequest;
 use kenvat_protocol::{AccountId, Role, ShardId, Status, VatId};
+use kenvat_shard_state::{Flow, Quotas};
 
 use crate::harness::*;
 use crate::program::*;
@@ -35,7 +35,7 @@ fn turn_that_meets_a_read_error_leaves_no_effect_to_the_next_vat_of_its_worker()
         harness.deliver(create_call(ledger, &program).with_reference(create_remote_object(8)));
         harness.state.do_scans_fail = true;
         let Harness { vats, clock, state, runtime, sink, .. } = &mut harness;
-        assert!(vats.run_turns(&mut VatContext { clock: *clock, state, runtime }, sink).is_err());
+        assert!(vats.run_turns(&mut VatContext { clock: *clock, state, runtime, shard_count: 1 }, sink).is_err());
         harness.state.do_scans_fail = false;
         harness.fail_over();
         if does_next_turn_fail {

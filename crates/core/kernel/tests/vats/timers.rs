@@ -2,9 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use kenvat_kernel::vats::{Quotas, VatOptions};
+use kenvat_kernel::vats::VatOptions;
 use kenvat_protocol::abi::{InputKind, Syscall};
 use kenvat_protocol::{Status, Timestamp};
+use kenvat_shard_state::Quotas;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 

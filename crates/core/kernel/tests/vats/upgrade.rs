@@ -1,10 +1,11 @@
 //! Upgrades of live vats.
 
 use bytes::Bytes;
-use kenvat_kernel::vats::{DrainPolicy, Refusal, VatOptions};
+use kenvat_kernel::vats::{DrainPolicy, VatOptions};
 use kenvat_protocol::abi::{InputKind, Syscall};
 use kenvat_protocol::message::ObjectReference;
 use kenvat_protocol::{CodeHash, Status, VatId};
+use kenvat_shard_state::Refusal;
 
 use crate::harness::*;
 use crate::program::*;

@@ -53,7 +53,7 @@ pub struct TimeReset {
 }
 
 /// What a shard needs to set an expiry, and to check one.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct ShardTime {
     pub time_us: u64,
     pub origin: ExpiryOrigin,

@@ -1,0 +1,240 @@
+//! Refuses a new call before it is saved, and postpones the work that would add to a full queue.
+
+use kenvat_channels::{Channels, MAX_WAIT};
+use kenvat_protocol::message::ReplyTarget;
+use kenvat_protocol::{AccountId, Clock, OverloadCause, Role, VatId};
+use kenvat_shard_state::{Charge, Class, Flow, is_trusted};
+
+use super::queues::SpaceOwner;
+use super::{FlowControl, LoadShedder};
+
+/// An account's own queue delays no other account, so it may hold this multiple of [`MAX_WAIT`].
+const OWN_WAIT_FACTOR: u32 = 2;
+/// A light flow may wait in a channel this many times as long, so that the accounts which fill it are refused first.
+const LIGHT_WAIT_FACTOR: u64 = 2;
+
+impl FlowControl {
+    /// Counts a refusal for the metrics, and returns its cause.
+    #[cold]
+    pub fn count_refusal(&mut self, cause: OverloadCause) -> OverloadCause {
+        *self.refusal_counts.entry(cause).or_default() += 1;
+        cause
+    }
+
+    /// Decides on a new call of `sender` in `flow`. An urgent one has twice each limit, and a reserve beyond those of waiting time.
+    #[inline]
+    pub fn admit_call(
+        &mut self,
+        sender: VatId,
+        flow: Flow,
+        is_urgent: bool,
+        channels: &Channels,
+    ) -> Result<(), OverloadCause> {
+        match self.find_overload(sender, flow, 1 + u32::from(is_urgent), channels) {
+            None => Ok(()),
+            Some(cause) => Err(self.count_refusal(cause)),
+        }
+    }
+
+    /// Decides on a client's call before [`Self::admit_call`]. `account` sends the messages that it causes. A call to a
+    /// built-in object has none, so that an operator can act during an overload.
+    #[inline]
+    pub fn admit_request(
+        &mut self,
+        account: Option<AccountId>,
+        is_urgent: bool,
+        shedder: &LoadShedder,
+        clock: Clock,
+    ) -> Result<(), OverloadCause> {
+        // An urgent call has already waited, and its refusal would cost the shard about as much as its admission.
+        let Some(account) = account.filter(|_| !is_urgent) else { return Ok(()) };
+        let cause = if self.request_wait.for_other_accounts > MAX_WAIT {
+            OverloadCause::ShardBacklog
+        } else if self.request_wait.total > MAX_WAIT {
+            OverloadCause::FlowQueue
+        } else if !shedder.is_window_open(account, clock) {
+            OverloadCause::LoadShedding
+        } else {
+            return Ok(());
+        };
+        Err(self.count_refusal(cause))
+    }
+
+    #[inline]
+    fn find_overload(&mut self, sender: VatId, flow: Flow, factor: u32, channels: &Channels) -> Option<OverloadCause> {
+        let (can_wait, peer, now) = (!is_trusted(sender), flow.target.shard(), self.now);
+        let is_urgent = factor > 1 && can_wait;
+        for (_, stop) in self.stops.find_stops(flow) {
+            // A vat that is only slow lifts its stop soon, so an urgent call waits for that, and any call after an outage.
+            let is_outage =
+                stop.cause == Some(OverloadCause::InboxShare) && can_wait && channels.is_recovering(peer, now);
+            // Nobody can suspend a ledger, so it lifts every stop in the end.
+            if stop.cause.is_some()
+                && !is_outage
+                && (!is_urgent || stop.start + MAX_WAIT * factor <= now)
+                && !(is_urgent && flow.target.role() == Some(Role::Ledger) && self.urgent_reserve.take_call(flow, now))
+            {
+                return stop.cause;
+            }
+        }
+        let limit_bytes = self.get_waiting_limit();
+        let has_space = self.queues.has_space(SpaceOwner::from_call(flow), limit_bytes, (2 / factor).into())
+            // All accounts share the channel, so a full one refuses only those that have used their windows.
+            && (can_wait
+                || channels.get_spilled_bytes(peer) < limit_bytes
+                || self.windows.has_recorded_room(flow.widen_to_shard(), now));
+        if !has_space {
+            return Some(OverloadCause::QueueSize);
+        }
+        let is_behind = self.queues.get_length((sender, flow.target)) > 0;
+        // A trusted target consumes every reply, and its queue is parked only until it has answered a new leader.
+        if is_behind
+            && !can_wait
+            && !is_trusted(flow.target)
+            && !self.scheduled_pairs.contains_key(&(sender, flow.target))
+        {
+            // It would take the caller's space behind replies that the receiver does not consume.
+            return Some(OverloadCause::UnconsumedReplies);
+        }
+        if can_wait
+            && self.windows.is_wait_too_long(flow.widen_to_shard(), (OWN_WAIT_FACTOR * factor).into(), channels, now)
+            && !(is_urgent && self.urgent_reserve.take_call(flow, now))
+        {
+            self.windows.record_refusal(flow.widen_to_shard());
+            return Some(OverloadCause::FlowQueue);
+        }
+        // A call of a system contract continues work that has been admitted. The account's window bounds what its urgent calls
+        // add to the channel.
+        let is_refused = can_wait
+            && !is_urgent
+            && channels.is_backlog_too_long(peer, 1)
+            && (!self.windows.is_light(flow.widen_to_shard()) || channels.is_backlog_too_long(peer, LIGHT_WAIT_FACTOR));
+        is_refused.then_some(OverloadCause::ShardBacklog)
+    }
+
+    #[inline]
+    fn get_waiting_limit(&self) -> u64 {
+        self.storage_allowance.lower_limit(self.max_waiting_bytes, 1)
+    }
+
+    /// Decides whether a call may run whose reply would go from `vat` to `target`, in a turn that is charged to `account`.
+    /// New calls can fill half of the caller's space. The rest is for the results of calls that have run.
+    #[inline]
+    pub fn admit_turn(
+        &mut self,
+        vat: VatId,
+        account: AccountId,
+        target: ReplyTarget,
+        is_urgent: bool,
+    ) -> Result<(), OverloadCause> {
+        let (owner, divisor) = (SpaceOwner::from_reply(vat, account, target), if is_urgent { 1 } else { 2 });
+        if self.queues.has_space(owner, self.get_waiting_limit(), divisor) {
+            return Ok(());
+        }
+        Err(self.count_refusal(OverloadCause::UnconsumedReplies))
+    }
+
+    /// Returns whether a contract's large reply can be saved. If not, its turn is undone and runs later.
+    pub fn has_reply_space(&self, vat: VatId, account: AccountId, target: ReplyTarget) -> bool {
+        self.queues.has_space(SpaceOwner::from_reply(vat, account, target), self.get_waiting_limit(), 1)
+    }
+
+    /// Returns whether a forwarded one-way call can wait in `flow`. If not, its turn is undone and runs later. Other accounts
+    /// cause such calls, so they get only a quarter of the space that the account's own calls can use. A target for which little
+    /// waits gets half of it, so that one stopped vat does not block the others of its shard.
+    pub fn has_call_space(&mut self, sender: VatId, flow: Flow) -> bool {
+        let limit_bytes = self.get_waiting_limit();
+        let divisor = if self.queues.is_short((sender, flow.target), limit_bytes) { 4 } else { 8 };
+        let has_space = self.queues.has_space(SpaceOwner::from_call(flow), limit_bytes, divisor)
+            || self.can_transmit_call(sender, flow);
+        if !has_space && flow.target.role() == Some(Role::Contract) {
+            self.wait_graph.record_wait((sender, flow.target), flow.account, self.now);
+        }
+        has_space
+    }
+
+    /// Returns whether `predicate` holds for a contract that waits for space to forward a call.
+    pub fn has_blocked_forwarder(&self, predicate: &dyn Fn(VatId) -> bool) -> bool {
+        self.wait_graph.list_blocked_forwarders().any(predicate)
+    }
+
+    /// Returns whether a call would not wait, and so needs no space. The calls that hold the space may be waiting for its sender.
+    fn can_transmit_call(&mut self, sender: VatId, flow: Flow) -> bool {
+        let (pair, charge) =
+            ((sender, flow.target), Charge { flow, class: Class::Stoppable, can_use_reserve: false, size_bytes: 0 });
+        !self.is_behind(pair)
+            && self.find_stopped_flow(pair, charge).is_none()
+            && self.windows.is_open(flow.widen_to_shard(), self.now)
+    }
+
+    /// Returns whether system contracts have overdrawn `flow`, to a shard that answers. The inputs that would add to it are
+    /// then postponed.
+    pub fn exceeds_window(&self, flow: Flow, channels: &Channels) -> bool {
+        self.windows.exceeds_window(flow) && channels.is_live(flow.target.shard(), self.now)
+    }
+
+    /// Returns a flow of `account` to vats with `role` that [exceeds its window](Self::exceeds_window).
+    #[inline]
+    pub fn find_flow_exceeding_window(&self, account: AccountId, role: Role, channels: &Channels) -> Option<Flow> {
+        let is_live = |flow: &Flow| flow.target.role() == Some(role) && channels.is_live(flow.target.shard(), self.now);
+        self.windows.list_overdrawn_flows(account).iter().copied().find(is_live)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kenvat_protocol::message::Message;
+    use kenvat_protocol::state::MemoryState;
+    use kenvat_protocol::{ShardId, Status, Timestamp};
+
+    use super::*;
+    use crate::FlowOptions;
+    use crate::Transport;
+
+    const ACCOUNT: AccountId = AccountId(2);
+    const LEDGER: VatId = VatId::new(ShardId(1), Role::Ledger, 1);
+    const CALLER: VatId = VatId::new(ShardId(2), Role::Contract, 1);
+    const REPLY_TARGET: ReplyTarget = ReplyTarget { vat: CALLER, call_id: 1, account: ACCOUNT };
+
+    /// Returns a shard whose ledger has saved `reply_bytes` for a caller that has stopped its flow.
+    fn save_unconsumed_reply(reply_bytes: usize) -> (FlowControl, Channels) {
+        let (shard, now, state) = (LEDGER.shard(), Timestamp::ZERO, &mut MemoryState::default());
+        let mut transport = Transport::new(shard, Channels::open(shard, state, now).unwrap());
+        let options = FlowOptions { max_waiting_bytes: 1 << 20, ..FlowOptions::default() };
+        let mut flow_control = FlowControl::open(state, options, now).unwrap();
+        flow_control.handle_stop(Flow { target: CALLER, account: ACCOUNT }, Some(OverloadCause::UnconsumedReplies));
+        let reply = Message::new_reply(LEDGER, ACCOUNT, REPLY_TARGET, Status::Ok, vec![0; reply_bytes].into());
+        flow_control.send_message(reply, &mut transport);
+        (flow_control, transport.channels)
+    }
+
+    #[test]
+    fn system_contract_queues_no_call_of_another_account_behind_unconsumed_replies() {
+        let (mut flow_control, channels) = save_unconsumed_reply(1_000);
+        let results = [CALLER, VatId::new(CALLER.shard(), Role::Contract, 2)]
+            .map(|target| flow_control.admit_call(LEDGER, Flow { target, account: AccountId(3) }, false, &channels));
+        assert_eq!(results, [Err(OverloadCause::UnconsumedReplies), Ok(())]);
+    }
+
+    #[test]
+    fn old_stop_of_a_ledger_admits_a_bounded_number_of_urgent_calls() {
+        let (mut flow_control, channels) = save_unconsumed_reply(1_000);
+        let flow = Flow { target: LEDGER, account: ACCOUNT };
+        flow_control.handle_stop(flow, Some(OverloadCause::InboxShare));
+        for time_s in [2, 12] {
+            flow_control.now = Timestamp(time_s * 1_000_000);
+            let mut admit_call = |is_urgent| flow_control.admit_call(CALLER, flow, is_urgent, &channels);
+            assert_eq!(admit_call(false), Err(OverloadCause::InboxShare));
+            assert_eq!((0..2_000).filter(|_| admit_call(true).is_ok()).count(), 1024);
+        }
+    }
+
+    #[test]
+    fn unconsumed_replies_refuse_calls_at_half_of_their_space_and_urgent_calls_at_all_of_it() {
+        let results = [400_000, 600_000, 1_100_000].map(|reply_bytes| {
+            let (mut flow_control, _) = save_unconsumed_reply(reply_bytes);
+            [false, true].map(|is_urgent| flow_control.admit_turn(LEDGER, ACCOUNT, REPLY_TARGET, is_urgent).is_ok())
+        });
+        assert_eq!(results, [[true, true], [false, true], [false, false]]);
+    }
+}

@@ -1,0 +1,55 @@
+//! Handles feedback, and queues the answers of the receiving side.
+
+use kenvat_protocol::{OverloadCause, ShardId};
+use kenvat_shard_state::Flow;
+
+use crate::{Feedback, FlowControl, GrantBudget};
+
+impl FlowControl {
+    /// Handles one `item` from `peer`. Returns the flow of a query that the caller must answer with [`Self::send_stop`].
+    pub fn handle_feedback(&mut self, peer: ShardId, item: Feedback) -> Option<Flow> {
+        match item {
+            Feedback::Grant { flow, window_bytes } => self.windows.handle_grant(flow, window_bytes, self.now),
+            Feedback::Stop { flow, cause_code, has_reserve } => {
+                self.update_stop(flow, OverloadCause::from_code(cause_code), has_reserve)
+            }
+            Feedback::RequestGrant(request) => self.received_requests.push((peer, request)),
+            Feedback::QueryStop(flow) => return Some(flow),
+            Feedback::QueryAwaitedVats(pair) => {
+                let vats = self.wait_graph.list_awaited_vats(pair.1);
+                self.feedback.entry(peer).or_default().push(Feedback::AwaitedVats(pair, vats));
+            }
+            Feedback::AwaitedVats(pair, vats) => self.wait_graph.handle_answer(pair, vats),
+        }
+        None
+    }
+
+    /// Answers the requests for grants since the last call together, so that the first do not get the shares of the others.
+    pub fn answer_requests(
+        &mut self,
+        grants: &mut GrantBudget,
+        is_congested: bool,
+        exceeds_rate: impl Fn(Flow) -> bool,
+    ) {
+        if self.received_requests.is_empty() {
+            return;
+        }
+        grants.record_requests(&self.received_requests, is_congested, self.now);
+        for (peer, request) in self.received_requests.drain(..) {
+            let window_bytes = grants.compute_grant(request, exceeds_rate(request.flow));
+            self.feedback.entry(peer).or_default().push(Feedback::Grant { flow: request.flow, window_bytes });
+        }
+    }
+
+    /// Tells `peer` that `flow` is stopped for `cause`, or that it may continue if that is `None`.
+    pub fn send_stop(&mut self, peer: ShardId, flow: Flow, cause: Option<OverloadCause>, has_reserve: bool) {
+        if peer == flow.target.shard() {
+            return self.update_stop(flow, cause, has_reserve);
+        }
+        let (items, item) = (self.feedback.entry(peer).or_default(), Feedback::new_stop(flow, cause, has_reserve));
+        // Each delivery can repeat a stop for its vat and one for the shard.
+        if !items.iter().rev().take(2).any(|other| *other == item) {
+            items.push(item);
+        }
+    }
+}

@@ -1,0 +1,144 @@
+//! Runs the shard's [`Escrow`].
+//!
+//! A message runs when it is delivered, so an offer reaches its agent, and a decision its offers, within one batch. Only past
+//! a slice's budget, or during a [conversion](crate::migrations::EscrowConversion), do messages wait in the escrow's inbox.
+
+use kenvat_escrow::Escrow;
+use kenvat_protocol::abi::ATTEST_METHOD;
+use kenvat_protocol::message::{Message, MessageKind, Reference};
+use kenvat_protocol::state::StateError;
+use kenvat_protocol::status::{Metric, ShardStatus};
+use kenvat_protocol::{CodeHash, Role, ShardId, Status, Timestamp, VatId};
+use kenvat_shard_state::object_ids::{ESCROW_INSPECTION_OBJECT, find_inspection_generation};
+use kenvat_shard_state::{Admission, Host, Refusal, check_restriction, create_overload_refusal, send_attestation};
+use kenvat_vats::Vats;
+
+use crate::Context;
+use crate::services::Services;
+
+/// What each right to reply in a message takes from the slice. It exceeds the size of the longest refusal.
+const REFUSAL_FUEL: u64 = 2_500;
+
+/// The escrow, and the state of its scheduling.
+pub struct EscrowRunner {
+    pub escrow: Escrow,
+    /// Whether the inbox may hold messages. New ones then queue behind them.
+    has_backlog: bool,
+    /// What messages may still use before the next slice.
+    remaining_fuel: u64,
+    message_count: u64,
+    fuel_used: u64,
+}
+
+impl EscrowRunner {
+    pub fn open(shard: ShardId, vats: &Vats, context: &mut Context<'_>) -> Result<Self, StateError> {
+        let escrow = Escrow::open(shard, context.runtime.options.max_resident_offer_count, context.state)?;
+        let has_backlog = vats.has_service_inbox(escrow.id());
+        Ok(Self { escrow, has_backlog, remaining_fuel: 1, message_count: 0, fuel_used: 0 })
+    }
+
+    /// Returns when [`Services::run_escrow`] next has work.
+    pub fn next_deadline(&self, vats: &Vats) -> Timestamp {
+        match self.escrow.next_deadline_us() {
+            _ if vats.has_wasm_escrow() => Timestamp::MAX,
+            _ if self.has_backlog => Timestamp::ZERO,
+            deadline_us => {
+                deadline_us.map_or(Timestamp::MAX, |deadline_us| vats.clock().estimate_timestamp(deadline_us))
+            }
+        }
+    }
+
+    pub fn collect_status(&self, status: &mut ShardStatus) {
+        status.metrics.add(Metric::OpenOffers, self.escrow.open_offer_count());
+        status.metrics.add(Metric::EscrowMessagesTotal, self.message_count);
+        status.metrics.add(Metric::EscrowFuelTotal, self.fuel_used);
+    }
+}
+
+impl Services {
+    #[inline]
+    pub fn call_escrow<T>(
+        &mut self,
+        context: &mut Context<'_>,
+        operation: impl FnOnce(&mut Escrow, &mut dyn Host) -> T,
+    ) -> T {
+        operation(&mut self.escrow.escrow, &mut self.vats.create_host(&mut context.as_vat_context(), &mut self.router))
+    }
+
+    /// Runs or queues a message for the escrow.
+    #[inline]
+    pub fn deliver_to_escrow(&mut self, message: Message, context: &mut Context<'_>) -> Result<(), StateError> {
+        self.escrow.has_backlog |= self.escrow.remaining_fuel == 0;
+        if self.escrow.has_backlog {
+            self.vats.deliver(message, &mut context.as_vat_context())
+        } else {
+            self.run_escrow_message(message, context)
+        }
+    }
+
+    #[inline]
+    fn run_escrow_message(&mut self, mut message: Message, context: &mut Context<'_>) -> Result<(), StateError> {
+        let (sender, account) = (message.sender, message.account);
+        self.escrow.message_count += 1;
+        let reply_count =
+            message.references.iter().filter(|reference| matches!(reference, Reference::Reply(_))).count();
+        self.escrow.remaining_fuel = self.escrow.remaining_fuel.saturating_sub(REFUSAL_FUEL * (1 + reply_count as u64));
+        if let MessageKind::Call { target, method, reply, is_pre_admitted, .. } = &message.kind {
+            if method == ATTEST_METHOD {
+                send_attestation(message, CodeHash::default(), false, &mut self.router);
+                return Ok(());
+            }
+            let reply = reply.filter(|_| !is_pre_admitted);
+            let result = check_restriction(target, method, self.vats.get_time(context.clock)).and_then(|()| {
+                reply.map_or(Ok(()), |reply| {
+                    self.router.admit_turn(&message, account, reply).map_err(create_overload_refusal)
+                })
+            });
+            if let Err(refusal) = result {
+                self.router.refuse_message(message, &refusal);
+                return Ok(());
+            }
+        }
+        if let MessageKind::Call { target, .. } = &mut message.kind
+            && let Some(generation) = find_inspection_generation(target.object_id)
+        {
+            if generation < context.runtime.admin_token.generation {
+                let reason = "the administrator token was rotated; call get_escrow again";
+                self.router.refuse_message(message, &Refusal::new(Status::Retired, reason));
+                return Ok(());
+            }
+            target.object_id = ESCROW_INSPECTION_OBJECT;
+        }
+        let fuel = self.call_escrow(context, |escrow, host| escrow.handle_message(message, host))?;
+        self.escrow.remaining_fuel = self.escrow.remaining_fuel.saturating_sub(fuel);
+        self.escrow.fuel_used += fuel;
+        // A small proposal can name large offers.
+        if sender.role() == Some(Role::Contract) {
+            self.vats.charge_service_fuel(account, fuel, &mut context.as_vat_context())?;
+        }
+        Ok(())
+    }
+
+    /// Gives the escrow a slice: for its queued messages, for those that arrive until the next slice, and for refunds.
+    pub fn run_escrow(&mut self, context: &mut Context<'_>) -> Result<(), StateError> {
+        if self.vats.has_wasm_escrow() {
+            return Ok(());
+        }
+        let slice_fuel = context.runtime.options.vats.slice_fuel;
+        self.escrow.remaining_fuel = slice_fuel.saturating_mul(2).max(1);
+        while self.escrow.has_backlog && self.escrow.remaining_fuel > 0 {
+            match self.vats.pop_service_message(self.escrow.escrow.id(), context.state)? {
+                Some(message) => self.run_escrow_message(message, context)?,
+                None => self.escrow.has_backlog = false,
+            }
+        }
+        self.call_escrow(context, |escrow, host| escrow.run_step(slice_fuel, host))
+    }
+
+    /// Starts to refund the offers to a deleted contract, or to a session that has ended.
+    pub fn refund_agent_offers(&mut self, agent: VatId, context: &mut Context<'_>) {
+        self.call_escrow(context, |escrow, host| {
+            escrow.handle_deleted_agent(agent, |key| host.put_value(key, Default::default()))
+        });
+    }
+}

@@ -1,8 +1,0 @@
-//! Creates, upgrades, suspends and deletes vats.
-
-pub mod awaited_calls;
-pub mod drain;
-pub mod lifecycle;
-mod module_wait;
-pub mod reclamation;
-pub mod upgrade;

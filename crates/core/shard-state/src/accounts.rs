@@ -1,0 +1,328 @@
+//! Each account's quotas and usage on one shard.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use kenvat_protocol::codec::{decode_value, encode_value};
+use kenvat_protocol::state::{StateError, StateKey, StateReader, WriteBatch};
+use kenvat_protocol::{AccountId, HashMap, Timestamp, tables};
+use serde::{Deserialize, Serialize};
+
+use crate::keys::GRANTED_BYTES_KEY;
+use crate::object_ids::OPERATOR_ACCOUNT;
+use crate::storage_allowance::get_granted_bytes;
+use crate::{AccountQuotas, NamedValues, QUEUED_MESSAGE_BYTES, QuotaOverrides, Quotas, StateOverlay, StorageAllowance};
+
+/// Owns the escrows, and is charged for the memory of all system contracts. No real account has this id.
+pub const SYSTEM_ACCOUNT: AccountId = AccountId(0);
+/// A change of only the counters of turns is written this much later, so a failover can lose their latest increments.
+const COUNTER_WRITE_DELAY: Duration = Duration::from_secs(10);
+/// The most accounts that one batch writes for their counters.
+const MAX_COUNTER_WRITE_COUNT: usize = 1024;
+
+/// What one account uses. Turns of system contracts count for the account that caused them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Usage {
+    pub vat_count: u64,
+    pub heap_bytes: u64,
+    /// It never decreases, because a ledger cannot be deleted and does not return memory.
+    pub ledger_bytes: u64,
+    pub queued_message_count: u64,
+    /// The replies in the inboxes of the account's contracts. Like `queued_message_count`, opening the shard counts it again.
+    pub queued_reply_bytes: u64,
+    /// The unanswered calls of the account's contracts. It omits small changes of each resident one.
+    pub contract_call_count: u64,
+    /// The calls that the account's contracts have not answered, rounded down for each.
+    pub owed_reply_count: u64,
+    pub session_count: u64,
+    /// This and the next two omit small changes of each session.
+    pub pending_call_count: u64,
+    pub session_event_bytes: u64,
+    pub session_slot_bytes: u64,
+    pub turn_count: u64,
+    pub fuel_used: u64,
+    pub written_bytes: u64,
+}
+
+impl Usage {
+    pub fn list_values(&self) -> NamedValues {
+        let encoded = minicbor_serde::to_vec(self).expect("named integers serialize into a Vec");
+        minicbor_serde::from_slice(&encoded).expect("the struct is a map from names to integers")
+    }
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Account {
+    /// Present if the account has overrides, so that loading the others takes one read. Its values are unused: version
+    /// 0.1.0 stored the quotas that turns check here, and omitted it if all of those were the defaults.
+    override_marker: Option<Box<[u64; 14]>>,
+    #[serde(skip)]
+    has_read_overrides: bool,
+    /// The operator's overrides and their result. `None` follows the default quotas.
+    #[serde(skip)]
+    quotas: Option<Arc<(QuotaOverrides, Quotas)>>,
+    usage: Usage,
+    /// The result of [`get_granted_bytes`] when the account was last written.
+    granted_bytes: u64,
+    #[serde(skip)]
+    is_dirty: bool,
+    #[serde(skip)]
+    has_unwritten_counters: bool,
+}
+
+/// A write-back cache that keeps every account it has read. Only the operator creates accounts, which bounds it.
+pub struct Accounts {
+    default_quotas: Quotas,
+    /// No loaded account has a lower `fuel_per_second`.
+    min_fuel_per_second: u64,
+    accounts: HashMap<AccountId, Account>,
+    dirty_accounts: Vec<AccountId>,
+    /// The accounts whose counters have changed, each after the time of the last batch before that.
+    counted_accounts: VecDeque<(Timestamp, AccountId)>,
+    last_batch_time: Timestamp,
+    pub allowance: StorageAllowance,
+    /// The sum of [`Account::granted_bytes`] over all accounts, loaded or not.
+    granted_bytes: u64,
+}
+
+pub fn get_account_key(account: AccountId) -> StateKey {
+    StateKey::new(tables::ACCOUNT_USAGE, [account.0, 0, 0])
+}
+
+pub fn get_overrides_key(account: AccountId) -> StateKey {
+    tables::create_key(tables::QUOTA_OVERRIDES, account.0)
+}
+
+impl Accounts {
+    pub(crate) fn new(default_quotas: Quotas) -> Self {
+        let (accounts, dirty_accounts) = Default::default();
+        Self {
+            default_quotas,
+            min_fuel_per_second: default_quotas.fuel_per_second,
+            accounts,
+            dirty_accounts,
+            counted_accounts: VecDeque::new(),
+            last_batch_time: Timestamp::ZERO,
+            allowance: StorageAllowance::default(),
+            granted_bytes: 0,
+        }
+    }
+
+    pub fn open(default_quotas: Quotas, state: &mut dyn StateReader) -> Result<Self, StateError> {
+        let granted_bytes = state.read_value(GRANTED_BYTES_KEY)?.map_or(Ok(0), |value| decode_value(&value))?;
+        let mut accounts = Self { granted_bytes, ..Self::new(default_quotas) };
+        accounts.load_account(SYSTEM_ACCOUNT, state)?;
+        Ok(accounts)
+    }
+
+    pub fn granted_bytes(&self) -> u64 {
+        self.granted_bytes
+    }
+
+    /// Must precede every other use of `account`.
+    pub fn load_account(&mut self, account: AccountId, state: &mut dyn StateReader) -> Result<(), StateError> {
+        if self.accounts.contains_key(&account) { Ok(()) } else { self.read_account(account, state) }
+    }
+
+    #[cold]
+    fn read_account(&mut self, id: AccountId, state: &mut dyn StateReader) -> Result<(), StateError> {
+        let stored = state.read_value(get_account_key(id))?.map(|value| decode_value(&value)).transpose()?;
+        let mut account: Account = stored.unwrap_or_default();
+        (account.usage.queued_message_count, account.usage.queued_reply_bytes) = (0, 0);
+        if account.override_marker.is_some() {
+            self.read_overrides(id, &mut account, state)?;
+        }
+        self.accounts.insert(id, account);
+        Ok(())
+    }
+
+    /// Loads `id` with all of its overrides, including those that version 0.1.0 stored without a marker.
+    fn load_overrides(&mut self, id: AccountId, state: &mut dyn StateReader) -> Result<(), StateError> {
+        self.load_account(id, state)?;
+        if !self.accounts[&id].has_read_overrides {
+            let mut account = self.accounts[&id].clone();
+            self.read_overrides(id, &mut account, state)?;
+            self.accounts.insert(id, account);
+        }
+        Ok(())
+    }
+
+    /// Returns the memory that holds `account`, to be prefetched.
+    #[inline]
+    pub fn find_record(&self, account: AccountId) -> Option<&impl Sized> {
+        self.accounts.get(&account)
+    }
+
+    /// Returns all quotas of `account`, for [`check_quota`](crate::check_quota).
+    pub fn get_account_quotas(
+        &mut self,
+        account: AccountId,
+        state: &mut dyn StateReader,
+    ) -> Result<AccountQuotas, StateError> {
+        self.load_overrides(account, state)?;
+        let (configured, mut lowered) = (*self.get_configured_quotas(account), self.get_quotas(account));
+        // An upgrade of the ledgers needs their old and their new module, which together exceed the lowest allowance.
+        if account == OPERATOR_ACCOUNT {
+            (lowered.max_uploaded_bytes, lowered.max_shard_module_bytes) =
+                (configured.max_uploaded_bytes, configured.max_shard_module_bytes);
+        }
+        Ok(AccountQuotas { configured, lowered })
+    }
+
+    pub fn get_overrides(
+        &mut self,
+        account: AccountId,
+        state: &mut dyn StateReader,
+    ) -> Result<QuotaOverrides, StateError> {
+        self.load_overrides(account, state)?;
+        Ok(self.accounts[&account].quotas.as_ref().map(|custom| custom.0.clone()).unwrap_or_default())
+    }
+
+    /// Replaces the overrides of the loaded `account`.
+    pub fn set_overrides(&mut self, account: AccountId, overrides: &QuotaOverrides, overlay: &mut StateOverlay) {
+        overlay.put_record(get_overrides_key(account), overrides);
+        let quotas = self.derive_quotas(overrides.clone());
+        let record = self.modify_account(account);
+        (record.quotas, record.override_marker) = (Some(quotas), Some(Box::default()));
+    }
+
+    fn read_overrides(
+        &mut self,
+        id: AccountId,
+        account: &mut Account,
+        state: &mut dyn StateReader,
+    ) -> Result<(), StateError> {
+        let overrides = state.read_value(get_overrides_key(id))?.map(|value| decode_value(&value)).transpose()?;
+        account.quotas = overrides.map(|overrides| self.derive_quotas(overrides));
+        account.has_read_overrides = true;
+        Ok(())
+    }
+
+    fn derive_quotas(&mut self, overrides: QuotaOverrides) -> Arc<(QuotaOverrides, Quotas)> {
+        let quotas = self.default_quotas.apply_overrides(&overrides);
+        self.min_fuel_per_second = self.min_fuel_per_second.min(quotas.fuel_per_second);
+        Arc::new((overrides, quotas))
+    }
+
+    /// Returns a copy that holds only `account`, for a job.
+    pub fn copy_account(&self, account: AccountId) -> Self {
+        let accounts = HashMap::from_iter([(account, self.accounts[&account].clone())]);
+        Self { accounts, allowance: self.allowance, ..Self::new(self.default_quotas) }
+    }
+
+    /// Returns the quotas as lowered by the storage allowance.
+    #[inline]
+    pub fn get_quotas(&self, account: AccountId) -> Quotas {
+        let Account { quotas, usage, .. } = &self.accounts[&account];
+        self.allowance.lower_quotas(quotas.as_ref().map_or(&self.default_quotas, |custom| &custom.1), usage)
+    }
+
+    /// Returns the count up to which blocked forwarders can exceed the account's `max_queued_messages`. It is at least twice the
+    /// default, because the messages in flight can exceed a lower quota many times.
+    pub fn get_queue_reserve_limit(&self, account: AccountId) -> u64 {
+        let quota =
+            self.get_configured_quotas(account).max_queued_messages.max(self.default_quotas.max_queued_messages);
+        self.allowance.lower_limit(quota, QUEUED_MESSAGE_BYTES).saturating_mul(2)
+    }
+
+    /// Returns the quotas that the operator has set. Only exceeding one of these is a contract's own fault.
+    #[inline]
+    pub fn get_configured_quotas(&self, account: AccountId) -> &Quotas {
+        self.accounts[&account].quotas.as_ref().map_or(&self.default_quotas, |custom| &custom.1)
+    }
+
+    /// Returns the loaded accounts whose heaps, ledger growth or session events have reached the storage allowance.
+    pub fn list_exhausted_accounts(&self) -> BTreeMap<AccountId, Usage> {
+        let Some(bytes) = self.allowance.get_bytes() else { return BTreeMap::new() };
+        let usages = self.accounts.iter().map(|(&id, account)| (id, account.usage));
+        BTreeMap::from_iter(usages.filter(|(id, usage)| {
+            *id != SYSTEM_ACCOUNT && usage.heap_bytes.max(usage.ledger_bytes).max(usage.session_event_bytes) >= bytes
+        }))
+    }
+
+    /// Reads the account only if it has to. Most are far below their quota, and out of the cache.
+    pub fn exceeds_fuel_rate(&self, account: AccountId, fuel_per_second: u64) -> bool {
+        fuel_per_second > self.min_fuel_per_second && fuel_per_second > self.get_quotas(account).fuel_per_second
+    }
+
+    pub fn get_usage(&self, account: AccountId) -> &Usage {
+        &self.accounts[&account].usage
+    }
+
+    pub fn get_unused_ledger_bytes(&self, account: AccountId) -> u64 {
+        self.get_quotas(account).max_shard_ledger_bytes.saturating_sub(self.get_usage(account).ledger_bytes)
+    }
+
+    /// A token for less than its whole account leaves half of the quota to its owner.
+    pub fn get_unused_delegated_ledger_bytes(&self, account: AccountId) -> u64 {
+        self.get_unused_ledger_bytes(account).saturating_sub(self.get_quotas(account).max_shard_ledger_bytes / 2)
+    }
+
+    /// Returns the usage for a change that goes into the next batch.
+    pub fn modify_allocation(&mut self, account: AccountId) -> &mut Usage {
+        &mut self.modify_account(account).usage
+    }
+
+    /// Returns the usage for a change that need not be written at once.
+    #[inline]
+    pub fn modify_counters(&mut self, id: AccountId) -> &mut Usage {
+        let account = self.accounts.get_mut(&id).expect("the account is loaded");
+        if !std::mem::replace(&mut account.has_unwritten_counters, true) {
+            self.counted_accounts.push_back((self.last_batch_time, id));
+        }
+        &mut account.usage
+    }
+
+    /// Changes `queued_message_count`, which need not be written because opening the shard counts it again.
+    pub fn update_queued_count(&mut self, account: AccountId, difference: i64) {
+        let count = &mut self.accounts.get_mut(&account).expect("the account is loaded").usage.queued_message_count;
+        *count = count.strict_add_signed(difference);
+    }
+
+    pub fn update_queued_reply_bytes(&mut self, account: AccountId, difference: i64) {
+        let bytes = &mut self.accounts.get_mut(&account).expect("the account is loaded").usage.queued_reply_bytes;
+        *bytes = bytes.strict_add_signed(difference);
+    }
+
+    fn modify_account(&mut self, id: AccountId) -> &mut Account {
+        let account = self.accounts.get_mut(&id).expect("the account is loaded");
+        if !std::mem::replace(&mut account.is_dirty, true) {
+            self.dirty_accounts.push(id);
+        }
+        account
+    }
+
+    pub fn has_changes(&self) -> bool {
+        !self.dirty_accounts.is_empty()
+    }
+
+    pub fn write_changes(&mut self, batch: &mut WriteBatch, now: Timestamp) {
+        self.last_batch_time = now;
+        for _ in 0..MAX_COUNTER_WRITE_COUNT {
+            let Some((_, id)) = self.counted_accounts.pop_front_if(|(time, _)| *time + COUNTER_WRITE_DELAY <= now)
+            else {
+                break;
+            };
+            self.modify_account(id).has_unwritten_counters = false;
+        }
+        let previous_granted_bytes = self.granted_bytes;
+        for id in self.dirty_accounts.drain(..) {
+            let account = self.accounts.get_mut(&id).expect("a dirty account is loaded");
+            account.is_dirty = false;
+            // The ledgers' heaps are counted for the accounts that grew them.
+            let quotas = account.quotas.as_ref().map_or(&self.default_quotas, |custom| &custom.1);
+            let granted_bytes = if id == SYSTEM_ACCOUNT { 0 } else { get_granted_bytes(&account.usage, quotas) };
+            self.granted_bytes += granted_bytes;
+            self.granted_bytes -= std::mem::replace(&mut account.granted_bytes, granted_bytes);
+            if account.override_marker.is_none() && account.usage == Usage::default() {
+                batch.delete(get_account_key(id));
+            } else {
+                batch.put(get_account_key(id), &encode_value(account));
+            }
+        }
+        if self.granted_bytes != previous_granted_bytes {
+            batch.put(GRANTED_BYTES_KEY, &encode_value(&self.granted_bytes));
+        }
+    }
+}

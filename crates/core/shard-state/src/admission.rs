@@ -1,0 +1,60 @@
+//! What senders ask of flow control, and where their messages go.
+
+use kenvat_protocol::message::{Message, ReplyTarget};
+use kenvat_protocol::{AccountId, OverloadCause, Role, VatId};
+
+use crate::Flow;
+
+/// Decides whether a shard takes more work. The provided methods admit everything.
+pub trait Admission {
+    /// Decides whether a new call may be sent. The turn that asks can still fail, and then sends nothing.
+    fn admit_call(&mut self, sender: VatId, flow: Flow, is_urgent: bool) -> Result<(), OverloadCause>;
+
+    /// Decides whether a delivered `call`, whose reply would go to `target`, may run at the expense of `account`.
+    fn admit_turn(&mut self, _call: &Message, _account: AccountId, _target: ReplyTarget) -> Result<(), OverloadCause> {
+        Ok(())
+    }
+
+    /// Returns whether a forwarded one-way call, which overload does not refuse, can be saved.
+    fn has_call_space(&mut self, _sender: VatId, _flow: Flow) -> bool {
+        true
+    }
+
+    /// Returns whether a large reply of the contract `vat`, which `account` owns, can be saved.
+    fn has_reply_space(&self, _vat: VatId, _account: AccountId, _target: ReplyTarget) -> bool {
+        true
+    }
+
+    /// Returns whether the inputs that make system contracts add to `flow` should wait.
+    fn exceeds_window(&self, _flow: Flow) -> bool {
+        false
+    }
+
+    /// Returns a flow of `account` to vats with `role` that [exceeds its window](Self::exceeds_window).
+    fn find_flow_exceeding_window(&self, _account: AccountId, _role: Role) -> Option<Flow> {
+        None
+    }
+
+    /// Returns whether saved large replies have been sent since the previous call.
+    fn take_freed_reply_space(&mut self) -> bool {
+        false
+    }
+
+    /// Returns whether `predicate` holds for a contract of this shard that waits for space to forward a call.
+    fn has_blocked_forwarder(&self, _predicate: &dyn Fn(VatId) -> bool) -> bool {
+        false
+    }
+
+    /// Counts a refusal that the vats have decided by a quota.
+    fn count_refusal(&mut self, _cause: OverloadCause) {}
+}
+
+/// Takes the output of turns and native services, including messages to vats of the same shard.
+pub trait MessageSink: Admission {
+    fn send(&mut self, message: Message);
+
+    /// Sends an escrow's refund of an expired offer to its ledger.
+    fn send_expiry_refund(&mut self, message: Message) {
+        self.send(message);
+    }
+}

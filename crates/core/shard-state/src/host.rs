@@ -1,0 +1,97 @@
+//! What a native service, such as the escrow or the ledger, needs from its shard.
+
+use std::ops::RangeInclusive;
+
+use bytes::Bytes;
+use kenvat_protocol::message::{Expiry, Message, ShardTime};
+use kenvat_protocol::state::{StateError, StateKey, StateReader};
+use kenvat_protocol::{AccountId, VatId};
+
+use crate::{AccountQuotas, Admission, Quotas, Usage};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum VatStatus {
+    Running,
+    Suspended,
+    Deleted,
+}
+
+/// The shard during one operation of a native service. The operation's writes and messages go into one batch.
+pub trait Host {
+    /// Returns the shard's time, which is constant during the operation.
+    fn get_time(&self) -> &ShardTime;
+
+    /// Returns the shard's time in microseconds since the Unix epoch.
+    fn get_time_us(&self) -> u64 {
+        self.get_time().time_us
+    }
+
+    fn has_expired(&self, expiry: &Expiry) -> bool {
+        expiry.has_passed(self.get_time())
+    }
+
+    /// Returns how far the shard's time may jump forward although most clocks are correct.
+    fn get_max_clock_lag_us(&self) -> u64;
+
+    /// Returns a time in microseconds that neither a step of the clocks nor a reset changes.
+    fn get_steady_time_us(&self) -> u64;
+
+    /// Returns the number of shards that this worker knows. Their ids are `1..=shard_count`, and the count never decreases
+    /// under one leader.
+    fn get_shard_count(&self) -> u32;
+
+    /// Returns a number that changes whenever the shard's state may have lost committed ids, as in a restore.
+    fn get_id_epoch(&self) -> u32;
+
+    /// Returns the generation of the current administrator token.
+    fn get_admin_token_generation(&self) -> u64;
+
+    /// Returns a number that no client can predict.
+    fn generate_random_u64(&mut self) -> u64;
+
+    /// Reads the shard's state, including the writes of [`Self::put_value`] and [`Self::delete_value`] that have not committed.
+    fn read_value(&mut self, key: StateKey) -> Result<Option<Bytes>, StateError>;
+
+    /// Like [`Self::read_value`], for the first `limit` entries of `range`.
+    fn scan_values(
+        &mut self,
+        range: RangeInclusive<StateKey>,
+        limit: usize,
+    ) -> Result<Vec<(StateKey, Bytes)>, StateError>;
+
+    fn put_value(&mut self, key: StateKey, value: Bytes);
+
+    fn delete_value(&mut self, key: StateKey);
+
+    /// Returns the committed state, for the tables that the service writes into each batch itself.
+    fn get_committed_state(&mut self) -> &mut dyn StateReader;
+
+    /// Returns the quotas of `account`, as lowered by the storage allowance.
+    fn get_quotas(&mut self, account: AccountId) -> Result<Quotas, StateError>;
+
+    /// Like [`Self::get_quotas`], for [`check_quota`](crate::check_quota).
+    fn get_account_quotas(&mut self, account: AccountId) -> Result<AccountQuotas, StateError>;
+
+    fn get_usage(&mut self, account: AccountId) -> Result<&Usage, StateError>;
+
+    /// Returns the usage of `account` for a change. The batch then writes the account's record, so hot paths avoid this.
+    fn modify_usage(&mut self, account: AccountId) -> Result<&mut Usage, StateError>;
+
+    /// Returns the status of a contract or a session of this shard.
+    fn get_vat_status(&mut self, vat: VatId) -> Result<VatStatus, StateError>;
+
+    fn get_admission(&mut self) -> &mut dyn Admission;
+
+    /// Sends `message`. The roles and shards of its sender and receiver decide whether it arrives in the same batch.
+    fn send_message(&mut self, message: Message);
+
+    /// Sends a ledger's `message` that reveals only committed state, which a contract of this shard may get in the same batch.
+    fn send_receipt(&mut self, message: Message) {
+        self.send_message(message);
+    }
+
+    /// Sends an escrow's refund of an expired offer, which also counts towards [`EXPIRY_ACCOUNT`](crate::EXPIRY_ACCOUNT).
+    fn send_expiry_refund(&mut self, message: Message) {
+        self.send_message(message);
+    }
+}

@@ -1,0 +1,49 @@
+//! What all services of a shard share: uncommitted writes, the output gate, time, accounts, quotas and refusals.
+//!
+//! A service runs ahead of the disk. It reaches the rest of its shard only through [`Host`], [`Admission`] and [`MessageSink`],
+//! so it depends on no other service.
+
+mod accounts;
+mod admission;
+pub mod batch_limits;
+mod call_checks;
+mod clock;
+mod failure;
+mod flow;
+mod gate;
+mod host;
+mod id_skip;
+pub mod keys;
+mod message_size;
+pub mod object_ids;
+pub mod outgoing;
+mod overlay;
+mod quotas;
+mod refusal;
+mod steady_clock;
+mod storage_allowance;
+pub mod testing;
+mod value;
+
+pub use self::accounts::{Accounts, SYSTEM_ACCOUNT, Usage, get_account_key, get_overrides_key};
+pub use self::admission::{Admission, MessageSink};
+pub use self::call_checks::{check_restriction, send_attestation};
+pub use self::clock::{ResetOutcome, ShardClock};
+pub use self::failure::{Failure, check_size};
+pub use self::flow::{
+    Charge, Class, EXPIRY_ACCOUNT, Flow, MAX_SMALL_REPLY_BYTES, WINDOW_OVERHEAD_BYTES, is_session_reply, is_trusted,
+};
+pub use self::gate::{GatedOutput, OutputGate};
+pub use self::host::{Host, VatStatus};
+pub use self::id_skip::{build_id_skip_batch, read_id_epoch};
+pub use self::message_size::{BYTES_PER_WEIGHT, get_content_bytes, get_weight};
+pub use self::object_ids::is_system_contract;
+pub use self::overlay::StateOverlay;
+pub use self::quotas::{AccountQuotas, DEFAULT_TURN_FUEL, NamedValues, QuotaOverrides, Quotas, check_lowered_limit};
+pub use self::refusal::{
+    OFFER_METHOD, Refusal, create_overload_refusal, create_report_target, format_report, is_refusal_report,
+    refuse_message, report_one_way_error, truncate_reason,
+};
+pub use self::steady_clock::{ClockContinuity, MIN_CHECKPOINT_INTERVAL, SteadyClock};
+pub use self::storage_allowance::{MIN_SHARD_RESERVE_BYTES, QUEUED_MESSAGE_BYTES, StorageAllowance};
+pub use self::value::{References, Value};

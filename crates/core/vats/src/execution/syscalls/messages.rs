@@ -1,0 +1,192 @@
+//! The syscalls that send calls and replies.
+
+use kenvat_protocol::abi::{
+    Handle, MAX_MESSAGE_REFERENCES, MAX_METHOD_BYTES, MAX_PAYLOAD_BYTES, SEND_ADMIT_NOW, SEND_FORWARDED,
+    SEND_PRE_ADMITTED, SEND_URGENT, SYSTEM_LIMIT_FACTOR,
+};
+use kenvat_protocol::message::{Message, MessageKind, MethodName, Payload, Reference, ReplyTarget};
+use kenvat_protocol::{OverloadCause, Role, Status};
+use kenvat_sandbox::{Guest, TurnFailure};
+use kenvat_shard_state::{
+    Charge, Class, Flow, QUEUED_MESSAGE_BYTES, Refusal, format_report, is_refusal_report, is_system_contract,
+};
+use smallvec::SmallVec;
+
+use super::handles::IMPLIED_ACCOUNT;
+use super::{
+    MESSAGE_FUEL, PAYLOAD_BYTE_FUEL, SyscallResult, TurnHost, charge_reference, check_condition, create_disk_failure,
+    get_restriction_bytes,
+};
+
+/// The most message bytes that one turn can send, whatever its fuel.
+const MAX_TURN_SENT_BYTES: u64 = 16 << 20;
+/// Relayed one-way calls can exceed `max_pending_calls` by half, and at least by this. A sender's accepted calls do not shrink
+/// with the receiver's quota.
+const MIN_RELAY_RESERVE_COUNT: u64 = 250_000;
+
+impl TurnHost<'_> {
+    pub(super) fn send_call(&mut self, words: [u64; 12], guest: &mut Guest) -> SyscallResult {
+        let [kind, value, method_pointer, method_length, body @ .., call_id, reply_kind, reply_value, flags] = words;
+        let is_urgent = self.input.is_urgent || flags & SEND_URGENT != 0;
+        let is_forwarded = flags & SEND_FORWARDED != 0
+            && self.input.is_one_way_call()
+            && self.effects.forwarded_call_index.is_none()
+            && !is_system_contract(self.vat);
+        let flags = flags & !(SEND_URGENT | SEND_FORWARDED);
+        let is_pre_admitted = flags != 0;
+        check_condition(flags & !(SEND_PRE_ADMITTED | SEND_ADMIT_NOW) == 0, Status::InvalidArgument)?;
+        check_condition(!is_pre_admitted || is_system_contract(self.vat), Status::Forbidden)?;
+        check_condition(method_length <= MAX_METHOD_BYTES as u64, Status::LimitExceeded)?;
+        let target = self.resolve_object([kind, value])?;
+        let reply = if reply_kind == Handle::NONE.kind {
+            (call_id != 0).then_some(ReplyTarget { vat: self.vat, call_id, account: self.account })
+        } else {
+            check_condition(call_id == 0, Status::InvalidArgument)?;
+            Some(self.take_reply_target([reply_kind, reply_value])?)
+        };
+        let method = guest.read(method_pointer, method_length)?;
+        check_condition(str::from_utf8(method).is_ok(), Status::InvalidArgument)?;
+        let kind = MessageKind::Call {
+            target,
+            method: MethodName::copy_from_slice(method),
+            reply,
+            is_pre_admitted,
+            is_urgent,
+        };
+        let message = self.read_message(kind, body, guest)?;
+        let flow = Flow { target: message.receiver(), account: self.account };
+        if is_forwarded && !self.sink.has_call_space(self.vat, flow) {
+            let reason = format!("too many of the calls that it has forwarded wait for vat {}", flow.target);
+            return Err(TurnFailure::Postponed(reason).into());
+        }
+        if !is_forwarded && flags != SEND_PRE_ADMITTED {
+            self.sink.admit_call(self.vat, flow, is_urgent).map_err(|cause| self.record_overload(cause))?;
+        }
+        if call_id != 0 && !is_system_contract(self.vat) {
+            if is_forwarded {
+                // The reply replaces the input that this turn consumes, so `max_queued_messages` does not apply.
+                self.reserve_relayed_reply(is_urgent, flow.target.role() == Some(Role::Ledger))?;
+            } else {
+                self.check_queue_quota()?;
+                self.reserve_reply(is_urgent, flow.target.role() == Some(Role::Ledger), 0)?;
+            }
+        }
+        if is_forwarded {
+            self.effects.forwarded_call_index = Some(self.effects.messages.len());
+        }
+        self.effects.messages.push(message);
+        Ok(0)
+    }
+
+    /// Nobody can repeat a relayed one-way call, so it has a reserve beyond `max_pending_calls`, and waits beyond that. A wait
+    /// at the quota itself would block its sender's later messages, which may be what frees the quota.
+    fn reserve_relayed_reply(&mut self, is_urgent: bool, is_for_ledger: bool) -> Result<(), TurnFailure> {
+        let quota = self.accounts.get_quotas(self.account).max_pending_calls;
+        let reserve_count = (quota / 2).max(MIN_RELAY_RESERVE_COUNT);
+        self.reserve_reply(is_urgent, is_for_ledger, reserve_count).map_err(|_| match self.lowered_quota {
+            Some(name) => create_disk_failure(name),
+            None => TurnFailure::Postponed(format!(
+                "its unanswered calls exceed max_pending_calls of {quota} by the reserve of {reserve_count} for relayed calls"
+            )),
+        })
+    }
+
+    fn record_overload(&mut self, cause: OverloadCause) -> Status {
+        self.overload_cause = Some(cause);
+        Status::Overloaded
+    }
+
+    fn check_queue_quota(&mut self) -> Result<(), Status> {
+        let (usage, quotas) = (self.accounts.get_usage(self.account), self.accounts.get_quotas(self.account));
+        // The factor leaves a margin for contracts whose callers fill the quota.
+        if usage.queued_message_count / 4 > quotas.max_queued_messages {
+            let limit = self.accounts.get_configured_quotas(self.account).max_queued_messages;
+            self.lowered_quota = (usage.queued_message_count / 4 <= limit).then_some("max_queued_messages");
+            self.sink.count_refusal(OverloadCause::QueueQuota);
+            return Err(self.record_overload(OverloadCause::QueueQuota));
+        }
+        Ok(())
+    }
+
+    /// A small reply is never refused, so its call is.
+    fn reserve_reply(&mut self, is_urgent: bool, is_for_ledger: bool, reserve_count: u64) -> Result<(), Status> {
+        let (usage, quotas) = (self.accounts.get_usage(self.account), self.accounts.get_quotas(self.account));
+        // A vat gets half of what the account's others leave, so one whose callees never answer stops no other.
+        let call_count = (usage.contract_call_count + self.pending_call_count) / 2 + self.effects.call_count;
+        let limit_factor = 1 + u64::from(is_urgent);
+        // A ledger answers a cancel at once, and refuses a new offer by its own lowered quota.
+        let unit_bytes = if is_urgent && is_for_ledger { 1 } else { QUEUED_MESSAGE_BYTES };
+        let limit = quotas.max_pending_calls.saturating_add(reserve_count);
+        let max_count = self.accounts.allowance.lower_limit(limit, unit_bytes).saturating_mul(limit_factor);
+        let Some(spare_count) = max_count.checked_sub(call_count + 1) else {
+            self.lowered_quota = (call_count / limit_factor < limit).then_some("max_pending_calls");
+            return Err(Status::QuotaExceeded);
+        };
+        self.effects.spare_call_count = Some(spare_count.min(self.effects.spare_call_count.unwrap_or(u64::MAX)));
+        self.effects.call_count += 1;
+        Ok(())
+    }
+
+    pub(super) fn send_reply(
+        &mut self,
+        [kind, value, status, body @ ..]: [u64; 7],
+        guest: &mut Guest,
+    ) -> SyscallResult {
+        let status = u32::try_from(status).ok().and_then(Status::from_code).ok_or(Status::InvalidArgument)?;
+        let mut target = self.take_reply_target([kind, value])?;
+        if target.account == IMPLIED_ACCOUNT {
+            target.account = self.account;
+        }
+        let message = self.read_message(MessageKind::Reply { target, status }, body, guest)?;
+        if is_refusal_report(&message) && target.vat.role() == Some(Role::Contract) {
+            self.send_report(message, target, status);
+            return Ok(0);
+        }
+        // A system contract's results are bounded by the calls that it was allowed to run.
+        if !is_system_contract(self.vat)
+            && Charge::from_message(&message).class == Class::Stoppable
+            && !self.sink.has_reply_space(self.vat, self.account, target)
+        {
+            let reason = format!("account {} has not consumed the vat's earlier replies", target.account);
+            return Err(TurnFailure::Postponed(reason).into());
+        }
+        self.effects.messages.push(message);
+        Ok(0)
+    }
+
+    /// Converts a ledger's answer to a one-way call into the report for its sender. A success needs none.
+    fn send_report(&mut self, mut message: Message, target: ReplyTarget, status: Status) {
+        if status != Status::Ok {
+            let method = (self.get_report_target() == Some(target)).then_some(self.input.method);
+            let error = Refusal::new(status, String::from_utf8_lossy(&message.payload));
+            let text = format_report(self.vat.get_ledger_vat(), method, &error);
+            message.payload = Payload::copy_from_slice(text.as_bytes());
+            self.effects.messages.push(message);
+        }
+    }
+
+    fn read_message(&mut self, kind: MessageKind, body: [u64; 4], guest: &mut Guest) -> SyscallResult<Message> {
+        let [payload_pointer, payload_length, handle_pointer, handle_count] = body;
+        let limit_factor = if is_system_contract(self.vat) { SYSTEM_LIMIT_FACTOR } else { 1 };
+        check_condition(payload_length <= (MAX_PAYLOAD_BYTES * limit_factor) as u64, Status::LimitExceeded)?;
+        check_condition(handle_count <= (MAX_MESSAGE_REFERENCES * limit_factor) as u64, Status::LimitExceeded)?;
+        guest.charge_fuel(MESSAGE_FUEL + payload_length * PAYLOAD_BYTE_FUEL)?;
+
+        let mut references = SmallVec::new();
+        let mut sent_bytes = self.effects.content_bytes + payload_length;
+        let target = if let MessageKind::Call { target, .. } = &kind { Some(target) } else { None };
+        sent_bytes += charge_reference(target, guest)?;
+        for index in 0..handle_count {
+            let address = handle_pointer.saturating_add(index * size_of::<Handle>() as u64);
+            let reference = self.export_handle(guest.read_words(address)?)?;
+            let object = if let Reference::Object(object) = &reference { Some(object) } else { None };
+            sent_bytes += charge_reference(object, guest)?;
+            self.effects.restriction_bytes += object.map_or(0, get_restriction_bytes);
+            references.push(reference);
+        }
+        check_condition(sent_bytes <= MAX_TURN_SENT_BYTES || self.input.is_guaranteed, Status::LimitExceeded)?;
+        let payload = Payload::copy_from_slice(guest.read(payload_pointer, payload_length)?);
+        self.effects.content_bytes = sent_bytes;
+        Ok(Message { sender: self.vat, account: self.account, kind, references, payload })
+    }
+}

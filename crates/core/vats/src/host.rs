@@ -1,0 +1,183 @@
+//! What the vats lend to the shard's native services: the shard's state, an inbox, and the accounts' fuel rates.
+
+use std::ops::RangeInclusive;
+
+use bytes::Bytes;
+use kenvat_protocol::message::{Message, ShardTime};
+use kenvat_protocol::state::{StateError, StateKey, StateReader};
+use kenvat_protocol::{AccountId, Role, VatId, tables};
+use kenvat_shard_state::{AccountQuotas, Admission, Host, MessageSink, Quotas, Usage, VatStatus};
+use rand::Rng;
+
+use crate::scheduling::fuel_limiter::{SHORT_TURN_FUEL, TurnCost};
+use crate::state::keys::get_vat_key;
+use crate::state::vat::VatRecord;
+use crate::{Shared, VatContext, Vats};
+
+pub struct ShardHost<'a, 'context> {
+    shared: &'a mut Shared,
+    context: &'a mut VatContext<'context>,
+    sink: &'a mut dyn MessageSink,
+}
+
+impl Shared {
+    #[inline]
+    pub fn create_host<'a, 'context>(
+        &'a mut self,
+        context: &'a mut VatContext<'context>,
+        sink: &'a mut dyn MessageSink,
+    ) -> ShardHost<'a, 'context> {
+        self.clock.update_time(context.clock);
+        ShardHost { shared: self, context, sink }
+    }
+}
+
+impl Vats {
+    /// Returns the environment of one operation of a native service. [`Self::write_changes`] includes its writes.
+    #[inline]
+    pub fn create_host<'a, 'context>(
+        &'a mut self,
+        context: &'a mut VatContext<'context>,
+        sink: &'a mut dyn MessageSink,
+    ) -> ShardHost<'a, 'context> {
+        self.shared.create_host(context, sink)
+    }
+
+    /// Returns whether messages that [`Self::deliver`] has queued for the native service `id` may remain.
+    pub fn has_service_inbox(&self, id: VatId) -> bool {
+        self.table.contains_key(&id)
+    }
+
+    /// Removes the next message that [`Self::deliver`] has queued for the native service `id`. The caller must handle it in
+    /// the open batch.
+    pub fn pop_service_message(
+        &mut self,
+        id: VatId,
+        state: &mut dyn StateReader,
+    ) -> Result<Option<Message>, StateError> {
+        let Some(vat) = self.table.get_mut(&id) else { return Ok(None) };
+        let Some((message, source)) = self.shared.find_next_message(vat, state)? else { return Ok(None) };
+        self.shared.consume_message(vat, source, message.account);
+        Ok(Some(message))
+    }
+
+    /// Charges the `fuel` that a native service has used for a contract's message to the rate of `account`. What the contract
+    /// has paid for sending the message covers a short turn.
+    #[inline]
+    pub fn charge_service_fuel(
+        &mut self,
+        account: AccountId,
+        fuel: u64,
+        context: &mut VatContext,
+    ) -> Result<(), StateError> {
+        if fuel > SHORT_TURN_FUEL {
+            let fuel_per_second = self.get_quotas(account, context)?.fuel_per_second;
+            context.runtime.fuel_limiter.charge_turn(
+                account,
+                TurnCost::from_fuel(fuel),
+                fuel_per_second,
+                context.clock.now,
+            );
+        }
+        Ok(())
+    }
+}
+
+impl Host for ShardHost<'_, '_> {
+    fn get_time(&self) -> &ShardTime {
+        self.shared.clock.time()
+    }
+
+    fn get_max_clock_lag_us(&self) -> u64 {
+        self.context.runtime.max_clock_lag_us
+    }
+
+    fn get_steady_time_us(&self) -> u64 {
+        self.shared.clock.get_steady_time_us()
+    }
+
+    fn get_shard_count(&self) -> u32 {
+        self.context.shard_count
+    }
+
+    fn get_id_epoch(&self) -> u32 {
+        self.shared.id_epoch
+    }
+
+    fn get_admin_token_generation(&self) -> u64 {
+        self.context.runtime.admin_token_generation
+    }
+
+    fn generate_random_u64(&mut self) -> u64 {
+        self.context.runtime.rng.random()
+    }
+
+    fn read_value(&mut self, key: StateKey) -> Result<Option<Bytes>, StateError> {
+        self.shared.overlay.read_bytes(self.context.state, key)
+    }
+
+    fn scan_values(
+        &mut self,
+        range: RangeInclusive<StateKey>,
+        limit: usize,
+    ) -> Result<Vec<(StateKey, Bytes)>, StateError> {
+        self.shared.overlay.scan_bytes(self.context.state, range, limit)
+    }
+
+    fn put_value(&mut self, key: StateKey, value: Bytes) {
+        self.shared.overlay.put_bytes(key, value);
+    }
+
+    fn delete_value(&mut self, key: StateKey) {
+        self.shared.overlay.delete(key);
+    }
+
+    fn get_committed_state(&mut self) -> &mut dyn StateReader {
+        self.context.state
+    }
+
+    fn get_quotas(&mut self, account: AccountId) -> Result<Quotas, StateError> {
+        self.shared.accounts.load_account(account, self.context.state)?;
+        Ok(self.shared.accounts.get_quotas(account))
+    }
+
+    fn get_account_quotas(&mut self, account: AccountId) -> Result<AccountQuotas, StateError> {
+        self.shared.accounts.get_account_quotas(account, self.context.state)
+    }
+
+    fn get_usage(&mut self, account: AccountId) -> Result<&Usage, StateError> {
+        self.shared.accounts.load_account(account, self.context.state)?;
+        Ok(self.shared.accounts.get_usage(account))
+    }
+
+    fn modify_usage(&mut self, account: AccountId) -> Result<&mut Usage, StateError> {
+        self.shared.accounts.load_account(account, self.context.state)?;
+        Ok(self.shared.accounts.modify_allocation(account))
+    }
+
+    fn get_vat_status(&mut self, vat: VatId) -> Result<VatStatus, StateError> {
+        let state = &mut *self.context.state;
+        if vat.role() == Some(Role::Session) {
+            // A session is committed before its objects reach a ledger, and one that is ending starts its own refunds.
+            let record = state.read_value(tables::create_key(tables::SESSIONS, vat.index()))?;
+            return Ok(if record.is_some() { VatStatus::Running } else { VatStatus::Deleted });
+        }
+        Ok(match self.shared.overlay.read_record::<VatRecord>(state, get_vat_key(tables::VAT_RECORDS, vat))? {
+            Some(record) if record.is_suspended => VatStatus::Suspended,
+            Some(_) => VatStatus::Running,
+            None => VatStatus::Deleted,
+        })
+    }
+
+    fn get_admission(&mut self) -> &mut dyn Admission {
+        self.sink
+    }
+
+    fn send_message(&mut self, message: Message) {
+        self.sink.send(message);
+    }
+
+    fn send_expiry_refund(&mut self, message: Message) {
+        self.sink.send_expiry_refund(message);
+    }
+}

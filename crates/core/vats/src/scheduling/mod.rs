@@ -1,0 +1,71 @@
+//! Decides which vat runs next, on which thread, and how much fuel each account gets.
+
+pub mod blocked_inputs;
+pub mod dispatch;
+pub mod extended_queue;
+pub mod fuel_limiter;
+pub mod job_queues;
+pub mod jobs;
+pub mod prefetch;
+pub mod scheduler;
+pub mod system_load;
+pub mod wakeups;
+
+use std::collections::BTreeSet;
+
+use kenvat_protocol::state::{StateError, StateReader};
+use kenvat_protocol::{ShardId, Timestamp, VatId};
+use kenvat_shard_state::ShardClock;
+
+use self::blocked_inputs::BlockedInputs;
+use self::fuel_limiter::FuelLimiter;
+use self::scheduler::Scheduler;
+use self::system_load::SystemLoad;
+use self::wakeups::Wakeups;
+
+/// The vats that can run now, and the events for which the others wait.
+pub struct Scheduling {
+    pub scheduler: Scheduler,
+    /// Measures the long turns that each account causes in the shard's system contracts.
+    pub system_fuel_limiter: FuelLimiter,
+    pub system_load: SystemLoad,
+    pub wakeups: Wakeups,
+    /// The timeouts of upgrades that wait for tasks.
+    pub drain_deadlines: BTreeSet<(Timestamp, VatId)>,
+    pub blocked_inputs: BlockedInputs,
+}
+
+impl Scheduling {
+    pub fn open(shard: ShardId, state: &mut dyn StateReader) -> Result<Self, StateError> {
+        Ok(Self {
+            scheduler: Scheduler::default(),
+            system_fuel_limiter: FuelLimiter::default(),
+            system_load: SystemLoad::default(),
+            wakeups: Wakeups::open(shard, state)?,
+            drain_deadlines: BTreeSet::new(),
+            blocked_inputs: BlockedInputs::default(),
+        })
+    }
+
+    /// Returns when the shard must save its steady time, by which the timers of its ledgers can end retention periods,
+    /// or a time that is ahead of the cluster's, which only this leader knows.
+    pub fn get_checkpoint_deadline(&self, clock: &ShardClock) -> Timestamp {
+        if clock.is_ahead() {
+            return clock.steady.get_checkpoint_deadline(Timestamp::ZERO);
+        }
+        let wakeup =
+            self.wakeups.get_next_ledger_deadline_us().map(|deadline_us| clock.estimate_timestamp(deadline_us));
+        wakeup.map_or(Timestamp::MAX, |wakeup| clock.steady.get_checkpoint_deadline(wakeup))
+    }
+
+    /// Returns when a vat can next run.
+    pub fn next_deadline(&self, clock: &ShardClock) -> Timestamp {
+        let wakeup_us = self.wakeups.get_next_deadline_us();
+        let wakeup = wakeup_us.map_or(Timestamp::MAX, |deadline_us| clock.estimate_timestamp(deadline_us));
+        wakeup
+            .min(self.get_checkpoint_deadline(clock))
+            .min(self.scheduler.next_deadline())
+            .min(self.blocked_inputs.next_deadline())
+            .min(self.drain_deadlines.first().map_or(Timestamp::MAX, |&(deadline, _)| deadline))
+    }
+}

@@ -1,0 +1,89 @@
+//! The quotas and usage of the accounts on the shard.
+
+use kenvat_protocol::AccountId;
+use kenvat_protocol::state::StateError;
+use kenvat_shard_state::{AccountQuotas, QuotaOverrides, Quotas, StorageAllowance, Usage, get_overrides_key};
+
+use crate::{Shared, VatContext, Vats};
+
+impl Vats {
+    /// Replaces the overrides of `account` on this shard, from its next turn on.
+    pub fn set_quota_overrides(
+        &mut self,
+        account: AccountId,
+        overrides: &QuotaOverrides,
+        context: &mut VatContext,
+    ) -> Result<(), StateError> {
+        let Shared { accounts, overlay, scheduling, .. } = &mut self.shared;
+        if accounts.get_overrides(account, context.state)? != *overrides {
+            let previous_rate = accounts.get_configured_quotas(account).fuel_per_second;
+            accounts.set_overrides(account, overrides, overlay);
+            // A debt is a time, which the lower rate has determined.
+            if accounts.get_configured_quotas(account).fuel_per_second > previous_rate {
+                context.runtime.fuel_limiter.clear_debt(account);
+                scheduling.system_fuel_limiter.clear_debt(account);
+                scheduling.scheduler.resume_account(account);
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns all quotas of `account`, for [`check_quota`](kenvat_shard_state::check_quota).
+    pub fn get_account_quotas(
+        &mut self,
+        account: AccountId,
+        context: &mut VatContext,
+    ) -> Result<AccountQuotas, StateError> {
+        self.shared.accounts.get_account_quotas(account, context.state)
+    }
+
+    /// Returns the stored overrides of up to `limit` accounts in the order of their ids, from `first_account`.
+    pub fn list_quota_overrides(
+        &self,
+        first_account: AccountId,
+        limit: usize,
+        context: &mut VatContext,
+    ) -> Result<Vec<(AccountId, QuotaOverrides)>, StateError> {
+        let range = get_overrides_key(first_account)..=get_overrides_key(AccountId(u64::MAX));
+        let records = self.shared.overlay.scan_records(context.state, range, limit)?;
+        Ok(Vec::from_iter(records.into_iter().map(|(key, overrides)| (AccountId(key.parts[0]), overrides))))
+    }
+
+    pub fn get_quota_overrides(
+        &mut self,
+        account: AccountId,
+        context: &mut VatContext,
+    ) -> Result<QuotaOverrides, StateError> {
+        self.shared.accounts.get_overrides(account, context.state)
+    }
+
+    /// Returns the quotas of `account`, as lowered by the storage allowance.
+    pub fn get_quotas(&mut self, account: AccountId, context: &mut VatContext) -> Result<Quotas, StateError> {
+        self.shared.accounts.load_account(account, context.state)?;
+        Ok(self.shared.accounts.get_quotas(account))
+    }
+
+    pub fn storage_allowance(&self) -> StorageAllowance {
+        self.shared.accounts.allowance
+    }
+
+    pub fn set_storage_allowance(&mut self, allowance: StorageAllowance) {
+        self.shared.accounts.allowance = allowance;
+    }
+
+    pub fn granted_bytes(&self) -> u64 {
+        self.shared.accounts.granted_bytes()
+    }
+
+    /// Returns the usage of `account` for a change that goes into the next batch.
+    pub fn modify_usage(&mut self, account: AccountId, context: &mut VatContext) -> Result<&mut Usage, StateError> {
+        self.shared.accounts.load_account(account, context.state)?;
+        Ok(self.shared.accounts.modify_allocation(account))
+    }
+
+    /// Returns what `account` uses on this shard.
+    pub fn get_usage(&mut self, account: AccountId, context: &mut VatContext) -> Result<Usage, StateError> {
+        self.shared.accounts.load_account(account, context.state)?;
+        Ok(*self.shared.accounts.get_usage(account))
+    }
+}

@@ -1,0 +1,4 @@
+//! The special cases for ledgers that are Wasm vats.
+
+pub mod ledger_messages;
+pub mod orphaned_payouts;
