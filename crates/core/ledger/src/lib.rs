@@ -4,3 +4,4 @@ mod encoding;
 pub mod ids;
 pub mod messages;
 pub mod settlement;
+pub mod store;

@@ -89,6 +89,46 @@ define_tables! {
     /// `[0, agent]`: a deleted agent that may still have offers.
     DELETED_AGENTS = 104;
 
+    // Ledger storage. `vat` is that of a purse's references, and `purse` also stands for a spending facet.
+    /// `[0]`: the state of the row allocator. `[1]`: the weight of all archived holds. `[2]`: the next serial number of a waiter.
+    LEDGER_STORE_VALUES = 128;
+    /// `[partition's vat, or 0 for local rows, page index]`: 128 rows of purses, as a patch.
+    PURSE_PAGES = 129;
+    /// `[vat, purse, bound]`: ranges of the purse's items, up to that bound.
+    ITEM_CHUNKS = 130;
+    /// `[vat, purse, offer key]`: a hold that is not resident.
+    ARCHIVED_HOLDS = 131;
+    /// `[0, slot index]`: a resident hold.
+    RESIDENT_HOLDS = 132;
+    /// `[ledger, account, purse]`: the purse's vat and its token, unless those are the ledger and 0.
+    PURSES_BY_OWNER = 133;
+    /// `[vat, (purse % 2^25) / 128]`: nothing, for each page with a purse of that vat.
+    LEDGER_PAGES = 134;
+    /// `[vat, spending facet]`: its account.
+    FACET_ACCOUNTS = 135;
+    /// `[vat, purse]`: its listener, and who is charged for that.
+    PURSE_LISTENERS = 136;
+    /// `[ledger, account]`: the account's last overflow purse.
+    OVERFLOW_PURSES = 137;
+    /// `[ledger, account, token or 0]`: the stored purses, holds and keys of the token, or of the whole account.
+    LEDGER_USAGE = 138;
+    /// `[account, token]`: the token's part of the account's ledger bytes.
+    TOKEN_LEDGER_BYTES = 139;
+    /// `[ledger]`: the number of items outside the treasury.
+    ISSUED_ITEM_COUNTS = 140;
+    /// `[ledger, item]`: the id of the item's metadata.
+    ITEM_METADATA_IDS = 141;
+    /// `[ledger, id]`: a text of metadata.
+    METADATA_TEXTS = 142;
+    /// `[vat]`: the secret with which its idempotency keys are hashed.
+    KEY_SECRETS = 143;
+    /// `[vat, record id, checksum]`: an idempotency key.
+    KEY_RECORDS = 144;
+    /// `[bucket, record id, checksum]` of the first one: keys that expire together.
+    KEY_EXPIRIES = 145;
+    /// `[checksum, record id and queue, serial]`: a call that waits for the result of a key.
+    KEY_WAITERS = 146;
+
     // Channels and flow control
     /// `[index, sender's shard]`: an accepted message that waits for a batch with room for its effects.
     UNDELIVERED_MESSAGES = 17;

@@ -1,0 +1,112 @@
+//! The order in which finished keys expire. All times here are steady times.
+//!
+//! The keys that one owner finishes in one batch share a record, which has all that their deletion needs. So expiry reads
+//! sequentially, and reads no key.
+
+use std::ops::ControlFlow;
+
+use bytes::Bytes;
+use kenvat_protocol::codec::{Reader, write_value, write_varint};
+use kenvat_protocol::state::{StateError, StateKey, StateReader};
+use kenvat_protocol::tables::KEY_EXPIRIES;
+use kenvat_protocol::{HashMap, VatId};
+use kenvat_shard_state::Host;
+
+use super::{KeyId, charge_key_weight};
+use crate::ids::Owner;
+use crate::store::Store;
+use crate::store::records::{get_range_from, scan_committed};
+
+/// The keys that expire within this period share a bucket.
+const BUCKET_US: u64 = 10_000_000;
+/// Each insertion copies its group, so groups are short.
+const MAX_GROUP_KEY_COUNT: usize = 32;
+
+/// A record that is in no batch yet, and can take more keys.
+struct OpenGroup {
+    key: StateKey,
+    /// The vat and the owner, and then the record id, the checksum and the weight of each key.
+    value: Vec<u8>,
+    key_count: usize,
+}
+
+pub struct ExpiryQueue {
+    /// The key of the first group. A scan starts here, because it takes time for every deleted key that it passes.
+    first_key: Option<StateKey>,
+    /// By bucket, vat and owner.
+    open_groups: HashMap<(u64, VatId, Owner), OpenGroup>,
+}
+
+fn get_expiry_us(group_key: StateKey) -> u64 {
+    group_key.parts[0].saturating_mul(BUCKET_US)
+}
+
+impl ExpiryQueue {
+    pub fn open(state: &mut dyn StateReader) -> Result<Self, StateError> {
+        let mut first_key = None;
+        scan_committed(state, StateKey::get_prefix_range(KEY_EXPIRIES, &[]), |key, _| {
+            first_key = Some(key);
+            Ok(ControlFlow::Break(()))
+        })?;
+        Ok(Self { first_key, open_groups: HashMap::default() })
+    }
+
+    pub fn close_groups(&mut self) {
+        self.open_groups.clear();
+    }
+
+    /// Lets the key `id`, for which `owner` is charged `weight`, expire at `expiry_us` or slightly later.
+    pub fn insert_key(&mut self, id: KeyId, (owner, weight): (Owner, u64), expiry_us: u64, host: &mut dyn Host) {
+        let bucket = expiry_us.div_ceil(BUCKET_US);
+        // A key is in one group at a time, so the id of a group's first key is unique.
+        let group = self.open_groups.entry((bucket, id.vat, owner)).or_insert_with(|| {
+            let mut value = Vec::with_capacity(64);
+            write_value(&mut value, &(id.vat, owner));
+            OpenGroup { key: StateKey::new(KEY_EXPIRIES, [bucket, id.record_id, id.checksum]), value, key_count: 0 }
+        });
+        group.value.extend_from_slice([id.record_id, id.checksum].map(u64::to_le_bytes).as_flattened());
+        write_varint(&mut group.value, weight);
+        group.key_count += 1;
+        host.put_value(group.key, Bytes::copy_from_slice(&group.value));
+        self.first_key = Some(self.first_key.map_or(group.key, |first_key| first_key.min(group.key)));
+        if group.key_count == MAX_GROUP_KEY_COUNT {
+            self.open_groups.remove(&(bucket, id.vat, owner));
+        }
+    }
+}
+
+impl Store {
+    /// Returns the steady time at which [`Self::expire_keys`] next has work.
+    pub fn next_expiry_steady_us(&self) -> Option<u64> {
+        self.keys.expiries.first_key.map(get_expiry_us)
+    }
+
+    /// Deletes about `max_count` of the keys whose retention has ended.
+    pub fn expire_keys(&mut self, max_count: usize, host: &mut dyn Host) -> Result<(), StateError> {
+        let (queue, time_us) = (&mut self.keys.expiries, host.get_steady_time_us());
+        let Some(first_key) = queue.first_key.filter(|&key| get_expiry_us(key) <= time_us) else { return Ok(()) };
+        // An open group may be deleted here, and must then not be written again.
+        queue.close_groups();
+        let max_group_count = max_count.div_ceil(MAX_GROUP_KEY_COUNT / 4).max(1);
+        let groups = host.scan_values(get_range_from(first_key, 0), max_group_count + 1)?;
+        let mut expired_count = 0;
+        queue.first_key = None;
+        for (index, (group_key, value)) in groups.into_iter().enumerate() {
+            if index == max_group_count || expired_count > max_count || get_expiry_us(group_key) > time_us {
+                queue.first_key = Some(group_key);
+                break;
+            }
+            let (mut reader, mut total_weight) = (Reader::new(&value), 0);
+            let (vat, owner) = reader.read_value()?;
+            while !reader.is_empty() {
+                let [record_id, checksum] = reader.read_value::<[[u8; 8]; 2]>()?.map(u64::from_le_bytes);
+                host.delete_value(KeyId { vat, record_id, checksum }.get_record_key());
+                total_weight += reader.read_varint()?;
+                expired_count += 1;
+            }
+            host.delete_value(group_key);
+            charge_key_weight(owner, vat, -(total_weight as i64), host)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,163 @@
+//! Sums the stored rows, items and holds of each ledger as they were at one instant, while they keep changing.
+//!
+//! The scan passes over the records in the order of their keys. A record ahead of it is counted just before its first change, and the
+//! scan then skips it. So each record is counted once, with the value that it had at the start.
+
+use std::collections::BTreeSet;
+use std::ops::ControlFlow;
+
+use kenvat_protocol::state::{StateError, StateKey};
+use kenvat_protocol::tables::{ARCHIVED_HOLDS, ITEM_CHUNKS, PURSE_PAGES};
+use kenvat_protocol::{HashMap, VatId};
+use kenvat_shard_state::Host;
+
+use super::Store;
+use super::holds::Hold;
+use super::items::{count_items, decode_ranges};
+use super::pages::{Page, PageKey, decode_page};
+use super::records::{get_range_from, scan_committed};
+use super::rows::{Row, RowKind};
+use super::slots::SlotRecord;
+
+const SCANNED_TABLES: [u8; 3] = [PURSE_PAGES, ITEM_CHUNKS, ARCHIVED_HOLDS];
+const _: () = assert!(PURSE_PAGES < ITEM_CHUNKS && ITEM_CHUNKS < ARCHIVED_HOLDS);
+/// A page takes about as long as this many other records.
+const PAGE_RECORD_COUNT: usize = 16;
+
+/// What one shard stores of one ledger, in units or items.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Totals {
+    /// Includes the treasury.
+    pub purse_total: u128,
+    pub hold_total: u128,
+    /// Includes spending facets.
+    pub purse_count: u64,
+    /// Without released holds.
+    pub hold_count: u64,
+}
+
+pub struct TotalsScan {
+    totals: HashMap<VatId, Totals>,
+    /// All records before it are counted.
+    position: StateKey,
+    /// The further keys that are counted, including those that had no record at the start.
+    counted_keys: BTreeSet<StateKey>,
+}
+
+impl TotalsScan {
+    /// Returns whether the record of `key` was uncounted. The caller must then count it.
+    fn mark_counted(&mut self, key: StateKey) -> bool {
+        key >= self.position && self.counted_keys.insert(key)
+    }
+
+    /// Must precede each change of `page`.
+    #[inline(never)]
+    pub fn count_page_once(&mut self, key: PageKey, page: &Page) {
+        if self.mark_counted(key.to_state_key()) {
+            self.count_page(key, page);
+        }
+    }
+
+    /// Must precede each change of a chunk, which has `item_count` items before it.
+    pub fn count_chunk_once(&mut self, key: StateKey, item_count: u128) {
+        if self.mark_counted(key) && item_count > 0 {
+            self.count_chunk(key, item_count);
+        }
+    }
+
+    /// Must precede each change of the archive at `key`, which has `hold` before it.
+    pub fn count_archived_hold_once(&mut self, key: StateKey, hold: Option<&Hold>) {
+        if self.mark_counted(key)
+            && let Some(hold) = hold
+        {
+            self.count_hold(hold);
+        }
+    }
+
+    fn count_page(&mut self, key: PageKey, page: &Page) {
+        for row in key.iterate_rows(page).map(|(_, bytes)| Row::decode(bytes)).filter(|row| row.kind != RowKind::Free) {
+            let totals = self.totals.entry(row.vat.get_ledger_vat()).or_default();
+            totals.purse_total += if row.kind == RowKind::UnitPurse { row.value.into() } else { 0 };
+            totals.purse_count += 1;
+        }
+    }
+
+    fn count_chunk(&mut self, key: StateKey, item_count: u128) {
+        self.totals.entry(VatId(key.parts[0]).get_ledger_vat()).or_default().purse_total += item_count;
+    }
+
+    fn count_hold(&mut self, hold: &Hold) {
+        if !hold.is_released {
+            let totals = self.totals.entry(hold.key.purse.ledger()).or_default();
+            totals.hold_total += u128::from(hold.amount.count());
+            totals.hold_count += 1;
+        }
+    }
+
+    fn count_stored_record(&mut self, key: StateKey, value: &[u8]) -> Result<(), StateError> {
+        match key.table {
+            _ if self.counted_keys.contains(&key) => {}
+            PURSE_PAGES => {
+                let mut page = [0; size_of::<Page>()];
+                decode_page(value, &mut page)?;
+                self.count_page(PageKey::from_state_key(key), &page);
+            }
+            ITEM_CHUNKS => self.count_chunk(key, count_items(&decode_ranges(value)?)),
+            _ => self.count_hold(&Hold::decode(value)?),
+        }
+        Ok(())
+    }
+
+    /// Counts up to `limit` records of the table at `position`. Returns their number, and the key of the table's next record.
+    fn count_records(&mut self, limit: usize, host: &mut dyn Host) -> Result<(usize, Option<StateKey>), StateError> {
+        let (range, mut record_count, mut next_key) = (get_range_from(self.position, 0), 0, None);
+        let mut visit_record = |key: StateKey, value: &[u8]| {
+            if record_count >= limit {
+                next_key = Some(key);
+                return Ok(ControlFlow::Break(()));
+            }
+            record_count += if key.table == PURSE_PAGES { PAGE_RECORD_COUNT } else { 1 };
+            self.count_stored_record(key, value).map(ControlFlow::Continue)
+        };
+        if range.start().table == PURSE_PAGES {
+            // An uncounted page has no uncommitted change. Reading past the cache evicts nothing, and checks what is stored.
+            scan_committed(host.get_committed_state(), range, visit_record)?;
+        } else {
+            for (key, value) in host.scan_values(range, limit + 1)? {
+                _ = visit_record(key, &value)?;
+            }
+        }
+        Ok((record_count, next_key))
+    }
+}
+
+impl Store {
+    /// Starts to count the records as they are now. It replaces a count in progress.
+    pub fn start_totals(&mut self) {
+        let position = StateKey::new(SCANNED_TABLES[0], [0; 3]);
+        let mut scan = TotalsScan { totals: HashMap::default(), position, counted_keys: BTreeSet::new() };
+        self.holds.iterate_resident_holds().for_each(|hold| scan.count_hold(hold));
+        self.pages.iterate_uncommitted_pages().for_each(|(key, page)| scan.count_page_once(key, page));
+        self.totals_scan = Some(Box::new(scan));
+    }
+
+    /// Counts about `max_record_count` more records. Returns the totals of each ledger at [`Self::start_totals`] once, when they
+    /// are complete.
+    pub fn advance_totals(
+        &mut self,
+        max_record_count: usize,
+        host: &mut dyn Host,
+    ) -> Result<Option<HashMap<VatId, Totals>>, StateError> {
+        let mut remaining_count = max_record_count.clamp(1, u32::MAX as usize);
+        while let Some(scan) = self.totals_scan.as_mut().filter(|_| remaining_count > 0) {
+            let (record_count, next_key) = scan.count_records(remaining_count, host)?;
+            remaining_count = remaining_count.saturating_sub(record_count);
+            let next_table = SCANNED_TABLES.into_iter().find(|&table| table > scan.position.table);
+            let Some(position) = next_key.or(next_table.map(|table| StateKey::new(table, [0; 3]))) else {
+                return Ok(self.totals_scan.take().map(|scan| scan.totals));
+            };
+            (scan.position, scan.counted_keys) = (position, scan.counted_keys.split_off(&position));
+        }
+        Ok(None)
+    }
+}
