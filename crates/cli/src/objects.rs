@@ -122,7 +122,7 @@ pub fn select_ledgers(mut ledgers: Vec<LedgerEntry>, vat: Option<u64>) -> Result
 pub fn check_no_stale_shard(stale_shards: &[ShardId]) -> Result<()> {
     ensure!(
         stale_shards.is_empty(),
-        "shard 1 has lost state, and may not list the ledgers of shards {}; run `kenvat cluster reopen-channels 1 --yes`",
+        "shard 1 has lost state, and may not list the ledgers of shards {}; run `kenvat cluster reconcile`",
         format_ids(stale_shards)
     );
     Ok(())

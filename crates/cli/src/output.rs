@@ -87,6 +87,11 @@ impl ByteProgress {
     }
 }
 
+/// Joins all `ids` with commas, for a list of which no other record remains.
+pub fn join_ids(ids: impl IntoIterator<Item = impl std::fmt::Display>) -> String {
+    Vec::from_iter(ids.into_iter().map(|id| id.to_string())).join(", ")
+}
+
 /// Aligns `rows` in columns under `header`.
 pub fn format_table<const N: usize>(header: [&str; N], rows: impl IntoIterator<Item = [String; N]>) -> String {
     let mut table = comfy_table::Table::new();

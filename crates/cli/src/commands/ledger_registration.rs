@@ -1,5 +1,5 @@
-//! The part of `kenvat ledger upgrade` that completes shard 1's list of ledgers. Version 0.2.0 could start a ledger
-//! without listing it.
+//! Makes shard 1's lists of ledgers, accounts and published paths agree with the other shards. They differ after a forced
+//! salvage, and version 0.2.0 could start a ledger without listing it.
 
 use std::collections::BTreeSet;
 
@@ -12,6 +12,7 @@ use kenvat_protocol::{Role, ShardId, VatId};
 use tokio::time::timeout;
 
 use crate::connection::ConnectionArguments;
+use crate::output::join_ids;
 
 const CONCURRENT_SHARD_COUNT: usize = 16;
 
@@ -21,20 +22,20 @@ pub async fn list_ledger_ids(administration: &Administration) -> Result<BTreeSet
 
 /// Names every one of `ledgers`, because no other record of them remains.
 pub fn format_lost_ledgers(ledgers: &BTreeSet<VatId>) -> Option<String> {
-    let ids = Vec::from_iter(ledgers.iter().map(VatId::to_string)).join(", ");
+    let ids = join_ids(ledgers);
     (!ids.is_empty()).then(|| format!("Lost with all their units, and removed from the list of ledgers: {ids}."))
 }
 
-/// Also unlists the ledgers that no longer exist. Requires that `list_stale_shards` has returned no shard.
+/// Also unlists the ledgers that no longer exist.
 pub async fn register_unlisted_ledgers(
     administration: &Administration,
     connection: &ConnectionArguments,
 ) -> Result<()> {
     let (_, map) = connection.connect_operator()?.get_cluster_map().await?;
     let iterate_peers = || stream::iter(ShardId::ROOT.0 + 1..=map.shard_count()).map(|index| Ok(ShardId(index)));
-    // After a loss of state, `reopen-channels` must reconcile the lists, because it reports the lost ledgers.
+    // A check that waited for an unavailable shard would unlist a ledger later, when no command reports it.
     iterate_peers()
-        .try_for_each_concurrent(CONCURRENT_SHARD_COUNT, |shard| check_channel(administration, shard))
+        .try_for_each_concurrent(CONCURRENT_SHARD_COUNT, |shard| check_availability(administration, shard))
         .await?;
 
     reconcile_shard(administration, ShardId::ROOT).await?;
@@ -43,8 +44,8 @@ pub async fn register_unlisted_ledgers(
         .await
 }
 
-/// Fails if `shard` is unavailable, or its channel with the root shard is stopped.
-async fn check_channel(administration: &Administration, shard: ShardId) -> Result<()> {
+/// Fails if `shard` is unavailable.
+async fn check_availability(administration: &Administration, shard: ShardId) -> Result<()> {
     match call_shard(shard, || administration.describe_vat(VatId::new(shard, Role::Ledger, 0).0)).await? {
         Err(error) if error.status() != Some(Status::VatDeleted) => Err(error.into()),
         _ => Ok(()),

@@ -17,10 +17,9 @@ use kenvat_protocol::backup::BackupRequest;
 use kenvat_protocol::operator::{ControlRequest, OperatorRequest, OperatorResponse};
 use serde_json::json;
 
-use crate::data_loss::create_operator;
 use crate::fixture::{
-    BINARY, Fixture, RunCommand, TEST_TIMEOUT, build_command, call_method, connect_client, open_administration,
-    wait_until, with_timeout,
+    BINARY, Fixture, RunCommand, TEST_TIMEOUT, build_command, call_method, connect_client, create_operator,
+    open_administration, wait_until, with_timeout,
 };
 use crate::swaps::{Market, SUPPLY};
 

@@ -24,9 +24,20 @@ const BULK_DELETE_RESPONSE: &str =
 /// Decides a `PUT` before it is stored, from its path and whether it is conditional. A returned status refuses it.
 type PutHook = dyn FnMut(&str, bool, &mut HashMap<String, Vec<u8>>) -> Option<u16> + Send;
 
-/// Serves `GET` and `PUT` like S3, and returns its endpoint. It reads each upload at `upload_bytes_per_s`.
+/// Returns the status that refuses a `GET` of a path, if any.
+type GetHook = dyn FnMut(&str) -> Option<u16> + Send;
+
 fn start_object_store(upload_bytes_per_s: usize, put_hook: Box<PutHook>) -> Result<String> {
-    let (listener, state) = (TcpListener::bind("127.0.0.1:0")?, Mutex::new((HashMap::new(), put_hook)));
+    start_object_store_with_hooks(upload_bytes_per_s, put_hook, Box::new(|_| None))
+}
+
+/// Serves `GET` and `PUT` like S3, and returns its endpoint. It reads each upload at `upload_bytes_per_s`.
+fn start_object_store_with_hooks(
+    upload_bytes_per_s: usize,
+    put_hook: Box<PutHook>,
+    get_hook: Box<GetHook>,
+) -> Result<String> {
+    let (listener, state) = (TcpListener::bind("127.0.0.1:0")?, Mutex::new((HashMap::new(), put_hook, get_hook)));
     let serve_request = move |mut socket: TcpStream| -> Result<()> {
         let mut reader = BufReader::new(&socket);
         let lines: Vec<_> = (&mut reader).lines().map_while(|line| line.ok().filter(|line| !line.is_empty())).collect();
@@ -36,7 +47,7 @@ fn start_object_store(upload_bytes_per_s: usize, put_hook: Box<PutHook>) -> Resu
             std::thread::sleep(Duration::from_secs((index > 0).into()));
             reader.read_exact(chunk)?;
         }
-        let (objects, put_hook) = &mut *state.lock().unwrap();
+        let (objects, put_hook, get_hook) = &mut *state.lock().unwrap();
         let is_conditional = find_header("if-none-match: *").is_some();
         let (status, body) = match lines.first().context("no request")?.split(' ').collect::<Vec<_>>()[..] {
             ["PUT", path, _] => {
@@ -44,6 +55,7 @@ fn start_object_store(upload_bytes_per_s: usize, put_hook: Box<PutHook>) -> Resu
                 let refusal = refusal.or((is_conditional && objects.contains_key(path)).then_some(412));
                 (refusal.unwrap_or_else(|| (objects.insert(path.to_owned(), body), 200).1), &[][..])
             }
+            ["GET", path, _] if let Some(status) = get_hook(path) => (status, &[][..]),
             // A client that deletes the listed key in bulk gets an error for another key.
             ["GET", path, _] if path.contains("list-type=2") => (200, LIST_RESPONSE.as_bytes()),
             ["POST", _, _] => (200, BULK_DELETE_RESPONSE.as_bytes()),
@@ -144,6 +156,45 @@ async fn backup_continues_after_an_outage_of_the_store() -> Result<()> {
     };
     let endpoint = start_object_store(usize::MAX, Box::new(refuse_first_uploads))?;
     assert_backup_is_stored(&Fixture::start(3).await?, &endpoint)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn downloads_continue_after_an_outage_of_the_store() -> Result<()> {
+    let mut refusal_counts = HashMap::<String, u32>::new();
+    let refuse_first_downloads = move |path: &str| {
+        let refusal_count = refusal_counts.entry(path.to_owned()).or_default();
+        *refusal_count += 1;
+        ((path.contains("shard-00001") || path.ends_with("manifest.json")) && *refusal_count <= 11).then_some(503)
+    };
+    let endpoint =
+        start_object_store_with_hooks(usize::MAX, Box::new(|_, _, _| None), Box::new(refuse_first_downloads))?;
+    assert_backup_is_stored(&Fixture::start(3).await?, &endpoint)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn backup_continues_after_conflicts_with_its_own_write_of_the_manifest() -> Result<()> {
+    // The client of the store repeats each request 10 times.
+    let mut statuses = std::iter::once(504).chain([409; 15]);
+    let delay_manifest =
+        move |path: &str, _, _: &mut HashMap<_, _>| path.ends_with("manifest.json").then(|| statuses.next()).flatten();
+    assert_backup_is_stored(&Fixture::start(3).await?, &start_object_store(usize::MAX, Box::new(delay_manifest))?)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn backup_keeps_its_parts_if_its_manifest_is_refused_but_not_visible() -> Result<()> {
+    let hide_manifest = |path: &str, _, _: &mut HashMap<_, _>| path.ends_with("manifest.json").then_some(412);
+    let has_listed_parts = Arc::new(Mutex::new(false));
+    let record_listing = {
+        let has_listed_parts = has_listed_parts.clone();
+        move |path: &str| {
+            *has_listed_parts.lock().unwrap() |= path.contains("list-type=2");
+            None
+        }
+    };
+    let endpoint = start_object_store_with_hooks(usize::MAX, Box::new(hide_manifest), Box::new(record_listing))?;
+    build_store_command(&Fixture::start(3).await?, &endpoint, "create").assert_fails_with("does not have it yet");
+    assert!(!*has_listed_parts.lock().unwrap(), "the parts were listed for their deletion");
+    Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]

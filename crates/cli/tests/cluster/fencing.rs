@@ -30,11 +30,10 @@ async fn replaced_process_exits_and_its_directory_does_not_start_again() -> Resu
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
-async fn status_names_two_empty_disks_until_the_operator_accepts_the_loss() -> Result<()> {
+async fn status_names_two_empty_disks_and_the_salvage() -> Result<()> {
     let fixture = Fixture::start(3).await?;
     let counter = fixture.spawn_vat(COUNTER, None).await?;
     assert_eq!(call_method(&counter, "add", json!([1])).await?, 1);
-    fixture.build_admin_command("cluster accept-data-loss --yes").assert_fails_with("no shard waits for lost disks");
     // After a restart of all nodes, each replica has every entry.
     fixture.cluster.stop_nodes(0..3)?;
     (0..3).try_for_each(|node_index| fixture.cluster.restart_node(node_index))?;
@@ -45,9 +44,6 @@ async fn status_names_two_empty_disks_until_the_operator_accepts_the_loss() -> R
     fixture.wait_for_status_text("0 of 6 shards are available").await?;
     fixture.wait_for_status_text("nodes 2, 3 have lost their data").await?;
     wait_until(async || Ok(fs::read_to_string(fixture.cluster.get_log_path(1))?.contains("the shard waits"))).await?;
-    fixture.build_admin_command("cluster accept-data-loss").assert_fails_with("repeat with --yes");
-    fixture.build_admin_command("cluster accept-data-loss --yes").assert_prints("continue");
-    fixture.wait_until_healthy()?;
-    assert_eq!(call_method(&counter, "add", json!([1])).await?, 2);
+    fixture.wait_for_status_text("`kenvat backup salvage`").await?;
     Ok(())
 }

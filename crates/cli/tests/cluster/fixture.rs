@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use kenvat_client::objects::{Administration, Code, Home, SpawnOptions};
-use kenvat_client::{Client, ClientOptions, Reference, Token};
+use kenvat_client::{Client, ClientOptions, Operator, Reference, Token};
 use kenvat_local_cluster::{LocalCluster, LocalClusterOptions};
 use kenvat_protocol::{NodeId, ShardId, WorkerId};
 use serde::Deserialize;
@@ -229,4 +229,17 @@ pub async fn wait_until(mut is_reached: impl AsyncFnMut() -> Result<bool>) -> Re
 
 pub async fn call_method(target: &Reference, method: &str, arguments: Value) -> Result<Value> {
     Ok(target.call_json(method, &arguments).with_timeout(TEST_TIMEOUT).await?.to_json()?)
+}
+
+/// Returns the last shard that shares no node with `other_shard`, and its nodes.
+pub fn find_disjoint_shard(fixture: &Fixture, other_shard: ShardId) -> Result<(ShardId, Vec<usize>)> {
+    let shards = fixture.wait_until_healthy()?;
+    let other_nodes = shards[other_shard.0 as usize].list_nodes();
+    let is_disjoint = |&index: &usize| shards[index].list_nodes().iter().all(|node| !other_nodes.contains(node));
+    let shard_index = (1..shards.len()).rfind(is_disjoint).context("no shard is disjoint")?;
+    Ok((ShardId(shard_index as u32), shards[shard_index].list_nodes()))
+}
+
+pub fn create_operator(fixture: &Fixture) -> Result<Operator> {
+    Ok(Operator { client: fixture.client.clone(), token: fixture.cluster.admin_profile().token.context("no token")? })
 }

@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use kenvat_client::{Client, ClientOptions, Profile};
 use kenvat_modules::COUNTER;
 use kenvat_protocol::operator::OperatorRequest;
-use kenvat_protocol::{NodeId, ShardId, WorkerId};
+use kenvat_protocol::{NodeId, WorkerId};
 use serde_json::json;
 
 use crate::fixture::{Fixture, ProcessGuard, RunCommand, call_method, wait_until};
@@ -16,65 +16,11 @@ fn get_node_id(fixture: &Fixture, node_index: usize) -> NodeId {
     fixture.cluster.get_node_id(node_index).expect("the node has been ready")
 }
 
-async fn accept_data_loss(fixture: &Fixture, shard: ShardId) -> Result<()> {
-    wait_until(async || {
-        fixture.build_admin_command("cluster accept-data-loss --yes").output()?;
-        Ok(fixture.get_shard_health()?[shard.0 as usize].leader.is_some())
-    })
-    .await
-}
-
 async fn wait_until_not_ready(fixture: &Fixture, node_index: usize) -> Result<()> {
     let mut curl = Command::new("curl");
     curl.args(["--silent", "--noproxy", "*", "--output", "/dev/null", "--write-out", "%{http_code}"]);
     curl.arg(fixture.cluster.get_http_url(node_index) + "/readyz");
     wait_until(async || Ok(curl.capture_output(true)? == "503")).await
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
-async fn declaration_that_would_end_the_control_group_is_refused() -> Result<()> {
-    let fixture = Fixture::start(3).await?;
-    let counter = fixture.spawn_vat(COUNTER, None).await?;
-    fixture.wait_until_healthy()?;
-    let node_indexes = [2, 3].map(|node| fixture.find_node(NodeId(node)));
-    node_indexes.into_iter().try_for_each(|node_index| fixture.cluster.wipe_node(node_index))?;
-    fixture.build_admin_command("cluster declare-lost 2 --yes").assert_fails_with("unreachable workers 3.0");
-    fixture.build_admin_command("cluster declare-lost 3 --yes").assert_fails_with("with an empty data directory");
-    node_indexes.into_iter().try_for_each(|node_index| fixture.cluster.restart_node(node_index))?;
-    accept_data_loss(&fixture, counter.vat().shard()).await?;
-    assert_eq!(call_method(&counter, "add", json!([5])).await?, 5);
-    Ok(())
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
-async fn shard_with_two_lost_replicas_continues_from_the_third_once_the_loss_is_accepted() -> Result<()> {
-    let fixture = Fixture::start(6).await?;
-    let shards = fixture.wait_until_healthy()?;
-    let control_nodes = shards[0].list_nodes();
-    let (shard_index, lost_indexes) = (shards.iter().enumerate())
-        .find_map(|(shard_index, shard)| {
-            let mut node_indexes = shard.list_nodes();
-            node_indexes.retain(|node_index| !control_nodes.contains(node_index));
-            Some((shard_index, node_indexes.get(..2)?.to_vec()))
-        })
-        .context("no shard has two replicas apart from the control group")?;
-    let counter = fixture.spawn_vat(COUNTER, Some(ShardId(shard_index as u32))).await?;
-    assert_eq!(call_method(&counter, "add", json!([5])).await?, 5);
-    // After a restart of all nodes, every replica that has rejoined has the highest log.
-    fixture.cluster.stop_nodes(0..6)?;
-    (0..6).try_for_each(|node_index| fixture.cluster.restart_node(node_index))?;
-    fixture.wait_until_healthy()?;
-
-    let lost_nodes = Vec::from_iter(lost_indexes.iter().map(|&node_index| get_node_id(&fixture, node_index)));
-    lost_indexes.iter().try_for_each(|&node_index| fixture.cluster.wipe_node(node_index))?;
-    for node in lost_nodes {
-        fixture.build_admin_command(&format!("cluster declare-lost {node} --yes")).output()?;
-    }
-    fixture.wait_for_status_text("kenvat cluster accept-data-loss").await?;
-    accept_data_loss(&fixture, counter.vat().shard()).await?;
-    assert_eq!(call_method(&counter, "add", json!([1])).await?, 6);
-    fixture.build_admin_command("status --wait").assert_prints("healthy; 4 of 4 nodes");
-    Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]

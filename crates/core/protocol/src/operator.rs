@@ -15,8 +15,6 @@ pub enum OperatorRequest {
     GetWorkerStatus { worker: WorkerId },
     /// Makes `worker` fence `node` for good and stop waiting for it. It needs no control group.
     DeclareLost { worker: WorkerId, node: NodeId },
-    /// Is answered by `worker`, if it leads `shard`, with that shard's side of its channel with `peer`.
-    Channel { worker: WorkerId, shard: ShardId, peer: ShardId, request: ChannelRequest },
     /// Makes `worker`, if it leads `shard`, move that shard's time back to the cluster's.
     ResetTime { worker: WorkerId, shard: ShardId, generation: u32 },
     /// Makes the replica of `shard` on `worker` count as intact, if it waits for disks that will not return. Such a
@@ -31,9 +29,6 @@ pub enum OperatorRequest {
     /// Is sent with the join token, by a process that a seed with the map `map_version` has recognized as `node`. The
     /// connected worker refuses it if it knows that `node` is fenced, or has left `address`.
     ConfirmJoin { node: NodeId, address: String, map_version: u64 },
-    /// Tells `worker` that `shard` may continue without committed turns. It precedes [`Self::AcceptDataLoss`], on every
-    /// replica, so that the next leader prepares the state for that. `loss_id` is random and positive.
-    AnnounceDataLoss { worker: WorkerId, shard: ShardId, loss_id: u64 },
 }
 
 impl OperatorRequest {
@@ -43,8 +38,6 @@ impl OperatorRequest {
             Self::GetWorkerStatus { worker }
             | Self::DeclareLost { worker, .. }
             | Self::AcceptDataLoss { worker, .. }
-            | Self::AnnounceDataLoss { worker, .. }
-            | Self::Channel { worker, .. }
             | Self::Payouts { worker, .. } => Some(worker),
             Self::ResetTime { worker, .. } | Self::Backup { worker, .. } => Some(worker),
             Self::GetClusterMap | Self::Control(_) | Self::ConfirmJoin { .. } => None,
@@ -174,7 +167,6 @@ pub enum OperatorResponse {
         leaders: Vec<Option<WorkerId>>,
     },
     WorkerStatus(WorkerStatus),
-    ChannelPosition(ChannelPosition),
     Backup(BackupResponse),
     Payouts(PayoutReport),
 }

@@ -10,10 +10,10 @@ mod directory_writer;
 mod manifest;
 mod progress;
 mod restore;
+mod retry;
 mod snapshots;
 mod store;
 mod transport;
-mod upload;
 
 pub use create::{BackupOptions, create_backup};
 pub use manifest::{Manifest, Summary};

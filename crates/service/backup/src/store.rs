@@ -17,7 +17,7 @@ use sha2::{Digest, Sha256};
 use crate::directory::{create_directory, create_file};
 use crate::directory_writer::DirectoryWriter;
 use crate::manifest::{Manifest, Part, ShardManifest};
-use crate::upload::{RESPONSE_TIMEOUT, is_not_implemented, upload_object};
+use crate::retry::{RESPONSE_TIMEOUT, is_not_implemented, retry_request, upload_object};
 
 const MANIFEST_NAME: &str = "manifest.json";
 /// In an object store, the id of the last backup that was about to write the manifest.
@@ -95,14 +95,19 @@ impl BackupStore {
     }
 
     pub async fn read_manifest(&self) -> Result<Manifest> {
-        let manifest = self.find_manifest().await?;
+        let manifest = self.decode_manifest(self.read_object(MANIFEST_NAME).await?)?;
         manifest.with_context(|| format!("{} holds no complete backup: it has no {MANIFEST_NAME}", self.location))
     }
 
-    /// Returns `None` only if the store has answered that it has no manifest.
+    /// Returns `None` only if the store has answered that it has no manifest. It does not wait for the end of an outage.
     pub async fn find_manifest(&self) -> Result<Option<Manifest>> {
-        let manifest = self.read_object(MANIFEST_NAME).await?.map(|contents| Manifest::decode(&contents));
-        manifest.transpose().with_context(|| format!("cannot use {}", self.describe_object(MANIFEST_NAME)))
+        let result = self.download_object(&self.get_path(MANIFEST_NAME)).await;
+        self.decode_manifest(self.interpret_download(MANIFEST_NAME, result)?)
+    }
+
+    fn decode_manifest(&self, contents: Option<Bytes>) -> Result<Option<Manifest>> {
+        let manifest = contents.map(|contents| Manifest::decode(&contents)).transpose();
+        manifest.with_context(|| format!("cannot use {}", self.describe_object(MANIFEST_NAME)))
     }
 
     pub(crate) async fn check_unused(&self) -> Result<()> {
@@ -110,7 +115,8 @@ impl BackupStore {
         Ok(())
     }
 
-    /// Completes the backup, unless the location holds another one. It then deletes the parts of `manifest`.
+    /// Completes the backup, unless the location holds another one. It deletes the parts of `manifest` only with proof that
+    /// no request for it can still take effect: none was sent, or the location has another manifest.
     pub(crate) async fn write_manifest(&self, manifest: &Manifest) -> Result<()> {
         self.check_parts_exist(manifest).await?;
         let contents = Bytes::from(manifest.encode()?);
@@ -126,12 +132,22 @@ impl BackupStore {
         }
         let is_created = self.create_object(MANIFEST_NAME, contents.clone()).await;
         let is_created = is_created.with_context(|| format!("cannot write {}", self.describe_object(MANIFEST_NAME)))?;
-        // The retry of a request whose response was lost finds its own manifest.
-        if !is_created && self.read_object(MANIFEST_NAME).await? != Some(contents) {
-            self.discard_parts(manifest.id).await;
-            bail!(self.describe_conflict());
+        if is_created {
+            return Ok(());
         }
-        Ok(())
+        match self.read_object(MANIFEST_NAME).await? {
+            // The retry of a request whose response was lost finds its own manifest.
+            Some(stored_contents) if stored_contents == contents => Ok(()),
+            Some(_) => {
+                self.discard_parts(manifest.id).await;
+                bail!(self.describe_conflict())
+            }
+            None => bail!(
+                "the store has refused {} as a duplicate, but does not have it yet; the backup is complete only if \
+                 `kenvat backup verify` succeeds later",
+                self.describe_object(MANIFEST_NAME)
+            ),
+        }
     }
 
     /// Returns whether the backup `id` may create the manifest. If the store refuses or ignores conditional writes, this
@@ -224,7 +240,28 @@ impl BackupStore {
     }
 
     async fn read_object(&self, name: &str) -> Result<Option<Bytes>> {
-        match async { self.objects.get(&self.get_path(name)).await?.bytes().await }.await {
+        let path = &self.get_path(name);
+        self.interpret_download(name, self.send_request(path, || self.download_object(path)).await)
+    }
+
+    async fn download_object(&self, path: &Path) -> Result<Bytes, Error> {
+        self.objects.get(path).await?.bytes().await
+    }
+
+    /// Only a request to a bucket is repeated, because the errors of a directory last.
+    async fn send_request<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        path: &Path,
+        send_request: impl Fn() -> F,
+    ) -> Result<T, Error> {
+        match self.writer {
+            Writer::Bucket(_) => retry_request(path, send_request).await,
+            _ => send_request().await,
+        }
+    }
+
+    fn interpret_download(&self, name: &str, result: Result<Bytes, Error>) -> Result<Option<Bytes>> {
+        match result {
             Err(Error::NotFound { .. }) => Ok(None),
             // Without the second permission, S3 gives this answer for a missing object too.
             Err(error @ Error::PermissionDenied { .. }) => Err(error).with_context(|| {

@@ -8,7 +8,6 @@ use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::IntoResponse;
 use bytes::Bytes;
-use kenvat_protocol::problem::ProblemKind;
 use kenvat_protocol::replica_storage::ERA_TERM_COUNT;
 use kenvat_protocol::status::{LatencyHistogram, Metric, ReplicaRole, WorkerStatus};
 use prometheus_client::collector::Collector;
@@ -138,9 +137,8 @@ impl Samples {
         let labels = vec![("node", status.worker.node().to_string()), ("worker", status.worker.index().to_string())];
         let create_shard_labels = |shard: u32| [&labels[..], &[("shard", shard.to_string())]].concat();
         let alarms = status.alarms.iter().chain(status.shards.iter().flat_map(|shard| &shard.alarms));
-        let stopped_channels = status.shards.iter().flat_map(|shard| &shard.stopped_channels);
         let mut alarm_counts = BTreeMap::new();
-        for kind in alarms.map(|alarm| alarm.kind).chain(stopped_channels.map(|_| ProblemKind::StoppedChannel)) {
+        for kind in alarms.map(|alarm| alarm.kind) {
             *alarm_counts.entry(kind).or_default() += 1;
         }
         self.add_sample("alarms", &labels, alarm_counts.values().sum());

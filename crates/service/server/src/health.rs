@@ -5,7 +5,7 @@ use std::fmt::{self, Display};
 
 use kenvat_protocol::cluster::{ClusterMap, ClusterSettings, ERA_VERSION_COUNT, NodeRecord, NodeState, Placement};
 use kenvat_protocol::problem::{Alarm, ProblemKind, format_ids};
-use kenvat_protocol::status::{Metric, ReplicaRole, ReplicaStatus, ShardStatus, WorkerStatus};
+use kenvat_protocol::status::{Metric, ReplicaRole, ReplicaStatus, WorkerStatus};
 use kenvat_protocol::{NodeId, ShardId, WorkerId};
 use serde::Serialize;
 
@@ -126,7 +126,6 @@ impl ClusterHealth {
             shards_by_cause.iter().map(|((condition, cause), shards)| explain_shards(*condition, cause, shards)),
         );
         problems.extend(explain_alarms(statuses));
-        problems.extend(statuses.iter().flat_map(|status| &status.shards).filter_map(explain_stopped_channels));
         problems.extend(explain_join_token_rotation(statuses));
         problems.sort_by_key(|problem| std::cmp::Reverse(problem.condition));
         let condition = problems.first().map_or(Condition::Healthy, |problem| problem.condition);
@@ -258,7 +257,7 @@ fn explain_shards(condition: Condition, cause: &ShardCause, shards: &[ShardId]) 
         ShardCause::DisksLost(nodes) => (
             format!("nodes {} have lost their data, and only their disks may have the newest turns", format_ids(nodes)),
             "start those nodes with their intact data directories, which may not be mounted; if the disks are gone for \
-             good, restore a backup or run `kenvat cluster accept-data-loss`"
+             good, stop all nodes, and run `kenvat backup salvage` as docs/backup.md describes"
                 .to_owned(),
         ),
         ShardCause::QuorumLost(nodes) => (
@@ -354,22 +353,6 @@ fn explain_alarms(statuses: &[WorkerStatus]) -> Vec<Problem> {
     }
     problems.sort_by_key(|problem| problem.kind);
     problems
-}
-
-fn explain_stopped_channels(ShardStatus { shard, stopped_channels, .. }: &ShardStatus) -> Option<Problem> {
-    (!stopped_channels.is_empty()).then(|| Problem {
-        kind: ProblemKind::StoppedChannel,
-        condition: Condition::Degraded,
-        summary: format!("Shard {shard} has stopped its channels with shards {}", format_ids(stopped_channels)),
-        cause: format!(
-            "their sequence numbers show that shard {shard} lost committed state; messages between them are kept but \
-             not delivered"
-        ),
-        remedy: format!(
-            "keep every data directory, and follow \"A stopped channel\" in docs/operations.md; \
-             `kenvat cluster reopen-channels {shard}` shows what reopening would lose"
-        ),
-    })
 }
 
 fn explain_join_token_rotation(statuses: &[WorkerStatus]) -> Option<Problem> {

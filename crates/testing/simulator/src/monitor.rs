@@ -90,6 +90,8 @@ fn check_alarms(status: &WorkerStatus, has_faulty_disk: bool, has_several_wrong_
         let is_explained = has_faulty_disk || status.metrics[name] == 0;
         ensure!(is_explained, NoUnexpectedError, "worker {worker} has an intact disk, but counts {name}: {alarms:?}");
     }
+    let has_stopped_channel = alarms.iter().any(|alarm| alarm.kind == ProblemKind::StoppedChannel);
+    ensure!(!has_stopped_channel, NoUnexpectedError, "worker {worker} has stopped a channel: {alarms:?}");
     for ShardStatus { shard, alarms, stopped_channels, .. } in &status.shards {
         let is_explained =
             alarms.iter().all(|alarm| has_several_wrong_clocks && alarm.kind == ProblemKind::ShardTimeAhead);

@@ -1,9 +1,8 @@
 //! `kenvat cluster`: creation, membership, credentials and repair.
 
-mod channels;
-mod data_loss;
 mod formation_record;
 mod orphaned_payouts;
+pub(super) mod reconciliation;
 mod time;
 mod tokens;
 
@@ -47,8 +46,6 @@ pub enum Command {
         #[command(flatten)]
         member: MemberArguments,
     },
-    /// Name the shards that wait for two lost disks, and with --yes resume them from the third
-    AcceptDataLoss(data_loss::Arguments),
     /// Add shards, for example after adding machines
     AddShards {
         /// The number of shards that the cluster should have in all
@@ -61,8 +58,8 @@ pub enum Command {
     RotateAdminToken(tokens::AdminTokenArguments),
     /// Write a new join token and certificate authority, for two rolling restarts
     RotateJoinToken(tokens::JoinTokenArguments),
-    /// Show what resuming a shard's stopped channels would lose, and with --yes resume them
-    ReopenChannels(channels::Arguments),
+    /// Finish the repairs after a forced salvage, and list the payouts that have no hold
+    Reconcile(reconciliation::Arguments),
     /// List the shards whose time is ahead of the nodes' clocks, and with --yes move it back
     ResetTime(time::Arguments),
 }
@@ -99,9 +96,8 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
         Command::Form(connection) => return form_cluster(connection, output).await,
         Command::RotateAdminToken(arguments) => return tokens::rotate_admin_token(arguments, output).await,
         Command::RotateJoinToken(arguments) => return tokens::rotate_join_token(arguments, output).await,
-        Command::ReopenChannels(arguments) => return channels::reopen_channels(arguments, output).await,
+        Command::Reconcile(arguments) => return reconciliation::reconcile_cluster(arguments, output).await,
         Command::ResetTime(arguments) => return time::reset_time(arguments, output).await,
-        Command::AcceptDataLoss(arguments) => return data_loss::accept_data_loss(arguments, output).await,
         Command::AddShards { total, connection } => {
             send_control_request(connection, ControlRequest::GrowShards { shard_count: *total }).await?;
             return output.print_result(&json!({ "shard_count": total }), format!("The cluster has {total} shards."));

@@ -1,16 +1,32 @@
-//! The part of `kenvat cluster reopen-channels` that resolves and lists payouts without a hold.
+//! Lists and discards the payouts that have no hold in their ledger.
 
 use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
+use futures_util::future::select_ok;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use kenvat_client::{ClientError, Operator};
 use kenvat_protocol::ShardId;
-use kenvat_protocol::operator::{OperatorRequest, OperatorResponse, OrphanedPayout, PayoutReport, PayoutRequest};
+use kenvat_protocol::cluster::ClusterMap;
+use kenvat_protocol::operator::{
+    OperatorError, OperatorRequest, OperatorResponse, OrphanedPayout, PayoutReport, PayoutRequest,
+};
 use serde::Serialize;
 
-use super::channels::{Leaders, POLL_INTERVAL};
 use crate::output::{escape_control_characters, format_table};
 
-/// The payouts of some shards' ledgers.
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// How long a shard may have no leader.
+const LEADER_TIMEOUT: Duration = Duration::from_secs(30);
+const CONCURRENT_SHARD_COUNT: usize = 16;
+
+/// Sends requests to the leaders of the shards in `map`.
+pub struct Leaders {
+    operator: Operator,
+    map: ClusterMap,
+}
+
 #[derive(Default, Serialize)]
 pub struct PayoutList {
     pub blocked_payouts: Vec<OrphanedPayout>,
@@ -18,51 +34,63 @@ pub struct PayoutList {
 }
 
 impl Leaders {
+    pub async fn discover(operator: Operator) -> Result<Self> {
+        Ok(Self { map: operator.get_cluster_map().await?.1, operator })
+    }
+
     /// Repeats `request` until it has committed.
-    async fn request_payouts(&self, shard: ShardId, request: PayoutRequest) -> Result<PayoutReport> {
-        let create_request = |worker| OperatorRequest::Payouts { worker, shard, request: request.clone() };
+    pub async fn request_payouts(&self, shard: ShardId, request: &PayoutRequest) -> Result<PayoutReport> {
+        let placement = self.map.get_placement(shard).with_context(|| format!("the cluster has no shard {shard}"))?;
+        let start = Instant::now();
         loop {
-            match self.send_to_leader(shard, &create_request).await? {
-                OperatorResponse::Payouts(report) if report.is_committed => return Ok(report),
-                OperatorResponse::Payouts(_) => tokio::time::sleep(POLL_INTERVAL).await,
-                _ => bail!("the response is not a report of payouts"),
+            let requests = placement.members().map(|worker| {
+                let request = OperatorRequest::Payouts { worker, shard, request: request.clone() };
+                Box::pin(self.operator.send_request(request))
+            });
+            match select_ok(requests).await.map(|(response, _)| response) {
+                Ok(OperatorResponse::Payouts(report)) if report.is_committed => return Ok(report),
+                Ok(OperatorResponse::Payouts(_)) => {}
+                Ok(_) => bail!("the response is not a report of payouts"),
+                Err(error @ ClientError::Operator(OperatorError::Unauthorized)) => return Err(error.into()),
+                Err(error) if start.elapsed() > LEADER_TIMEOUT => {
+                    return Err(error).with_context(|| format!("shard {shard} is unavailable; see `kenvat status`"));
+                }
+                Err(_) => {}
             }
+            tokio::time::sleep(POLL_INTERVAL).await;
         }
     }
 
-    /// Makes the ledgers of `shard` discard the payouts from `peers` that they cannot apply, and waits until none of
-    /// those is blocked.
-    pub async fn accept_losses(&self, shard: ShardId, peers: &BTreeSet<ShardId>) -> Result<()> {
-        let request = PayoutRequest { accepted_peers: Vec::from_iter(peers.clone()), ..PayoutRequest::default() };
-        let is_from_peer = |payout: &OrphanedPayout| peers.contains(&payout.sender.shard());
-        while self.request_payouts(shard, request.clone()).await?.blocked.iter().any(is_from_peer) {
-            tokio::time::sleep(POLL_INTERVAL).await;
+    /// Returns the first page of each shard's report.
+    pub async fn read_reports(&self) -> Result<Vec<(ShardId, PayoutReport)>> {
+        let read_report = async |shard| Ok((shard, self.request_payouts(shard, &PayoutRequest::default()).await?));
+        let shards = stream::iter((1..=self.map.shard_count()).map(ShardId));
+        shards.map(&read_report).buffered(CONCURRENT_SHARD_COUNT).try_collect().await
+    }
+
+    /// Makes each ledger discard its blocked payouts, and the later ones without a hold from the same shards.
+    pub async fn discard_blocked_payouts(&self) -> Result<()> {
+        for (shard, mut report) in self.read_reports().await? {
+            while !report.blocked.is_empty() {
+                let senders = BTreeSet::from_iter(report.blocked.iter().map(|payout| payout.sender.shard()));
+                let request = PayoutRequest { accepted_peers: Vec::from_iter(senders), ..PayoutRequest::default() };
+                tokio::time::sleep(POLL_INTERVAL).await;
+                report = self.request_payouts(shard, &request).await?;
+            }
         }
         Ok(())
     }
 
-    pub async fn is_reset_due(&self, shard: ShardId) -> Result<bool> {
-        Ok(self.request_payouts(shard, PayoutRequest::default()).await?.is_reset_due)
-    }
-
-    pub async fn record_reset(&self, shard: ShardId) -> Result<()> {
-        let request = PayoutRequest { has_reset_partitions: true, ..PayoutRequest::default() };
-        self.request_payouts(shard, request).await.map(drop)
-    }
-
-    pub async fn list_payouts(&self, shards: &BTreeSet<ShardId>) -> Result<PayoutList> {
+    pub async fn list_payouts(&self) -> Result<PayoutList> {
         let mut list = PayoutList::default();
-        for &shard in shards {
+        for (shard, mut report) in self.read_reports().await? {
             let mut request = PayoutRequest::default();
-            loop {
-                let PayoutReport { blocked, discarded, .. } = self.request_payouts(shard, request.clone()).await?;
-                if discarded.is_empty() {
-                    list.blocked_payouts.extend(blocked);
-                    break;
-                }
-                request.first_index += discarded.len() as u64;
-                list.discarded_payouts.extend(discarded);
+            while !report.discarded.is_empty() {
+                request.first_index += report.discarded.len() as u64;
+                list.discarded_payouts.append(&mut report.discarded);
+                report = self.request_payouts(shard, &request).await?;
             }
+            list.blocked_payouts.extend(report.blocked);
         }
         Ok(list)
     }
@@ -71,20 +99,16 @@ impl Leaders {
     pub async fn acknowledge_payouts(&self, list: &PayoutList) -> Result<()> {
         for payouts in list.discarded_payouts.chunk_by(|left, right| left.ledger.shard() == right.ledger.shard()) {
             let request = PayoutRequest { acknowledged_count: payouts.len() as u64, ..PayoutRequest::default() };
-            self.request_payouts(payouts[0].ledger.shard(), request).await?;
+            self.request_payouts(payouts[0].ledger.shard(), &request).await?;
         }
         Ok(())
     }
 }
 
 impl PayoutList {
-    pub fn is_empty(&self) -> bool {
-        self.blocked_payouts.is_empty() && self.discarded_payouts.is_empty()
-    }
-
     pub fn format_text(&self) -> String {
-        if self.is_empty() {
-            return String::new();
+        if self.blocked_payouts.is_empty() && self.discarded_payouts.is_empty() {
+            return "No payout lacks its hold.".to_owned();
         }
         let format_row = |state: &str, payout: &OrphanedPayout| {
             let OrphanedPayout { ledger, sender, method, holds, cause, .. } = payout;

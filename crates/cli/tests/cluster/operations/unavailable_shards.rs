@@ -11,8 +11,7 @@ use kenvat_modules::{COUNTER, LEDGER, SDK_FIXTURE};
 use kenvat_protocol::ShardId;
 use serde_json::{Value, json};
 
-use crate::data_loss::find_disjoint_shard;
-use crate::fixture::{Fixture, RunCommand, open_administration, with_timeout};
+use crate::fixture::{Fixture, RunCommand, find_disjoint_shard, open_administration, with_timeout};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn offer_list_prints_the_available_offers_and_names_the_unavailable_shards() -> Result<()> {

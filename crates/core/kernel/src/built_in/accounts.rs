@@ -179,8 +179,7 @@ pub fn create_account(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> 
     if let Some(shard) = objects.read_stale_shards()?.first() {
         return Err(Failure::new_invalid_argument(format!(
             "the list of accounts may lack those of shard {shard}, so the name {name:?} may be taken; run `kenvat cluster \
-             reopen-channels {}` first",
-            ShardId::ROOT
+             reconcile` first"
         )));
     }
     allocate_account(objects, call, name, token_hash)

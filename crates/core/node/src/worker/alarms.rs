@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kenvat_protocol::problem::{Alarm, ProblemKind};
+use kenvat_protocol::problem::{Alarm, ProblemKind, format_ids};
 use kenvat_protocol::{NodeId, WorkerId};
 
 use super::Worker;
@@ -44,6 +44,14 @@ impl Worker {
         alarms.extend(self.stopped_shards.iter().map(|(shard, error)| {
             let summary = format!("Shard {shard} is stopped and its data is kept");
             Alarm::new(ProblemKind::StoppedShard, summary, error, "run the release that wrote it")
+        }));
+        alarms.extend(self.stopped_channels.iter().map(|(shard, peers)| {
+            Alarm::new(
+                ProblemKind::StoppedChannel,
+                format!("Shard {shard} has lost committed state, and does not serve"),
+                format!("shards {} have messages or acknowledgments that it no longer knows", format_ids(peers)),
+                "keep every data directory, stop all nodes, and run `kenvat backup salvage` as docs/backup.md describes",
+            )
         }));
         if self.restoring_shards.values().any(|shard| !shard.is_preparing) {
             alarms.push(Alarm::new(

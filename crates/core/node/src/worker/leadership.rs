@@ -22,7 +22,7 @@ use crate::routing::PeerRouter;
 
 pub(super) struct LedShard {
     pub kernel: Box<Shard>,
-    /// The kernel has found a loss of committed state, and proposes no more. The next one starts as after an accepted loss of data.
+    /// The kernel has found a loss of committed state, and proposes no more. The next one finds the stopped channel, and does not serve.
     is_restarting: bool,
     term: u64,
     reported_turn_count: u64,
@@ -254,6 +254,7 @@ impl Worker {
             self.runtime.vats().drop_in_job(led_shard);
         }
         self.stopped_shards.remove(&shard);
+        self.stopped_channels.remove(&shard);
         self.restoring_shards.remove(&shard);
         self.fail_unconfirmed_attempts(shard);
         self.deferred_leaderships.remove(&shard);
@@ -299,6 +300,12 @@ impl Worker {
         let state = &mut self.storage.state_reader(shard);
         let mut kernel =
             Shard::open(shard, standby, &mut Context { clock, state, runtime: &mut self.runtime, shard_count })?;
+        let stopped_peers = kernel.get_status().stopped_channels;
+        if !stopped_peers.is_empty() {
+            tracing::error!(worker = %self.id, %shard, ?stopped_peers, "the shard has lost committed state, and does not serve");
+            self.stopped_channels.insert(shard, stopped_peers);
+            return Ok(());
+        }
         if !self.router.has_shard_run(shard) {
             kernel.verify_channels(shard_count);
         }

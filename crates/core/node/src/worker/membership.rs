@@ -16,16 +16,15 @@ use crate::routing::FOUNDING_WORKER;
 /// The cluster map and the worker's `lost_nodes`.
 type StoredMembership = (ClusterMap, BTreeMap<NodeId, u64>);
 
-/// The last element is the worker's `announced_losses`.
-type WorkerRecord = (StoredMembership, FencingRecord, BTreeMap<ShardId, u64>);
+type WorkerRecord = (StoredMembership, FencingRecord);
 
 pub(super) fn read_worker_record(storage: &Storage) -> Result<WorkerRecord, DecodeError> {
     let Some(record) = storage.worker_record() else { return Ok(Default::default()) };
     let mut reader = Reader::new(&record);
     let membership = reader.read_value()?;
-    // Version 0.1.0 wrote only the first part, and version 0.2.0 the first two.
+    // Version 0.1.0 wrote only the first part. Version 0.3.0 wrote a third, which is ignored.
     let fencing_record = if reader.is_empty() { FencingRecord::default() } else { reader.read_value()? };
-    Ok((membership, fencing_record, if reader.is_empty() { BTreeMap::new() } else { reader.read_value()? }))
+    Ok((membership, fencing_record))
 }
 
 impl Worker {
@@ -107,8 +106,7 @@ impl Worker {
         if !self.fenced_nodes.contains(&node) && self.list_last_control_nodes(Some(node)).contains(&node) {
             return Err(format!(
                 "without node {node} the control group would have one replica, and could admit no new node; start node \
-                 {node} at its address with an empty data directory, and run `kenvat cluster accept-data-loss` if \
-                 `kenvat status` asks for it"
+                 {node} at its address with an empty data directory, or run `kenvat backup salvage`"
             ));
         }
         self.lost_nodes.insert(node, token_generation);
@@ -224,8 +222,7 @@ impl Worker {
     }
 
     pub(super) fn save_membership(&mut self) -> WriteSequence {
-        let record =
-            (self.router.map(), &self.lost_nodes, self.replicator.create_fencing_record(), &self.announced_losses);
+        let record = (self.router.map(), &self.lost_nodes, self.replicator.create_fencing_record());
         let write = self.storage.save_worker_record(encode_value(&record).into());
         self.replicator.handle_fencing_record_write(write);
         write

@@ -118,8 +118,8 @@ pub struct Worker {
     /// as initialized.
     deferred_leaderships: BTreeMap<ShardId, u64>,
     restoring_shards: BTreeMap<ShardId, RestoringShard>,
-    /// The id of each accepted loss of data for which no leader is known to have prepared the shard.
-    announced_losses: BTreeMap<ShardId, u64>,
+    /// The shards that this worker leads without a kernel, because their channels with these peers show a loss of committed state.
+    stopped_channels: BTreeMap<ShardId, Vec<ShardId>>,
     backups: Backups,
     standby_shards: BTreeMap<ShardId, StandbyShard>,
     control_leader: Option<ControlLeader>,
@@ -165,7 +165,7 @@ impl Worker {
         let system_modules = SystemModules { ledger: Bytes::from_static(kenvat_modules::LEDGER) };
         let mut storage = Storage::open(file_system, options.storage.clone())?;
         storage.assign_disk_id(DiskId(rng.random()))?;
-        let (membership, fencing_record, announced_losses) = membership::read_worker_record(&storage)?;
+        let (membership, fencing_record) = membership::read_worker_record(&storage)?;
         let mut worker = Self {
             id,
             incarnation,
@@ -187,7 +187,7 @@ impl Worker {
             stopped_shards: BTreeMap::new(),
             deferred_leaderships: BTreeMap::new(),
             restoring_shards: BTreeMap::new(),
-            announced_losses,
+            stopped_channels: BTreeMap::new(),
             backups: Backups::default(),
             standby_shards: BTreeMap::new(),
             control_leader: None,
@@ -424,7 +424,6 @@ impl Worker {
         self.release_rebuilt_files();
         if now - self.last_report_at >= self.options.control.report_interval || self.leads_uninitialized_shard() {
             self.retry_stopped_shards();
-            self.forget_handled_losses();
             self.send_report();
             self.router.probe_next_neighbor();
             if !self.has_peer_answer_within(ISOLATION_TIMEOUT / 2) {

@@ -80,9 +80,7 @@ impl Worker {
             return self.router.send_to_worker(worker, &message);
         }
         let queried_shard = match request {
-            OperatorRequest::Channel { shard, .. }
-            | OperatorRequest::Payouts { shard, .. }
-            | OperatorRequest::ResetTime { shard, .. } => Some(shard),
+            OperatorRequest::Payouts { shard, .. } | OperatorRequest::ResetTime { shard, .. } => Some(shard),
             _ => None,
         };
         let result = match request {
@@ -93,17 +91,10 @@ impl Worker {
                 .declare_lost(node, token_generation)
                 .map(|()| OperatorResponse::Done)
                 .map_err(OperatorError::Refused),
-            OperatorRequest::AnnounceDataLoss { shard, loss_id, .. } => {
-                self.announce_data_loss(shard, loss_id);
-                Ok(OperatorResponse::Done)
-            }
             OperatorRequest::AcceptDataLoss { shard, era_term, .. } => {
                 self.replicator.accept_data_loss(shard, era_term, self.clock.now, &mut self.storage);
                 Ok(OperatorResponse::Done)
             }
-            OperatorRequest::Channel { shard, peer, request, .. } => self.query_kernel(shard, |kernel, context| {
-                kernel.handle_channel_request(peer, request, context).map(OperatorResponse::ChannelPosition)
-            }),
             OperatorRequest::Payouts { shard, request, .. } => self.query_kernel(shard, |kernel, context| {
                 kernel.handle_payout_request(&request, context).map(OperatorResponse::Payouts)
             }),

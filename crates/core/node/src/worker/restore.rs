@@ -1,7 +1,7 @@
 //! A shard leader's part in a restore: it commits the chunks of a backup like any batches, and then opens the kernel.
-//! The ids of a shard that a restored cluster adds, and a shard that has lost data, need one such batch too.
+//! The ids of a shard that a restored cluster adds need one such batch too.
 
-use kenvat_kernel::restore::{build_final_batch, build_id_skip_batch, build_loss_batch, is_prepared_for_loss};
+use kenvat_kernel::restore::{build_final_batch, build_id_skip_batch};
 use kenvat_protocol::backup::{BackupResponse, RESTORE_PROGRESS_KEY, RestoreProgress, RestoreStep, is_portable_key};
 use kenvat_protocol::codec::{Reader, decode_value, encode_value};
 use kenvat_protocol::replica_storage::ReplicaStorage;
@@ -31,24 +31,16 @@ pub(super) struct RestoringShard {
 impl Worker {
     /// Takes over the restore or the preparation of `shard`, and returns false if it needs neither.
     pub(super) fn resume_restore(&mut self, shard: ShardId, term: u64) -> Result<bool, StateError> {
-        let (rng, shard_count) = (&mut self.create_id_rng(shard), self.cluster_map().shard_count());
-        let preparation = match (self.settings.restore, self.announced_losses.get(&shard).copied()) {
-            (Some(restore), _) if !self.read_restore_progress(shard)?.is_finished => {
-                // The cluster of the backup may have added a shard with this id too.
-                let is_added = shard.0 > restore.shard_count;
-                let mut batch =
-                    is_added.then(|| build_id_skip_batch(&mut self.storage.state_reader(shard), rng)).transpose()?;
-                let progress = encode_value(&RestoreProgress { chunk_count: 0, is_finished: true });
-                batch.iter_mut().for_each(|batch| batch.put(RESTORE_PROGRESS_KEY, &progress));
-                batch
-            }
-            (_, loss_id) => {
-                match build_loss_batch((shard, shard_count), loss_id, &mut self.storage.state_reader(shard), rng)? {
-                    None => return Ok(false),
-                    batch => batch,
-                }
-            }
-        };
+        let Some(restore) = self.settings.restore else { return Ok(false) };
+        if self.read_restore_progress(shard)?.is_finished {
+            return Ok(false);
+        }
+        // The cluster of the backup may have added a shard with this id too.
+        let (is_added, rng) = (shard.0 > restore.shard_count, &mut self.create_id_rng(shard));
+        let mut preparation =
+            is_added.then(|| build_id_skip_batch(&mut self.storage.state_reader(shard), rng)).transpose()?;
+        let progress = encode_value(&RestoreProgress { chunk_count: 0, is_finished: true });
+        preparation.iter_mut().for_each(|batch| batch.put(RESTORE_PROGRESS_KEY, &progress));
         let is_preparing = preparation.is_some();
         let restoring_shard =
             RestoringShard { term, is_preparing, received: Vec::new(), last_batch: BatchId(0), requester: None };
@@ -64,24 +56,6 @@ impl Worker {
         let mut rng = ChaCha12Rng::seed_from_u64(self.incarnation ^ self.clock.now.0);
         rng.set_stream(shard.0.into());
         rng
-    }
-
-    /// Holds back all output until the announcement is stored.
-    pub(super) fn announce_data_loss(&mut self, shard: ShardId, loss_id: u64) {
-        self.announced_losses.insert(shard, loss_id);
-        self.output_barrier = self.save_membership();
-    }
-
-    /// Forgets the announcements for which a leader has prepared the shard, or whose replica has moved away.
-    pub(super) fn forget_handled_losses(&mut self) {
-        let initial_count = self.announced_losses.len();
-        self.announced_losses.retain(|&shard, &mut loss_id| {
-            self.router.map().get_placement(shard).is_some_and(|placement| placement.members().any(|id| id == self.id))
-                && !is_prepared_for_loss(loss_id, &mut self.storage.state_reader(shard)).unwrap_or(false)
-        });
-        if self.announced_losses.len() < initial_count {
-            self.save_membership();
-        }
     }
 
     pub(super) fn handle_restore_step(

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use kenvat_protocol::client::{ClientAddress, ClientResponse};
 use kenvat_protocol::cluster::{ClusterMap, NodeDescriptor, NodeRecord, NodeState, Placement};
 use kenvat_protocol::codec::Reader;
-use kenvat_protocol::operator::{ChannelRequest, OperatorRequest};
+use kenvat_protocol::operator::OperatorRequest;
 use kenvat_protocol::replica_storage::ReplicaStorage;
 use kenvat_protocol::state::{Operation, StateError, StateKey, WriteBatch};
 use kenvat_protocol::{BatchId, Clock, ConnectionId, NodeId, ShardId, Timestamp, WorkerId};
@@ -268,12 +268,7 @@ fn leader_answers_a_query_of_its_kernel_only_after_a_commit() {
     for has_quorum in [true, false] {
         let mut cluster = Cluster::start_workers();
         let client = ClientAddress { worker: cluster.workers[0].id, connection: ConnectionId(1) };
-        let request = OperatorRequest::Channel {
-            worker: client.worker,
-            shard: SHARD,
-            peer: SHARD,
-            request: ChannelRequest::GetPosition,
-        };
+        let request = OperatorRequest::Payouts { worker: client.worker, shard: SHARD, request: Default::default() };
         cluster.workers[0].clients.register_connection(client.connection);
         cluster.workers[0].execute_operator_request(client, 1, 0, request);
         for _ in 0..20_000 {

@@ -74,7 +74,7 @@ impl OrphanedPayouts {
                 ProblemKind::BlockedLedger,
                 format!("A ledger on shard {shard} cannot apply a payout"),
                 "the payout has no hold, which happens after a shard has lost committed state",
-                format!("run `kenvat cluster reopen-channels {shard}`"),
+                "run `kenvat cluster reconcile`",
             ));
         }
         if discarded_count > acknowledged_count {
@@ -82,7 +82,7 @@ impl OrphanedPayouts {
                 ProblemKind::DiscardedPayouts,
                 format!("Shard {shard} has discarded {} payouts", discarded_count - acknowledged_count),
                 "they had no hold",
-                format!("list them with `kenvat cluster reopen-channels {shard} --yes`"),
+                "list them with `kenvat cluster reconcile --yes`",
             ));
         }
     }

@@ -1,0 +1,151 @@
+//! `kenvat cluster reconcile`: the repairs that a cluster needs after the restore of a forced salvage. `kenvat restore` runs
+//! them too. The salvage marks them as due in the state of each damaged shard, so they run until they have once completed.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Context, Result, ensure};
+use futures_util::StreamExt;
+use kenvat_client::audit::{ANSWER_TIMEOUT, audit_ledgers, list_ledgers, list_stale_shards};
+use kenvat_client::objects::Administration;
+use kenvat_client::{Reference, Status, retry_while_overloaded};
+use kenvat_protocol::operator::PayoutRequest;
+use kenvat_protocol::{ShardId, VatId};
+use serde::Serialize;
+
+use super::orphaned_payouts::{Leaders, PayoutList};
+use crate::commands::ledger_registration::{format_lost_ledgers, list_ledger_ids, register_unlisted_ledgers};
+use crate::connection::{Authority, ConnectionArguments};
+use crate::output::{Output, join_ids};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Discard the blocked payouts, and end the alarms of the listed ones
+    #[arg(long)]
+    yes: bool,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+#[derive(Default, Serialize)]
+pub struct LedgerRepairs {
+    /// They no longer exist.
+    lost_ledgers: BTreeSet<VatId>,
+    /// Their audit has not shown them to be balanced.
+    frozen_ledgers: BTreeSet<VatId>,
+    /// A shard has lost the creation of one of their partitions.
+    incomplete_ledgers: BTreeSet<VatId>,
+    balanced_count: Option<usize>,
+}
+
+#[derive(Serialize)]
+struct Report {
+    #[serde(flatten)]
+    repairs: LedgerRepairs,
+    #[serde(flatten)]
+    payouts: PayoutList,
+}
+
+impl LedgerRepairs {
+    /// Runs the repairs if they are due. After an error, `self` has those that have completed.
+    pub async fn run_if_due(&mut self, connection: &ConnectionArguments) -> Result<()> {
+        let leaders = Leaders::discover(connection.connect_operator()?).await?;
+        let reports = leaders.read_reports().await?;
+        let damaged_shards = BTreeSet::from_iter(reports.iter().filter(|row| row.1.is_reset_due).map(|row| row.0));
+        let repair_ledgers = async |root: &Reference| {
+            let administration = &Administration(root.clone());
+            if damaged_shards.is_empty() && list_stale_shards(administration).await?.is_empty() {
+                return Ok(());
+            }
+            let old_ledgers = list_ledger_ids(administration).await?;
+            let result = register_unlisted_ledgers(administration, connection).await;
+            self.lost_ledgers = &old_ledgers - &list_ledger_ids(administration).await?;
+            result?;
+            self.reset_partitions(administration, &damaged_shards).await?;
+            self.freeze_unbalanced_ledgers(administration).await
+        };
+        let result = connection.run_in_session(Authority::Administrator, repair_ledgers).await;
+        result.context("the ledgers are not all checked; keep clients away, and run `kenvat cluster reconcile`")?;
+        let request = PayoutRequest { has_reset_partitions: true, ..PayoutRequest::default() };
+        for shard in damaged_shards {
+            leaders.request_payouts(shard, &request).await?;
+        }
+        Ok(())
+    }
+
+    /// Without this, a ledger with a partition on one of `damaged_shards` would wait for the answers that it has lost.
+    async fn reset_partitions(
+        &mut self,
+        administration: &Administration,
+        damaged_shards: &BTreeSet<ShardId>,
+    ) -> Result<()> {
+        for ledger in list_ledgers(administration).await?.iter().filter(|ledger| ledger.partitions.is_some()) {
+            if ledger.list_vats().any(|vat| damaged_shards.contains(&vat.shard())) {
+                match retry_while_overloaded(|| administration.reset_partitions(ledger.vat)).await {
+                    Err(error) if error.status() == Some(Status::VatDeleted) => {
+                        self.incomplete_ledgers.insert(VatId(ledger.vat));
+                    }
+                    result => result?,
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn freeze_unbalanced_ledgers(&mut self, administration: &Administration) -> Result<()> {
+        let audits: Vec<_> = audit_ledgers(administration, list_ledgers(administration).await?).collect().await;
+        let (balanced_audits, other_audits): (Vec<_>, Vec<_>) =
+            audits.iter().partition(|audit| audit.result.as_ref().is_ok_and(|(_, report)| report.is_balanced));
+        for audit in other_audits {
+            let (ledger, shards) = (audit.vat, join_ids(&audit.unavailable_shards));
+            ensure!(shards.is_empty(), "ledger {ledger} is on the unavailable shards {shards}");
+            let freeze = retry_while_overloaded(|| administration.set_ledger_frozen(ledger.0, true));
+            let result = tokio::time::timeout(ANSWER_TIMEOUT, freeze).await;
+            match result.with_context(|| format!("ledger {ledger} was not frozen within {ANSWER_TIMEOUT:?}"))? {
+                Err(error) if error.status() == Some(Status::VatDeleted) => self.incomplete_ledgers.insert(ledger),
+                result => result.map(|()| self.frozen_ledgers.insert(ledger))?,
+            };
+        }
+        self.balanced_count = Some(balanced_audits.len());
+        Ok(())
+    }
+
+    pub fn format_lines(&self) -> Vec<String> {
+        let lists = [
+            ("Frozen, because they do not balance:", join_ids(&self.frozen_ledgers)),
+            ("Cannot be audited, because they have lost a partition:", join_ids(&self.incomplete_ledgers)),
+        ];
+        let lists = lists.into_iter().filter(|(_, ids)| !ids.is_empty());
+        (self.balanced_count.map(|count| format!("{count} ledgers are balanced.")).into_iter())
+            .chain(lists.map(|(text, ids)| format!("{text} ledgers {ids}.")))
+            .chain(format_lost_ledgers(&self.lost_ledgers))
+            .collect()
+    }
+}
+
+pub async fn reconcile_cluster(Arguments { yes, connection }: &Arguments, output: Output) -> Result<()> {
+    let (leaders, mut repairs) = (Leaders::discover(connection.connect_operator()?).await?, LedgerRepairs::default());
+    let list_payouts = async {
+        if *yes {
+            leaders.discard_blocked_payouts().await?;
+        }
+        repairs.run_if_due(connection).await?;
+        leaders.list_payouts().await
+    };
+    let result = connection.limit_duration(list_payouts, "repeat the command").await;
+    // No other record of the lost ledgers remains, so they are printed after an error too.
+    let mut lines = repairs.format_lines();
+    lines.extend(result.as_ref().ok().map(PayoutList::format_text));
+    let (payouts, result) = match result {
+        Ok(payouts) => (payouts, Ok(())),
+        Err(error) if lines.is_empty() => return Err(error),
+        Err(error) => (PayoutList::default(), Err(error)),
+    };
+    let report = Report { repairs, payouts };
+    output.print_result(&report, lines.join("\n"))?;
+    result?;
+    if *yes {
+        connection.limit_duration(leaders.acknowledge_payouts(&report.payouts), "the alarms may remain").await?;
+    }
+    ensure!(report.payouts.blocked_payouts.is_empty(), "some payouts are blocked; add --yes to discard them");
+    Ok(())
+}
