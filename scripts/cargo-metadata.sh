@@ -1,3 +1,4 @@
+# shellcheck shell=bash
 # Functions for the other scripts, which run them in the root of the checkout.
 
 query_metadata() { cargo metadata --no-deps --format-version=1 | jq --raw-output "$1"; }

@@ -310,6 +310,6 @@ fn every_route_allocates_a_bounded_multiple_of_its_input() -> Result<()> {
 
 #[test]
 #[ignore = "a benchmark: prints the best of five times for each input"]
-fn time_every_route() -> Result<()> {
+fn measure_every_route() -> Result<()> {
     measure_every_route(5)
 }

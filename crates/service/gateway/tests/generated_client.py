@@ -82,7 +82,9 @@ class GeneratedClientTest(unittest.TestCase):
         self.assertEqual(self.send_request("inspect_offer", admin_token, treasury.vat, purse_id, "9").give, 5)
         self.assertEqual([entry.want for entry in self.send_request("list_offers", admin_token, 1).entries], [7])
         self.send_request("refund_offer", admin_token, 1, 1, expected_status=404)
-        self.assertEqual([entry.result for entry in self.send_request("audit_ledgers", admin_token).entries], ["balanced"])
+        self.assertEqual(
+            [entry.result for entry in self.send_request("audit_ledgers", admin_token).entries], ["balanced"]
+        )
         self.assertEqual(len(self.send_request("get_cluster", admin_token).health.nodes), 3)
         audit = self.send_request("audit_ledgers", admin_token).entries[0]
         names = self.send_request("get_names", admin_token, ids=str(audit.vat)).names

@@ -92,7 +92,7 @@ async fn assert_no_space_is_leaked(disks: &SmallDisks, fixture: &Fixture) -> Res
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[ignore = "run by scripts/test-exhaustion"]
+#[ignore = "needs about 10 GiB of memory"]
 async fn no_attack_fills_a_small_disk() -> Result<()> {
     for attacks in list_attack_groups() {
         print!("{attacks:?}: ");
@@ -102,7 +102,7 @@ async fn no_attack_fills_a_small_disk() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[ignore = "run by scripts/test-exhaustion"]
+#[ignore = "needs about 10 GiB of memory"]
 async fn nodes_lose_nothing_on_full_disks_and_continue_once_space_is_freed() -> Result<()> {
     for full_disk_count in [1, NODE_COUNT] {
         let disks = SmallDisks::mount(DISK_BYTES)?;
@@ -127,7 +127,7 @@ async fn nodes_lose_nothing_on_full_disks_and_continue_once_space_is_freed() -> 
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[ignore = "run by scripts/test-exhaustion"]
+#[ignore = "needs about 10 GiB of memory"]
 async fn ledgers_are_upgraded_on_nearly_full_disks_that_hold_an_earlier_upload() -> Result<()> {
     const FREE_BYTES: u64 = 130 << 20;
     // The reserve of a disk of this size gives each quota its lowest minimum.

@@ -29,7 +29,7 @@ async fn assert_bounded_memory(attacks: &[Attack], duration: Duration) -> Result
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[ignore = "run by scripts/test-exhaustion"]
+#[ignore = "needs about 10 GiB of memory"]
 async fn no_attack_exceeds_the_memory_bound() -> Result<()> {
     for attacks in list_attack_groups() {
         print!("{attacks:?}: ");

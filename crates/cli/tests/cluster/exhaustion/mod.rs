@@ -1,6 +1,6 @@
 //! One account with default quotas tries to exhaust the nodes, while another account's swaps continue.
 //!
-//! `scripts/test-exhaustion` runs these tests. A plain `cargo test` skips them, because each needs about 10 GiB of memory.
+//! `scripts/test --full` runs the large tests. `KENVAT_ATTACKS_PER_RUN=1` runs each attack by itself.
 
 mod attacks;
 mod compiler_process;
