@@ -28,6 +28,7 @@ mod idempotency;
 mod ledger;
 pub mod limits;
 mod offer;
+mod settlements;
 mod values;
 
 pub use amount::Amount;
@@ -48,4 +49,5 @@ pub use offer::{
     Allocation, CloseReason, Fee, HoldInfo, OfferFilter, OfferId, OfferInfo, OfferState, OfferView, Outcome, Receipt,
     Terms,
 };
+pub use settlements::{SettledFee, SettledOffer, SettlementEntry, SettlementPage};
 pub use values::{ByteString, NoArguments};

@@ -51,7 +51,13 @@ impl Operation<'_> {
                 let offer_weight = self.escrow.offers.get_usage(AccountId(account)).try_into().unwrap_or(u32::MAX);
                 self.send_result(message, &AccountUsage { offer_weight, ..AccountUsage::default() });
             }
-            _ => return Err(create_method_error(method, "list_offers, inspect_offer, refund_offer, get_usage")),
+            b"read_settlements" if self.escrow.is_ledger_native => self.read_settlements(message)?,
+            _ => {
+                return Err(create_method_error(
+                    method,
+                    "list_offers, inspect_offer, refund_offer, get_usage, read_settlements",
+                ));
+            }
         }
         Ok(())
     }
@@ -64,13 +70,6 @@ impl Operation<'_> {
             None => fallback,
         };
         self.send_result(message, &info);
-        Ok(())
-    }
-
-    pub fn confirm_open_offer(&mut self, message: &Message) -> MethodResult {
-        decode_arguments!(message, "is_open", id: OfferId);
-        let is_open = self.find_offer(id)?.is_some_and(|stored| stored.offer.hold_vat == message.sender);
-        self.send_result(message, &is_open);
         Ok(())
     }
 

@@ -3,14 +3,15 @@
 //! An offer is decided by the operation that removes its record, and that operation sends every payout of the decision. The
 //! kernel puts both into one batch. Nothing here is undone, so each method checks everything before its first change.
 //!
-//! A ledger sends `add` once for each hold, and the escrow answers it with exactly one `pay`, `refund` or entry of
-//! `distribute`. The right to reply to `make_offer` travels with those messages. `docs/rights.md` has the methods, and
+//! A ledger sends `add` once for each hold, and the escrow answers it with exactly one release of
+//! that hold. The right to reply to `make_offer` travels with those messages. `docs/rights.md` has the methods, and
 //! `journal/native-escrow.md` the reasons for the storage layout.
 
 mod arguments;
 mod conversion;
 mod deleted_agents;
 mod expiry;
+mod feed;
 mod inspection;
 mod lifecycle;
 mod offer;
@@ -18,12 +19,14 @@ mod operation;
 mod settlement;
 mod store;
 mod time_reset;
+mod wasm_ledger;
 
 use kenvat_protocol::message::Message;
 use kenvat_protocol::state::{StateError, StateReader, WriteBatch};
 use kenvat_protocol::{BatchId, Role, ShardId, VatId};
 use kenvat_shard_state::Host;
 
+use self::feed::SettlementFeed;
 pub use self::offer::BYTES_PER_WEIGHT;
 use self::operation::Operation;
 use self::{deleted_agents::DeletedAgents, expiry::ExpiryQueue, store::OfferStore, time_reset::TimeoutScan};
@@ -40,6 +43,11 @@ pub struct Escrow {
     expiries: ExpiryQueue,
     deleted_agents: DeletedAgents,
     timeout_scan: Option<TimeoutScan>,
+    feed: SettlementFeed,
+    /// The latest cut of the ledgers' audit, which every message to a ledger service carries.
+    cut_number: u32,
+    /// Whether the cluster's ledgers are native services. Wasm ledgers get other messages, and have no feed.
+    pub is_ledger_native: bool,
 }
 
 impl Escrow {
@@ -51,6 +59,9 @@ impl Escrow {
             expiries: ExpiryQueue::default(),
             deleted_agents: DeletedAgents::open(state)?,
             timeout_scan: TimeoutScan::open(state)?,
+            feed: SettlementFeed::open(state)?,
+            cut_number: 0,
+            is_ledger_native: false,
         })
     }
 
@@ -62,26 +73,41 @@ impl Escrow {
         self.offers.get_count()
     }
 
+    /// Returns the highest number that [`Self::observe_cut`] or a ledger's `add` has reported. The shard's ledger service must
+    /// take that cut before it handles another message.
+    #[inline]
+    pub fn cut_number(&self) -> u32 {
+        self.cut_number
+    }
+
+    /// Must report the cut number of the shard's ledger service before each operation.
+    #[inline]
+    pub fn observe_cut(&mut self, cut_number: u32) {
+        self.cut_number = self.cut_number.max(cut_number);
+    }
+
     /// Handles a message for the escrow, and returns its cost in fuel.
     #[inline]
     pub fn handle_message(&mut self, message: Message, host: &mut dyn Host) -> Result<u64, StateError> {
         Operation::run(self, host, |operation| operation.dispatch_message(message))
     }
 
-    /// Refunds expired offers and those of deleted agents, for about `max_fuel`.
+    /// Refunds expired offers and those of deleted agents, and maintains the settlement feed, for about `max_fuel`.
     pub fn run_step(&mut self, max_fuel: u64, host: &mut dyn Host) -> Result<(), StateError> {
         Operation::run(self, host, |operation| {
             operation.is_expiring = true;
             operation.mark_orphaned_offers(max_fuel / 2)?;
             operation.correct_timeouts(max_fuel / 2)?;
-            operation.expire_offers(max_fuel)
+            operation.expire_offers(max_fuel)?;
+            operation.maintain_feed(max_fuel)
         })
         .map(drop)
     }
 
     /// Returns the time at which [`Self::run_step`] next has work.
     pub fn next_deadline_us(&self) -> Option<u64> {
-        let deadlines_us = [self.offers.next_deadline_us(), self.expiries.next_deadline_us()];
+        let deadlines_us =
+            [self.offers.next_deadline_us(), self.expiries.next_deadline_us(), self.feed.next_deadline_us()];
         if self.deleted_agents.is_empty() && self.timeout_scan.is_none() {
             deadlines_us.into_iter().flatten().min()
         } else {
@@ -91,16 +117,18 @@ impl Escrow {
 
     /// Estimates what [`Self::write_changes`] would add. It is zero only if there is nothing to add.
     pub fn estimate_unwritten_bytes(&self) -> usize {
-        self.offers.estimate_unwritten_bytes()
+        self.offers.estimate_unwritten_bytes() + self.feed.estimate_unwritten_bytes()
     }
 
-    /// Adds the net changes of the resident offers since the last call to `batch`.
+    /// Adds the net changes of the resident offers, and the settlements, since the last call to `batch`.
     pub fn write_changes(&mut self, batch: &mut WriteBatch, batch_id: BatchId) {
         self.offers.write_changes(batch, batch_id);
+        self.feed.write_changes(batch, batch_id);
     }
 
     /// Records that all batches through `batch_id` have committed.
     pub fn handle_commit(&mut self, batch_id: BatchId) {
         self.offers.handle_commit(batch_id);
+        self.feed.handle_commit(batch_id);
     }
 }

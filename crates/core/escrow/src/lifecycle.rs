@@ -1,19 +1,20 @@
 //! Opens offers, and refunds them.
 
-use kenvat_interface::{CloseReason, Decoder, Error, Handle, OfferId, Receipt, Terms};
+use kenvat_interface::{CloseReason, Decoder, Error, Handle, OfferId, Terms};
+use kenvat_ledger::settlement::{HoldId, build_refund, create_opening_notice};
 use kenvat_protocol::abi::{PEER_OBJECT, ROOT_OBJECT};
-use kenvat_protocol::message::{Message, MessageKind, ObjectReference};
+use kenvat_protocol::message::{Message, MessageKind, ObjectReference, ReplyTarget};
 use kenvat_protocol::state::StateError;
-use kenvat_protocol::{AccountId, Role, VatId};
+use kenvat_protocol::{AccountId, Role};
 use kenvat_shard_state::outgoing::{Call, NEXT_REFERENCE};
-use kenvat_shard_state::{OFFER_METHOD, VatStatus, truncate_reason};
+use kenvat_shard_state::{OFFER_METHOD, truncate_reason};
 
 use crate::arguments::{decode_arguments, resolve_object};
-use crate::offer::{HoldKey, Offer, Origin, ShardTimes};
+use crate::offer::{HoldKey, Offer, Origin, ShardTimes, create_hold_id};
 use crate::operation::{ARCHIVE_FUEL, MethodResult, Operation, get_reply_target};
 use crate::store::StoredOffer;
 
-const RESTRICTION_REASON: &str = "declined: the agent's reference does not permit handle_offer";
+pub const RESTRICTION_REASON: &str = "declined: the agent's reference does not permit handle_offer";
 
 impl Offer {
     /// Returns the reference through which the escrow calls the agent. An offer that could be announced must also end with
@@ -28,7 +29,7 @@ impl Offer {
 
     /// Returns whether the maker's reference to the agent lacks `handle_offer`. Versions up to 0.2.0 stored such offers.
     #[inline]
-    fn is_announcement_forbidden(&self) -> bool {
+    pub fn is_announcement_forbidden(&self) -> bool {
         let methods = self.agent.restriction.as_ref().and_then(|restriction| restriction.methods.as_ref());
         methods.is_some_and(|methods| !methods.iter().any(|method| method == OFFER_METHOD))
     }
@@ -42,7 +43,8 @@ impl Operation<'_> {
 
     #[inline]
     pub fn add_offer(&mut self, message: &Message, has_journal: bool) -> MethodResult {
-        decode_arguments!(message, "add", id: OfferId, hold: HoldKey, account: u64, agent: Handle, destination: Handle, terms: Terms, origin: Option<(u64, bool)>);
+        decode_arguments!(message, "add", id: OfferId, hold: HoldKey, account: u64, agent: Handle, destination: Handle, terms: Terms, origin: Option<(u64, bool)>, cut_number: Option<u32>);
+        self.escrow.observe_cut(cut_number.unwrap_or(0));
         let Terms { give, want, data, deadline_us, timeout_us, is_cancellable } = terms;
         let timeout_start_us = self.time_us.saturating_add(self.host.get_max_clock_lag_us());
         let timeout_deadline_us = timeout_start_us.saturating_add(timeout_us.unwrap_or(u64::MAX));
@@ -69,6 +71,12 @@ impl Operation<'_> {
             return Ok(());
         }
         self.insert_prepared(&offer)?;
+        if self.escrow.is_ledger_native
+            && let Some(notice) =
+                create_opening_notice(&offer.to_decided_offer(), self.escrow.id, self.escrow.cut_number)
+        {
+            self.send_message(notice);
+        }
         // The fields of `OfferView`.
         let (give_ledger, want_ledger) = (offer.get_give_ledger().0, offer.get_want_ledger().0);
         let is_cancellable = is_cancellable != Some(false);
@@ -88,38 +96,13 @@ impl Operation<'_> {
             && message.sender.role() == Some(Role::Ledger)
             && target.object_id == PEER_OBJECT
             && method.starts_with(b"add")
-            && let Ok(hold) =
-                decoder.begin_array().and_then(|_| decoder.read_u64()).and_then(|_| decoder.read::<HoldKey>())
+            && let Ok(id) = decoder.begin_array().and_then(|_| decoder.read_u64())
+            && let Ok(hold) = decoder.read()
         {
             let reason = format!("declined: {}", truncate_reason(error.message()));
-            let call = Call::to_peer(message.sender, "refund", &(hold, reason));
-            self.send_call(message.account, call.with_reply(reply.take()));
+            self.refund_hold(create_hold_id(message.sender, hold, id), message.account, reply.take(), &reason);
         }
         message
-    }
-
-    /// Tells a ledger which of its holds have no open offer, and ends the offers whose agent no longer exists or was never told. The answer
-    /// follows the payouts of the offers that have been decided, so a hold that it still finds has been lost.
-    #[cold]
-    pub fn check_holds(&mut self, message: &Message) -> MethodResult {
-        decode_arguments!(message, "check_holds", holds: Vec<(OfferId, HoldKey)>);
-        let mut unknown_holds = Vec::new();
-        for (id, hold) in holds {
-            match self.find_offer(id)?.filter(|stored| stored.offer.hold_vat == message.sender) {
-                None => unknown_holds.push((id, hold)),
-                Some(stored) if self.host.get_vat_status(stored.offer.agent.vat)? == VatStatus::Deleted => {
-                    self.escrow.offers.modify_offer(stored, |offer| offer.mark_agent_deleted(self.time_us), self.host);
-                }
-                Some(stored) if stored.offer.is_announcement_forbidden() => {
-                    self.refund_offer(&stored, RESTRICTION_REASON)
-                }
-                Some(_) => {}
-            }
-        }
-        if !unknown_holds.is_empty() {
-            self.send_call(message.account, Call::to_peer(message.sender, "refund_unknown_holds", &(unknown_holds,)));
-        }
-        Ok(())
     }
 
     /// Encodes the record of a new offer. Returns the reason for its refund if the escrow does not accept it.
@@ -155,8 +138,16 @@ impl Operation<'_> {
     }
 
     fn send_refund(&mut self, offer: &Offer, reason: &str) {
-        let call = Call::to_peer(offer.hold_vat, "refund", &(offer.hold, reason));
-        self.send_call(offer.account, call.with_reply(offer.receipt));
+        self.refund_hold(create_hold_id(offer.hold_vat, offer.hold, offer.id), offer.account, offer.receipt, reason);
+    }
+
+    fn refund_hold(&mut self, hold: HoldId, account: AccountId, reply: Option<ReplyTarget>, reason: &str) {
+        if !self.escrow.is_ledger_native {
+            let call = Call::to_peer(hold.key.purse.vat, "refund", &((hold.key.purse.id, hold.key.offer_key), reason));
+            return self.send_call(account, call.with_reply(reply));
+        }
+        let (shard, apply) = build_refund(hold, account, reply, reason);
+        self.send_apply(shard, apply);
     }
 
     /// Refunds an offer without telling its agent.
@@ -201,15 +192,6 @@ impl Operation<'_> {
         if let Some(stored) = self.find_decidable_offer(id, message.sender)? {
             self.refund_offer(&stored, &format!("declined: the agent's {OFFER_METHOD} failed: {cause}"));
         }
-        Ok(())
-    }
-
-    /// Passes a receipt to the ledger that returns its change, behind the message that credits that change.
-    pub fn relay_receipt(&mut self, message: &Message) -> MethodResult {
-        decode_arguments!(message, "relay_receipt", ledger: u64, receipt: Receipt);
-        let purse = receipt.purse.map(|handle| resolve_object(message, handle)).transpose()?;
-        let call = Call::to_peer(VatId(ledger), "deliver_receipt", &(receipt,)).with_reply(get_reply_target(message));
-        self.send_call(message.account, purse.into_iter().fold(call, Call::with_object));
         Ok(())
     }
 }

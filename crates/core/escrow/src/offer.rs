@@ -1,6 +1,8 @@
 //! An open offer and its stored record.
 
 use kenvat_interface::{Amount, Data, OfferId, decode_payload};
+use kenvat_ledger::ids::{self, PurseKey};
+use kenvat_ledger::settlement::{DecidedOffer, HoldId};
 use kenvat_protocol::codec::{DecodeError, Reader, write_varint};
 use kenvat_protocol::message::{ObjectReference, ReplyTarget};
 use kenvat_protocol::{AccountId, VatId};
@@ -88,6 +90,11 @@ pub struct Offer {
     pub origin: Option<Origin>,
 }
 
+#[inline]
+pub fn create_hold_id(vat: VatId, (id, offer_key): HoldKey, offer_id: OfferId) -> HoldId {
+    HoldId { key: ids::HoldKey { purse: PurseKey { vat, id }, offer_key }, offer_id }
+}
+
 pub fn get_weight(record: &[u8]) -> u64 {
     record.len().div_ceil(BYTES_PER_WEIGHT) as u64
 }
@@ -105,6 +112,20 @@ impl Offer {
 
     pub fn is_delegated(&self) -> bool {
         self.origin.is_some_and(|origin| origin.is_delegated)
+    }
+
+    #[inline]
+    pub fn to_decided_offer(&self) -> DecidedOffer<'_> {
+        DecidedOffer {
+            id: self.id,
+            hold: create_hold_id(self.hold_vat, self.hold, self.id).key,
+            account: self.account,
+            is_delegated: self.is_delegated(),
+            has_journal: self.has_journal,
+            give: &self.give,
+            destination: &self.destination,
+            reply: self.receipt,
+        }
     }
 
     /// Appends the record. It ends with `data`, so the container must record its length.
@@ -173,12 +194,12 @@ fn decode_reply_target(reader: &mut Reader<'_>) -> Result<ReplyTarget, DecodeErr
 }
 
 /// Item ids are stored whole, not as differences, so that an offer's weight bounds the size of its messages too.
-fn encode_amount(amount: &Amount, output: &mut Vec<u8>) {
+pub fn encode_amount(amount: &Amount, output: &mut Vec<u8>) {
     write_varint(output, amount.count());
     amount.items().iter().for_each(|&item| write_varint(output, item));
 }
 
-fn decode_amount(has_items: bool, reader: &mut Reader<'_>) -> Result<Amount, DecodeError> {
+pub fn decode_amount(has_items: bool, reader: &mut Reader<'_>) -> Result<Amount, DecodeError> {
     let count = reader.read_varint()?;
     if has_items {
         (0..count).map(|_| reader.read_varint()).collect::<Result<_, _>>().map(Amount::Items)

@@ -1,6 +1,8 @@
 //! One step of the escrow: selects the method of a call, answers it, and counts the work.
 
 use kenvat_interface::{Encode, Error, OfferId, format_error};
+use kenvat_ledger::settlement::Apply;
+use kenvat_protocol::ShardId;
 use kenvat_protocol::abi::{PEER_OBJECT, ROOT_OBJECT};
 use kenvat_protocol::message::{Message, MessageKind, Reference, ReplyTarget};
 use kenvat_protocol::state::StateError;
@@ -13,7 +15,7 @@ use crate::{Escrow, OPERATOR_OBJECT};
 
 // A unit of fuel is about a fifth of a nanosecond, as in a contract.
 const MESSAGE_FUEL: u64 = 1_500;
-const BYTE_FUEL: u64 = 10;
+pub const BYTE_FUEL: u64 = 10;
 /// Reading an archived offer, or writing or deleting its keys.
 pub const ARCHIVE_FUEL: u64 = 10_000;
 
@@ -181,8 +183,17 @@ impl Operation<'_> {
 
     #[inline]
     pub fn send_call(&mut self, account: AccountId, call: Call) {
-        self.fuel_used += MESSAGE_FUEL + call.payload.len() as u64 * BYTE_FUEL;
-        let message = call.into_message(self.escrow.id, account);
+        self.send_message(call.into_message(self.escrow.id, account));
+    }
+
+    #[inline]
+    pub fn send_apply(&mut self, shard: ShardId, apply: Apply) {
+        self.send_message(apply.into_message(self.escrow.id, shard, self.escrow.cut_number));
+    }
+
+    #[inline]
+    pub fn send_message(&mut self, message: Message) {
+        self.fuel_used += MESSAGE_FUEL + message.payload.len() as u64 * BYTE_FUEL;
         if self.is_expiring && message.receiver().role() == Some(Role::Ledger) {
             self.host.send_expiry_refund(message);
         } else {
@@ -232,7 +243,7 @@ impl Operation<'_> {
     }
 
     #[cold]
-    fn refuse_message(&mut self, message: &Message, error: &Error) {
+    pub fn refuse_message(&mut self, message: &Message, error: &Error) {
         let refusal = Refusal::new(error.status(), error.message());
         refuse_message(message.clone(), &refusal, |reply| self.send_reply(message, reply));
     }

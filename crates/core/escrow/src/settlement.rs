@@ -3,22 +3,21 @@
 use std::collections::BTreeMap;
 
 use kenvat_interface::limits::{MAX_ITEM_COUNT, MAX_SETTLEMENT_ENTRY_COUNT};
-use kenvat_interface::{Allocation, Amount, Encode, Fee, Handle, OfferId, format_error};
-use kenvat_protocol::abi::{is_delegated_session_id, is_purse_object};
-use kenvat_protocol::message::{Message, ObjectReference, Reference};
+use kenvat_interface::{Allocation, Amount, Fee, OfferId, format_error};
+use kenvat_ledger::ids::is_purse_object;
+use kenvat_ledger::settlement::{FeeShare, OfferShare, build_settlement};
+use kenvat_protocol::VatId;
+use kenvat_protocol::abi::is_delegated_session_id;
+use kenvat_protocol::message::{Message, ObjectReference};
 use kenvat_protocol::state::StateError;
-use kenvat_protocol::{AccountId, VatId};
-use kenvat_shard_state::outgoing::{Call, NEXT_REFERENCE};
-use smallvec::SmallVec;
+use kenvat_shard_state::outgoing::Call;
 
 use crate::arguments::{decode_arguments, resolve_object};
-use crate::offer::{HoldKey, Offer, PayoutOrigin, ShardTimes};
+use crate::offer::Offer;
 use crate::operation::{Failure, MethodResult, Operation, get_reply_target, require};
 use crate::store::StoredOffer;
 
 const REFUSAL_METHOD: &str = "handle_settlement_refused";
-
-type HoldWithChange = (HoldKey, Option<Amount>);
 
 /// A sum of amounts of one ledger.
 #[derive(Default)]
@@ -36,81 +35,14 @@ impl Total {
     }
 }
 
-/// A purse that receives part of a settlement, as `distribute` carries it.
-#[derive(Encode)]
-#[value(crate = kenvat_interface, positional)]
-struct Credit {
-    destination: Handle,
-    /// The account that receives the amount if `destination` is unusable.
-    account: u64,
-    amount: Amount,
-    /// Null for a fee.
-    receipt: NullableHandle,
-    /// The vat that returns the payee's change, and that change.
-    change: Option<(u64, Amount)>,
-    /// The key of the payee's offer. Only a ledger with a journal gets it.
-    offer_key: Option<u64>,
-    /// Only a ledger that sends origins gets it.
-    origin: Option<PayoutOrigin>,
-}
-
-/// The arguments of `pay`. The optional ones are as in [`Credit`].
-#[derive(Encode)]
-#[value(crate = kenvat_interface, positional)]
-struct Payout {
-    hold: HoldKey,
-    destination: Handle,
-    account: u64,
-    offer_key: Option<u64>,
-    origin: Option<PayoutOrigin>,
-}
-
-/// Unlike an `Option`, it is never omitted from the end of an array.
-struct NullableHandle(Option<Handle>);
-
-impl Encode for NullableHandle {
-    fn encode(&self, encoder: &mut kenvat_interface::Encoder<'_>) {
-        self.0.encode(encoder);
-    }
-}
-
 /// One ledger's part of a settlement.
 #[derive(Default)]
-struct Distribution {
+struct Balance {
     given: Total,
     allocated: Total,
-    /// The holds in each of the ledger's vats, with their change. The first vat collects the units and pays the credits.
-    holds: Vec<(VatId, Vec<HoldWithChange>)>,
-    credits: Vec<Credit>,
-    /// The references of `credits`, in order.
-    references: SmallVec<[Reference; 2]>,
-    /// The agent's if it has added a fee, and otherwise that of the first offer.
-    account: Option<AccountId>,
-    has_journal: bool,
-    /// Whether the first vat of `holds` takes origins.
-    has_origins: bool,
 }
 
-impl Distribution {
-    fn add_hold(&mut self, offer: &Offer, change: Option<&Amount>) {
-        self.account.get_or_insert(offer.account);
-        self.has_journal |= offer.has_journal;
-        self.given.add_amount(&offer.give);
-        change.into_iter().for_each(|change| self.allocated.add_amount(change));
-        let hold = (offer.hold, change.cloned());
-        match self.holds.iter_mut().find(|(vat, _)| *vat == offer.hold_vat) {
-            Some((_, holds)) => holds.push(hold),
-            None => self.holds.push((offer.hold_vat, vec![hold])),
-        }
-        self.has_origins |= offer.origin.is_some() && self.holds[0].0 == offer.hold_vat;
-    }
-
-    fn add_credit(&mut self, destination: ObjectReference, receipt: Option<Reference>, credit: Credit) {
-        self.allocated.add_amount(&credit.amount);
-        self.references.extend([Reference::Object(destination)].into_iter().chain(receipt));
-        self.credits.push(credit);
-    }
-
+impl Balance {
     /// Holds never share an item, so equal sorted lists also exclude an item that is allocated twice.
     fn is_balanced(&mut self) -> bool {
         self.given.items.sort_unstable();
@@ -120,10 +52,14 @@ impl Distribution {
 }
 
 /// A settlement that has passed every check.
-struct Settlement {
-    offers: Vec<StoredOffer>,
+#[derive(Default)]
+pub struct Settlement {
+    /// One for each allocation.
+    pub offers: Vec<StoredOffer>,
+    /// Each with its destination.
+    pub fees: Vec<(ObjectReference, Amount)>,
     /// By the attested id of the ledger.
-    distributions: BTreeMap<VatId, Distribution>,
+    balances: BTreeMap<VatId, Balance>,
 }
 
 #[cold]
@@ -160,8 +96,18 @@ impl Operation<'_> {
         };
         self.remove_offer(&left);
         self.remove_offer(&right);
-        self.send_payout(&left.offer, &right.offer);
-        self.send_payout(&right.offer, &left.offer);
+        if self.escrow.is_ledger_native {
+            let shares = [(&left, &right, 1), (&right, &left, 0)].map(|(payee, payer, payer_index)| OfferShare {
+                offer: payee.offer.to_decided_offer(),
+                payout: &payer.offer.give,
+                change: None,
+                payer_index: Some(payer_index),
+            });
+            self.send_settlement(message, &shares, &[]);
+        } else {
+            self.send_payout(&left.offer, &right.offer);
+            self.send_payout(&right.offer, &left.offer);
+        }
         self.send_result(message, &());
         Ok(())
     }
@@ -180,20 +126,19 @@ impl Operation<'_> {
         Ok((left, right))
     }
 
-    /// The payee is charged, because it chose the destination and gets the receipt.
+    /// Records the settlement that the agent's `message` has proposed, and sends it to the shards of its holds and purses.
     #[inline]
-    fn send_payout(&mut self, payer: &Offer, payee: &Offer) {
-        let offer_key = payer.has_journal.then_some(payee.hold.1);
-        let origin = payer.origin.and(payee.origin).map(|origin| origin.to_payout_origin(self.get_times()));
-        let arguments =
-            Payout { hold: payer.hold, destination: NEXT_REFERENCE, account: payee.account.0, offer_key, origin };
-        let call = Call::to_peer(payer.hold_vat, "pay", &arguments);
-        self.send_call(payee.account, call.with_object(payee.destination.clone()).with_reply(payee.receipt));
+    fn send_settlement(&mut self, message: &Message, shares: &[OfferShare<'_>], fees: &[FeeShare<'_>]) {
+        let (id_epoch, agent) = (self.host.get_id_epoch(), (message.sender, message.account));
+        let number = self.escrow.feed.append_settlement(agent, shares, fees, (self.time_us, id_epoch));
+        for (shard, apply) in build_settlement(self.escrow.id.shard(), number, shares, fees) {
+            self.send_apply(shard, apply);
+        }
     }
 
     pub fn settle_offers(&mut self, message: &Message) -> MethodResult {
         decode_arguments!(message, "settle", allocations: Vec<Allocation>, fees: Vec<Fee>);
-        let Settlement { offers, distributions } = match self.check_settlement(message, &allocations, &fees) {
+        let settlement = match self.check_settlement(message, &allocations, &fees) {
             Ok(settlement) => settlement,
             Err(failure) => {
                 return self.refuse_settlement(
@@ -203,10 +148,25 @@ impl Operation<'_> {
                 );
             }
         };
-        offers.iter().for_each(|stored| self.remove_offer(stored));
-        let pool_key = offers.first().map_or(0, |stored| stored.offer.id);
-        for distribution in distributions.into_values() {
-            self.send_distribution(distribution, pool_key);
+        settlement.offers.iter().for_each(|stored| self.remove_offer(stored));
+        if self.escrow.is_ledger_native {
+            let shares =
+                Vec::from_iter(settlement.offers.iter().zip(&allocations).map(|(stored, allocation)| OfferShare {
+                    offer: stored.offer.to_decided_offer(),
+                    payout: &allocation.payout,
+                    change: allocation.change.as_ref(),
+                    payer_index: None,
+                }));
+            let (account, is_delegated) = (message.account, is_delegated_session_id(message.sender.0));
+            let fees = settlement.fees.iter().map(|(destination, amount)| FeeShare {
+                destination,
+                amount,
+                account,
+                is_delegated,
+            });
+            self.send_settlement(message, &shares, &Vec::from_iter(fees));
+        } else {
+            self.send_distributions(message, &settlement, &allocations);
         }
         self.send_result(message, &());
         Ok(())
@@ -224,62 +184,34 @@ impl Operation<'_> {
             LimitExceeded,
             "a settlement of {offer_count} offers and {fee_count} fees exceeds the limit of {limit} of each"
         );
-        let (mut settlement, mut item_count) = (Settlement { offers: Vec::new(), distributions: BTreeMap::new() }, 0);
+        let (mut settlement, mut item_count) = (Settlement::default(), 0);
         for allocation @ Allocation { offer_id, .. } in allocations {
             let is_first = settlement.offers.iter().all(|earlier| earlier.offer.id != *offer_id);
             require!(is_first, InvalidArgument, "offer {offer_id} is listed twice");
             let stored = self.get_decidable_offer(*offer_id, message.sender)?;
             item_count += stored.offer.give.items().len();
-            settlement.add_allocation(stored, allocation, self.get_times())?;
+            settlement.add_allocation(stored, allocation)?;
             require!(item_count <= MAX_ITEM_COUNT, LimitExceeded, "a settlement is limited to {MAX_ITEM_COUNT} items");
         }
         for Fee { destination, amount } in fees {
-            // Only attested ledgers have a distribution, so this also refuses a fake purse.
+            // Only attested ledgers have a balance, so this also refuses a fake purse.
             let destination = resolve_object(message, *destination)?;
             let ledger = destination.vat.get_ledger_vat();
             let create_error = || format_error!(InvalidArgument, "a fee goes to vat {ledger}, which no offer names");
-            let distribution = settlement.distributions.get_mut(&ledger).ok_or_else(create_error)?;
+            let balance = settlement.balances.get_mut(&ledger).ok_or_else(create_error)?;
             let is_purse = is_purse_object(destination.object_id);
             require!(
                 is_purse,
                 InvalidArgument,
                 "a fee's `destination` is an object of ledger {ledger}, but not a purse"
             );
-            let (account, amount, receipt) = (message.account.0, amount.clone(), NullableHandle(None));
-            let origin = Some((self.time_us, is_delegated_session_id(message.sender.0), 0));
-            distribution.account = Some(message.account);
-            distribution.add_credit(
-                destination,
-                None,
-                Credit { destination: NEXT_REFERENCE, account, amount, receipt, change: None, offer_key: None, origin },
-            );
+            balance.allocated.add_amount(amount);
+            settlement.fees.push((destination, amount.clone()));
         }
-        for (ledger, distribution) in &mut settlement.distributions {
-            require!(distribution.is_balanced(), InvalidArgument, "the amounts of ledger {ledger} do not balance");
+        for (ledger, balance) in &mut settlement.balances {
+            require!(balance.is_balanced(), InvalidArgument, "the amounts of ledger {ledger} do not balance");
         }
         Ok(settlement)
-    }
-
-    /// Sends one `distribute` to each vat with holds. If there are several, all name a pool in the first.
-    fn send_distribution(&mut self, distribution: Distribution, pool_key: OfferId) {
-        let Distribution { mut holds, mut credits, mut references, account, has_journal, has_origins, .. } =
-            distribution;
-        for credit in &mut credits {
-            credit.offer_key.take_if(|_| !has_journal);
-            credit.origin.take_if(|_| !has_origins);
-        }
-        if holds.is_empty() {
-            holds.extend(references.first().map(|destination| (destination.vat(), Vec::new())));
-        }
-        let pool = holds.first().filter(|_| holds.len() > 1).map(|(collector, _)| (pool_key, collector.0));
-        for (vat, holds) in holds {
-            let credits = std::mem::take(&mut credits);
-            let call = match pool {
-                Some(pool) => Call::to_peer(vat, "distribute", &(holds, credits, pool)),
-                None => Call::to_peer(vat, "distribute", &(holds, credits)),
-            };
-            self.send_call(account.unwrap_or_default(), Call { references: std::mem::take(&mut references), ..call });
-        }
     }
 
     /// Returns `failure` for the reply, or tells an agent that requested none which of `offer_ids` it still has to decide.
@@ -313,31 +245,16 @@ impl Operation<'_> {
 }
 
 impl Settlement {
-    /// Checks one offer's share, and adds it to the distributions of its two ledgers.
-    fn add_allocation(
-        &mut self,
-        stored: StoredOffer,
-        Allocation { payout, change, .. }: &Allocation,
-        times: ShardTimes,
-    ) -> MethodResult {
+    /// Checks one offer's share, and adds it to the balances of its two ledgers.
+    fn add_allocation(&mut self, stored: StoredOffer, Allocation { payout, change, .. }: &Allocation) -> MethodResult {
         let offer = &stored.offer;
         check_payout(offer, offer.get_want_ledger(), payout)?;
         let is_covered = change.as_ref().is_none_or(|change| offer.give.covers(change));
         require!(is_covered, InvalidArgument, "the change of offer {} exceeds what it gives", offer.id);
-        let change = change.as_ref().filter(|change| !change.is_empty());
-        self.distributions.entry(offer.get_give_ledger()).or_default().add_hold(offer, change);
-        let credit = Credit {
-            destination: NEXT_REFERENCE,
-            account: offer.account.0,
-            amount: payout.clone(),
-            receipt: NullableHandle(offer.receipt.map(|_| NEXT_REFERENCE)),
-            change: change.map(|change| (offer.hold_vat.0, change.clone())),
-            offer_key: Some(offer.hold.1),
-            origin: offer.origin.map(|origin| origin.to_payout_origin(times)),
-        };
-        let distribution = self.distributions.entry(offer.get_want_ledger()).or_default();
-        distribution.account.get_or_insert(offer.account);
-        distribution.add_credit(offer.destination.clone(), offer.receipt.map(Reference::Reply), credit);
+        let balance = self.balances.entry(offer.get_give_ledger()).or_default();
+        balance.given.add_amount(&offer.give);
+        change.iter().for_each(|change| balance.allocated.add_amount(change));
+        self.balances.entry(offer.get_want_ledger()).or_default().allocated.add_amount(payout);
         self.offers.push(stored);
         Ok(())
     }

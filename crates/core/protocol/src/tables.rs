@@ -88,6 +88,10 @@ define_tables! {
     ACCOUNT_SUMMARIES = 103;
     /// `[0, agent]`: a deleted agent that may still have offers.
     DELETED_AGENTS = 104;
+    /// `[last number]`: consecutive settlements of one batch.
+    SETTLEMENT_FEED = 105;
+    /// `[0]`: the numbers and the size of [`SETTLEMENT_FEED`]. `[1, index]`: a call that waits for a settlement.
+    SETTLEMENT_READERS = 106;
 
     // Ledger storage. `vat` is that of a purse's references, and `purse` also stands for a spending facet.
     /// `[0]`: the state of the row allocator. `[1]`: the weight of all archived holds. `[2]`: the next serial number of a waiter.

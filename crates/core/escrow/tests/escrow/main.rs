@@ -1,3 +1,4 @@
+mod feed;
 mod model;
 
 use std::collections::BTreeSet;
