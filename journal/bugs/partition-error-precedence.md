@@ -9,6 +9,6 @@
 **Fix.** A transfer that fails at its source passes its error and its right to reply to the destination's partition, which answers.
 The size of a memo is checked before either purse, in all ledgers.
 
-**Test.** `ledgers::equivalence` in the contract tests, and `pipelined_calls_of_a_purse_get_the_answers_of_an_ordinary_ledger`, which compares errors again.
+**Test.** `model` in the contract tests, and `pipelined_calls_of_a_purse_get_the_answers_of_an_ordinary_ledger`, which compares errors again.
 
 **Cost.** Such a failure takes one more message, and waits while that partition is unavailable.

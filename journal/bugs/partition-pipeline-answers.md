@@ -16,7 +16,7 @@ A cancel and a freeze must not depend on an unavailable shard, so they overtake 
 key that is reused with other arguments gets `Conflict` while its first call is still at another partition, even if that call then
 fails without consuming the key.
 
-**Test.** `ledgers::equivalence` in the contract tests sends random pipelines of all methods to both kinds of ledger, with and without a policy and
+**Test.** `model` in the contract tests sends random pipelines of all methods to both kinds of ledger, with and without a policy and
 through crashes, and compares results, errors with their messages, notifications and statements. `ledgers::outages` and
 `ledgers::mixed_versions` cover unavailable partitions and upgrades.
 

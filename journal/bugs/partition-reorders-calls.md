@@ -11,7 +11,7 @@ policy, `get_balance` missed an earlier `deposit`.
 payer could stall a shop. A deposit from another partition sends its result back to its own partition, which so learns when
 it has ended, also from a partition that runs 0.2.0. The same rule orders the operations that wait for a policy.
 
-**Test.** `ledgers::equivalence` in the contract tests, including `read_follows_its_callers_deposit_under_a_policy`.
+**Test.** `model` and `ledgers::call_order` in the contract tests, including `read_follows_its_callers_deposit_under_a_policy`.
 
 **Cost.** A deposit or redemption from another partition takes one more commit. One caller's such deposits into a purse run one
 at a time if the purse has a listener or the ledger a journal, since those show their order. Under a policy, one caller's

@@ -24,6 +24,7 @@ use self::Kind::*;
 use self::Parameter::*;
 use crate::market::{ITEMS, UNITS};
 use crate::relay::build_relay;
+use crate::seeds::run_seeds;
 
 const DEFAULT_SEEDS: Range<u64> = 0..100;
 const SHARD_COUNT: u32 = 3;
@@ -636,12 +637,6 @@ impl Run {
     }
 }
 
-fn read_seeds() -> Range<u64> {
-    let Ok(text) = std::env::var("KENVAT_TEST_SEEDS") else { return DEFAULT_SEEDS };
-    let (first, end) = text.split_once("..").expect("KENVAT_TEST_SEEDS has the form FIRST..END");
-    first.parse().unwrap()..end.parse().unwrap()
-}
-
 #[test]
 fn random_calls_include_every_method() {
     let Run { mut harness, clients, .. } = Run::new(0);
@@ -668,16 +663,12 @@ fn random_calls_include_every_method() {
 
 #[test]
 fn random_calls_stop_no_shard_and_lose_no_unit_or_setting() {
-    let run_seed = |seed| {
+    run_seeds(DEFAULT_SEEDS, |seed| {
         let mut run = Run::new(seed);
         (0..ROUND_COUNT).for_each(|_| run.run_round());
         run.settle_calls();
         run.wait_for_quotas();
         run.check_ledgers();
         (0..ACCOUNT_NAMES.len()).for_each(|client| run.check_account(client));
-    };
-    let has_failed = |&seed: &u64| {
-        std::panic::catch_unwind(|| run_seed(seed)).inspect_err(|_| eprintln!("seed {seed} has failed")).is_err()
-    };
-    assert_eq!(Vec::from_iter(read_seeds().filter(has_failed)), [0; 0], "these seeds have failed");
+    });
 }

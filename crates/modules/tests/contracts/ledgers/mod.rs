@@ -1,6 +1,6 @@
 //! The order of a ledger's calls, its failures, and its limits for tokens.
 
-mod equivalence;
+mod call_order;
 mod keys;
 mod lost_turns;
 mod mixed_versions;

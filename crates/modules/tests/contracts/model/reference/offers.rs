@@ -1,0 +1,411 @@
+//! The model's offers: the escrow's decisions, and the events that carry them out.
+
+use std::collections::BTreeMap;
+
+use kenvat_interface::EntryKind;
+
+use super::{KeyOutcome, Model, can_receive, create_entry};
+use crate::model::program::*;
+use crate::model::search::{Mismatch, Outputs};
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Offer {
+    pub terms: OfferTerms,
+    pub source: Reference,
+    pub offer_key: u64,
+    /// Whether the escrow has yet to decide.
+    pub is_open: bool,
+    is_held: bool,
+    account: usize,
+    /// Whether the destination could receive, and was not revoked, when the offer was made. `None` if both were
+    /// concurrent, so that only the payout shows their order.
+    has_valid_destination: Option<bool>,
+    receipt: Option<Receipt>,
+    is_receipt_sent: bool,
+    waiters: Vec<(CallId, Reference, WaiterKind)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum WaiterKind {
+    MakeOffer,
+    SubmitOffer,
+    WaitForReceipt,
+}
+
+/// An effect that follows a call at any later time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Event {
+    /// Every shard has the ledger's new value of `is_frozen`, so the call is answered.
+    Freeze(usize, bool, CallId),
+    /// A cancel or the deadline reaches the escrow.
+    Close(OfferTag, RefundReason),
+    Refund(OfferTag, RefundReason),
+    Release {
+        tag: OfferTag,
+        change: Quantity,
+    },
+    /// `payer` is the other offer of a swap.
+    Payout {
+        tag: OfferTag,
+        amount: Quantity,
+        change: Quantity,
+        payer: Option<OfferTag>,
+    },
+    Fee {
+        decision: CallId,
+        index: usize,
+        destination: Reference,
+        amount: Quantity,
+    },
+    Receipt {
+        tag: OfferTag,
+        decision: CallId,
+    },
+}
+
+/// A bit for each purse, which several purses may share.
+pub type PurseSet = u128;
+
+fn create_purse_set(references: impl IntoIterator<Item = Reference>) -> PurseSet {
+    references.into_iter().fold(0, |set, reference| set | PurseSet::rotate_left(1, reference.purse as u32))
+}
+
+impl Offer {
+    fn create_answer(&self, kind: WaiterKind, receipt: Receipt) -> Answer {
+        match kind {
+            WaiterKind::SubmitOffer => Answer::Submitted { offer_key: self.offer_key, receipt: Some(receipt) },
+            _ => Answer::Receipt(receipt),
+        }
+    }
+}
+
+impl Model {
+    fn get_offer(&mut self, tag: OfferTag) -> &mut Offer {
+        self.offers.get_mut(&tag).expect("a tag names an offer that was made")
+    }
+
+    pub(super) fn find_held_offer(&self, purse: PurseIndex, offer_key: u64) -> Option<&Offer> {
+        self.offers.values().find(|offer| offer.is_held && (offer.source.purse, offer.offer_key) == (purse, offer_key))
+    }
+
+    pub(super) fn open_offer(
+        &mut self,
+        id: CallId,
+        call: &LedgerCall,
+        offer_key: u64,
+        terms: OfferTerms,
+        outputs: &mut Outputs<'_>,
+    ) -> Result<KeyOutcome, Mismatch> {
+        let (source, OfferTerms { destination, .. }) = (call.target, terms);
+        let is_revocation =
+            |other: &&RecordedCall| other.call == Call::Revoke(Reference { facet: Facet::Full, ..destination });
+        let revocation = outputs.phase.calls.iter().find(is_revocation);
+        let has_valid_destination = match revocation.is_some_and(|other| outputs.phase.are_concurrent(id, other.id)) {
+            _ if !can_receive(destination.facet) => Some(false),
+            true => None,
+            false => Some(!self.is_revoked(destination)),
+        };
+        let offer = Offer {
+            terms,
+            source,
+            offer_key,
+            is_open: true,
+            is_held: true,
+            account: call.get_account(),
+            has_valid_destination,
+            receipt: None,
+            is_receipt_sent: false,
+            waiters: Vec::new(),
+        };
+        assert!(self.offers.insert(terms.tag, offer).is_none(), "offer {} opens twice", terms.tag);
+        self.events.extend(terms.is_short_lived.then_some(Event::Close(terms.tag, RefundReason::Expired)));
+        self.debit_purse(source, terms.give);
+        self.get_purse(source.purse).state.holds.insert(offer_key, terms.give);
+        self.record_offer_entry(terms.tag, EntryKind::Hold, terms.give, outputs)?;
+        Ok(KeyOutcome::Offer(terms.tag))
+    }
+
+    /// Answers a call that has made or named an offer, unless that waits for the receipt.
+    pub(super) fn report_offer(
+        &mut self,
+        id: CallId,
+        call: &LedgerCall,
+        tag: OfferTag,
+        observed: Option<&Answer>,
+    ) -> Option<Answer> {
+        let offer = self.get_offer(tag);
+        let kind = match call.method {
+            Method::MakeOffer { .. } => WaiterKind::MakeOffer,
+            Method::SubmitOffer(_) => WaiterKind::SubmitOffer,
+            _ => WaiterKind::WaitForReceipt,
+        };
+        if let Some(receipt) = offer.receipt.filter(|_| offer.is_receipt_sent) {
+            return Some(offer.create_answer(kind, receipt));
+        }
+        // An offer can end before the escrow has confirmed it.
+        if kind == WaiterKind::SubmitOffer && !matches!(observed, Some(Answer::Submitted { receipt: Some(_), .. })) {
+            return Some(Answer::Submitted { offer_key: offer.offer_key, receipt: None });
+        }
+        offer.waiters.push((id, call.target, kind));
+        None
+    }
+
+    pub(super) fn apply_decision(&mut self, id: CallId, decision: &Decision) -> Answer {
+        let (shares, fees, payers) = match *decision {
+            Decision::Reject(tag) => {
+                self.close_offer(tag, RefundReason::Rejected);
+                return Answer::Done;
+            }
+            Decision::Swap([left, right]) => {
+                let is_match = |payee: OfferTag, payer: OfferTag| {
+                    self.get_ledger(self.offers[&payee].terms.destination)
+                        == self.get_ledger(self.offers[&payer].source)
+                };
+                if !is_match(left, right) || !is_match(right, left) {
+                    return Answer::Failed(Failure::InvalidArgument);
+                }
+                let create_share = |tag, payer| Share { tag, payout: self.offers[&payer].terms.give, change: 0 };
+                (&vec![create_share(left, right), create_share(right, left)], &Vec::new(), Some([right, left]))
+            }
+            Decision::Settle { ref shares, ref fees } => (shares, fees, None),
+        };
+        if !self.is_valid_settlement(shares, fees) {
+            return Answer::Failed(Failure::InvalidArgument);
+        }
+        for (index, &Share { tag, payout: amount, change }) in shares.iter().enumerate() {
+            self.get_offer(tag).is_open = false;
+            let payout = Event::Payout { tag, amount, change, payer: payers.map(|payers| payers[index]) };
+            self.events.extend([Event::Release { tag, change }, payout, Event::Receipt { tag, decision: id }]);
+        }
+        for (index, &(destination, amount)) in fees.iter().enumerate() {
+            self.events.insert(Event::Fee { decision: id, index, destination, amount });
+        }
+        Answer::Done
+    }
+
+    fn is_valid_settlement(&self, shares: &[Share], fees: &[(Reference, Quantity)]) -> bool {
+        // By ledger and item, what is given minus what is allocated. Every ledger that an offer names has an entry.
+        let mut surpluses = BTreeMap::<usize, [i64; ITEM_COUNT as usize]>::new();
+        let add_quantity = |surpluses: &mut BTreeMap<_, [i64; _]>, ledger, quantity: Quantity, sign: i64| {
+            for (item, count) in surpluses.entry(ledger).or_default().iter_mut().enumerate() {
+                *count += sign * if ledger == ITEM_LEDGER { quantity >> item & 1 } else { quantity } as i64;
+            }
+        };
+        for (index, &Share { tag, payout, change }) in shares.iter().enumerate() {
+            let Offer { terms, source, is_open, .. } = self.offers[&tag];
+            let (give_ledger, want_ledger) = (self.get_ledger(source), self.get_ledger(terms.destination));
+            let is_safe = is_covered(want_ledger, terms.want, payout) && is_covered(give_ledger, change, terms.give);
+            if !is_open || !is_safe || shares[..index].iter().any(|share| share.tag == tag) {
+                return false;
+            }
+            add_quantity(&mut surpluses, give_ledger, terms.give - change, 1);
+            add_quantity(&mut surpluses, want_ledger, payout, -1);
+        }
+        for &(destination, amount) in fees {
+            if !surpluses.contains_key(&self.get_ledger(destination)) {
+                return false;
+            }
+            add_quantity(&mut surpluses, self.get_ledger(destination), amount, -1);
+        }
+        surpluses.values().flatten().all(|&count| count == 0)
+    }
+
+    fn close_offer(&mut self, tag: OfferTag, reason: RefundReason) {
+        if std::mem::take(&mut self.get_offer(tag).is_open) {
+            self.events.insert(Event::Refund(tag, reason));
+        }
+    }
+
+    pub fn has_events(&self) -> bool {
+        !self.events.is_empty()
+    }
+
+    /// Returns the pending events, each with one that must precede it.
+    pub fn list_events(&self) -> impl Iterator<Item = (Event, Option<Event>)> {
+        // A receipt follows the payout, the change, and the fees in the payout's ledger.
+        let must_precede = |earlier: &Event, tag: OfferTag, settlement: CallId| match *earlier {
+            Event::Payout { tag: other, .. } => other == tag,
+            Event::Release { tag: other, change } => other == tag && change > 0,
+            Event::Fee { decision, destination, .. } => {
+                let want_ledger = self.get_ledger(self.offers[&tag].terms.destination);
+                decision == settlement && self.get_ledger(destination) == want_ledger
+            }
+            _ => false,
+        };
+        self.events.iter().map(move |&event| match event {
+            Event::Receipt { tag, decision } => {
+                (event, self.events.iter().copied().find(|event| must_precede(event, tag, decision)))
+            }
+            _ => (event, None),
+        })
+    }
+
+    /// Returns the purses that `event`, or an event that follows from it, reads or changes.
+    pub fn list_event_purses(&self, event: Event) -> PurseSet {
+        create_purse_set([match event {
+            Event::Freeze(..) => return PurseSet::MAX,
+            Event::Close(tag, _) | Event::Refund(tag, _) | Event::Release { tag, .. } | Event::Receipt { tag, .. } => {
+                self.offers[&tag].source
+            }
+            Event::Payout { tag, .. } => self.offers[&tag].terms.destination,
+            Event::Fee { destination, .. } => destination,
+        }])
+    }
+
+    /// As [`Self::list_event_purses`], for a call.
+    pub fn list_call_purses(&self, call: &Call) -> PurseSet {
+        let list_references = |tag: &OfferTag| [self.offers[tag].source, self.offers[tag].terms.destination];
+        match call {
+            Call::Ledger(call) => create_purse_set(match call.method {
+                Method::SetFrozen(_) => return PurseSet::MAX,
+                Method::Transfer { destination: other, .. }
+                | Method::Issue { destination: other, .. }
+                | Method::Deposit { source: other, .. }
+                | Method::Redeem { source: other, .. } => [call.target, other],
+                Method::MakeOffer { terms, .. } | Method::SubmitOffer(terms) => [call.target, terms.destination],
+                _ => [call.target; 2],
+            }),
+            Call::Revoke(reference) => create_purse_set([*reference]),
+            Call::Decide(Decision::Reject(tag)) => create_purse_set(list_references(tag)),
+            Call::Decide(Decision::Swap(tags)) => create_purse_set(tags.iter().flat_map(list_references)),
+            Call::Decide(Decision::Settle { shares, fees }) => {
+                let references = shares.iter().flat_map(|share| list_references(&share.tag));
+                create_purse_set(references.chain(fees.iter().map(|fee| fee.0)))
+            }
+        }
+    }
+
+    /// `new_purse` is the index for the purse of a payout whose destination is unusable.
+    pub fn apply_event(
+        &mut self,
+        event: Event,
+        new_purse: Option<PurseIndex>,
+        outputs: &mut Outputs<'_>,
+    ) -> Result<(), Mismatch> {
+        self.events.remove(&event);
+        match event {
+            Event::Freeze(ledger, is_frozen, call) => {
+                self.is_frozen[ledger] = is_frozen;
+                outputs.emit_answer(call, Answer::Done)?;
+            }
+            Event::Close(tag, reason) if self.offers[&tag].is_open => {
+                self.close_offer(tag, reason);
+                outputs.emit_output(Output::OfferClosed(tag, reason))?;
+            }
+            Event::Close(..) => {}
+            Event::Refund(tag, reason) => {
+                let amount = self.end_hold(tag, self.offers[&tag].terms.give, false);
+                self.record_offer_entry(tag, EntryKind::Refund, amount, outputs)?;
+                self.get_offer(tag).receipt = Some(Receipt::Refunded(amount, reason));
+                self.events.insert(Event::Receipt { tag, decision: CallId::MAX });
+            }
+            Event::Release { tag, change } => {
+                let amount = self.end_hold(tag, change, true);
+                self.record_offer_entry(tag, EntryKind::Release, amount, outputs)?;
+                if change > 0 {
+                    self.record_offer_entry(tag, EntryKind::Change, change, outputs)?;
+                }
+            }
+            Event::Payout { tag, amount, change, payer } => {
+                let Offer { terms, offer_key, account, has_valid_destination, .. } = self.offers[&tag];
+                let payer = payer.map(|payer| (self.offers[&payer].source.purse, self.offers[&payer].offer_key));
+                let counterparty = payer.map(|(purse, _)| purse);
+                let entry =
+                    Entry { counterparty, offer_key: Some(offer_key), ..create_entry(EntryKind::Payout, amount) };
+                let destination = (terms.destination, has_valid_destination);
+                let (payee, paid_purse) = self.pay_purse(destination, account, entry, new_purse, outputs)?;
+                self.get_offer(tag).receipt = Some(Receipt::Paid { amount, change, payee });
+                if let Some((purse, offer_key)) = payer.filter(|_| self.rules.has_journal) {
+                    // A Wasm partition names a remote destination before it knows whether that is usable.
+                    let named_purse = (!self.rules.is_native).then_some(terms.destination.purse);
+                    let mut emit_release =
+                        |counterparty| outputs.emit_output(Output::Release { purse, offer_key, counterparty });
+                    if named_purse.is_none_or(|named_purse| emit_release(named_purse).is_err()) {
+                        paid_purse.map(emit_release).transpose()?;
+                    }
+                }
+            }
+            Event::Fee { destination, amount, .. } => {
+                let is_valid = can_receive(destination.facet) && !self.is_revoked(destination);
+                let entry = create_entry(EntryKind::Payout, amount);
+                self.pay_purse((destination, Some(is_valid)), AGENT_ACCOUNT, entry, new_purse, outputs)?;
+            }
+            Event::Receipt { tag, .. } => self.send_receipt(tag, outputs)?,
+        }
+        Ok(())
+    }
+
+    /// Removes a hold, returns `returned_amount` of it to its purse and spending facet, and returns the hold's amount.
+    fn end_hold(&mut self, tag: OfferTag, returned_amount: Quantity, is_paid: bool) -> Quantity {
+        let offer = self.get_offer(tag);
+        offer.is_held = false;
+        let (source, offer_key) = (offer.source, offer.offer_key);
+        self.change_limit(source, returned_amount, 1);
+        let purse = self.get_purse(source.purse);
+        purse.state.balance += returned_amount;
+        purse.outcomes.insert(offer_key, is_paid);
+        purse.state.holds.remove(&offer_key).expect("an offer ends once")
+    }
+
+    fn record_offer_entry(
+        &mut self,
+        tag: OfferTag,
+        kind: EntryKind,
+        amount: Quantity,
+        outputs: &mut Outputs<'_>,
+    ) -> Result<(), Mismatch> {
+        let Offer { source, offer_key, .. } = self.offers[&tag];
+        self.record_entry(source.purse, Entry { offer_key: Some(offer_key), ..create_entry(kind, amount) }, outputs)
+    }
+
+    /// Credits the amount of `entry`, and returns the purse that has received it.
+    fn pay_purse(
+        &mut self,
+        (destination, is_valid): (Reference, Option<bool>),
+        account: usize,
+        entry: Entry,
+        new_purse: Option<PurseIndex>,
+        outputs: &mut Outputs<'_>,
+    ) -> Result<(Payee, Option<PurseIndex>), Mismatch> {
+        let ledger = self.get_ledger(destination);
+        let is_usable = is_valid.unwrap_or(new_purse.is_none()) && !self.purses[&destination.purse].is_closed;
+        let (payee, purse) = match new_purse {
+            None if entry.amount == 0 => {
+                // A Wasm ledger without a hold in the settlement learns neither the offer's key nor its time.
+                let entries = [entry, Entry { offer_key: None, ..entry }];
+                let entries = &entries[..if self.rules.is_native { usize::from(is_usable) } else { 2 }];
+                let is_recorded =
+                    entries.iter().any(|&entry| self.record_entry(destination.purse, entry, outputs).is_ok());
+                if is_usable && is_valid.is_some() && !is_recorded {
+                    return Err(Mismatch::Output(Output::Entry(destination.purse, entry)));
+                }
+                return Ok((Payee::Destination, (is_usable && is_recorded).then_some(destination.purse)));
+            }
+            None if is_usable => (Payee::Destination, destination.purse),
+            None if self.rules.is_native && self.rules.has_policy && account == CUSTOMER_ACCOUNT => {
+                self.unclaimed_totals[ledger] += count_quantity(ledger, entry.amount);
+                return Ok((Payee::UnclaimedBalance, None));
+            }
+            Some(purse) if !is_usable && entry.amount > 0 => {
+                self.insert_purse(purse, ledger, account);
+                (Payee::NewPurse(purse), purse)
+            }
+            _ => return Err(Mismatch::PayoutPurse),
+        };
+        self.get_purse(purse).state.balance += entry.amount;
+        self.record_entry(purse, entry, outputs).map(|()| (payee, Some(purse)))
+    }
+
+    fn send_receipt(&mut self, tag: OfferTag, outputs: &mut Outputs<'_>) -> Result<(), Mismatch> {
+        let offer = self.get_offer(tag);
+        offer.is_receipt_sent = true;
+        let receipt = offer.receipt.expect("the payout or the refund precedes the receipt");
+        for (call, target, kind) in std::mem::take(&mut offer.waiters) {
+            let has_purse = matches!(receipt, Receipt::Paid { payee: Payee::NewPurse(_), .. });
+            let is_withheld = has_purse && kind != WaiterKind::MakeOffer && self.is_revoked(target);
+            let answer = self.offers[&tag].create_answer(kind, receipt);
+            outputs.emit_answer(call, if is_withheld { Answer::Failed(Failure::Retired) } else { answer })?;
+        }
+        Ok(())
+    }
+}
