@@ -13,7 +13,7 @@ use axum::{Extension, Router};
 use futures_util::future::{Either, select};
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
-use tower_http::cors::{Any, CorsLayer};
+use tower_http::cors::{AllowHeaders, Any, CorsLayer};
 
 use crate::body::{RequestBody, charge_response};
 use crate::error::ApiError;
@@ -51,7 +51,7 @@ pub fn build_router(state: SharedState) -> Router {
     let cors = CorsLayer::new()
         .allow_origin(Any)
         .allow_methods(Any)
-        .allow_headers([header::AUTHORIZATION, header::CONTENT_TYPE, sessions::IDEMPOTENCY_KEY])
+        .allow_headers(AllowHeaders::mirror_request())
         .max_age(PREFLIGHT_MAX_AGE);
     let add_route = |router: Router<SharedState>, (path, handlers): (&str, MethodRouter<SharedState>)| {
         let handlers = handlers.fallback(refuse_method);

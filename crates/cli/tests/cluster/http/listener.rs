@@ -103,3 +103,17 @@ async fn unfinished_bodies_of_one_token_do_not_block_the_large_body_of_another()
     assert!(metrics.contains(r#"pool="bodies"} "#) && !metrics.contains(r#"pool="bodies"} 0"#), "{metrics}");
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn preflight_allows_every_requested_header() -> Result<()> {
+    const HEADER_NAMES: &str = "authorization,baggage,content-type,traceparent,tracestate,x-request-id";
+    let api = Api::start().await?;
+    for path in ["/v1/sessions", "/v1/sessions/1/calls"] {
+        let mut command = api.build_curl(0, path);
+        command.args(["--include", "--request", "OPTIONS", "--header", "Origin: https://shop.example"]);
+        command.args(["--header", "Access-Control-Request-Method: POST"]);
+        command.args(["--header", &format!("Access-Control-Request-Headers: {HEADER_NAMES}")]);
+        command.assert_prints(&format!("access-control-allow-headers: {HEADER_NAMES}"));
+    }
+    Ok(())
+}

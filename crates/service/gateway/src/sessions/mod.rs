@@ -30,7 +30,7 @@ use crate::error::{ApiError, ApiResult, Outcome};
 use crate::extract::{Bearer, Checked};
 use crate::requester::Requester;
 
-pub const IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static("idempotency-key");
+const IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static("idempotency-key");
 const IDEMPOTENCY_KEY_LENGTHS: RangeInclusive<usize> = 32..=255;
 const DEFAULT_WAIT_MS: u64 = 20_000;
 const MAX_WAIT_MS: u64 = 60_000;
