@@ -2,9 +2,10 @@
 
 use std::fs;
 use std::io::{BufRead, BufReader};
-use std::process::Stdio;
+use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result};
+use futures_util::future::try_join_all;
 use kenvat_client::interface::{Amount, LedgerOptions, Supply};
 use kenvat_client::objects::{Mint, Purse};
 use kenvat_local_cluster::{LocalCluster, LocalClusterOptions};
@@ -191,6 +192,33 @@ async fn log_is_followed_through_a_control_reference_that_permits_only_get_logs(
         let line = lines.next().context("the command has ended")??;
         assert!(line.contains(&format!("added {amount};")), "expected amount {amount} in {line:?}");
     }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn followed_log_reports_the_entries_that_it_skips() -> Result<()> {
+    const CALL_COUNT: usize = 1000;
+    let fixture = Fixture::start(3).await?;
+    fs::write(fixture.cluster.directory().join("counter.wasm"), COUNTER)?;
+    fixture.build_account_command("deploy counter counter.wasm").capture_output(true)?;
+    let counter = fixture.home.get_reference("counter").await?;
+    counter.call_json("add", &json!([0])).await?;
+    let (reader, writer) = std::io::pipe()?;
+    let mut command = fixture.build_account_command("logs counter --follow");
+    let process = ProcessGuard(command.stdout(writer.try_clone()?).stderr(writer).spawn()?);
+    drop(command);
+    let mut lines = BufReader::new(reader).lines();
+    lines.next().context("the command has ended")??;
+
+    let send_signal = |name| Command::new("kill").arg(name).arg(process.0.id().to_string()).capture_output(true);
+    send_signal("-STOP")?;
+    try_join_all((0..CALL_COUNT).map(|_| counter.call_json("add", &json!([1])))).await?;
+    send_signal("-CONT")?;
+    let expected_notice = format!("warning: skipped {} entries", CALL_COUNT - 256);
+    let line = lines.next().context("the command has ended")??;
+    assert!(line.starts_with(&expected_notice), "{line}");
+    let line = lines.nth(255).context("the command has ended")??;
+    assert!(line.ends_with(&format!("the count is {CALL_COUNT}")), "{line}");
     Ok(())
 }
 
