@@ -196,6 +196,18 @@ export class Auditor<A extends Amount = bigint> extends SystemObject {
   readJournal(partition: number, cursor?: bigint): Promise<JournalPage<A>> {
     return this.call("read_journal", partition, cursor);
   }
+
+  /** Returns the number that the next entry gets. An export that stops there ends although the ledger is in use. */
+  async getJournalEnd(partition: number): Promise<bigint> {
+    // Every version of the ledger refuses a cursor beyond the end with a message that ends with that number.
+    const error = await this.readJournal(partition, 2n ** 63n - 1n).then(
+      () => new Error("read_journal accepted a cursor beyond its end"),
+      (error: Error) => error,
+    );
+    const [, number] = /exceeds the next entry number (\d+)$/.exec(error.message) ?? [];
+    if (!number) throw error;
+    return BigInt(number);
+  }
 }
 
 /** The public facet of a ledger. */

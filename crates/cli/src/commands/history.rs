@@ -116,7 +116,7 @@ fn count_recent_entries(times_us: impl Iterator<Item = u64>, start_us: u64) -> u
     times_us.take_while(|&time_us| time_us >= start_us).count()
 }
 
-/// Prints the oldest entry first, and never skips one after the first.
+/// Prints the oldest entry first, and never skips one after the first. Without `follow`, it stops at the journal's end as of its start.
 pub async fn print_journal(arguments: JournalArguments, output: Output) -> Result<()> {
     let JournalArguments { auditor, partition, mut cursor, follow, format, connection } = arguments;
     let mut printer = EntryPrinter::new(format, output);
@@ -127,9 +127,11 @@ pub async fn print_journal(arguments: JournalArguments, output: Output) -> Resul
             partition.is_some() || partition_count == 1,
             "each of the ledger's {partition_count} partitions has a journal; choose one with --partition, from 0"
         );
+        let partition = partition.unwrap_or(0);
+        let end = if follow { u64::MAX } else { retry_while_overloaded(|| auditor.get_journal_end(partition)).await? };
         let fetch_page = |cursor| {
             let auditor = auditor.clone();
-            tokio::spawn(retry_while_overloaded(move || auditor.read_journal(partition.unwrap_or(0), cursor)))
+            tokio::spawn(retry_while_overloaded(move || auditor.read_journal(partition, cursor)))
         };
         let mut next_page = fetch_page(cursor);
         loop {
@@ -142,11 +144,12 @@ pub async fn print_journal(arguments: JournalArguments, output: Output) -> Resul
             if missed_count > 0 {
                 eprintln!("warning: the journal no longer retains its first {missed_count} entries");
             }
+            if page.next >= end {
+                return printer
+                    .print_entries(&page.entries[..page.entries.partition_point(|entry| entry.number < end)]);
+            }
             if page.entries.is_empty() {
                 printer.print_entries(&[])?;
-                if !follow {
-                    return Ok(());
-                }
                 tokio::time::sleep(POLL_INTERVAL).await;
             }
             cursor = Some(page.next);

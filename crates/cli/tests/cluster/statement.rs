@@ -4,6 +4,7 @@ use std::io::{BufRead, BufReader};
 use std::process::Stdio;
 
 use anyhow::{Context, Result};
+use futures_util::future::try_join_all;
 use kenvat_client::interface::{Amount, LedgerOptions, Supply};
 use serde_json::{Value, json};
 
@@ -22,7 +23,7 @@ async fn statement_survives_a_failover_and_keeps_memos_as_text() -> Result<()> {
     let amount = Amount::Units(1);
     let transfers = Vec::from_iter((0..250).map(|_| treasury.transfer(&purse, &amount, Some(MEMO))));
     fixture.cluster.kill_node(shards[purse.0.vat().shard().0 as usize].leader)?;
-    futures_util::future::try_join_all(transfers).await?;
+    try_join_all(transfers).await?;
 
     let read_statement = |options: &str| {
         let output = fixture.build_account_command(&format!("statement wallet {options}")).output()?;
@@ -50,5 +51,28 @@ async fn statement_survives_a_failover_and_keeps_memos_as_text() -> Result<()> {
     assert_eq!(lines.next().context("no header")??, rows[0]);
     purse.transfer(&treasury, &amount, None).await?;
     assert!(lines.next().context("no entry")??.starts_with("503,"));
+    Ok(())
+}
+
+/// The command's output exceeds a pipe's capacity, so it cannot finish before the later transfers.
+#[tokio::test(flavor = "multi_thread")]
+async fn journal_export_stops_at_the_entries_of_its_start() -> Result<()> {
+    let fixture = Fixture::start(3).await?;
+    let mint = fixture.home.create_ledger(&LedgerOptions::new("coin", Supply::Units(1000))).await?.root;
+    mint.enable_journal(10_000, None).await?;
+    fixture.home.set_reference("auditor", &mint.get_auditor().await?.0).await?;
+    let empty_export = fixture.build_account_command("journal auditor").capture_output(true)?;
+    assert_eq!(empty_export.lines().count(), 1, "{empty_export}");
+    let (treasury, memo) = (mint.get_treasury().await?, "m".repeat(250));
+    let purse = treasury.withdraw(&Amount::Units(1)).await?;
+    let make_transfers = |count| try_join_all((0..count).map(|_| treasury.transfer(&purse, &1.into(), Some(&memo))));
+    make_transfers(499).await?;
+
+    let mut process = ProcessGuard(fixture.build_account_command("journal auditor").stdout(Stdio::piped()).spawn()?);
+    let mut lines = BufReader::new(process.0.stdout.take().context("no pipe")?).lines();
+    lines.next().context("no header")??;
+    make_transfers(100).await?;
+    assert_eq!(lines.count(), 1000);
+    assert!(process.0.wait()?.success());
     Ok(())
 }

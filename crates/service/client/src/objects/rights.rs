@@ -149,6 +149,24 @@ impl Mint {
     }
 }
 
+impl Auditor {
+    /// Returns the number that the next entry of `partition` gets. An export that stops there ends although the ledger is in use.
+    pub fn get_journal_end(&self, partition: u32) -> impl Future<Output = Result<u64, ClientError>> + Send + use<> {
+        // Every version of the ledger refuses a cursor beyond the end with a message that ends with that number.
+        let page = self.read_journal(partition, Some(i64::MAX as u64));
+        async move {
+            let Err(error) = page.await else {
+                return Err(ClientError::from_unexpected_reply("`read_journal` accepted a cursor beyond its end"));
+            };
+            let message = error.to_string();
+            message
+                .split_once("exceeds the next entry number ")
+                .and_then(|(_, number)| number.parse().ok())
+                .ok_or(error)
+        }
+    }
+}
+
 /// Recomputes a ledger's total from its actual purses and holds, in bounded turns, while it keeps serving.
 /// `ledger` is the reference of a [`Ledger`] or an [`Auditor`].
 pub async fn audit_ledger(ledger: &Reference) -> Result<AuditReport, ClientError> {
