@@ -38,7 +38,7 @@ const WORKLOADS: Workload[] = [
 ];
 
 let stopCluster = () => Promise.resolve();
-const cluster = await startCluster({ after: (stop) => void (stopCluster = stop as typeof stopCluster) });
+const cluster = await startCluster({ after: (stop) => void (stopCluster = stop) });
 
 function timeRustClient(
   target: Reference,

@@ -12,7 +12,7 @@ const IN_FLIGHT_COUNTS = [1, 32, 1024];
 const INITIAL_UNITS = 10 ** 12;
 
 let stopCluster = () => Promise.resolve();
-const cluster = await startCluster({ after: (stop) => void (stopCluster = stop as typeof stopCluster) });
+const cluster = await startCluster({ after: (stop) => void (stopCluster = stop) });
 
 async function createParties(): Promise<{ trader: Reference; agent: Reference }[]> {
   const home = await cluster.openHome();

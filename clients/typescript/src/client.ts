@@ -1,3 +1,4 @@
+import { type BackupSummary, isBackupState, isOpenedSession } from "./answers.js";
 import { KenvatError } from "./errors.js";
 import { type NodeOptions, NodePool } from "./nodes.js";
 import { Session, type SessionOptions } from "./session.js";
@@ -12,18 +13,6 @@ export interface ResumeOptions extends SessionOptions {
   /** Calls whose replies are unconfirmed. `Session.getReply` returns them; other replies arrive as events. */
   sequences?: readonly number[];
 }
-
-export interface BackupSummary {
-  id: string;
-  unix_time_s: number;
-  shard_count: number;
-  size_bytes: number;
-}
-
-type BackupState =
-  | { state: "running"; job_id?: string; copied_bytes: number; total_bytes: number }
-  | { state: "complete"; backup: BackupSummary }
-  | { state: "failed"; job_id?: string; message: string };
 
 const BACKUP_POLL_INTERVAL_MS = 200;
 /** Only one node knows a running backup, and a load balancer chooses any. After this many misses in a row, it starts again. */
@@ -44,8 +33,14 @@ export class Client {
   async openSession(token: string, options: SessionOptions = {}): Promise<Session> {
     if (!TOKEN_PATTERN.test(token.trim())) refuseArgument("a token has the form kv1_<shard>_<64 hexadecimal digits>");
     const idempotencyKey = crypto.getRandomValues(new Uint8Array(24)).join("-");
-    const request = { method: "POST", path: "/v1/sessions", secret: token.trim(), idempotencyKey };
-    const { secret } = await this.#nodes.sendWithRetries<{ secret: string }>(request, this.#timeoutMs);
+    const request = {
+      method: "POST",
+      path: "/v1/sessions",
+      secret: token.trim(),
+      idempotencyKey,
+      isAnswer: isOpenedSession,
+    };
+    const { secret } = await this.#nodes.sendWithRetries(request, this.#timeoutMs);
     return new Session(secret, this.#nodes, { ...options, timeoutMs: this.#timeoutMs });
   }
 
@@ -64,7 +59,7 @@ export class Client {
   ): Promise<BackupSummary> {
     const request = { path: `/v1/backups/${encodeURIComponent(name)}`, secret: adminToken.trim() };
     const sendRequest = (method: string) =>
-      this.#nodes.sendWithRetries<BackupState>({ ...request, method }, this.#timeoutMs);
+      this.#nodes.sendWithRetries({ ...request, method, isAnswer: isBackupState }, this.#timeoutMs);
     const ignoreCode = (code: string) => (error: KenvatError) =>
       error.code === code ? undefined : Promise.reject(error);
     let jobId: string | undefined;

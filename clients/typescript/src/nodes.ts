@@ -1,5 +1,6 @@
 // Sends requests to one node at a time, and moves to the next when it fails.
 
+import type { AnswerCheck } from "./answers.js";
 import { type ErrorBody, KenvatError } from "./errors.js";
 
 export interface HttpRequest {
@@ -34,10 +35,11 @@ export interface NodeOptions {
   onRetry?: (error: KenvatError) => void;
 }
 
-export interface ApiRequest {
+export interface ApiRequest<Body> {
   method: string;
   path: string;
   secret: string;
+  isAnswer: AnswerCheck<Body>;
   idempotencyKey?: string;
   body?: string;
   /** How long the node may hold the request. */
@@ -55,6 +57,8 @@ const [MIN_UPLOAD_MS_PER_BYTE, MAX_UPLOAD_MS_PER_BYTE] = [0.0002, 1];
 const UPLOAD_BACKOFF_FACTOR = 4;
 const MIN_RETRY_DELAY_MS = 20;
 const MAX_RETRY_DELAY_MS = 1000;
+/** These report load or an outage, and never a verdict on the content of a request. */
+const TRANSIENT_STATUSES = [408, 429, 502, 503, 504];
 
 /** An attempt that ended early without an HTTP status. */
 export class ConnectionError extends KenvatError {}
@@ -62,10 +66,10 @@ export class ConnectionError extends KenvatError {}
 /** An attempt that got no answer in time. */
 class ResponseTimeoutError extends KenvatError {}
 
-/** A 4xx status without an error of the API. It has the code `Unavailable`. */
+/** A proxy's own answer, with a status that is not in `TRANSIENT_STATUSES`. It has the code `Unavailable`. */
 class ProxyRefusalError extends KenvatError {}
 
-/** Returns whether a proxy's limit may explain `error`. A browser hides a status that has no CORS header. */
+/** Returns whether a proxy's limit or rule may explain `error`. A browser hides a status that has no CORS header. */
 export function isPossibleProxyRefusal(error: unknown): boolean {
   return error instanceof ProxyRefusalError || error instanceof ConnectionError;
 }
@@ -73,7 +77,7 @@ export function isPossibleProxyRefusal(error: unknown): boolean {
 class StatusError extends Error {
   readonly status: number;
 
-  constructor(status: number, message = `HTTP status ${status}`) {
+  constructor(status: number, message = `HTTP status ${status} without an answer of the API`) {
     super(message);
     this.status = status;
   }
@@ -81,7 +85,7 @@ class StatusError extends Error {
 
 function selectErrorClass(error: unknown): typeof KenvatError {
   if (!(error instanceof StatusError)) return ConnectionError;
-  return error.status >= 400 && error.status < 500 ? ProxyRefusalError : KenvatError;
+  return TRANSIENT_STATUSES.includes(error.status) ? KenvatError : ProxyRefusalError;
 }
 
 export class NodePool {
@@ -111,7 +115,7 @@ export class NodePool {
    * limits how long the node may be silent.
    */
   async sendRequest<Body>(
-    request: ApiRequest,
+    request: ApiRequest<Body>,
     controller = new AbortController(),
     maxGraceMs = Infinity,
   ): Promise<Body> {
@@ -163,7 +167,7 @@ export class NodePool {
       this.#timeouts.delete(request.secret);
       for (const secret of this.#abandonedSecrets) this.#timeouts.delete(secret);
       this.#abandonedSecrets.clear();
-      return body as Body;
+      return body;
     } catch (error) {
       if (error instanceof KenvatError) this.#timeouts.delete(request.secret);
       if (error instanceof KenvatError || (controller.signal.aborted && !hasTimedOut)) throw error;
@@ -196,7 +200,7 @@ export class NodePool {
    * Starts no further attempt after `timeoutMs`. A response timeout that earlier requests have raised applies only near that
    * deadline, because it would otherwise spend all of `timeoutMs` on one silent node.
    */
-  async sendWithRetries<Body>(request: ApiRequest, timeoutMs: number): Promise<Body> {
+  async sendWithRetries<Body>(request: ApiRequest<Body>, timeoutMs: number): Promise<Body> {
     const deadlineMs = performance.now() + timeoutMs;
     for (let timeoutCount = 0; ;) {
       const graceMs = this.#getGraceMs(timeoutCount);
@@ -214,7 +218,7 @@ export class NodePool {
   }
 
   /** Throws a `KenvatError` only for an answer that a repeat cannot change: an error of the API, or a proxy's 413. */
-  async #exchange(url: string, request: ApiRequest, signal: AbortSignal): Promise<unknown> {
+  async #exchange<Body>(url: string, request: ApiRequest<Body>, signal: AbortSignal): Promise<Body> {
     const { method, path, secret, idempotencyKey, body, onProgress } = request;
     const headers: HttpRequest["headers"] = { authorization: `Bearer ${secret}`, "content-type": "application/json" };
     if (idempotencyKey) headers["idempotency-key"] = idempotencyKey;
@@ -225,9 +229,10 @@ export class NodePool {
       signal,
       onProgress,
     });
-    if (status < 300) return status === 204 ? undefined : JSON.parse(text);
-    const error = parseError(text);
-    if (error?.outcome && status < 500) throw new KenvatError(error);
+    const answer = parseObject(text);
+    if (status < 300 && request.isAnswer(answer, status)) return answer as Body;
+    const { error } = answer as { error?: ErrorBody };
+    if (error?.outcome && status >= 400 && status < 500) throw new KenvatError(error);
     if (status !== 413) throw new StatusError(status, error?.message);
     const message = `${url} refused a body of ${new TextEncoder().encode(body).length} bytes with HTTP status 413`;
     throw new KenvatError({ outcome: "not_submitted", code: "LimitExceeded", message });
@@ -250,11 +255,11 @@ export class NodePool {
   }
 }
 
-function parseError(text: string): ErrorBody | undefined {
+function parseObject(text: string): object {
   try {
-    return (JSON.parse(text) as { error?: ErrorBody }).error;
+    return Object(JSON.parse(text)) as object;
   } catch {
-    return undefined;
+    return {};
   }
 }
 

@@ -1,6 +1,7 @@
 // Numbers a session's commands, sends them in batches until they are admitted, and polls for its events.
 
-import { KenvatError, type ErrorBody } from "./errors.js";
+import { type AdmissionWindow, type EventBody, type EventPage, isEventPage, isPosition } from "./answers.js";
+import { KenvatError } from "./errors.js";
 import { ConnectionError, MIN_UPLOAD_LENGTH, type NodePool, isPossibleProxyRefusal } from "./nodes.js";
 
 /** The most numbers that a fence skips. No client sends further than this beyond the last admitted command. */
@@ -25,22 +26,12 @@ const BATCH_DELAY_MS = 10;
 const MAX_REQUEST_COUNT = 32;
 /** A node can answer before it has passed a command on, and then lose it or be cut off from the cluster. */
 const ADMISSION_TIMEOUT_MS = 3000;
-/** A large command counts as refused once its connection has failed this often while small requests succeeded. */
-const MAX_CONNECTION_FAILURE_COUNT = 8;
+/** A command counts as refused once its request has failed this often while empty batches succeeded. */
+const MAX_REFUSAL_COUNT = 8;
 const POSITION_CHECK_INTERVAL_MS = 5000;
 /** After the refusal of a batch with `confirm_replies`, batches omit that parameter for this time. */
 const CONFIRMATION_BACKOFF_MS = 10_000;
 const MAX_EVENT_INDEX = Number.MAX_SAFE_INTEGER;
-
-export interface EventBody {
-  index: number;
-  sequence?: number;
-  result?: unknown;
-  object?: unknown;
-  method?: string;
-  arguments?: unknown;
-  error?: ErrorBody;
-}
 
 /** The event indexes for the `confirm_replies` of one request. */
 export interface ReplyConfirmation {
@@ -108,8 +99,8 @@ export class Pipeline {
   #resendTimeMs = Infinity;
   /** Identifies the node that was in use when `#resendTimeMs` was set. */
   #timedRotationCount = 0;
-  /** The failures of the first unadmitted command that its size may explain. */
-  #connectionFailureCount = 0;
+  /** By sequence number, the consecutive failures that only the command's size or content explains. */
+  readonly #refusalCounts = new Map<number, number>();
   #positionCheckTimeMs = 0;
   #advice?: { window: AdmissionWindow; expiryMs: number };
   #receivedIndex = 0;
@@ -254,9 +245,9 @@ export class Pipeline {
     const startMs = performance.now();
     const isSlow = () => performance.now() - startMs > SLOW_REQUEST_MS;
     try {
-      const secret = this.#owner.exposeSecret();
-      const page = await this.#nodes.sendRequest<EventPage>(
-        { method: "POST", path, secret, body: batch.body, waitMs, onProgress: () => (request.isReceiving = true) },
+      const [secret, onProgress] = [this.#owner.exposeSecret(), () => (request.isReceiving = true)];
+      const page = await this.#nodes.sendRequest(
+        { method: "POST", path, secret, isAnswer: isEventPage, body: batch.body, waitMs, onProgress },
         request.controller,
       );
       confirmation?.handleResult();
@@ -271,7 +262,12 @@ export class Pipeline {
       if (isSlow() && this.#requests.has(request) && this.#sentLength > MIN_BATCH_LENGTH)
         this.#windowLength = MIN_BATCH_LENGTH;
       confirmation?.handleResult(error as KenvatError);
-      let failure = await this.#diagnoseFailure(error as KenvatError, batch);
+      let failure = error as KenvatError;
+      // A small request that fails slowly may only have waited for an earlier command.
+      const isLargeAndFirst =
+        batch.body.length > MIN_BATCH_LENGTH && batch.firstSequence === this.#admittedSequence + 1;
+      if (!confirmation && isPossibleProxyRefusal(error) && (isLargeAndFirst || !isSlow()))
+        failure = await this.#diagnoseFailure(failure, batch);
       if (
         confirmation &&
         ((error as KenvatError).code !== "Unavailable" || isPossibleProxyRefusal(error)) &&
@@ -296,12 +292,13 @@ export class Pipeline {
     }
     if (admittedSequence > this.#admittedSequence) {
       this.#batchLength = Math.min(1.25 * this.#batchLength, this.#maxBatchLength);
-      [this.#resendTimeMs, this.#connectionFailureCount] = [Infinity, 0];
+      this.#resendTimeMs = Infinity;
     }
     for (const [sequence, command] of this.#commands) {
       if (sequence > admittedSequence) break;
       if (sequence <= this.#sentSequence) this.#sentLength -= command!.length;
       this.#commands.delete(sequence);
+      this.#refusalCounts.delete(sequence);
     }
     this.#admittedSequence = Math.max(this.#admittedSequence, admittedSequence);
     this.#sentSequence = Math.max(this.#sentSequence, this.#admittedSequence);
@@ -343,23 +340,40 @@ export class Pipeline {
     this.#resendTimeMs = Infinity;
   }
 
-  #requestPosition(): Promise<Position | undefined> {
-    const request = { method: "GET", path: `/v1/sessions/${this.#owner.id}`, secret: this.#owner.exposeSecret() };
-    return this.#nodes.sendRequest<Position>(request).catch(() => undefined);
+  /** Returns whether `count` batches without commands succeed in a row. */
+  async #sendEmptyBatches(count: number): Promise<boolean> {
+    const path = `/v1/sessions/${this.#owner.id}/calls?after=${MAX_EVENT_INDEX}&wait_ms=0`;
+    const request = { method: "POST", path, secret: this.#owner.exposeSecret(), body: createBatch(1, []).body };
+    for (; count > 0; count--) {
+      const page = await this.#nodes.sendRequest({ ...request, isAnswer: isEventPage }).catch(() => undefined);
+      if (!page || this.#isStopped) return false;
+      this.#handlePage(page);
+    }
+    return true;
   }
 
   /**
-   * Returns a refusal in place of `error` if only the size of the command explains its failures. A proxy may close the
-   * connection of a large body, and a browser hides a 413 that has no CORS header.
+   * Finds the command that a proxy refuses for its size or its content, by halving each batch that fails while empty ones
+   * succeed. Returns that refusal in place of `error`. Each further failure needs one more empty batch, so a load balancer's
+   * rotation through a failed node cannot imitate a refusal.
    */
-  async #diagnoseFailure(error: KenvatError, { firstSequence, commandCount, body }: Batch): Promise<KenvatError> {
-    const isSuspect =
-      commandCount === 1 && body.length > MIN_BATCH_LENGTH && firstSequence === this.#admittedSequence + 1;
-    if (!isSuspect || !(error instanceof ConnectionError)) return error;
-    this.#connectionFailureCount = (await this.#requestPosition()) ? this.#connectionFailureCount + 1 : 0;
-    if (this.#connectionFailureCount < MAX_CONNECTION_FAILURE_COUNT) return error;
-    const message = `a body of length ${body.length} keeps failing while small requests succeed; ${error.message}`;
-    return new KenvatError({ outcome: "not_submitted", code: "LimitExceeded", message });
+  async #diagnoseFailure(error: KenvatError, { firstSequence: sequence, commands, body }: Batch): Promise<KenvatError> {
+    if (commands.length === 0 || this.#isStopped) return error;
+    const refusalCount = commands.length === 1 ? (this.#refusalCounts.get(sequence) ?? 0) + 1 : 1;
+    if (!(await this.#sendEmptyBatches(refusalCount))) {
+      this.#refusalCounts.clear();
+    } else if (commands.length > 1) {
+      this.#batchLength = Math.min(this.#batchLength, body.length / 2);
+    } else if (this.#commands.has(sequence) && commands[0] !== this.#owner.placeholderCommand) {
+      this.#refusalCounts.set(sequence, refusalCount);
+      if (refusalCount < MAX_REFUSAL_COUNT) return error;
+      // A proxy may close the connection of a large body, and a browser hides a 413 that has no CORS header.
+      const code =
+        error instanceof ConnectionError && body.length > MIN_BATCH_LENGTH ? "LimitExceeded" : "ProxyRefused";
+      const message = `a body of length ${body.length} keeps failing while other requests succeed; ${error.message}`;
+      return new KenvatError({ outcome: "not_submitted", code, message, sequence });
+    }
+    return error;
   }
 
   /** Ends the session if its shard has lost what it once reported, since no repeat could then succeed. */
@@ -367,7 +381,8 @@ export class Pipeline {
     if (this.#isStopped || performance.now() < this.#positionCheckTimeMs) return;
     this.#positionCheckTimeMs = performance.now() + POSITION_CHECK_INTERVAL_MS;
     const [knownSequence, knownIndex] = [this.#admittedSequence, this.#receivedIndex];
-    const position = await this.#requestPosition();
+    const request = { method: "GET", path: `/v1/sessions/${this.#owner.id}`, secret: this.#owner.exposeSecret() };
+    const position = await this.#nodes.sendRequest({ ...request, isAnswer: isPosition }).catch(() => undefined);
     if (position && (position.admitted_sequence < knownSequence || position.last_event < knownIndex)) {
       const message = `the cluster has lost commands through ${knownSequence} or events through ${knownIndex} of this session`;
       this.#owner.handleEnd(new KenvatError({ outcome: "unknown", code: "SessionEnded", message }));
@@ -412,23 +427,6 @@ export class Pipeline {
       this.#requests.delete(request);
     }
   }
-}
-
-export interface Position {
-  admitted_sequence: number;
-  last_event: number;
-}
-
-interface EventPage {
-  events: EventBody[];
-  admitted_sequence: number;
-  admission_window?: AdmissionWindow;
-}
-
-interface AdmissionWindow {
-  open_us: number;
-  period_us: number;
-  lifetime_ms: number;
 }
 
 function createBatch(firstSequence: number, commands: string[]): Batch {

@@ -1,13 +1,7 @@
+import { type AnswerCheck, type EventBody, isEmptyAnswer, isPosition } from "./answers.js";
 import { KenvatError, type Outcome } from "./errors.js";
 import { type NodePool, isPossibleProxyRefusal } from "./nodes.js";
-import {
-  type EventBody,
-  MAX_BATCH_LENGTH,
-  MAX_FENCED_SEQUENCE_COUNT,
-  Pipeline,
-  type Position,
-  type ReplyConfirmation,
-} from "./pipeline.js";
+import { MAX_BATCH_LENGTH, MAX_FENCED_SEQUENCE_COUNT, Pipeline, type ReplyConfirmation } from "./pipeline.js";
 import { Reference, type SavedReference } from "./reference.js";
 import { type Value, decodeValue, encodeValue, refuseArgument } from "./values.js";
 
@@ -195,10 +189,12 @@ export class Session {
       const confirmation = this.#takeReplyConfirmation();
       if (!confirmation) break;
       const path = `/v1/sessions/${this.id}?confirm_replies=${confirmation.indexes.join()}`;
-      const failure = await this.#nodes.sendRequest({ method: "GET", path, secret: this.#secret }).then(
-        () => undefined,
-        (error: KenvatError) => (error.code === "Unavailable" ? error : undefined),
-      );
+      const failure = await this.#nodes
+        .sendRequest({ method: "GET", path, secret: this.#secret, isAnswer: isPosition })
+        .then(
+          () => undefined,
+          (error: KenvatError) => (error.code === "Unavailable" ? error : undefined),
+        );
       hasFailed = failure !== undefined;
       if (hasFailed) replies.deadlineMs = performance.now() + REPLY_CONFIRMATION_INTERVAL_MS;
       confirmation.handleResult(failure);
@@ -228,13 +224,13 @@ export class Session {
   async detach(): Promise<void> {
     const [replies, { confirmableIndex }] = [this.#consumedReplies, this.#pipeline];
     const indexes = [...replies.sentLists, replies.indexes].flat().filter((index) => index > confirmableIndex);
-    await this.#stop("GET", "detach");
+    await this.#stop("GET", isPosition, "detach");
     let deadlineMs = performance.now() + this.#options.timeoutMs;
     while (indexes.length > 0) {
       const sentIndexes = indexes.slice(0, replies.maxCount);
       const path = `/v1/sessions/${this.id}?confirm_replies=${sentIndexes.join()}`;
       try {
-        await this.#nodes.sendRequest({ method: "GET", path, secret: this.#secret });
+        await this.#nodes.sendRequest({ method: "GET", path, secret: this.#secret, isAnswer: isPosition });
       } catch (error) {
         if (isPossibleProxyRefusal(error)) this.#shortenConfirmations(sentIndexes.length);
         // Other errors are ignored, because a node of version 0.2.0 refuses `confirm_replies`.
@@ -251,7 +247,7 @@ export class Session {
 
   /** Ends the session for good and frees its references. Unanswered calls get the outcome `unknown`. */
   async close(): Promise<void> {
-    await this.#stop("DELETE", "close").catch((error: KenvatError) => {
+    await this.#stop("DELETE", isEmptyAnswer, "close").catch((error: KenvatError) => {
       if (error.code !== "SessionEnded") throw error;
     });
   }
@@ -315,7 +311,7 @@ export class Session {
    */
   async takeOver(sequences: readonly number[]): Promise<void> {
     const deadlineMs = performance.now() + this.#options.timeoutMs;
-    const { admitted_sequence: admittedSequence } = await this.#sendRequest<Position>("GET");
+    const { admitted_sequence: admittedSequence } = await this.#sendRequest("GET", isPosition);
     this.#pipeline = this.#createPipeline(admittedSequence);
     const recoveredIndexes: number[] = (this.#recoveredIndexes = []);
     const maxSequence = admittedSequence + 2 * MAX_FENCED_SEQUENCE_COUNT;
@@ -376,9 +372,10 @@ export class Session {
   async #rejectMissingReplies(sequences: number[]): Promise<void> {
     for (const sequence of sequences) {
       const path = `/v1/sessions/${this.id}/calls/${sequence}?wait_ms=0`;
+      const isAnswer: AnswerCheck<EventBody> = (body, status) => status === 204 || body.sequence === sequence;
       while (this.#pendingReplies.has(sequence)) {
-        const error = await this.#nodes.sendRequest({ method: "GET", path, secret: this.#secret }).then(
-          (answer) => (answer === undefined ? createNeverArrivedError(sequence) : undefined),
+        const error = await this.#nodes.sendRequest({ method: "GET", path, secret: this.#secret, isAnswer }).then(
+          (answer) => (answer.sequence === undefined ? createNeverArrivedError(sequence) : undefined),
           (error: KenvatError) => error,
         );
         if (error?.code === "Unavailable") continue;
@@ -492,14 +489,14 @@ export class Session {
     this.#wakeInboxWaiters();
   }
 
-  #stop(method: string, cause: string): Promise<unknown> {
+  #stop<Body>(method: string, isAnswer: AnswerCheck<Body>, cause: string): Promise<Body> {
     this.#handleEnd(new KenvatError({ outcome: "unknown", code: "SessionStopped", message: `${cause}() was called` }));
-    return this.#sendRequest(method);
+    return this.#sendRequest(method, isAnswer);
   }
 
-  #sendRequest<Body>(method: string): Promise<Body> {
+  #sendRequest<Body>(method: string, isAnswer: AnswerCheck<Body>): Promise<Body> {
     const path = `/v1/sessions/${this.id}?confirm=${this.#pipeline.confirmableIndex}`;
-    return this.#nodes.sendWithRetries({ method, path, secret: this.#secret }, this.#options.timeoutMs);
+    return this.#nodes.sendWithRetries({ method, path, secret: this.#secret, isAnswer }, this.#options.timeoutMs);
   }
 }
 

@@ -52,7 +52,7 @@ export function encodeValue(value: Value, session: Session, depth = 0): string {
       refuseArgument(`slot ${value.slot} belongs to session ${value.session.id}, not ${session.id}`);
     return `{"$ref":${value.slot}}`;
   }
-  if (value instanceof Uint8Array) return `{"$bytes":"${encodeBase64(value)}"}`;
+  if (getTypeName(value) === "Uint8Array") return `{"$bytes":"${encodeBase64(value as Uint8Array)}"}`;
   if (value instanceof OwnObject) return `{"$own":"${value.id}"}`;
   if (value instanceof Tagged) return `{"$tag":[${value.tag},${encodeItem(value.value)}]}`;
 
@@ -90,10 +90,15 @@ function encodeNumber(value: number): string {
   return String(value);
 }
 
+/** Unlike `instanceof`, it recognizes the built-in types of another realm, such as a frame or a jsdom environment. */
+function getTypeName(value: object): string {
+  return Object.prototype.toString.call(value).slice("[object ".length, -1);
+}
+
 function listEntries(value: object): [Value, Value][] {
-  if (value instanceof Map) return [...(value as Map<Value, Value>)];
-  const kind = Object.prototype.toString.call(value);
-  if (kind !== "[object Object]") refuseArgument(`${kind} cannot be sent`);
+  const typeName = getTypeName(value);
+  if (typeName === "Map") return [...(value as Map<Value, Value>)];
+  if (typeName !== "Object") refuseArgument(`[object ${typeName}] cannot be sent`);
   return Object.entries(value as Record<string, Value>).filter(([, field]) => field !== undefined);
 }
 

@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
+import { runInNewContext } from "node:vm";
 
 import { Client, Tagged, type Value, fetchTransport, withTimeout } from "../src/node.js";
 import { decodeValue, encodeValue } from "../src/values.js";
@@ -34,6 +35,14 @@ test("every kind of value survives JSON", () => {
   ];
   const session = undefined as never;
   assert.deepEqual(decodeValue(JSON.parse(encodeValue(expectedValue, session)), session), expectedValue);
+});
+
+test("values of another realm are encoded like those of the client's", () => {
+  const session = undefined as never;
+  const source = "[new Uint8Array([0, 7, 255]).subarray(1), new Map([[1, [2]]]), { field: new Map([['key', 3]]) }]";
+  const expectedJson = '[{"$bytes":"B/8="},{"$map":[[1,[2]]]},{"field":{"key":3}}]';
+  assert.equal(encodeValue(runInNewContext(source) as Value, session), expectedJson);
+  assert.throws(() => encodeValue(runInNewContext("new Uint16Array(1)") as Value, session), /Uint16Array/);
 });
 
 test("a URL that would expose the token is refused", () => {

@@ -7,7 +7,6 @@ import { mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import path from "node:path";
 import { createInterface } from "node:readline";
-import type { TestContext } from "node:test";
 
 import { Client, type ClientOptions, Home } from "../src/node.js";
 
@@ -36,7 +35,7 @@ export async function stopProcess(child: ChildProcess, signal: NodeJS.Signals): 
 }
 
 /** Stops the cluster and its sessions after the test. `kenvat dev` restarts a killed node within seconds. */
-export async function startCluster(context: Pick<TestContext, "after">) {
+export async function startCluster(context: { after(stop: () => Promise<void>): void }) {
   const directory = mkdtempSync(path.join(tmpdir(), "kenvat-typescript-"));
   const environment = { ...process.env, KENVAT_HOME: directory };
   const child = spawn(BINARY, ["dev", "--port", "0", "--json"], {
