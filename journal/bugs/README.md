@@ -342,7 +342,7 @@ Each note records how a bug was found, its cause, its fix and its test. The open
 | [storefront-forgotten-keys](storefront-forgotten-keys.md) | The storefront paid a late repeat again |
 | [storefront-frozen-status](storefront-frozen-status.md) | The storefront answered 403 during `replace-mint` |
 | [storefront-invalid-memo](storefront-invalid-memo.md) | The storefront answered 503 for a memo that can never be sent |
-| [storefront-requests-of-0-2-0](storefront-requests-of-0-2-0.md) | The storefront paid a request of version 0.2.0 again (partly open) |
+| [storefront-requests-of-0-2-0](storefront-requests-of-0-2-0.md) | The storefront paid a request of version 0.2.0 again |
 | [superseded-batches-return-no-events](superseded-batches-return-no-events.md) | A session that kept making calls got no replies |
 | [superseded-original-cannot-return](superseded-original-cannot-return.md) | A superseded directory could not return after its copy had changed the address |
 | [superseded-voter-of-two](superseded-voter-of-two.md) | A superseded voter rebuilt the other voter of a two-voter group |

@@ -1,4 +1,4 @@
-# The storefront paid a request of version 0.2.0 again (partly open)
+# The storefront paid a request of version 0.2.0 again
 
 **Found by:** reading the fix of [storefront-forgotten-keys](storefront-forgotten-keys.md).
 
@@ -23,4 +23,5 @@ If the first repeat arrives only after the key has expired, the request is paid 
 key. After the expiry, a shop that has served top-up 1 therefore cannot be told from one that has served top-up 2 of the same amount.
 It would have to refuse top-up 1 in the first case and pay it in the second.
 
-**Test:** `known_issue_request_of_0_2_0_is_paid_again_if_first_repeated_late`, in the storefront's `npm test`.
+**Closed by** failing closed: in a shop that was opened before the marker `request.records-are-complete` existed, an `ID` without a record gets 410 at the old paths,
+and new requests go to `/v2`. The test is "a late repeat of a request of version 0.2.0 is refused".

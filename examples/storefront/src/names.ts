@@ -16,6 +16,8 @@ export class NotFoundError extends Error {}
 
 /** The references that one request uses. Each occupies a slot of the session until `releaseAll`. */
 export class RequestScope {
+  /** Whether the request has a path without `/v2`, as version 0.2.0 served them. */
+  hasUnversionedPath = false;
   readonly #references: Reference[] = [];
 
   constructor(readonly home: Home) {}

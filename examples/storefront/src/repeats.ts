@@ -9,7 +9,16 @@ import { CREDIT_MINT, type RequestScope } from "./names.js";
 /** Allows for a difference between the clocks of a backend and of the cluster. */
 const CLOCK_MARGIN_US = 3_600_000_000;
 
+/** This name exists in a shop that has kept a record of every request since its opening. Version 0.2.0 kept none. */
+const COMPLETE_RECORDS = "request.records-are-complete";
+
 export class ExpiredRequestError extends Error {}
+
+/** Must precede the shop's first payment. */
+export async function declareRecordsComplete(scope: RequestScope): Promise<void> {
+  const createMarker = async () => ({ reference: await scope.home.reference.attenuate({ methods: [] }) });
+  await scope.createIfAbsent(COMPLETE_RECORDS, createMarker);
+}
 
 /** Probes `key` with an invalid destination, which moves nothing and leaves an unused key unused. */
 async function isKeyUsed(
@@ -38,6 +47,8 @@ export async function getExpiringPayer(
   const payer = await scope.getReference(payerName);
   const name = `request.${createHash("sha256").update(`${payerName}/${key}`).digest("hex")}`;
   const record = await scope.createIfAbsent(name, async () => {
+    if (scope.hasUnversionedPath && !(await scope.findReference(COMPLETE_RECORDS)))
+      throw new ExpiredRequestError(`${key} may have been paid without a record; send new requests to /v2/users`);
     const expiryUs = Date.now() * 1000 + retention_us - CLOCK_MARGIN_US;
     const { reference } = scope.addObject({ reference: await payer.attenuate({ methods: [], expiryUs }) });
     // Version 0.2.0 has used keys without a record. The age of such a key is unknown, so it can expire at any moment.

@@ -22,7 +22,7 @@ interface Route {
 }
 
 const NAME_PATTERN = "[a-z0-9_-]{1,64}";
-const PATH_PATTERN = new RegExp(`^/users/(${NAME_PATTERN})(/[a-z-]+)?(?:/([A-Za-z0-9_-]{1,128}))?$`);
+const PATH_PATTERN = new RegExp(`^(/v2)?/users/(${NAME_PATTERN})(/[a-z-]+)?(?:/([A-Za-z0-9_-]{1,128}))?$`);
 const MAX_BODY_BYTES = 16_384;
 /** After any other error the outcome may be unknown, and the caller should repeat its request. */
 const STATUS_BY_CODE: Record<string, number> = {
@@ -103,7 +103,7 @@ export function createShopServer(home: Home, staffSecret: string, handleSessionE
   };
 
   const routeRequest = async (request: IncomingMessage) => {
-    const [, user, collection = "/", id = ""] = PATH_PATTERN.exec(request.url ?? "") ?? [];
+    const [, version, user, collection = "/", id = ""] = PATH_PATTERN.exec(request.url ?? "") ?? [];
     const route = routes[`${request.method} ${collection}${id && "/ID"}`];
     if (!user || !route) throw new HttpError(404, "the method or the path is unknown");
     const hasToken = (token: string) =>
@@ -112,7 +112,11 @@ export function createShopServer(home: Home, staffSecret: string, handleSessionE
       throw new HttpError(401, "the bearer token does not permit this request");
     }
     const body = await readBody(request);
-    return (await RequestScope.run(home, (scope) => route.handleRequest(scope, { user, id, body }))) ?? {};
+    const handleRequest = (scope: RequestScope) => {
+      scope.hasUnversionedPath = !version;
+      return route.handleRequest(scope, { user, id, body });
+    };
+    return (await RequestScope.run(home, handleRequest)) ?? {};
   };
 
   return createServer((request, response) => {

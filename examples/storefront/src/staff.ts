@@ -5,6 +5,7 @@ import { readFile, rename, writeFile } from "node:fs/promises";
 import { type Auditor, type Home, KenvatError, Mint, Purse, type Reference, VatControl } from "kenvat-client";
 
 import { CREDIT_MINT, type RequestScope, SALE, SALE_CONTROL, TICKET_MINT, TILL, getWalletName } from "./names.js";
+import { declareRecordsComplete } from "./repeats.js";
 import { PARTITION_COUNT } from "./shop.js";
 
 /** A supply never changes, so it is chosen far larger than the shop will ever issue. The treasury holds the rest. */
@@ -20,6 +21,7 @@ const SALE_MODULE_URL = new URL("../../../../crates/modules/wasm/ticket-issuer.w
 /** Creates whatever is missing, so it can be repeated after a crash. */
 export async function openShop(scope: RequestScope): Promise<void> {
   const { home } = scope;
+  if (!(await scope.findReference(CREDIT_MINT))) await declareRecordsComplete(scope);
   const creditOptions = { name: "credits", supply: { units: CREDIT_SUPPLY }, partition_count: PARTITION_COUNT };
   const credits = new Mint(await scope.createIfAbsent(CREDIT_MINT, () => home.createLedger(creditOptions)));
   const ticketOptions = { name: "tickets", supply: { items: { first: 1n, last: SEAT_COUNT } } };
@@ -119,6 +121,8 @@ export async function updateBooks(scope: RequestScope, path: string): Promise<Bo
   if (await hasUndoneEntries(auditor, books)) books = createEmptyBooks();
   const tillId = await (await scope.getPurse(TILL)).getId();
   for (const partition of books.cursors.keys()) {
+    // On a busy shop, no page would be empty.
+    const end = await auditor.getJournalEnd(partition);
     let page;
     do {
       page = await auditor.readJournal(partition, BigInt(books.cursors[partition]!));
@@ -128,7 +132,7 @@ export async function updateBooks(scope: RequestScope, path: string): Promise<Bo
         if (kind === "payout" && purse === tillId) books.revenue += Number(amount);
       }
       if (page.entries.length > 0) books.cursors[partition] = Number(page.entries.at(-1)!.number) + 1;
-    } while (page.entries.length > 0);
+    } while (page.next < end);
   }
   await writeFile(`${path}.new`, JSON.stringify(books), { flush: true });
   await rename(`${path}.new`, path);

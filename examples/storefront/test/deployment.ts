@@ -19,7 +19,7 @@ const MAIN_PATH = fileURLToPath(new URL("../src/main.js", import.meta.url));
 
 export interface Backend {
   process: ChildProcess;
-  /** `route` is a method and a path below `/users`. */
+  /** `route` is a method and a path below `/v2/users`, or below the `pathPrefix` of `startBackend`. */
   sendRequest<Body = Record<string, unknown>>(route: string, body?: object, token?: string): Promise<[number, Body]>;
 }
 
@@ -63,12 +63,12 @@ export class Deployment {
     this.#environment.KENVAT_ADMIN_TOKEN = await readToken(summary.admin_profile);
   }
 
-  async startBackend(): Promise<Backend> {
+  async startBackend(pathPrefix = "/v2/users"): Promise<Backend> {
     const [child, { url }] = await this.#startProcess<{ url: string }>(process.execPath, [MAIN_PATH, "serve", "0"]);
     const sendRequest = async <Body>(route: string, body?: object, token = STAFF_SECRET): Promise<[number, Body]> => {
       const [method, userPath] = route.split(" ");
       const headers = { Authorization: `Bearer ${token}` };
-      const response = await fetch(`${url}/users${userPath}`, { method, headers, body: JSON.stringify(body) });
+      const response = await fetch(`${url}${pathPrefix}${userPath}`, { method, headers, body: JSON.stringify(body) });
       return [response.status, (await response.json()) as Body];
     };
     return { process: child, sendRequest };

@@ -1,12 +1,15 @@
 import assert from "node:assert/strict";
+import { mkdtemp, rm } from "node:fs/promises";
+import { tmpdir } from "node:os";
+import path from "node:path";
 import { type TestContext, test } from "node:test";
 
-import { Client, Home, type Transport, createNodeTransport } from "kenvat-client";
+import { Auditor, Client, Home, type Transport, createNodeTransport } from "kenvat-client";
 
 import { CREDIT_MINT, RequestScope, SALE, getTicketPurseName, getWalletName } from "../src/names.js";
 import * as shop from "../src/shop.js";
 import * as staff from "../src/staff.js";
-import { Deployment } from "./deployment.js";
+import { type Backend, Deployment } from "./deployment.js";
 
 const TEST_OPTIONS = { timeout: 300_000 };
 
@@ -102,12 +105,40 @@ test("a memo that cannot be encoded gets a status that asks for no repeat", TEST
   assert.equal(status, 422);
 });
 
-// See journal/bugs/storefront-requests-of-0-2-0.md.
-test("known_issue_request_of_0_2_0_is_paid_again_if_first_repeated_late", TEST_OPTIONS, async (context) => {
-  const { scope, forgetKeys } = await createShop(context);
-  await payWithoutRecords(scope);
-  forgetKeys();
-  await shop.topUpWallet(scope, "alice", "1", 100n);
-  const { credits } = await shop.describeUser(scope, "alice");
-  assert.throws(() => assert.equal(credits, 70n), { actual: 170n });
+test("a late repeat of a request of version 0.2.0 is refused", TEST_OPTIONS, async (context) => {
+  const deployment = await Deployment.start(context);
+  const [oldBackend, backend] = [await deployment.startBackend("/users"), await deployment.startBackend()];
+  const scope = new RequestScope((await deployment.openSessions()).home);
+  for (const user of ["alice", "bob"]) await backend.sendRequest(`PUT /${user}`);
+  const sendTopUp = async (id: string, receiver: Backend) =>
+    (await receiver.sendRequest(`PUT /alice/top-ups/${id}`, { amount: 10 }))[0];
+  assert.equal(await sendTopUp("recorded", oldBackend), 200, "a new shop has a record of every request");
+
+  // Nothing remains of a request of version 0.2.0 once its key has expired. A later `open` must not hide that.
+  await scope.home.reference.call("remove_reference", "request.records-are-complete");
+  await deployment.runCommand("open");
+  const repeats = [
+    await oldBackend.sendRequest("PUT /alice/top-ups/1", { amount: 100 }),
+    await oldBackend.sendRequest("PUT /alice/gifts/1", { recipient: "bob", amount: 5 }),
+    await oldBackend.sendRequest("PUT /alice/orders/1", { seats: [7], max_price: 25 }),
+  ];
+  for (const [status] of repeats) assert.equal(status, 410);
+  assert.deepEqual([await sendTopUp("recorded", oldBackend), await sendTopUp("new", backend)], [200, 200]);
+  assert.deepEqual(await shop.describeUser(scope, "alice"), { credits: 20n, seats: [] });
+});
+
+test("books ends although each page is followed by new entries", TEST_OPTIONS, async (context) => {
+  const { scope } = await createShop(context);
+  const readJournal = Reflect.get(Auditor.prototype, "readJournal");
+  let topUpCount = 0;
+  context.mock.method(Auditor.prototype, "readJournal", async function (this: Auditor, index: number, cursor: bigint) {
+    assert.ok(topUpCount < 100, "the command keeps reading");
+    await shop.topUpWallet(scope, "alice", `${++topUpCount}`, 1n);
+    return readJournal.call(this, index, cursor);
+  });
+  const directory = await mkdtemp(path.join(tmpdir(), "kenvat-books-"));
+  context.after(() => rm(directory, { recursive: true }));
+  await staff.updateBooks(scope, path.join(directory, "books.json"));
+  context.mock.restoreAll();
+  assert.equal((await staff.updateBooks(scope, path.join(directory, "books.json"))).issued_credits, topUpCount);
 });
