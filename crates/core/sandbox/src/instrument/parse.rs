@@ -177,9 +177,16 @@ impl<'a> ParsedModule<'a> {
             let has_type = matches!(import.ty, TypeRef::Func(index) if self.types[index as usize] == syscall_type);
             if !has_type || (import.module, import.name) != (IMPORT_MODULE, SYSCALL_IMPORT) {
                 let name = format!("{:.64}.{:.64}", import.module, import.name);
+                let remedy = if import.module.contains("wbindgen") || import.module == "wbg" {
+                    ". A dependency uses wasm-bindgen to call JavaScript: find it with `cargo tree --target \
+                     wasm32-unknown-unknown --invert wasm-bindgen`, and disable that feature, as with \
+                     `default-features = false` for chrono"
+                } else {
+                    ""
+                };
                 return Err(ModuleError::Abi(format!(
                     "import {name:?} is not available; the only import is the function \
-                     {IMPORT_MODULE}.{SYSCALL_IMPORT}(i32, i32) -> i64"
+                     {IMPORT_MODULE}.{SYSCALL_IMPORT}(i32, i32) -> i64{remedy}"
                 )));
             }
             if let TypeRef::Func(type_index) = import.ty {

@@ -32,6 +32,7 @@ fn refuses_modules_that_break_the_abi() {
         (format!(r#"{memory} (func (export "kenvat_turn"))"#), "exports no function kenvat_turn"),
         (format!(r#"{syscall} {memory} (export "kenvat_turn" (func $syscall))"#), "exports no function kenvat_turn"),
         (format!(r#"(import "wasi_snapshot_preview1" "fd_write" (func)) {memory} {turn}"#), "fd_write"),
+        (format!(r#"(import "__wbindgen_placeholder__" "f" (func)) {memory} {turn}"#), "default-features = false"),
         (format!("{} {memory} {turn}", syscall.replace("v1", "v2")), "kenvat_v2.syscall"),
         (format!(r#"(import "kenvat_v1" "syscall" (func)) {memory} {turn}"#), "(i32, i32) -> i64"),
         (format!(r#"(import "env" "memory" (memory 1)) (export "memory" (memory 0)) {turn}"#), "env.memory"),
