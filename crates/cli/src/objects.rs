@@ -10,8 +10,8 @@ use kenvat_client::json::parse_integer;
 use kenvat_client::names::find_names;
 use kenvat_client::objects::{AccountInfo, Administration, Home, LedgerEntry};
 use kenvat_client::{ClientError, Reference, Status};
-use kenvat_protocol::ShardId;
 use kenvat_protocol::problem::format_ids;
+use kenvat_protocol::{Role, ShardId};
 use serde_json::{Value, json};
 
 use crate::connection::Authority;
@@ -42,6 +42,10 @@ pub async fn resolve_name(root: &Reference, name: &str) -> Result<Reference> {
     if name == TOKEN_TARGET_NAME {
         return Ok(root.clone());
     }
+    ensure!(
+        root.vat().role() != Some(Role::Kernel),
+        "cannot resolve {name:?}: the administrator token has no names; use an account's profile, or a vat id if the command takes one"
+    );
     let method = if name.contains('/') { "lookup" } else { "get_reference" };
     let reply = root.call_json(method, &json!([name])).await.with_context(|| format!("cannot resolve {name:?}"))?;
     Ok(reply.get_reference(0)?)

@@ -28,7 +28,10 @@ pub fn build_project(directory: &Path) -> Result<PathBuf> {
     // Cargo takes rustflags from one source only, so the stack flags must not be one. `cargo rustc` adds its own.
     let [stack_position_flag, stack_size_flag] = &list_stack_flags();
     let options = ["rustc", "--package", package, "--lib", "--release", "--message-format=json-render-diagnostics"];
-    let messages = run_cargo(&[&options[..], &["--", stack_position_flag, stack_size_flag]].concat())?;
+    // Cargo ignores the profiles of a workspace's member, so the project's manifest cannot guarantee this.
+    let profile_options = ["--config", "profile.release.overflow-checks=true"];
+    let messages =
+        run_cargo(&[&options[..], &profile_options, &["--", stack_position_flag, stack_size_flag]].concat())?;
     // A dependency that is a contract too is built first.
     messages.lines().rev().find_map(find_module_path).context("the build gave no .wasm file")
 }

@@ -1,5 +1,7 @@
 //! `kenvat describe`: what the kernel attests about a vat, and the interface that its module declares.
 
+use std::collections::HashSet;
+
 use anyhow::Result;
 use kenvat_client::Reference;
 use serde::Deserialize;
@@ -55,10 +57,12 @@ fn format_description(description: &Value) -> String {
     lines.join("\n")
 }
 
-/// The section is the contract's own text, so a line in any other format is shown as it is.
+/// The section is the contract's own text, so a line in any other format is shown as it is. It repeats an interface for
+/// each type that serves it.
 fn format_interface(section: &str) -> Vec<String> {
     let (mut lines, mut current_interface) = (Vec::new(), String::new());
-    for line in section.lines() {
+    let mut shown_lines = HashSet::new();
+    for line in section.lines().filter(|&line| shown_lines.insert(line)) {
         let Ok(Method { interface, method, parameters, result, doc }) = serde_json::from_str(line) else {
             lines.push(format!("  {line}"));
             continue;
@@ -72,4 +76,19 @@ fn format_interface(section: &str) -> Vec<String> {
         lines.extend((!doc.is_empty()).then(|| format!("      {doc}")));
     }
     lines
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn lists_an_interface_once_if_two_types_serve_it() {
+        let [agent, shop] = [("Agent", "handle_offer"), ("Shop", "get_price")].map(
+            |(interface, method)| json!({ "interface": interface, "method": method, "parameters": [], "result": "()" }),
+        );
+        let expected_lines =
+            ["", "interface Agent", "  handle_offer() -> ()", "", "interface Shop", "  get_price() -> ()"];
+        assert_eq!(format_interface(&format!("{agent}\n{shop}\n{agent}\n")), expected_lines);
+    }
 }

@@ -4,13 +4,14 @@ use std::io::{self, Write};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Result, ensure};
+use kenvat_client::audit::list_ledgers;
 use kenvat_client::interface::{JournalEntry, encode_payload};
 use kenvat_client::json::decode_json;
-use kenvat_client::objects::{Auditor, Purse};
+use kenvat_client::objects::{Administration, Auditor, Purse};
 use kenvat_client::{Reference, retry_while_overloaded};
 
 use crate::connection::{Authority, ConnectionArguments};
-use crate::objects::resolve_ledger_object;
+use crate::objects::{VatSelector, resolve_ledger_object, select_ledgers};
 use crate::output::{Output, escape_invisible_characters, escape_line};
 
 const COLUMNS: [&str; 9] =
@@ -33,8 +34,9 @@ pub struct StatementArguments {
 
 #[derive(clap::Args)]
 pub struct JournalArguments {
-    /// The name of a ledger's auditor facet, which its mint's `get_auditor` returns, or `.` for the token's target
-    auditor: String,
+    /// The name of a ledger's auditor facet, which its mint's `get_auditor` returns, `.` for the token's target, or for
+    /// administrators the ledger's vat id
+    auditor: VatSelector,
     /// Required for a partitioned ledger, whose partitions each have a journal
     #[arg(long)]
     partition: Option<u32>,
@@ -121,7 +123,12 @@ pub async fn print_journal(arguments: JournalArguments, output: Output) -> Resul
     let JournalArguments { auditor, partition, mut cursor, follow, format, connection } = arguments;
     let mut printer = EntryPrinter::new(format, output);
     let print_pages = async |root: &Reference| {
-        let auditor = Auditor(resolve_ledger_object(root, &auditor).await?);
+        let auditor = match &auditor {
+            VatSelector::Name(name) => Auditor(resolve_ledger_object(root, name).await?),
+            &VatSelector::Id(vat) => {
+                select_ledgers(list_ledgers(&Administration(root.clone())).await?, Some(vat))?.swap_remove(0).audit
+            }
+        };
         let partition_count = retry_while_overloaded(|| auditor.get_info()).await?.partition_count.unwrap_or(1);
         ensure!(
             partition.is_some() || partition_count == 1,
@@ -157,7 +164,7 @@ pub async fn print_journal(arguments: JournalArguments, output: Output) -> Resul
             printer.print_entries(&page.entries)?;
         }
     };
-    ignore_closed_output(connection.run_in_session(Authority::Account, print_pages).await)
+    ignore_closed_output(connection.run_in_session(auditor.authority(), print_pages).await)
 }
 
 /// A reader such as `head` closes the pipe once it has enough.

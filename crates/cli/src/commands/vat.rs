@@ -173,20 +173,31 @@ async fn change_state(
     connection.run_in_session(Authority::Administrator, change_vats).await
 }
 
-/// Keeps `name` if it has been given to an object of another vat than the deleted one, which was on `shard`.
-async fn remove_name_of_deleted_vat(home: &Home, name: &str, shard: ShardId) -> Result<(), ClientError> {
-    let reference = home.get_reference(name).await?;
-    // Another shard may be unavailable.
+/// Returns whether `reference` points into a deleted vat on `shard`. Another shard may be unavailable, so it is not asked.
+async fn is_in_deleted_vat(home: &Home, reference: &Reference, shard: ShardId) -> Result<bool, ClientError> {
     if reference.vat().shard() != shard {
-        return Ok(());
+        return Ok(false);
     }
-    match home.describe(&reference).await {
-        Err(error) if error.status() == Some(Status::VatDeleted) => home.remove_reference(name).await,
-        result => result.map(drop),
+    match home.describe(reference).await {
+        Err(error) if error.status() == Some(Status::VatDeleted) => Ok(true),
+        result => result.map(|_| false),
     }
 }
 
-/// Also frees the names that `kenvat deploy` took.
+/// Keeps `name` if it has been given to an object of another vat than the deleted one, which was on `shard`.
+async fn remove_name_of_deleted_vat(home: &Home, name: &str, shard: ShardId) -> Result<(), ClientError> {
+    let is_stale = is_in_deleted_vat(home, &home.get_reference(name).await?, shard).await?;
+    if is_stale { home.remove_reference(name).await } else { Ok(()) }
+}
+
+/// Like [`remove_name_of_deleted_vat`], for the account's path in the directory.
+async fn unpublish_deleted_vat(home: &Home, name: &str, shard: ShardId) -> Result<(), ClientError> {
+    let path = format!("{}/{name}", home.get_account().await?.name);
+    let is_stale = is_in_deleted_vat(home, &home.lookup(&path).await?, shard).await?;
+    if is_stale { home.unpublish(name).await } else { Ok(()) }
+}
+
+/// Also frees the names and the path that `kenvat deploy` took.
 async fn delete_vat(root: &Reference, vat: &VatSelector) -> Result<()> {
     let VatSelector::Name(name) = vat else { return vat.call_method(root, &DELETE, Vec::new()).await.map(drop) };
     let (home, control_name) = (Home(root.clone()), get_control_name(name));
@@ -197,17 +208,17 @@ async fn delete_vat(root: &Reference, vat: &VatSelector) -> Result<()> {
     {
         return Err(error.into());
     }
-    for name in [&control_name, name] {
-        let result = if *name == control_name {
-            retry_while_overloaded(|| home.remove_reference(name)).await
-        } else {
-            retry_while_overloaded(|| remove_name_of_deleted_vat(&home, name, control.vat().shard())).await
-        };
-        if let Err(error) = result
-            && error.status() != Some(Status::InvalidArgument)
-        {
-            return Err(describe_partial_failure(format!("the vat was deleted, but the name {name} remains"), error));
+    let check_removal = |entry: String, result: Result<(), ClientError>| match result {
+        Err(error) if error.status() != Some(Status::InvalidArgument) => {
+            Err(describe_partial_failure(format!("the vat was deleted, but {entry} remains"), error))
         }
-    }
-    Ok(())
+        _ => Ok(()),
+    };
+    let shard = control.vat().shard();
+    let result = retry_while_overloaded(|| home.remove_reference(&control_name)).await;
+    check_removal(format!("the name {control_name}"), result)?;
+    let result = retry_while_overloaded(|| remove_name_of_deleted_vat(&home, name, shard)).await;
+    check_removal(format!("the name {name}"), result)?;
+    let result = retry_while_overloaded(|| unpublish_deleted_vat(&home, name, shard)).await;
+    check_removal(format!("the published name {name}"), result)
 }

@@ -111,6 +111,39 @@ fn build_keeps_the_rustflags_of_a_project_and_selects_the_contract_of_a_workspac
     Ok(())
 }
 
+#[test]
+fn build_checks_overflows_in_a_contract_and_its_dependencies_without_a_profile() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    for (path, text) in [
+        ("Cargo.toml", "workspace = { members = ['contract', 'library'], resolver = '3' }"),
+        ("library/Cargo.toml", "package = { name = 'library', edition = '2024' }"),
+        ("library/src/lib.rs", "pub fn multiply(left: u64, right: u64) -> u64 { left * right }"),
+        (
+            "contract/Cargo.toml",
+            "package = { name = 'contract', edition = '2024' }
+            lib.crate-type = ['cdylib']
+            dependencies.library.path = '../library'",
+        ),
+        (
+            "contract/src/lib.rs",
+            "#[unsafe(no_mangle)] pub extern \"C\" fn compute(value: u64) -> u64 { library::multiply(value, value) - value }",
+        ),
+    ] {
+        let path = directory.path().join(path);
+        fs::create_dir_all(path.parent().context("no parent")?)?;
+        fs::write(path, text)?;
+    }
+    let module = fs::read(kenvat_toolchain::build_project(&directory.path().join("contract"))?)?;
+    for operation in ["multiply", "subtract"] {
+        let panic_message = format!("attempt to {operation} with overflow");
+        assert!(
+            String::from_utf8_lossy(&module).contains(&panic_message),
+            "the module cannot report {panic_message:?}"
+        );
+    }
+    Ok(())
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn deploys_describes_calls_upgrades_and_deletes() -> Result<()> {
     let fixture = Fixture::start(3).await?;
@@ -138,6 +171,7 @@ async fn deploys_describes_calls_upgrades_and_deletes() -> Result<()> {
 
     build("vat delete counter").assert_prints("deleted");
     build("call alias get_count").assert_fails_with("VatDeleted");
+    assert_eq!(build("call . list_directory").get_json()?["items"], json!([]));
     let references = build("vat list").get_json()?;
     let mut names: Vec<_> =
         references.as_array().context("no list")?.iter().filter_map(|entry| entry["name"].as_str()).collect();
@@ -148,5 +182,8 @@ async fn deploys_describes_calls_upgrades_and_deletes() -> Result<()> {
     build("call tester/counter add 2").assert_prints("2");
     build(r#"call . publish taken {"$ref":"registry"}"#).assert_prints("tester/taken");
     build("deploy taken counter.wasm --publish").assert_fails_with("tester/taken is already published");
+    build("deploy taken counter.wasm").assert_prints("Deployed taken");
+    build("vat delete taken").assert_prints("deleted");
+    build("describe tester/taken").assert_prints("interface Registry");
     Ok(())
 }

@@ -44,6 +44,9 @@ async fn statement_survives_a_failover_and_keeps_memos_as_text() -> Result<()> {
     let text = fixture.build_account_command("journal auditor --format jsonl").capture_output(true)?;
     let entries = text.lines().map(serde_json::from_str).collect::<Result<Vec<Value>, _>>()?;
     assert!(entries.iter().map(|entry| entry["number"].as_u64()).eq((103..=502).map(Some)), "{text}");
+    let journal_by_id = format!("journal {} --format jsonl", mint.0.vat());
+    assert_eq!(fixture.build_admin_command(&journal_by_id).capture_output(true)?, text);
+    fixture.build_admin_command("statement wallet").assert_fails_with("the administrator token has no names");
     fixture.build_account_command("journal auditor --cursor 100").assert_fails_with("3 entries expired");
     let mut command = fixture.build_account_command("journal auditor --cursor 503 --follow");
     let mut process = ProcessGuard(command.stdout(Stdio::piped()).spawn()?);
