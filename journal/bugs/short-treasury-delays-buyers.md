@@ -1,4 +1,4 @@
-# Purchases that exceed the currency sale's treasury delay its other buyers (open)
+# Purchases that exceed the currency sale's treasury delay its other buyers
 
 **Found by** an independent test of the examples. With a treasury of 50 units and a cap of 100, 6,000 offers for 60 units took 36 s
 to fail, against 0.6 s in 0.2.0. Later offers wait behind them, and can expire. No units are lost.
@@ -7,8 +7,9 @@ to fail, against 0.6 s in 0.2.0. Later offers wait behind them, and can expire. 
 if a pending purchase fails waits for its outcome, in one queue for all accounts. The sale learns of the shortage only from
 each purchase's own attempt, so those that do not fit the cap together run one at a time.
 
-**Not fixed.** Letting smaller offers pass does not help if the failing ones each reserve the whole cap, and a rejection without
-the wait brings the earlier bug back. Serving the accounts in rotation would bound the delay, and has not been tried.
-A treasury that holds `max_units` avoids this case.
+**Rejected.** Letting smaller offers pass does not help if the failing ones each reserve the whole cap, and a rejection without
+the wait brings the earlier bug back. Reading the treasury's balance would cover only one reason for a failure.
 
-**Test.** `known_issue_purchases_beyond_the_treasury_delay_other_buyers_of_currency`.
+**Fix.** Each account has a queue, and the sale serves them in rotation. A buyer waits for one attempt of each other account.
+
+**Test.** `purchases_beyond_the_treasury_delay_no_other_buyer_of_currency`.

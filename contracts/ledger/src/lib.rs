@@ -239,6 +239,7 @@ impl Contract for LedgerState {
     }
 
     #[inline]
+    #[expect(refining_impl_trait, reason = "the root object calls it too")]
     fn dispatch_facet(this: &Shared<Self>, object_id: u64, call: &mut Call<'_>) -> Result {
         this.borrow_mut().adopt_id_epoch();
         let must_check_order = !this.borrow().can_skip_queue() && !INTERNAL_OBJECTS.contains(&object_id);

@@ -22,10 +22,12 @@ const DELAY: Duration = Duration::from_secs(1);
 #[derive(Debug, Encode, Decode)]
 struct Marker;
 
+type OptionalUnit = Option<((),)>;
+
 #[derive(Debug, Default, Encode, Decode)]
 struct Options {
-    marker: Option<Marker>,
-    nested: Vec<Option<Option<()>>>,
+    marker: Option<(Marker,)>,
+    nested: Vec<Option<(OptionalUnit,)>>,
 }
 
 #[derive(Default)]
@@ -282,7 +284,7 @@ impl Probe {
     }
 
     pub fn set_options(&mut self) {
-        self.options = Options { marker: Some(Marker), nested: [None, Some(None), Some(Some(()))].into() };
+        self.options = Options { marker: Some((Marker,)), nested: [None, Some((None,)), Some((Some(((),)),))].into() };
     }
 
     pub fn format_options(&self) -> String {

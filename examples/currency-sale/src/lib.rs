@@ -12,10 +12,12 @@ use kenvat::{Contract, Reply, Result, Role, Shared, ensure};
 const MAX_REQUEST_COUNT: usize = 16_384;
 
 enum Request {
-    /// With the buyer's account.
-    Purchase(OfferId, u64),
+    Purchase(OfferId),
     Price(u64, Reply<u64>),
 }
+
+/// The account of a purchase, or `None` for a price query.
+type Requester = Option<u64>;
 
 #[derive(Default)]
 struct Stock {
@@ -23,13 +25,15 @@ struct Stock {
     remaining_units: u64,
     /// The units of the purchases that can still fail.
     pending_units: u64,
-    /// In order of arrival. The first waits while the outcome of a pending purchase can change its answer.
-    requests: VecDeque<Request>,
-    /// The offers of `requests` that are still open.
+    /// Each in order of arrival. None is empty.
+    queues: BTreeMap<Requester, VecDeque<Request>>,
+    /// The keys of `queues`, which are served in rotation, so that one account's failing purchases delay another's by one
+    /// attempt. The next request waits while the outcome of a pending purchase can change its answer.
+    rotation: VecDeque<Requester>,
+    /// The offers in `queues` that are still open.
     waiting_offers: BTreeMap<OfferId, Offer>,
-    /// The purchases in `requests`.
+    /// The purchases in `queues`.
     purchase_count: usize,
-    purchase_count_by_account: BTreeMap<u64, usize>,
 }
 
 impl Stock {
@@ -37,42 +41,49 @@ impl Stock {
         unit_count <= self.remaining_units || self.pending_units == 0
     }
 
+    fn count_requests(&self, requester: Requester) -> usize {
+        self.queues.get(&requester).map_or(0, VecDeque::len)
+    }
+
+    fn push_request(&mut self, requester: Requester, request: Request) {
+        let queue = self.queues.entry(requester).or_default();
+        if queue.is_empty() {
+            self.rotation.push_back(requester);
+        }
+        queue.push_back(request);
+    }
+
     fn push_query(&mut self, unit_count: u64, reply: &mut Reply<u64>) -> Result {
-        ensure!(
-            self.requests.len() - self.purchase_count < MAX_REQUEST_COUNT,
-            Overloaded,
-            "too many queries are waiting"
-        );
-        self.requests.push_back(Request::Price(unit_count, reply.take()));
+        ensure!(self.count_requests(None) < MAX_REQUEST_COUNT, Overloaded, "too many queries are waiting");
+        self.push_request(None, Request::Price(unit_count, reply.take()));
         Ok(())
     }
 
     /// An account gets at most half of the capacity that the others leave.
     fn push_purchase(&mut self, offer: Offer) {
-        let own_count = self.purchase_count_by_account.get(&offer.account).copied().unwrap_or(0);
-        if self.purchase_count + own_count >= MAX_REQUEST_COUNT {
+        if self.purchase_count + self.count_requests(Some(offer.account)) >= MAX_REQUEST_COUNT {
             return offer.reject("too many purchases are waiting");
         }
         self.purchase_count += 1;
-        self.purchase_count_by_account.insert(offer.account, own_count + 1);
-        self.requests.push_back(Request::Purchase(offer.id, offer.account));
+        self.push_request(Some(offer.account), Request::Purchase(offer.id));
         self.waiting_offers.insert(offer.id, offer);
     }
 
     fn pop_request(&mut self) -> Option<Request> {
-        let request = self.requests.pop_front()?;
-        if let Request::Purchase(_, account) = request {
-            self.purchase_count -= 1;
-            if let Some(own_count @ 2..) = self.purchase_count_by_account.remove(&account) {
-                self.purchase_count_by_account.insert(account, own_count - 1);
-            }
+        let requester = self.rotation.pop_front()?;
+        let request = self.queues.get_mut(&requester)?.pop_front()?;
+        if self.count_requests(requester) == 0 {
+            self.queues.remove(&requester);
+        } else {
+            self.rotation.push_back(requester);
         }
+        self.purchase_count -= usize::from(requester.is_some());
         Some(request)
     }
 
     fn can_answer_first(&self) -> bool {
-        self.requests.front().is_some_and(|request| match request {
-            Request::Purchase(id, _) => {
+        self.rotation.front().is_some_and(|requester| match &self.queues[requester][0] {
+            Request::Purchase(id) => {
                 self.waiting_offers.get(id).is_none_or(|offer| self.can_answer(offer.want.count()))
             }
             Request::Price(unit_count, _) => self.can_answer(*unit_count),
@@ -135,7 +146,7 @@ impl CurrencySale {
     fn answer_request(&self, request: Request) {
         match request {
             Request::Price(unit_count, mut reply) => reply.send_result(self.compute_price(unit_count)),
-            Request::Purchase(offer_id, _) => {
+            Request::Purchase(offer_id) => {
                 let Some(offer) = self.stock.borrow_mut().waiting_offers.remove(&offer_id) else { return };
                 self.start_purchase(offer);
             }
@@ -174,7 +185,7 @@ impl Agent for CurrencySale {
 
     fn handle_offer(&mut self, offer: Offer, (): ()) {
         // A list of items is too large to keep in the queue.
-        let must_wait = !self.stock.borrow().requests.is_empty() || !self.stock.borrow().can_answer(offer.want.count());
+        let must_wait = !self.stock.borrow().queues.is_empty() || !self.stock.borrow().can_answer(offer.want.count());
         if must_wait && offer.give.items().len() + offer.want.items().len() > 0 {
             return offer.reject("`give` and `want` must be numbers of units");
         }

@@ -11,6 +11,10 @@ pub const SYSCALL_IMPORT: &str = "syscall";
 pub const TURN_EXPORT: &str = "kenvat_turn";
 /// A module with this custom section says that it cannot export its state, so no upgradable vat can start with it.
 pub const NO_UPGRADE_SECTION: &str = "kenvat.no_upgrade";
+/// With the content [`ID_EPOCH_MARKER`], this custom section says that the module skips its object ids when
+/// [`InputHeader::id_epoch`] changes.
+pub const ID_EPOCH_SECTION: &str = "kenvat.id_epoch";
+pub const ID_EPOCH_MARKER: &[u8] = &[1];
 pub const MEMORY_EXPORT: &str = "memory";
 
 /// Memory below this address holds the stack. It is not checkpointed, and is unspecified when a turn starts.

@@ -4,7 +4,7 @@ use alloc::boxed::Box;
 use core::marker::PhantomData;
 
 use crate::limits::MAX_DATA_BYTES;
-use crate::{Decode, Decoder, Encode, EncodeAs, Encoder, Result, cbor, decode_payload, ensure};
+use crate::{Decode, Decoder, Encode, EncodeAs, Encoder, Result, cbor, decode_payload, ensure, refuse_option};
 
 /// A value without references that is passed on as it arrived. Its receiver checks that it is a `T`.
 pub struct Encoded<'a, T> {
@@ -117,9 +117,15 @@ impl Encode for Data {
     fn is_absent(&self) -> bool {
         matches!(self.as_bytes(), [cbor::NULL])
     }
+
+    fn check_option_content<O>() {
+        refuse_option::<O>();
+    }
 }
 
 impl Decode<'_> for Data {
+    const IS_NULLABLE: bool = true;
+
     fn decode(decoder: &mut Decoder<'_>) -> Result<Self> {
         let bytes = decoder.read_encoded()?;
         let (size, limit) = (bytes.len() as u64, MAX_DATA_BYTES as u64);

@@ -17,6 +17,15 @@ pub trait Encode {
     fn is_absent(&self) -> bool {
         false
     }
+
+    /// A type with a value that encodes as null calls [`crate::refuse_option`] here, so that `O`, an `Option` of it, fails to
+    /// build. It is no constant, because this trait is used as `dyn Encode`.
+    #[inline(always)]
+    fn check_option_content<O>()
+    where
+        Self: Sized,
+    {
+    }
 }
 
 /// Marks a type whose encoding decodes as `T`, so that a typed call accepts a borrowed form of its argument.

@@ -27,6 +27,7 @@ mod history;
 mod idempotency;
 mod ledger;
 pub mod limits;
+mod nullable;
 mod offer;
 mod settlements;
 mod values;
@@ -45,6 +46,7 @@ pub use ledger::{
     AccountUsage, Audit, AuditReport, Deposit, ItemRange, LedgerInfo, LedgerOptions, Operation, Page, PolicyRequest,
     PurseId, Supply, choose_partition,
 };
+pub use nullable::refuse_option;
 pub use offer::{
     Allocation, CloseReason, Fee, HoldInfo, OfferFilter, OfferId, OfferInfo, OfferState, OfferView, Outcome, Receipt,
     Terms,

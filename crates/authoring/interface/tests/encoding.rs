@@ -127,9 +127,10 @@ fn claimed_lengths_and_depth_cost_nothing() {
     assert_eq!(Decoder::new(&nested_arrays, &mut []).skip_value(), Ok(false));
 }
 
-/// See `journal/bugs/some-becomes-none.md`.
+/// The doctests in `src/nullable.rs` show that the ambiguous forms fail to build.
 #[test]
-#[should_panic(expected = "a message has lost a `Some`")]
-fn known_issue_message_encodes_some_null_as_none() {
-    assert_eq!(convert_value(&Some(())), Ok(Some(())), "a message has lost a `Some`");
+fn message_keeps_some_null_in_a_tuple() {
+    for value in [None, Some((None,)), Some((Some(((),)),))] {
+        assert_eq!(convert_value(&value), Ok(value));
+    }
 }

@@ -6,6 +6,7 @@ use kenvat_abi::{InputKind, ROOT_OBJECT};
 use kenvat_interface::decode_payload;
 
 use crate::call_id::{Route, decode_id};
+use crate::id_epoch::{ExportedResult, FacetResult};
 use crate::input::{self, Input};
 use crate::local::VatLocal;
 use crate::log::{abort_turn, install_panic_hook};
@@ -48,10 +49,11 @@ pub trait Contract: Object {
     /// Serves a call of any object other than the root. The default serves the [`crate::Exported`] objects.
     ///
     /// A contract with millions of objects can replace it, and derive each object from its id with no memory per
-    /// object. It then creates references with [`crate::Reference::from_own_object`].
+    /// object. It then creates references with [`crate::Reference::from_own_object`], and returns a [`Result`] here.
+    /// Such ids can recur after lost turns, so a forced salvage suspends the contract.
     #[inline]
-    fn dispatch_facet(_this: &Shared<Self>, object_id: u64, call: &mut Call<'_>) -> Result {
-        call_exported_object(object_id, call)
+    fn dispatch_facet(_this: &Shared<Self>, object_id: u64, call: &mut Call<'_>) -> impl FacetResult + use<Self> {
+        ExportedResult(call_exported_object(object_id, call))
     }
 }
 
@@ -72,6 +74,12 @@ macro_rules! export_contract {
                 // SAFETY: this is the exported turn function, which no other code can name.
                 unsafe { $crate::__private::run_turn(&ROOT, input_length, $crate::__private::$upgrade_function) }
             }
+
+            #[cfg(target_arch = "wasm32")]
+            #[unsafe(link_section = "kenvat.id_epoch")]
+            #[allow(dead_code)]
+            static ID_EPOCH_MARKER: [u8; 1] =
+                [$crate::__private::has_only_exported_objects(<$type as $crate::Contract>::dispatch_facet) as u8];
         };
     };
     ($type:ty: Default $(+ $option:ident)?) => {
@@ -154,7 +162,7 @@ fn handle_call<T: Contract>(this: &Shared<T>, input: Input<'_>) {
     let (object_id, mut call) = (input.header.id, Call::new(input));
     let result = match object_id {
         ROOT_OBJECT => call_object(this, &mut call),
-        _ => T::dispatch_facet(this, object_id, &mut call),
+        _ => T::dispatch_facet(this, object_id, &mut call).into_result(),
     };
     if let Err(error) = result {
         reject_call(&mut call, error);

@@ -6,6 +6,7 @@ use crate::local::VatLocal;
 use crate::object::LAST_OBJECT_ID;
 use crate::system::{count_skipped_ids, get_id_epoch};
 use crate::waiter::LAST_ID;
+use crate::{Call, Result, Shared};
 
 /// The epoch of the id counters. An upgrade resets it, so new code skips ids once more on a shard that has had a loss.
 pub static ID_EPOCH: VatLocal<Cell<u32>> = VatLocal::new(Cell::new(0));
@@ -25,4 +26,35 @@ fn skip_ids() {
     for last_id in [&LAST_OBJECT_ID, &LAST_ID] {
         last_id.set(last_id.get() + count_skipped_ids(ID_EPOCH.get()));
     }
+}
+
+/// What [`crate::Contract::dispatch_facet`] returns. Its type shows at build time whether a contract has replaced that method.
+pub trait FacetResult {
+    #[doc(hidden)]
+    const IS_FROM_EXPORTED_OBJECT: bool = false;
+
+    fn into_result(self) -> Result;
+}
+
+impl FacetResult for Result {
+    #[inline(always)]
+    fn into_result(self) -> Result {
+        self
+    }
+}
+
+pub struct ExportedResult(pub Result);
+
+impl FacetResult for ExportedResult {
+    const IS_FROM_EXPORTED_OBJECT: bool = true;
+
+    #[inline(always)]
+    fn into_result(self) -> Result {
+        self.0
+    }
+}
+
+/// Returns whether the SDK chooses all object ids of the contract with this [`crate::Contract::dispatch_facet`].
+pub const fn has_only_exported_objects<T, R: FacetResult>(_: fn(&Shared<T>, u64, &mut Call<'_>) -> R) -> bool {
+    R::IS_FROM_EXPORTED_OBJECT
 }

@@ -59,10 +59,11 @@ mod waiter;
 pub use context::{fill_random, get_own_vat, get_sender_vat, get_target_object, get_time_us, is_sent_by};
 pub use contract::Contract;
 pub use forwarder::Forwarder;
+pub use id_epoch::FacetResult;
 pub use id_map::IdMap;
 pub use kenvat_interface::{
     ByteString, Data, Decode, DecodeOwned, Decoder, Encode, EncodeAs, Encoded, Encoder, Error, List, NoArguments,
-    OverloadCause, Page, Result, Role, Schema, Status, ensure, format_error,
+    OverloadCause, Page, Result, Role, Schema, Status, ensure, format_error, refuse_option,
 };
 pub use kenvat_sdk_macros::{facet, interface, object};
 pub use log::{LogLevel, write_log};
@@ -81,6 +82,7 @@ pub mod __private {
     pub use alloc::vec::Vec;
 
     pub use crate::contract::{Root, convert_method_error, run_turn};
+    pub use crate::id_epoch::has_only_exported_objects;
     pub use crate::object::{answer_call, run_method};
     pub use crate::reply::{fail_call, run_async_method};
     pub use crate::upgrade::{refuse_upgrade, run_upgrade_turn};

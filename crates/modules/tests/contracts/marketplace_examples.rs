@@ -386,8 +386,7 @@ fn offers_beyond_the_limit_of_their_account_do_not_delay_another_account() -> Re
 }
 
 #[test]
-#[should_panic(expected = "the purchase has expired behind unfillable ones")]
-fn known_issue_purchases_beyond_the_treasury_delay_other_buyers_of_currency() {
+fn purchases_beyond_the_treasury_delay_no_other_buyer_of_currency() {
     let mut market = Market::default();
     let [money, stock] = [UNITS, Supply::Units(50)].map(|supply| market.open_ledger(supply).treasury);
     let home = market.home;
@@ -397,8 +396,8 @@ fn known_issue_purchases_beyond_the_treasury_delay_other_buyers_of_currency() {
     market.advance_time(Duration::from_millis(100));
     let terms = create_terms(1, 1).with_timeout(Duration::from_secs(1));
     let purchase = market.make_offer(other_money, other_sale, other_stock, terms);
-    let reason = market.wait_for_receipt(purchase).unwrap().reason;
-    assert_ne!(reason.as_deref(), Some("expired"), "the purchase has expired behind unfillable ones");
+    let receipt = market.wait_for_receipt(purchase).unwrap();
+    assert_eq!((receipt.reason, receipt.amount.count()), (None, 1));
 }
 
 #[test]

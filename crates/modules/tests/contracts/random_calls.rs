@@ -231,7 +231,7 @@ struct EscrowLocation {
 #[value(crate = kenvat_interface, extensible)]
 struct Listing<T> {
     items: Vec<T>,
-    next: Option<Data>,
+    next: Data,
 }
 
 #[derive(Decode)]
@@ -566,9 +566,9 @@ impl Run {
     }
 
     fn list_items<T: DecodeOwned>(&mut self, target: Handle, method: &str) -> Vec<T> {
-        let mut listing = Listing { items: Vec::new(), next: Some(Data::default()) };
-        while let Some(cursor) = listing.next {
-            let page: Listing<T> = self.harness.call(target, method, &(cursor,)).unwrap();
+        let mut listing: Listing<T> = self.harness.call(target, method, &(Data::default(),)).unwrap();
+        while !listing.next.is_absent() {
+            let page: Listing<T> = self.harness.call(target, method, &(listing.next,)).unwrap();
             listing.items.extend(page.items);
             listing.next = page.next;
         }

@@ -298,3 +298,15 @@ fn agent_learns_of_the_refund_of_an_offer_whose_data_type_has_changed() -> Resul
     assert_eq!(["is closed", "its data is not of the agent's type"].map(count_lines), [1, 2], "{lines:?}");
     Ok(())
 }
+
+#[test]
+fn module_says_whether_its_object_ids_can_recur() {
+    use kenvat_protocol::abi::{ID_EPOCH_MARKER, ID_EPOCH_SECTION};
+
+    let engine = kenvat_sandbox::Engine::new(kenvat_sandbox::EngineOptions::default());
+    // The ledger replaces `dispatch_facet`.
+    for (code, is_marked) in [(FIXTURE, true), (kenvat_modules::COUNTER, true), (kenvat_modules::LEDGER, false)] {
+        let module = engine.load_module(code).unwrap();
+        assert_eq!(module.find_custom_section(ID_EPOCH_SECTION) == Some(ID_EPOCH_MARKER), is_marked);
+    }
+}

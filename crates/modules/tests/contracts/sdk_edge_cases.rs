@@ -92,10 +92,8 @@ fn upgrade_keeps_references_and_replies_that_the_export_consumes() -> Result {
     Ok(())
 }
 
-/// See `journal/bugs/some-becomes-none.md`.
 #[test]
-#[should_panic(expected = "the upgrade has lost a `Some`")]
-fn known_issue_upgrade_encodes_some_null_as_none() {
+fn upgrade_keeps_some_null_in_a_tuple() {
     let Setup { mut market, control, probe, .. } = create_probe();
     market.query::<()>(probe, "set_options");
     let expected_text: String = market.query(probe, "format_options");
