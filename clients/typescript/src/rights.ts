@@ -82,13 +82,23 @@ export interface JournalEntry<A extends Amount = bigint> {
   counterparty?: bigint;
   offer_key?: bigint;
   memo?: string;
+  /** The agent's shard and the number in its feed. It is equal in all ledgers that the settlement concerns. */
+  settlement?: [shard: bigint, number: bigint];
+  /** The idempotency key of the call, in the entry of the purse or the treasury that was called. */
+  key?: string;
 }
 
 /** Newest first. `is_truncated` is set on the last page if older entries are no longer retained. */
 export type Statement<A extends Amount = bigint> = { entries: JournalEntry<A>[]; next?: bigint; is_truncated: boolean };
 
 /** Oldest first. `missed_count` entries after the cursor are no longer retained. */
-export type JournalPage<A extends Amount = bigint> = { entries: JournalEntry<A>[]; next: bigint; missed_count: bigint };
+export interface JournalPage<A extends Amount = bigint> {
+  entries: JournalEntry<A>[];
+  next: bigint;
+  missed_count: bigint;
+  /** The shards that have not confirmed in time that all their entries have arrived. Later pages will have those. */
+  missing_shards?: bigint[];
+}
 
 export interface OutcomeSearch<A extends Amount = bigint> {
   outcome?: "paid" | "refunded";

@@ -66,7 +66,20 @@ impl<'a> EntryReader<'a> {
             ..
         } = self.read_record(expected_number, neighbors)?;
         let number = journal.numbering.to_visible(number);
-        let entry = JournalEntry { number, time_us, kind, purse, amount, balance, counterparty, offer_key, memo };
+        let (settlement, key) = (None, None);
+        let entry = JournalEntry {
+            number,
+            time_us,
+            kind,
+            purse,
+            amount,
+            balance,
+            counterparty,
+            offer_key,
+            memo,
+            settlement,
+            key,
+        };
         Ok((entry, previous_number))
     }
 }

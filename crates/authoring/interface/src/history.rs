@@ -12,7 +12,7 @@ pub enum EntryKind {
     Debit,
     /// One entered the purse.
     Credit,
-    /// Another partition returned a debit.
+    /// A debit returned, because its destination on another shard refused it.
     Reversal,
     /// The amount moved from the balance into a hold.
     Hold,
@@ -24,6 +24,16 @@ pub enum EntryKind {
     Change,
     /// A settlement paid the purse.
     Payout,
+}
+
+/// Names a settlement in the whole cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
+#[value(crate = crate, compact)]
+pub struct SettlementId {
+    /// The shard of the agent.
+    pub shard: u32,
+    /// Its number in the settlement feed of that shard.
+    pub number: u64,
 }
 
 /// One change of a purse's balance or holds.
@@ -47,13 +57,18 @@ pub struct JournalEntry<Text = String> {
     pub offer_key: Option<u64>,
     /// The memo of a transfer, or the reason of a refund.
     pub memo: Option<Text>,
+    /// The settlement of a release, change or payout. It is equal in all ledgers that the settlement concerns.
+    pub settlement: Option<SettlementId>,
+    /// The idempotency key of the call, in the entry of the purse or the treasury that was called.
+    pub key: Option<Text>,
 }
 
 impl JournalEntry<&str> {
     pub fn into_owned(self) -> JournalEntry {
-        let Self { number, time_us, kind, purse, amount, balance, counterparty, offer_key, memo } = self;
-        let memo = memo.map(String::from);
-        JournalEntry { number, time_us, kind, purse, amount, balance, counterparty, offer_key, memo }
+        let Self { number, time_us, kind, purse, amount, balance, counterparty, offer_key, memo, settlement, key } =
+            self;
+        let (memo, key) = (memo.map(String::from), key.map(String::from));
+        JournalEntry { number, time_us, kind, purse, amount, balance, counterparty, offer_key, memo, settlement, key }
     }
 }
 
@@ -72,12 +87,14 @@ pub struct Statement {
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 #[value(crate = crate, extensible)]
 pub struct JournalPage {
-    /// Empty if the reader has caught up.
+    /// Empty if the reader has caught up, apart from the entries of `missing_shards`.
     pub entries: Vec<JournalEntry>,
     /// The cursor of the next call.
     pub next: u64,
     /// The entries between the cursor and `entries` that are no longer retained.
     pub missed_count: u64,
+    /// The shards that have not confirmed in time that all their entries have arrived. Later pages will have those.
+    pub missing_shards: Option<Vec<u32>>,
 }
 
 /// One step of the search for the end of an offer.

@@ -38,7 +38,7 @@ pub use encoded::{Data, Encoded, List};
 pub use encoder::{Encode, EncodeAs, Encoder, encode_payload};
 pub use error::{Error, Result};
 pub use fields::Schema;
-pub use history::{EntryKind, JournalEntry, JournalPage, OutcomeSearch, PurseInfo, Statement};
+pub use history::{EntryKind, JournalEntry, JournalPage, OutcomeSearch, PurseInfo, SettlementId, Statement};
 pub use idempotency::{IdempotencyKey, SubmittedOffer};
 pub use kenvat_abi::{Handle, OverloadCause, Role, Status};
 pub use kenvat_sdk_macros::{Decode, Encode};

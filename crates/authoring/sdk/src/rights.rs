@@ -6,7 +6,7 @@ use alloc::vec::Vec;
 pub use kenvat_interface::{
     AccountUsage, Allocation, Amount, Audit, AuditReport, CloseReason, Deposit, EntryKind, HoldInfo, IdempotencyKey,
     ItemRange, JournalEntry, JournalPage, LedgerInfo, OfferId, OfferInfo, OfferState, OfferView, Operation, Outcome,
-    OutcomeSearch, PolicyRequest, PurseId, PurseInfo, Statement, Supply, Terms, choose_partition, limits,
+    OutcomeSearch, PolicyRequest, PurseId, PurseInfo, SettlementId, Statement, Supply, Terms, choose_partition, limits,
 };
 
 pub use crate::agent::{Agent, Offer, propose_settlement, reject_offer, settle_offers, settle_swap};

@@ -152,6 +152,9 @@ pub async fn print_journal(arguments: JournalArguments, output: Output) -> Resul
                 eprintln!("warning: the journal no longer retains its first {missed_count} entries");
             }
             if page.next >= end {
+                if let Some(shards) = &page.missing_shards {
+                    eprintln!("warning: shards {shards:?} are unavailable, so their newest entries may be missing");
+                }
                 return printer
                     .print_entries(&page.entries[..page.entries.partition_point(|entry| entry.number < end)]);
             }

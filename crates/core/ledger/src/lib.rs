@@ -2,6 +2,7 @@
 
 mod encoding;
 pub mod ids;
+pub mod journal;
 pub mod messages;
 pub mod settlement;
 pub mod store;

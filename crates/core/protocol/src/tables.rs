@@ -65,7 +65,7 @@ define_tables! {
     MODULE_BYTES = 21;
     /// `[vat, call_id]` of the reply: an unanswered validation of a module.
     VALIDATIONS = 27;
-    /// `[vat, index]`: a record that a ledger keeps outside its heap.
+    /// `[vat, index]`: an entry in the ring of a ledger's journal.
     LEDGER_RECORDS = 30;
     /// `[peer shard]`: the operator has accepted that this shard or the peer has lost committed state. `[0, 1]`: a reset of
     /// partitions is due.
@@ -132,6 +132,12 @@ define_tables! {
     KEY_EXPIRIES = 145;
     /// `[checksum, record id and queue, serial]`: a call that waits for the result of a key.
     KEY_WAITERS = 146;
+    /// `[partition's vat]`: the size and the positions of its journal, whose ring is in [`LEDGER_RECORDS`].
+    JOURNALS = 147;
+    /// `[partition's vat, purse]`: the number of the purse's newest entry.
+    JOURNAL_HEADS = 148;
+    /// `[steady time, partition's vat]`: nothing, for the time at which a journal's oldest entry is due to be erased.
+    JOURNAL_EXPIRIES = 149;
 
     // Channels and flow control
     /// `[index, sender's shard]`: an accepted message that waits for a batch with room for its effects.

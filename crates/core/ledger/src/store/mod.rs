@@ -31,6 +31,7 @@ use kenvat_shard_state::{Failure, Host};
 
 use self::allocation::Allocator;
 pub use self::balances::check_amount_type;
+pub(crate) use self::failures::require;
 pub use self::failures::{FinalFailure, create_closed_refusal, create_revoked_refusal, is_final_failure};
 pub use self::holds::Hold;
 use self::holds::Holds;

@@ -14,7 +14,7 @@ use super::ids::Access;
 use super::import::FixedPurse;
 use super::items::CHUNK_BYTES;
 use super::records::{put_record, read_record};
-use super::rows::{HAS_LISTENER, IS_UNAPPROVED, Row, RowKind};
+use super::rows::{HAS_JOURNAL_ENTRIES, HAS_LISTENER, IS_UNAPPROVED, Row, RowKind};
 use crate::ids::Owner;
 use crate::ids::{
     Epoch, MAX_FIXED_EPOCH, MAX_LOCAL_EPOCH, MAX_REVOCABLE_FIXED_PURSE, PurseKey, TREASURY, is_local_purse,
@@ -34,6 +34,7 @@ pub struct Purse {
     pub has_listener: bool,
     /// See [`NewPurse::is_approved`].
     pub is_approved: bool,
+    pub has_journal_entries: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -64,6 +65,7 @@ impl From<Row> for Purse {
             unit_balance: (row.kind == RowKind::UnitPurse).then_some(row.value),
             has_listener: row.has_flag(HAS_LISTENER),
             is_approved: !row.has_flag(IS_UNAPPROVED),
+            has_journal_entries: row.has_flag(HAS_JOURNAL_ENTRIES),
         }
     }
 }
@@ -314,6 +316,15 @@ impl Store {
         put_record(overflow_key, &purse, host);
         self.insert_owned_row(purse, &row, account.into(), host)?;
         Ok(Some(purse))
+    }
+
+    /// Notes that the open `purse` has a journal entry, and returns it as it was before.
+    pub fn mark_journal_entry(&mut self, purse: PurseKey, host: &mut dyn Host) -> Result<Purse, StateError> {
+        let row = self.get_purse_row(purse, host)?;
+        if !row.has_flag(HAS_JOURNAL_ENTRIES) {
+            self.write_row(purse.into(), &Row { flags: row.flags | HAS_JOURNAL_ENTRIES, ..row }, host)?;
+        }
+        Ok(row.into())
     }
 
     /// Lets references resolve to `purse`, if it is open.

@@ -54,6 +54,15 @@ pub fn scan_committed(
     result
 }
 
+pub fn find_first_key(table: u8, state: &mut dyn StateReader) -> Result<Option<StateKey>, StateError> {
+    let mut first_key = None;
+    state.scan_range(StateKey::get_prefix_range(table, &[]), &mut |key, _| {
+        first_key = Some(key);
+        ControlFlow::Break(())
+    })?;
+    Ok(first_key)
+}
+
 /// Writes 0 and the units, or the number of items plus 1 and the difference of each item from the previous one.
 #[inline]
 pub fn write_amount(output: &mut Vec<u8>, amount: &Amount) {

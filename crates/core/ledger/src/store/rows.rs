@@ -15,6 +15,7 @@ pub const HAS_LISTENER: u8 = 1 << 2;
 /// Set when a hold of the purse is archived. It stays set, so it only tells when no read of the archive is needed.
 pub const MAY_HAVE_ARCHIVED_HOLDS: u8 = 1 << 3;
 pub const IS_UNAPPROVED: u8 = 1 << 4;
+pub const HAS_JOURNAL_ENTRIES: u8 = 1 << 5;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum RowKind {

@@ -327,6 +327,7 @@ impl Run {
             unit_balance: (key.vat != ITEM_LEDGER).then_some(purse.unit_count),
             has_listener: purse.listener.is_some(),
             is_approved: !purse.is_unapproved,
+            has_journal_entries: false,
         };
         assert_eq!(store.find_purse(key, host).unwrap(), Some(expected_purse));
         assert_eq!(store.resolve_purse(key, purse.epoch, host).is_ok(), expected_purse.is_approved);

@@ -3,8 +3,6 @@
 //! The keys that one owner finishes in one batch share a record, which has all that their deletion needs. So expiry reads
 //! sequentially, and reads no key.
 
-use std::ops::ControlFlow;
-
 use bytes::Bytes;
 use kenvat_protocol::codec::{Reader, write_value, write_varint};
 use kenvat_protocol::state::{StateError, StateKey, StateReader};
@@ -15,7 +13,7 @@ use kenvat_shard_state::Host;
 use super::{KeyId, charge_key_weight};
 use crate::ids::Owner;
 use crate::store::Store;
-use crate::store::records::{get_range_from, scan_committed};
+use crate::store::records::{find_first_key, get_range_from};
 
 /// The keys that expire within this period share a bucket.
 const BUCKET_US: u64 = 10_000_000;
@@ -43,12 +41,7 @@ fn get_expiry_us(group_key: StateKey) -> u64 {
 
 impl ExpiryQueue {
     pub fn open(state: &mut dyn StateReader) -> Result<Self, StateError> {
-        let mut first_key = None;
-        scan_committed(state, StateKey::get_prefix_range(KEY_EXPIRIES, &[]), |key, _| {
-            first_key = Some(key);
-            Ok(ControlFlow::Break(()))
-        })?;
-        Ok(Self { first_key, open_groups: HashMap::default() })
+        Ok(Self { first_key: find_first_key(KEY_EXPIRIES, state)?, open_groups: HashMap::default() })
     }
 
     pub fn close_groups(&mut self) {

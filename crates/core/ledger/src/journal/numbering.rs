@@ -1,0 +1,55 @@
+//! Translates between a journal's consecutive numbers and those that readers see, which jump with each id epoch.
+//!
+//! A jump ends at the time in microseconds, which advances faster than any journal. A cursor from after a backup thus lies before
+//! all new entries of the restored ledger, also if it comes from an earlier restore, of which that ledger knows nothing.
+
+use kenvat_shard_state::Host;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Numbering {
+    /// That of the newest entry.
+    pub id_epoch: u32,
+    /// The first entry after each jump, and what readers see added to its number and all later ones.
+    pub jumps: Vec<(u64, u64)>,
+}
+
+impl Numbering {
+    /// Must precede the entry `next_number`.
+    pub(super) fn adopt_id_epoch(&mut self, next_number: u64, host: &dyn Host) {
+        if let Some(jump) = self.find_due_jump(next_number, host) {
+            self.jumps.push(jump);
+            self.id_epoch = host.get_id_epoch();
+        }
+    }
+
+    fn find_due_jump(&self, next_number: u64, host: &dyn Host) -> Option<(u64, u64)> {
+        let (id_epoch, offset) = (host.get_id_epoch(), self.jumps.last().map_or(0, |&(_, offset)| offset));
+        (id_epoch != self.id_epoch).then(|| {
+            // The time is too low only if the clocks have been set back since the previous jump.
+            let time_offset = host.get_time_us().checked_sub(next_number).filter(|&time_offset| time_offset > offset);
+            (next_number, time_offset.unwrap_or(offset + (1 << 32) + (u64::from(id_epoch) << 8)))
+        })
+    }
+
+    /// Returns what readers see of `number`.
+    pub(super) fn to_visible(&self, number: u64) -> u64 {
+        number + self.jumps.iter().rfind(|&&(first_number, _)| first_number <= number).map_or(0, |&(_, offset)| offset)
+    }
+
+    /// Returns the first entry whose visible number is at least `cursor`. The next one will be `next_number`.
+    pub(super) fn resolve_cursor(&self, cursor: u64, next_number: u64, host: &dyn Host) -> u64 {
+        let mut number = cursor;
+        for (first_number, offset) in self.jumps.iter().copied().chain(self.find_due_jump(next_number, host)) {
+            if number >= first_number {
+                number = cursor.saturating_sub(offset).max(first_number);
+            }
+        }
+        number
+    }
+
+    /// Returns the first entry after `number` that follows a jump.
+    pub(super) fn find_next_jump(&self, number: u64) -> Option<u64> {
+        self.jumps.iter().map(|&(first_number, _)| first_number).find(|&first_number| first_number > number)
+    }
+}
