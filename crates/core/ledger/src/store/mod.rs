@@ -24,6 +24,8 @@ pub mod slots;
 mod totals;
 mod usage;
 
+use std::sync::Arc;
+
 use kenvat_protocol::state::{StateError, StateReader, WriteBatch};
 use kenvat_protocol::{BatchId, ShardId};
 #[cfg(doc)]
@@ -42,15 +44,16 @@ use self::keys::Keys;
 pub use self::keys::{
     KeyId, KeyLookup, KeyRecord, KeyState, KeyWaiter, KeyedCall, KeyedResult, MINT_SCOPE, PurseIdentity, StoredReceipt,
 };
+pub use self::pages::PageBudget;
 use self::pages::PageCache;
 pub use self::purses::{NewPurse, Purse, SpendingFacet};
 pub use self::totals::Totals;
 use self::totals::TotalsScan;
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct StoreOptions {
-    /// The pages of 128 rows that stay in memory once they have been read. Uncommitted pages can exceed it.
-    pub max_cached_page_count: usize,
+    /// Bounds the pages of rows that stay in memory once they have been read. Uncommitted pages can exceed it.
+    pub page_budget: Arc<PageBudget>,
     /// The holds that stay in memory, and that a new leader reads.
     pub max_resident_hold_count: usize,
 }
@@ -58,7 +61,7 @@ pub struct StoreOptions {
 impl Default for StoreOptions {
     /// At most 256 MiB for 8 million purses, and 10 MiB of holds of units.
     fn default() -> Self {
-        Self { max_cached_page_count: 1 << 16, max_resident_hold_count: 1 << 16 }
+        Self { page_budget: PageBudget::new(256 << 20), max_resident_hold_count: 1 << 16 }
     }
 }
 
@@ -78,7 +81,7 @@ impl Store {
     pub fn open(shard: ShardId, options: StoreOptions, state: &mut dyn StateReader) -> Result<Self, StateError> {
         Ok(Self {
             shard,
-            pages: PageCache::new(options.max_cached_page_count),
+            pages: PageCache::new(options.page_budget),
             allocator: Allocator::open(state)?,
             holds: Holds::open(options.max_resident_hold_count, state)?,
             keys: Keys::open(state)?,

@@ -3,6 +3,9 @@
 //! Storage returns only committed patches, so a page stays in the cache from its first change until its last one has committed.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
 use kenvat_protocol::patch::{BLOCK_BYTES, WORD_BYTES, read_record, write_record};
 use kenvat_protocol::state::{StateError, StateKey, WriteBatch};
@@ -57,8 +60,19 @@ struct BlockChange {
     word_mask: u16,
 }
 
+/// The memory that the caches of one worker's shards share.
+///
+/// Only a miss evicts, and only from its own cache. A cache can always grow to an equal share, also while idle ones have filled the
+/// budget, so all together take at most about twice the limit.
+#[derive(Debug)]
+pub struct PageBudget {
+    max_page_count: usize,
+    page_count: AtomicUsize,
+    cache_count: AtomicUsize,
+}
+
 pub struct PageCache {
-    max_count: usize,
+    budget: Arc<PageBudget>,
     frames: HashMap<PageKey, Frame>,
     /// The key of each frame. Eviction passes over them in rotation, which approximates least-recently-used order.
     eviction_queue: VecDeque<PageKey>,
@@ -124,10 +138,35 @@ pub fn decode_page(mut patch: &[u8], page: &mut Page) -> Result<(), StateError> 
     Ok(())
 }
 
+impl PageBudget {
+    pub fn new(limit_bytes: usize) -> Arc<Self> {
+        let (page_count, cache_count) = Default::default();
+        Arc::new(Self { max_page_count: limit_bytes / PAGE_BYTES, page_count, cache_count })
+    }
+
+    pub fn get_used_bytes(&self) -> usize {
+        self.page_count.load(Relaxed) * PAGE_BYTES
+    }
+
+    /// Returns whether a cache with `own_count` pages must evict one before it loads another.
+    fn is_exhausted(&self, own_count: usize) -> bool {
+        self.page_count.load(Relaxed) >= self.max_page_count
+            && own_count >= self.max_page_count / self.cache_count.load(Relaxed)
+    }
+}
+
+impl Drop for PageCache {
+    fn drop(&mut self) {
+        self.budget.page_count.fetch_sub(self.frames.len(), Relaxed);
+        self.budget.cache_count.fetch_sub(1, Relaxed);
+    }
+}
+
 impl PageCache {
-    pub fn new(max_count: usize) -> Self {
+    pub fn new(budget: Arc<PageBudget>) -> Self {
+        budget.cache_count.fetch_add(1, Relaxed);
         let (frames, eviction_queue, changes, patch) = Default::default();
-        Self { max_count, frames, eviction_queue, changes, unwritten_bytes: 0, committed_batch: BatchId(0), patch }
+        Self { budget, frames, eviction_queue, changes, unwritten_bytes: 0, committed_batch: BatchId(0), patch }
     }
 
     pub fn len(&self) -> usize {
@@ -152,18 +191,22 @@ impl PageCache {
         let mut page = Box::new([0; PAGE_BYTES]);
         decode_page(&host.get_committed_state().read_value(key.to_state_key())?.unwrap_or_default(), &mut page)?;
         self.evict_pages();
+        self.budget.page_count.fetch_add(1, Relaxed);
         self.eviction_queue.push_back(key);
         Ok(self.frames.entry(key).or_insert(Frame { page, last_batch: BatchId(0), is_referenced: false }))
     }
 
     fn evict_pages(&mut self) {
         for _ in 0..MAX_EVICTION_CANDIDATE_COUNT {
-            let Some(key) = self.eviction_queue.pop_front_if(|_| self.frames.len() >= self.max_count) else { return };
+            let Some(key) = self.eviction_queue.pop_front_if(|_| self.budget.is_exhausted(self.frames.len())) else {
+                return;
+            };
             let frame = self.frames.get_mut(&key).expect("each key in eviction_queue has a frame");
             if std::mem::take(&mut frame.is_referenced) || frame.last_batch > self.committed_batch {
                 self.eviction_queue.push_back(key);
             } else {
                 self.frames.remove(&key);
+                self.budget.page_count.fetch_sub(1, Relaxed);
             }
         }
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use kenvat_interface::{Amount, ItemRange, Supply};
 use kenvat_ledger::ids::{MAX_FIXED_EPOCH, MAX_LOCAL_EPOCH, Owner, PurseKey, split_local_id};
-use kenvat_ledger::store::{FixedPurse, NewPurse, StoreOptions};
+use kenvat_ledger::store::{FixedPurse, NewPurse, PageBudget, StoreOptions};
 use kenvat_protocol::codec::encode_value;
 use kenvat_protocol::{Status, tables};
 use kenvat_shard_state::{Host, Quotas};
@@ -236,8 +236,10 @@ fn metadata_never_changes_and_one_call_stores_its_text_once() {
 
 #[test]
 fn cache_keeps_its_limit_and_a_new_leader_reads_no_page() {
-    let mut fixture =
-        Fixture::new(StoreOptions { max_cached_page_count: 8, ..StoreOptions::default() }, Quotas::default());
+    let mut fixture = Fixture::new(
+        StoreOptions { page_budget: PageBudget::new(8 << 12), ..StoreOptions::default() },
+        Quotas::default(),
+    );
     let purses = Vec::from_iter((0..100 * 128).map(|_| fixture.create_purse(OWNER).unwrap()));
     assert_eq!(fixture.store.cached_page_count(), 100, "an uncommitted page was evicted");
     fixture.commit_changes();
@@ -248,6 +250,19 @@ fn cache_keeps_its_limit_and_a_new_leader_reads_no_page() {
     assert!(fixture.store.cached_page_count() <= 9, "{} pages", fixture.store.cached_page_count());
     fixture.reopen_store();
     assert_eq!(fixture.store.cached_page_count(), 0);
+}
+
+#[test]
+fn cache_gets_its_share_of_a_budget_that_an_idle_one_has_filled() {
+    let options = StoreOptions { page_budget: PageBudget::new(16 << 12), ..StoreOptions::default() };
+    let mut fixtures = [(); 2].map(|()| Fixture::new(options.clone(), Quotas::default()));
+    let page_counts = fixtures.each_mut().map(|Fixture { store, host, .. }| {
+        (0..100).for_each(|index| _ = store.find_purse(PurseKey::new(LEDGER, index * 128), host).unwrap());
+        store.cached_page_count()
+    });
+    assert_eq!((page_counts, options.page_budget.get_used_bytes()), ([16, 8], 24 << 12));
+    drop(fixtures);
+    assert_eq!(options.page_budget.get_used_bytes(), 0);
 }
 
 #[test]

@@ -35,7 +35,7 @@ struct Fixture {
 impl Fixture {
     fn new(options: StoreOptions, quotas: Quotas) -> Self {
         let mut host = MemoryHost::new(SHARD, 4, quotas);
-        let store = Store::open(SHARD, options, &mut host.state).unwrap();
+        let store = Store::open(SHARD, options.clone(), &mut host.state).unwrap();
         Self { store, host, options, uncommitted_batches: VecDeque::new() }
     }
 
@@ -74,7 +74,7 @@ impl Fixture {
     fn fail_over(&mut self) {
         assert!(self.uncommitted_batches.is_empty(), "the host's part of those batches is already in the state");
         self.host.discard_changes();
-        self.store = Store::open(SHARD, self.options, &mut self.host.state).unwrap();
+        self.store = Store::open(SHARD, self.options.clone(), &mut self.host.state).unwrap();
     }
 
     fn reopen_store(&mut self) {

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use kenvat_interface::{AccountUsage, Amount, ItemRange, PurseInfo, Supply};
 use kenvat_ledger::ids::{Epoch, HoldKey, Owner, PurseKey};
 use kenvat_ledger::store::{
-    Access, FixedPurse, Hold, NewPurse, OwnedPurse, Purse, SpendingFacet, StoreOptions, Totals,
+    Access, FixedPurse, Hold, NewPurse, OwnedPurse, PageBudget, Purse, SpendingFacet, StoreOptions, Totals,
 };
 use kenvat_protocol::abi::create_partition_vat_id;
 use kenvat_protocol::message::ObjectReference;
@@ -99,7 +99,7 @@ impl Model {
 
 impl Run {
     fn new(seed: u64) -> Self {
-        let options = StoreOptions { max_cached_page_count: 2, max_resident_hold_count: 4 };
+        let options = StoreOptions { page_budget: PageBudget::new(8192), max_resident_hold_count: 4 };
         let (mut fixture, mut model) = (Fixture::new(options, Quotas::default()), Model::default());
         let Fixture { store, host, .. } = &mut fixture;
         for ledger in LEDGERS {
