@@ -294,6 +294,12 @@ fn every_other_operation_gives_its_expected_result() {
 }
 
 #[test]
+fn transfers_to_traders_on_other_shards_match_every_purse() {
+    let report = run_benchmark("hot-mint --local-nodes 3 --purses 200 --remote-destinations --rate 200 --duration-s 2");
+    assert!(report["settled_count"].as_u64() > Some(0) && report["checked_purse_count"] == 200, "{report}");
+}
+
+#[test]
 fn offers_to_congested_agents_are_refunded_and_repeated() {
     let report = run_benchmark(
         "operations --local-nodes 3 --groups ledger --large-count 1000 --open-offers 40000 --expiry-s 30 --period-ms 1 \

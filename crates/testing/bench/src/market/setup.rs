@@ -74,6 +74,7 @@ pub struct Market {
     pub(super) treasuries: Vec<Purse>,
     partition_counts: Vec<u32>,
     shard_count: u32,
+    is_ledger_native: bool,
     pub agents: Vec<Reference>,
     pub traders: Vec<Reference>,
 }
@@ -111,8 +112,13 @@ pub(super) fn get_trader_concurrency(generator: &Generator) -> usize {
 
 impl Market {
     pub async fn deploy(generator: &Generator, population: &impl Population) -> Result<Self> {
+        let treasuries = deploy_issuers(generator, population).await?;
         let market = Self {
-            treasuries: deploy_issuers(generator, population).await?,
+            is_ledger_native: match treasuries.first() {
+                Some(treasury) => is_native_ledger(&generator.store.home, treasury).await?,
+                None => false,
+            },
+            treasuries,
             partition_counts: (0..population.issuer_count())
                 .map(|issuer| population.get_issuer(issuer).partition_count)
                 .collect(),
@@ -146,8 +152,11 @@ impl Market {
         self.get_treasury(issuer).0.vat().shard()
     }
 
-    /// Returns the shard of the partition in which `trader` has opened its purses of `issuer`.
+    /// Returns the shard on which `trader` has opened its purses of `issuer`.
     pub(super) fn get_purse_shard(&self, trader: u32, issuer: u32) -> ShardId {
+        if self.is_ledger_native {
+            return self.traders[trader as usize].vat().shard();
+        }
         let partition = choose_partition(self.traders[trader as usize].vat().0, self.partition_counts[issuer as usize]);
         ShardId((self.get_ledger_shard(issuer).0 - 1 + partition) % self.shard_count + 1)
     }
@@ -239,6 +248,11 @@ impl Market {
         }
         Ok(())
     }
+}
+
+/// Returns whether the ledger of `purse` is part of the runtime, and not a Wasm vat.
+pub async fn is_native_ledger(home: &Home, purse: &Purse) -> Result<bool> {
+    Ok(retry_overloaded(|| home.describe(&purse.0)).await?.code_hash.is_none())
 }
 
 /// Submits the entries again that an overloaded ledger refused.

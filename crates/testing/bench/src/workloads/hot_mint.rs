@@ -1,6 +1,6 @@
-//! Transfers within one ledger, which is the one limit that more machines cannot lift.
+//! Transfers within one ledger.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use kenvat_interface::Amount;
 use kenvat_protocol::{HashSet, ShardId};
 use rand::Rng;
@@ -19,17 +19,23 @@ use crate::options::LoadOptions;
 use crate::run::Workload;
 
 const MAX_TRADER_COUNT: u32 = 4_096;
+/// With `--remote-destinations`, the purses of other traders that each trader pays.
+const PAYEE_COUNT: usize = 32;
+const CONCURRENT_INTRODUCTION_COUNT: usize = 1_024;
 const INITIAL_UNITS: u64 = 1_000_000_000;
 const MAX_TRANSFERRED_UNITS: u64 = 1_000;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct HotMint {
     /// Purses in the ledger
-    #[arg(long, value_name = "N", default_value_t = 100_000, value_parser = clap::value_parser!(u32).range(2..=8_000_000))]
+    #[arg(long, value_name = "N", default_value_t = 100_000, value_parser = clap::value_parser!(u32).range(2..=100_000_000))]
     purses: u32,
     /// Let the issuer's contract approve every transfer
     #[arg(long)]
     policy: bool,
+    /// Pay purses of traders on other shards, instead of the payer's own
+    #[arg(long)]
+    remote_destinations: bool,
     #[command(flatten)]
     load: LoadOptions,
 }
@@ -57,6 +63,31 @@ pub(super) async fn find_hot_node(generator: &Generator, market: &Market) -> Res
 impl HotMint {
     fn count_purses(&self, trader: u32) -> u32 {
         (self.purses - trader).div_ceil(self.trader_count())
+    }
+
+    /// Gives each of `payers` the deposit facets of [`PAYEE_COUNT`] purses of `payees` on other shards. Returns those purses.
+    async fn introduce_payees(
+        &self,
+        generator: &Generator,
+        market: &Market,
+        payers: &[u32],
+        payees: &[u32],
+    ) -> Result<Vec<PurseName>> {
+        let (mut random, get_shard) =
+            (generator.create_random(), |trader: u32| market.traders[trader as usize].vat().shard());
+        let mut pairs = Vec::new();
+        for &payer in payers {
+            let candidates =
+                Vec::from_iter(payees.iter().copied().filter(|&payee| get_shard(payee) != get_shard(payer)));
+            ensure!(!candidates.is_empty(), "--remote-destinations needs traders on several shards; raise --purses");
+            for _ in 0..PAYEE_COUNT {
+                let trader = candidates[random.random_range(0..candidates.len())];
+                pairs.push((payer, PurseName { trader, key: random.random_range(0..self.count_purses(trader)) }));
+            }
+        }
+        let introduce = async |&(payer, purse): &(u32, PurseName)| market.introduce_purse(payer, purse).await;
+        generator.run_phase("payees introduced", pairs.iter(), CONCURRENT_INTRODUCTION_COUNT, |_| 1, introduce).await?;
+        Ok(pairs.into_iter().map(|(_, purse)| purse).collect())
     }
 }
 
@@ -101,14 +132,24 @@ impl Workload for HotMint {
         let share = market.claim_share(generator, self, &own_traders, &[], None).await?;
         let hot_shards = find_hot_node(generator, &market).await?;
         let is_remote = |&trader: &u32| !hot_shards.contains(&market.traders[trader as usize].vat().shard());
-        let traders = Vec::from_iter(own_traders.into_iter().filter(is_remote));
+        let traders = Vec::from_iter(own_traders.iter().copied().filter(is_remote));
+        let payees = match self.remote_destinations {
+            true => self.introduce_payees(generator, &market, &traders, &own_traders).await?,
+            false => Vec::new(),
+        };
         let pacer = ArrivalSchedule::new(
             &self.load,
             generator,
             if traders.is_empty() { 0.0 } else { 1.0 / generator.count as f64 },
         );
-        let source =
-            TransferSource { workload: self, traders, pacer, random: generator.create_random(), in_flight_count: 0 };
+        let source = TransferSource {
+            workload: self,
+            traders,
+            payees,
+            pacer,
+            random: generator.create_random(),
+            in_flight_count: 0,
+        };
         run_market_load(generator, &market, share, source).await
     }
 }
@@ -117,6 +158,8 @@ impl Workload for HotMint {
 struct TransferSource<'a> {
     workload: &'a HotMint,
     traders: Vec<u32>,
+    /// [`PAYEE_COUNT`] for each of `traders`, or none if they pay their own purses.
+    payees: Vec<PurseName>,
     pacer: ArrivalSchedule,
     random: SmallRng,
     in_flight_count: usize,
@@ -130,11 +173,15 @@ impl OperationSource for TransferSource<'_> {
     }
 
     fn take_operation(&mut self, _balances: &Balances) -> Result<(u64, Operation)> {
-        let trader = self.traders[self.random.random_range(0..self.traders.len())];
+        let index = self.random.random_range(0..self.traders.len());
+        let trader = self.traders[index];
         let purse_count = self.workload.count_purses(trader);
         let source = PurseName { trader, key: self.random.random_range(0..purse_count) };
-        let destination =
-            PurseName { trader, key: (source.key + self.random.random_range(1..purse_count)) % purse_count };
+        let destination = if self.payees.is_empty() {
+            PurseName { trader, key: (source.key + self.random.random_range(1..purse_count)) % purse_count }
+        } else {
+            self.payees[index * PAYEE_COUNT + self.random.random_range(0..PAYEE_COUNT)]
+        };
         let amount = Amount::Units(self.random.random_range(1..=MAX_TRANSFERRED_UNITS));
         self.in_flight_count += 1;
         Ok((self.pacer.consume_arrival(), Operation::Transfer { issuer: 0, source, destination, amount }))

@@ -18,7 +18,7 @@ use super::offers::{OPEN_OFFER_TIMEOUT, OfferDesk, check_receipt};
 use super::rights::{check_balance, create_treasury, run_audit, time_fungible_ledger};
 use crate::deployment::retry_overloaded;
 use crate::generator::{map_concurrently, spawn_vats};
-use crate::market::IssuerKind;
+use crate::market::{IssuerKind, is_native_ledger};
 
 const BULK_CALL_COUNT: usize = 4_096;
 /// They share one shard, and so one escrow. One agent would exceed its heap quota.
@@ -211,7 +211,9 @@ impl LargeMarket<'_> {
         let escrow = administration.get_escrow(self.agents[0].vat().shard().0).await?;
         let (vat, module) = (self.purses[0].0.vat().0, kenvat_modules::LEDGER);
         let upgrade = || administration.upgrade_system_contract(vat, UpgradeOptions { code: Code::Inline(module) });
-        suite.time_once("upgrade_large_ledger", retry_overloaded(upgrade)).await?;
+        if !is_native_ledger(suite.home, &self.purses[0]).await? {
+            suite.time_once("upgrade_large_ledger", retry_overloaded(upgrade)).await?;
+        }
         let restart_and_call = async {
             suite.restart_nodes()?;
             Ok(tokio::try_join!(self.purses[0].get_id(), escrow.inspection.get_usage(0))?)

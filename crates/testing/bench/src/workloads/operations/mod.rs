@@ -1,6 +1,7 @@
 //! Times the operations beside the swap, each on a small and on a large input, and checks their results.
 
 mod large_ledger;
+mod methods;
 mod offers;
 mod rights;
 mod vats;
@@ -23,6 +24,8 @@ use crate::run::Workload;
 #[derive(Clone, Copy, Debug, clap::ValueEnum)]
 enum Group {
     Ledger,
+    Methods,
+    Keys,
     Policy,
     Items,
     Messages,
@@ -37,11 +40,11 @@ pub struct Operations {
         long,
         value_name = "GROUP,..",
         value_delimiter = ',',
-        default_value = "ledger,policy,items,messages,creation,cold-vats"
+        default_value = "ledger,methods,keys,policy,items,messages,creation,cold-vats"
     )]
     groups: Vec<Group>,
-    /// Purses in the large ledger, and items in the large purse
-    #[arg(long, value_name = "N", default_value_t = 1_000_000, value_parser = parse_count(4_000_000))]
+    /// Purses in the large ledger, items in the large purse, and retained idempotency keys
+    #[arg(long, value_name = "N", default_value_t = 1_000_000, value_parser = parse_count(20_000_000))]
     large_count: usize,
     /// Offers to keep open in one ledger and one escrow, each from a purse of its own
     #[arg(long, value_name = "N", default_value_t = 2_000_000, value_parser = parse_count(2_000_000))]
@@ -55,6 +58,9 @@ pub struct Operations {
     /// Vats with distinct modules that are called after a restart of a local cluster
     #[arg(long, value_name = "N", default_value_t = 2_000, value_parser = parse_count(100_000))]
     cold_vats: usize,
+    /// The nodes' HTTP APIs, if they are not at their default ports
+    #[arg(long, value_name = "URL,..", value_delimiter = ',')]
+    http_url: Vec<String>,
     /// For how long each operation is timed alone, and then again under concurrency
     #[arg(long, value_name = "MS", default_value_t = 1_000)]
     period_ms: u32,
@@ -82,6 +88,8 @@ impl Workload for Operations {
         for group in &self.groups {
             match group {
                 Group::Ledger => large_ledger::time_large_ledger(&suite).await?,
+                Group::Methods => methods::time_methods(&suite).await?,
+                Group::Keys => methods::time_keys(&suite).await?,
                 Group::Policy => rights::time_policy(&suite).await?,
                 Group::Items => rights::time_items(&suite).await?,
                 Group::Messages => vats::time_messages(&suite).await?,
