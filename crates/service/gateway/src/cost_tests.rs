@@ -294,7 +294,7 @@ impl TestGateway {
     }
 }
 
-fn measure_every_route(repeat_count: usize) -> Result<()> {
+fn measure_routes(repeat_count: usize) -> Result<()> {
     let mut gateway = TestGateway::start(repeat_count)?;
     gateway.measure_commands();
     gateway.measure_events()?;
@@ -305,11 +305,11 @@ fn measure_every_route(repeat_count: usize) -> Result<()> {
 
 #[test]
 fn every_route_allocates_a_bounded_multiple_of_its_input() -> Result<()> {
-    measure_every_route(1)
+    measure_routes(1)
 }
 
 #[test]
 #[ignore = "a benchmark: prints the best of five times for each input"]
 fn measure_every_route() -> Result<()> {
-    measure_every_route(5)
+    measure_routes(5)
 }
