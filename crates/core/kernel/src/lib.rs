@@ -3,10 +3,12 @@
 //!
 //! A [`Shard`] exists on the leader only. It runs ahead of the disk, hands its changes out as write batches, and holds
 //! back all output until the batch that the output reveals has committed.
+//!
+//! Each of these modules imports only the ones after it: `shard`, `migrations`, `flow_receiver`, `built_in`, `sessions`,
+//! `services`, `router`.
 
 mod built_in;
 mod delivery_queue;
-mod escrow;
 mod flow_receiver;
 mod home_record;
 mod input_queue;

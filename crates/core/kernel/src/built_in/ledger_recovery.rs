@@ -10,9 +10,9 @@ use minicbor::decode::Error;
 
 use super::arguments::{Argument, ArgumentReader, EncodedItem};
 use super::peer::{Caller, Continuation, PendingCall};
-use super::pending_pages::PageRequester;
 use super::{BuiltInObjects, Call, MethodResult, Outcome};
 use crate::home_record::create_retired_home_refusal;
+use crate::services::pending_pages::PageRequester;
 
 /// A ledger's vat id, or any reference into it.
 struct LedgerSelector(VatId);

@@ -5,47 +5,20 @@
 //! home that changes a quota.
 
 use kenvat_protocol::message::Message;
-use kenvat_protocol::state::{StateError, StateKey, StateReader};
+use kenvat_protocol::state::{StateError, StateKey};
 use kenvat_protocol::tables::{ACCOUNTS, QUOTA_OVERRIDES};
-use kenvat_protocol::{AccountId, HashSet, ShardId};
+use kenvat_protocol::{AccountId, ShardId};
 use kenvat_shard_state::object_ids::{OPERATOR_ACCOUNT, get_kernel_vat};
-use kenvat_shard_state::{MessageSink, QuotaOverrides, StateOverlay};
+use kenvat_shard_state::{MessageSink, QuotaOverrides};
 use serde::{Deserialize, Serialize};
 
 use super::quota_distribution::FIRST_ACCOUNT;
 use super::{BuiltInObjects, Call, MethodResult, Outcome, PeerRequest, REPLY_NULL};
+use crate::services::quota_progress::{PROGRESS_KEY, Progress};
 
-const PROGRESS_KEY: StateKey = StateKey::new(QUOTA_OVERRIDES, [0, 2, 0]);
 /// The first two parts of the keys of the replies that wait for the last page.
 const HELD_REPLY_PREFIX: [u64; 2] = [0, 3];
 const PAGE_ACCOUNT_COUNT: usize = 256;
-
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-enum Progress {
-    /// No shard that has created something here had any overrides then. A later copy holds nothing.
-    NotStarted,
-    Running,
-    Complete,
-}
-
-pub struct QuotaCopy {
-    progress: Progress,
-    /// The shards to which this leader has sent the first page, or for which it had none.
-    offered_shards: HashSet<ShardId>,
-}
-
-impl QuotaCopy {
-    pub fn open(shard: ShardId, overlay: &StateOverlay, state: &mut dyn StateReader) -> Result<Self, StateError> {
-        // Every change reaches the root shard.
-        let initial_progress = if shard == ShardId::ROOT { Progress::Complete } else { Progress::NotStarted };
-        let progress = overlay.read_record(state, PROGRESS_KEY)?.unwrap_or(initial_progress);
-        Ok(Self { progress, offered_shards: HashSet::default() })
-    }
-
-    pub fn is_in_progress(&self) -> bool {
-        self.progress == Progress::Running
-    }
-}
 
 #[derive(Serialize, Deserialize)]
 pub enum QuotaCopyRequest {

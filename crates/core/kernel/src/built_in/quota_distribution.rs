@@ -1,36 +1,14 @@
 //! Sends the quota overrides of a shard's homes to the shards that were added after the operator set them.
 
-use kenvat_protocol::state::{StateError, StateKey, StateReader};
-use kenvat_protocol::tables::QUOTA_OVERRIDES;
+use kenvat_protocol::state::StateError;
 use kenvat_protocol::{AccountId, ShardId};
-use kenvat_shard_state::StateOverlay;
 
 use super::{BuiltInObjects, PeerRequest};
+use crate::services::quota_progress::{COVERED_SHARD_COUNT_KEY, Pass, QuotaDistribution};
 
-const COVERED_SHARD_COUNT_KEY: StateKey = StateKey::new(QUOTA_OVERRIDES, [0, 1, 0]);
 pub(super) const FIRST_ACCOUNT: AccountId = AccountId(1);
 /// One step sends at most this many requests, or those of one account.
 const STEP_REQUEST_COUNT: u32 = 256;
-
-/// One visit of all overrides. A new leader repeats an unfinished one.
-#[derive(Clone, Copy)]
-struct Pass {
-    shard_count: u32,
-    next_account: AccountId,
-    has_sent_request: bool,
-}
-
-pub struct QuotaDistribution {
-    /// The shards through this id have been sent every override of the homes on this shard.
-    covered_shard_count: u32,
-    pass: Option<Pass>,
-}
-
-impl QuotaDistribution {
-    pub fn open(overlay: &StateOverlay, state: &mut dyn StateReader) -> Result<Self, StateError> {
-        Ok(Self { covered_shard_count: overlay.read_record(state, COVERED_SHARD_COUNT_KEY)?.unwrap_or(0), pass: None })
-    }
-}
 
 impl BuiltInObjects<'_, '_> {
     /// Runs one step of bounded size, unless every known shard is covered.

@@ -4,12 +4,9 @@
 //! into it, proves that all shards through that one exist.
 
 use kenvat_protocol::message::{Message, Reference};
-use kenvat_protocol::state::StateKey;
-use kenvat_protocol::tables::{KNOWN_SHARD_COUNT, create_key};
 
 use super::BuiltInObjects;
-
-pub const KNOWN_SHARD_COUNT_KEY: StateKey = create_key(KNOWN_SHARD_COUNT, 0);
+use crate::services::KNOWN_SHARD_COUNT_KEY;
 
 impl BuiltInObjects<'_, '_> {
     /// Records that at least `shard_count` shards exist, and returns the highest such count.

@@ -13,9 +13,10 @@ use kenvat_protocol::{BatchId, Clock, Role, Timestamp, VatId};
 
 use super::Sessions;
 use super::session::{Progress, Session, SessionRecord};
-use super::usage::{SessionUsage, replace_charged_usage};
+use super::usage::replace_charged_usage;
 use crate::Context;
 use crate::services::Services;
+use crate::services::session_usage::SessionUsage;
 
 const SECONDS_PER_DAY: u64 = 24 * 3600;
 const STEP_KEY_COUNT: usize = 256;

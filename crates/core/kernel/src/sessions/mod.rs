@@ -37,7 +37,6 @@ use self::session::{
     EVENT_OVERHEAD_BYTES, MAX_CONFIRMED_READ_BYTES, Progress, Session, SessionRecord, create_index_key,
 };
 use self::slots::Slots;
-pub use self::token_usage::TokenUsages;
 pub use self::tokens::{find_token, insert_token};
 use crate::Context;
 use crate::services::Services;

@@ -17,7 +17,8 @@ use serde::{Deserialize, Serialize};
 use super::call_log::CallLog;
 use super::early_replies::UncommittedEvents;
 use super::tokens::TokenRecord;
-use super::usage::{MessageBacklog, SessionUsage};
+use super::usage::MessageBacklog;
+use crate::services::session_usage::SessionUsage;
 
 /// What an event counts besides its encoding. It also bounds the number of events, and so the memory for their sizes.
 pub const EVENT_OVERHEAD_BYTES: usize = 128;

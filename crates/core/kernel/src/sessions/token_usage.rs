@@ -2,37 +2,19 @@
 //!
 //! A delegated token's usage counts twice against each of those quotas, so it gets at most half of what the others leave.
 
-use kenvat_protocol::HashMap;
 use kenvat_protocol::state::{StateError, StateKey, StateReader};
 use kenvat_protocol::tables::{TOKEN_USAGE, create_key};
 use kenvat_shard_state::object_ids::OPERATOR_ACCOUNT;
-use serde::{Deserialize, Serialize};
 
 use super::tokens::TokenRecord;
-use super::usage::SessionUsage;
 use crate::Context;
 use crate::services::Services;
+use crate::services::session_usage::TokenUsage;
 
 /// The cache is emptied at this size.
 const MAX_CACHED_TOKEN_COUNT: usize = 100_000;
 /// The sessions that an owner's token can open when others have filled the quota, so that it can revoke them.
 const GUARANTEED_OWNER_SESSION_COUNT: u64 = 8;
-
-/// The part of an account's usage on the shard that belongs to one token. It omits sessions that version 0.1.0 opened.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub struct TokenUsage {
-    pub session_count: u64,
-    pub sessions: SessionUsage,
-}
-
-/// Both maps are by token serial.
-#[derive(Default)]
-pub struct TokenUsages {
-    /// A write-through cache.
-    cache: HashMap<u64, TokenUsage>,
-    /// The sessions that an owner's token had when it first exceeded the `max_sessions` of a nearly full disk.
-    baseline_session_counts: HashMap<u64, u64>,
-}
 
 impl TokenRecord {
     /// Returns whether the token gives less than the whole account.

@@ -11,10 +11,10 @@ use serde::{Deserialize, Serialize};
 
 use super::MIN_STOP_BYTES;
 use super::commands::ActiveSession;
-use super::token_usage::TokenUsage;
 use super::tokens::TokenRecord;
 use crate::Context;
 use crate::services::Services;
+use crate::services::session_usage::{SessionUsage, TokenUsage};
 
 /// What a session can use whatever the account's other sessions use, so that an abandoned one stops no other. A smaller
 /// change is not added to the account's usage either, which saves most calls a write.
@@ -24,13 +24,6 @@ const GUARANTEED_USAGE: SessionUsage =
 const GUARANTEED_BYTES: u64 = 96 << 10;
 /// Replaces it if the storage allowance does not cover that for all of the account's sessions.
 const MINIMAL_USAGE: SessionUsage = SessionUsage { pending_call_count: 1, event_bytes: 1, slot_bytes: 512 };
-
-#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
-pub struct SessionUsage {
-    pub pending_call_count: u64,
-    pub event_bytes: u64,
-    pub slot_bytes: u64,
-}
 
 impl SessionUsage {
     /// Returns this charge without the calls or events if `current` has none. An idle session would keep those for ever.

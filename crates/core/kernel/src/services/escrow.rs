@@ -1,7 +1,7 @@
 //! Runs the shard's [`Escrow`].
 //!
 //! A message runs when it is delivered, so an offer reaches its agent, and a decision its offers, within one batch. Only past
-//! a slice's budget, or during a [conversion](crate::migrations::EscrowConversion), do messages wait in the escrow's inbox.
+//! a slice's budget, or during the conversion of a Wasm escrow, do messages wait in the escrow's inbox.
 
 use kenvat_escrow::Escrow;
 use kenvat_protocol::abi::ATTEST_METHOD;
@@ -13,8 +13,8 @@ use kenvat_shard_state::object_ids::{ESCROW_INSPECTION_OBJECT, find_inspection_g
 use kenvat_shard_state::{Admission, Host, Refusal, check_restriction, create_overload_refusal, send_attestation};
 use kenvat_vats::Vats;
 
+use super::Services;
 use crate::Context;
-use crate::services::Services;
 
 /// What each right to reply in a message takes from the slice. It exceeds the size of the longest refusal.
 const REFUSAL_FUEL: u64 = 2_500;

@@ -1,23 +1,31 @@
 //! The parts of a shard on which both sessions and built-in objects operate.
 
+mod escrow;
+pub mod pending_pages;
+pub mod quota_progress;
+pub mod session_usage;
+
 use std::collections::VecDeque;
 
 use kenvat_channels::Channels;
 use kenvat_flow_control::{FlowControl, Transport};
 use kenvat_protocol::message::{Message, ObjectReference};
-use kenvat_protocol::state::{StateError, WriteBatch};
-use kenvat_protocol::tables::{LAST_SERIAL, create_key};
+use kenvat_protocol::state::{StateError, StateKey, WriteBatch};
+use kenvat_protocol::tables::{KNOWN_SHARD_COUNT, LAST_SERIAL, create_key};
 use kenvat_protocol::{Clock, ShardId, Status};
 use kenvat_shard_state::{OutputGate, Refusal, StateOverlay};
 use kenvat_vats::{Standby, Vats};
 use rand::Rng;
 
+use self::escrow::EscrowRunner;
+use self::pending_pages::PendingPages;
+use self::quota_progress::{QuotaCopy, QuotaDistribution};
+use self::session_usage::TokenUsages;
 use crate::Context;
-use crate::built_in::{KNOWN_SHARD_COUNT_KEY, PendingPages, QuotaCopy, QuotaDistribution};
-use crate::escrow::EscrowRunner;
 use crate::router::Router;
-use crate::sessions::TokenUsages;
 use crate::work_budget::WorkBudget;
+
+pub const KNOWN_SHARD_COUNT_KEY: StateKey = create_key(KNOWN_SHARD_COUNT, 0);
 
 pub struct Services {
     pub shard: ShardId,
