@@ -1,14 +1,21 @@
 //! The messages that a service gets from other services and from escrows. None waits for flow control, or can be refused.
 
-use kenvat_interface::OfferId;
+use std::sync::Arc;
+
+use kenvat_interface::PurseId;
 use kenvat_protocol::abi::PEER_OBJECT;
-use kenvat_protocol::message::{Message, MessageKind, MethodName, ObjectReference};
+use kenvat_protocol::message::{Message, MessageKind, MethodName, ObjectReference, ReplyTarget};
 use kenvat_protocol::{AccountId, ShardId, VatId};
 use serde::{Deserialize, Serialize};
 
-use crate::encoding::encode_peer_payload;
-use crate::ids::{HoldKey, get_service_vat};
-use crate::settlement::Apply;
+use crate::call::Call;
+use crate::encoding::{EncodedRefusal, encode_peer_payload};
+use crate::ids::{PurseKey, PurseObject, get_service_vat};
+use crate::receipts::Notice;
+use crate::registration::RegistrationMessage;
+use crate::settings::Settings;
+use crate::settlement::{Apply, HoldId};
+use crate::steps::StepId;
 
 /// The payload of every call of a service's vat.
 #[derive(Debug, Serialize, Deserialize)]
@@ -18,6 +25,7 @@ pub struct Envelope {
     pub message: PeerMessage,
 }
 
+/// An entry numbers its calls, so a number names a call together with the sender or the receiver of its message.
 #[derive(Debug, Serialize, Deserialize)]
 #[allow(
     clippy::large_enum_variant,
@@ -26,8 +34,120 @@ pub struct Envelope {
 pub enum PeerMessage {
     /// From an escrow.
     Apply(Apply),
-    /// From an escrow, which has passed a keyed offer to its agent. The last field is the call id of the offer's right to reply.
-    OfferOpened(HoldKey, OfferId, u64),
+    /// From an escrow, which has passed a keyed offer to its agent. It has the offer's right to reply.
+    OfferOpened(ReplyTarget),
+    /// To the shard of a hold, from one that has credited a part of its settlement.
+    Notice(HoldId, Notice),
+
+    /// From a call's entry to the shard of its step.
+    Step(u64, StepRequest),
+    /// From a call's entry to the shard of its destination. It never waits.
+    Credit(u64, Arc<Call>, Debit),
+    /// From the entry of a keyed redemption to the mint's shard.
+    CheckKey(u64, Arc<Call>),
+    /// To a call's entry.
+    Result(u64, StepResult),
+
+    /// From an entry to the shard of a spending facet.
+    ResolveFacet(PurseKey),
+    /// With the facet and its purse. A closed facet stands for itself.
+    FacetResolved(PurseKey, PurseKey),
+    /// From the shard of an offer's step to that of its destination.
+    CheckDestination(StepId, PurseObject),
+    /// With whether the destination had been revoked.
+    DestinationChecked(StepId, bool),
+
+    Registration(RegistrationMessage),
+    /// From a ledger's home to a registered shard.
+    Settings(Arc<Settings>),
+    /// To a ledger's home, with the version of the settings that is in effect.
+    SettingsConfirmed(VatId, u64),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum StepRequest {
+    /// The first message of each call. `follows_approval` says that an earlier call of its caller may wait for a verdict.
+    Submit {
+        call: Arc<Call>,
+        mode: Mode,
+        follows_approval: bool,
+    },
+    Start(Mode),
+    /// Undoes an early debit, and parks the step again.
+    Release,
+    /// Ends the step with the result of its credit.
+    Finish(CreditResult),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Mode {
+    /// The step waits for [`StepRequest::Start`]. It can ask the policy, be cancelled and fail meanwhile.
+    Park,
+    /// The step runs after the earlier steps of its caller that name one of its purses on that shard.
+    Execute,
+    /// The step reserves its debit if that is possible at once, and otherwise stays parked.
+    TryDebit,
+    /// The step runs at once.
+    Overtake,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum StepResult {
+    /// The step's shard has answered the call, or has passed its right to reply to an escrow.
+    Ended,
+    /// The step waits for something that no later call of its caller depends on.
+    Detached,
+    /// `is_blocked` says that the step could not be executed at once.
+    Waiting {
+        is_blocked: bool,
+        awaits_verdict: bool,
+    },
+    /// The step repeats another caller's transfer in flight, and will end with it.
+    Joined,
+    /// The answer to a [`Mode::TryDebit`] that has reserved nothing.
+    Refused,
+    Reserved(Debit),
+    Credited(CreditResult),
+    /// With the answer to the call, if its key has an outcome or its mint is revoked.
+    KeyChecked(Option<Result<(), EncodedRefusal>>),
+}
+
+/// What a credit needs to know of its step.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Debit {
+    /// The purse with the reservation. `create_purse` has none.
+    pub source: Option<PurseId>,
+    /// The shard of the destination.
+    pub shard: ShardId,
+    /// The partition of a new purse.
+    pub partition: u32,
+    /// Why a keyed redemption has reserved nothing. The mint's shard decides whether that is the call's answer.
+    pub failure: Option<EncodedRefusal>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CreditResult {
+    /// The ledger and the number of units or items, if the destination has got them. The source must then drop its reservation.
+    pub credited: Option<(VatId, u64)>,
+    /// The answer to the call, with its new purse.
+    pub answer: Result<Option<PurseKey>, EncodedRefusal>,
+}
+
+impl PeerMessage {
+    /// Calls `visit` with each ledger and each amount by which the message changes the sum of its purses, holds and reservations.
+    ///
+    /// A credit adds units that its source still has reserved, so the messages that end that reservation count as negative.
+    pub fn visit_unit_effects(&self, mut visit: impl FnMut(VatId, i128)) {
+        match self {
+            Self::Apply(apply) => apply.visit_unit_effects(visit),
+            Self::Result(_, StepResult::Credited(result)) | Self::Step(_, StepRequest::Finish(result)) => {
+                if let Some((ledger, count)) = result.credited {
+                    visit(ledger, -i128::from(count));
+                }
+            }
+            _ => {}
+        }
+    }
 }
 
 impl Envelope {

@@ -190,7 +190,7 @@ pub fn build_refund(hold: HoldId, account: AccountId, reply: Option<ReplyTarget>
 
 /// Returns the message that tells the shard of an accepted offer's hold that the offer is open, if it is a keyed one.
 pub fn create_opening_notice(offer: &DecidedOffer<'_>, escrow: VatId, cut_number: u32) -> Option<Message> {
-    let message = PeerMessage::OfferOpened(offer.hold, offer.id, offer.reply.filter(|_| offer.is_keyed())?.call_id);
+    let message = PeerMessage::OfferOpened(offer.reply.filter(|_| offer.is_keyed())?);
     Some(Envelope { cut_number, message }.to_message(escrow, offer.account, offer.hold.purse.shard()))
 }
 

@@ -139,6 +139,24 @@ define_tables! {
     /// `[steady time, partition's vat]`: nothing, for the time at which a journal's oldest entry is due to be erased.
     JOURNAL_EXPIRIES = 149;
 
+    // The ledger service's calls and settings
+    /// `[ledger]`: the settings of a ledger for which this shard is registered.
+    LEDGER_SETTINGS = 160;
+    /// On a ledger's home, `[ledger, 0, shard]`: a registered shard. `[ledger, account, shard]`: one with purses of the account.
+    LEDGER_SHARDS = 161;
+    /// `[ledger, account]`: the ledger's home knows that this shard has purses of the account.
+    LEDGER_ACCOUNTS = 162;
+    /// `[0, slot index]`: an unfinished call of a vat or session of this shard.
+    LEDGER_CALLS = 163;
+    /// `[0, slot index]`: a call that waits or has a reservation at a purse or a mint of this shard.
+    LEDGER_STEPS = 164;
+    /// `[0, slot index]`: a payout's new purse that awaits a policy's verdict.
+    LEDGER_PURSE_APPROVALS = 165;
+    /// `[escrow's shard, offer id]`: a part of a decision whose hold does not exist.
+    LEDGER_ORPHANED_PAYOUTS = 166;
+    /// `[]`: the service's counters. `[1, vat, record id]`: a key whose waiters are not all answered.
+    LEDGER_SERVICE_VALUES = 167;
+
     // Channels and flow control
     /// `[index, sender's shard]`: an accepted message that waits for a batch with room for its effects.
     UNDELIVERED_MESSAGES = 17;

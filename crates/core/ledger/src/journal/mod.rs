@@ -9,8 +9,10 @@ mod heads;
 mod numbering;
 mod reading;
 mod rings;
+mod service;
 
 pub use self::entries::{Details, NewEntry};
 pub use self::numbering::Numbering;
 pub use self::reading::StatementRequest;
 pub use self::rings::{JournalPosition, JournalSize, Journals};
+pub(crate) use self::service::JournalSettings;

@@ -63,7 +63,7 @@ pub struct Holds {
     /// Passes over the slots in rotation.
     eviction_index: u32,
     /// That of all accounts. While it is 0, no function reads the archive.
-    archived_weight: u64,
+    pub archived_weight: u64,
 }
 
 impl HoldKey {

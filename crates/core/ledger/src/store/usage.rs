@@ -36,7 +36,7 @@ impl From<AccountId> for Owner {
 impl Owner {
     /// Returns the owners whose usage includes this one's: the whole account, and the token if there is one.
     #[inline]
-    pub(super) fn iterate_scopes(self) -> impl Iterator<Item = Self> {
+    pub fn iterate_scopes(self) -> impl Iterator<Item = Self> {
         std::iter::once(self.account.into()).chain((self.token != 0).then_some(self))
     }
 
@@ -142,6 +142,26 @@ impl Owner {
 }
 
 impl Store {
+    /// Succeeds if `owner` has room in `max_open_offers` for `weight`, besides its holds and its `get_waiting_weight`.
+    pub fn check_offer_weight(
+        &self,
+        ledger: VatId,
+        owner: Owner,
+        weight: u64,
+        get_waiting_weight: impl Fn(Owner) -> u64,
+        host: &mut dyn Host,
+    ) -> Result<(), Failure> {
+        let (holds, quota) = (&self.holds, host.get_quotas(owner.account)?.max_open_offers);
+        let get_weight = |scope| holds.get_resident_weight(ledger, scope) + get_waiting_weight(scope);
+        // Only an account that may be near its quota needs a read of its archived weight.
+        if get_weight(owner.account.into()) + holds.archived_weight + weight <= quota / 2 {
+            return Ok(());
+        }
+        owner.check_ledger_quota((ledger, "open offers"), (weight, quota), |scope| {
+            Ok(get_weight(scope) + scope.read_usage(ledger, host)?.archived_hold_weight)
+        })
+    }
+
     /// Returns what `account` uses of `ledger` on this shard.
     pub fn get_usage(
         &self,

@@ -1,0 +1,415 @@
+//! A decoded call of a ledger, and the table that says how each method is ordered, where it runs and whether it needs approval.
+
+use kenvat_interface::{Amount, Operation as PolicyOperation, PolicyRequest, PurseId, Terms};
+use kenvat_protocol::message::{ObjectReference, ReplyTarget};
+use kenvat_protocol::{ShardId, VatId};
+use serde::{Deserialize, Serialize};
+
+use crate::encoding::{AmountEncoding, EncodedRefusal, TermsEncoding};
+use crate::ids::{Facet, LedgerObject, Owner, PurseKey, PurseObject, locate_recovery_page};
+
+/// An upper bound of the encoded size of a call without items, text or data.
+const BASE_BYTES: usize = 128;
+const MAX_ENCODED_ITEM_BYTES: usize = 10;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Call {
+    /// The vat or session that sent the call. Its shard is the call's *entry*.
+    pub caller: VatId,
+    pub owner: Owner,
+    pub reply: Option<ReplyTarget>,
+    pub ledger: VatId,
+    pub target: LedgerObject,
+    pub method: Method,
+    /// The call fails with this, unless its target is invalid or its key has an outcome.
+    pub argument_error: Option<EncodedRefusal>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Method {
+    /// With the name of a method that the target lacks, or whose arguments cannot be decoded.
+    Invalid(String),
+    Transfer(Transfer),
+    Withdraw(Withdrawal),
+    Offer(Offer),
+    CreatePurse(Placement),
+
+    GetId,
+    GetLedger,
+    GetBalance,
+    ListItems {
+        cursor: Option<u64>,
+    },
+    ListHolds {
+        cursor: Option<u64>,
+    },
+    InspectOffer {
+        offer_key: u64,
+    },
+    CancelOffer {
+        offer_key: u64,
+    },
+    WaitForReceipt(Key),
+    GetFacet(Facet),
+    CreateSpendingFacet {
+        limit: u64,
+    },
+    GetSpendingLimit,
+    SetListener(Option<ObjectReference>),
+    Close,
+    GetStatement {
+        cursor: Option<u64>,
+    },
+    FindOutcome {
+        offer_key: u64,
+        cursor: Option<u64>,
+    },
+
+    GetInfo,
+    GetItemMetadata {
+        item: u64,
+    },
+    GetTreasury,
+    GetAuditor,
+    Configure(Setting),
+    Query(Query),
+
+    RecoverPurses {
+        cursor: Option<u64>,
+    },
+    RecoverMint,
+    RevokeMint,
+    RevokePurse(PurseKey),
+}
+
+/// An idempotency key.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Key {
+    pub text: String,
+    pub retention_us: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TransferKind {
+    Transfer,
+    Deposit,
+    Issue,
+    Redeem,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Transfer {
+    pub kind: TransferKind,
+    /// The vat and the object id of the `destination` of a transfer or an issue, or of the `source` of the others.
+    pub argument: (VatId, u64),
+    #[serde(with = "AmountEncoding")]
+    pub amount: Amount,
+    pub memo: Option<String>,
+    pub metadata: Option<String>,
+    pub key: Option<Key>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Withdrawal {
+    #[serde(with = "AmountEncoding")]
+    pub amount: Amount,
+    pub placement: Placement,
+    pub key: Option<Key>,
+}
+
+/// Where a caller has asked for its new purse.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Placement {
+    CallerShard,
+    Partition(u32),
+    Near(ShardId),
+    /// The shard with this index, modulo the number of shards.
+    Spread(u64),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Offer {
+    pub name: OfferName,
+    pub agent: ObjectReference,
+    pub destination: ObjectReference,
+    #[serde(with = "TermsEncoding")]
+    pub terms: Terms,
+    /// Whether `destination` had been revoked, if it is on the entry's shard.
+    pub is_destination_revoked: Option<bool>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum OfferName {
+    /// Of `make_offer`.
+    OfferKey(u64),
+    /// Of `submit_offer`.
+    Key(Key),
+}
+
+/// A change that the ledger's home sends to every registered shard.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Setting {
+    Frozen(bool),
+    Journal { entry_count: u64, max_age_us: Option<u64> },
+    Policy(ObjectReference),
+    PolicyExempt(bool),
+}
+
+/// A read that the ledger's home answers with the help of other shards.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Query {
+    Audit { run: Option<u64> },
+    ListHolds { purse_id: PurseId, cursor: Option<u64> },
+    InspectOffer { purse_id: PurseId, offer_key: u64 },
+    GetUsage { account: u64 },
+    ListPurses { partition: u32, cursor: Option<u64> },
+    ReadJournal { partition: u32, cursor: Option<u64> },
+}
+
+/// What a call waits for among the earlier calls of its caller in its ledger.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Order {
+    /// It reads or moves a balance, and follows the calls that name one of its purses.
+    Balance,
+    /// As [`Self::Balance`]. But after a call that asks a policy, it follows only `close` and other such calls of its purse.
+    Light,
+    /// As [`Self::Balance`], and no [`Self::Light`] call overtakes it.
+    Close,
+    /// It follows all earlier calls and precedes all later ones, for a limited time each.
+    Setting,
+    /// As [`Self::Setting`], but it waits for no verdict and for no other query.
+    Query,
+    /// It follows only settings and queries.
+    Independent,
+    /// An account's home or the operator has sent it. It waits for nothing, and needs no quota.
+    Privileged,
+}
+
+/// The shard of a call's step, and the purses that the call names.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Route {
+    pub shard: ShardId,
+    /// The purse that the step runs on. For a spending facet it is that facet's purse, once that is known.
+    pub source: Option<PurseKey>,
+    /// The existing purse that a transfer credits.
+    pub destination: Option<PurseKey>,
+}
+
+impl Route {
+    pub fn iterate_purses(&self) -> impl Iterator<Item = PurseKey> + use<> {
+        self.source.into_iter().chain(self.destination)
+    }
+}
+
+impl Transfer {
+    pub fn parse_argument(&self) -> Option<PurseObject> {
+        PurseObject::parse(self.argument.0, self.argument.1)
+    }
+
+    fn is_argument_source(&self) -> bool {
+        matches!(self.kind, TransferKind::Deposit | TransferKind::Redeem)
+    }
+}
+
+impl Call {
+    /// Returns the transfer, if its arguments are valid.
+    #[inline]
+    fn get_valid_transfer(&self) -> Option<&Transfer> {
+        match &self.method {
+            Method::Transfer(transfer) if self.argument_error.is_none() => Some(transfer),
+            _ => None,
+        }
+    }
+
+    /// Returns the object on which the call's step runs: the `source` of a deposit or a redemption, and otherwise the target.
+    #[inline]
+    pub fn get_source(&self) -> LedgerObject {
+        let source = self.get_valid_transfer().filter(|transfer| transfer.is_argument_source());
+        source.and_then(Transfer::parse_argument).map_or(self.target, LedgerObject::Purse)
+    }
+
+    /// Returns the purse that a transfer credits, or the mint in place of the treasury.
+    #[inline]
+    pub fn get_destination(&self) -> Option<LedgerObject> {
+        match self.get_valid_transfer()? {
+            transfer if transfer.is_argument_source() => Some(self.target),
+            transfer => transfer.parse_argument().map(LedgerObject::Purse),
+        }
+    }
+
+    /// Returns the record of the spending facet that is the call's source.
+    #[inline]
+    pub fn get_spending_facet(&self) -> Option<PurseKey> {
+        match self.get_source() {
+            LedgerObject::Purse(PurseObject { key, facet: Facet::Spending, .. }) => Some(key),
+            _ => None,
+        }
+    }
+
+    /// Returns the route, whose `source` may be the record of a spending facet.
+    #[inline]
+    pub fn get_route(&self) -> Route {
+        let get_purse = |object| match object {
+            LedgerObject::Purse(purse) => purse.key,
+            _ => PurseKey::from_treasury(self.ledger),
+        };
+        let source = match (self.get_source(), &self.method) {
+            (object @ LedgerObject::Purse(_), _) | (object, Method::Transfer(_) | Method::GetItemMetadata { .. }) => {
+                Some(get_purse(object))
+            }
+            _ => None,
+        };
+        let shard = match self.method {
+            Method::RevokePurse(purse) => purse.shard(),
+            Method::RecoverPurses { cursor } => locate_recovery_page(self.ledger, cursor),
+            _ => source.map_or(self.ledger.shard(), PurseKey::shard),
+        };
+        Route { shard, source, destination: self.get_destination().map(get_purse) }
+    }
+
+    #[inline]
+    pub fn get_order(&self) -> Order {
+        use Method::*;
+        match self.method {
+            _ if matches!(self.target, LedgerObject::Recovery | LedgerObject::Administration) => Order::Privileged,
+            _ if self.argument_error.is_some() && self.get_key().is_none() => Order::Light,
+            Transfer(_) | Withdraw(_) | Offer(_) | GetBalance | ListItems { .. } => Order::Balance,
+            GetSpendingLimit | GetStatement { .. } | FindOutcome { .. } => Order::Balance,
+            Invalid(_) | GetId | GetFacet(_) | CreateSpendingFacet { .. } | SetListener(_) => Order::Light,
+            ListHolds { .. } | InspectOffer { .. } | CancelOffer { .. } | WaitForReceipt(_) => Order::Light,
+            GetLedger | GetItemMetadata { .. } => Order::Light,
+            Close => Order::Close,
+            Configure(_) => Order::Setting,
+            Query(_) => Order::Query,
+            CreatePurse(_) | GetInfo | GetTreasury | GetAuditor => Order::Independent,
+            RecoverPurses { .. } | RecoverMint | RevokeMint | RevokePurse(_) => Order::Privileged,
+        }
+    }
+
+    /// Returns whether the call frees something, and so must not wait without limit for an unavailable shard or a policy.
+    pub fn can_overtake(&self) -> bool {
+        match self.method {
+            Method::CancelOffer { .. } | Method::Configure(_) | Method::Query(_) => true,
+            Method::Close => self.get_spending_facet().is_some(),
+            _ => false,
+        }
+    }
+
+    /// Returns the key of an operation that runs once.
+    #[inline]
+    pub fn get_key(&self) -> Option<&Key> {
+        match &self.method {
+            Method::Transfer(Transfer { key, .. }) | Method::Withdraw(Withdrawal { key, .. }) => key.as_ref(),
+            Method::Offer(Offer { name: OfferName::Key(key), .. }) => Some(key),
+            _ => None,
+        }
+    }
+
+    /// Returns whether the call is a keyed redemption from another shard than the mint's, where its key is.
+    #[inline]
+    pub fn has_remote_key(&self) -> bool {
+        let is_mint_key = matches!(self.target, LedgerObject::Mint(_)) && self.get_key().is_some();
+        is_mint_key && self.get_route().shard != self.ledger.shard()
+    }
+
+    /// Returns what the call takes from its source.
+    #[inline]
+    pub fn get_debit_amount(&self) -> Option<&Amount> {
+        match &self.method {
+            Method::Transfer(Transfer { amount, .. }) | Method::Withdraw(Withdrawal { amount, .. }) => Some(amount),
+            Method::Offer(offer) => Some(&offer.terms.give),
+            _ => None,
+        }
+    }
+
+    /// Returns what a policy must approve, if the ledger has one.
+    #[inline]
+    pub fn get_policy_operation(&self) -> Option<PolicyOperation> {
+        match &self.method {
+            _ if self.argument_error.is_some() => None,
+            Method::CreatePurse(_) => Some(PolicyOperation::CreatePurse),
+            Method::Withdraw(_) => Some(PolicyOperation::Withdraw),
+            Method::Transfer(Transfer { kind: TransferKind::Transfer | TransferKind::Deposit, .. }) => {
+                Some(PolicyOperation::Transfer)
+            }
+            Method::Offer(_) => Some(PolicyOperation::Offer),
+            _ => None,
+        }
+    }
+
+    pub fn create_policy_request(&self, source: Option<PurseKey>) -> Option<PolicyRequest> {
+        Some(PolicyRequest {
+            operation: self.get_policy_operation()?,
+            account: self.owner.account.0,
+            source: source.map(|purse| purse.id),
+            amount: self.get_debit_amount().cloned(),
+            agent: if let Method::Offer(offer) = &self.method { Some(offer.agent.vat.0) } else { None },
+            destination: self.get_route().destination.map(|purse| purse.id),
+        })
+    }
+
+    /// Returns an upper bound of the encoded size.
+    pub fn estimate_bytes(&self) -> usize {
+        let get_length = |text: &Option<String>| text.as_ref().map_or(0, String::len);
+        let item_count = self.get_debit_amount().map_or(0, |amount| amount.items().len());
+        let method_bytes = match &self.method {
+            Method::Transfer(Transfer { memo, metadata, .. }) => get_length(memo) + get_length(metadata),
+            Method::Offer(Offer { terms, .. }) => {
+                terms.want.items().len() * MAX_ENCODED_ITEM_BYTES + terms.data.as_bytes().len()
+            }
+            Method::WaitForReceipt(key) => key.text.len(),
+            _ => 0,
+        };
+        let error_bytes = self.argument_error.as_ref().map_or(0, |error| error.to_refusal().reason.len());
+        let key_bytes = self.get_key().map_or(0, |key| key.text.len());
+        BASE_BYTES + item_count * MAX_ENCODED_ITEM_BYTES + method_bytes + error_bytes + key_bytes
+    }
+
+    pub fn get_method_name(&self) -> &str {
+        match &self.method {
+            Method::Invalid(name) => name,
+            Method::Transfer(transfer) => match transfer.kind {
+                TransferKind::Transfer => "transfer",
+                TransferKind::Deposit => "deposit",
+                TransferKind::Issue => "issue",
+                TransferKind::Redeem => "redeem",
+            },
+            Method::Withdraw(_) => "withdraw",
+            Method::Offer(Offer { name: OfferName::OfferKey(_), .. }) => "make_offer",
+            Method::Offer(_) => "submit_offer",
+            Method::CreatePurse(_) => "create_purse",
+            Method::GetId => "get_id",
+            Method::GetLedger => "get_ledger",
+            Method::GetBalance => "get_balance",
+            Method::ListItems { .. } => "list_items",
+            Method::ListHolds { .. } | Method::Query(Query::ListHolds { .. }) => "list_holds",
+            Method::InspectOffer { .. } | Method::Query(Query::InspectOffer { .. }) => "inspect_offer",
+            Method::CancelOffer { .. } => "cancel_offer",
+            Method::WaitForReceipt(_) => "wait_for_receipt",
+            Method::GetFacet(Facet::Deposit) => "get_deposit_facet",
+            Method::GetFacet(_) => "get_read_only_facet",
+            Method::CreateSpendingFacet { .. } => "create_spending_facet",
+            Method::GetSpendingLimit => "get_spending_limit",
+            Method::SetListener(_) => "set_listener",
+            Method::Close => "close",
+            Method::GetStatement { .. } => "get_statement",
+            Method::FindOutcome { .. } => "find_outcome",
+            Method::GetInfo => "get_info",
+            Method::GetItemMetadata { .. } => "get_item_metadata",
+            Method::GetTreasury => "get_treasury",
+            Method::GetAuditor => "get_auditor",
+            Method::Configure(Setting::Frozen(_)) => "set_frozen",
+            Method::Configure(Setting::Journal { .. }) => "enable_journal",
+            Method::Configure(Setting::Policy(_)) => "replace_policy",
+            Method::Configure(Setting::PolicyExempt(_)) => "set_policy_exempt",
+            Method::Query(Query::Audit { .. }) => "audit",
+            Method::Query(Query::GetUsage { .. }) => "get_usage",
+            Method::Query(Query::ListPurses { .. }) => "list_purses",
+            Method::Query(Query::ReadJournal { .. }) => "read_journal",
+            Method::RecoverPurses { .. } => "recover_purses",
+            Method::RecoverMint => "recover_mint",
+            Method::RevokeMint => "revoke_mint",
+            Method::RevokePurse(_) => "revoke_purse",
+        }
+    }
+}

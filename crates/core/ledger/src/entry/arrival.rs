@@ -1,0 +1,346 @@
+//! Takes a new call, and *holds* it until it can be submitted.
+//!
+//! A call is held behind a setting or a query of its caller, while its purse is unknown because it came through another shard's
+//! spending facet, while its flow exceeds its window, and behind a held call that may name one of its purses. A held call has had no
+//! effect anywhere.
+
+use std::sync::Arc;
+
+use kenvat_protocol::message::{Message, MessageKind, Reference};
+use kenvat_protocol::state::StateError;
+use kenvat_protocol::{Role, ShardId, Status, VatId};
+use kenvat_shard_state::object_ids::OPERATOR_ACCOUNT;
+use kenvat_shard_state::{Failure, Flow, Refusal, check_restriction, refuse_message};
+
+use super::{EntryCall, KeyCheck, Lane, Phase, get_caller_key, get_key_lane, get_weight, is_barrier};
+use crate::call::{Call, Method, Offer, OfferName, Order, Query, Route};
+use crate::decoding::CallDecoder;
+use crate::ids::{LedgerObject, Owner, PurseKey, get_service_vat};
+use crate::lanes::Slot;
+use crate::messages::{Mode, PeerMessage, StepRequest};
+use crate::operation::{Operation, convert_error};
+
+/// How long a cancel, a setting or a query waits for calls that do not advance, and how long the last two delay later calls.
+pub const MAX_ORDER_WAIT_US: u64 = 3_000_000;
+/// An account's new calls are refused while one has waited for its flow for longer than this.
+const MAX_POSTPONEMENT_US: u64 = 1_000_000;
+const POLL_INTERVAL_US: u64 = 1_000;
+/// The weight of an account's calls at one entry is limited to `max_pending_calls` divided by this.
+const PENDING_CALLS_PER_WEIGHT: u64 = 4;
+/// The least such limit, and what cancels and settings can use beyond it.
+const RESERVE_WEIGHT: u64 = 4_096;
+const MAX_CACHED_FACET_COUNT: usize = 1 << 16;
+
+/// Returns the flow that the call's first message to another shard, or to an escrow, counts against.
+#[inline]
+fn get_flow(call: &Call, route: &Route, own_shard: ShardId) -> Option<Flow> {
+    let mut shards = [route.shard].into_iter().chain(route.destination.map(PurseKey::shard));
+    let target = match (shards.find(|&shard| shard != own_shard), &call.method) {
+        (Some(shard), _) => get_service_vat(shard),
+        (None, Method::Offer(offer)) => VatId::new(offer.agent.vat.shard(), Role::Escrow, 0),
+        (None, _) => return None,
+    };
+    Some(Flow { target, account: call.owner.account })
+}
+
+impl Operation<'_> {
+    /// Handles a call of a ledger's object from a vat, a session or a built-in object of this shard.
+    #[inline]
+    pub fn handle_call(&mut self, message: Message, token: u64) -> Result<(), StateError> {
+        match self.decode_call(&message, token) {
+            Ok(call) => self.enter_call(call),
+            Err(failure) => {
+                refuse_message(message, &failure.into_refusal()?, |reply| self.host.send_message(reply));
+                Ok(())
+            }
+        }
+    }
+
+    /// Fails for what the kernel refuses before any vat's turn.
+    #[inline]
+    fn decode_call(&mut self, message: &Message, token: u64) -> Result<Call, Failure> {
+        let MessageKind::Call { target: reference, method, reply, .. } = &message.kind else {
+            return Err(Failure::new_invalid_argument("a ledger requests no reply"));
+        };
+        check_restriction(reference, method, self.host.get_time())?;
+        if message.references.iter().any(|reference| matches!(reference, Reference::Reply(_))) {
+            return Err(Failure::new_invalid_argument("a ledger takes no right to reply as an argument"));
+        }
+        let target = LedgerObject::parse(reference.vat, reference.object_id)
+            .ok_or_else(|| Refusal::new(Status::Forbidden, "the caller cannot use this object of the ledger"))?;
+        let token_generation = match target {
+            LedgerObject::ListedAuditor(generation) => Some(generation),
+            LedgerObject::SharedAuditor => (message.account == OPERATOR_ACCOUNT).then_some(0),
+            _ => None,
+        };
+        if token_generation.is_some_and(|generation| generation < self.host.get_admin_token_generation()) {
+            let reason = "the administrator token was rotated; call list_ledgers again";
+            return Err(Failure::new_refusal(Status::Retired, reason));
+        }
+        let (caller, ledger) = (message.sender, reference.vat.get_ledger_vat());
+        let (mut method, error) = CallDecoder::new(message, ledger, self.host.get_time()).decode_method(target, method);
+        if let (Method::Offer(offer), None) = (&mut method, &error)
+            && locate_source(target) != Some(self.shard())
+        {
+            offer.is_destination_revoked = self.check_local_destination(&offer.destination)?;
+        }
+        let owner = Owner { account: message.account, token };
+        let argument_error = error.map(|error| convert_error(error).into());
+        Ok(Call { caller, owner, reply: *reply, ledger, target, method, argument_error })
+    }
+
+    #[inline]
+    fn enter_call(&mut self, call: Call) -> Result<(), StateError> {
+        let (mut route, shard) = (call.get_route(), self.shard());
+        if matches!(call.method, Method::CreatePurse(_)) && self.find_settings(call.ledger)?.is_some() {
+            route.shard = shard;
+        }
+        if route.shard.0 > self.host.get_shard_count() && call.get_order() == Order::Privileged {
+            let refusal = Refusal::new(Status::InvalidArgument, format!("shard {} does not exist", route.shard));
+            self.send_answer(&call, Err(refusal));
+            return Ok(());
+        }
+        if call.get_order() == Order::Privileged {
+            let (number, account) = (self.service.allocate_number(), call.owner.account);
+            let request = StepRequest::Submit { call: Arc::new(call), mode: Mode::Overtake, follows_approval: false };
+            self.send_peer(route.shard, account, PeerMessage::Step(number, request));
+            return Ok(());
+        }
+        let mut is_facet_resolved = true;
+        if let Some(facet) = call.get_spending_facet() {
+            let purse = match route.shard == shard {
+                true => Some(self.find_facet_purse(facet)?),
+                false => self.service.entry.facet_purses.get(&facet).copied(),
+            };
+            (route.source, is_facet_resolved) = (purse.or(route.source), purse.is_some());
+        }
+        let counts = self.service.entry.get_counts(&call);
+        let is_unobstructed = counts.obstacle_count == 0
+            && is_facet_resolved
+            && !is_barrier(&call)
+            && !self.must_postpone(&call, &route, None);
+        if is_unobstructed
+            && route.shard == shard
+            && (counts.call_count == 0 || self.has_empty_lanes(&call, &route))
+            && self.run_without_step(&call, &route)?
+        {
+            return Ok(());
+        }
+        if let Err(failure) = self.check_entry_quota(&call) {
+            self.send_answer(&call, Err(failure.into_refusal()?));
+            return Ok(());
+        }
+        let (number, arrival_time_us) = (self.service.allocate_number(), self.host.get_steady_time_us());
+        let slot = self.service.entry.insert_call(EntryCall {
+            number,
+            route,
+            is_facet_resolved,
+            phase: Phase::Held,
+            key_check: if call.has_remote_key() { KeyCheck::Unsent } else { KeyCheck::Passed },
+            awaits_verdict: false,
+            arrival_time_us,
+            deadline_us: call.can_overtake().then_some(arrival_time_us + MAX_ORDER_WAIT_US),
+            call: Arc::new(call),
+        });
+        if is_unobstructed {
+            self.submit_call(slot);
+        } else {
+            self.service.entry.enter_held_lanes(slot);
+            self.advance_held_call(slot);
+        }
+        Ok(())
+    }
+
+    fn has_empty_lanes(&self, call: &Call, route: &Route) -> bool {
+        let mut lanes = route.iterate_purses().map(|purse| Lane::Purse(call.caller, purse)).chain(get_key_lane(call));
+        lanes.all(|lane| self.service.entry.lanes.is_empty(lane))
+    }
+
+    /// A delegated token can use half of what the account's other callers leave.
+    fn check_entry_quota(&mut self, call: &Call) -> Result<(), Failure> {
+        let (account, entry) = (call.owner.account, &mut self.service.entry);
+        let quota = self.host.get_quotas(account)?.max_pending_calls;
+        let limit = (quota / PENDING_CALLS_PER_WEIGHT).max(RESERVE_WEIGHT);
+        let get_usage = |owner| entry.usages.get(&owner).map_or(0, |usage| usage.weight) + get_weight(call);
+        let token_usage = if call.owner.is_delegated() { get_usage(call.owner) } else { 0 };
+        let account_usage = get_usage(Owner::from_account(account));
+        if account_usage + token_usage > limit + u64::from(call.can_overtake()) * RESERVE_WEIGHT {
+            let reason = format!(
+                "the account's calls that wait in ledgers would exceed a quarter of its quota max_pending_calls of {quota}"
+            );
+            return Err(Failure::new_refusal(Status::QuotaExceeded, reason));
+        }
+        entry.usages.entry(Owner::from_account(account)).or_default().limit = limit;
+        Ok(())
+    }
+
+    /// Returns whether a call must wait for its flow, or for earlier calls that do.
+    #[inline]
+    fn must_postpone(&mut self, call: &Call, route: &Route, slot: Option<Slot>) -> bool {
+        let Some(flow) = get_flow(call, route, self.shard()) else { return false };
+        let entry = &self.service.entry;
+        let first_slot = entry.postponed_flows.first().and_then(|_| entry.lanes.get_first(Lane::Postponed(flow)));
+        first_slot.is_some_and(|first_slot| Some(first_slot) != slot) || self.host.get_admission().exceeds_window(flow)
+    }
+
+    /// Submits a held call, if nothing holds it any more.
+    pub(super) fn advance_held_call(&mut self, slot: Slot) {
+        let EntryCall { ref call, route, is_facet_resolved, .. } = *self.service.entry.get_call(slot);
+        let call = call.clone();
+        if let Some(facet) = call.get_spending_facet().filter(|_| !is_facet_resolved) {
+            if self.service.entry.lanes.is_empty(Lane::Facet(facet)) {
+                self.send_peer(route.shard, call.owner.account, PeerMessage::ResolveFacet(facet));
+            }
+            return self.service.entry.lanes.push(Lane::Facet(facet), slot);
+        }
+        if is_barrier(&call) {
+            if self.may_start_barrier(slot) {
+                self.submit_barrier(slot);
+            }
+            return;
+        }
+        if self.follows_obstacle(slot) || self.follows_held_call(slot) {
+            return;
+        }
+        match get_flow(&call, &route, self.shard()) {
+            Some(flow) if self.must_postpone(&call, &route, Some(slot)) => {
+                let entry = &mut self.service.entry;
+                entry.lanes.push(Lane::Postponed(flow), slot);
+                entry.postponed_flows.insert(flow);
+            }
+            _ => {
+                self.leave_held_lanes(slot);
+                self.submit_call(slot);
+            }
+        }
+    }
+
+    fn leave_held_lanes(&mut self, slot: Slot) {
+        self.service.entry.leave_lanes(slot, |lane| !matches!(lane, Lane::All(_) | Lane::Barriers(_)));
+    }
+
+    /// Returns whether an earlier setting or query has not ended, or an earlier call has an unknown purse on a shard of this one.
+    fn follows_obstacle(&self, slot: Slot) -> bool {
+        let entry = &self.service.entry;
+        let EntryCall { number, call, route, .. } = entry.get_call(slot);
+        let caller = get_caller_key(call);
+        let lanes = route.iterate_purses().map(|purse| Lane::Unresolved(caller, purse.shard()));
+        let mut first_slots = lanes.chain([Lane::Barriers(caller)]).filter_map(|lane| entry.lanes.get_first(lane));
+        first_slots.any(|first_slot| entry.get_call(first_slot).number < *number)
+    }
+
+    /// Returns whether an earlier held call may name one of the purses of this one.
+    fn follows_held_call(&self, slot: Slot) -> bool {
+        let lanes = &self.service.entry.lanes;
+        lanes.iterate_neighbors(slot).any(|(lane, previous, _)| match lane {
+            Lane::HeldPurse(..) => previous.is_some(),
+            Lane::HeldShard(caller, shard) => {
+                previous.is_some() && lanes.contains(Lane::Unresolved(caller, shard), slot)
+            }
+            _ => false,
+        })
+    }
+
+    fn may_start_barrier(&self, slot: Slot) -> bool {
+        let entry = &self.service.entry;
+        let call = &entry.get_call(slot).call;
+        let Some(previous) = entry.lanes.get_previous(Lane::All(get_caller_key(call)), slot) else { return true };
+        let previous = entry.get_call(previous);
+        let follows_sent_query = previous.call.get_order() == Order::Query && !matches!(previous.phase, Phase::Held);
+        let follows_verdict = entry.get_counts(call).verdict_count > 0 && !self.follows_obstacle(slot);
+        call.get_order() == Order::Query && (follows_sent_query || follows_verdict)
+    }
+
+    fn submit_barrier(&mut self, slot: Slot) {
+        let deadline_us = self.host.get_steady_time_us() + MAX_ORDER_WAIT_US;
+        self.service.entry.modify_call(slot, |record| record.deadline_us = Some(deadline_us));
+        self.submit_call(slot);
+        let entry = &mut self.service.entry;
+        let call = &entry.get_call(slot).call;
+        // These wait for a round of the whole cluster, and state in their result what they include.
+        if matches!(call.method, Method::Query(Query::Audit { .. } | Query::ReadJournal { .. })) {
+            return entry.detach_call(slot);
+        }
+        entry.ready_slots.extend(entry.lanes.get_next(Lane::All(get_caller_key(call)), slot));
+    }
+
+    pub fn handle_resolved_facet(&mut self, facet: PurseKey, purse: PurseKey) {
+        let entry = &mut self.service.entry;
+        if entry.facet_purses.len() >= MAX_CACHED_FACET_COUNT {
+            entry.facet_purses.clear();
+        }
+        entry.facet_purses.insert(facet, purse);
+        while let Some(slot) = entry.lanes.get_first(Lane::Facet(facet)) {
+            entry.lanes.remove(slot, |lane| lane == Lane::Facet(facet), |_, _| {});
+            entry.modify_call(slot, |record| (record.route.source, record.is_facet_resolved) = (Some(purse), true));
+            entry.ready_slots.push_back(slot);
+        }
+    }
+
+    /// Wakes the calls whose flows may have space again, and handles the deadlines that have passed.
+    pub fn run_entry_timers(&mut self, max_fuel: u64) {
+        let (now_us, entry) = (self.host.get_steady_time_us(), &mut self.service.entry);
+        if entry.poll_time_us <= now_us {
+            entry.poll_time_us = now_us + POLL_INTERVAL_US;
+            entry.overloaded_accounts.clear();
+            entry.postponed_flows.retain(|&flow| {
+                let Some(slot) = entry.lanes.get_first(Lane::Postponed(flow)) else { return false };
+                if entry.calls.get(slot).is_some_and(|record| record.arrival_time_us + MAX_POSTPONEMENT_US < now_us) {
+                    entry.overloaded_accounts.insert(flow.account);
+                }
+                entry.ready_slots.push_back(slot);
+                true
+            });
+        }
+        while let Some(&(deadline_us, slot)) = self.service.entry.deadlines.first()
+            && deadline_us <= now_us
+            && self.fuel_used < max_fuel
+        {
+            self.charge_transition();
+            self.handle_deadline(slot, now_us);
+        }
+    }
+
+    /// Lets a call that [can overtake](Call::can_overtake) do so, unless its caller's earlier calls still advance.
+    fn handle_deadline(&mut self, slot: Slot, now_us: u64) {
+        let entry = &self.service.entry;
+        let EntryCall { number, ref call, route, ref phase, is_facet_resolved, .. } = *entry.get_call(slot);
+        let (call, is_held) = (call.clone(), matches!(phase, Phase::Held));
+        if is_barrier(&call) && !is_held {
+            return self.service.entry.detach_call(slot);
+        }
+        let mut deadline_us = entry.get_counts(&call).progress_time_us + MAX_ORDER_WAIT_US;
+        if is_held && (!is_facet_resolved || self.follows_obstacle(slot) || self.follows_held_offer(slot)) {
+            deadline_us = deadline_us.max(now_us + MAX_ORDER_WAIT_US / 10);
+        }
+        if deadline_us > now_us {
+            return self.service.entry.modify_call(slot, |record| record.deadline_us = Some(deadline_us));
+        }
+        if is_barrier(&call) {
+            return self.submit_barrier(slot);
+        }
+        let (account, mode) = (call.owner.account, Mode::Overtake);
+        let request = match is_held {
+            true => StepRequest::Submit { call, mode, follows_approval: false },
+            false => StepRequest::Start(mode),
+        };
+        self.send_peer(route.shard, account, PeerMessage::Step(number, request));
+        self.service.entry.detach_call(slot);
+    }
+
+    /// Returns whether the call cancels an offer that its purse's shard does not know yet.
+    fn follows_held_offer(&self, slot: Slot) -> bool {
+        let entry = &self.service.entry;
+        let EntryCall { call, route, .. } = entry.get_call(slot);
+        let (&Method::CancelOffer { offer_key }, Some(purse)) = (&call.method, route.source) else { return false };
+        let lane = Lane::HeldShard(get_caller_key(call), purse.shard());
+        entry.lanes.iterate(lane).take_while(|&earlier| earlier != slot).map(|earlier| entry.get_call(earlier)).any(|earlier| {
+            earlier.route.source == route.source
+                && matches!(earlier.call.method, Method::Offer(Offer { name: OfferName::OfferKey(key), .. }) if key == offer_key)
+        })
+    }
+}
+
+fn locate_source(target: LedgerObject) -> Option<ShardId> {
+    if let LedgerObject::Purse(purse) = target { Some(purse.key.shard()) } else { None }
+}

@@ -1,0 +1,362 @@
+//! The entry: orders the calls of this shard's vats and sessions. All calls of one caller pass here, in call order.
+//!
+//! A call is *submitted* to the shard of its source as soon as it has arrived, where it becomes a [step](crate::steps). The entry
+//! decides when that step may start ([`order`]), and sends the credit of a transfer to another shard. It knows no settings of any
+//! ledger. A call that needs neither another shard nor a wait runs at once, and gets no record.
+
+mod arrival;
+mod order;
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use kenvat_protocol::state::{StateError, StateReader, WriteBatch};
+use kenvat_protocol::{AccountId, HashMap, HashSet, OverloadCause, ShardId, VatId, tables};
+use kenvat_shard_state::Flow;
+use serde::{Deserialize, Serialize};
+
+use crate::call::{Call, Order, Route};
+use crate::encoding::implement_slot_record;
+use crate::ids::{LedgerObject, Owner, PurseKey};
+use crate::lanes::{Lanes, Slot};
+use crate::messages::Debit;
+use crate::store::slots::SlotTable;
+
+/// Calls whose mint keys fall into one bucket are ordered as if they had one key.
+const KEY_BUCKET_COUNT: u32 = 1 << 16;
+/// A call weighs 1 for each started multiple of this size.
+const BYTES_PER_WEIGHT: usize = 256;
+
+/// A caller and a ledger.
+type CallerKey = (VatId, VatId);
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Lane {
+    /// Every call that is not detached.
+    All(CallerKey),
+    /// The calls with [`Order::Setting`] or [`Order::Query`].
+    Barriers(CallerKey),
+    /// The submitted calls of a caller that name a purse, until they end or send their credit.
+    Purse(VatId, PurseKey),
+    /// The submitted calls of the mint whose keys are in a bucket. A redemption's key is not on the shard of its step.
+    MintKey(CallerKey, u32),
+    /// The held calls of a caller that are known to name a purse.
+    HeldPurse(VatId, PurseKey),
+    /// The held calls that name any purse of a shard.
+    HeldShard(CallerKey, ShardId),
+    /// The held calls that arrived before the purse of their spending facet on that shard was known.
+    Unresolved(CallerKey, ShardId),
+    /// The calls that wait for the purse of a spending facet.
+    Facet(PurseKey),
+    /// The held calls that wait for a flow's window.
+    Postponed(Flow),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+enum Phase {
+    /// Not submitted yet.
+    Held,
+    Parked,
+    /// Parked, and not worth another early debit.
+    Refused,
+    /// The result of an early debit is on its way.
+    Trying,
+    /// As [`Self::Trying`], but the debit must be released.
+    Untrying,
+    /// The step executes, and is not known to wait.
+    Sent,
+    /// The step executes, and has had to wait.
+    Blocked,
+    /// The step ends with another one, which may not have credited its destination yet.
+    Joined,
+    Reserved {
+        debit: Debit,
+        is_early: bool,
+    },
+    CreditSent,
+    /// The call is in no lane. Until it ends, it only counts against its account's quota.
+    Detached,
+}
+
+/// The progress of a keyed redemption's lookup at the mint, which keeps a repeat from reserving anything.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+enum KeyCheck {
+    Unsent,
+    Sent,
+    Passed,
+}
+
+#[derive(Serialize, Deserialize)]
+struct EntryCall {
+    number: u64,
+    call: Arc<Call>,
+    route: Route,
+    is_facet_resolved: bool,
+    phase: Phase,
+    key_check: KeyCheck,
+    awaits_verdict: bool,
+    /// Steady times.
+    arrival_time_us: u64,
+    deadline_us: Option<u64>,
+}
+
+implement_slot_record!(EntryCall, |record| 64 + record.call.estimate_bytes());
+
+/// Sums over the calls of one caller in one ledger.
+#[derive(Clone, Copy, Default)]
+struct CallerCounts {
+    call_count: u32,
+    /// The held calls, settings and queries. Without any, a new call is held only by its own facet or flow.
+    obstacle_count: u32,
+    /// The submitted calls that a policy would have to approve.
+    approvable_count: u32,
+    verdict_count: u32,
+    early_count: u32,
+    refused_count: u32,
+    /// The steady time at which the oldest call last ended.
+    progress_time_us: u64,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Usage {
+    weight: u64,
+    /// The limit of `weight` when the last call arrived, or 0 if none has since the entry was opened.
+    limit: u64,
+}
+
+pub struct Entry {
+    calls: SlotTable<EntryCall>,
+    slots_by_number: HashMap<u64, Slot>,
+    lanes: Lanes<Lane>,
+    callers: HashMap<CallerKey, CallerCounts>,
+    /// The weight of each account's calls, and of each delegated token's part of them.
+    usages: HashMap<Owner, Usage>,
+    /// The calls that may be able to advance. A superfluous slot is harmless.
+    ready_slots: VecDeque<Slot>,
+    deadlines: BTreeSet<(u64, Slot)>,
+    /// The purses of other shards' spending facets, which never change.
+    facet_purses: HashMap<PurseKey, PurseKey>,
+    postponed_flows: BTreeSet<Flow>,
+    /// The steady time at which the windows of `postponed_flows` are checked again.
+    poll_time_us: u64,
+    /// The accounts with a call that has waited too long for its flow.
+    overloaded_accounts: HashSet<AccountId>,
+}
+
+fn get_caller_key(call: &Call) -> CallerKey {
+    (call.caller, call.ledger)
+}
+
+fn get_weight(call: &Call) -> u64 {
+    call.estimate_bytes().div_ceil(BYTES_PER_WEIGHT) as u64
+}
+
+fn is_barrier(call: &Call) -> bool {
+    matches!(call.get_order(), Order::Setting | Order::Query)
+}
+
+fn get_key_lane(call: &Call) -> Option<Lane> {
+    let key = call.get_key().filter(|_| matches!(call.target, LedgerObject::Mint(_)))?;
+    let hash = key.text.bytes().fold(0_u32, |hash, byte| hash.wrapping_mul(31).wrapping_add(byte.into()));
+    Some(Lane::MintKey(get_caller_key(call), hash % KEY_BUCKET_COUNT))
+}
+
+impl CallerCounts {
+    /// Adds `record` if `sign` is 1, and subtracts it if `sign` is -1.
+    fn add_call(&mut self, record: &EntryCall, sign: i32) {
+        let (is_held, is_ordered) = (matches!(record.phase, Phase::Held), !matches!(record.phase, Phase::Detached));
+        let is_early = matches!(record.phase, Phase::Trying | Phase::Untrying | Phase::Reserved { is_early: true, .. });
+        for (count, is_counted) in [
+            (&mut self.call_count, true),
+            (&mut self.obstacle_count, is_held || (is_ordered && is_barrier(&record.call))),
+            (&mut self.approvable_count, !is_held && is_ordered && record.call.get_policy_operation().is_some()),
+            (&mut self.verdict_count, record.awaits_verdict),
+            (&mut self.early_count, is_early),
+            (&mut self.refused_count, matches!(record.phase, Phase::Refused)),
+        ] {
+            *count = count.strict_add_signed(sign * i32::from(is_counted));
+        }
+    }
+}
+
+impl Entry {
+    /// Reads the calls, and rebuilds their lanes. The messages that they await are in the channels.
+    pub fn open(state: &mut dyn StateReader) -> Result<Self, StateError> {
+        let mut entry = Self {
+            calls: SlotTable::open(tables::LEDGER_CALLS, state)?,
+            slots_by_number: HashMap::default(),
+            lanes: Lanes::default(),
+            callers: HashMap::default(),
+            usages: HashMap::default(),
+            ready_slots: VecDeque::new(),
+            deadlines: BTreeSet::new(),
+            facet_purses: HashMap::default(),
+            postponed_flows: BTreeSet::new(),
+            poll_time_us: 0,
+            overloaded_accounts: HashSet::default(),
+        };
+        let mut slots = Vec::from_iter(entry.calls.iter().map(|(slot, record)| (record.number, slot)));
+        slots.sort_unstable();
+        for (_, slot) in slots {
+            entry.index_call(slot);
+            match entry.get_call(slot).phase {
+                Phase::Held => entry.enter_held_lanes(slot),
+                Phase::Detached => entry.lanes.remove(slot, |_| true, |_, _| {}),
+                _ => entry.enter_submitted_lanes(slot),
+            }
+            entry.ready_slots.push_back(slot);
+        }
+        Ok(entry)
+    }
+
+    pub fn call_count(&self) -> usize {
+        self.calls.len()
+    }
+
+    /// Refuses new calls to their senders well before the account's quota does, which a one-way call's sender could not notice.
+    #[inline]
+    pub fn admit_call(&self, account: AccountId) -> Result<(), OverloadCause> {
+        match self.usages.get(&Owner::from_account(account)) {
+            Some(usage) if usage.limit > 0 && usage.weight > usage.limit / 4 * 3 => Err(OverloadCause::QueueSize),
+            Some(_) if self.overloaded_accounts.contains(&account) => Err(OverloadCause::FlowQueue),
+            _ => Ok(()),
+        }
+    }
+
+    pub fn pop_ready_slot(&mut self) -> Option<Slot> {
+        self.ready_slots.pop_front()
+    }
+
+    pub fn next_deadline_us(&self) -> Option<u64> {
+        let poll_time_us = (!self.postponed_flows.is_empty()).then_some(self.poll_time_us);
+        let deadline_us = self.deadlines.first().map(|&(deadline_us, _)| deadline_us);
+        [(!self.ready_slots.is_empty()).then_some(0), poll_time_us, deadline_us].into_iter().flatten().min()
+    }
+
+    pub fn estimate_unwritten_bytes(&self) -> usize {
+        self.calls.estimate_unwritten_bytes()
+    }
+
+    pub fn write_changes(&mut self, batch: &mut WriteBatch) {
+        self.calls.write_changes(batch);
+    }
+
+    fn get_call(&self, slot: Slot) -> &EntryCall {
+        self.calls.get(slot).expect("a slot leaves its lanes and indexes together with its call")
+    }
+
+    fn get_counts(&self, call: &Call) -> CallerCounts {
+        self.callers.get(&get_caller_key(call)).copied().unwrap_or_default()
+    }
+
+    fn insert_call(&mut self, record: EntryCall) -> Slot {
+        let slot = self.calls.insert(record);
+        self.index_call(slot);
+        slot
+    }
+
+    fn index_call(&mut self, slot: Slot) {
+        let record = self.calls.get(slot).expect("the call was just inserted");
+        let (caller, call) = (get_caller_key(&record.call), &record.call);
+        self.slots_by_number.insert(record.number, slot);
+        self.callers.entry(caller).or_default().add_call(record, 1);
+        self.deadlines.extend(record.deadline_us.map(|deadline_us| (deadline_us, slot)));
+        self.lanes.push(Lane::All(caller), slot);
+        if is_barrier(call) {
+            self.lanes.push(Lane::Barriers(caller), slot);
+        }
+        for owner in call.owner.iterate_scopes() {
+            self.usages.entry(owner).or_default().weight += get_weight(call);
+        }
+    }
+
+    fn enter_held_lanes(&mut self, slot: Slot) {
+        let EntryCall { ref call, route, is_facet_resolved, .. } = *self.get_call(slot);
+        let caller = get_caller_key(call);
+        for purse in route.iterate_purses() {
+            self.lanes.push(Lane::HeldShard(caller, purse.shard()), slot);
+            self.lanes.push(Lane::HeldPurse(caller.0, purse), slot);
+        }
+        if !is_facet_resolved {
+            self.lanes.push(Lane::Unresolved(caller, route.shard), slot);
+        }
+    }
+
+    fn enter_submitted_lanes(&mut self, slot: Slot) {
+        let EntryCall { call, route, phase, .. } = self.get_call(slot);
+        let purses = match phase {
+            Phase::CreditSent => [None, None],
+            Phase::Joined => [None, route.destination],
+            _ => [route.source, route.destination],
+        };
+        let (caller, key_lane) = (call.caller, get_key_lane(call));
+        for lane in purses.into_iter().flatten().map(|purse| Lane::Purse(caller, purse)).chain(key_lane) {
+            self.lanes.push(lane, slot);
+        }
+    }
+
+    /// Changes a record, and the sums and the deadline that depend on it.
+    fn modify_call(&mut self, slot: Slot, modify: impl FnOnce(&mut EntryCall)) {
+        let record = self.calls.get_mut(slot).expect("only an existing call is changed");
+        let (counts, old_deadline_us) =
+            (self.callers.entry(get_caller_key(&record.call)).or_default(), record.deadline_us);
+        counts.add_call(record, -1);
+        modify(record);
+        counts.add_call(record, 1);
+        if record.deadline_us != old_deadline_us {
+            old_deadline_us.inspect(|&deadline_us| _ = self.deadlines.remove(&(deadline_us, slot)));
+            self.deadlines.extend(record.deadline_us.map(|deadline_us| (deadline_us, slot)));
+        }
+    }
+
+    fn set_phase(&mut self, slot: Slot, phase: Phase) {
+        self.modify_call(slot, |record| record.phase = phase);
+    }
+
+    /// Takes a call out of some lanes, and wakes the calls that followed it there.
+    fn leave_lanes(&mut self, slot: Slot, is_selected: impl Fn(Lane) -> bool) {
+        let Self { lanes, ready_slots, .. } = self;
+        // A barrier or an unresolved facet delays every call up to the next of its kind.
+        for (lane, _, next_obstacle) in lanes.iterate_neighbors(slot).filter(|&(lane, ..)| is_selected(lane)) {
+            let delayed_lane = match lane {
+                Lane::Barriers(caller) => Lane::All(caller),
+                Lane::Unresolved(caller, shard) => Lane::HeldShard(caller, shard),
+                _ => continue,
+            };
+            ready_slots.extend(lanes.iterate_after(delayed_lane, slot).take_while(|&next| Some(next) != next_obstacle));
+        }
+        lanes.remove(slot, is_selected, |_, next| ready_slots.push_back(next));
+    }
+
+    fn detach_call(&mut self, slot: Slot) {
+        self.leave_lanes(slot, |_| true);
+        self.modify_call(slot, |record| {
+            (record.phase, record.awaits_verdict, record.deadline_us) = (Phase::Detached, false, None);
+        });
+    }
+
+    /// Forgets a call. Later results of its step are ignored.
+    fn remove_call(&mut self, slot: Slot, steady_time_us: u64) {
+        let record = self.calls.remove(slot).expect("only an existing call ends");
+        let caller = get_caller_key(&record.call);
+        let was_oldest = self.lanes.get_first(Lane::All(caller)) == Some(slot);
+        self.leave_lanes(slot, |_| true);
+        self.slots_by_number.remove(&record.number);
+        record.deadline_us.inspect(|&deadline_us| _ = self.deadlines.remove(&(deadline_us, slot)));
+        let counts = self.callers.entry(caller).or_default();
+        counts.add_call(&record, -1);
+        if was_oldest {
+            counts.progress_time_us = steady_time_us;
+        }
+        if counts.call_count == 0 {
+            self.callers.remove(&caller);
+        }
+        for owner in record.call.owner.iterate_scopes() {
+            let usage = self.usages.entry(owner).or_default();
+            usage.weight -= get_weight(&record.call);
+            if usage.weight == 0 {
+                self.usages.remove(&owner);
+            }
+        }
+    }
+}

@@ -1,0 +1,262 @@
+//! Decides when the step of a submitted call starts, and when its credit leaves.
+//!
+//! **Rule 1.** A step executes once each earlier call of its caller that names one of its purses has ended, has sent its credit, or
+//! is ordered before it by the step's shard. That shard orders two executing steps that have one source, or that both name the purse
+//! there. A credit leaves once each such call has ended or sent its credit.
+//!
+//! **Early debits.** Rule 1 alone gives a chain of transfers between different shards one round trip each. So a transfer may *try*
+//! its debit while those earlier calls are all certain to advance without waiting for a reservation. If one of them stops being so,
+//! the debit is released. No reservation therefore ever waits for another, and the waits have no cycle.
+//!
+//! A call's phase implies that of all earlier calls in its lanes, so each decision looks only at its predecessors.
+
+use kenvat_protocol::ShardId;
+
+use super::{EntryCall, KeyCheck, Lane, Phase, get_caller_key};
+use crate::call::{Method, TransferKind};
+use crate::ids::PurseKey;
+use crate::lanes::Slot;
+use crate::messages::{CreditResult, Debit, Mode, PeerMessage, StepRequest, StepResult};
+use crate::operation::Operation;
+
+/// Bounds the debits that one refusal makes a caller release.
+const MAX_EARLY_DEBIT_COUNT: u32 = 256;
+
+impl EntryCall {
+    /// Returns whether the shard of this call's step runs it before that of `later`, which also names `purse`.
+    fn is_ordered_before(&self, later: &Self, purse: PurseKey) -> bool {
+        let is_executing = matches!(self.phase, Phase::Sent | Phase::Blocked | Phase::Reserved { is_early: false, .. });
+        let are_at_purse = self.route.shard == purse.shard() && later.route.shard == purse.shard();
+        is_executing && (are_at_purse || self.route.source == later.route.source)
+    }
+
+    fn permits_early_debit(&self) -> bool {
+        matches!(self.phase, Phase::Sent | Phase::Trying | Phase::Reserved { .. })
+    }
+
+    fn is_issue(&self) -> bool {
+        matches!(&self.call.method, Method::Transfer(transfer) if transfer.kind == TransferKind::Issue)
+    }
+}
+
+impl Operation<'_> {
+    /// Sends a call to the shard of its step, which starts at once if it may.
+    pub(super) fn submit_call(&mut self, slot: Slot) {
+        let entry = &mut self.service.entry;
+        entry.enter_submitted_lanes(slot);
+        let call = entry.get_call(slot).call.clone();
+        let follows_approval = entry.get_counts(&call).approvable_count > 0;
+        entry.set_phase(slot, Phase::Parked);
+        let mode = self.start_step(slot);
+        self.send_step_request(slot, StepRequest::Submit { call, mode, follows_approval });
+    }
+
+    pub fn advance_call(&mut self, slot: Slot) {
+        let entry = &self.service.entry;
+        match entry.calls.get(slot).map(|record| &record.phase) {
+            Some(Phase::Held) => self.advance_held_call(slot),
+            Some(Phase::Parked | Phase::Refused) => match self.start_step(slot) {
+                Mode::Park => {}
+                mode => self.send_step_request(slot, StepRequest::Start(mode)),
+            },
+            Some(Phase::Reserved { debit, .. }) => {
+                let is_issue = entry.get_call(slot).is_issue();
+                let is_first = entry.lanes.iterate_neighbors(slot).all(|(lane, previous, _)| match lane {
+                    Lane::Purse(..) => previous.is_none(),
+                    Lane::MintKey(..) => previous.is_none() || is_issue,
+                    _ => true,
+                });
+                if is_first {
+                    self.send_credit(slot, debit.clone());
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Returns the mode in which a parked step can start now, and records that it has.
+    fn start_step(&mut self, slot: Slot) -> Mode {
+        let entry = &self.service.entry;
+        let record = entry.get_call(slot);
+        let (mut may_execute, mut may_try) = (true, true);
+        for (lane, previous, _) in entry.lanes.iterate_neighbors(slot) {
+            match (lane, previous.map(|previous| entry.get_call(previous))) {
+                (Lane::Purse(_, purse), Some(previous)) => {
+                    may_execute &= previous.is_ordered_before(record, purse);
+                    may_try &= previous.permits_early_debit();
+                }
+                // The mint's shard orders the keys of issues, because their steps run there.
+                (Lane::MintKey(..), Some(previous)) => {
+                    let has_started = !matches!(previous.phase, Phase::Parked | Phase::Refused);
+                    if !(record.is_issue() && previous.is_issue() && has_started) {
+                        return Mode::Park;
+                    }
+                }
+                _ => {}
+            }
+        }
+        if record.key_check != KeyCheck::Passed {
+            self.request_key_check(slot);
+            return Mode::Park;
+        }
+        let (mode, phase) = if may_execute {
+            (Mode::Execute, Phase::Sent)
+        } else if may_try
+            && record.route.destination.is_some()
+            && matches!(record.phase, Phase::Parked)
+            && !record.awaits_verdict
+            && entry.get_counts(&record.call).early_count < MAX_EARLY_DEBIT_COUNT
+        {
+            (Mode::TryDebit, Phase::Trying)
+        } else {
+            return Mode::Park;
+        };
+        let entry = &mut self.service.entry;
+        entry.set_phase(slot, phase);
+        let successors = entry.lanes.iterate_neighbors(slot).filter_map(|(lane, _, next)| match lane {
+            Lane::Purse(..) | Lane::MintKey(..) => next,
+            _ => None,
+        });
+        entry.ready_slots.extend(successors);
+        mode
+    }
+
+    fn request_key_check(&mut self, slot: Slot) {
+        let record = self.service.entry.get_call(slot);
+        if record.key_check == KeyCheck::Unsent {
+            self.send_for_call(
+                slot,
+                record.call.ledger.shard(),
+                PeerMessage::CheckKey(record.number, record.call.clone()),
+            );
+            self.service.entry.modify_call(slot, |record| record.key_check = KeyCheck::Sent);
+        }
+    }
+
+    fn send_credit(&mut self, slot: Slot, debit: Debit) {
+        let EntryCall { number, ref call, route, .. } = *self.service.entry.get_call(slot);
+        let call = call.clone();
+        self.send_for_call(slot, debit.shard, PeerMessage::Credit(number, call.clone(), debit));
+        let entry = &mut self.service.entry;
+        // The credit may cover a debit that was refused. Only early debits can be between the two.
+        if let Some(destination) = route.destination.filter(|_| entry.get_counts(&call).refused_count > 0) {
+            let later_slots = entry.lanes.iterate_after(Lane::Purse(call.caller, destination), slot);
+            let mut later_slots = later_slots.take(MAX_EARLY_DEBIT_COUNT as usize + 1);
+            let stopped_slot = later_slots.find(|&later| !entry.get_call(later).permits_early_debit());
+            drop(later_slots);
+            if let Some(later) = stopped_slot
+                && matches!(entry.get_call(later).phase, Phase::Refused)
+                && entry.get_call(later).route.source == Some(destination)
+            {
+                entry.set_phase(later, Phase::Parked);
+                entry.ready_slots.push_back(later);
+            }
+        }
+        entry.set_phase(slot, Phase::CreditSent);
+        entry.leave_lanes(slot, |lane| matches!(lane, Lane::Purse(..)));
+    }
+
+    pub fn handle_step_result(&mut self, number: u64, result: StepResult) {
+        let entry = &mut self.service.entry;
+        let Some(&slot) = entry.slots_by_number.get(&number) else { return };
+        let phase = entry.get_call(slot).phase.clone();
+        match result {
+            StepResult::Ended => return entry.remove_call(slot, self.host.get_steady_time_us()),
+            StepResult::Detached => return entry.detach_call(slot),
+            _ if matches!(phase, Phase::Detached) => return,
+            StepResult::Credited(result) => return self.finish_call(slot, result),
+            StepResult::KeyChecked(Some(answer)) if !matches!(phase, Phase::CreditSent) => {
+                return self.finish_call(slot, CreditResult { credited: None, answer: answer.map(|()| None) });
+            }
+            StepResult::KeyChecked(_) => entry.modify_call(slot, |record| record.key_check = KeyCheck::Passed),
+            StepResult::Waiting { is_blocked, awaits_verdict } => self.record_wait(slot, is_blocked, awaits_verdict),
+            StepResult::Joined => {
+                entry.modify_call(slot, |record| (record.phase, record.awaits_verdict) = (Phase::Joined, false));
+                let destination = entry.get_call(slot).route.destination;
+                entry.leave_lanes(slot, |lane| matches!(lane, Lane::Purse(_, purse) if Some(purse) != destination));
+            }
+            StepResult::Refused if matches!(phase, Phase::Untrying) => entry.set_phase(slot, Phase::Parked),
+            StepResult::Refused => {
+                entry.set_phase(slot, Phase::Refused);
+                self.release_later_debits(slot);
+            }
+            StepResult::Reserved(debit) if matches!(phase, Phase::Untrying) && debit.failure.is_none() => {
+                entry.set_phase(slot, Phase::Parked);
+                self.send_step_request(slot, StepRequest::Release);
+            }
+            // A failure is final, so its call only waits for its turn at the mint.
+            StepResult::Reserved(debit) if debit.failure.is_some() => {
+                entry.leave_lanes(slot, |lane| matches!(lane, Lane::Purse(..)));
+                entry.modify_call(slot, |record| {
+                    (record.route.source, record.route.destination) = (None, None);
+                    record.phase = Phase::Reserved { debit, is_early: false };
+                });
+            }
+            StepResult::Reserved(debit) => {
+                let phase = Phase::Reserved { debit, is_early: matches!(phase, Phase::Trying) };
+                entry.modify_call(slot, |record| (record.phase, record.awaits_verdict) = (phase, false));
+            }
+        }
+        self.advance_call(slot);
+    }
+
+    fn record_wait(&mut self, slot: Slot, is_blocked: bool, awaits_verdict: bool) {
+        let entry = &mut self.service.entry;
+        let record = entry.get_call(slot);
+        let (caller, is_newly_blocked) =
+            (get_caller_key(&record.call), is_blocked && matches!(record.phase, Phase::Sent));
+        entry.modify_call(slot, |record| {
+            record.awaits_verdict = awaits_verdict;
+            match record.phase {
+                Phase::Sent if is_blocked => record.phase = Phase::Blocked,
+                // The missing verdict may have been the reason.
+                Phase::Refused if !awaits_verdict => record.phase = Phase::Parked,
+                _ => {}
+            }
+        });
+        if awaits_verdict {
+            entry.ready_slots.extend(entry.lanes.get_first(Lane::Barriers(caller)));
+        }
+        if is_newly_blocked {
+            self.release_later_debits(slot);
+        }
+    }
+
+    /// Undoes the early debits that wait for the call in `slot`, directly or through each other.
+    fn release_later_debits(&mut self, slot: Slot) {
+        let mut stopped_slots = vec![slot];
+        while let Some(stopped_slot) = stopped_slots.pop() {
+            let neighbors = self.service.entry.lanes.iterate_neighbors(stopped_slot);
+            let later_slots = neighbors.filter_map(|(lane, _, next)| next.filter(|_| matches!(lane, Lane::Purse(..))));
+            for later in smallvec::SmallVec::<[Slot; 2]>::from_iter(later_slots) {
+                match self.service.entry.get_call(later).phase {
+                    Phase::Trying => self.service.entry.set_phase(later, Phase::Untrying),
+                    Phase::Reserved { is_early: true, .. } => {
+                        self.service.entry.set_phase(later, Phase::Parked);
+                        self.send_step_request(later, StepRequest::Release);
+                    }
+                    _ => continue,
+                }
+                self.charge_transition();
+                stopped_slots.push(later);
+            }
+        }
+    }
+
+    /// Answers a call whose step cannot, and tells that step.
+    fn finish_call(&mut self, slot: Slot, result: CreditResult) {
+        let call = self.service.entry.get_call(slot).call.clone();
+        self.send_answer(&call, result.to_answer());
+        self.send_step_request(slot, StepRequest::Finish(result));
+        self.service.entry.remove_call(slot, self.host.get_steady_time_us());
+    }
+
+    fn send_step_request(&mut self, slot: Slot, request: StepRequest) {
+        let EntryCall { number, route, .. } = *self.service.entry.get_call(slot);
+        self.send_for_call(slot, route.shard, PeerMessage::Step(number, request));
+    }
+
+    fn send_for_call(&mut self, slot: Slot, shard: ShardId, message: PeerMessage) {
+        self.send_peer(shard, self.service.entry.get_call(slot).call.owner.account, message);
+    }
+}

@@ -1,0 +1,329 @@
+//! Creating, cancelling and inspecting the holds of offers.
+//!
+//! The service sends `add` once for each hold, and the escrow answers with exactly one release. The right to reply travels with
+//! those messages.
+
+use kenvat_interface::limits::MAX_PAGE_ENTRY_COUNT;
+use kenvat_interface::{
+    Amount, EntryKind, Handle, HoldInfo, OfferInfo, OfferState, Outcome, Page, Receipt, SubmittedOffer,
+};
+use kenvat_protocol::message::{ObjectReference, ReplyTarget};
+use kenvat_protocol::state::StateError;
+use kenvat_protocol::{AccountId, Role, ShardId, Status, VatId};
+use kenvat_shard_state::Failure;
+use kenvat_shard_state::outgoing::{self, NEXT_REFERENCE};
+
+use super::keys::NewKey;
+use super::waiters::create_key_reply;
+use super::{Clearance, Progress, return_if_waiting};
+use crate::call::{Call, Method, Offer, OfferName};
+use crate::ids::{Facet, HoldKey, PurseKey, PurseObject};
+use crate::journal::Details;
+use crate::operation::{Answer, Operation};
+use crate::settings::Settings;
+use crate::steps::{DestinationCheck, StepId, Wait};
+use crate::store::{Access, Hold, KeyId, KeyState, KeyedResult, StoredReceipt};
+
+/// JSON has the offer keys that the ledger chooses as plain numbers.
+const OFFER_KEY_MASK: u64 = (1 << 53) - 1;
+
+/// The shard of an offer's escrow, and its id.
+pub type OfferLocation = (ShardId, u64);
+
+/// Returns the offer key of a `submit_offer`, unless its purse has another offer with that key.
+pub fn get_keyed_offer_key(id: KeyId) -> u64 {
+    id.checksum & OFFER_KEY_MASK
+}
+
+const fn get_escrow_vat(shard: ShardId) -> VatId {
+    VatId::new(shard, Role::Escrow, 0)
+}
+
+impl Operation<'_> {
+    /// Returns the key under which an offer is listed while it waits.
+    pub fn get_first_offer_key(&mut self, call: &Call) -> Result<Option<u64>, StateError> {
+        Ok(match &call.method {
+            _ if call.argument_error.is_some() => None,
+            Method::Offer(Offer { name: OfferName::OfferKey(offer_key), .. }) => Some(*offer_key),
+            Method::Offer(Offer { name: OfferName::Key(key), .. }) => {
+                Some(get_keyed_offer_key(self.locate_key(call, key)?))
+            }
+            _ => None,
+        })
+    }
+
+    /// Returns whether `destination` is a revoked reference to an open purse of this shard.
+    #[inline]
+    pub fn is_revoked(&mut self, destination: PurseObject) -> Result<bool, StateError> {
+        let purse = self.service.store.find_purse(destination.key, self.host)?;
+        Ok(purse.is_some_and(|purse| purse.epoch != destination.epoch))
+    }
+
+    /// Returns whether an offer's `destination` is revoked, if it is on this shard.
+    #[inline]
+    pub fn check_local_destination(&mut self, destination: &ObjectReference) -> Result<Option<bool>, StateError> {
+        let purse = PurseObject::parse(destination.vat, destination.object_id)
+            .filter(|purse| purse.key.shard() == self.shard());
+        purse.map(|purse| self.is_revoked(purse)).transpose()
+    }
+
+    #[inline]
+    pub(super) fn run_offer(
+        &mut self,
+        call: &Call,
+        offer: &Offer,
+        key: Option<NewKey>,
+        settings: &Settings,
+        clearance: &Clearance<'_>,
+    ) -> Result<Progress, Failure> {
+        let (source, give) = (self.resolve_source(call, settings)?, &offer.terms.give);
+        let hold_key = self.choose_hold_key(source.purse, offer, key)?;
+        let wait = self.check_debit(call, (source, give), settings, clearance);
+        // A repeated offer key is the more basic error. Checking it only now saves the ordinary offer a lookup.
+        if !matches!(wait, Ok(None)) && self.service.store.contains_hold(hold_key, self.host)? {
+            self.service.store.check_hold(hold_key, give, call.owner, self.host)?;
+        }
+        return_if_waiting!(wait?);
+        self.service.store.check_hold(hold_key, give, call.owner, self.host)?;
+        let is_revoked = match (offer.is_destination_revoked, clearance.destination_check) {
+            (Some(is_revoked), _) | (_, DestinationCheck::Done { is_revoked }) => Some(is_revoked),
+            _ => self.check_local_destination(&offer.destination)?,
+        };
+        let Some(is_revoked) = is_revoked else { return Ok(Progress::Wait(Wait::Clearance)) };
+        let reply = match key {
+            Some(key) => Some(self.open_offer_key(call, key, hold_key.offer_key)?),
+            None => call.reply,
+        };
+        self.create_hold(call, offer, (source, hold_key), (is_revoked, reply), settings)?;
+        Ok(Progress::ReplyPassed)
+    }
+
+    #[inline]
+    fn choose_hold_key(&mut self, purse: PurseKey, offer: &Offer, key: Option<NewKey>) -> Result<HoldKey, StateError> {
+        if let OfferName::OfferKey(offer_key) = offer.name {
+            return Ok(HoldKey { purse, offer_key });
+        }
+        let mut hold_key = HoldKey { purse, offer_key: key.map_or(0, |key| get_keyed_offer_key(key.id)) };
+        while self.service.store.contains_hold(hold_key, self.host)? {
+            hold_key.offer_key = (hold_key.offer_key + 1) & OFFER_KEY_MASK;
+        }
+        Ok(hold_key)
+    }
+
+    /// Makes `key` pending with `call` as its first waiter, and returns the right to reply that stands for it.
+    fn open_offer_key(&mut self, call: &Call, key: NewKey, offer_key: u64) -> Result<ReplyTarget, Failure> {
+        let state = KeyState::Pending { offer_key: Some(offer_key), is_withdrawal: false, is_accepted: false };
+        self.service.store.insert_key(key.id, key.create_record(call, state), self.host)?;
+        if let Err(failure) = self.add_waiter(call, key.id) {
+            self.service.store.remove_key(key.id, self.host)?;
+            return Err(failure);
+        }
+        Ok(create_key_reply(call, key.id))
+    }
+
+    /// Funds an offer, and passes it to the escrow with the right to send its receipt.
+    #[inline]
+    fn create_hold(
+        &mut self,
+        call: &Call,
+        Offer { agent, destination, terms, .. }: &Offer,
+        (source, key): (Access, HoldKey),
+        (is_destination_revoked, reply): (bool, Option<ReplyTarget>),
+        settings: &Settings,
+    ) -> Result<(), StateError> {
+        let (offer_id, escrow, owner) =
+            (self.service.store.allocate_offer_id(self.host), agent.vat.shard(), call.owner);
+        self.apply_checked_debit(source, &terms.give)?;
+        let hold = Hold {
+            key,
+            amount: terms.give.clone(),
+            escrow,
+            offer_id,
+            owner,
+            spending_facet: source.spending_facet,
+            is_cancellable: terms.is_cancellable != Some(false),
+            is_cancel_sent: false,
+            is_released: false,
+            extension: Vec::new(),
+        };
+        self.service.store.insert_hold(hold, self.host)?;
+        let details =
+            Details { offer_key: Some(key.offer_key), key: call.get_key().map(|key| &*key.text), ..Details::default() };
+        self.record_entry(settings, EntryKind::Hold, key.purse, &terms.give, details)?;
+
+        // A payout ignores epochs, so that a revocation leaves open offers intact. A read-only facet can never receive one.
+        let destination = match PurseObject::parse(destination.vat, destination.object_id) {
+            Some(purse) if is_destination_revoked => PurseObject { facet: Facet::ReadOnly, ..purse }.to_reference(),
+            _ => destination.clone(),
+        };
+        let (hold, origin) = ((key.purse.id, key.offer_key), (self.host.get_time_us(), owner.is_delegated()));
+        let arguments =
+            (offer_id, hold, owner.account.0, NEXT_REFERENCE, NEXT_REFERENCE, terms, origin, self.service.cut_number());
+        let method = if settings.has_journal() { "add_journaled" } else { "add" };
+        let add = outgoing::Call::to_peer(get_escrow_vat(escrow), method, &arguments);
+        let add = add.with_object(agent.clone()).with_object(destination).with_reply(reply);
+        self.send_message(add.into_message(key.purse.vat, owner.account));
+        Ok(())
+    }
+
+    /// Iterates over the waiting offers with `offer_key`, except those that the caller of `call` has made after it.
+    pub(super) fn iterate_earlier_offers<'a>(
+        &'a self,
+        call: &'a Call,
+        clearance: &Clearance<'_>,
+        purse: PurseKey,
+        offer_key: u64,
+    ) -> impl Iterator<Item = (StepId, &'a Call)> + use<'a> {
+        let own_number = clearance.step.map_or(u64::MAX, |step| step.number);
+        let offers = self.service.steps.iterate_offers(purse, offer_key).take_while(move |offer| offer.0 == offer_key);
+        offers
+            .filter(move |(_, step, offer)| offer.caller != call.caller || step.number < own_number)
+            .map(|(_, step, offer)| (step, offer))
+    }
+
+    /// Ends the offers with `offer_key` that have no hold yet, and sends the one cancel of a hold behind its `add`.
+    pub(super) fn cancel_offer(
+        &mut self,
+        call: &Call,
+        (access, offer_key): (Access, u64),
+        settings: &Settings,
+        clearance: &Clearance<'_>,
+    ) -> Result<(), Failure> {
+        let key = HoldKey { purse: access.purse, offer_key };
+        let is_permitted = |offer_facet| access.spending_facet.is_none() || access.spending_facet == offer_facet;
+        let create_refusal = |cause| Err(Failure::new_refusal(Status::Forbidden, format!("offer {offer_key} {cause}")));
+        let hold = self.service.store.find_hold(key, self.host)?.filter(|hold| !hold.is_released);
+        let offers = self.iterate_earlier_offers(call, clearance, access.purse, offer_key);
+        let offers =
+            Vec::from_iter(offers.map(|(step, offer)| (step, offer.get_spending_facet().map(|facet| facet.id))));
+        let first_facet = hold.as_ref().map(|hold| hold.spending_facet).or(offers.first().map(|&(_, facet)| facet));
+        if first_facet.is_some_and(|facet| !is_permitted(facet)) {
+            return create_refusal("was not made through this spending facet");
+        }
+        match hold {
+            Some(Hold { is_cancellable: false, .. }) => {
+                return create_refusal("cannot be cancelled before its deadline");
+            }
+            Some(Hold { is_cancel_sent: false, escrow, offer_id, .. }) => {
+                self.service.store.modify_hold(key, |hold| hold.is_cancel_sent = true, self.host)?;
+                let cancel = outgoing::Call::to_peer(get_escrow_vat(escrow), "cancel", &(offer_id,));
+                self.send_message(cancel.into_message(key.purse.vat, call.owner.account));
+            }
+            _ => {}
+        }
+        for (step, _) in offers.into_iter().filter(|&(_, facet)| is_permitted(facet)) {
+            self.cancel_waiting_offer(step, offer_key, settings)?;
+        }
+        Ok(())
+    }
+
+    /// Ends an offer that has no hold, with the receipt of a refund.
+    fn cancel_waiting_offer(&mut self, step: StepId, offer_key: u64, settings: &Settings) -> Result<(), StateError> {
+        let Some(call) = self.service.steps.find_call(step) else { return Ok(()) };
+        let (outcome, reason) = (Outcome::Refunded, Some(String::from("cancelled")));
+        let amount = call.get_debit_amount().cloned().unwrap_or(Amount::Units(0));
+        let receipt =
+            Receipt::<Handle> { outcome, amount: amount.clone(), change: None, reason: reason.clone(), purse: None };
+        let answer = match self.look_up_key(&call, settings) {
+            Ok(super::KeyStatus::Absent) => Answer::from_value(&receipt),
+            Ok(super::KeyStatus::Unused(key)) => {
+                let result = KeyedResult::Receipt(StoredReceipt {
+                    offer_key,
+                    outcome,
+                    amount,
+                    change: None,
+                    reason,
+                    purse: None,
+                });
+                self.service.store.insert_key(
+                    key.id,
+                    key.create_record(&call, KeyState::Finished(result)),
+                    self.host,
+                )?;
+                Answer::from_value(&SubmittedOffer { offer_key, receipt: Some(receipt) })
+            }
+            // It is a repeat, or its reference is revoked, so it will never have a hold.
+            result => {
+                self.service.steps.wake_step(step);
+                return result.map(drop).or_else(|failure| failure.into_refusal().map(drop));
+            }
+        };
+        self.finish_step(step, Ok(answer))
+    }
+
+    /// Lists the holds of `purse`, and the offers that `is_listed` among those that have none yet.
+    pub fn create_hold_page(
+        &mut self,
+        purse: PurseKey,
+        cursor: Option<u64>,
+        is_listed: impl Fn(StepId, &Call) -> bool,
+    ) -> Result<Page<HoldInfo>, StateError> {
+        let (first_offer_key, limit) = (cursor.unwrap_or(0), MAX_PAGE_ENTRY_COUNT + 1);
+        let holds = self.service.store.list_holds(purse, first_offer_key, limit, self.host)?;
+        let mut entries =
+            std::collections::BTreeMap::from_iter(holds.into_iter().map(|Hold { key, amount, escrow, .. }| {
+                (key.offer_key, HoldInfo { offer_key: key.offer_key, amount, escrow: Some(get_escrow_vat(escrow).0) })
+            }));
+        let (offers, mut offer_count, mut last_key) =
+            (self.service.steps.iterate_offers(purse, first_offer_key), 0, None);
+        for (offer_key, _, call) in offers.filter(|&(_, step, call)| is_listed(step, call)) {
+            offer_count += usize::from(last_key.replace(offer_key) != Some(offer_key));
+            let (true, Some(amount)) = (offer_count <= limit, call.get_debit_amount()) else { break };
+            entries.entry(offer_key).or_insert_with(|| HoldInfo { offer_key, amount: amount.clone(), escrow: None });
+        }
+        let weigh_entry = |(offer_key, info): (u64, HoldInfo)| {
+            let weight = info.amount.items().len().max(1);
+            (offer_key, info, weight)
+        };
+        Ok(Page::from_entries(entries.into_iter().map(weigh_entry)))
+    }
+
+    /// Describes the offer of `key` as this shard knows it, if it has a hold or `is_listed`. For an unreleased hold it also returns
+    /// the escrow's shard and the offer's id, with which [`Self::request_offer_info`] gets the full description.
+    pub fn describe_offer(
+        &mut self,
+        key: HoldKey,
+        settings: &Settings,
+        is_listed: impl Fn(StepId, &Call) -> bool,
+    ) -> Result<(Option<OfferInfo>, Option<OfferLocation>), StateError> {
+        let (HoldKey { purse, offer_key }, ledger) = (key, settings.ledger.0);
+        let create_info = |state, waiting_for, give| OfferInfo {
+            state,
+            waiting_for,
+            give_ledger: ledger,
+            purse: purse.id,
+            offer_key,
+            give,
+            id: None,
+            want_ledger: None,
+            want: None,
+            deadline_us: None,
+            account: None,
+            is_agent_suspended: None,
+        };
+        if let Some(Hold { amount, escrow, offer_id, is_released, .. }) =
+            self.service.store.find_hold(key, self.host)?
+        {
+            return Ok((
+                Some(create_info(OfferState::AwaitingPayout, ledger, amount)),
+                (!is_released).then_some((escrow, offer_id)),
+            ));
+        }
+        let mut offers = self.service.steps.iterate_offers(purse, offer_key).take_while(|offer| offer.0 == offer_key);
+        let give = offers.find(|&(_, step, call)| is_listed(step, call)).and_then(|(.., call)| call.get_debit_amount());
+        let waiting_for = settings.policy.as_ref().map_or(ledger, |policy| policy.vat.0);
+        Ok((give.map(|give| create_info(OfferState::AwaitingPolicy, waiting_for, give.clone())), None))
+    }
+
+    /// Has the escrow answer `reply` with the open offer of `purse`, or with `fallback` if it has decided that offer.
+    pub fn request_offer_info(
+        &mut self,
+        (purse, account): (PurseKey, AccountId),
+        (escrow, offer_id): OfferLocation,
+        fallback: &OfferInfo,
+        reply: ReplyTarget,
+    ) {
+        let request = outgoing::Call::to_peer(get_escrow_vat(escrow), "describe_offer", &(offer_id, fallback));
+        self.send_message(request.with_reply(Some(reply)).into_message(purse.vat, account));
+    }
+}

@@ -1,0 +1,87 @@
+//! The methods of a purse and its facets that move no amount.
+
+use kenvat_protocol::Status;
+use kenvat_shard_state::Failure;
+
+use super::{Clearance, Progress, return_if_waiting};
+use crate::call::{Call, Method};
+use crate::ids::{Facet, HoldKey, LedgerObject, PurseObject};
+use crate::operation::{Answer, Operation};
+use crate::settings::Settings;
+use crate::steps::{StepId, Wait};
+
+impl Operation<'_> {
+    /// The decoder has checked that the facet of `target` permits the method.
+    pub(super) fn run_purse_method(
+        &mut self,
+        call: &Call,
+        target: PurseObject,
+        settings: &Settings,
+        clearance: &Clearance<'_>,
+    ) -> Result<Progress, Failure> {
+        match &call.method {
+            Method::WaitForReceipt(key) => return self.wait_for_receipt(call, (target, key), clearance),
+            Method::Close if target.facet == Facet::Spending => {
+                self.service.store.close_spending_facet(target.key, self.host)?;
+                self.service.steps.wake_source(target.key);
+                return Ok(Progress::from_value(&()));
+            }
+            _ => {}
+        }
+        let access = self.resolve_purse(target)?;
+        let (purse, own_number) = (access.purse, clearance.step.map_or(u64::MAX, |step| step.number));
+        let is_earlier_offer = |step: StepId, offer: &Call| offer.caller != call.caller || step.number < own_number;
+        if call.get_order() != crate::call::Order::Light {
+            return_if_waiting!(self.check_settled_balance(purse, clearance));
+        }
+        let store = &mut self.service.store;
+        Ok(Progress::Answered(match call.method {
+            Method::GetId => Answer::from_value(&purse.id),
+            Method::GetLedger => Answer::from_reference(LedgerObject::Public.to_reference(call.ledger)),
+            Method::GetBalance => Answer::from_value(&store.read_balance(purse, self.host)?),
+            Method::ListItems { cursor } => Answer::from_value(&store.list_items(purse, cursor, self.host)?),
+            Method::ListHolds { cursor } => {
+                Answer::from_value(&self.create_hold_page(purse, cursor, is_earlier_offer)?)
+            }
+            Method::InspectOffer { offer_key } => {
+                match (self.describe_offer(HoldKey { purse, offer_key }, settings, is_earlier_offer)?, call.reply) {
+                    ((Some(fallback), Some(offer)), Some(reply)) => {
+                        self.request_offer_info((purse, call.owner.account), offer, &fallback, reply);
+                        return Ok(Progress::ReplyPassed);
+                    }
+                    ((info, _), _) => Answer::from_value(&info),
+                }
+            }
+            Method::CancelOffer { offer_key } => {
+                Answer::from_value(&self.cancel_offer(call, (access, offer_key), settings, clearance)?)
+            }
+            Method::GetFacet(facet) => Answer::from_reference(PurseObject { facet, ..target }.to_reference()),
+            Method::CreateSpendingFacet { limit } => {
+                let (account, count) = (call.owner.account, settings.partition_count());
+                if !self.is_registered(call.ledger, account, self.shard())? {
+                    return Ok(Progress::Wait(Wait::Registration(call.ledger, account, self.shard())));
+                }
+                let partition = purse.get_partition(count);
+                let key =
+                    self.service.store.create_spending_facet(purse, limit, partition, count, call.owner, self.host)?;
+                Answer::from_reference(PurseObject { key, epoch: 0, facet: Facet::Spending }.to_reference())
+            }
+            Method::GetSpendingLimit => {
+                let facet = access.facet_key().map(|facet| store.find_spending_facet(facet, self.host)).transpose()?;
+                let facet = facet
+                    .flatten()
+                    .ok_or_else(|| Failure::new_refusal(Status::Forbidden, "only a spending facet has a limit"));
+                Answer::from_value(&facet?.remaining_count)
+            }
+            Method::SetListener(ref listener) => {
+                Answer::from_value(&store.set_listener(purse, listener.as_ref(), call.owner, self.host)?)
+            }
+            Method::Close => {
+                store.close_purse(purse, self.host)?;
+                self.service.steps.wake_source(purse);
+                Answer::from_value(&())
+            }
+            _ => return Ok(Progress::Delegated),
+        }))
+    }
+}

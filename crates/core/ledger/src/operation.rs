@@ -1,0 +1,241 @@
+//! One run of the service: dispatches a message, follows its consequences on this shard, and counts the work.
+
+use kenvat_interface::{Encode, Error, Handle};
+use kenvat_protocol::codec::decode_value;
+use kenvat_protocol::message::{Message, MessageKind, ObjectReference, Payload, Reference, ReplyTarget};
+use kenvat_protocol::state::StateError;
+use kenvat_protocol::{AccountId, Role, ShardId, Status, VatId};
+use kenvat_shard_state::outgoing::{NEXT_REFERENCE, encode_payload};
+use kenvat_shard_state::{Host, Refusal, create_report_target, format_report};
+use smallvec::SmallVec;
+
+use crate::LedgerService;
+use crate::call::Call;
+use crate::ids::{Facet, PurseKey, PurseObject, get_service_vat};
+use crate::messages::{CreditResult, Envelope, PeerMessage};
+use crate::steps::StepId;
+
+// A unit of fuel is about a fifth of a nanosecond, as in a contract.
+const MESSAGE_FUEL: u64 = 1_500;
+const BYTE_FUEL: u64 = 10;
+const TRANSITION_FUEL: u64 = 1_000;
+/// Once a message has cost this much, the calls and steps that it has woken wait for [`LedgerService::run_step`].
+const MAX_MESSAGE_FUEL: u64 = 500_000;
+/// The keys that one step of the background work expires.
+const EXPIRED_KEY_COUNT: usize = 256;
+
+/// In a right to reply that a Wasm ledger has passed on, stands for the account of the message.
+const IMPLIED_ACCOUNT: AccountId = AccountId(0);
+
+pub struct Operation<'a> {
+    pub service: &'a mut LedgerService,
+    pub host: &'a mut dyn Host,
+    pub fuel_used: u64,
+}
+
+/// The result of a successful call.
+#[derive(Clone, Debug)]
+pub struct Answer {
+    payload: Payload,
+    references: SmallVec<[Reference; 2]>,
+}
+
+impl Answer {
+    #[inline]
+    pub fn from_value(value: &impl Encode) -> Self {
+        Self { payload: encode_payload(value), references: SmallVec::new() }
+    }
+
+    /// `value` has one [`Handle`] for each of `references`, in order.
+    pub fn from_references(value: &impl Encode, references: impl IntoIterator<Item = ObjectReference>) -> Self {
+        Self { payload: encode_payload(value), references: references.into_iter().map(Reference::Object).collect() }
+    }
+
+    pub fn from_reference(reference: ObjectReference) -> Self {
+        Self::from_references(&NEXT_REFERENCE, [reference])
+    }
+
+    /// Returns null, or the first reference to a new purse.
+    pub fn from_new_purse(purse: Option<PurseKey>) -> Self {
+        Self::from_references(&create_handle(&purse), purse.map(create_first_reference))
+    }
+}
+
+/// Returns what stands for `reference` in the value of an [`Answer`].
+pub fn create_handle<T>(reference: &Option<T>) -> Option<Handle> {
+    reference.as_ref().map(|_| NEXT_REFERENCE)
+}
+
+pub fn create_first_reference(purse: PurseKey) -> ObjectReference {
+    PurseObject { key: purse, epoch: 0, facet: Facet::Full }.to_reference()
+}
+
+#[cold]
+pub fn convert_error(error: Error) -> Refusal {
+    Refusal::new(error.status(), error.message())
+}
+
+/// Returns the message in which `ledger` answers a call of `account`.
+#[inline]
+pub fn create_reply(
+    ledger: VatId,
+    account: AccountId,
+    mut target: ReplyTarget,
+    result: Result<Answer, Refusal>,
+) -> Message {
+    if target.account == IMPLIED_ACCOUNT {
+        target.account = account;
+    }
+    let (status, payload, references) = match result {
+        Ok(Answer { payload, references }) => (Status::Ok, payload, references),
+        Err(Refusal { status, reason }) => (status, reason.into_bytes().into(), SmallVec::new()),
+    };
+    Message { sender: ledger, account, kind: MessageKind::Reply { target, status }, references, payload }
+}
+
+impl CreditResult {
+    pub(crate) fn to_answer(&self) -> Result<Answer, Refusal> {
+        self.answer.as_ref().map(|&purse| Answer::from_new_purse(purse)).map_err(|error| error.to_refusal())
+    }
+}
+
+impl<'a> Operation<'a> {
+    #[inline]
+    pub fn new(service: &'a mut LedgerService, host: &'a mut dyn Host) -> Self {
+        Self { service, host, fuel_used: 0 }
+    }
+
+    #[inline]
+    pub fn shard(&self) -> ShardId {
+        self.service.shard
+    }
+
+    pub fn charge_transition(&mut self) {
+        self.fuel_used += TRANSITION_FUEL;
+    }
+
+    #[inline]
+    pub fn dispatch_message(&mut self, origin: ShardId, token: u64, message: Message) -> Result<(), StateError> {
+        self.fuel_used += MESSAGE_FUEL + message.payload.len() as u64 * BYTE_FUEL;
+        match message.kind {
+            MessageKind::Reply { target, status } => self.handle_policy_reply(target.call_id, status, &message),
+            MessageKind::Call { ref target, .. }
+                if target.vat.index() == 0 && message.sender.role().is_some_and(Role::is_system_contract) =>
+            {
+                let Envelope { cut_number, message: peer_message } = decode_value(&message.payload)?;
+                self.service.observe_cut(cut_number, self.host)?;
+                self.handle_peer_message(origin, message.account, peer_message)
+            }
+            MessageKind::Call { .. } => self.handle_call(message, token),
+        }
+    }
+
+    #[inline]
+    fn handle_peer_message(
+        &mut self,
+        origin: ShardId,
+        account: AccountId,
+        message: PeerMessage,
+    ) -> Result<(), StateError> {
+        match message {
+            PeerMessage::Apply(apply) => self.apply_decision(origin, apply)?,
+            PeerMessage::OfferOpened(reply) => self.record_acceptance(reply)?,
+            PeerMessage::Notice(hold, notice) => self.handle_notice(hold, notice)?,
+            PeerMessage::Step(number, request) => {
+                self.handle_step_request(StepId { entry: origin, number }, request)?
+            }
+            PeerMessage::Credit(number, call, debit) => {
+                self.handle_credit(StepId { entry: origin, number }, &call, debit)?
+            }
+            PeerMessage::CheckKey(number, call) => self.check_remote_key(StepId { entry: origin, number }, &call)?,
+            PeerMessage::Result(number, result) => self.handle_step_result(number, result),
+            PeerMessage::ResolveFacet(facet) => {
+                let purse = self.find_facet_purse(facet)?;
+                self.send_peer(origin, account, PeerMessage::FacetResolved(facet, purse));
+            }
+            PeerMessage::FacetResolved(facet, purse) => self.handle_resolved_facet(facet, purse),
+            PeerMessage::CheckDestination(step, destination) => {
+                let is_revoked = self.is_revoked(destination)?;
+                self.send_peer(origin, account, PeerMessage::DestinationChecked(step, is_revoked));
+            }
+            PeerMessage::DestinationChecked(step, is_revoked) => self.record_destination_check(step, is_revoked),
+            PeerMessage::Registration(message) => self.handle_registration_message(origin, account, message)?,
+            PeerMessage::Settings(settings) => self.adopt_settings(settings, account)?,
+            PeerMessage::SettingsConfirmed(ledger, version) => self.record_confirmation(ledger, origin, version)?,
+        }
+        Ok(())
+    }
+
+    /// Sends `message` to the service of `shard`. This shard's gets it before the operation ends.
+    #[inline]
+    pub fn send_peer(&mut self, shard: ShardId, account: AccountId, message: PeerMessage) {
+        if shard == self.shard() {
+            return self.service.local_messages.push_back((account, message));
+        }
+        let envelope = Envelope { cut_number: self.service.cut_number(), message };
+        self.send_message(envelope.to_message(get_service_vat(self.shard()), account, shard));
+    }
+
+    #[inline]
+    pub fn send_message(&mut self, message: Message) {
+        self.fuel_used += MESSAGE_FUEL + message.payload.len() as u64 * BYTE_FUEL;
+        self.host.send_message(message);
+    }
+
+    /// Answers `call`. A contract that has requested no reply finds an error in its log.
+    #[inline]
+    pub fn send_answer(&mut self, call: &Call, result: Result<Answer, Refusal>) {
+        let (ledger, account) = (call.ledger, call.owner.account);
+        match (call.reply, result) {
+            (Some(target), result) => self.send_message(create_reply(ledger, account, target, result)),
+            (None, Err(error)) if call.caller.role() == Some(Role::Contract) => {
+                let report =
+                    Refusal::new(error.status, format_report(ledger, Some(call.get_method_name().as_bytes()), &error));
+                self.send_message(create_reply(
+                    ledger,
+                    account,
+                    create_report_target(call.caller, account),
+                    Err(report),
+                ));
+            }
+            (None, _) => {}
+        }
+    }
+
+    /// Returns the fuel that the operation has used.
+    #[inline]
+    pub fn finish(mut self) -> Result<u64, StateError> {
+        self.run_ready_work(MAX_MESSAGE_FUEL).map(|()| self.fuel_used)
+    }
+
+    /// Handles all local messages, and advances woken steps and calls until the operation has used `max_fuel`.
+    #[inline]
+    fn run_ready_work(&mut self, max_fuel: u64) -> Result<(), StateError> {
+        loop {
+            if let Some((account, message)) = self.service.local_messages.pop_front() {
+                self.handle_peer_message(self.shard(), account, message)?;
+            } else if self.fuel_used >= max_fuel {
+                return Ok(());
+            } else if let Some(slot) = self.service.steps.pop_ready_slot() {
+                self.advance_step(slot)?;
+            } else if let Some(slot) = self.service.entry.pop_ready_slot() {
+                self.advance_call(slot);
+            } else {
+                return Ok(());
+            }
+            self.charge_transition();
+        }
+    }
+
+    /// Each kind of work gets a part of `max_fuel`, so that none starves another.
+    pub fn run_background_work(mut self, max_fuel: u64) -> Result<(), StateError> {
+        let share_fuel = max_fuel / 4 + 1;
+        if self.service.store.next_expiry_steady_us().is_some_and(|time_us| time_us <= self.host.get_steady_time_us()) {
+            self.service.store.expire_keys(EXPIRED_KEY_COUNT, self.host)?;
+        }
+        self.continue_answering_waiters()?;
+        self.expire_verdicts(self.fuel_used + share_fuel)?;
+        self.run_entry_timers(self.fuel_used + share_fuel);
+        self.run_ready_work(max_fuel.max(self.fuel_used + share_fuel))
+    }
+}

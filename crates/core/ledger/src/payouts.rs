@@ -1,0 +1,226 @@
+//! Carries out the escrows' decisions. Nothing here waits or can be refused, whatever a third party does.
+
+use kenvat_interface::{Amount, EntryKind, OfferId};
+use kenvat_protocol::state::{StateError, StateKey};
+use kenvat_protocol::tables::LEDGER_ORPHANED_PAYOUTS;
+use kenvat_protocol::{ShardId, VatId};
+use serde::Serialize;
+
+use crate::ids::{Facet, HoldKey, Owner, PurseKey, PurseObject};
+use crate::journal::Details;
+use crate::operation::Operation;
+use crate::receipts::{Notice, PaidOffer, PayoutResult};
+use crate::settings::Settings;
+use crate::settlement::{Apply, Credit, CreditPurpose, Release, ReleaseOutcome};
+use crate::store::records::put_record;
+use crate::store::{Hold, NewPurse};
+
+/// The shard of a settlement's escrow, and its number there.
+pub type SettlementId = (ShardId, u64);
+
+/// Where a credit goes.
+enum Payee {
+    Named(PurseKey),
+    /// The destination is unusable, and the amount is empty.
+    Nobody,
+    NewPurse(PurseKey),
+    /// The account is at its quota. The purse is not put in a receipt, because it may hold the payouts of the account's other vats.
+    Overflow(PurseKey),
+}
+
+impl Operation<'_> {
+    /// Applies this shard's part of a decision of the escrow on `escrow`.
+    #[inline]
+    pub fn apply_decision(&mut self, escrow: ShardId, apply: Apply) -> Result<(), StateError> {
+        let Apply { settlement_number, releases, credits, .. } = apply;
+        let (settlement, mut orphaned_offers) = (settlement_number.map(|number| (escrow, number)), Vec::new());
+        for (index, release) in releases.iter().enumerate() {
+            if !self.release_hold(escrow, settlement, release)? {
+                self.record_orphan(escrow, (release.hold.offer_id, 0), release);
+                orphaned_offers.push((index, release.hold.offer_id));
+            }
+        }
+        for credit in credits {
+            // A repeated decision thus pays no purse twice that is on the shard of its offer's hold.
+            let release_index =
+                if let CreditPurpose::Payout(payout) = &credit.purpose { payout.release_index } else { None };
+            match orphaned_offers.iter().find(|&&(index, _)| Some(index) == release_index.map(usize::from)) {
+                Some(&(_, offer_id)) => self.record_orphan(escrow, (offer_id, 1), &credit),
+                None => self.apply_credit(escrow, settlement, credit)?,
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns false, and changes nothing, unless `release` names an unreleased hold of `escrow` and accounts for all of it.
+    #[inline]
+    fn release_hold(
+        &mut self,
+        escrow: ShardId,
+        settlement: Option<SettlementId>,
+        release: &Release,
+    ) -> Result<bool, StateError> {
+        let Release { hold: id, outcome } = release;
+        let is_releasable = |hold: &Hold| {
+            let is_accounted = match outcome {
+                ReleaseOutcome::Refunded { .. } => true,
+                ReleaseOutcome::Paid { paid_count, receipt, .. } => {
+                    let change = receipt.as_ref().map_or(&Amount::Units(0), |receipt| &receipt.change);
+                    hold.amount.covers(change) && hold.amount.count() - change.count() == *paid_count
+                }
+            };
+            hold.escrow == escrow && hold.offer_id == id.offer_id && !hold.is_released && is_accounted
+        };
+        let details = Details { offer_key: Some(id.key.offer_key), settlement, ..Details::default() };
+        match outcome {
+            ReleaseOutcome::Refunded { reason, reply } => {
+                let Some(hold) = self.service.store.remove_hold_if(id.key, is_releasable, self.host)? else {
+                    return Ok(false);
+                };
+                self.return_to_source(
+                    &hold,
+                    EntryKind::Refund,
+                    &hold.amount,
+                    Details { memo: Some(reason), ..details },
+                )?;
+                self.send_refund_receipt(hold, reason, *reply)?;
+            }
+            ReleaseOutcome::Paid { awaits_payee: false, receipt: None, .. } => {
+                let Some(hold) = self.service.store.remove_hold_if(id.key, is_releasable, self.host)? else {
+                    return Ok(false);
+                };
+                self.record_release(&hold, details)?;
+            }
+            ReleaseOutcome::Paid { awaits_payee, receipt, .. } => {
+                let Some(hold) = self.service.store.find_hold(id.key, self.host)?.filter(is_releasable) else {
+                    return Ok(false);
+                };
+                if !awaits_payee {
+                    self.record_release(&hold, details)?;
+                }
+                if let Some(receipt) = receipt.as_ref().filter(|receipt| !receipt.change.is_empty()) {
+                    self.return_to_source(&hold, EntryKind::Change, &receipt.change, details)?;
+                }
+                self.start_settling(hold, settlement, *awaits_payee, receipt.as_deref().cloned())?;
+            }
+        }
+        Ok(true)
+    }
+
+    #[inline]
+    pub fn record_release(&mut self, hold: &Hold, details: Details<'_>) -> Result<(), StateError> {
+        let settings = self.get_settings(hold.key.purse.ledger())?;
+        self.record_entry(&settings, EntryKind::Release, hold.key.purse, &hold.amount, details)
+    }
+
+    fn return_to_source(
+        &mut self,
+        hold: &Hold,
+        kind: EntryKind,
+        amount: &Amount,
+        details: Details<'_>,
+    ) -> Result<(), StateError> {
+        let HoldKey { purse, .. } = hold.key;
+        self.service.store.reverse_debit(hold.get_source(), amount, self.host)?;
+        let settings = self.get_settings(purse.ledger())?;
+        self.record_entry(&settings, kind, purse, amount, details)
+    }
+
+    #[inline]
+    fn apply_credit(
+        &mut self,
+        escrow: ShardId,
+        settlement: Option<SettlementId>,
+        credit: Credit,
+    ) -> Result<(), StateError> {
+        let ledger = credit.destination.vat.get_ledger_vat();
+        let settings = self.find_settings(ledger)?;
+        let payee = settings.as_ref().map(|settings| self.choose_payee(&credit, settings)).transpose()?.flatten();
+        let (Some(settings), Some(payee)) = (settings, payee) else {
+            self.record_orphan(
+                escrow,
+                (settlement.map_or(0, |(_, number)| number), 2 + self.service.counters.orphaned_payout_count),
+                &credit,
+            );
+            return Ok(());
+        };
+        let Credit { account, amount, purpose, .. } = credit;
+        let purse = match payee {
+            Payee::Named(purse) | Payee::NewPurse(purse) | Payee::Overflow(purse) => Some(purse),
+            Payee::Nobody => None,
+        };
+        let mut details = Details { settlement, ..Details::default() };
+        if let CreditPurpose::Payout(payout) = &purpose {
+            (details.counterparty, details.offer_key) = (payout.payer, Some(payout.offer_key));
+            if let Some(payer) = &payout.awaiting_payer {
+                self.send_notice(**payer, account, Notice::Payee(purse.map(|purse| purse.id)))?;
+            }
+        }
+        if let Some(purse) = purse {
+            self.service.store.credit(purse, &amount, self.host)?;
+            self.record_entry(&settings, EntryKind::Payout, purse, &amount, details)?;
+        }
+        let offer = match purpose {
+            CreditPurpose::Payout(payout) => Some(PaidOffer { ledger, account, amount, route: payout.receipt }),
+            CreditPurpose::Fee(holds) => {
+                holds.into_iter().try_for_each(|hold| self.send_notice(hold, account, Notice::Fee))?;
+                None
+            }
+        };
+        let result = match payee {
+            Payee::NewPurse(purse) if settings.policy.is_some() => {
+                self.request_purse_approval(purse, account, offer, &settings);
+                return Ok(());
+            }
+            Payee::Named(_) | Payee::Nobody => PayoutResult::Named,
+            Payee::NewPurse(purse) => PayoutResult::NewPurse(purse),
+            Payee::Overflow(_) => PayoutResult::Overflow,
+        };
+        offer.map_or(Ok(()), |offer| self.report_payout(offer, result))
+    }
+
+    /// Returns `None` if the destination is unusable, and the shard has no row left even for an overflow purse.
+    ///
+    /// The destination of an offer was checked for a revocation before the offer opened. That of a fee is checked now.
+    #[inline]
+    fn choose_payee(&mut self, credit: &Credit, settings: &Settings) -> Result<Option<Payee>, StateError> {
+        let Credit { destination, amount, purpose, .. } = credit;
+        let object = PurseObject::parse(destination.vat, destination.object_id);
+        if let Some(PurseObject { key, epoch, facet: Facet::Full | Facet::Deposit }) = object
+            && destination.permits(b"deposit", self.host.get_time())
+            && let Some(purse) = self.service.store.find_purse(key, self.host)?
+            && (purse.epoch == epoch || matches!(purpose, CreditPurpose::Payout(_)))
+        {
+            return Ok(Some(Payee::Named(key)));
+        }
+        if amount.is_empty() {
+            return Ok(Some(Payee::Nobody));
+        }
+        let partition = object.map_or(0, |object| object.key.get_partition(settings.partition_count()));
+        self.create_fallback_purse(
+            credit,
+            NewPurse { is_approved: settings.policy.is_none(), ..settings.describe_new_purse(partition) },
+        )
+    }
+
+    #[cold]
+    fn create_fallback_purse(&mut self, credit: &Credit, new_purse: NewPurse) -> Result<Option<Payee>, StateError> {
+        let (ledger, account): (VatId, _) = (new_purse.ledger, credit.account);
+        self.register_payee(ledger, account)?;
+        let owner = Owner { account, token: if credit.is_delegated { Owner::UNKNOWN_TOKEN } else { 0 } };
+        match self.service.store.create_purse(new_purse, owner, self.host) {
+            Ok(purse) => Ok(Some(Payee::NewPurse(purse))),
+            Err(failure) => {
+                failure.into_refusal()?;
+                Ok(self.service.store.open_overflow_purse(new_purse, account, self.host)?.map(Payee::Overflow))
+            }
+        }
+    }
+
+    /// Keeps a part of a decision that cannot be applied, for the operator.
+    #[cold]
+    fn record_orphan(&mut self, escrow: ShardId, (id, index): (OfferId, u64), part: &impl Serialize) {
+        put_record(StateKey::new(LEDGER_ORPHANED_PAYOUTS, [escrow.0.into(), id, index]), part, self.host);
+        self.service.counters.orphaned_payout_count += 1;
+    }
+}

@@ -1,0 +1,212 @@
+//! Sends each receipt once, after every purse that it mentions was credited.
+//!
+//! The receipt of an offer with change, with a key, or with a fee on a third shard leaves from the shard of its hold. Each shard
+//! that credits a part of it sends a [`Notice`] there. A notice can precede the release, so the hold counts both, and stays until
+//! nothing is missing. Every other receipt leaves from the shard of its payout.
+
+use kenvat_interface::{Amount, Outcome, PurseId, Receipt};
+use kenvat_protocol::codec::{decode_value, encode_value};
+use kenvat_protocol::message::ReplyTarget;
+use kenvat_protocol::state::StateError;
+use kenvat_protocol::{AccountId, Role, VatId};
+use serde::{Deserialize, Serialize};
+
+use crate::encoding::AmountEncoding;
+use crate::ids::{HoldKey, PurseKey};
+use crate::journal::Details;
+use crate::messages::PeerMessage;
+use crate::operation::{Answer, Operation, create_first_reference, create_handle, create_reply};
+use crate::payouts::SettlementId;
+use crate::settlement::{AwaitedReceipt, HoldId, ReceiptRoute};
+use crate::store::{Hold, StoredReceipt};
+
+const OVERFLOW_REASON: &str = "the destination is unusable and the account is at its purse quota; use recover_purses";
+const UNAPPROVED_REASON: &str = "the destination is unusable and the issuer's policy has not approved a new purse; \
+    recover_purses asks it again, and lists the purse once it has";
+
+/// Which purse has got a payout.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PayoutResult {
+    #[default]
+    Named,
+    NewPurse(PurseKey),
+    Overflow,
+    Unapproved,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Notice {
+    /// The offer's payout was credited.
+    Payout(PayoutResult),
+    /// The fees of one shard were credited.
+    Fee,
+    /// The hold has paid this purse, which its journal entry names.
+    Payee(Option<PurseId>),
+}
+
+/// An offer whose payout this shard has credited.
+#[derive(Serialize, Deserialize)]
+pub struct PaidOffer {
+    /// The ledger of the payout.
+    pub ledger: VatId,
+    pub account: AccountId,
+    #[serde(with = "AmountEncoding")]
+    pub amount: Amount,
+    pub route: ReceiptRoute,
+}
+
+/// The [`Hold::extension`] of a hold whose offer is paid.
+#[derive(Default, Serialize, Deserialize)]
+struct Settling {
+    /// The next three fields come with the release. The last two are cleared once they are done.
+    settlement: Option<SettlementId>,
+    receipt: Option<AwaitedReceipt>,
+    awaits_payee: bool,
+    notice_count: u32,
+    payout_result: PayoutResult,
+    payee: Option<Option<PurseId>>,
+}
+
+impl Settling {
+    fn from_hold(hold: &Hold) -> Result<Self, StateError> {
+        Ok(if hold.extension.is_empty() { Self::default() } else { decode_value(&hold.extension)? })
+    }
+}
+
+#[inline]
+fn create_paid_receipt(amount: Amount, change: Option<Amount>, result: PayoutResult) -> Receipt<PurseKey> {
+    let (purse, reason) = match result {
+        PayoutResult::Named => (None, None),
+        PayoutResult::NewPurse(purse) => (Some(purse), None),
+        PayoutResult::Overflow => (None, Some(OVERFLOW_REASON.into())),
+        PayoutResult::Unapproved => (None, Some(UNAPPROVED_REASON.into())),
+    };
+    Receipt { outcome: Outcome::Paid, amount, change, reason, purse }
+}
+
+impl Operation<'_> {
+    #[inline]
+    pub fn report_payout(&mut self, offer: PaidOffer, result: PayoutResult) -> Result<(), StateError> {
+        match offer.route {
+            ReceiptRoute::Direct(None) => {}
+            ReceiptRoute::Direct(Some(reply)) => {
+                self.send_receipt(
+                    (offer.ledger, offer.account),
+                    reply,
+                    create_paid_receipt(offer.amount, None, result),
+                );
+            }
+            ReceiptRoute::Hold(hold) => self.send_notice(hold, offer.account, Notice::Payout(result))?,
+        }
+        Ok(())
+    }
+
+    pub fn report_approval(&mut self, offer: PaidOffer, purse: PurseKey, is_approved: bool) -> Result<(), StateError> {
+        self.report_payout(offer, if is_approved { PayoutResult::NewPurse(purse) } else { PayoutResult::Unapproved })
+    }
+
+    /// A hold of this shard gets the notice at once, which keeps the journal's entries in the order of the settlement.
+    pub fn send_notice(&mut self, hold: HoldId, account: AccountId, notice: Notice) -> Result<(), StateError> {
+        if hold.key.purse.shard() == self.shard() {
+            return self.handle_notice(hold, notice);
+        }
+        self.send_peer(hold.key.purse.shard(), account, PeerMessage::Notice(hold, notice));
+        Ok(())
+    }
+
+    /// A notice without its hold belongs to a release that is recorded as orphaned.
+    pub fn handle_notice(&mut self, id: HoldId, notice: Notice) -> Result<(), StateError> {
+        let hold = self.service.store.find_hold(id.key, self.host)?;
+        let Some(hold) = hold.filter(|hold| hold.offer_id == id.offer_id) else { return Ok(()) };
+        let mut settling = Settling::from_hold(&hold)?;
+        match notice {
+            Notice::Payout(result) => {
+                (settling.payout_result, settling.notice_count) = (result, settling.notice_count + 1)
+            }
+            Notice::Fee => settling.notice_count += 1,
+            Notice::Payee(purse) => settling.payee = Some(purse),
+        }
+        self.advance_settling(hold, settling)
+    }
+
+    /// Releases a hold whose receipt or journal entry may have to wait for notices.
+    pub fn start_settling(
+        &mut self,
+        hold: Hold,
+        settlement: Option<SettlementId>,
+        awaits_payee: bool,
+        receipt: Option<AwaitedReceipt>,
+    ) -> Result<(), StateError> {
+        let settling = Settling { settlement, receipt, awaits_payee, ..Settling::from_hold(&hold)? };
+        self.advance_settling(Hold { is_released: true, ..hold }, settling)
+    }
+
+    fn advance_settling(&mut self, hold: Hold, mut settling: Settling) -> Result<(), StateError> {
+        if let Some(counterparty) = settling.payee.filter(|_| settling.awaits_payee) {
+            let (offer_key, settlement) = (Some(hold.key.offer_key), settling.settlement);
+            self.record_release(&hold, Details { counterparty, offer_key, settlement, ..Details::default() })?;
+            settling.awaits_payee = false;
+        }
+        let receipt = settling.receipt.take_if(|receipt| receipt.notice_count <= settling.notice_count);
+        if hold.is_released && !settling.awaits_payee && settling.receipt.is_none() {
+            self.service.store.remove_hold_if(hold.key, |_| true, self.host)?;
+        } else {
+            let (is_released, extension) = (hold.is_released, encode_value(&settling));
+            self.service.store.modify_hold(
+                hold.key,
+                |hold| (hold.is_released, hold.extension) = (is_released, extension),
+                self.host,
+            )?;
+        }
+        let Some(AwaitedReceipt { reply, payout, change, .. }) = receipt else { return Ok(()) };
+        let receipt =
+            create_paid_receipt(payout, Some(change).filter(|change| !change.is_empty()), settling.payout_result);
+        self.deliver_receipt((hold.key, hold.owner.account), reply, receipt)
+    }
+
+    pub fn send_refund_receipt(
+        &mut self,
+        hold: Hold,
+        reason: &str,
+        reply: Option<ReplyTarget>,
+    ) -> Result<(), StateError> {
+        let receipt = Receipt {
+            outcome: Outcome::Refunded,
+            amount: hold.amount,
+            change: None,
+            reason: Some(reason.into()),
+            purse: None,
+        };
+        self.deliver_receipt((hold.key, hold.owner.account), reply, receipt)
+    }
+
+    /// On the shard of the offer's hold, gives its receipt to its caller or to its key.
+    fn deliver_receipt(
+        &mut self,
+        (HoldKey { purse: source, offer_key }, account): (HoldKey, AccountId),
+        reply: Option<ReplyTarget>,
+        receipt: Receipt<PurseKey>,
+    ) -> Result<(), StateError> {
+        match reply {
+            Some(reply) if reply.vat.role() == Some(Role::Ledger) => {
+                let Receipt { outcome, amount, change, reason, purse } = receipt;
+                let purse = purse.map(create_first_reference).map(|purse| (purse.vat.0, purse.object_id));
+                self.store_receipt(reply, source, StoredReceipt { offer_key, outcome, amount, change, reason, purse })?;
+            }
+            Some(reply) => self.send_receipt((source.ledger(), account), reply, receipt),
+            None => {}
+        }
+        Ok(())
+    }
+
+    /// A receipt that names no other purse than the offer's own reveals only the decision, so it need not wait for this batch.
+    #[inline]
+    fn send_receipt(&mut self, (ledger, account): (VatId, AccountId), reply: ReplyTarget, receipt: Receipt<PurseKey>) {
+        let Receipt { outcome, amount, change, reason, purse } = receipt;
+        let reveals_only_decision = outcome == Outcome::Refunded || (purse.is_none() && reason.is_none());
+        let receipt = Receipt { outcome, amount, change, reason, purse: create_handle(&purse) };
+        let answer = Answer::from_references(&receipt, purse.map(create_first_reference));
+        let message = create_reply(ledger, account, reply, Ok(answer));
+        if reveals_only_decision { self.host.send_receipt(message) } else { self.send_message(message) }
+    }
+}

@@ -1,0 +1,353 @@
+//! The steps of this shard: the calls that wait at a purse or a mint, or have a reservation there.
+//!
+//! **Rule 2.** The debit of a transfer to another shard *reserves* its amount and its key, until the entry reports the result of the
+//! credit. The credit is the commit point, and never waits. A step waits for a reservation only if that can change its result, and
+//! then in arrival order among all callers. For anything else, such as a verdict, it delays only its own caller's later steps.
+
+mod progress;
+mod reservations;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use kenvat_protocol::state::{StateError, StateReader, WriteBatch};
+use kenvat_protocol::{AccountId, HashMap, ShardId, VatId, tables};
+use serde::{Deserialize, Serialize};
+
+use crate::call::{Call, Order};
+use crate::encoding::implement_slot_record;
+use crate::ids::{HoldKey, PurseKey};
+use crate::lanes::{Lanes, Slot};
+use crate::methods::NewKey;
+use crate::policy::{Requester, Verdict, Verdicts};
+use crate::store::slots::SlotTable;
+use crate::store::{Access, KeyId};
+
+/// Names a call in the whole cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct StepId {
+    pub entry: ShardId,
+    pub number: u64,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Lane {
+    /// The executing steps of a caller that name a purse of this shard, as source or destination.
+    Caller(VatId, PurseKey),
+    /// The steps of a caller and a purse with [`Order::Light`] or [`Order::Close`], also the parked ones.
+    Control(VatId, PurseKey),
+    /// The unreserved steps whose source is a purse or a spending facet, which its revocation fails.
+    Source(PurseKey),
+    Wait(Wait),
+    /// The steps with a reservation at a purse.
+    Reserved(PurseKey),
+    /// The step that has reserved a key.
+    ReservedKey(KeyId),
+    /// The repeats that end with a step.
+    Joined(StepId),
+    /// The changes of a ledger's settings that some shard has not confirmed.
+    Unconfirmed(VatId),
+}
+
+/// What keeps a call from ending. Its method has had no effect.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Wait {
+    /// The verdict, the check of an offer's destination, or an earlier call of the caller.
+    Clearance,
+    /// The reservations of a purse, or the earlier steps that wait for them.
+    Balance(PurseKey),
+    /// The end of the operation that has reserved a key.
+    Key(KeyId),
+    /// The hold or the failure of the waiting offer that has a key.
+    Offer(KeyId),
+    /// The registration of an account's first purse of a ledger on a shard.
+    Registration(VatId, AccountId, ShardId),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Reservation {
+    /// It has lost the call's amount. `create_purse` has none.
+    pub source: Option<Access>,
+    pub key: Option<NewKey>,
+    /// Whether the entry may still release it.
+    pub is_early: bool,
+    /// Whether the journal has its `debit` entry.
+    pub is_journaled: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+enum State {
+    Parked,
+    /// With the number that orders it in the lanes of its caller.
+    Executing(u64),
+    /// It executes without regard to other steps of its caller.
+    Unordered,
+    Reserved(Reservation),
+    Joined(StepId),
+    /// Another module will call [`crate::operation::Operation::finish_step`].
+    Delegated,
+    /// It has changed the settings to this version, which these shards have not confirmed.
+    Unconfirmed(u64, BTreeSet<ShardId>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DestinationCheck {
+    Unsent,
+    Sent,
+    Done { is_revoked: bool },
+}
+
+#[derive(Serialize, Deserialize)]
+struct Step {
+    id: StepId,
+    /// Orders the steps of this shard by arrival, and is the call id of the request for the verdict.
+    sequence: u64,
+    call: Arc<Call>,
+    /// The purse that the step runs on.
+    purse: Option<PurseKey>,
+    /// The key under which an offer is listed and cancelled until it has a hold.
+    offer_key: Option<u64>,
+    follows_approval: bool,
+    state: State,
+    verdict: Verdict,
+    destination_check: DestinationCheck,
+    /// The fields of the last [`crate::messages::StepResult::Waiting`].
+    reported_wait: (bool, bool),
+}
+
+implement_slot_record!(Step, |step| {
+    let shard_count = if let State::Unconfirmed(_, shards) = &step.state { shards.len() } else { 0 };
+    128 + step.call.estimate_bytes() + 3 * shard_count
+});
+
+pub struct Steps {
+    shard: ShardId,
+    records: SlotTable<Step>,
+    slots_by_id: HashMap<StepId, Slot>,
+    lanes: Lanes<Lane>,
+    /// The steps of offers, by their hold's key and their `sequence`.
+    offers: BTreeMap<(HoldKey, u64), Slot>,
+    /// By ledger, without those of `create_purse`.
+    reservation_counts: HashMap<VatId, u32>,
+    /// The steps that may be able to advance. A superfluous slot is harmless.
+    ready_slots: VecDeque<Slot>,
+}
+
+impl Step {
+    fn get_offer_index_key(&self) -> Option<(HoldKey, u64)> {
+        Some((HoldKey { purse: self.purse?, offer_key: self.offer_key? }, self.sequence))
+    }
+
+    fn is_waiting(&self) -> bool {
+        matches!(self.state, State::Parked | State::Executing(_) | State::Unordered)
+    }
+}
+
+impl Steps {
+    /// Reads the steps, and rebuilds their lanes. Each finds out again what it waits for.
+    pub fn open(shard: ShardId, verdicts: &mut Verdicts, state: &mut dyn StateReader) -> Result<Self, StateError> {
+        let mut steps = Self {
+            shard,
+            records: SlotTable::open(tables::LEDGER_STEPS, state)?,
+            slots_by_id: HashMap::default(),
+            lanes: Lanes::default(),
+            offers: BTreeMap::new(),
+            reservation_counts: HashMap::default(),
+            ready_slots: VecDeque::new(),
+        };
+        let mut slots = Vec::from_iter(steps.records.iter().map(|(slot, _)| slot));
+        slots.sort_unstable_by_key(|&slot| steps.get_step(slot).sequence);
+        for &slot in &slots {
+            steps.index_step(slot);
+            let Step { id, sequence, call, verdict, .. } = steps.get_step(slot);
+            if let &Verdict::Awaited { deadline_us, .. } = verdict {
+                verdicts.insert_request(*sequence, deadline_us, Requester::from_step(*id, call));
+            }
+        }
+        slots.sort_by_key(|&slot| if let State::Executing(number) = steps.get_step(slot).state { number } else { 0 });
+        for slot in slots {
+            match steps.get_step(slot).state {
+                State::Delegated => steps.set_state(slot, State::Unordered),
+                _ => steps.enter_state_lanes(slot),
+            }
+            steps.ready_slots.push_back(slot);
+        }
+        Ok(steps)
+    }
+
+    pub fn step_count(&self) -> usize {
+        self.records.len()
+    }
+
+    pub fn has_ready_slot(&self) -> bool {
+        !self.ready_slots.is_empty()
+    }
+
+    pub fn pop_ready_slot(&mut self) -> Option<Slot> {
+        self.ready_slots.pop_front()
+    }
+
+    pub fn estimate_unwritten_bytes(&self) -> usize {
+        self.records.estimate_unwritten_bytes()
+    }
+
+    pub fn write_changes(&mut self, batch: &mut WriteBatch) {
+        self.records.write_changes(batch);
+    }
+
+    #[inline]
+    pub fn has_reservation(&self, purse: PurseKey) -> bool {
+        !self.lanes.is_empty(Lane::Reserved(purse))
+    }
+
+    pub fn has_ledger_reservation(&self, ledger: VatId) -> bool {
+        self.reservation_counts.contains_key(&ledger)
+    }
+
+    /// Returns the step that has reserved `key`, with its call and its reservation.
+    pub fn find_key_reservation(&self, key: KeyId) -> Option<(StepId, &Call, &Reservation)> {
+        match self.get_step(self.lanes.get_first(Lane::ReservedKey(key))?) {
+            Step { id, call, state: State::Reserved(reservation), .. } => Some((*id, call, reservation)),
+            _ => None,
+        }
+    }
+
+    /// Iterates over the ledger and the number of units or items of each reservation.
+    pub fn iterate_reservations(&self) -> impl Iterator<Item = (VatId, u64)> {
+        let steps = self.records.iter().filter(|(_, step)| matches!(step.state, State::Reserved(_)));
+        steps.filter_map(|(_, step)| Some((step.call.ledger, step.call.get_debit_amount()?.count())))
+    }
+
+    /// Iterates over the offers of `purse` that have no hold yet, by offer key from `first_offer_key` on. Each has its key, its
+    /// step and its call.
+    pub fn iterate_offers(&self, purse: PurseKey, first_offer_key: u64) -> impl Iterator<Item = (u64, StepId, &Call)> {
+        let [first_key, last_key] = [first_offer_key, u64::MAX].map(|offer_key| HoldKey { purse, offer_key });
+        self.offers.range((first_key, 0)..=(last_key, u64::MAX)).map(|(&(key, _), &slot)| {
+            let step = self.get_step(slot);
+            (key.offer_key, step.id, &*step.call)
+        })
+    }
+
+    /// Iterates over the versions of the settings of `ledger` that are not confirmed, each with the shards that have not.
+    pub fn iterate_unconfirmed(&self, ledger: VatId) -> impl Iterator<Item = (u64, &BTreeSet<ShardId>)> {
+        self.lanes.iterate(Lane::Unconfirmed(ledger)).filter_map(|slot| match &self.get_step(slot).state {
+            State::Unconfirmed(version, shards) => Some((*version, shards)),
+            _ => None,
+        })
+    }
+
+    /// Lets the waiting steps of a purse or a spending facet check their references again.
+    pub fn wake_source(&mut self, source: PurseKey) {
+        self.ready_slots.extend(self.lanes.iterate(Lane::Source(source)));
+    }
+
+    /// Wakes the steps that have waited for `wait`. One that needs it again is then the first to wait.
+    pub fn end_wait(&mut self, wait: Wait) {
+        while let Some(slot) = self.lanes.get_first(Lane::Wait(wait)) {
+            self.lanes.remove(slot, |lane| lane == Lane::Wait(wait), |_, _| {});
+            self.ready_slots.push_back(slot);
+        }
+    }
+
+    pub fn wake_step(&mut self, id: StepId) {
+        self.ready_slots.extend(self.slots_by_id.get(&id));
+    }
+
+    pub fn find_call(&self, id: StepId) -> Option<Arc<Call>> {
+        self.slots_by_id.get(&id).map(|&slot| self.get_step(slot).call.clone())
+    }
+
+    fn get_step(&self, slot: Slot) -> &Step {
+        self.records.get(slot).expect("a slot leaves its lanes and indexes together with its step")
+    }
+
+    fn modify_step(&mut self, slot: Slot) -> &mut Step {
+        self.records.get_mut(slot).expect("only an existing step is changed")
+    }
+
+    fn insert_step(&mut self, step: Step) -> Slot {
+        let slot = self.records.insert(step);
+        self.index_step(slot);
+        self.enter_state_lanes(slot);
+        slot
+    }
+
+    fn index_step(&mut self, slot: Slot) {
+        let step = self.records.get(slot).expect("the step was just inserted");
+        self.slots_by_id.insert(step.id, slot);
+        self.offers.extend(step.get_offer_index_key().map(|key| (key, slot)));
+        if let (Some(purse), Order::Light | Order::Close) = (step.purse, step.call.get_order())
+            && matches!(step.state, State::Parked | State::Executing(_))
+        {
+            self.lanes.push(Lane::Control(step.call.caller, purse), slot);
+        }
+    }
+
+    fn enter_state_lanes(&mut self, slot: Slot) {
+        let step @ Step { call, purse, state, .. } = self.records.get(slot).expect("only an existing step has a state");
+        let mut enter_lane = |lane| self.lanes.push(lane, slot);
+        if step.is_waiting() {
+            purse.iter().copied().chain(call.get_spending_facet()).for_each(|source| enter_lane(Lane::Source(source)));
+        }
+        match state {
+            State::Executing(_) => {
+                let destination = call.get_route().destination.filter(|purse| purse.shard() == self.shard);
+                purse.iter().copied().chain(destination).for_each(|purse| enter_lane(Lane::Caller(call.caller, purse)));
+            }
+            State::Reserved(Reservation { source, key, .. }) => {
+                key.iter().for_each(|key| enter_lane(Lane::ReservedKey(key.id)));
+                if let Some(source) = source {
+                    enter_lane(Lane::Reserved(source.purse));
+                    *self.reservation_counts.entry(call.ledger).or_default() += 1;
+                }
+            }
+            State::Joined(first) => enter_lane(Lane::Joined(*first)),
+            State::Unconfirmed(..) => enter_lane(Lane::Unconfirmed(call.ledger)),
+            State::Parked | State::Unordered | State::Delegated => {}
+        }
+    }
+
+    /// Takes a step out of the lanes that `is_selected`, and wakes the steps that have waited behind it.
+    fn leave_lanes(&mut self, slot: Slot, is_selected: impl Fn(Lane) -> bool) {
+        self.lanes.remove(slot, is_selected, |lane, next| {
+            if matches!(lane, Lane::Caller(..) | Lane::Control(..) | Lane::Wait(Wait::Balance(_))) {
+                self.ready_slots.push_back(next);
+            }
+        });
+    }
+
+    /// Takes a reservation out of the counts, and wakes the steps that have waited for it.
+    fn leave_state(&mut self, slot: Slot) {
+        let Step { ref call, state: State::Reserved(Reservation { source, key, .. }), .. } = *self.get_step(slot)
+        else {
+            return;
+        };
+        let ledger = call.ledger;
+        key.into_iter().for_each(|key| self.end_wait(Wait::Key(key.id)));
+        let Some(source) = source else { return };
+        self.ready_slots.extend(self.lanes.get_first(Lane::Wait(Wait::Balance(source.purse))));
+        let count = self.reservation_counts.entry(ledger).or_default();
+        *count -= 1;
+        if *count == 0 {
+            self.reservation_counts.remove(&ledger);
+        }
+    }
+
+    fn set_state(&mut self, slot: Slot, state: State) {
+        self.leave_state(slot);
+        if !matches!(state, State::Executing(_)) {
+            self.leave_lanes(slot, |_| true);
+        }
+        self.modify_step(slot).state = state;
+        self.enter_state_lanes(slot);
+    }
+
+    fn remove_step(&mut self, slot: Slot) -> Step {
+        self.leave_state(slot);
+        self.leave_lanes(slot, |_| true);
+        let step = self.records.remove(slot).expect("only an existing step ends");
+        self.slots_by_id.remove(&step.id);
+        step.get_offer_index_key().inspect(|key| _ = self.offers.remove(key));
+        step
+    }
+}

@@ -1,0 +1,322 @@
+//! Runs a step when its turn has come, and records what it waits for otherwise.
+
+use std::sync::Arc;
+
+use kenvat_protocol::state::StateError;
+use kenvat_protocol::{ShardId, VatId};
+use kenvat_shard_state::{Failure, Refusal};
+
+use super::{DestinationCheck, Lane, State, Step, StepId, Wait};
+use crate::call::{Call, Method, Order, Route};
+use crate::ids::PurseObject;
+use crate::lanes::Slot;
+use crate::messages::{Debit, Mode, PeerMessage, StepRequest, StepResult};
+use crate::methods::{Clearance, Progress};
+use crate::operation::{Answer, Operation};
+use crate::policy::Verdict;
+use crate::settings::Settings;
+
+impl Operation<'_> {
+    /// Runs a call that no earlier call of its caller precedes, if it can end at once. Otherwise it has no effect, and returns false.
+    #[inline]
+    pub fn run_without_step(&mut self, call: &Call, route: &Route) -> Result<bool, StateError> {
+        let lanes = &self.service.steps.lanes;
+        let is_first_at_balance = route.source.is_none_or(|purse| lanes.is_empty(Lane::Wait(Wait::Balance(purse))));
+        let clearance = Clearance {
+            step: None,
+            verdict: &Verdict::Unrequested,
+            destination_check: DestinationCheck::Unsent,
+            is_first_at_balance,
+        };
+        if call.has_remote_key() {
+            return Ok(false);
+        }
+        let result = self.load_settings(call.ledger).and_then(|settings| self.run_call(call, &settings, &clearance));
+        match result {
+            Ok(Progress::Answered(answer)) => self.send_answer(call, Ok(answer)),
+            Ok(Progress::ReplyPassed) => {}
+            Ok(_) => return Ok(false),
+            Err(failure) => self.send_answer(call, Err(failure.into_refusal()?)),
+        }
+        Ok(true)
+    }
+
+    pub fn handle_step_request(&mut self, id: StepId, request: StepRequest) -> Result<(), StateError> {
+        // A step that has ended while it was parked ignores what its entry has sent meanwhile.
+        match (request, self.service.steps.slots_by_id.get(&id).copied()) {
+            (StepRequest::Submit { call, mode, follows_approval }, _) => {
+                self.submit_step(id, call, mode, follows_approval)
+            }
+            (StepRequest::Start(mode), Some(slot)) => self.start_step_in_mode(slot, mode),
+            (StepRequest::Release, Some(slot)) => self.release_early_debit(slot),
+            (StepRequest::Finish(result), Some(slot)) => self.finish_reservation(slot, &result),
+            (_, None) => Ok(()),
+        }
+    }
+
+    fn submit_step(
+        &mut self,
+        id: StepId,
+        call: Arc<Call>,
+        mode: Mode,
+        follows_approval: bool,
+    ) -> Result<(), StateError> {
+        let mut route = call.get_route();
+        if let Some(facet) = call.get_spending_facet() {
+            route.source = Some(self.find_facet_purse(facet)?);
+        }
+        let lanes = &self.service.steps.lanes;
+        let is_first = route.iterate_purses().all(|purse| lanes.is_empty(Lane::Caller(call.caller, purse)));
+        let is_local = route.destination.is_none_or(|purse| purse.shard() == self.shard());
+        if mode == Mode::Execute && is_first && is_local && self.run_without_step(&call, &route)? {
+            self.send_peer(id.entry, call.owner.account, PeerMessage::Result(id.number, StepResult::Ended));
+            return Ok(());
+        }
+        let (sequence, offer_key) = (self.service.allocate_number(), self.get_first_offer_key(&call)?);
+        let slot = self.service.steps.insert_step(Step {
+            id,
+            sequence,
+            call,
+            purse: route.source,
+            offer_key,
+            follows_approval,
+            state: State::Parked,
+            verdict: Verdict::Unrequested,
+            destination_check: DestinationCheck::Unsent,
+            reported_wait: (false, false),
+        });
+        self.start_step_in_mode(slot, mode)
+    }
+
+    fn start_step_in_mode(&mut self, slot: Slot, mode: Mode) -> Result<(), StateError> {
+        match (mode, &self.service.steps.get_step(slot).state) {
+            (Mode::Execute, State::Parked) => {
+                let number = self.service.allocate_number();
+                self.service.steps.set_state(slot, State::Executing(number));
+            }
+            (Mode::Overtake, State::Parked | State::Executing(_)) => {
+                self.service.steps.set_state(slot, State::Unordered)
+            }
+            (Mode::TryDebit, State::Parked) => self.try_early_debit(slot)?,
+            _ => {}
+        }
+        self.advance_step(slot)
+    }
+
+    pub fn advance_step(&mut self, slot: Slot) -> Result<(), StateError> {
+        let Some(step) = self.service.steps.records.get(slot).filter(|step| step.is_waiting()) else { return Ok(()) };
+        let call = step.call.clone();
+        let result = self.load_settings(call.ledger).and_then(|settings| {
+            let progress = match self.is_in_turn(slot, &settings) {
+                true => self.run_step_call(slot, &call, &settings)?,
+                false => self.check_waiting_step(slot, &call, &settings)?,
+            };
+            if matches!(progress, Progress::Wait(Wait::Clearance)) {
+                self.request_clearance(slot, &call, &settings)?;
+            }
+            Ok(progress)
+        });
+        match result {
+            Ok(progress) => self.record_progress(slot, &call, progress),
+            Err(failure) => self.end_step(slot, Some(Err(failure.into_refusal()?))),
+        }
+    }
+
+    /// Returns whether no earlier call of the step's caller must precede it.
+    fn is_in_turn(&self, slot: Slot, settings: &Settings) -> bool {
+        let steps = &self.service.steps;
+        let step = steps.get_step(slot);
+        let is_first_in = |is_selected: fn(Lane) -> bool| {
+            steps.lanes.iterate_neighbors(slot).all(|(lane, previous, _)| previous.is_none() || !is_selected(lane))
+        };
+        let may_skip = settings.policy.is_some() && step.follows_approval && step.call.get_order() == Order::Light;
+        match step.state {
+            State::Unordered => true,
+            _ if may_skip => is_first_in(|lane| matches!(lane, Lane::Control(..))),
+            State::Executing(_) => is_first_in(|lane| matches!(lane, Lane::Caller(..))),
+            _ => false,
+        }
+    }
+
+    fn run_step_call(&mut self, slot: Slot, call: &Call, settings: &Settings) -> Result<Progress, Failure> {
+        let steps = &self.service.steps;
+        let Step { id, purse, ref verdict, destination_check, .. } = *steps.get_step(slot);
+        let first_slot = purse.and_then(|purse| steps.lanes.get_first(Lane::Wait(Wait::Balance(purse))));
+        let is_first_at_balance = first_slot.is_none_or(|first_slot| first_slot == slot);
+        let clearance = Clearance { step: Some(id), verdict: &verdict.clone(), destination_check, is_first_at_balance };
+        self.run_call(call, settings, &clearance)
+    }
+
+    /// Ends a step before its turn if no earlier call of its caller can change its answer.
+    fn check_waiting_step(&mut self, slot: Slot, call: &Call, settings: &Settings) -> Result<Progress, Failure> {
+        let steps = &self.service.steps;
+        let Step { sequence, purse, ref verdict, .. } = *steps.get_step(slot);
+        let first_control = purse.and_then(|purse| steps.lanes.get_first(Lane::Control(call.caller, purse)));
+        let may_follow_close = first_control.is_some_and(|first_slot| steps.get_step(first_slot).sequence < sequence);
+        self.check_out_of_turn(call, settings, &verdict.clone(), may_follow_close)
+    }
+
+    /// Sends the requests that the step needs and has not sent.
+    fn request_clearance(&mut self, slot: Slot, call: &Call, settings: &Settings) -> Result<(), Failure> {
+        let Step { id, sequence, purse, ref verdict, destination_check, .. } = *self.service.steps.get_step(slot);
+        if matches!(verdict, Verdict::Unrequested)
+            && settings.needs_verdict(call)
+            && !self.is_key_taken(call, settings)?
+        {
+            let verdict = self.request_verdict((id, sequence), call, purse, settings)?;
+            self.service.steps.modify_step(slot).verdict = verdict;
+        }
+        if let (Method::Offer(offer), DestinationCheck::Unsent, None) =
+            (&call.method, destination_check, &call.argument_error)
+            && let Some(destination) = PurseObject::parse(offer.destination.vat, offer.destination.object_id)
+            && offer.is_destination_revoked.is_none()
+            && destination.key.shard() != self.shard()
+        {
+            self.send_peer(destination.key.shard(), call.owner.account, PeerMessage::CheckDestination(id, destination));
+            self.service.steps.modify_step(slot).destination_check = DestinationCheck::Sent;
+        }
+        Ok(())
+    }
+
+    fn record_progress(&mut self, slot: Slot, call: &Call, progress: Progress) -> Result<(), StateError> {
+        match progress {
+            Progress::Answered(answer) => return self.end_step(slot, Some(Ok(answer))),
+            Progress::ReplyPassed => return self.end_step(slot, None),
+            Progress::Wait(wait) => self.record_step_wait(slot, call, wait),
+            Progress::Reserved(reservation, debit) => {
+                self.forget_verdict(slot);
+                self.service.steps.set_state(slot, State::Reserved(reservation));
+                self.send_result(slot, StepResult::Reserved(debit));
+            }
+            Progress::Joined(first, first_caller) => {
+                self.forget_verdict(slot);
+                self.service.steps.set_state(slot, State::Joined(first));
+                // The credit of the caller's own transfer precedes all of its later calls.
+                self.send_result(
+                    slot,
+                    if first_caller == call.caller { StepResult::Detached } else { StepResult::Joined },
+                );
+            }
+            Progress::Delegated => {
+                self.service.steps.set_state(slot, State::Delegated);
+                return self.start_query(self.service.steps.get_step(slot).id, call);
+            }
+            Progress::Unconfirmed(version, shards) => {
+                self.service.steps.set_state(slot, State::Unconfirmed(version, shards))
+            }
+        }
+        Ok(())
+    }
+
+    fn record_step_wait(&mut self, slot: Slot, call: &Call, wait: Wait) {
+        if matches!(wait, Wait::Offer(_)) && !matches!(self.service.steps.get_step(slot).state, State::Unordered) {
+            self.service.steps.set_state(slot, State::Unordered);
+            self.send_result(slot, StepResult::Detached);
+        }
+        if let Wait::Registration(ledger, account, shard) = wait
+            && self.service.steps.lanes.is_empty(Lane::Wait(wait))
+        {
+            self.request_registration(ledger, account, shard);
+        }
+        let steps = &mut self.service.steps;
+        steps.leave_lanes(slot, |lane| matches!(lane, Lane::Wait(other) if other != wait));
+        if wait != Wait::Clearance {
+            steps.lanes.push(Lane::Wait(wait), slot);
+        }
+        let Step { id, ref state, ref verdict, reported_wait, .. } = *steps.get_step(slot);
+        let (is_blocked, awaits_verdict) =
+            (matches!(state, State::Executing(_)), matches!(verdict, Verdict::Awaited { .. }));
+        if (is_blocked, awaits_verdict) != reported_wait {
+            steps.modify_step(slot).reported_wait = (is_blocked, awaits_verdict);
+            let result = StepResult::Waiting { is_blocked, awaits_verdict };
+            self.send_peer(id.entry, call.owner.account, PeerMessage::Result(id.number, result));
+        }
+    }
+
+    pub(super) fn send_result(&mut self, slot: Slot, result: StepResult) {
+        let Step { id, ref call, .. } = *self.service.steps.get_step(slot);
+        self.send_peer(id.entry, call.owner.account, PeerMessage::Result(id.number, result));
+    }
+
+    /// Stops waiting for a verdict that the step no longer needs.
+    pub(super) fn forget_verdict(&mut self, slot: Slot) {
+        let Step { sequence, verdict: Verdict::Awaited { .. }, .. } = *self.service.steps.get_step(slot) else {
+            return;
+        };
+        self.service.verdicts.remove_request(sequence);
+        self.service.steps.modify_step(slot).verdict = Verdict::Unrequested;
+    }
+
+    /// Removes a step that has no reservation, and answers its call unless `result` is absent.
+    pub(super) fn end_step(&mut self, slot: Slot, result: Option<Result<Answer, Refusal>>) -> Result<(), StateError> {
+        self.forget_verdict(slot);
+        let Step { id, call, .. } = self.service.steps.remove_step(slot);
+        let result = match result {
+            Some(Err(refusal)) if call.has_remote_key() => StepResult::Reserved(Debit {
+                source: None,
+                shard: call.ledger.shard(),
+                partition: 0,
+                failure: Some(refusal.into()),
+            }),
+            result => {
+                result.into_iter().for_each(|result| self.send_answer(&call, result));
+                StepResult::Ended
+            }
+        };
+        self.send_peer(id.entry, call.owner.account, PeerMessage::Result(id.number, result));
+        if let (Method::Offer(_), Some(key)) = (&call.method, call.get_key()) {
+            let key_id = self.locate_key(&call, key)?;
+            self.service.steps.end_wait(Wait::Offer(key_id));
+        }
+        Ok(())
+    }
+
+    /// Answers a waiting or delegated step, unless it has ended. A result reaches only a caller whose reference is still valid.
+    pub fn finish_step(&mut self, id: StepId, result: Result<Answer, Refusal>) -> Result<(), StateError> {
+        let Some(&slot) = self.service.steps.slots_by_id.get(&id) else { return Ok(()) };
+        let call = self.service.steps.get_step(slot).call.clone();
+        let result = match self.load_settings(call.ledger).and_then(|settings| self.check_target(&call, &settings)) {
+            Ok(()) => result,
+            Err(failure) => Err(failure.into_refusal()?),
+        };
+        self.end_step(slot, Some(result))
+    }
+
+    /// Fails the steps that wait for `wait`.
+    pub fn fail_waiters(&mut self, wait: Wait, refusal: &Refusal) -> Result<(), StateError> {
+        while let Some(slot) = self.service.steps.lanes.get_first(Lane::Wait(wait)) {
+            self.end_step(slot, Some(Err(refusal.clone())))?;
+        }
+        Ok(())
+    }
+
+    pub fn record_verdict(&mut self, id: StepId, create_verdict: impl FnOnce(&Call, VatId) -> Verdict) {
+        let Some(&slot) = self.service.steps.slots_by_id.get(&id) else { return };
+        let step = self.service.steps.modify_step(slot);
+        if let Verdict::Awaited { policy, .. } = step.verdict {
+            step.verdict = create_verdict(&step.call, policy);
+            self.service.steps.ready_slots.push_back(slot);
+        }
+    }
+
+    pub fn record_destination_check(&mut self, id: StepId, is_revoked: bool) {
+        let Some(&slot) = self.service.steps.slots_by_id.get(&id) else { return };
+        self.service.steps.modify_step(slot).destination_check = DestinationCheck::Done { is_revoked };
+        self.service.steps.ready_slots.push_back(slot);
+    }
+
+    /// Records that `shard` has the settings of `ledger` through `version`, and answers the changes that all shards now have.
+    pub fn record_confirmation(&mut self, ledger: VatId, shard: ShardId, version: u64) -> Result<(), StateError> {
+        for slot in Vec::from_iter(self.service.steps.lanes.iterate(Lane::Unconfirmed(ledger))) {
+            self.charge_transition();
+            if let State::Unconfirmed(changed_version, shards) = &mut self.service.steps.modify_step(slot).state
+                && *changed_version <= version
+                && shards.remove(&shard)
+                && shards.is_empty()
+            {
+                self.end_step(slot, Some(Ok(Answer::from_value(&()))))?;
+            }
+        }
+        Ok(())
+    }
+}

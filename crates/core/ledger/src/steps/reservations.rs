@@ -1,0 +1,68 @@
+//! The steps of a transfer to another shard: its early debit, its credit, and the end of its reservation.
+
+use kenvat_protocol::state::StateError;
+
+use super::{Lane, State, Step, StepId, Wait};
+use crate::call::Call;
+use crate::lanes::Slot;
+use crate::messages::{CreditResult, Debit, PeerMessage, StepResult};
+use crate::operation::Operation;
+
+impl Operation<'_> {
+    /// Reserves the debit of a parked transfer if nothing at its source can precede it, and it succeeds without waiting.
+    pub(super) fn try_early_debit(&mut self, slot: Slot) -> Result<(), StateError> {
+        let steps = &self.service.steps;
+        let Step { ref call, purse, ref verdict, .. } = *steps.get_step(slot);
+        let is_first = purse.is_some_and(|purse| {
+            steps.lanes.is_empty(Lane::Caller(call.caller, purse))
+                && steps.lanes.is_empty(Lane::Wait(Wait::Balance(purse)))
+        });
+        let (call, verdict) = (call.clone(), verdict.clone());
+        let result = match is_first.then(|| self.reserve_early(&call, &verdict)).transpose()?.flatten() {
+            Some((reservation, debit)) => {
+                self.service.steps.set_state(slot, State::Reserved(reservation));
+                StepResult::Reserved(debit)
+            }
+            None => StepResult::Refused,
+        };
+        self.send_result(slot, result);
+        Ok(())
+    }
+
+    pub(super) fn release_early_debit(&mut self, slot: Slot) -> Result<(), StateError> {
+        let Step { call, state: State::Reserved(reservation), .. } = self.service.steps.get_step(slot) else {
+            return Err(StateError("an entry has released a step that has no reservation".into()));
+        };
+        let (call, reservation) = (call.clone(), reservation.clone());
+        self.return_debit(&call, &reservation)?;
+        self.service.steps.set_state(slot, State::Parked);
+        self.confirm_drained_freeze(&call)?;
+        self.advance_step(slot)
+    }
+
+    /// Credits a reserved amount, and tells the call's entry the result.
+    pub fn handle_credit(&mut self, id: StepId, call: &Call, debit: Debit) -> Result<(), StateError> {
+        let result = self.credit_reserved_amount(call, debit)?;
+        self.send_peer(id.entry, call.owner.account, PeerMessage::Result(id.number, StepResult::Credited(result)));
+        Ok(())
+    }
+
+    /// Ends a step whose entry has answered its call. A keyed redemption that repeats an earlier one is still parked.
+    pub(super) fn finish_reservation(&mut self, slot: Slot, result: &CreditResult) -> Result<(), StateError> {
+        self.forget_verdict(slot);
+        let Step { id, call, state, .. } = self.service.steps.remove_step(slot);
+        let State::Reserved(reservation) = state else { return Ok(()) };
+        match result.credited {
+            Some(_) => self.commit_debit(&call, &reservation, result.answer.as_ref().ok().copied().flatten())?,
+            None => self.return_debit(&call, &reservation)?,
+        }
+        while let Some(slot) = self.service.steps.lanes.get_first(Lane::Joined(id)) {
+            // The new purse of a withdrawal can be newer than the revocation of the reference that the repeat has called.
+            match result.answer {
+                Ok(Some(_)) => self.finish_step(self.service.steps.get_step(slot).id, result.to_answer())?,
+                _ => self.end_step(slot, Some(result.to_answer()))?,
+            }
+        }
+        self.confirm_drained_freeze(&call)
+    }
+}
