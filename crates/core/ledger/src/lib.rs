@@ -41,10 +41,12 @@ use kenvat_shard_state::{Failure, Host};
 use serde::{Deserialize, Serialize};
 
 use self::entry::Entry;
+use self::journal::{CongestedFlows, Journals};
 use self::messages::PeerMessage;
 use self::methods::AnsweredKeys;
 use self::operation::Operation;
 use self::policy::Verdicts;
+use self::queries::Queries;
 use self::registration::KnownRegistrations;
 use self::settings::SettingsCache;
 use self::steps::Steps;
@@ -71,6 +73,9 @@ pub struct LedgerService {
     settings: SettingsCache,
     registrations: KnownRegistrations,
     answered_keys: AnsweredKeys,
+    journals: Journals,
+    congested_flows: CongestedFlows,
+    queries: Queries,
     /// The messages from this service to itself. It is empty between operations, so none is ever stored.
     local_messages: VecDeque<(AccountId, PeerMessage)>,
     counters: Counters,
@@ -92,6 +97,9 @@ impl LedgerService {
             settings: SettingsCache::default(),
             registrations: KnownRegistrations::default(),
             answered_keys: AnsweredKeys::open(state)?,
+            journals: Journals::open(state)?,
+            congested_flows: CongestedFlows::default(),
+            queries: Queries::default(),
             local_messages: VecDeque::new(),
             counters,
             written_counters: counters,
@@ -146,6 +154,9 @@ impl LedgerService {
             self.entry.next_deadline_us(),
             self.verdicts.next_deadline_us(),
             self.store.next_expiry_steady_us(),
+            self.journals.next_expiry_steady_us(),
+            self.congested_flows.next_deadline_us(),
+            self.queries.next_deadline_us(),
         ];
         deadlines_us.into_iter().flatten().min()
     }

@@ -11,6 +11,8 @@ use serde::{Deserialize, Serialize};
 use crate::call::Call;
 use crate::encoding::{EncodedRefusal, encode_peer_payload};
 use crate::ids::{PurseKey, PurseObject, get_service_vat};
+use crate::journal::JournalMessage;
+use crate::queries::QueryMessage;
 use crate::receipts::Notice;
 use crate::registration::RegistrationMessage;
 use crate::settings::Settings;
@@ -62,6 +64,9 @@ pub enum PeerMessage {
     Settings(Arc<Settings>),
     /// To a ledger's home, with the version of the settings that is in effect.
     SettingsConfirmed(VatId, u64),
+
+    Journal(JournalMessage),
+    Query(QueryMessage),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -51,6 +51,11 @@ impl Answer {
         Self { payload: encode_payload(value), references: references.into_iter().map(Reference::Object).collect() }
     }
 
+    /// `payload` is a value without references.
+    pub fn from_payload(payload: Vec<u8>) -> Self {
+        Self { payload: payload.into(), references: SmallVec::new() }
+    }
+
     pub fn from_reference(reference: ObjectReference) -> Self {
         Self::from_references(&NEXT_REFERENCE, [reference])
     }
@@ -118,6 +123,9 @@ impl<'a> Operation<'a> {
     pub fn dispatch_message(&mut self, origin: ShardId, token: u64, message: Message) -> Result<(), StateError> {
         self.fuel_used += MESSAGE_FUEL + message.payload.len() as u64 * BYTE_FUEL;
         match message.kind {
+            MessageKind::Reply { target, status } if self.service.queries.is_pending(target.call_id) => {
+                self.handle_query_reply(target.call_id, status, &message)
+            }
             MessageKind::Reply { target, status } => self.handle_policy_reply(target.call_id, status, &message),
             MessageKind::Call { ref target, .. }
                 if target.vat.index() == 0 && message.sender.role().is_some_and(Role::is_system_contract) =>
@@ -160,6 +168,8 @@ impl<'a> Operation<'a> {
             }
             PeerMessage::DestinationChecked(step, is_revoked) => self.record_destination_check(step, is_revoked),
             PeerMessage::Registration(message) => self.handle_registration_message(origin, account, message)?,
+            PeerMessage::Journal(message) => self.handle_journal_message(message)?,
+            PeerMessage::Query(message) => self.handle_query_message(origin, account, message)?,
             PeerMessage::Settings(settings) => self.adopt_settings(settings, account)?,
             PeerMessage::SettingsConfirmed(ledger, version) => self.record_confirmation(ledger, origin, version)?,
         }
@@ -234,6 +244,8 @@ impl<'a> Operation<'a> {
             self.service.store.expire_keys(EXPIRED_KEY_COUNT, self.host)?;
         }
         self.continue_answering_waiters()?;
+        self.run_journal_timers()?;
+        self.expire_queries(self.fuel_used + share_fuel)?;
         self.expire_verdicts(self.fuel_used + share_fuel)?;
         self.run_entry_timers(self.fuel_used + share_fuel);
         self.run_ready_work(max_fuel.max(self.fuel_used + share_fuel))

@@ -194,6 +194,7 @@ impl Operation<'_> {
         if settings.ledger.shard() != self.shard() {
             self.store_settings(settings.clone());
         }
+        self.adopt_journal_settings(&settings, account)?;
         if settings.check_unfrozen().is_ok() || !self.service.steps.has_ledger_reservation(settings.ledger) {
             self.confirm_settings(&settings, account);
         }

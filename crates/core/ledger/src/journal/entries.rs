@@ -2,8 +2,8 @@
 
 use kenvat_interface::limits::MAX_REASON_BYTES;
 use kenvat_interface::{Amount, Decode, Encode, EntryKind, JournalEntry, PurseId, SettlementId, decode_payload};
-use kenvat_protocol::ShardId;
 use kenvat_protocol::state::StateError;
+use kenvat_protocol::{AccountId, ShardId};
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::AmountEncoding;
@@ -21,6 +21,8 @@ pub struct Details<'a> {
     pub key: Option<&'a str>,
     /// The shard of the escrow, and its number of the settlement.
     pub settlement: Option<(ShardId, u64)>,
+    /// Whose flow carries the entry to its journal. The default is the account of the purse.
+    pub account: Option<AccountId>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -85,7 +87,7 @@ impl NewEntry {
         amount: &Amount,
         details: Details<'_>,
     ) -> Self {
-        let Details { counterparty, offer_key, memo, key, settlement } = details;
+        let Details { counterparty, offer_key, memo, key, settlement, .. } = details;
         Self {
             time_us,
             kind,

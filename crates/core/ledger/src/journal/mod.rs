@@ -14,5 +14,6 @@ mod service;
 pub use self::entries::{Details, NewEntry};
 pub use self::numbering::Numbering;
 pub use self::reading::StatementRequest;
+pub(crate) use self::reading::create_disabled_failure;
 pub use self::rings::{JournalPosition, JournalSize, Journals};
-pub(crate) use self::service::JournalSettings;
+pub(crate) use self::service::{CongestedFlows, JournalMessage, JournalSettings};

@@ -35,7 +35,7 @@ fn estimate_entry_bytes(entry: &JournalEntry) -> usize {
 }
 
 #[cold]
-pub(super) fn create_disabled_failure() -> Failure {
+pub fn create_disabled_failure() -> Failure {
     Failure::new_refusal(Status::Forbidden, "the ledger has no journal; its issuer can call `enable_journal`")
 }
 

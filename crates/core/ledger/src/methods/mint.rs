@@ -10,6 +10,7 @@ use kenvat_shard_state::Failure;
 use super::{Clearance, Progress, return_if_waiting};
 use crate::call::{Call, Method, Setting};
 use crate::ids::{Facet, LedgerObject, PurseKey, PurseObject};
+use crate::journal::JournalSize;
 use crate::operation::{Answer, Operation};
 use crate::policy::Verdict;
 use crate::settings::{Authority, Settings};
@@ -119,7 +120,7 @@ impl Operation<'_> {
                 *version = is_frozen.then(|| version.unwrap_or(settings.version));
             }
             Setting::Journal { entry_count, max_age_us } => {
-                self.configure_journal(&mut settings, entry_count, max_age_us)?
+                self.configure_journal(&mut settings, JournalSize { entry_count, max_age_us })?
             }
             Setting::Policy(_) | Setting::PolicyExempt(_) if settings.policy.is_none() => {
                 return create_refusal("the ledger has no policy");

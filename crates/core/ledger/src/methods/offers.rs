@@ -147,8 +147,12 @@ impl Operation<'_> {
             extension: Vec::new(),
         };
         self.service.store.insert_hold(hold, self.host)?;
-        let details =
-            Details { offer_key: Some(key.offer_key), key: call.get_key().map(|key| &*key.text), ..Details::default() };
+        let details = Details {
+            offer_key: Some(key.offer_key),
+            key: call.get_key().map(|key| &*key.text),
+            account: Some(owner.account),
+            ..Details::default()
+        };
         self.record_entry(settings, EntryKind::Hold, key.purse, &terms.give, details)?;
 
         // A payout ignores epochs, so that a revocation leaves open offers intact. A read-only facet can never receive one.

@@ -33,8 +33,11 @@ fn get_memo(call: &Call) -> Option<&str> {
     if let Method::Transfer(transfer) = &call.method { transfer.memo.as_deref() } else { None }
 }
 
-fn create_details(call: &Call, counterparty: Option<PurseId>) -> Details<'_> {
-    Details { counterparty, memo: get_memo(call), key: call.get_key().map(|key| &*key.text), ..Details::default() }
+/// Only the entry of the purse or the treasury that was called has the call's key, which the other side must not learn.
+fn create_details(call: &Call, kind: EntryKind, counterparty: Option<PurseId>) -> Details<'_> {
+    let has_key = (kind == EntryKind::Debit) == (call.get_source() == call.target);
+    let key = call.get_key().filter(|_| has_key).map(|key| &*key.text);
+    Details { counterparty, memo: get_memo(call), key, account: Some(call.owner.account), ..Details::default() }
 }
 
 impl Operation<'_> {
@@ -54,6 +57,9 @@ impl Operation<'_> {
             return Ok(Some(wait));
         }
         settings.check_unfrozen()?;
+        if let Some(wait) = self.check_journal_window(settings, source.purse, call.owner.account) {
+            return Ok(Some(wait));
+        }
         if !clearance.is_first_at_balance {
             return Ok(Some(Wait::Balance(source.purse)));
         }
@@ -235,7 +241,13 @@ impl Operation<'_> {
     ) -> Result<(), StateError> {
         let Some(amount) = call.get_debit_amount() else { return Ok(()) };
         self.apply_checked_debit(source, amount)?;
-        self.record_entry(settings, EntryKind::Debit, source.purse, amount, create_details(call, destination))
+        self.record_entry(
+            settings,
+            EntryKind::Debit,
+            source.purse,
+            amount,
+            create_details(call, EntryKind::Debit, destination),
+        )
     }
 
     /// A refusal here would follow other changes, so it stops the shard instead of leaving a call half done.
@@ -257,7 +269,13 @@ impl Operation<'_> {
     ) -> Result<(), StateError> {
         let (Some(amount), Some(source)) = (call.get_debit_amount(), source) else { return Ok(()) };
         self.service.store.credit(purse, amount, self.host)?;
-        self.record_entry(settings, EntryKind::Credit, purse, amount, create_details(call, Some(source)))?;
+        self.record_entry(
+            settings,
+            EntryKind::Credit,
+            purse,
+            amount,
+            create_details(call, EntryKind::Credit, Some(source)),
+        )?;
         if let Some(listener) = listener {
             let deposit =
                 Deposit { source, destination: purse.id, amount: amount.clone(), memo: get_memo(call).map(Into::into) };

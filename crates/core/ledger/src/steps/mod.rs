@@ -12,6 +12,7 @@ use std::sync::Arc;
 
 use kenvat_protocol::state::{StateError, StateReader, WriteBatch};
 use kenvat_protocol::{AccountId, HashMap, ShardId, VatId, tables};
+use kenvat_shard_state::Flow;
 use serde::{Deserialize, Serialize};
 
 use crate::call::{Call, Order};
@@ -62,6 +63,8 @@ pub enum Wait {
     Offer(KeyId),
     /// The registration of an account's first purse of a ledger on a shard.
     Registration(VatId, AccountId, ShardId),
+    /// The window of the flow that carries the call's journal entries.
+    Window(Flow),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

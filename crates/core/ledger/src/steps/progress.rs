@@ -305,6 +305,15 @@ impl Operation<'_> {
         self.service.steps.ready_slots.push_back(slot);
     }
 
+    /// Fails the change that has created `version` of the settings of `ledger`, unless it has been answered.
+    pub fn fail_setting(&mut self, ledger: VatId, version: u64, refusal: Refusal) -> Result<(), StateError> {
+        let steps = &self.service.steps;
+        let has_version =
+            |&slot: &Slot| matches!(steps.get_step(slot).state, State::Unconfirmed(other, _) if other == version);
+        let slot = steps.lanes.iterate(Lane::Unconfirmed(ledger)).find(has_version);
+        slot.map_or(Ok(()), |slot| self.end_step(slot, Some(Err(refusal))))
+    }
+
     /// Records that `shard` has the settings of `ledger` through `version`, and answers the changes that all shards now have.
     pub fn record_confirmation(&mut self, ledger: VatId, shard: ShardId, version: u64) -> Result<(), StateError> {
         for slot in Vec::from_iter(self.service.steps.lanes.iterate(Lane::Unconfirmed(ledger))) {
