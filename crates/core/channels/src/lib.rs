@@ -239,6 +239,13 @@ impl Channels {
         self.find_sender(peer).map_or(0, |sender| sender.outbox.acknowledged_sequence())
     }
 
+    /// Returns the sequence numbers of the last message that `shard` has accepted from itself, and of the last that it has sent.
+    #[inline]
+    pub fn get_loopback_sequences(&self, shard: ShardId) -> (u64, u64) {
+        let channel = self.channels.get(shard.0 as usize);
+        channel.map_or((0, 0), |channel| (channel.receiver.accepted_sequence(), channel.sender.outbox.last_sequence()))
+    }
+
     /// Returns whether `peer` or this shard has just had an outage, whose backlog is no sign of overload.
     pub fn is_recovering(&self, peer: ShardId, now: Timestamp) -> bool {
         self.input_state.is_recovering || self.find_sender(peer).is_some_and(|sender| sender.is_recovering(now))

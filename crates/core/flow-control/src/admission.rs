@@ -167,10 +167,16 @@ impl FlowControl {
             && self.windows.is_open(flow.widen_to_shard(), self.now)
     }
 
+    /// Returns whether the receiver of `flow` has stopped it.
+    pub fn is_stopped(&self, flow: Flow) -> bool {
+        self.stops.find_stops(flow).next().is_some()
+    }
+
     /// Returns whether system contracts have overdrawn `flow`, to a shard that answers. The inputs that would add to it are
-    /// then postponed.
+    /// then postponed. Messages between ledger services pass every stop, so a stopped flow to one counts as overdrawn.
     pub fn exceeds_window(&self, flow: Flow, channels: &Channels) -> bool {
-        self.windows.exceeds_window(flow) && channels.is_live(flow.target.shard(), self.now)
+        let is_stopped = flow.target.role() == Some(Role::Ledger) && self.is_stopped(flow);
+        (self.windows.exceeds_window(flow) || is_stopped) && channels.is_live(flow.target.shard(), self.now)
     }
 
     /// Returns a flow of `account` to vats with `role` that [exceeds its window](Self::exceeds_window).

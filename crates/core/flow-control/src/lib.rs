@@ -142,6 +142,21 @@ impl FlowControl {
         }
     }
 
+    /// Like [`Self::send_message`] for a ledger's `message` that reveals only committed state. A contract of this shard gets it
+    /// in the open batch, unless it would overtake an earlier message of that ledger.
+    #[inline]
+    pub fn send_receipt(&mut self, message: Message, transport: &mut Transport) {
+        let pair = (message.sender, message.receiver());
+        if transport.can_bypass_channel(pair)
+            && !self.is_behind(pair)
+            && Charge::from_message(&message).class == Class::Uncharged
+        {
+            transport.immediate_messages.push_back(message);
+        } else {
+            self.send_message(message, transport);
+        }
+    }
+
     /// Passes `message` to `transport` ahead of all waiting messages, and charges no window.
     pub fn transmit_uncharged(&mut self, message: Message, transport: &mut Transport) {
         let charge = Charge { class: Class::Uncharged, ..Charge::from_message(&message) };
@@ -369,7 +384,7 @@ fn transmit_message(
     if is_injected(Defect::DroppedPayout) && is_sampled_payout(&message) {
         return;
     }
-    let (sequence, can_wait) = (transport.channels.send_message(&message), charge.class != Class::Overdraft);
+    let (sequence, can_wait) = (transport.send_message(&message), charge.class != Class::Overdraft);
     if charge.class != Class::Uncharged
         && windows.charge_message(charge.flow.widen_to_shard(), sequence, charge.size_bytes, can_wait, now)
     {

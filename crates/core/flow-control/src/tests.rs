@@ -63,3 +63,28 @@ fn queue_of_0_2_0_for_a_session_may_hold_a_reply() {
     record.truncate(record.len() - 1);
     assert_eq!(FlowControl::open(&mut state, options, now).unwrap().queues.get_awaited_count(pair), 1);
 }
+
+#[test]
+fn receipt_bypasses_the_channel_only_if_no_earlier_message_of_its_ledger_can_be_in_it() {
+    let (shard, mut state, now) = (ShardId(1), MemoryState::default(), Timestamp::ZERO);
+    let mut flow_control = FlowControl::open(&mut state, FlowOptions::default(), now).unwrap();
+    let create_reply = |ledger_index, vat| {
+        let target = kenvat_protocol::message::ReplyTarget { vat, call_id: 1, account: STOPPED_ACCOUNT };
+        let ledger = VatId::new(ShardId(3), Role::Ledger, ledger_index);
+        Message::new_reply(ledger, STOPPED_ACCOUNT, target, kenvat_protocol::Status::Ok, Bytes::new())
+    };
+    let [trader, other_trader] = [1, 2].map(|index| VatId::new(shard, Role::Contract, index));
+    let mut transport = Transport::new(shard, Channels::open(shard, &mut state, now).unwrap());
+    flow_control.send_message(create_reply(1, trader), &mut transport);
+    let mut is_immediate = |receipt, transport: &mut Transport| {
+        flow_control.send_receipt(receipt, transport);
+        transport.immediate_messages.pop_front().is_some()
+    };
+    let receipts = [(1, trader), (2, trader), (1, other_trader), (1, VatId::new(ShardId(2), Role::Contract, 1))];
+    let results = receipts.map(|(ledger_index, vat)| is_immediate(create_reply(ledger_index, vat), &mut transport));
+    assert_eq!(results, [false, true, true, false]);
+
+    // A new leader does not know whose messages the channel holds.
+    let mut transport = Transport::new(shard, transport.channels);
+    assert!(!is_immediate(create_reply(2, other_trader), &mut transport));
+}

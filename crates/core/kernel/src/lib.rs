@@ -4,14 +4,15 @@
 //! A [`Shard`] exists on the leader only. It runs ahead of the disk, hands its changes out as write batches, and holds
 //! back all output until the batch that the output reveals has committed.
 //!
-//! Each of these modules imports only the ones after it: `shard`, `migrations`, `flow_receiver`, `built_in`, `sessions`,
-//! `services`, `router`.
+//! Each of these modules imports only the ones after it: `shard`, `migrations`, `ledger_dispatcher`, `flow_receiver`,
+//! `built_in`, `sessions`, `services`, `router`.
 
 mod built_in;
 mod delivery_queue;
 mod flow_receiver;
 mod home_record;
 mod input_queue;
+mod ledger_dispatcher;
 #[cfg(test)]
 mod limits_page;
 mod metered_state;

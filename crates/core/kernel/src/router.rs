@@ -1,19 +1,56 @@
 //! Takes every message that this shard's vats, sessions and built-in objects send.
 
 use kenvat_flow_control::{FlowControl, Transport};
+use kenvat_ledger::LedgerService;
+use kenvat_ledger::ids::get_service_vat;
 use kenvat_protocol::abi::is_required_reply;
 use kenvat_protocol::message::{Message, MessageKind, ReplyTarget};
 use kenvat_protocol::{AccountId, OverloadCause, Role, Status, VatId};
 use kenvat_shard_state::{
-    Admission, Flow, MAX_SMALL_REPLY_BYTES, MessageSink, Refusal, Value, get_content_bytes, refuse_message,
+    Admission, Flow, MAX_SMALL_REPLY_BYTES, MessageSink, Refusal, Value, get_content_bytes, is_service_vat,
+    refuse_message,
 };
 
 pub struct Router {
     pub flow_control: FlowControl,
     pub transport: Transport,
+    /// Whether the cluster has the ledger service instead of Wasm ledgers.
+    pub is_ledger_native: bool,
+    /// It admits the calls to ledgers. It is absent while it runs.
+    pub ledger: Option<Box<LedgerService>>,
+    /// Whether the running ledger service handles a message from another shard, which has therefore committed.
+    pub is_ledger_input_committed: bool,
 }
 
 impl Router {
+    pub fn new(flow_control: FlowControl, transport: Transport, ledger: Option<Box<LedgerService>>) -> Self {
+        Self { flow_control, transport, is_ledger_native: ledger.is_some(), ledger, is_ledger_input_committed: false }
+    }
+
+    /// Returns whether calls to `target` go to this shard's ledger service, wherever their objects are. That service is the
+    /// *entry* which orders all calls of one caller.
+    #[inline]
+    pub fn is_for_ledger_entry(&self, target: VatId) -> bool {
+        target.role() == Some(Role::Ledger) && !is_service_vat(target) && self.is_ledger_native
+    }
+
+    /// Returns the flow that a call in `flow` enters first.
+    #[inline]
+    pub fn resolve_flow(&self, flow: Flow) -> Flow {
+        if self.is_for_ledger_entry(flow.target) {
+            Flow { target: get_service_vat(self.transport.shard), ..flow }
+        } else {
+            flow
+        }
+    }
+
+    /// Fails if `flow` goes to the entry, and too many calls of its account wait there.
+    #[inline]
+    fn admit_ledger_call(&self, flow: Flow, is_urgent: bool) -> Result<(), OverloadCause> {
+        let ledger = self.ledger.as_ref().filter(|_| self.is_for_ledger_entry(flow.target));
+        ledger.map_or(Ok(()), |ledger| ledger.admit_call(flow.account, is_urgent))
+    }
+
     /// Answers every right to reply that `message` carries with an error.
     pub fn refuse_message(&mut self, message: Message, refusal: &Refusal) {
         refuse_message(message, refusal, |reply| self.send(reply));
@@ -39,7 +76,8 @@ impl Router {
 impl Admission for Router {
     #[inline]
     fn admit_call(&mut self, sender: VatId, flow: Flow, is_urgent: bool) -> Result<(), OverloadCause> {
-        self.flow_control.admit_call(sender, flow, is_urgent, &self.transport.channels)
+        self.admit_ledger_call(flow, is_urgent).map_err(|cause| self.flow_control.count_refusal(cause))?;
+        self.flow_control.admit_call(sender, self.resolve_flow(flow), is_urgent, &self.transport.channels)
     }
 
     #[inline]
@@ -48,6 +86,11 @@ impl Admission for Router {
     }
 
     fn has_call_space(&mut self, sender: VatId, flow: Flow) -> bool {
+        if self.is_for_ledger_entry(flow.target) {
+            // Such a call never waits in flow control.
+            return self.admit_ledger_call(flow, false).is_ok()
+                && !self.flow_control.is_stopped(self.resolve_flow(flow));
+        }
         self.flow_control.has_call_space(sender, flow)
     }
 
@@ -79,15 +122,27 @@ impl Admission for Router {
 }
 
 impl MessageSink for Router {
+    fn send_receipt(&mut self, message: Message) {
+        if self.is_ledger_input_committed {
+            self.flow_control.send_receipt(message, &mut self.transport);
+        } else {
+            self.flow_control.send_message(message, &mut self.transport);
+        }
+    }
+
     fn send_expiry_refund(&mut self, message: Message) {
         self.flow_control.send_expiry_refund(message, &mut self.transport);
     }
 
     fn send(&mut self, message: Message) {
         match message.kind {
+            MessageKind::Call { ref target, .. } if self.is_for_ledger_entry(target.vat) => {
+                self.transport.immediate_messages.push_back(message);
+            }
             // Nothing can stop a reply to a system contract, and a ledger needs only the status of its policy's answer.
             MessageKind::Reply { target, status }
                 if target.vat.role().is_some_and(Role::is_system_contract)
+                    && !(is_service_vat(message.sender) && is_service_vat(target.vat))
                     && !is_required_reply(target.vat.0, target.call_id)
                     && get_content_bytes(&message) > MAX_SMALL_REPLY_BYTES =>
             {
@@ -111,8 +166,7 @@ mod tests {
     fn holds_no_message_for_a_system_contract() {
         let (shard, account, now, state) = (ShardId(1), AccountId(2), Timestamp::ZERO, &mut MemoryState::default());
         let transport = Transport::new(shard, Channels::open(shard, state, now).unwrap());
-        let mut router =
-            Router { flow_control: FlowControl::open(state, FlowOptions::default(), now).unwrap(), transport };
+        let mut router = Router::new(FlowControl::open(state, FlowOptions::default(), now).unwrap(), transport, None);
         let escrow = VatId::new(shard, Role::Escrow, 0);
         for (role, is_held) in [(Role::Ledger, false), (Role::Contract, true)] {
             let target = ReplyTarget { vat: VatId::new(ShardId(2), role, 1), call_id: 1, account };

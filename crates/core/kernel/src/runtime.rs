@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use kenvat_channels::CreditBudget;
 use kenvat_flow_control::{FlowOptions, GrantBudget, LoadShedder};
+use kenvat_ledger::store::{PageBudget, StoreOptions};
 use kenvat_protocol::cluster::AdminToken;
 use kenvat_protocol::state::StateReader;
 use kenvat_protocol::{Clock, TokenHash};
@@ -31,6 +32,14 @@ pub struct KernelOptions {
     pub max_resident_sessions: usize,
     /// The open offers that each shard's escrow keeps in memory. The others are on disk only.
     pub max_resident_offer_count: usize,
+    /// Whether a new cluster gets the native ledger service instead of Wasm ledgers. A swap then takes three commits instead of
+    /// five. It is off, unless `KENVAT_NATIVE_LEDGER` is 1, until stored Wasm ledgers can be converted. Set it on all nodes or on
+    /// none. See `journal/native-ledger-wiring.md`.
+    pub is_ledger_native: bool,
+    /// The memory for the pages of purses that one worker's shards cache.
+    pub purse_cache_bytes: usize,
+    /// The holds that each shard keeps in memory. The others are on disk only.
+    pub max_resident_hold_count: usize,
     pub vats: VatOptions,
 }
 
@@ -46,6 +55,9 @@ impl Default for KernelOptions {
             max_waiting_bytes,
             max_resident_sessions: 100_000,
             max_resident_offer_count: kenvat_escrow::DEFAULT_RESIDENT_OFFER_COUNT,
+            is_ledger_native: std::env::var_os("KENVAT_NATIVE_LEDGER").is_some_and(|value| value == "1"),
+            purse_cache_bytes: 256 << 20,
+            max_resident_hold_count: StoreOptions::default().max_resident_hold_count,
             vats: VatOptions::default(),
         }
     }
@@ -69,6 +81,7 @@ pub struct Runtime {
     pub(crate) credit: CreditBudget,
     pub(crate) grants: GrantBudget,
     pub(crate) load_shedder: LoadShedder,
+    pub(crate) store_options: StoreOptions,
     pub(crate) rng: ChaCha12Rng,
     /// The recent part of its time in which the worker has not waited for events.
     busy_fraction: f64,
@@ -92,6 +105,10 @@ impl Runtime {
             credit,
             grants: GrantBudget::new(options.receive_credit_bytes.into()),
             load_shedder,
+            store_options: StoreOptions {
+                page_budget: PageBudget::new(options.purse_cache_bytes),
+                max_resident_hold_count: options.max_resident_hold_count,
+            },
             options,
             admin_token,
             rng,

@@ -19,14 +19,17 @@ use kenvat_protocol::{BatchId, Role, ShardId, Timestamp};
 use kenvat_shard_state::batch_limits::{
     DELIVERY_LIMIT_FACTOR, MAX_INPUT_BYTES, MAX_UNCOMMITTED_BYTES, TURN_LIMIT_FACTOR,
 };
-use kenvat_shard_state::{Charge, Class, GatedOutput, ResetOutcome, StorageAllowance, get_content_bytes};
+use kenvat_shard_state::{
+    Charge, Class, GatedOutput, ResetOutcome, StateOverlay, StorageAllowance, get_content_bytes, is_service_vat,
+};
 use kenvat_vats::{Standby, StandbyRole, WorkingSet};
 
 use crate::built_in::{BuiltInObjects, create_stale_shard_key};
 use crate::delivery_queue::DeliveryQueue;
 use crate::flow_receiver::FlowReceiver;
 use crate::input_queue::InputQueue;
-use crate::migrations::{EscrowConversion, ReplyWindowMigration};
+use crate::ledger_dispatcher::LedgerDispatcher;
+use crate::migrations::{EscrowConversion, ReplyWindowMigration, select_native_ledger};
 use crate::router::Router;
 use crate::services::Services;
 use crate::sessions::{Sessions, get_request_bytes, send_saved_events};
@@ -90,7 +93,9 @@ impl Shard {
     pub fn open(id: ShardId, standby: Option<Standby>, context: &mut Context<'_>) -> Result<Self, StateError> {
         // A hand-over leaves no backlog, and short slices would give a busy shard one.
         let is_hand_over = standby.as_ref().is_some_and(|standby| standby.role == StandbyRole::Successor);
-        let mut services = Services::open(id, standby, context)?;
+        let mut overlay = StateOverlay::default();
+        let is_ledger_native = select_native_ledger(id, &mut overlay, context)?;
+        let mut services = Services::open(id, standby, overlay, is_ledger_native, context)?;
         let escrow_conversion = EscrowConversion::open(&mut services, context.state)?;
         let reply_window_migration = ReplyWindowMigration::open(context.state)?;
         services.router.flow_control.is_migrating = reply_window_migration.is_some();
@@ -283,19 +288,22 @@ impl Shard {
                 self.services.gate.push_output(GatedOutput::Feedback(peer, packet));
             }
         }
-        let Router { flow_control, transport } = &mut self.services.router;
+        let Router { flow_control, transport, .. } = &mut self.services.router;
         flow_control.report_pressures(&mut context.runtime.load_shedder, &transport.channels);
         self.mean_pressure = context.runtime.load_shedder.get_mean_pressure();
         Ok(())
     }
 
-    /// The escrow goes first, so that agents hear of its refunds in this slice.
+    /// The native services go first, so that agents hear of the escrow's refunds in this slice.
     fn run_turns(&mut self, context: &mut Context<'_>) -> Result<(), StateError> {
         if let Some(conversion) = &self.escrow_conversion {
             if !conversion.run_turns(&mut self.services, context)? {
                 self.escrow_conversion = None;
             }
             return Ok(());
+        }
+        if self.services.router.is_ledger_native {
+            LedgerDispatcher { services: &mut self.services, sessions: &mut self.sessions, context }.run_slice()?;
         }
         self.services.run_escrow(context)?;
         self.deliver_immediate_messages(context)?;
@@ -310,7 +318,7 @@ impl Shard {
             }
             (self.reply_window_migration, self.services.router.flow_control.is_migrating) = (None, false);
         }
-        let Router { flow_control, transport } = &mut self.services.router;
+        let Router { flow_control, transport, .. } = &mut self.services.router;
         flow_control.release_messages(transport, context.state)
     }
 
@@ -391,7 +399,7 @@ impl Shard {
         part: PacketPart,
         context: &mut Context<'_>,
     ) -> Result<(), StateError> {
-        let (Router { flow_control, transport }, now) = (&mut self.services.router, context.clock.now);
+        let (Router { flow_control, transport, .. }, now) = (&mut self.services.router, context.clock.now);
         flow_control.now = now;
         if is_feedback(packet) {
             let items = decode_feedback(packet).inspect_err(|_| self.malformed_packet_count += 1).unwrap_or_default();
@@ -426,15 +434,17 @@ impl Shard {
         Ok(())
     }
 
-    /// Returns whether the open batch has room for the effects of a delivery.
+    /// Returns whether the open batch has room for the effects of a delivery, and the slice has time for it.
     #[inline]
     fn can_deliver(&self) -> bool {
-        self.services.get_written_bytes() / DELIVERY_LIMIT_FACTOR < self.max_batch_bytes
+        self.services.ledger_schedule.has_budget()
+            && self.services.get_written_bytes() / DELIVERY_LIMIT_FACTOR < self.max_batch_bytes
             && self.services.estimate_unwritten_bytes() / TURN_LIMIT_FACTOR < self.max_batch_bytes
     }
 
     fn resume_deliveries(&mut self, context: &mut Context<'_>) -> Result<(), StateError> {
         while self.can_run_turns()
+            && self.services.ledger_schedule.has_budget()
             && let Some((from, message)) = self.undelivered.pop_message(&mut self.services.batch)
         {
             self.services.retained_bytes += size_of::<Message>() + get_content_bytes(&message) as usize;
@@ -468,6 +478,9 @@ impl Shard {
         self.remaining_input_count -= 1;
         self.delivered_count += 1;
         let Self { services, sessions, .. } = self;
+        if services.router.is_ledger_native && message.receiver().role() == Some(Role::Ledger) {
+            return LedgerDispatcher { services, sessions, context }.deliver_message(from, message);
+        }
         let Charge { flow, class, .. } = Charge::from_message(&message);
         let is_call = matches!(message.kind, MessageKind::Call { .. });
         match message.receiver().role() {
@@ -476,6 +489,12 @@ impl Shard {
                 BuiltInObjects { services, sessions, context }.deliver_message(message)
             }
             Some(Role::Escrow) => services.deliver_to_escrow(message, context),
+            Some(Role::Ledger) if is_service_vat(message.receiver()) && is_service_vat(message.sender) => {
+                Err(StateError(format!(
+                    "shard {from} has the native ledger, but shard {} was created without it",
+                    services.shard
+                )))
+            }
             _ => services.vats.deliver(message, &mut context.as_vat_context()),
         }?;
         if is_call || class == Class::Stoppable {
@@ -486,13 +505,12 @@ impl Shard {
 
     /// Returns the changes since the last batch. An empty batch fences reads and refusals, and must commit too.
     pub fn take_batch(&mut self, context: &mut Context<'_>) -> Option<(BatchId, Bytes)> {
-        let has_open_bytes = self.services.get_open_bytes() > 0;
+        let has_open_bytes = self.services.get_open_bytes() + self.services.estimate_service_bytes() > 0;
         let Services { vats, escrow, router, gate, overlay, batch, retained_bytes, .. } = &mut self.services;
         let has_changes = has_open_bytes
             || gate.needs_batch()
             || self.sessions.has_changes()
             || vats.has_changes()
-            || escrow.escrow.estimate_unwritten_bytes() > 0
             || router.transport.channels.has_changes(context.clock.now);
         if !has_changes {
             return None;
@@ -507,6 +525,7 @@ impl Shard {
         }
         vats.write_changes(batch, batch_id, &mut context.as_vat_context());
         escrow.escrow.write_changes(batch, batch_id);
+        router.ledger.iter_mut().for_each(|ledger| ledger.write_changes(batch, batch_id));
         router.transport.channels.write_changes(batch, batch_id, context.clock.now);
         router.flow_control.write_changes(batch, batch_id);
         self.sessions.write_changes(batch);
@@ -543,6 +562,7 @@ impl Shard {
         }
         self.services.vats.handle_commit(batch);
         self.services.escrow.escrow.handle_commit(batch);
+        self.services.router.ledger.iter_mut().for_each(|ledger| ledger.handle_commit(batch));
         self.services.router.transport.channels.handle_commit(batch);
         self.services.router.flow_control.handle_commit(batch);
         self.services.overlay.handle_commit(batch);
@@ -604,6 +624,7 @@ impl Shard {
         let work_deadline = vats
             .next_deadline()
             .min(escrow.next_deadline(vats))
+            .min(self.services.get_ledger_deadline())
             .min(self.sessions.next_deadline())
             .min(router.flow_control.next_deadline());
         output_deadline.min(work_deadline).min(write_deadline.unwrap_or(Timestamp::MAX))
@@ -626,6 +647,7 @@ impl Shard {
         let mut status = ShardStatus { shard: self.services.shard, ..ShardStatus::default() };
         self.services.vats.collect_status(&mut status);
         self.services.escrow.collect_status(&mut status);
+        self.services.collect_ledger_status(&mut status);
         self.services.router.flow_control.collect_status(&mut status);
         self.services.router.transport.channels.collect_status(&mut status);
         for (metric, value) in [

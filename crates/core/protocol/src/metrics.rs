@@ -118,6 +118,12 @@ define_metrics! {
     OpenOffers = "open_offers", "Offers that are open in the escrow";
     EscrowMessagesTotal = "escrow_messages_total", "Messages that the escrow has handled";
     EscrowFuelTotal = "escrow_fuel_total", "Fuel that was charged for the escrow's work";
+
+    // Shard: ledger service
+    LedgerCalls = "ledger_calls", "Unfinished calls of the shard's contracts and sessions to ledgers, apart from open offers";
+    LedgerSteps = "ledger_steps", "Calls that wait, or have reserved an amount, at the shard's purses";
+    LedgerMessagesTotal = "ledger_messages_total", "Calls and messages that the ledger service has handled";
+    LedgerFuelTotal = "ledger_fuel_total", "Fuel that was charged for the ledger service's work";
     DiscardedPayouts = "discarded_payouts", "Payouts that were discarded after a loss of committed state";
 
     // Shard: batches and sessions

@@ -53,6 +53,11 @@ pub trait Admission {
 pub trait MessageSink: Admission {
     fn send(&mut self, message: Message);
 
+    /// See [`Host::send_receipt`](crate::Host::send_receipt).
+    fn send_receipt(&mut self, message: Message) {
+        self.send(message);
+    }
+
     /// Sends an escrow's refund of an expired offer to its ledger.
     fn send_expiry_refund(&mut self, message: Message) {
         self.send(message);

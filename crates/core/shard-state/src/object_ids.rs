@@ -53,3 +53,9 @@ pub const fn get_control_facet(vat: VatId) -> ObjectReference {
 pub fn is_system_contract(vat: VatId) -> bool {
     vat.role().is_some_and(Role::is_system_contract)
 }
+
+/// Returns whether `vat` is a shard's escrow or its ledger service. No vat that runs Wasm for a user has index 0.
+#[inline]
+pub fn is_service_vat(vat: VatId) -> bool {
+    vat.index() == 0 && is_system_contract(vat)
+}

@@ -5,11 +5,11 @@ use std::ops::RangeInclusive;
 use bytes::Bytes;
 use kenvat_protocol::message::{Message, ShardTime};
 use kenvat_protocol::state::{StateError, StateKey, StateReader};
-use kenvat_protocol::{AccountId, Role, VatId, tables};
+use kenvat_protocol::{AccountId, Role, Timestamp, VatId, tables};
 use kenvat_shard_state::{AccountQuotas, Admission, Host, MessageSink, Quotas, Usage, VatStatus};
 use rand::Rng;
 
-use crate::scheduling::fuel_limiter::{SHORT_TURN_FUEL, TurnCost};
+use crate::scheduling::fuel_limiter::{SHORT_TURN_FUEL, TurnCost, get_long_turn_penalty};
 use crate::state::keys::get_vat_key;
 use crate::state::vat::VatRecord;
 use crate::{Shared, VatContext, Vats};
@@ -59,6 +59,29 @@ impl Vats {
         let Some((message, source)) = self.shared.find_next_message(vat, state)? else { return Ok(None) };
         self.shared.consume_message(vat, source, message.account);
         Ok(Some(message))
+    }
+
+    /// Makes an idle shard save its steady time often enough for the ledger service's next `deadline`.
+    pub fn set_service_deadline(&mut self, deadline: Option<Timestamp>) {
+        self.shared.scheduling.service_deadline = deadline;
+    }
+
+    /// Records the `fuel` that the ledger service has used for a session or another shard in the name of `account`. Flow control
+    /// slows an account that exceeds its rate.
+    #[inline]
+    pub fn record_ledger_fuel(
+        &mut self,
+        account: AccountId,
+        fuel: u64,
+        context: &mut VatContext,
+    ) -> Result<(), StateError> {
+        self.shared.scheduling.system_load.record_turn(account, fuel.min(SHORT_TURN_FUEL));
+        if fuel > SHORT_TURN_FUEL {
+            let fuel_per_second = self.get_quotas(account, context)?.fuel_per_second;
+            let cost = TurnCost::from_fuel(get_long_turn_penalty(fuel));
+            self.shared.scheduling.system_fuel_limiter.charge_turn(account, cost, fuel_per_second, context.clock.now);
+        }
+        Ok(())
     }
 
     /// Charges the `fuel` that a native service has used for a contract's message to the rate of `account`. What the contract
@@ -175,6 +198,10 @@ impl Host for ShardHost<'_, '_> {
 
     fn send_message(&mut self, message: Message) {
         self.sink.send(message);
+    }
+
+    fn send_receipt(&mut self, message: Message) {
+        self.sink.send_receipt(message);
     }
 
     fn send_expiry_refund(&mut self, message: Message) {

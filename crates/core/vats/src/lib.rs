@@ -76,8 +76,19 @@ impl Vats {
 
     /// Queues a message for a contract, ledger or escrow of this shard. The next batch holds either its turn or the
     /// message itself.
+    #[inline]
     pub fn deliver(&mut self, message: Message, context: &mut VatContext) -> Result<(), StateError> {
-        let (vat, shared) = self.load_vat(message.receiver(), context)?;
+        self.deliver_to_inbox(message.receiver(), message, context)
+    }
+
+    /// Like [`Self::deliver`], for the inbox of vat `id`. That of a ledger service holds calls to all ledgers.
+    pub fn deliver_to_inbox(
+        &mut self,
+        id: VatId,
+        message: Message,
+        context: &mut VatContext,
+    ) -> Result<(), StateError> {
+        let (vat, shared) = self.load_vat(id, context)?;
         shared.delivery.delivered_count += 1;
         if kenvat_shard_state::is_refusal_report(&message) {
             // An escrow answers the one-way calls that a ledger has passed on to it, also if they succeed.

@@ -14,6 +14,7 @@ mod hostile;
 mod idempotency;
 mod large_upgrade;
 mod ledger;
+mod ledger_routing;
 mod ledgers;
 mod lost_state;
 mod market;

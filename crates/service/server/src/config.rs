@@ -167,6 +167,7 @@ impl NodeConfig {
             }
         };
         options.kernel.vats.standby_budget_bytes = options.kernel.vats.memory_budget_bytes / 3;
+        options.kernel.purse_cache_bytes = options.kernel.vats.memory_budget_bytes / 4;
         let index_bytes = options.kernel.vats.memory_budget_bytes as u64 / 4;
         options.storage.max_index_bytes = options.storage.max_index_bytes.max(index_bytes);
         let memtable_share_bytes = (NODE_MEMTABLE_BYTES / usize::from(worker_count)).max(MIN_WORKER_MEMTABLE_BYTES);

@@ -111,6 +111,8 @@ fn reduce_limits(options: &mut WorkerOptions, random: &mut ChaCha8Rng) {
         kernel.receive_credit_bytes => 8 << 10,
         kernel.min_window_bytes => 1,
         kernel.max_resident_sessions => 1,
+        kernel.purse_cache_bytes => 1,
+        kernel.max_resident_hold_count => 4,
         kernel.vats.memory_budget_bytes => random.choose_value(&[1, 256 << 10]),
         kernel.vats.min_standby_vat_bytes => 0,
         kernel.vats.standby_budget_bytes => 4 << 20,

@@ -1,5 +1,6 @@
 //! Operations on one vat: those of its control facet, the operator's, and attestation for any holder of a reference.
 
+use kenvat_ledger::ids::LedgerObject;
 use kenvat_protocol::message::{ObjectReference, Restriction};
 use kenvat_protocol::{Role, Status, VatId};
 use kenvat_shard_state::{Failure, Value};
@@ -7,6 +8,7 @@ use kenvat_vats::VatDescription;
 use serde::{Deserialize, Serialize};
 
 use super::code::{CodeSource, CodeUse, UpgradeOptions};
+use super::ledger_interface::list_ledger_methods;
 use super::{BuiltInObjects, Call, Method, MethodResult, Outcome, PeerRequest, REPLY_NULL};
 use crate::work_budget::SCAN_COST;
 
@@ -111,9 +113,14 @@ impl BuiltInObjects<'_, '_> {
         if !matches!(vat.role(), Some(Role::Kernel | Role::Account | Role::Session | Role::Escrow)) {
             let VatDescription { account, code_hash, is_upgradable, state, heap_bytes, inbox_message_count, .. } =
                 self.get_vat_description(vat)?;
-            description.code_hash = Some(code_hash.to_string());
             description.upgradable = is_upgradable;
-            description.interface = self.services.vats.read_interface(code_hash, &mut self.context.as_vat_context())?;
+            if self.services.router.is_for_ledger_entry(vat) {
+                description.interface = Some(list_ledger_methods(None));
+            } else {
+                description.code_hash = Some(code_hash.to_string());
+                description.interface =
+                    self.services.vats.read_interface(code_hash, &mut self.context.as_vat_context())?;
+            }
             description.details =
                 has_details.then_some(Details { account: account.0, state, heap_bytes, inbox_message_count });
         }
@@ -137,7 +144,19 @@ fn upgrade_vat(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> MethodR
 }
 
 pub fn describe_reference(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> MethodResult {
-    let (ObjectReference { vat, restriction, .. },) = call.decode_arguments()?;
+    let (ObjectReference { vat, restriction, object_id },) = call.decode_arguments()?;
+    // No ledger is ever deleted, and the object id names the facet, so no other shard is needed.
+    if objects.services.router.is_for_ledger_entry(vat) {
+        let Restriction { methods, expiry } = restriction.as_deref().cloned().unwrap_or_default();
+        return Ok(Outcome::Reply(Value::from_data(Description {
+            vat: vat.get_ledger_vat().0,
+            role: "ledger".into(),
+            interface: Some(list_ledger_methods(LedgerObject::parse(vat, object_id))),
+            methods,
+            expiry_us: expiry.get_time_us(),
+            ..Description::default()
+        })));
+    }
     objects.request_operation(call, vat, VatOperation::Attest(restriction.as_deref().cloned().unwrap_or_default()))
 }
 

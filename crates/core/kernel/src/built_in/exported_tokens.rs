@@ -1,5 +1,6 @@
 //! A home's list of its account's tokens. Each token itself is on the shard of its target.
 
+use kenvat_ledger::ids::locate_object;
 use kenvat_protocol::abi::ROOT_OBJECT;
 use kenvat_protocol::message::ObjectReference;
 use kenvat_protocol::state::{StateError, StateKey};
@@ -27,6 +28,13 @@ struct ExportedToken {
     vat: VatId,
     /// Tells this export from an earlier one with the same hash.
     serial: u64,
+    /// The shard that stores the token. Up to version 0.3.0, the record ends before it, and that is the shard of `vat`.
+    #[serde(deserialize_with = "decode_trailing_shard")]
+    shard: Option<ShardId>,
+}
+
+fn decode_trailing_shard<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<Option<ShardId>, D::Error> {
+    Ok(Option::deserialize(deserializer).unwrap_or(None))
 }
 
 /// The latest request to revoke a token on another shard.
@@ -64,18 +72,18 @@ impl BuiltInObjects<'_, '_> {
         label: String,
     ) -> Result<u64, Failure> {
         let serial = self.services.allocate_serial();
-        let (overlay, vat) = (&mut self.services.overlay, target.vat);
+        let (overlay, vat, shard) = (&mut self.services.overlay, target.vat, locate_object(&target));
         overlay.put_record(
             create_hash_key(EXPORTED_TOKENS, account.0, &hash.0),
-            &ExportedToken { hash, label, vat, serial },
+            &ExportedToken { hash, label, vat, serial, shard: Some(shard) },
         );
         if vat == account.home_vat() {
             overlay.put_record(create_hash_key(HOME_TOKENS, account.0, &hash.0), &hash);
         }
         record.token_count += 1;
         self.save_account(account, record);
-        self.share_quotas(account, vat.shard())?;
-        self.forward_call(call, vat.shard(), &PeerRequest::StoreToken { account, hash, target, serial })?;
+        self.share_quotas(account, shard)?;
+        self.forward_call(call, shard, &PeerRequest::StoreToken { account, hash, target, serial })?;
         Ok(serial)
     }
 
@@ -193,7 +201,7 @@ pub fn export_token(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> Me
     let quotas = objects.get_quotas(account)?;
     check_quota!(quotas.max_tokens, record.token_count + 1)?;
     objects.check_token_hash_unused(account, hash)?;
-    objects.admit_request(call, target.vat.shard())?;
+    objects.admit_request(call, locate_object(&target))?;
     if target.vat == account.home_vat() {
         objects.charge_work(call, SCAN_COST);
         check_size("home token count", objects.list_home_tokens(account)?.len() + 1, MAX_HOME_TOKEN_COUNT)?;
@@ -209,11 +217,11 @@ pub fn revoke_token(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> Me
     let account = call.owner_account();
     let mut record = objects.read_account(account)?;
     let revocation_key = create_hash_key(TOKEN_REVOCATIONS, account.0, &hash.0);
-    let (shard, hash) = if let Some(ExportedToken { vat, hash, .. }) =
+    let (shard, hash) = if let Some(ExportedToken { vat, hash, shard, .. }) =
         objects.read_record(create_hash_key(EXPORTED_TOKENS, account.0, &hash.0))?
     {
         objects.unlist_token(account, &mut record, hash);
-        (vat.shard(), hash)
+        (shard.unwrap_or(vat.shard()), hash)
     } else if let Some(Revocation { shard, .. }) = objects.read_record(revocation_key)? {
         // The token may still work, so a repeat waits for its shard too.
         objects.admit_request(call, shard)?;

@@ -1,10 +1,11 @@
 //! Calls the two facets of a ledger that only the kernel can name: one that trusts the calling account, and the operator's.
 
+use kenvat_ledger::ids::locate_recovery_page;
 use kenvat_protocol::message::{MAX_PAYLOAD_BYTES, Message, MessageKind, ObjectReference, ReplyTarget};
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::{OverloadCause, Role, Status, VatId};
 use kenvat_shard_state::object_ids::{LEDGER_RECOVERY_OBJECT, LEDGER_REPAIR_OBJECT, get_kernel_vat};
-use kenvat_shard_state::{Admission, Failure, Flow, MessageSink, Refusal, Value, check_size};
+use kenvat_shard_state::{Admission, Failure, Flow, MessageSink, Refusal, Value, check_size, is_service_vat};
 use minicbor::data::Type;
 use minicbor::decode::Error;
 
@@ -35,6 +36,12 @@ impl BuiltInObjects<'_, '_> {
     fn call_ledger(&mut self, call: &Call<'_>, target: ObjectReference, arguments: Vec<Value>) -> MethodResult {
         if target.vat.role() != Some(Role::Ledger) {
             return Err(Failure::new_invalid_argument(format!("vat {} is not a ledger", target.vat)));
+        }
+        if is_service_vat(target.vat) {
+            return Err(Failure::new_refusal(
+                Status::VatDeleted,
+                format!("vat {} is deleted or was never created", target.vat),
+            ));
         }
         check_size("payload size", call.payload.len(), MAX_PAYLOAD_BYTES)?;
         let (account, method) = (call.owner_account(), call.signature.0.into());
@@ -99,9 +106,11 @@ impl BuiltInObjects<'_, '_> {
 
 pub fn recover_purses(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> MethodResult {
     let (LedgerSelector(vat), cursor): (_, Option<EncodedItem>) = call.decode_arguments()?;
+    let first_id = cursor.as_ref().and_then(|item| minicbor::decode(&item.0).ok());
+    let ledger_shard =
+        if objects.services.router.is_ledger_native { locate_recovery_page(vat, first_id) } else { vat.shard() };
     let cursor = cursor.map_or(Value::Null, |item| Value::Data(item.0.into()));
-    let requester =
-        PageRequester { account: call.caller.account, is_delegated: call.is_delegated(), ledger_shard: vat.shard() };
+    let requester = PageRequester { account: call.caller.account, is_delegated: call.is_delegated(), ledger_shard };
     if objects.services.pending_pages.is_full(requester) {
         return Err(objects.services.router.flow_control.count_refusal(OverloadCause::WorkRate).into());
     }

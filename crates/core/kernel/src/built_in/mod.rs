@@ -12,6 +12,8 @@ mod control;
 mod directory;
 mod exported_tokens;
 mod home;
+mod ledger_creation;
+mod ledger_interface;
 mod ledger_recovery;
 mod one_way_calls;
 mod paging;

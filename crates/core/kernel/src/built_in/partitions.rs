@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use super::code::{CodeSource, CodeUse};
 use super::peer::{Caller, Continuation, PendingCall};
 use super::upgrade_requests::{UPGRADE_LOCK_TIMEOUT_US, create_busy_error};
-use super::{BuiltInObjects, Call, MethodResult, Outcome, PeerRequest};
+use super::{BuiltInObjects, Call, MethodResult, Outcome, PeerRequest, REPLY_NULL};
 use crate::work_budget::CALL_COST;
 
 const LAST_SERIAL_KEY: StateKey = create_key(LEDGER_PARTITIONS, 0);
@@ -160,6 +160,19 @@ impl BuiltInObjects<'_, '_> {
                         layout.first_shard
                     );
                     return Err(Failure::new_refusal(Status::Application, reason));
+                }
+                if self.services.router.is_ledger_native {
+                    if partition == 0 {
+                        self.insert_ledger(
+                            call,
+                            account,
+                            &options,
+                            layout.list_vats().into_iter().map(VatId).collect(),
+                        )?;
+                    } else {
+                        self.services.vats.insert_ledger_record(vat, account, &mut self.context.as_vat_context())?;
+                    }
+                    return REPLY_NULL;
                 }
                 let (payload, _) =
                     Value::Array(vec![Value::Data(options.into()), Value::from_data(layout.list_vats())]).encode();

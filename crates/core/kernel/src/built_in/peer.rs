@@ -280,6 +280,9 @@ impl BuiltInObjects<'_, '_> {
             PeerRequest::UnlistRefusedUpload { account, hash, shard } => {
                 self.unlist_refused_upload(account, hash, shard)
             }
+            PeerRequest::StartLedger(parameters) if self.services.router.is_ledger_native => {
+                self.start_ledger(call, parameters.account, &parameters.arguments)
+            }
             PeerRequest::StartLedger(parameters) => {
                 self.start_vat(call, Ok(VatCode::Ledger), parameters)??;
                 Ok(Outcome::Deferred)

@@ -23,7 +23,7 @@ use super::{BuiltInObjects, Call, MethodResult, PeerRequest, REPLY_NULL, data_ma
 pub struct VatParameters {
     pub account: AccountId,
     is_upgradable: bool,
-    arguments: Bytes,
+    pub arguments: Bytes,
 }
 
 #[derive(Default)]

@@ -71,6 +71,11 @@ pub fn upgrade_system_contract(objects: &mut BuiltInObjects<'_, '_>, call: &Call
         let hint = if vat.role() == Some(Role::Escrow) { "; an escrow is upgraded with its nodes" } else { "" };
         return Err(Failure::new_invalid_argument(format!("vat {vat} is not a ledger{hint}")));
     }
+    if objects.services.router.is_ledger_native {
+        return Err(Failure::new_invalid_argument(format!(
+            "ledger {vat} is part of the runtime, and is upgraded with its nodes"
+        )));
+    }
     if let Some(layout) = objects.read_layout(vat)? {
         return objects.upgrade_partitioned_ledger(call, layout, code);
     }

@@ -4,6 +4,7 @@
 //! a slice's budget, or during the conversion of a Wasm escrow, do messages wait in the escrow's inbox.
 
 use kenvat_escrow::Escrow;
+use kenvat_ledger::LedgerService;
 use kenvat_protocol::abi::ATTEST_METHOD;
 use kenvat_protocol::message::{Message, MessageKind, Reference};
 use kenvat_protocol::state::StateError;
@@ -31,8 +32,15 @@ pub struct EscrowRunner {
 }
 
 impl EscrowRunner {
-    pub fn open(shard: ShardId, vats: &Vats, context: &mut Context<'_>) -> Result<Self, StateError> {
-        let escrow = Escrow::open(shard, context.runtime.options.max_resident_offer_count, context.state)?;
+    pub fn open(
+        shard: ShardId,
+        vats: &Vats,
+        ledger: Option<&LedgerService>,
+        context: &mut Context<'_>,
+    ) -> Result<Self, StateError> {
+        let mut escrow = Escrow::open(shard, context.runtime.options.max_resident_offer_count, context.state)?;
+        escrow.is_ledger_native = ledger.is_some();
+        escrow.observe_cut(ledger.map_or(0, LedgerService::cut_number));
         let has_backlog = vats.has_service_inbox(escrow.id());
         Ok(Self { escrow, has_backlog, remaining_fuel: 1, message_count: 0, fuel_used: 0 })
     }
@@ -110,6 +118,7 @@ impl Services {
             target.object_id = ESCROW_INSPECTION_OBJECT;
         }
         let fuel = self.call_escrow(context, |escrow, host| escrow.handle_message(message, host))?;
+        self.forward_escrow_cut(context)?;
         self.escrow.remaining_fuel = self.escrow.remaining_fuel.saturating_sub(fuel);
         self.escrow.fuel_used += fuel;
         // A small proposal can name large offers.

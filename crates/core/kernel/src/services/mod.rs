@@ -1,6 +1,7 @@
 //! The parts of a shard on which both sessions and built-in objects operate.
 
 mod escrow;
+mod ledger;
 pub mod pending_pages;
 pub mod quota_progress;
 pub mod session_usage;
@@ -9,6 +10,7 @@ use std::collections::VecDeque;
 
 use kenvat_channels::Channels;
 use kenvat_flow_control::{FlowControl, Transport};
+use kenvat_ledger::LedgerService;
 use kenvat_protocol::message::{Message, ObjectReference};
 use kenvat_protocol::state::{StateError, StateKey, WriteBatch};
 use kenvat_protocol::tables::{KNOWN_SHARD_COUNT, LAST_SERIAL, create_key};
@@ -18,6 +20,7 @@ use kenvat_vats::{Standby, Vats};
 use rand::Rng;
 
 use self::escrow::EscrowRunner;
+use self::ledger::LedgerSchedule;
 use self::pending_pages::PendingPages;
 use self::quota_progress::{QuotaCopy, QuotaDistribution};
 use self::session_usage::TokenUsages;
@@ -31,6 +34,7 @@ pub struct Services {
     pub shard: ShardId,
     pub vats: Vats,
     pub escrow: EscrowRunner,
+    pub ledger_schedule: LedgerSchedule,
     pub router: Router,
     pub gate: OutputGate,
     /// For writes that may be read again before they commit.
@@ -55,8 +59,16 @@ pub struct Services {
 }
 
 impl Services {
-    pub fn open(shard: ShardId, standby: Option<Standby>, context: &mut Context<'_>) -> Result<Self, StateError> {
-        let overlay = StateOverlay::default();
+    pub fn open(
+        shard: ShardId,
+        standby: Option<Standby>,
+        overlay: StateOverlay,
+        is_ledger_native: bool,
+        context: &mut Context<'_>,
+    ) -> Result<Self, StateError> {
+        let ledger = is_ledger_native
+            .then(|| LedgerService::open(shard, context.runtime.store_options.clone(), context.state).map(Box::new))
+            .transpose()?;
         let channels = Channels::open(shard, context.state, context.clock.now)?;
         let mut flow_control =
             FlowControl::open(context.state, context.runtime.options.get_flow_options(), context.clock.now)?;
@@ -66,10 +78,11 @@ impl Services {
         vats.set_starts_held(quota_copy.is_in_progress());
         Ok(Self {
             shard,
-            escrow: EscrowRunner::open(shard, &vats, context)?,
+            escrow: EscrowRunner::open(shard, &vats, ledger.as_deref(), context)?,
+            ledger_schedule: LedgerSchedule::open(shard, &vats, context.runtime.options.vats.slice_fuel),
             vats,
             quota_copy,
-            router: Router { flow_control, transport: Transport::new(shard, channels) },
+            router: Router::new(flow_control, Transport::new(shard, channels), ledger),
             gate: OutputGate::default(),
             batch: WriteBatch::default(),
             retained_bytes: 0,
@@ -109,7 +122,14 @@ impl Services {
     /// Estimates the changes that the vats and the native services have yet to add to the open batch.
     #[inline]
     pub fn estimate_unwritten_bytes(&self) -> usize {
-        self.vats.estimate_unwritten_bytes() + self.escrow.escrow.estimate_unwritten_bytes()
+        self.vats.estimate_unwritten_bytes() + self.estimate_service_bytes()
+    }
+
+    /// Returns the native services' part of [`Self::estimate_unwritten_bytes`]. It is zero only if they have nothing to add.
+    #[inline]
+    pub fn estimate_service_bytes(&self) -> usize {
+        let ledger_bytes = self.router.ledger.as_ref().map_or(0, |ledger| ledger.estimate_unwritten_bytes());
+        self.escrow.escrow.estimate_unwritten_bytes() + ledger_bytes
     }
 
     /// Returns the size of the open batch, apart from the changes that the vats have yet to write.

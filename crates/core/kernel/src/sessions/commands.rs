@@ -146,7 +146,9 @@ impl ActiveSession<'_, '_> {
         let (shedding_account, shedder) = (self.session.shedding_account, &self.context.runtime.load_shedder);
         self.services.router.flow_control.admit_request(shedding_account, is_urgent, shedder, self.context.clock)?;
         // A call within the shard has no window that could shrink.
-        if target.vat.shard() == self.services.shard && self.services.vats.exceeds_rate(flow) {
+        if self.services.router.resolve_flow(flow).target.shard() == self.services.shard
+            && self.services.vats.exceeds_rate(flow)
+        {
             if !is_urgent {
                 return Err(self.services.router.flow_control.count_refusal(OverloadCause::WorkRate).into());
             }

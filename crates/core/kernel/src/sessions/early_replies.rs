@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 
 use kenvat_protocol::message::{Message, MessageKind};
 use kenvat_protocol::session::SessionResponse;
-use kenvat_protocol::{BatchId, Role, VatId};
+use kenvat_protocol::{BatchId, Role, ShardId, VatId};
 use kenvat_shard_state::MAX_SMALL_REPLY_BYTES;
 
 use super::ActiveSession;
@@ -26,11 +26,10 @@ struct LedgerEvent {
 pub struct UncommittedEvents(VecDeque<LedgerEvent>);
 
 impl ActiveSession<'_, '_> {
-    /// Must precede the event of every message.
+    /// Must precede the event of every message, which has come from shard `from`.
     #[inline]
-    pub(super) fn send_early_reply(&mut self, message: &Message) {
-        // A ledger of this shard reaches the session before its turn has committed.
-        if message.sender.role() != Some(Role::Ledger) || message.sender.shard() == self.services.shard {
+    pub(super) fn send_early_reply(&mut self, from: ShardId, message: &Message) {
+        if message.sender.role() != Some(Role::Ledger) {
             return;
         }
         let (gate, previous_index) = (&mut self.services.gate, self.session.last_event());
@@ -39,15 +38,17 @@ impl ActiveSession<'_, '_> {
         if events.is_empty() {
             events.shrink_to(MAX_SEARCHED_EVENT_COUNT);
         }
-        // The reply must not overtake an earlier message of its sender. The client checks that for the committed ones.
-        let is_in_order =
-            events.len() <= MAX_SEARCHED_EVENT_COUNT && events.iter().all(|event| event.sender != message.sender);
+        // What this shard has created is uncommitted. The reply must also not overtake an earlier message of its sender, which can
+        // be on several shards. The client checks that for the committed ones.
+        let can_send_early = from != self.services.shard
+            && events.len() <= MAX_SEARCHED_EVENT_COUNT
+            && events.iter().all(|event| event.sender != message.sender);
         let after_event = events.front().map_or(previous_index, |event| event.previous_index);
         events.push_back(LedgerEvent { batch: gate.open_batch(), sender: message.sender, previous_index });
 
         // The slot of a reference is not committed yet, and a large reply is not worth sending twice.
         if let (MessageKind::Reply { target, status }, Some(address)) = (&message.kind, self.session.address)
-            && is_in_order
+            && can_send_early
             && message.references.is_empty()
             && message.payload.len() as u64 <= MAX_SMALL_REPLY_BYTES
         {

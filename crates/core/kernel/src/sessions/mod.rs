@@ -290,10 +290,7 @@ impl Sessions {
     ) -> Result<(), StateError> {
         match self.find_session(message.receiver(), services, context)? {
             Some(mut active) => {
-                // What this shard has created is uncommitted, even a refusal in the name of a remote ledger.
-                if from != active.services.shard {
-                    active.send_early_reply(&message);
-                }
+                active.send_early_reply(from, &message);
                 let accounts = [message.account, active.session.record.token.account];
                 let one_way_bytes = matches!(message.kind, MessageKind::Call { reply: None, .. })
                     .then(|| EVENT_OVERHEAD_BYTES as u64 + get_content_bytes(&message));

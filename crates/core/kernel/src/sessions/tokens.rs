@@ -2,11 +2,12 @@
 
 use std::collections::BTreeSet;
 
+use kenvat_ledger::ids::locate_object;
 use kenvat_protocol::client::Party;
 use kenvat_protocol::message::ObjectReference;
 use kenvat_protocol::state::{StateError, StateKey};
 use kenvat_protocol::tables::{REVOKED_TOKENS, TOKENS, create_key, truncate_hash};
-use kenvat_protocol::{AccountId, TokenHash};
+use kenvat_protocol::{AccountId, TokenHash, VatId};
 use serde::{Deserialize, Serialize};
 
 use super::Sessions;
@@ -26,7 +27,10 @@ pub struct TokenRecord {
 impl TokenRecord {
     pub fn get_party(&self) -> Party {
         // Each shard numbers its own tokens.
-        Party { account: Some(self.account), member: self.serial ^ u64::from(self.target.vat.shard().0).reverse_bits() }
+        Party {
+            account: Some(self.account),
+            member: self.serial ^ u64::from(locate_object(&self.target).0).reverse_bits(),
+        }
     }
 }
 
@@ -53,6 +57,16 @@ pub fn insert_token(hash: TokenHash, account: AccountId, target: ObjectReference
 }
 
 impl Sessions {
+    /// Returns a nonzero number that no other token in the cluster shares with that of session `id`, unless that has ended.
+    pub fn find_token_id(
+        &mut self,
+        id: VatId,
+        services: &mut Services,
+        context: &mut Context<'_>,
+    ) -> Result<Option<u64>, StateError> {
+        Ok(self.find_session(id, services, context)?.map(|active| active.session.record.token.get_party().member))
+    }
+
     /// Stores a token under another hash. Returns `None`, with nothing changed, if it does not exist.
     pub fn move_token(
         &self,

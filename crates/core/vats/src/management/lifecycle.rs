@@ -131,6 +131,27 @@ impl Vats {
         Ok(Ok(id))
     }
 
+    /// Returns an id that no ledger has had.
+    pub fn allocate_ledger_id(&mut self) -> VatId {
+        let Shared { shard, vat_counter, overlay, .. } = &mut self.shared;
+        VatId::new(*shard, Role::Ledger, vat_counter.allocate_index(overlay))
+    }
+
+    /// Lists a native ledger, or one of its partitions, among the vats of `account`. It has no code, and gets no message.
+    pub fn insert_ledger_record(
+        &mut self,
+        id: VatId,
+        account: AccountId,
+        context: &mut VatContext,
+    ) -> Result<(), StateError> {
+        let shared = &mut self.shared;
+        let record = VatRecord { state: VatState::Started, account, ..VatRecord::default() };
+        shared.overlay.put_record(get_vat_key(tables::VAT_RECORDS, id), &record);
+        shared.accounts.load_account(account, context.state)?;
+        shared.update_vat_count(account, 1);
+        self.table.get_mut(&id).map_or(Ok(()), |vat| shared.replace_missing_record(vat, context))
+    }
+
     /// Stops or resumes the `Start` turns of all vats. Each leader must set it.
     pub fn set_starts_held(&mut self, is_held: bool) {
         if is_held {

@@ -185,7 +185,8 @@ impl Dispatcher<'_, '_> {
         if self.vat.wait.is_some() || (self.vat.instance.is_some() && !self.ensure_resident()?) {
             return Ok(false);
         }
-        if self.vat.id.role() == Some(Role::Escrow) {
+        // The kernel takes the messages of a native service from its inbox.
+        if kenvat_shard_state::is_service_vat(self.vat.id) {
             return self.run_export_step();
         }
         if self.vat.has_finished_turn() {

@@ -33,6 +33,8 @@ pub struct Scheduling {
     /// The timeouts of upgrades that wait for tasks.
     pub drain_deadlines: BTreeSet<(Timestamp, VatId)>,
     pub blocked_inputs: BlockedInputs,
+    /// When the ledger service next has work.
+    pub service_deadline: Option<Timestamp>,
 }
 
 impl Scheduling {
@@ -44,6 +46,7 @@ impl Scheduling {
             wakeups: Wakeups::open(shard, state)?,
             drain_deadlines: BTreeSet::new(),
             blocked_inputs: BlockedInputs::default(),
+            service_deadline: None,
         })
     }
 
@@ -55,7 +58,7 @@ impl Scheduling {
         }
         let wakeup =
             self.wakeups.get_next_ledger_deadline_us().map(|deadline_us| clock.estimate_timestamp(deadline_us));
-        wakeup.map_or(Timestamp::MAX, |wakeup| clock.steady.get_checkpoint_deadline(wakeup))
+        wakeup.or(self.service_deadline).map_or(Timestamp::MAX, |wakeup| clock.steady.get_checkpoint_deadline(wakeup))
     }
 
     /// Returns when a vat can next run.

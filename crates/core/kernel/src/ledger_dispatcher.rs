@@ -1,0 +1,121 @@
+//! Delivers messages to the shard's ledger service.
+//!
+//! A message from a service or an escrow runs when it is delivered. So does a call of this shard's contracts and sessions, until
+//! the calls have used the budget of a slice. They then wait in the service's inbox, which serves the accounts in rotation.
+
+use kenvat_ledger::ids::{Owner, get_service_vat};
+use kenvat_protocol::abi::{ATTEST_METHOD, is_delegated_session_id};
+use kenvat_protocol::message::{Message, MessageKind};
+use kenvat_protocol::state::StateError;
+use kenvat_protocol::{CodeHash, Role, ShardId};
+use kenvat_shard_state::{Admission, Flow, create_overload_refusal, send_attestation};
+
+use crate::Context;
+use crate::flow_receiver::FlowReceiver;
+use crate::metered_state::MeteredState;
+use crate::services::Services;
+use crate::sessions::Sessions;
+
+/// A unit of fuel is about a fifth of a nanosecond, as in a contract.
+const FUEL_PER_NANOSECOND: u64 = 5;
+
+pub struct LedgerDispatcher<'a, 'context> {
+    pub services: &'a mut Services,
+    pub sessions: &'a mut Sessions,
+    pub context: &'a mut Context<'context>,
+}
+
+impl LedgerDispatcher<'_, '_> {
+    /// Runs or queues a message from shard `from` whose receiver has the role of a ledger.
+    #[inline]
+    pub fn deliver_message(&mut self, from: ShardId, message: Message) -> Result<(), StateError> {
+        let (flow, sender_role) =
+            (Flow { target: get_service_vat(self.services.shard), account: message.account }, message.sender.role());
+        let is_call = matches!(message.kind, MessageKind::Call { .. });
+        let schedule = &mut self.services.ledger_schedule;
+        if !is_call || message.receiver() == flow.target {
+            let fuel = self.run_message(from, 0, message)?;
+            let schedule = &mut self.services.ledger_schedule;
+            schedule.remaining_message_fuel = schedule.remaining_message_fuel.saturating_sub(fuel);
+            // Payouts and verdicts follow from other accounts' offers, so a popular agent or issuer does not pay for them.
+            if !is_call || sender_role != Some(Role::Ledger) {
+                return Ok(());
+            }
+            self.services.vats.record_ledger_fuel(flow.account, fuel, &mut self.context.as_vat_context())?;
+        } else if schedule.has_backlog || schedule.remaining_call_fuel == 0 {
+            schedule.has_backlog = true;
+            self.services.vats.deliver_to_inbox(flow.target, message, &mut self.context.as_vat_context())?;
+        } else {
+            self.run_call(message)?;
+            // The scheduler paces a contract.
+            if sender_role == Some(Role::Contract) {
+                return Ok(());
+            }
+        }
+        FlowReceiver { services: self.services, sessions: self.sessions, context: self.context }
+            .check_delivered_flow(from, flow)
+    }
+
+    /// Passes a call of a ledger's object to the entry.
+    #[inline]
+    fn run_call(&mut self, message: Message) -> Result<(), StateError> {
+        let (sender, account, router) = (message.sender, message.account, &mut self.services.router);
+        if let MessageKind::Call { method, reply, .. } = &message.kind {
+            if method == ATTEST_METHOD {
+                send_attestation(message, CodeHash::default(), false, router);
+                return Ok(());
+            }
+            if let Some(reply) = *reply
+                && let Err(cause) = router.admit_turn(&message, account, reply)
+            {
+                router.refuse_message(message, &create_overload_refusal(cause));
+                return Ok(());
+            }
+        }
+        let token = if is_delegated_session_id(sender.0) {
+            self.sessions.find_token_id(sender, self.services, self.context)?.unwrap_or(Owner::UNKNOWN_TOKEN)
+        } else {
+            0
+        };
+        let fuel = self.run_message(self.services.shard, token, message)?;
+        let Services { vats, ledger_schedule: schedule, .. } = self.services;
+        schedule.remaining_call_fuel = schedule.remaining_call_fuel.saturating_sub(fuel);
+        if sender.role() == Some(Role::Contract) {
+            vats.charge_service_fuel(account, fuel, &mut self.context.as_vat_context())
+        } else {
+            vats.record_ledger_fuel(account, fuel, &mut self.context.as_vat_context())
+        }
+    }
+
+    /// Returns the fuel that the service has used, including that for its reads of the committed state.
+    #[inline]
+    fn run_message(&mut self, from: ShardId, token: u64, message: Message) -> Result<u64, StateError> {
+        let Context { clock, state, runtime, shard_count } = self.context;
+        let mut state = MeteredState::new(*state);
+        let context = &mut Context { clock: *clock, state: &mut state, runtime, shard_count: *shard_count };
+        self.services.router.is_ledger_input_committed = from != self.services.shard;
+        let result =
+            self.services.call_ledger(context, |ledger, host| ledger.handle_message(from, token, message, host));
+        self.services.router.is_ledger_input_committed = false;
+        let fuel = result? + state.get_cost().as_nanos() as u64 * FUEL_PER_NANOSECOND;
+        self.services.ledger_schedule.message_count += 1;
+        self.services.ledger_schedule.fuel_used += fuel;
+        Ok(fuel)
+    }
+
+    /// Gives the service a slice: for its timeouts and postponed calls, for its inbox, and for what arrives until the next slice.
+    pub fn run_slice(&mut self) -> Result<(), StateError> {
+        let (id, slice_fuel) = (get_service_vat(self.services.shard), self.context.runtime.options.vats.slice_fuel);
+        self.services.ledger_schedule.renew_budgets(slice_fuel);
+        self.services.call_ledger(self.context, |ledger, host| ledger.run_step(slice_fuel, host))?;
+        while self.services.ledger_schedule.has_backlog && self.services.ledger_schedule.remaining_call_fuel > 0 {
+            match self.services.vats.pop_service_message(id, self.context.state)? {
+                Some(message) => self.run_call(message)?,
+                None => self.services.ledger_schedule.has_backlog = false,
+            }
+        }
+        let timeout = self.services.find_ledger_timeout();
+        self.services.vats.set_service_deadline(timeout);
+        Ok(())
+    }
+}
