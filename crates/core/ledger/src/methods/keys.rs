@@ -175,12 +175,14 @@ impl Operation<'_> {
         })
     }
 
-    /// Returns whether another operation has the call's key, so that the call may not need a verdict.
-    pub fn is_key_taken(&mut self, call: &Call, settings: &Settings) -> Result<bool, StateError> {
-        match self.look_up_key(call, settings) {
-            Ok(status) => Ok(matches!(status, KeyStatus::Stored(..) | KeyStatus::Reserved(_))),
-            Err(failure) => failure.into_refusal().map(|_| true),
-        }
+    /// Returns whether a keyed call may end without a verdict, because another operation has its key or its source is closed.
+    pub fn may_end_without_verdict(&mut self, call: &Call, settings: &Settings) -> Result<bool, StateError> {
+        let result = self.look_up_key(call, settings).and_then(|status| match status {
+            KeyStatus::Absent => Ok(false),
+            KeyStatus::Unused(_) => self.resolve_source(call, settings).map(|_| false),
+            KeyStatus::Stored(..) | KeyStatus::Reserved(_) => Ok(true),
+        });
+        result.or_else(|failure| failure.into_refusal().map(|_| true))
     }
 
     /// On the mint's shard, returns the unused key of a redemption from another shard, or the result of its first call. Any other

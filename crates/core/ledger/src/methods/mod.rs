@@ -109,7 +109,7 @@ impl Operation<'_> {
         &mut self,
         call: &Call,
         settings: &Settings,
-        verdict: &Verdict,
+        veto: Option<Refusal>,
         may_follow_close: bool,
     ) -> Result<Progress, Failure> {
         // The keys of a closed purse stay in use, unlike those of a closed spending facet.
@@ -119,17 +119,16 @@ impl Operation<'_> {
         }
         match self.look_up_key(call, settings)? {
             KeyStatus::Stored(id, record) => return self.repeat_operation(call, id, record),
-            KeyStatus::Reserved(_) => return Ok(Progress::Wait(Wait::Clearance)),
-            KeyStatus::Absent | KeyStatus::Unused(_) => {}
+            // An earlier call can still use the key, whose outcome precedes every other error.
+            _ if call.get_key().is_some() => return Ok(Progress::Wait(Wait::Clearance)),
+            _ => {}
         }
         // These work on a closed purse, or on a revoked spending facet.
         if !matches!(call.method, Method::Invalid(_) | Method::WaitForReceipt(_) | Method::Close) {
             self.resolve_source(call, settings)?;
         }
-        match verdict {
-            Verdict::Refused(refusal) if !may_follow_close && call.get_key().is_none() => {
-                Err(refusal.to_refusal().into())
-            }
+        match veto {
+            Some(refusal) if !may_follow_close => Err(refusal.into()),
             _ => Ok(Progress::Wait(Wait::Clearance)),
         }
     }

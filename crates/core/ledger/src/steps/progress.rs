@@ -150,10 +150,18 @@ impl Operation<'_> {
     /// Ends a step before its turn if no earlier call of its caller can change its answer.
     fn check_waiting_step(&mut self, slot: Slot, call: &Call, settings: &Settings) -> Result<Progress, Failure> {
         let steps = &self.service.steps;
-        let Step { sequence, purse, ref verdict, .. } = *steps.get_step(slot);
+        let step @ &Step { sequence, purse, ref verdict, .. } = steps.get_step(slot);
         let first_control = purse.and_then(|purse| steps.lanes.get_first(Lane::Control(call.caller, purse)));
         let may_follow_close = first_control.is_some_and(|first_slot| steps.get_step(first_slot).sequence < sequence);
-        self.check_out_of_turn(call, settings, &verdict.clone(), may_follow_close)
+        let mut veto = if let Verdict::Refused(refusal) = verdict { Some(refusal.to_refusal()) } else { None };
+        // A repeated offer key is the more basic error, and only the offer's turn shows whether it has one.
+        if let Some((key, _)) = step.get_offer_index_key().filter(|_| veto.is_some())
+            && (steps.offers.range((key, 0)..(key, sequence)).next().is_some()
+                || self.service.store.contains_hold(key, self.host)?)
+        {
+            veto = None;
+        }
+        self.check_out_of_turn(call, settings, veto, may_follow_close)
     }
 
     /// Sends the requests that the step needs and has not sent.
@@ -161,7 +169,7 @@ impl Operation<'_> {
         let Step { id, sequence, purse, ref verdict, destination_check, .. } = *self.service.steps.get_step(slot);
         if matches!(verdict, Verdict::Unrequested)
             && settings.needs_verdict(call)
-            && !self.is_key_taken(call, settings)?
+            && !self.may_end_without_verdict(call, settings)?
         {
             let verdict = self.request_verdict((id, sequence), call, purse, settings)?;
             self.service.steps.modify_step(slot).verdict = verdict;

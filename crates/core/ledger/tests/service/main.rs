@@ -1,0 +1,6 @@
+//! Runs several shards' services with channels whose delays the test chooses, without kernels, escrows or contracts.
+
+mod cluster;
+mod order;
+mod payouts;
+mod waits;

@@ -1,0 +1,169 @@
+//! The decisions of an escrow, with holds and destinations on different shards.
+
+use kenvat_interface::{Amount, Handle, NoArguments, Outcome, Receipt};
+use kenvat_ledger::settlement::{FeeShare, OfferShare, build_settlement};
+use kenvat_protocol::Status;
+use kenvat_protocol::message::ObjectReference;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::cluster::{ACCOUNT, CallId, Cluster, ESCROW, SHARD_COUNT, get_caller};
+
+/// Two open offers of 10 units, each of which wants the other's ledger.
+struct Trade {
+    cluster: Cluster,
+    mints: [ObjectReference; 2],
+    sources: [ObjectReference; 2],
+    destinations: [ObjectReference; 2],
+    calls: [CallId; 2],
+}
+
+impl Trade {
+    /// `shards` are those of the sources, and then of the destinations. Only the first offer's payout can have a policy.
+    fn new(shards: [u32; 4], has_policy: bool, prepare: impl FnOnce(&mut Cluster, &ObjectReference)) -> Self {
+        let mut cluster = Cluster::new();
+        let mints = [false, has_policy].map(|has_policy| cluster.create_ledger(has_policy));
+        let sources = [0, 1].map(|side| cluster.open_purse(&mints[side], shards[side], 10));
+        let destinations = [0, 1].map(|side| cluster.open_purse(&mints[1 - side], shards[2 + side], 0));
+        prepare(&mut cluster, &destinations[0]);
+        let calls = [0, 1].map(|side| {
+            let call = cluster.start_offer(get_caller(2), &sources[side], 1, &destinations[side], 10);
+            cluster.run_until_idle();
+            (0..cluster.requests.len()).for_each(|_| cluster.answer_request(0, true));
+            cluster.run_until_idle();
+            call
+        });
+        Self { cluster, mints, sources, destinations, calls }
+    }
+
+    /// Each offer gets `change`, and each of `fee_purses` 1 unit of the second ledger.
+    fn send_settlement(&mut self, change: u64, fee_purses: &[ObjectReference]) {
+        let (offers, fee) = (self.cluster.offers.clone(), Amount::Units(1));
+        let (payouts, change) =
+            ([10 - change - fee_purses.len() as u64, 10 - change].map(Amount::Units), Amount::Units(change));
+        let shares = [0, 1].map(|side| OfferShare {
+            offer: offers[side].to_decided_offer(),
+            payout: &payouts[side],
+            change: Some(&change),
+            payer_index: None,
+        });
+        let fees = Vec::from_iter(fee_purses.iter().map(|destination| FeeShare {
+            destination,
+            amount: &fee,
+            account: ACCOUNT,
+            is_delegated: false,
+        }));
+        for (shard, apply) in build_settlement(ESCROW.shard(), 1, &shares, &fees) {
+            self.cluster.send_message(ESCROW.shard(), apply.into_message(ESCROW, shard, 0));
+        }
+    }
+
+    fn settle(&mut self) -> Receipt<Handle> {
+        self.send_settlement(0, &[]);
+        self.cluster.run_until_idle();
+        self.cluster.replies[&self.calls[0]].decode()
+    }
+}
+
+fn revoke_purse(cluster: &mut Cluster, purse: &ObjectReference) -> ObjectReference {
+    let call = cluster.start_revocation(purse);
+    cluster.run_until_idle();
+    cluster.replies[&call].get_reference()
+}
+
+/// Returns a balance as its shard has it now, while no message is delivered.
+fn peek_balance(cluster: &mut Cluster, purse: &ObjectReference) -> u64 {
+    let shard = kenvat_ledger::ids::locate_object(purse);
+    let mut copy = Cluster::new();
+    cluster.fail_over(shard.0);
+    copy.shards[shard.0 as usize - 1].host.state = cluster.shards[shard.0 as usize - 1].host.state.clone();
+    copy.fail_over(shard.0);
+    copy.get_balance(purse)
+}
+
+#[test]
+fn receipt_follows_the_payout_the_change_and_the_fees_under_any_delays() {
+    for seed in 0..300 {
+        let random = &mut ChaCha8Rng::seed_from_u64(seed);
+        let mut trade = Trade::new([(); 4].map(|()| random.random_range(1..=SHARD_COUNT)), false, |_, _| {});
+        // The escrow's own shard gets its message in the batch of the decision, which this test's channels do not model.
+        let fee_purses = Vec::from_iter(
+            (0..seed % 3).map(|_| trade.cluster.open_purse(&trade.mints[1], random.random_range(1..SHARD_COUNT), 0)),
+        );
+        let change = random.random_range(0..2);
+        trade.send_settlement(change, &fee_purses);
+        let Trade { mut cluster, sources, destinations, calls, .. } = trade;
+        while !cluster.replies.contains_key(&calls[0]) {
+            assert!(cluster.run_random_event(random, |_| true), "seed {seed}: the offer has no receipt");
+        }
+        let payout = 10 - change - fee_purses.len() as u64;
+        let receipt: Receipt<Handle> = cluster.replies[&calls[0]].decode();
+        assert_eq!(
+            (receipt.outcome, receipt.amount.count(), receipt.change.map_or(0, |change| change.count())),
+            (Outcome::Paid, payout, change)
+        );
+        assert_eq!(
+            [&destinations[0], &sources[0]].map(|purse| peek_balance(&mut cluster, purse)),
+            [payout, change],
+            "seed {seed}"
+        );
+        assert!(
+            fee_purses.iter().all(|purse| peek_balance(&mut cluster, purse) == 1),
+            "seed {seed}: the receipt precedes a fee"
+        );
+        cluster.run_until_idle();
+        assert_eq!(cluster.get_status(calls[1]), Some(Status::Ok));
+        for source in &sources {
+            let page: kenvat_interface::Page<kenvat_interface::HoldInfo> =
+                cluster.call(source, "list_holds", &NoArguments, &[]).decode();
+            assert_eq!(page.entries, [], "seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn repeated_decision_pays_no_purse_beside_its_hold_twice() {
+    let mut trade = Trade::new([2, 3, 2, 3], false, |_, _| {});
+    trade.settle();
+    trade.settle();
+    assert_eq!(trade.destinations.each_ref().map(|purse| trade.cluster.get_balance(purse)), [10, 10]);
+    assert_eq!(trade.cluster.shards[1].service.orphaned_payout_count(), 2);
+}
+
+#[test]
+fn revocation_diverts_exactly_the_payouts_of_later_offers() {
+    // The destination is on the shard of the caller, of the hold, and on a third one.
+    for destination_shard in [2, 1, 3] {
+        let mut trade = Trade::new([1, 1, destination_shard, 1], false, |_, _| {});
+        let purse = revoke_purse(&mut trade.cluster, &trade.destinations[0]);
+        assert_eq!((trade.settle().purse, trade.cluster.get_balance(&purse)), (None, 10));
+
+        let mut purse = None;
+        let mut trade = Trade::new([1, 1, destination_shard, 1], false, |cluster, destination| {
+            purse = Some(revoke_purse(cluster, destination))
+        });
+        assert!(trade.settle().purse.is_some());
+        let new_purse = trade.cluster.replies[&trade.calls[0]].references[0].clone();
+        assert_eq!([&purse.unwrap(), &new_purse].map(|purse| trade.cluster.get_balance(purse)), [0, 10]);
+    }
+}
+
+#[test]
+fn payout_to_a_closed_purse_gives_a_reference_only_after_the_policy_has_approved() {
+    for is_approved in [true, false] {
+        let close_purse =
+            |cluster: &mut Cluster, purse: &_| cluster.call(purse, "close", &NoArguments, &[]).decode::<()>();
+        let mut trade = Trade::new([1, 2, 3, 1], true, close_purse);
+        trade.send_settlement(0, &[]);
+        let Trade { mut cluster, calls, .. } = trade;
+        cluster.run_until_idle();
+        assert_eq!(calls.map(|call| cluster.get_status(call)), [None, Some(Status::Ok)]);
+        cluster.fail_over(3);
+        cluster.answer_request(0, is_approved);
+        cluster.run_until_idle();
+        let reply = cluster.replies[&calls[0]].clone();
+        let receipt: Receipt<Handle> = reply.decode();
+        assert_eq!((receipt.outcome, receipt.reason.is_none()), (Outcome::Paid, is_approved));
+        assert_eq!(reply.references.first().map(|purse| cluster.get_balance(purse)), is_approved.then_some(10));
+    }
+}

@@ -1,0 +1,171 @@
+//! What ends a call that waits for a verdict, a flow or an unavailable shard, and whom it delays.
+
+use kenvat_interface::{Handle, LedgerInfo, NoArguments, Outcome, Receipt};
+use kenvat_ledger::ids::get_service_vat;
+use kenvat_protocol::message::ObjectReference;
+use kenvat_protocol::{OverloadCause, ShardId, Status, VatId};
+use kenvat_shard_state::Flow;
+
+use crate::cluster::{ACCOUNT, CallId, Cluster, POLICY, REFERENCE, get_caller};
+
+const ORDER_WAIT_US: u64 = 3_000_000;
+const CALLER: VatId = get_caller(1);
+
+/// Returns a ledger's mint, and a purse of 10 units on each of the shards 1 to 3.
+fn open_purses(has_policy: bool) -> (Cluster, ObjectReference, [ObjectReference; 3]) {
+    let mut cluster = Cluster::new();
+    let mint = cluster.create_ledger(has_policy);
+    let purses = [1, 2, 3].map(|shard| cluster.open_purse(&mint, shard, 10));
+    (cluster, mint, purses)
+}
+
+fn start_transfer(
+    cluster: &mut Cluster,
+    caller: VatId,
+    [source, destination]: [&ObjectReference; 2],
+    amount: u64,
+    key: Option<&str>,
+) -> CallId {
+    cluster.start_call(caller, source, "transfer", &(REFERENCE, amount, None::<&str>, key), &[destination])
+}
+
+#[test]
+fn revocation_fails_the_calls_that_wait_at_its_purse_and_leaves_their_keys_unused() {
+    let (mut cluster, _, [first, second, third]) = open_purses(true);
+    let awaiting_call = start_transfer(&mut cluster, CALLER, [&second, &third], 1, Some("key"));
+    let parked_call = start_transfer(&mut cluster, CALLER, [&third, &first], 1, None);
+    cluster.run_until_idle();
+    let revocation = cluster.start_revocation(&third);
+    cluster.run_until_idle();
+    assert_eq!([awaiting_call, parked_call].map(|call| cluster.get_status(call)), [None, Some(Status::Retired)]);
+    let (third, revocation) = (cluster.replies[&revocation].get_reference(), cluster.start_revocation(&second));
+    cluster.run_until_idle();
+    assert_eq!(cluster.get_status(awaiting_call), Some(Status::Retired));
+    cluster.assert_nothing_waits();
+    let second = cluster.replies[&revocation].get_reference();
+    cluster.call(&second, "transfer", &(REFERENCE, 2, None::<&str>, "key"), &[&third]).decode::<()>();
+    assert_eq!(cluster.get_balance(&third), 12);
+}
+
+#[test]
+fn verdict_delays_no_other_caller_and_times_out_across_a_failover() {
+    let (mut cluster, _, [first, second, _]) = open_purses(true);
+    let transfer = start_transfer(&mut cluster, CALLER, [&second, &first], 3, None);
+    let [read, id] =
+        ["get_balance", "get_id"].map(|method| cluster.start_call(CALLER, &second, method, &NoArguments, &[]));
+    cluster.run_until_idle();
+    assert_eq!([transfer, read, id].map(|call| cluster.get_status(call)), [None, None, Some(Status::Ok)]);
+    assert_eq!([&first, &second].map(|purse| cluster.get_balance(purse)), [10, 10]);
+    (1..=2).for_each(|shard| cluster.fail_over(shard));
+    cluster.advance_time(29_000_000);
+    assert_eq!(cluster.get_status(transfer), None);
+    cluster.advance_time(1_000_000);
+    assert_eq!((cluster.get_status(transfer), cluster.replies[&read].decode::<u64>()), (Some(Status::Forbidden), 10));
+    cluster.answer_request(0, true);
+    assert_eq!(cluster.get_balance(&second), 10, "a late approval has no effect");
+}
+
+#[test]
+fn exempt_policy_pays_without_a_verdict() {
+    let (mut cluster, mint, [first, second, _]) = open_purses(true);
+    cluster.call(&mint, "set_policy_exempt", &(true,), &[]).decode::<()>();
+    let calls = [POLICY.vat, CALLER].map(|caller| start_transfer(&mut cluster, caller, [&second, &first], 1, None));
+    cluster.run_until_idle();
+    assert_eq!((calls.map(|call| cluster.get_status(call)), cluster.requests.len()), ([Some(Status::Ok), None], 1));
+}
+
+#[test]
+fn freeze_is_answered_after_the_transfers_in_flight_have_ended() {
+    let (mut cluster, mint, [first, second, third]) = open_purses(false);
+    let transfer = start_transfer(&mut cluster, get_caller(4), [&second, &third], 3, None);
+    cluster.run_round();
+    cluster.stopped_shards.insert(4);
+    let freeze = cluster.start_call(CALLER, &mint, "set_frozen", &(true,), &[]);
+    let public_facet = cluster.call(&mint, "get_ledger", &NoArguments, &[]).get_reference();
+    assert_eq!(cluster.call(&third, "transfer", &(REFERENCE, 1), &[&first]).status, Status::Forbidden);
+    assert_eq!(cluster.call(&public_facet, "get_info", &NoArguments, &[]).decode::<LedgerInfo>().is_frozen, None);
+    (1..=2).for_each(|shard| cluster.fail_over(shard));
+    cluster.run_until_idle();
+    assert_eq!(cluster.get_status(freeze), None);
+    cluster.stopped_shards.clear();
+    cluster.run_until_idle();
+    assert_eq!([transfer, freeze].map(|call| cluster.get_status(call)), [Some(Status::Ok); 2]);
+    assert_eq!(cluster.call(&public_facet, "get_info", &NoArguments, &[]).decode::<LedgerInfo>().is_frozen, Some(true));
+}
+
+#[test]
+fn cancel_and_freeze_overtake_calls_that_wait_for_an_unavailable_shard() {
+    let (mut cluster, mint, [first, second, third]) = open_purses(false);
+    cluster.stopped_shards.insert(3);
+    let deposit = start_transfer(&mut cluster, CALLER, [&third, &second], 1, None);
+    let offer = cluster.start_offer(CALLER, &second, 7, &second, 11);
+    let cancel = cluster.start_call(CALLER, &second, "cancel_offer", &(7,), &[]);
+    let later_offer = cluster.start_offer(CALLER, &second, 7, &second, 1);
+    cluster.start_call(CALLER, &mint, "set_frozen", &(true,), &[]);
+    cluster.advance_time(ORDER_WAIT_US - 1);
+    assert_eq!(cluster.get_status(cancel), None);
+    cluster.advance_time(1);
+    assert_eq!([deposit, cancel, later_offer].map(|call| cluster.get_status(call)), [None, Some(Status::Ok), None]);
+    assert_eq!(cluster.replies[&offer].decode::<Receipt<Handle>>().outcome, Outcome::Refunded);
+    assert_eq!(cluster.call(&first, "transfer", &(REFERENCE, 1), &[&second]).status, Status::Forbidden);
+    let read = cluster.start_call(CALLER, &first, "get_balance", &NoArguments, &[]);
+    cluster.advance_time(ORDER_WAIT_US);
+    assert_eq!(
+        cluster.get_status(read),
+        Some(Status::Ok),
+        "the unconfirmed freeze delays later calls only for a while"
+    );
+    cluster.stopped_shards.clear();
+    cluster.run_until_idle();
+    cluster.assert_nothing_waits();
+}
+
+#[test]
+fn repeat_of_a_transfer_to_an_unavailable_shard_delays_no_other_debit() {
+    for repeating_caller in [CALLER, get_caller(2)] {
+        let (mut cluster, _, [first, second, third]) = open_purses(false);
+        cluster.stopped_shards.insert(3);
+        let transfers = [CALLER, repeating_caller]
+            .map(|caller| start_transfer(&mut cluster, caller, [&first, &third], 4, Some("key")));
+        let other_transfer = start_transfer(&mut cluster, repeating_caller, [&first, &second], 1, None);
+        cluster.run_until_idle();
+        assert_eq!(cluster.get_status(other_transfer), Some(Status::Ok));
+        cluster.fail_over(1);
+        cluster.stopped_shards.clear();
+        cluster.run_until_idle();
+        assert_eq!(transfers.map(|call| cluster.get_status(call)), [Some(Status::Ok); 2]);
+        assert_eq!(cluster.get_balance(&third), 14);
+    }
+}
+
+#[test]
+fn spending_facet_of_an_unavailable_shard_delays_only_the_purses_that_it_may_name() {
+    let (mut cluster, _, [first, second, third]) = open_purses(false);
+    let facet = cluster.call(&third, "create_spending_facet", &(5,), &[]).get_reference();
+    cluster.stopped_shards.insert(3);
+    start_transfer(&mut cluster, CALLER, [&facet, &first], 2, None);
+    let reads =
+        [&first, &second, &third].map(|purse| cluster.start_call(CALLER, purse, "get_balance", &NoArguments, &[]));
+    cluster.run_until_idle();
+    assert_eq!(reads.map(|call| cluster.get_status(call)), [None, Some(Status::Ok), None]);
+    cluster.stopped_shards.clear();
+    cluster.run_until_idle();
+    assert_eq!(reads.map(|call| cluster.replies[&call].decode::<u64>()), [12, 10, 8]);
+}
+
+#[test]
+fn call_waits_without_effect_while_its_flow_exceeds_its_window() {
+    let (mut cluster, _, [first, second, third]) = open_purses(false);
+    cluster.shards[0].host.congested_flows.push(Flow { target: get_service_vat(ShardId(2)), account: ACCOUNT });
+    let transfer = start_transfer(&mut cluster, CALLER, [&first, &second], 3, None);
+    let reads = [&first, &third].map(|purse| cluster.start_call(CALLER, purse, "get_balance", &NoArguments, &[]));
+    assert_eq!(cluster.get_balance(&first), 10);
+    assert_eq!(reads.map(|call| cluster.get_status(call)), [None, Some(Status::Ok)]);
+    assert_eq!(cluster.shards[0].service.admit_call(ACCOUNT, false), Ok(()));
+    cluster.advance_time(1_001_000);
+    assert_eq!(cluster.shards[0].service.admit_call(ACCOUNT, false), Err(OverloadCause::FlowQueue));
+    cluster.shards[0].host.congested_flows.clear();
+    cluster.advance_time(1_000);
+    assert_eq!((cluster.get_status(transfer), cluster.replies[&reads[0]].decode::<u64>()), (Some(Status::Ok), 7));
+    assert_eq!(cluster.shards[0].service.admit_call(ACCOUNT, false), Ok(()));
+}
