@@ -24,6 +24,7 @@ current figures.
 | [idempotency-keys](idempotency-keys.md) | How a ledger learns and keeps the outcome of a keyed operation, and whose key it is |
 | [native-escrow](native-escrow.md) | Why the escrow is native code, and how it stores offers |
 | [ledger-storage](ledger-storage.md) | How the native ledger stores purses, holds, keys and journals |
+| [ledger-audit](ledger-audit.md) | How the native ledger is summed at one cut of the whole cluster |
 | [ledger-gate](ledger-gate.md) | How the native ledger is checked against a reference model and the Wasm ledger |
 | [large-ledgers](large-ledgers.md) | Large bundles, audits and millions of open offers |
 

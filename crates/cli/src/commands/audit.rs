@@ -3,7 +3,8 @@
 use anyhow::{Context, Result, bail};
 use futures_util::StreamExt;
 use kenvat_client::audit::{
-    ANSWER_TIMEOUT, AuditResult, AuditSummary, LedgerAudit, audit_facet, audit_ledgers, list_ledgers, list_stale_shards,
+    ANSWER_TIMEOUT, AuditResult, AuditSummary, Completeness, LedgerAudit, audit_facet, audit_ledgers, list_ledgers,
+    list_stale_shards,
 };
 use kenvat_client::objects::{Administration, Auditor, Home, Purse};
 use kenvat_client::{ClientError, Reference, Status};
@@ -18,16 +19,21 @@ use crate::vat_listing::list_available_vats;
 pub struct Arguments {
     /// The name or ACCOUNT/NAME of a ledger's public facet, mint or purse, or for administrators its vat id [default: all ledgers]
     ledger: Option<VatSelector>,
+    /// While shards are unavailable, print the sums of the others instead of waiting. They cannot show that a ledger is balanced
+    // It is hidden while the Wasm ledger is the default, whose audit needs no other ledger's shards. See `journal/ledger-audit.md`.
+    #[arg(long, hide = true)]
+    partial: bool,
     #[command(flatten)]
     connection: ConnectionArguments,
 }
 
-pub async fn run(Arguments { ledger, connection }: Arguments, output: Output) -> Result<()> {
+pub async fn run(Arguments { ledger, partial, connection }: Arguments, output: Output) -> Result<()> {
+    let completeness = if partial { Completeness::Optional } else { Completeness::Required };
     let authority = ledger.as_ref().map_or(Authority::Administrator, VatSelector::authority);
     let audit_selection = async |root: &Reference| {
         let stale_shards =
             if ledger.is_none() { list_stale_shards(&Administration(root.clone())).await? } else { Vec::new() };
-        Ok((stale_shards, run_audits(root, ledger.as_ref(), output).await?))
+        Ok((stale_shards, run_audits(root, ledger.as_ref(), completeness, output).await?))
     };
     let (stale_shards, audits) = connection.run_in_session(authority, audit_selection).await?;
 
@@ -59,13 +65,18 @@ pub async fn run(Arguments { ledger, connection }: Arguments, output: Output) ->
     }
 }
 
-async fn run_audits(root: &Reference, ledger: Option<&VatSelector>, output: Output) -> Result<Vec<LedgerAudit>> {
+async fn run_audits(
+    root: &Reference,
+    ledger: Option<&VatSelector>,
+    completeness: Completeness,
+    output: Output,
+) -> Result<Vec<LedgerAudit>> {
     if let Some(VatSelector::Name(name)) = ledger {
         let reference = resolve_ledger_object(root, name).await?;
         // A kernel answers also for a ledger that is blocked or being upgraded.
         let probe = tokio::time::timeout(ANSWER_TIMEOUT, Home(root.clone()).describe(&reference));
         let auditor = Auditor(reference.clone());
-        let (mut audit, probe_result) = tokio::join!(audit_facet(&auditor), probe);
+        let (mut audit, probe_result) = tokio::join!(audit_facet(&auditor, completeness), probe);
         // The id of a partitioned ledger does not tell which shard the probe has reached.
         if probe_result.is_err() && audit.result.is_err() && !audit.vat.is_partition() {
             audit.unavailable_shards.push(reference.vat().shard());
@@ -74,10 +85,11 @@ async fn run_audits(root: &Reference, ledger: Option<&VatSelector>, output: Outp
         if audit.result.as_ref().is_err_and(|error| error.status() == Some(Status::UnknownMethod))
             && let Ok(ledger) = Purse(reference).get_ledger().await
         {
-            audit = audit_facet(&Auditor(ledger.0)).await;
+            audit = audit_facet(&Auditor(ledger.0), completeness).await;
         }
         // An account cannot learn the shards of the other partitions, so it probes all. Its token may not permit that.
         if audit.vat.is_partition()
+            && audit.unavailable_shards.is_empty()
             && matches!(audit.result, Err(ClientError::Unavailable { .. }))
             && let Ok((_, unavailable_shards)) = list_available_vats(root, None, 1).await
         {
@@ -89,5 +101,5 @@ async fn run_audits(root: &Reference, ledger: Option<&VatSelector>, output: Outp
     let vat = if let Some(&VatSelector::Id(vat)) = ledger { Some(vat) } else { None };
     let ledgers = select_ledgers(list_ledgers(&administration).await?, vat)?;
     let progress = output.start_progress("Auditing ledgers", Some(ledgers.len() as u64));
-    Ok(audit_ledgers(&administration, ledgers).inspect(|_| progress.inc(1)).collect().await)
+    Ok(audit_ledgers(&administration, ledgers, completeness).inspect(|_| progress.inc(1)).collect().await)
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use kenvat_client::audit::audit_ledger_with_timeout;
+use kenvat_client::audit::{Completeness, audit_facet, audit_ledger_with_timeout};
 use kenvat_client::interface::{Audit, ItemRange, LedgerOptions, NoArguments, Supply};
 use kenvat_protocol::VatId;
 use serde_json::{Value, json};
@@ -60,7 +60,7 @@ async fn commands_for_ledgers_refuse_a_contract_that_answers_like_one() -> Resul
     for command in ["audit", "statement", "journal"] {
         fixture.build_account_command(&format!("{command} imitation")).assert_fails_with("is not a ledger");
     }
-    let audit = kenvat_client::audit::audit_facet(&kenvat_client::objects::Auditor(imitation)).await;
+    let audit = audit_facet(&kenvat_client::objects::Auditor(imitation), Completeness::Required).await;
     assert!(audit.result.is_err_and(|error| error.to_string().contains("is not a ledger")));
     Ok(())
 }

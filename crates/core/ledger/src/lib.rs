@@ -9,6 +9,7 @@
 //!
 //! Nothing is undone, so every method checks everything before its first change.
 
+mod audit;
 mod call;
 mod decoding;
 mod encoding;

@@ -10,6 +10,8 @@ pub enum Defect {
     UncheckedClock,
     FencingDisabled,
     RejoinOfTwoEmptyDisks,
+    /// A message that crosses an audit's cut counts only if it adds units.
+    UnsignedCut,
     /// Both defects. Storage notices most skipped syncs, and the wait for two lost disks then turns the loss into a stall.
     SkippedSyncAndRejoinOfTwoEmptyDisks,
 }

@@ -3,7 +3,7 @@
 //! A ledger that cannot be checked gets a report that says why, so one unavailable shard hides no other result.
 
 use std::collections::{BTreeSet, HashMap, VecDeque};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures_util::future::{BoxFuture, Shared, join_all};
@@ -25,13 +25,47 @@ const MAX_CONCURRENT_AUDIT_STEP_COUNT: usize = 64;
 pub const ANSWER_TIMEOUT: Duration = Duration::from_secs(8);
 const STALLED_AUDIT_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
-/// A [`kenvat_interface::Audit`], with the field that a partitioned ledger adds if the call has awaited no step.
+/// A [`kenvat_interface::Audit`], with the fields that say what it waits for.
 #[derive(Decode)]
 #[value(crate = kenvat_interface, extensible)]
 struct AuditAnswer {
     run: u64,
     report: Option<AuditReport>,
+    /// It changes while the audit advances. Without it, each answer is progress.
     step_count: Option<u64>,
+    missing_shards: Option<Vec<u32>>,
+    partial_report: Option<PartialReport>,
+}
+
+/// The sums of a ledger without some shards. They prove nothing, because units can be on their way to or from those.
+#[derive(Clone, Copy, Debug, Decode)]
+#[value(crate = kenvat_interface, extensible)]
+pub struct PartialReport {
+    pub supply_total: u128,
+    pub purse_total: u128,
+    pub hold_total: u128,
+    pub purse_count: u64,
+    pub hold_count: u64,
+}
+
+/// What an audit does while shards are unavailable.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Completeness {
+    /// It waits for them until its timeout.
+    Required,
+    /// It returns the sums of the others.
+    Optional,
+}
+
+/// What is known about an audit that has no report.
+#[derive(Clone, Debug, Default)]
+struct Outage {
+    shards: Vec<ShardId>,
+    partial_report: Option<PartialReport>,
+}
+
+fn create_outage_error(shard: ShardId) -> ClientError {
+    ClientError::Unavailable { reason: format!("shard {shard} is unavailable") }
 }
 
 /// The outcome of auditing one ledger.
@@ -40,27 +74,44 @@ pub struct LedgerAudit {
     pub vat: VatId,
     /// The ledger's name and totals, or why they are unknown.
     pub result: Result<(String, AuditReport), ClientError>,
-    /// The shards of the ledger that did not answer.
+    /// The shards that the audit needs and that did not answer.
     pub unavailable_shards: Vec<ShardId>,
+    /// The ledger's name and its sums on the other shards, with [`Completeness::Optional`].
+    pub partial_result: Option<(String, PartialReport)>,
 }
 
 impl LedgerAudit {
+    /// `unavailable_shards` must not be empty.
+    fn from_outage(vat: VatId, unavailable_shards: Vec<ShardId>) -> Self {
+        Self { vat, result: Err(create_outage_error(unavailable_shards[0])), unavailable_shards, partial_result: None }
+    }
+
     pub fn to_json(&self) -> Value {
         let vat = convert_integer(self.vat.0);
         let convert_total = |total: u128| convert_integer(i128::try_from(total).unwrap_or(i128::MAX));
-        match &self.result {
-            Ok((name, report)) => json!({
-                "vat": vat,
-                "name": name,
-                "supply_total": convert_total(report.supply_total),
-                "purse_total": convert_total(report.purse_total),
-                "hold_total": convert_total(report.hold_total),
-                "purse_count": report.purse_count,
-                "hold_count": report.hold_count,
-                "result": if report.is_balanced { "balanced" } else { "unbalanced" },
-            }),
-            Err(ClientError::Unavailable { reason }) => json!({ "vat": vat, "result": format!("error: {reason}") }),
-            Err(error) => json!({ "vat": vat, "result": format!("error: {error}") }),
+        macro_rules! convert_sums {
+            ($name:expr, $report:expr, $result:expr) => {
+                json!({
+                    "vat": vat,
+                    "name": $name,
+                    "supply_total": convert_total($report.supply_total),
+                    "purse_total": convert_total($report.purse_total),
+                    "hold_total": convert_total($report.hold_total),
+                    "purse_count": $report.purse_count,
+                    "hold_count": $report.hold_count,
+                    "result": $result,
+                })
+            };
+        }
+        match (&self.result, &self.partial_result) {
+            (Ok((name, report)), _) => {
+                convert_sums!(name, report, if report.is_balanced { "balanced" } else { "unbalanced" })
+            }
+            (_, Some((name, report))) => convert_sums!(name, report, "partial"),
+            (Err(ClientError::Unavailable { reason }), _) => {
+                json!({ "vat": vat, "result": format!("error: {reason}") })
+            }
+            (Err(error), _) => json!({ "vat": vat, "result": format!("error: {error}") }),
         }
     }
 }
@@ -135,29 +186,49 @@ pub async fn list_ledgers(administration: &Administration) -> Result<Vec<LedgerE
 
 /// As [`crate::objects::audit_ledger`], but fails with [`ClientError::Unavailable`] if one step takes longer than `step_timeout`.
 pub async fn audit_ledger_with_timeout(ledger: &Reference, step_timeout: Duration) -> Result<AuditReport, ClientError> {
+    run_audit(ledger, step_timeout, Completeness::Required, &mut Outage::default()).await
+}
+
+async fn run_audit(
+    ledger: &Reference,
+    step_timeout: Duration,
+    completeness: Completeness,
+    outage: &mut Outage,
+) -> Result<AuditReport, ClientError> {
     let create_error =
         |_| ClientError::Unavailable { reason: format!("the audit made no progress within {step_timeout:?}") };
-    let start_step = |run: Option<u64>| ledger.call_typed::<AuditAnswer>("audit", &(run,));
-    let mut steps = VecDeque::from([start_step(None)]);
-    let (mut progress_time, mut last_step_count) = (Instant::now(), None);
+    let start_step = |run: Option<u64>, allows_partial: bool| match allows_partial {
+        true => ledger.call_typed::<AuditAnswer>("audit", &(run, true)),
+        false => ledger.call_typed::<AuditAnswer>("audit", &(run,)),
+    };
+    let mut steps = VecDeque::from([start_step(None, false)]);
+    let (mut progress_time, mut last_step_count, mut allows_partial) = (Instant::now(), None, false);
     let mut report = loop {
         let get_remaining_time = || step_timeout.saturating_sub(progress_time.elapsed());
         let step = steps.pop_front().expect("each unfinished step starts another");
-        let AuditAnswer { run, report, step_count } =
-            timeout(get_remaining_time(), step).await.map_err(create_error)??;
+        let AuditAnswer { run, report, step_count, missing_shards, partial_report } =
+            match (timeout(get_remaining_time(), step).await, outage.shards.first()) {
+                (Err(_), Some(&shard)) => return Err(create_outage_error(shard)),
+                (answer, _) => answer.map_err(create_error)??,
+            };
+        *outage = Outage { shards: missing_shards.into_iter().flatten().map(ShardId).collect(), partial_report };
         if let Some(report) = report {
             break report;
         }
-        if step_count.is_some() && step_count == last_step_count {
-            if steps.is_empty() {
-                timeout(get_remaining_time(), sleep(STALLED_AUDIT_POLL_INTERVAL)).await.map_err(create_error)?;
-                steps.push_back(start_step(Some(run)));
-            }
-            continue;
+        if let Some(&shard) = outage.shards.first().filter(|_| partial_report.is_some()) {
+            return Err(create_outage_error(shard));
         }
-        (progress_time, last_step_count) = (Instant::now(), step_count);
-        // Any call advances the scan, so the window doubles in each round trip.
-        steps.extend((steps.len()..MAX_CONCURRENT_AUDIT_STEP_COUNT).take(2).map(|_| start_step(Some(run))));
+        allows_partial |= completeness == Completeness::Optional && !outage.shards.is_empty();
+        if step_count.is_none() || step_count != last_step_count {
+            (progress_time, last_step_count) = (Instant::now(), step_count);
+        }
+        if step_count.is_none() {
+            // Any call advances the scan, so the window doubles in each round trip.
+            steps.extend((steps.len()..MAX_CONCURRENT_AUDIT_STEP_COUNT).take(2).map(|_| start_step(Some(run), false)));
+        } else if steps.is_empty() {
+            sleep(STALLED_AUDIT_POLL_INTERVAL).await;
+            steps.push_back(start_step(Some(run), allows_partial));
+        }
     };
     // A ledger that still runs the code of 0.1.0 clamps its totals at this value, but computes `is_balanced` exactly.
     if report.supply_total == u64::MAX.into() {
@@ -180,30 +251,35 @@ pub fn check_ledger_role(reference: &Reference) -> Result<(), ClientError> {
 }
 
 /// Audits the ledger of a public or an auditor facet.
-pub async fn audit_facet(auditor: &Auditor) -> LedgerAudit {
-    let vat = auditor.0.vat();
-    if let Err(error) = check_ledger_role(&auditor.0) {
-        return LedgerAudit { vat, result: Err(error), unavailable_shards: Vec::new() };
-    }
+pub async fn audit_facet(auditor: &Auditor, completeness: Completeness) -> LedgerAudit {
+    let (vat, mut outage) = (auditor.0.vat(), Outage::default());
     let get_info = async {
+        check_ledger_role(&auditor.0)?;
         let location = if vat.is_partition() { String::new() } else { format!(", on shard {},", vat.shard()) };
         let reason = format!("the ledger{location} gave no answer within {ANSWER_TIMEOUT:?}");
         timeout(ANSWER_TIMEOUT, auditor.get_info()).await.map_err(|_| ClientError::Unavailable { reason })?
     };
-    let result = tokio::try_join!(biased; get_info, audit_ledger_with_timeout(&auditor.0, ANSWER_TIMEOUT));
-    LedgerAudit { vat, result: result.map(|(info, report)| (info.name, report)), unavailable_shards: Vec::new() }
+    let get_report = async { Ok(run_audit(&auditor.0, ANSWER_TIMEOUT, completeness, &mut outage).await) };
+    let (result, partial_result) = match tokio::try_join!(biased; get_info, get_report) {
+        Ok((info, Ok(report))) => (Ok((info.name, report)), None),
+        Ok((info, Err(error))) => (Err(error), outage.partial_report.map(|report| (info.name, report))),
+        Err(error) => (Err(error), None),
+    };
+    LedgerAudit { vat, result, unavailable_shards: outage.shards, partial_result }
 }
 
 /// Yields one audit for each of `ledgers`, in their order. All unavailable shards together cost one timeout.
 pub fn audit_ledgers(
     administration: &Administration,
     ledgers: Vec<LedgerEntry>,
+    completeness: Completeness,
 ) -> impl Stream<Item = LedgerAudit> + use<> {
-    let probes = Arc::new(ShardProbes { administration: administration.clone(), results: Mutex::default() });
+    let (results, missing_shards) = Default::default();
+    let probes = Arc::new(ShardProbes { administration: administration.clone(), results, missing_shards });
     ledgers.iter().flat_map(LedgerEntry::list_vats).for_each(|vat| drop(probes.start_probe(vat)));
     let audit_entry = move |ledger| {
         let probes = probes.clone();
-        async move { probes.audit_entry(ledger).await }
+        async move { probes.audit_entry(ledger, completeness).await }
     };
     stream::iter(ledgers).map(audit_entry).buffered(CONCURRENT_AUDIT_COUNT)
 }
@@ -212,6 +288,8 @@ pub fn audit_ledgers(
 struct ShardProbes {
     administration: Administration,
     results: Mutex<HashMap<ShardId, Shared<BoxFuture<'static, bool>>>>,
+    /// The shards for which an audit has waited in vain. Every audit needs them.
+    missing_shards: OnceLock<Vec<ShardId>>,
 }
 
 impl ShardProbes {
@@ -231,17 +309,24 @@ impl ShardProbes {
         let probes = ledger.list_vats().map(|vat| self.start_probe(vat).map(move |is_available| (vat, is_available)));
         let unavailable_vats = join_all(probes).await.into_iter().filter(|(_, is_available)| !is_available);
         let unavailable_shards = Vec::from_iter(BTreeSet::from_iter(unavailable_vats.map(|(vat, _)| vat.shard())));
-        let reason = format!("shard {} is unavailable", unavailable_shards.first()?);
-        let result = Err(ClientError::Unavailable { reason });
-        Some(LedgerAudit { vat: VatId(ledger.vat), result, unavailable_shards })
+        (!unavailable_shards.is_empty()).then(|| LedgerAudit::from_outage(VatId(ledger.vat), unavailable_shards))
     }
 
-    async fn audit_entry(&self, ledger: LedgerEntry) -> LedgerAudit {
-        if let Some(audit) = self.find_outage(&ledger).await {
+    async fn audit_entry(&self, ledger: LedgerEntry, completeness: Completeness) -> LedgerAudit {
+        let outage = self.find_outage(&ledger).await;
+        let is_home_available = |audit: &LedgerAudit| !audit.unavailable_shards.contains(&audit.vat.shard());
+        if let Some(audit) = outage.filter(|audit| completeness == Completeness::Required || !is_home_available(audit))
+        {
             return audit;
         }
-        let audit = audit_facet(&ledger.audit).await;
-        if !matches!(audit.result, Err(ClientError::Unavailable { .. })) {
+        if let Some(shards) = self.missing_shards.get() {
+            return LedgerAudit::from_outage(VatId(ledger.vat), shards.clone());
+        }
+        let audit = audit_facet(&ledger.audit, completeness).await;
+        if !audit.unavailable_shards.is_empty() && audit.partial_result.is_none() {
+            self.missing_shards.get_or_init(|| audit.unavailable_shards.clone());
+        }
+        if !audit.unavailable_shards.is_empty() || !matches!(audit.result, Err(ClientError::Unavailable { .. })) {
             return audit;
         }
         // A shard may have failed since its probe.

@@ -126,7 +126,10 @@ pub async fn audit_ledgers(
         let ledger_count = ledgers.len();
         let start = (cursor.unwrap_or(0) as usize).min(ledger_count);
         let end = (start + AUDIT_PAGE_LEDGER_COUNT).min(ledger_count);
-        let audits: Vec<_> = audit::audit_ledgers(&administration, ledgers.drain(start..end).collect()).collect().await;
+        let audits: Vec<_> =
+            audit::audit_ledgers(&administration, ledgers.drain(start..end).collect(), audit::Completeness::Required)
+                .collect()
+                .await;
         let mut page = json!(AuditSummary::from_audits(&audits).with_stale_shards(&stale_shards));
         page["ledger_count"] = ledger_count.into();
         page["entries"] = audits.iter().map(LedgerAudit::to_json).collect();

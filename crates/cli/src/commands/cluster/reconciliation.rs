@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, ensure};
 use futures_util::StreamExt;
-use kenvat_client::audit::{ANSWER_TIMEOUT, audit_ledgers, list_ledgers, list_stale_shards};
+use kenvat_client::audit::{ANSWER_TIMEOUT, Completeness, audit_ledgers, list_ledgers, list_stale_shards};
 use kenvat_client::objects::Administration;
 use kenvat_client::{Reference, Status, retry_while_overloaded};
 use kenvat_protocol::operator::PayoutRequest;
@@ -92,7 +92,8 @@ impl LedgerRepairs {
     }
 
     async fn freeze_unbalanced_ledgers(&mut self, administration: &Administration) -> Result<()> {
-        let audits: Vec<_> = audit_ledgers(administration, list_ledgers(administration).await?).collect().await;
+        let audits: Vec<_> =
+            audit_ledgers(administration, list_ledgers(administration).await?, Completeness::Required).collect().await;
         let (balanced_audits, other_audits): (Vec<_>, Vec<_>) =
             audits.iter().partition(|audit| audit.result.as_ref().is_ok_and(|(_, report)| report.is_balanced));
         for audit in other_audits {
