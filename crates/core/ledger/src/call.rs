@@ -158,7 +158,7 @@ pub enum Setting {
 /// A read that the ledger's home answers with the help of other shards.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Query {
-    Audit { run: Option<u64> },
+    Audit { run: Option<u64>, allows_partial: bool },
     ListHolds { purse_id: PurseId, cursor: Option<u64> },
     InspectOffer { purse_id: PurseId, offer_key: u64 },
     GetUsage { account: u64 },

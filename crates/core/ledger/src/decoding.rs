@@ -271,7 +271,9 @@ impl<'a> CallDecoder<'a> {
     fn decode_auditor_method(&self, name: &[u8]) -> Result<Method> {
         Ok(Method::Query(match name {
             b"get_info" => with_arguments!(self, "get_info" => return Ok(Method::GetInfo)),
-            b"audit" => with_arguments!(self, "audit", run: Option<u64> => Query::Audit { run }),
+            b"audit" => with_arguments!(self, "audit", run: Option<u64>, allows_partial: Option<bool> => {
+                Query::Audit { run, allows_partial: allows_partial == Some(true) }
+            }),
             b"list_holds" => with_arguments!(
                 self, "list_holds", purse_id: PurseId, cursor: Option<u64> => Query::ListHolds { purse_id, cursor }
             ),

@@ -41,6 +41,7 @@ use kenvat_protocol::{AccountId, BatchId, OverloadCause, ShardId, VatId};
 use kenvat_shard_state::{Failure, Host};
 use serde::{Deserialize, Serialize};
 
+use self::audit::Audit;
 use self::entry::Entry;
 use self::journal::{CongestedFlows, Journals};
 use self::messages::PeerMessage;
@@ -50,7 +51,7 @@ use self::policy::Verdicts;
 use self::queries::Queries;
 use self::registration::KnownRegistrations;
 use self::settings::SettingsCache;
-use self::steps::Steps;
+use self::steps::{StepId, Steps};
 use self::store::{Store, StoreOptions};
 
 const COUNTERS_KEY: StateKey = create_key(LEDGER_SERVICE_VALUES, 0);
@@ -59,8 +60,6 @@ const COUNTERS_KEY: StateKey = create_key(LEDGER_SERVICE_VALUES, 0);
 struct Counters {
     /// Numbers the calls of the entry, the steps and the requests to policies.
     last_number: u64,
-    /// The latest audit cut that the shard has taken.
-    cut_number: u32,
     orphaned_payout_count: u64,
 }
 
@@ -79,14 +78,15 @@ pub struct LedgerService {
     queries: Queries,
     /// The messages from this service to itself. It is empty between operations, so none is ever stored.
     local_messages: VecDeque<(AccountId, PeerMessage)>,
+    audit: Audit<StepId>,
     counters: Counters,
-    written_counters: Counters,
+    written_counters: (Counters, audit::Counters),
 }
 
 impl LedgerService {
     /// Opens the committed state. It reads the resident holds, and the unfinished calls and steps.
     pub fn open(shard: ShardId, options: StoreOptions, state: &mut dyn StateReader) -> Result<Self, StateError> {
-        let counters =
+        let (counters, audit_counters) =
             state.read_value(COUNTERS_KEY)?.map(|value| decode_value(&value)).transpose()?.unwrap_or_default();
         let mut verdicts = Verdicts::open(state)?;
         Ok(Self {
@@ -102,8 +102,9 @@ impl LedgerService {
             congested_flows: CongestedFlows::default(),
             queries: Queries::default(),
             local_messages: VecDeque::new(),
+            audit: Audit::new(audit_counters),
             counters,
-            written_counters: counters,
+            written_counters: (counters, audit_counters),
         })
     }
 
@@ -158,19 +159,9 @@ impl LedgerService {
             self.journals.next_expiry_steady_us(),
             self.congested_flows.next_deadline_us(),
             self.queries.next_deadline_us(),
+            self.audit.next_deadline_us(),
         ];
         deadlines_us.into_iter().flatten().min()
-    }
-
-    pub fn cut_number(&self) -> u32 {
-        self.counters.cut_number
-    }
-
-    /// Must precede the handling of any message that carries `cut_number`, also by the shard's escrow.
-    #[inline]
-    pub fn observe_cut(&mut self, cut_number: u32, _host: &mut dyn Host) -> Result<(), StateError> {
-        self.counters.cut_number = self.counters.cut_number.max(cut_number);
-        Ok(())
     }
 
     /// Returns the number of unfinished calls of this shard's vats and sessions.
@@ -183,12 +174,6 @@ impl LedgerService {
         self.steps.step_count()
     }
 
-    /// Iterates over the ledger and the number of units or items of each transfer that has left a purse of this shard, and has not
-    /// ended.
-    pub fn iterate_reservations(&self) -> impl Iterator<Item = (VatId, u64)> {
-        self.steps.iterate_reservations()
-    }
-
     /// Returns how many parts of decisions have named a hold that does not exist. Any is a sign of lost data or of a defect.
     pub fn orphaned_payout_count(&self) -> u64 {
         self.counters.orphaned_payout_count
@@ -196,7 +181,7 @@ impl LedgerService {
 
     /// Estimates what [`Self::write_changes`] would add. It is zero only if there is nothing to add.
     pub fn estimate_unwritten_bytes(&self) -> usize {
-        usize::from(self.counters != self.written_counters) * size_of::<Counters>()
+        usize::from((self.counters, self.audit.counters()) != self.written_counters) * size_of::<Counters>()
             + self.store.estimate_unwritten_bytes()
             + self.entry.estimate_unwritten_bytes()
             + self.steps.estimate_unwritten_bytes()
@@ -205,8 +190,9 @@ impl LedgerService {
 
     /// Adds the net changes since the last call to `batch`, which must also get the writes that the [`Host`] has buffered.
     pub fn write_changes(&mut self, batch: &mut WriteBatch, batch_id: BatchId) {
-        if std::mem::replace(&mut self.written_counters, self.counters) != self.counters {
-            batch.put(COUNTERS_KEY, &encode_value(&self.counters));
+        let counters = (self.counters, self.audit.counters());
+        if std::mem::replace(&mut self.written_counters, counters) != counters {
+            batch.put(COUNTERS_KEY, &encode_value(&counters));
         }
         self.store.write_changes(batch, batch_id);
         self.entry.write_changes(batch);

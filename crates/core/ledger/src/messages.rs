@@ -8,6 +8,7 @@ use kenvat_protocol::message::{Message, MessageKind, MethodName, ObjectReference
 use kenvat_protocol::{AccountId, ShardId, VatId};
 use serde::{Deserialize, Serialize};
 
+use crate::audit::AuditMessage;
 use crate::call::Call;
 use crate::encoding::{EncodedRefusal, encode_peer_payload};
 use crate::ids::{PurseKey, PurseObject, get_service_vat};
@@ -59,6 +60,7 @@ pub enum PeerMessage {
     /// With whether the destination had been revoked.
     DestinationChecked(StepId, bool),
 
+    Audit(AuditMessage),
     Registration(RegistrationMessage),
     /// From a ledger's home to a registered shard.
     Settings(Arc<Settings>),

@@ -131,7 +131,7 @@ impl<'a> Operation<'a> {
                 if target.vat.index() == 0 && message.sender.role().is_some_and(Role::is_system_contract) =>
             {
                 let Envelope { cut_number, message: peer_message } = decode_value(&message.payload)?;
-                self.service.observe_cut(cut_number, self.host)?;
+                self.observe_message(cut_number, &peer_message);
                 self.handle_peer_message(origin, message.account, peer_message)
             }
             MessageKind::Call { .. } => self.handle_call(message, token),
@@ -167,6 +167,7 @@ impl<'a> Operation<'a> {
                 self.send_peer(origin, account, PeerMessage::DestinationChecked(step, is_revoked));
             }
             PeerMessage::DestinationChecked(step, is_revoked) => self.record_destination_check(step, is_revoked),
+            PeerMessage::Audit(message) => self.handle_audit_message(origin, message)?,
             PeerMessage::Registration(message) => self.handle_registration_message(origin, account, message)?,
             PeerMessage::Journal(message) => self.handle_journal_message(message)?,
             PeerMessage::Query(message) => self.handle_query_message(origin, account, message)?,
@@ -240,6 +241,7 @@ impl<'a> Operation<'a> {
     /// Each kind of work gets a part of `max_fuel`, so that none starves another.
     pub fn run_background_work(mut self, max_fuel: u64) -> Result<(), StateError> {
         let share_fuel = max_fuel / 4 + 1;
+        self.advance_audit()?;
         if self.service.store.next_expiry_steady_us().is_some_and(|time_us| time_us <= self.host.get_steady_time_us()) {
             self.service.store.expire_keys(EXPIRED_KEY_COUNT, self.host)?;
         }

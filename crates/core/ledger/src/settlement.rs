@@ -168,6 +168,11 @@ impl Apply {
         Envelope { cut_number, message: PeerMessage::Apply(self) }.to_message(escrow, account, receiver)
     }
 
+    pub(crate) fn iterate_paid_holds(&self) -> impl Iterator<Item = HoldKey> {
+        let releases = self.releases.iter().filter(|release| matches!(release.outcome, ReleaseOutcome::Paid { .. }));
+        releases.map(|release| release.hold.key)
+    }
+
     /// Calls `visit` with each ledger and each amount by which the message changes the sum of its purses and holds.
     pub fn visit_unit_effects(&self, mut visit: impl FnMut(VatId, i128)) {
         for Release { hold, outcome } in &self.releases {

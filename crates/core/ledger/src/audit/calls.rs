@@ -174,10 +174,7 @@ impl<Step> Audit<Step> {
     pub(super) fn advance_calls(&mut self, host: &mut impl AuditHost) {
         let (calls, now_us) = (&mut self.calls, host.get_steady_time_us());
         if !calls.waiters.is_empty() && calls.get_next_request_time_us() <= now_us {
-            if std::mem::take(&mut calls.has_new_run) {
-                self.counters.last_run += 1;
-                host.save_counters(self.counters);
-            }
+            self.counters.last_run += u64::from(std::mem::take(&mut calls.has_new_run));
             let mut runs = BTreeMap::<Subject, u64>::new();
             for waiter in &calls.waiters {
                 let run = runs.entry(waiter.get_subject()).or_default();

@@ -65,7 +65,6 @@ impl<Step> Audit<Step> {
     #[cold]
     fn take_cut(&mut self, cut_number: u32, host: &mut impl AuditHost) {
         self.counters.cut_number = cut_number;
-        host.save_counters(self.counters);
         let (mut sums, unacknowledged, start_us) =
             (HashMap::default(), host.list_sent_sequences(), host.get_steady_time_us());
         add_sums(&mut sums, host.start_scan());

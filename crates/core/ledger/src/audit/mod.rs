@@ -7,6 +7,7 @@
 mod calls;
 mod cut;
 mod rounds;
+mod service;
 #[cfg(test)]
 mod tests;
 
@@ -99,7 +100,7 @@ pub enum AuditMessage {
 }
 
 /// The audit's durable state.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Counters {
     cut_number: u32,
     /// The highest `run` that this shard has requested.
@@ -110,7 +111,6 @@ pub struct Counters {
 pub trait AuditHost {
     fn get_steady_time_us(&self) -> u64;
     fn get_shard_count(&self) -> u32;
-    fn save_counters(&mut self, counters: Counters);
     /// Starts a scan that counts the purses and holds as they are now. Returns the sums of the reservations.
     fn start_scan(&mut self) -> LedgerSums;
     /// Continues the scan, and returns its result once.
@@ -127,14 +127,20 @@ pub struct Audit<Step> {
     rounds: Rounds,
     cut: Cut,
     /// The service must send these, and give these answers, after each operation of the audit.
-    pub messages: Vec<(ShardId, AuditMessage)>,
-    pub answers: Vec<(Step, AuditAnswer)>,
+    messages: Vec<(ShardId, AuditMessage)>,
+    answers: Vec<(Step, AuditAnswer)>,
 }
 
 impl<Step> Audit<Step> {
     pub fn new(counters: Counters) -> Self {
         let (calls, rounds, cut, messages, answers) = Default::default();
         Self { counters, calls, rounds, cut, messages, answers }
+    }
+
+    /// The batch that has the audit's messages must store these.
+    #[inline]
+    pub fn counters(&self) -> Counters {
+        self.counters
     }
 
     /// Every message of the service and of the shard's escrow carries this number.

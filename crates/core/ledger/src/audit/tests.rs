@@ -29,7 +29,6 @@ enum Message {
 struct Host {
     now_us: u64,
     shard_count: u32,
-    counters: Counters,
     balance: i128,
     reserved_count: i128,
     /// The balance at the start of the scan, and its remaining steps.
@@ -45,10 +44,6 @@ impl AuditHost for Host {
 
     fn get_shard_count(&self) -> u32 {
         self.shard_count
-    }
-
-    fn save_counters(&mut self, counters: Counters) {
-        self.counters = counters;
     }
 
     fn start_scan(&mut self) -> LedgerSums {
@@ -136,7 +131,7 @@ impl Cluster {
 
     fn fail_over(&mut self, index: usize) {
         let Shard { audit, host, .. } = &mut self.shards[index];
-        *audit = Audit::new(host.counters);
+        *audit = Audit::new(audit.counters());
         self.call.filter(|_| index == HOME).inspect(|&call| audit.handle_call((), call, host));
     }
 
@@ -290,7 +285,7 @@ fn partial_report_omits_the_stopped_shards() {
 #[test]
 fn round_exceeds_the_cut_number_of_a_shard_that_is_ahead() {
     let mut cluster = Cluster::new(3, 0);
-    cluster.shards[3].host.counters.cut_number = 1000;
+    cluster.shards[3].audit.counters.cut_number = 1000;
     cluster.fail_over(3);
     cluster.assert_balanced();
 }
