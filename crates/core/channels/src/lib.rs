@@ -234,6 +234,12 @@ impl Channels {
         self.find_sender(peer).map_or(0, |sender| sender.outbox.spilled_bytes())
     }
 
+    /// Iterates over the peers that have been sent a message, each with the sequence number of the last.
+    pub fn iterate_sent_sequences(&self) -> impl Iterator<Item = (ShardId, u64)> {
+        let sequences = self.channels.iter().map(|channel| channel.sender.outbox.last_sequence());
+        (0..).map(ShardId).zip(sequences).filter(|&(_, sequence)| sequence > 0)
+    }
+
     #[inline]
     pub fn get_acknowledged_sequence(&self, peer: ShardId) -> u64 {
         self.find_sender(peer).map_or(0, |sender| sender.outbox.acknowledged_sequence())

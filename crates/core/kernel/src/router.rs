@@ -5,7 +5,7 @@ use kenvat_ledger::LedgerService;
 use kenvat_ledger::ids::get_service_vat;
 use kenvat_protocol::abi::is_required_reply;
 use kenvat_protocol::message::{Message, MessageKind, ReplyTarget};
-use kenvat_protocol::{AccountId, OverloadCause, Role, Status, VatId};
+use kenvat_protocol::{AccountId, OverloadCause, Role, ShardId, Status, VatId};
 use kenvat_shard_state::{
     Admission, Flow, MAX_SMALL_REPLY_BYTES, MessageSink, Refusal, Value, get_content_bytes, is_service_vat,
     refuse_message,
@@ -116,6 +116,14 @@ impl Admission for Router {
         self.flow_control.has_blocked_forwarder(predicate)
     }
 
+    fn list_sent_sequences(&self) -> Vec<(ShardId, u64)> {
+        self.transport.channels.iterate_sent_sequences().collect()
+    }
+
+    fn get_acknowledged_sequence(&self, peer: ShardId) -> u64 {
+        self.transport.channels.get_acknowledged_sequence(peer)
+    }
+
     fn count_refusal(&mut self, cause: OverloadCause) {
         self.flow_control.count_refusal(cause);
     }
@@ -155,8 +163,8 @@ impl MessageSink for Router {
 
 #[cfg(test)]
 mod tests {
+    use kenvat_protocol::Timestamp;
     use kenvat_protocol::state::MemoryState;
-    use kenvat_protocol::{ShardId, Timestamp};
 
     use super::*;
     use kenvat_channels::Channels;

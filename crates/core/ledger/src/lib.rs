@@ -174,6 +174,12 @@ impl LedgerService {
         self.steps.step_count()
     }
 
+    /// Iterates over the ledger and the number of units or items of each transfer that has left a purse of this shard, and has not
+    /// ended.
+    pub fn iterate_reservations(&self) -> impl Iterator<Item = (VatId, u64)> {
+        self.steps.iterate_reservations()
+    }
+
     /// Returns how many parts of decisions have named a hold that does not exist. Any is a sign of lost data or of a defect.
     pub fn orphaned_payout_count(&self) -> u64 {
         self.counters.orphaned_payout_count

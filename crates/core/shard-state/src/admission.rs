@@ -1,7 +1,7 @@
 //! What senders ask of flow control, and where their messages go.
 
 use kenvat_protocol::message::{Message, ReplyTarget};
-use kenvat_protocol::{AccountId, OverloadCause, Role, VatId};
+use kenvat_protocol::{AccountId, OverloadCause, Role, ShardId, VatId};
 
 use crate::Flow;
 
@@ -43,6 +43,16 @@ pub trait Admission {
     /// Returns whether `predicate` holds for a contract of this shard that waits for space to forward a call.
     fn has_blocked_forwarder(&self, _predicate: &dyn Fn(VatId) -> bool) -> bool {
         false
+    }
+
+    /// Returns the sequence number of the last message on each channel that has had one, the shard's own included.
+    fn list_sent_sequences(&self) -> Vec<(ShardId, u64)> {
+        Vec::new()
+    }
+
+    /// Returns the sequence number through which `peer` has committed the handling of this shard's messages.
+    fn get_acknowledged_sequence(&self, _peer: ShardId) -> u64 {
+        0
     }
 
     /// Counts a refusal that the vats have decided by a quota.

@@ -46,11 +46,11 @@ impl AuditHost for ServiceHost<'_> {
     }
 
     fn list_sent_sequences(&mut self) -> Vec<(ShardId, u64)> {
-        self.host.list_sent_sequences()
+        self.host.get_admission().list_sent_sequences()
     }
 
     fn get_acknowledged_sequence(&mut self, peer: ShardId) -> u64 {
-        self.host.get_acknowledged_sequence(peer)
+        self.host.get_admission().get_acknowledged_sequence(peer)
     }
 }
 
@@ -86,9 +86,19 @@ impl Operation<'_> {
         }
     }
 
-    pub fn start_audit(&mut self, step: StepId, call: AuditCall) -> Result<(), StateError> {
+    pub fn start_audit(
+        &mut self,
+        step: StepId,
+        ledger: VatId,
+        run: Option<u64>,
+        allows_partial: bool,
+    ) -> Result<(), StateError> {
+        let supply_total = match self.load_settings(ledger) {
+            Ok(settings) => settings.supply.count(),
+            Err(failure) => return self.finish_step(step, Err(failure.into_refusal()?)),
+        };
         let (audit, mut host) = self.service.lend_audit(self.host);
-        audit.handle_call(step, call, &mut host);
+        audit.handle_call(step, AuditCall { ledger, supply_total, run, allows_partial }, &mut host);
         self.send_audit_output()
     }
 

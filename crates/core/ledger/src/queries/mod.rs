@@ -120,6 +120,9 @@ fn get_partition_vat(settings: &Settings, partition: u32) -> Result<VatId, Failu
 impl Operation<'_> {
     /// Starts a delegated step, also again after a failover. [`Self::finish_step`] ends it.
     pub fn start_query(&mut self, step: StepId, call: &Call) -> Result<(), StateError> {
+        if let Method::Query(Query::Audit { run, allows_partial }) = call.method {
+            return self.start_audit(step, call.ledger, run, allows_partial);
+        }
         let (number, ledger, account) = (self.service.allocate_number(), call.ledger, call.owner.account);
         let query = PendingQuery { step, ledger, account, deadline_us: None, state: QueryState::Single };
         self.service.queries.pending.insert(number, query);
@@ -174,10 +177,7 @@ impl Operation<'_> {
                 self.service.queries.set_state(number, QueryState::JournalPage { vat, cursor });
                 (vat.shard(), Request::ReadJournal { vat, cursor, missing_shards: Vec::new() })
             }
-            _ => {
-                let reason = format!("the native ledger has no `{}` yet", call.get_method_name());
-                return Err(Failure::new_refusal(Status::UnknownMethod, reason));
-            }
+            _ => unreachable!("`{}` is no query", call.get_method_name()),
         };
         self.send_query_request(number, shard, request);
         Ok(())
