@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use kenvat_client::Reference;
 use kenvat_client::load::LoadRanking;
 use kenvat_client::objects::Administration;
@@ -29,6 +29,10 @@ pub async fn run(Arguments { limit, connection }: Arguments, output: Output) -> 
     let operator = connection.connect_operator()?;
     let get_status = async { Ok(operator.get_cluster_status().await?) };
     let (_, _, statuses) = connection.limit_duration(get_status, "the load is unknown").await?;
+    ensure!(
+        statuses.iter().all(|status| !status.is_redacted),
+        "the load is withheld until the control group confirms the administrator token; see `kenvat status`"
+    );
     let ranking = LoadRanking::from_statuses(&statuses, limit);
     let mut rows = [ranking.list_vat_rows(), ranking.list_account_rows()].concat();
     let name_rows = async |root: &Reference| {

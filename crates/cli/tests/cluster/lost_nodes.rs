@@ -3,31 +3,38 @@
 use std::fs;
 use std::process::{Command, Stdio};
 
-use anyhow::{Context, Result};
-use kenvat_client::{Client, ClientOptions, Profile};
+use anyhow::{Context, Result, bail};
+use kenvat_client::{Client, ClientError, ClientOptions, Operator, Profile};
 use kenvat_modules::COUNTER;
-use kenvat_protocol::operator::OperatorRequest;
-use kenvat_protocol::{NodeId, WorkerId};
+use kenvat_protocol::operator::{OperatorError, OperatorRequest};
+use kenvat_protocol::{NodeId, ShardId, WorkerId};
+use kenvat_server::JoinToken;
 use serde_json::json;
 
-use crate::fixture::{Fixture, ProcessGuard, RunCommand, call_method, wait_until};
+use crate::fixture::{Fixture, ProcessGuard, RunCommand, build_command, call_method, wait_until};
 
 fn get_node_id(fixture: &Fixture, node_index: usize) -> NodeId {
     fixture.cluster.get_node_id(node_index).expect("the node has been ready")
 }
 
-async fn wait_until_not_ready(fixture: &Fixture, node_index: usize) -> Result<()> {
+/// Returns the body, followed by the status code.
+fn read_http_path(fixture: &Fixture, node_index: usize, path: &str) -> Result<String> {
     let mut curl = Command::new("curl");
-    curl.args(["--silent", "--noproxy", "*", "--output", "/dev/null", "--write-out", "%{http_code}"]);
-    curl.arg(fixture.cluster.get_http_url(node_index) + "/readyz");
-    wait_until(async || Ok(curl.capture_output(true)? == "503")).await
+    curl.args(["--silent", "--noproxy", "*", "--write-out", "%{http_code}"]);
+    curl.arg(fixture.cluster.get_http_url(node_index) + path).capture_output(true)
+}
+
+async fn wait_until_not_ready(fixture: &Fixture, node_index: usize) -> Result<()> {
+    wait_until(async || Ok(read_http_path(fixture, node_index, "/readyz")?.ends_with("503"))).await
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn lost_node_can_be_removed_and_status_asks_for_its_replacement() -> Result<()> {
     let fixture = Fixture::start(3).await?;
     fixture.cluster.wipe_node(fixture.find_node(NodeId(3)))?;
-    fixture.build_admin_command("cluster declare-lost 3 --yes").assert_prints("Node 3 is fenced");
+    fixture
+        .build_admin_command("cluster declare-lost 3 --yes --join-token-file credentials/join-token")
+        .assert_prints("Node 3 is fenced");
     fixture.wait_for_status_text("2 of 2 nodes are reachable").await?;
     fixture.build_admin_command("cluster remove 3").assert_prints("Node 3 is removed");
     fixture.wait_for_status_text("start a node with an empty data directory").await?;
@@ -80,36 +87,31 @@ async fn drain_fails_when_it_is_cancelled() -> Result<()> {
     Ok(())
 }
 
-/// `declare-lost` must work without the control group, so a worker cannot ask that whether its token is current.
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
-#[should_panic(expected = "a replaced token has declared a node lost")]
-async fn known_issue_node_that_has_missed_a_rotation_refuses_the_replaced_token() {
-    let fixture = Fixture::start(3).await.unwrap();
-    let (cluster, stale_index) = (&fixture.cluster, 2);
-    cluster.partition_nodes(&[stale_index], false).unwrap();
-    let rotation = format!("cluster rotate-admin-token --output-profile new.toml --cluster {}", cluster.addresses()[0]);
+async fn node_that_has_missed_a_rotation_shows_the_replaced_token_only_its_health() -> Result<()> {
+    let fixture = Fixture::start(3).await?;
+    let (cluster, directory, stale_index) = (&fixture.cluster, fixture.cluster.directory(), 2);
+    let counter = fixture.spawn_vat(COUNTER, None).await?;
+    let [stale_node, connected_node] =
+        [stale_index, 0].map(|index| format!("--cluster {}", cluster.addresses()[index]));
+    // This gives the node a lease, which the rotation must outlast.
+    fixture.build_admin_command(&format!("top {stale_node}")).capture_output(true)?;
+    let partition = cluster.partition_nodes(&[stale_index], false)?;
+    let rotation = format!("cluster rotate-admin-token --output-profile new.toml {connected_node}");
     fixture.build_admin_command(&rotation).assert_prints("is replaced");
 
     let profile = Profile { addresses: vec![cluster.addresses()[stale_index].to_string()], ..cluster.admin_profile() };
-    let client = Client::connect_lazily(&profile, ClientOptions::default()).unwrap();
-    let [own_node, node] = [stale_index, 1].map(|node_index| cluster.get_node_id(node_index).unwrap());
-    let request = OperatorRequest::DeclareLost { worker: WorkerId::new(own_node, 0), node };
-    let result = client.send_operator_request(profile.token.unwrap().secret, request).await;
-    assert!(result.is_err(), "a replaced token has declared a node lost");
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
-async fn declaration_with_a_replaced_token_has_no_effect_once_the_nodes_reconnect() -> Result<()> {
-    let fixture = Fixture::start(3).await?;
-    let (cluster, directory) = (&fixture.cluster, fixture.cluster.directory());
-    let counter = fixture.spawn_vat(COUNTER, None).await?;
-    let (stale_index, victim) = (2, get_node_id(&fixture, 1));
-    let partition = cluster.partition_nodes(&[stale_index], false)?;
-    let connected_node = format!("--cluster {}", cluster.addresses()[0]);
-    let rotation = format!("cluster rotate-admin-token --output-profile new.toml {connected_node}");
-    fixture.build_admin_command(&rotation).assert_prints("is replaced");
-    let declaration = format!("cluster declare-lost {victim} --yes --cluster {}", cluster.addresses()[stale_index]);
-    fixture.build_admin_command(&declaration).assert_fails_with("unreachable workers");
+    let operator = Operator {
+        client: Client::connect_lazily(&profile, ClientOptions::default())?,
+        token: profile.token.context("no token")?,
+    };
+    let (worker, node) = (WorkerId::new(get_node_id(&fixture, stale_index), 0), get_node_id(&fixture, 1));
+    let result = operator.send_request(OperatorRequest::DeclareLost { worker, node }).await;
+    assert!(matches!(result, Err(ClientError::Operator(OperatorError::Unauthorized))), "{result:?}");
+    let result =
+        operator.send_request(OperatorRequest::ResetTime { worker, shard: ShardId::ROOT, generation: 1 }).await;
+    assert!(result.is_err_and(|error| error.to_string().contains("has not confirmed the administrator token")));
+    assert!(operator.client.get_worker_status(&operator.token, worker).await?.is_redacted);
     fs::rename(directory.join("new.toml"), cluster.admin_profile_path())?;
 
     cluster.heal_partition(partition)?;
@@ -117,4 +119,27 @@ async fn declaration_with_a_replaced_token_has_no_effect_once_the_nodes_reconnec
     cluster.kill_node(0)?;
     assert_eq!(call_method(&counter, "add", json!([1])).await?, 1);
     Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn shards_that_wait_for_an_operator_raise_an_alarm_and_leave_the_other_nodes_ready() -> Result<()> {
+    let fixture = Fixture::start(5).await?;
+    let (cluster, shards) = (&fixture.cluster, fixture.wait_until_healthy()?);
+    let [returning_index, lost_index, survivor_index] = shards[1].list_nodes()[..] else { bail!("no three replicas") };
+    [returning_index, lost_index].into_iter().try_for_each(|node_index| cluster.kill_node(node_index))?;
+    cluster.restart_node(returning_index)?;
+    let has_alarm = || Ok(read_http_path(&fixture, survivor_index, "/metrics")?.contains("kind=\"unhealthy_shard\""));
+    wait_until(async || has_alarm()).await?;
+    for node_index in (0..5).filter(|&node_index| node_index != lost_index) {
+        assert!(read_http_path(&fixture, node_index, "/readyz")?.ends_with("200"), "node index {node_index}");
+    }
+
+    let command = format!("cluster declare-lost {} --yes --join-token-file", get_node_id(&fixture, lost_index));
+    fixture.wait_for_status_text(&command).await?;
+    fs::write(cluster.directory().join("other-token"), JoinToken::generate().expose_secret())?;
+    fixture.build_admin_command(&format!("{command} other-token")).assert_fails_with("is not the join token");
+    // No profile is needed.
+    let command = format!("{command} credentials/join-token --cluster {}", cluster.addresses()[survivor_index]);
+    build_command(cluster.directory(), &command).assert_prints("is fenced");
+    wait_until(async || Ok(!has_alarm()?)).await
 }

@@ -26,7 +26,9 @@ async fn status_names_the_command_that_ends_an_outage() -> Result<()> {
     let fixture = Fixture::start(3).await?;
     let counter = fixture.spawn_vat(COUNTER, None).await?;
     assert_eq!(call_method(&counter, "add", json!([5])).await?, 5);
-    fixture.build_admin_command("cluster declare-lost 3 --yes").assert_fails_with("node 3 is running");
+    fixture
+        .build_admin_command("cluster declare-lost 3 --yes --join-token-file credentials/join-token")
+        .assert_fails_with("node 3 is running");
 
     let (returning_node, lost_node) = (fixture.find_node(NodeId(2)), fixture.find_node(NodeId(3)));
     fixture.cluster.kill_node(returning_node)?;
@@ -34,8 +36,10 @@ async fn status_names_the_command_that_ends_an_outage() -> Result<()> {
     fixture.wait_for_status_text("a commit needs 2 of 3 replicas, and nodes 2, 3 are unreachable").await?;
     fixture.wait_for_status_text("first add a node to replace it, and then run `kenvat cluster drain 3`").await?;
     fixture.cluster.restart_node(returning_node)?;
-    fixture.wait_for_status_text("`kenvat cluster declare-lost 3 --yes`").await?;
-    fixture.build_admin_command("cluster declare-lost 3 --yes").assert_prints("Node 3 is fenced");
+    fixture.wait_for_status_text("`kenvat cluster declare-lost 3 --yes --join-token-file FILE`").await?;
+    fixture
+        .build_admin_command("cluster declare-lost 3 --yes --join-token-file credentials/join-token")
+        .assert_prints("Node 3 is fenced");
     assert_eq!(call_method(&counter, "add", json!([1])).await?, 6);
     Ok(())
 }

@@ -189,7 +189,10 @@ async fn outdated_seed_gives_away_the_id_of_no_lost_or_moved_node() -> Result<()
             wait_for_map(&fixture, control_index, |map| map.get_node(node).unwrap().descriptor.address == address)
                 .await?;
         } else {
-            let arguments = format!("cluster declare-lost {node} --yes --cluster {}", addresses[control_index]);
+            let arguments = format!(
+                "cluster declare-lost {node} --yes --join-token-file credentials/join-token --cluster {}",
+                addresses[control_index]
+            );
             fixture.build_admin_command(&arguments).output()?;
             wait_for_map(&fixture, control_index, |map| map.get_node(node).unwrap().state == NodeState::Removed)
                 .await?;

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use kenvat_protocol::cluster::{ClusterMap, ClusterSettings, ERA_VERSION_COUNT, NodeRecord, NodeState};
+use kenvat_protocol::cluster::{ClusterMap, ClusterSettings, NodeRecord, NodeState};
 use kenvat_protocol::operator::ControlRequest;
 use kenvat_protocol::replica_storage::DiskId;
 use kenvat_protocol::{NodeId, ShardId, Timestamp, WorkerId};
@@ -53,12 +53,9 @@ pub struct WorkerReport {
     pub disk: Option<DiskId>,
     /// Whether its writes have been waiting for seconds, so that its replicas store nothing.
     pub is_disk_stalled: bool,
-    /// The era of the worker's map. In an earlier one than the controller's, shard and node ids may have other meanings.
-    pub era: u64,
     pub led_shards: Vec<LeaderReport>,
-    /// Nodes that an operator declared lost and that the map does not show as removed yet, each with the generation of
-    /// the administrator token that authorized it. A worker with an old map accepts a replaced token.
-    pub lost_nodes: Vec<(NodeId, u64)>,
+    /// Nodes that an operator declared lost and that the map does not show as removed yet.
+    pub lost_nodes: Vec<NodeId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -127,21 +124,6 @@ impl Controller {
         *self = Self { proposed_map: ClusterMap::default(), ..controller };
     }
 
-    /// Moves the map to `era`, if that is later than its own. Workers then forget their declarations, so this map confirms
-    /// the leader's `lost_nodes`, which are as in [`WorkerReport`].
-    pub fn start_era(&mut self, era: u64, lost_nodes: &[(NodeId, u64)], now: Timestamp) {
-        if era <= self.map.get_era() {
-            return;
-        }
-        let version = era * ERA_VERSION_COUNT;
-        self.resume_from_map(ClusterMap { version, ..self.map.clone() }, now);
-        // A group that has adopted a lost placement ignores those of lower versions.
-        for placement in self.map.placements.iter_mut().filter(|placement| placement.is_initialized) {
-            placement.version = version;
-        }
-        self.remove_lost_nodes(lost_nodes);
-    }
-
     pub fn map_version(&self) -> u64 {
         self.map.version
     }
@@ -204,9 +186,6 @@ impl Controller {
         } else {
             self.disk_stall_times.remove(&worker);
         }
-        if report.era < self.map.get_era() {
-            return;
-        }
         self.remove_lost_nodes(&report.lost_nodes);
         for led_shard in &report.led_shards {
             let Some(shard) = self.shards.get_mut(led_shard.shard.0 as usize) else { continue };
@@ -260,11 +239,9 @@ impl Controller {
         })
     }
 
-    fn remove_lost_nodes(&mut self, lost_nodes: &[(NodeId, u64)]) {
-        for &(node, token_generation) in lost_nodes {
-            if token_generation >= self.admin_token_generation()
-                && let Err(reason) = membership::set_node_state(&mut self.map, node, NodeState::Removed)
-            {
+    fn remove_lost_nodes(&mut self, lost_nodes: &[NodeId]) {
+        for &node in lost_nodes {
+            if let Err(reason) = membership::set_node_state(&mut self.map, node, NodeState::Removed) {
                 tracing::warn!(reason, "ignoring a lost node");
             }
         }

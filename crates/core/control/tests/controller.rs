@@ -118,7 +118,6 @@ impl TestCluster {
                     incarnation: worker.0.into(),
                     disk: (!self.starting_nodes.contains(&worker.node())).then(Default::default),
                     is_disk_stalled: false,
-                    era: self.map.get_era(),
                     led_shards,
                     lost_nodes: Vec::new(),
                 };

@@ -1,5 +1,6 @@
 //! Turns a [`Controller`]'s decisions into batches, and holds its answers back until those commit.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use kenvat_control::Controller;
@@ -8,7 +9,7 @@ use kenvat_protocol::cluster::ClusterMap;
 use kenvat_protocol::operator::ControlRequest;
 use kenvat_protocol::{BatchId, NodeId, Timestamp, WorkerId};
 
-use crate::frame::ControlMessage;
+use crate::frame::{ControlMessage, TokenConfirmation};
 use crate::rounds::RoundPlanner;
 
 /// Every worker fetches every version of the map, so changes are combined.
@@ -38,12 +39,14 @@ pub(crate) struct ControlProposal {
     pub batch: BatchId,
     pub map: Option<ClusterMap>,
     pub answers: Vec<ControlAnswer>,
+    pub confirmations: BTreeMap<WorkerId, TokenConfirmation>,
 }
 
 pub(crate) struct ControlLeader {
     controller: Controller,
     pub round_planner: RoundPlanner,
     answers: Vec<ControlAnswer>,
+    confirmations: BTreeMap<WorkerId, TokenConfirmation>,
     uncommitted: Option<ControlProposal>,
     last_batch: BatchId,
     next_proposal_at: Timestamp,
@@ -56,6 +59,7 @@ impl ControlLeader {
             controller,
             round_planner,
             answers: Vec::new(),
+            confirmations: BTreeMap::new(),
             uncommitted: None,
             last_batch: BatchId(0),
             next_proposal_at,
@@ -69,17 +73,24 @@ impl ControlLeader {
     /// Continues from `map`, which is newer than the controller's. The clients of pending decisions repeat their requests.
     pub fn resume_from_map(&mut self, map: ClusterMap, now: Timestamp) {
         self.controller.resume_from_map(map, now);
-        self.answers.clear();
-        self.uncommitted.iter_mut().for_each(|proposal| proposal.answers.clear());
+        (self.answers, self.confirmations) = Default::default();
+        if let Some(proposal) = &mut self.uncommitted {
+            (proposal.answers, proposal.confirmations) = Default::default();
+        }
     }
 
     pub fn handle_message(&mut self, origin: WorkerId, message: ControlMessage, now: Timestamp) {
         match message {
             ControlMessage::Report(report) => self.controller.handle_report(origin, &report, now),
             ControlMessage::Delays(delays) => self.round_planner.record_delays(origin, delays),
-            ControlMessage::Request { token_generation, ref request, .. }
+            ControlMessage::ConfirmToken(confirmation) => {
+                if confirmation.generation == self.controller.admin_token_generation() {
+                    self.confirmations.insert(origin, confirmation);
+                }
+            }
+            ControlMessage::Request { authority, ref request, .. }
                 if self.answers.len() >= MAX_PENDING_ANSWER_COUNT
-                    || token_generation < self.controller.admin_token_generation()
+                    || authority.is_replaced(self.controller.admin_token_generation())
                     || self.controller.is_premature(request, now) => {}
             ControlMessage::Request { connection, request_id, request: ControlRequest::GetCurrentMap, .. } => {
                 let client = ClientAddress { worker: origin, connection };
@@ -110,12 +121,12 @@ impl ControlLeader {
         self.next_proposal_at = now + MIN_PROPOSAL_INTERVAL;
         self.controller.handle_tick(now);
         let map = self.controller.take_changed_map();
-        if map.is_none() && self.answers.is_empty() {
+        if map.is_none() && self.answers.is_empty() && self.confirmations.is_empty() {
             return None;
         }
         self.last_batch.0 += 1;
-        let answers = std::mem::take(&mut self.answers);
-        Some(self.uncommitted.insert(ControlProposal { batch: self.last_batch, map, answers }))
+        let (answers, confirmations) = (std::mem::take(&mut self.answers), std::mem::take(&mut self.confirmations));
+        Some(self.uncommitted.insert(ControlProposal { batch: self.last_batch, map, answers, confirmations }))
     }
 
     /// Returns the proposal that has committed.

@@ -94,12 +94,7 @@ pub(crate) enum LinkMessage {
         duration: Duration,
     },
     /// `node` was declared lost on the sender, and the map does not show it as removed yet.
-    LostNode {
-        node: NodeId,
-        token_generation: u64,
-        /// The era of the sender's map.
-        era: u64,
-    },
+    LostNode(NodeId),
 }
 
 /// The body of [`Content::Worker`].
@@ -112,9 +107,7 @@ pub(crate) enum WorkerMessage {
     OperatorRequest {
         connection: ConnectionId,
         request_id: u64,
-        /// The generation of the administrator token on the worker that authorized the request. A receiver that knows a
-        /// later one drops the request, so a worker with an old map lends no authority to a replaced token.
-        token_generation: u64,
+        authority: Authority,
         request: OperatorRequest,
     },
     /// Asks a replica for a hint, if it knows a term after `known_term` or `has_leader` is false.
@@ -124,6 +117,35 @@ pub(crate) enum WorkerMessage {
         has_leader: bool,
     },
     LeaderHint(LeaderHint),
+    /// The control group has committed a batch after it received this request, and had not replaced the token.
+    TokenConfirmed(TokenConfirmation),
+}
+
+/// What the worker to which the client is connected knows about the token of an operator request.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Authority {
+    JoinToken,
+    AdminToken {
+        /// A receiver that knows a later one drops the request.
+        generation: u64,
+        /// Whether the token's lease is valid.
+        is_confirmed: bool,
+    },
+}
+
+impl Authority {
+    pub fn is_replaced(self, current_generation: u64) -> bool {
+        matches!(self, Self::AdminToken { generation, .. } if generation < current_generation)
+    }
+}
+
+/// Asks whether the administrator token of `generation` is still the current one.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct TokenConfirmation {
+    pub generation: u64,
+    /// The process that asks, and its monotonic time.
+    pub incarnation: u64,
+    pub time_us: u64,
 }
 
 /// The body of [`Content::Control`].
@@ -134,7 +156,7 @@ pub(crate) enum ControlMessage {
     Request {
         connection: ConnectionId,
         request_id: u64,
-        token_generation: u64,
+        authority: Authority,
         request: ControlRequest,
     },
     /// Asks for the refusal of a token whose shard is not in the sender's map, which may be old.
@@ -144,6 +166,7 @@ pub(crate) enum ControlMessage {
         shard: ShardId,
     },
     Delays(RoundDelays),
+    ConfirmToken(TokenConfirmation),
 }
 
 /// What the body of a routed record is.

@@ -3,14 +3,9 @@
 use serde::{Deserialize, Serialize};
 
 use crate::backup::RestoreSettings;
+use crate::eras::{ERA_TOKEN_GENERATION_COUNT, ERA_VERSION_COUNT};
 use crate::replica_storage::DiskId;
 use crate::{NodeId, ShardId, TokenHash, WorkerId};
-
-/// The versions of the map, and of each placement, in one era of the control group. No map that was lost before an era is
-/// newer than one of that era. An era has 32 bits, and a frame's header has 62 for the version.
-pub const ERA_VERSION_COUNT: u64 = 1 << 30;
-/// The generations of the administrator token in each era. A generation stays below 2^52.
-const ERA_TOKEN_GENERATION_COUNT: u64 = 1 << 20;
 
 /// Returns the number of columns of the routing grid, which the workers of all members fill row by row in id order.
 pub fn get_grid_width(worker_count: usize) -> usize {
@@ -84,7 +79,7 @@ pub struct Placement {
     ///
     /// The ids of their disks follow the incarnations, which keeps the stored encoding of a placement.
     pub founding_incarnations: Vec<u64>,
-    /// Increases with every change of `replicas`, and with the map's era.
+    /// Increases with every change of `replicas`.
     pub version: u64,
     /// The last `version` that the Raft group is known to have reached.
     pub reached_version: u64,
@@ -129,15 +124,10 @@ impl ClusterMap {
         !self.placements.is_empty()
     }
 
-    /// Returns the [era](crate::replica_storage::get_era) of the control group when it decided this map.
-    pub fn get_era(&self) -> u64 {
-        self.version / ERA_VERSION_COUNT
-    }
-
-    /// Returns the generation of the next administrator token. It follows those of all earlier eras, since the root shard may
+    /// Returns the generation of the next administrator token. It follows those of all earlier [eras](crate::eras), since the root shard may
     /// have adopted one that this map has lost.
     pub fn get_next_token_generation(&self) -> u64 {
-        (self.admin_token.generation + 1).max(self.get_era() * ERA_TOKEN_GENERATION_COUNT)
+        (self.admin_token.generation + 1).max(self.version / ERA_VERSION_COUNT * ERA_TOKEN_GENERATION_COUNT)
     }
 
     pub fn get_node(&self, node: NodeId) -> Option<&NodeRecord> {

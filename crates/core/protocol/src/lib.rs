@@ -6,6 +6,7 @@ pub mod cluster;
 pub mod codec;
 pub mod defect;
 pub mod drain;
+pub mod eras;
 pub mod fair_queue;
 pub mod ids;
 pub mod message;

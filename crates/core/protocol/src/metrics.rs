@@ -217,6 +217,7 @@ define_metrics! {
     ReplicationDemotionsTotal = "replication_demotions_total", "Silent voters that were made learners";
     ReplicationRejoinsTotal = "replication_rejoins_total", "Rejoins of replicas";
     ReplicationRepairsTotal = "replication_repairs_total", "Replicas that were discarded, to be rebuilt from their peers";
+    ReplicationForksTotal = "replication_forks_total", "Peers whose logs were found to contradict a replica's";
     ReplicationTakeoversTotal = "replication_takeovers_total", "Restarts of all rejoins under a new fencing epoch";
     ReplicationInstalledSnapshotsTotal = "replication_installed_snapshots_total", "Snapshots that replicas have installed";
 

@@ -1,5 +1,7 @@
 //! Requests about the cluster itself. Unlike calls, they need no session, so some work while shards are unavailable.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::backup::{BackupRequest, BackupResponse};
@@ -7,19 +9,20 @@ use crate::cluster::{AdminToken, ClusterMap, ClusterSettings, NodeDescriptor};
 use crate::status::WorkerStatus;
 use crate::{NodeId, ShardId, VatId, WorkerId};
 
+/// A worker obeys an administrator token for this long after it has asked the control group, which confirmed the token.
+pub const ADMIN_TOKEN_LEASE: Duration = Duration::from_secs(10);
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum OperatorRequest {
     /// Is answered by the connected worker.
     GetClusterMap,
     /// Is answered by `worker`, if it is reachable.
     GetWorkerStatus { worker: WorkerId },
-    /// Makes `worker` fence `node` for good and stop waiting for it. It needs no control group.
+    /// Makes `worker` fence `node` for good and stop waiting for it. It is sent with the join token, because a worker
+    /// that cannot reach the control group does not know whether the administrator token was replaced.
     DeclareLost { worker: WorkerId, node: NodeId },
     /// Makes `worker`, if it leads `shard`, move that shard's time back to the cluster's.
     ResetTime { worker: WorkerId, shard: ShardId, generation: u32 },
-    /// Makes the replica of `shard` on `worker` count as intact, if it waits for disks that will not return. Such a
-    /// replica, or a leader, continues in `era_term`, the first term of a new [era](crate::replica_storage::get_era).
-    AcceptDataLoss { worker: WorkerId, shard: ShardId, era_term: u64 },
     /// Is answered by `worker`, for its replica of `shard`.
     Backup { worker: WorkerId, shard: ShardId, request: BackupRequest },
     /// Is answered by the control group.
@@ -35,10 +38,9 @@ impl OperatorRequest {
     /// Returns the worker that must answer, if the request names one.
     pub fn target_worker(&self) -> Option<WorkerId> {
         match *self {
-            Self::GetWorkerStatus { worker }
-            | Self::DeclareLost { worker, .. }
-            | Self::AcceptDataLoss { worker, .. }
-            | Self::Payouts { worker, .. } => Some(worker),
+            Self::GetWorkerStatus { worker } | Self::DeclareLost { worker, .. } | Self::Payouts { worker, .. } => {
+                Some(worker)
+            }
             Self::ResetTime { worker, .. } | Self::Backup { worker, .. } => Some(worker),
             Self::GetClusterMap | Self::Control(_) | Self::ConfirmJoin { .. } => None,
         }

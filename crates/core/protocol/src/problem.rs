@@ -19,6 +19,7 @@ pub enum ProblemKind {
     NotRestored,
     UnreachableNode,
     UnhealthyShard,
+    ForkedShard,
     RepeatedElections,
     RemovedNode,
     JoinTokenRotation,
@@ -37,7 +38,7 @@ pub enum ProblemKind {
     StoppedChannel,
     ShardTimeAhead,
 
-    // Vats and accounts.
+    // Vats and accounts. These come last, for `concerns_accounts`.
     AccountCannotGrow,
     BlockedLedger,
     BlockedVat,
@@ -50,6 +51,10 @@ impl ProblemKind {
     /// ordinary steps of a restart or a rotation.
     pub fn needs_operator(self) -> bool {
         !matches!(self, Self::UnreachableNode | Self::UnhealthyShard | Self::JoinTokenRotation)
+    }
+
+    pub fn concerns_accounts(self) -> bool {
+        self >= Self::AccountCannotGrow
     }
 }
 

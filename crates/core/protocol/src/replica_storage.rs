@@ -8,20 +8,6 @@ use serde::{Deserialize, Serialize};
 use crate::state::StateError;
 use crate::{ShardId, WorkerId};
 
-/// The terms of one era. A group starts a later era when an operator accepts a loss of committed entries, so that
-/// every lost entry has an earlier term than the entries that replace it.
-pub const ERA_TERM_COUNT: u64 = 1 << 32;
-
-/// Returns the era of `term`, which is 0 until a loss is accepted.
-pub fn get_era(term: u64) -> u64 {
-    term / ERA_TERM_COUNT
-}
-
-/// Returns the first term of the era after that of `term`.
-pub fn get_next_era_term(term: u64) -> u64 {
-    (get_era(term) + 1).saturating_mul(ERA_TERM_COUNT)
-}
-
 /// Ordered as Raft compares logs: by term, then by index.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct LogPosition {
@@ -116,7 +102,7 @@ pub trait ReplicaStorage {
     /// Like [`Self::remove_replica`], but keeps the files until the worker's replicas are rebuilt from their peers.
     fn discard_damaged_replica(&mut self, shard: ShardId);
 
-    /// Like [`Self::discard_damaged_replica`], for an intact replica of an earlier [era](get_era). It raises no alarm.
+    /// Like [`Self::discard_damaged_replica`], for an intact replica whose entries an operator has given up. It raises no alarm.
     fn discard_outdated_replica(&mut self, shard: ShardId);
 
     /// Returns whether kept files may hold entries of `shard`.

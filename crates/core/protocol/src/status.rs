@@ -51,6 +51,24 @@ pub struct WorkerStatus {
     /// The shards that this worker leads.
     pub shards: Vec<ShardStatus>,
     pub alarms: Vec<Alarm>,
+    /// Whether [`Self::redact`] has removed what concerns vats and accounts.
+    pub is_redacted: bool,
+}
+
+impl WorkerStatus {
+    /// Leaves the cluster's health, which the metrics show to anyone.
+    pub fn redact(&mut self) {
+        self.is_redacted = true;
+        for shard in &mut self.shards {
+            (shard.hottest_vats, shard.recent_load) = Default::default();
+            for alarm in shard.alarms.iter_mut().filter(|alarm| alarm.kind.concerns_accounts()) {
+                alarm.summary = format!("Shard {} has a problem of the kind {}", shard.shard, alarm.kind);
+                alarm.cause = "it is withheld until the control group confirms the administrator token".to_owned();
+                alarm.remedy = "repeat the command once shard 0 is available".to_owned();
+            }
+            shard.alarms.dedup();
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -79,6 +97,8 @@ pub struct ReplicaStatus {
     pub awaited_peers: Vec<WorkerId>,
     /// The replicas that have lost their data, if a rejoining replica waits because they may have made a quorum.
     pub empty_replicas: Vec<WorkerId>,
+    /// The peers whose logs contradict this replica's, which is stopped while there is one.
+    pub forked_peers: Vec<WorkerId>,
     /// Whether the replica knows no leader, or lacks entries that its leader has reported as committed.
     pub is_behind: bool,
 }

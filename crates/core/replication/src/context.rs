@@ -143,6 +143,7 @@ define_counters! {
     demotions: ReplicationDemotionsTotal,
     rejoins: ReplicationRejoinsTotal,
     repairs: ReplicationRepairsTotal,
+    forks: ReplicationForksTotal,
     takeovers: ReplicationTakeoversTotal,
     installed_snapshots: ReplicationInstalledSnapshotsTotal,
 }

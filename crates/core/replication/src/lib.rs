@@ -7,8 +7,10 @@ mod disk;
 mod election;
 mod fencing;
 mod follower;
+mod forks;
 mod incarnation;
 mod leader;
+pub mod lineage;
 mod log;
 pub mod membership;
 mod message;
@@ -21,11 +23,13 @@ mod replica;
 mod replicator;
 mod snapshot;
 mod source;
+mod summary;
 
 pub use fencing::{Epoch, EpochList, FencingError, FencingRecord};
 use kenvat_protocol::{BatchId, ShardId, WorkerId};
 pub use options::ReplicationOptions;
 pub use replicator::Replicator;
+pub use summary::{LogSummary, read_log_summary};
 
 /// Carries messages to other workers. A message may be lost, duplicated or reordered.
 pub trait Transport {

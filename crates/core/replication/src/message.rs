@@ -4,16 +4,17 @@
 use bytes::Bytes;
 use kenvat_protocol::ShardId;
 use kenvat_protocol::codec::{DecodeError, Reader, write_value, write_varint};
-use kenvat_protocol::replica_storage::{DiskId, LogEntry, LogPosition, get_era};
+use kenvat_protocol::replica_storage::{DiskId, LogEntry, LogPosition};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::fencing::{Claim, FencingMessage, Stamp};
+use crate::lineage::{Comparison, Evidence, Lineage};
 use crate::rejoin_rule::Report;
 
 /// The bound on received terms and indexes, below which arithmetic on them cannot overflow.
 const MAX_COUNTER: u64 = 1 << 62;
-/// The same for terms, whose high 32 bits can hold a Unix time in seconds.
+/// The same for terms, whose high 32 bits version 0.3.0 has set to a Unix time in seconds.
 const MAX_TERM: u64 = u64::MAX - (1 << 48);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,18 +54,34 @@ pub enum GroupMessage {
         nonce: u64,
         claim: Claim,
         disk: DiskId,
-        /// The end of the sender's log, if it has written that entry as the leader.
-        led_end: Option<LogPosition>,
-        /// The era that the sender has entered, or that it expects the recipient to start as the survivor.
-        era: u64,
+        evidence: Box<Evidence>,
     },
     Report {
         nonce: u64,
         report: Box<Report>,
-        /// Of the sender's last entry with the term of the query's `led_end` that is not after it.
+        /// Of the sender's last entry with the term of the query's [`Evidence::last`] that is not after it.
         checksum: Option<EntryChecksum>,
     },
-    Fetch(Fetch),
+    /// Asks the sender of a Raft request of `term` to compare its log with `evidence`.
+    Compare {
+        nonce: u64,
+        term: u64,
+        evidence: Box<Evidence>,
+    },
+    Compared {
+        nonce: u64,
+        comparison: Comparison,
+        last: LogPosition,
+    },
+    /// The sender's log, which ends at `last`, and the recipient's contradict each other.
+    Fork {
+        last: LogPosition,
+    },
+    Fetch {
+        request: Fetch,
+        /// For the [`Report`] that answers the request if its target is gone.
+        evidence: Box<Evidence>,
+    },
     Fetched {
         request: Fetch,
         segment: LogSegment,
@@ -99,6 +116,8 @@ pub struct RaftEnvelope {
     /// A response repeats the token of its request. See [`crate::incarnation`].
     pub token: u64,
     pub term: u64,
+    /// That of the sender's log, in a vote request or a probe. It saves the recipient a [`GroupMessage::Compare`].
+    pub lineage: Option<Box<Lineage>>,
     pub message: RaftMessage,
 }
 
@@ -138,8 +157,6 @@ pub struct Fetch {
     pub nonce: u64,
     pub target: LogPosition,
     pub next_index: u64,
-    /// A log of an earlier era may have a lost entry at `target`.
-    pub era: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -147,8 +164,6 @@ pub struct ChunkId {
     /// Chosen at random by the receiver of the snapshot.
     pub transfer: u64,
     pub index: u64,
-    /// The receiver's era. A state of an earlier one may include lost entries.
-    pub era: u64,
 }
 
 /// Consecutive entries of the sender's log.
@@ -160,17 +175,6 @@ pub struct LogSegment {
     pub is_compacted: bool,
     #[serde(skip)]
     pub entries: Vec<LogEntry>,
-}
-
-impl GroupMessage {
-    /// Returns the era that the recipient's log must not precede if it is to go on taking part in Raft.
-    pub fn get_required_era(&self) -> u64 {
-        match self {
-            Self::Raft(envelope) => get_era(envelope.term),
-            Self::Query { era, .. } => *era,
-            _ => 0,
-        }
-    }
 }
 
 impl LogSegment {

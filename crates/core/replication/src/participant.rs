@@ -2,10 +2,9 @@
 
 use std::collections::VecDeque;
 
-use bytes::Bytes;
 use kenvat_protocol::WorkerId;
 use kenvat_protocol::cluster::Placement;
-use kenvat_protocol::replica_storage::{LogEntry, LogPosition, WriteSequence, get_era};
+use kenvat_protocol::replica_storage::{LogEntry, LogPosition, WriteSequence};
 use kenvat_protocol::state::StateError;
 use rand::Rng;
 
@@ -14,9 +13,10 @@ use crate::consensus::{Consensus, ProgressState, StateRole};
 use crate::context::Context;
 use crate::election::Election;
 use crate::follower::Follower;
+use crate::forks::RequestFilter;
 use crate::incarnation::Incarnations;
 use crate::leader::Leader;
-use crate::log::{BATCH_KIND, ReplicaLog};
+use crate::log::ReplicaLog;
 use crate::message::{Fitness, GroupMessage, RaftEnvelope, RaftMessage};
 
 /// Beyond this, the disk has stalled and further responses are dropped, as the network might drop them.
@@ -25,6 +25,7 @@ const MAX_HELD_MESSAGE_COUNT: usize = 4096;
 pub struct Participant {
     pub consensus: Consensus,
     pub leader: Option<Leader>,
+    pub request_filter: RequestFilter,
     election: Election,
     incarnations: Incarnations,
     /// Votes, vote requests and acknowledgments, which wait until the writes before them are durable.
@@ -64,6 +65,7 @@ impl Participant {
         Self {
             consensus: Consensus::new(log, context),
             leader: None,
+            request_filter: RequestFilter::default(),
             election,
             incarnations: Incarnations::new(context.worker.random.random()),
             held_messages: VecDeque::new(),
@@ -91,26 +93,16 @@ impl Participant {
         }
     }
 
-    /// Makes a leader resign and adopt `term`, if that is later than its own. It first announces a later era in its log.
+    /// Makes a leader resign and adopt `next_term`, if that is later than its own.
     pub fn adopt_later_term(
-        &mut self,
-        term: u64,
-        log: &mut ReplicaLog,
-        context: &mut Context,
-    ) -> Result<(), StateError> {
-        let Some(leader) = self.leader.as_mut().filter(|_| term > self.consensus.term()) else { return Ok(()) };
-        if get_era(term) > get_era(self.consensus.term()) {
-            return leader.announce_era(term, &mut self.consensus, log, context);
-        }
-        self.resign_leadership(term, log, context)
-    }
-
-    fn resign_leadership(
         &mut self,
         next_term: u64,
         log: &mut ReplicaLog,
         context: &mut Context,
     ) -> Result<(), StateError> {
+        if self.leader.is_none() || next_term <= self.consensus.term() {
+            return Ok(());
+        }
         let is_successor =
             |&id: &WorkerId| id != context.worker.id && self.consensus.get_progress(id).matched == log.last().index;
         let successors = log.membership().voters.iter().copied().filter(is_successor).collect();
@@ -134,7 +126,10 @@ impl Participant {
         {
             let (token, message) =
                 (self.incarnations.get_token(successor), RaftMessage::TimeoutNow { last: log.last() });
-            context.send_message(successor, GroupMessage::Raft(RaftEnvelope { token, term: *term, message }));
+            context.send_message(
+                successor,
+                GroupMessage::Raft(RaftEnvelope { token, term: *term, lineage: None, message }),
+            );
         }
     }
 
@@ -154,7 +149,7 @@ impl Participant {
         log: &mut ReplicaLog,
         context: &mut Context,
     ) -> Result<(), StateError> {
-        let RaftEnvelope { token, term, ref message } = *envelope;
+        let RaftEnvelope { token, term, ref message, .. } = *envelope;
         let is_admitted = if message.is_response() {
             token == self.incarnations.get_token(from)
         } else {
@@ -206,12 +201,6 @@ impl Participant {
         context: &mut Context,
     ) -> Result<(), StateError> {
         self.handle_durable(log, context);
-        if let Some(term) =
-            self.leader.as_ref().and_then(|leader| leader.get_due_era_term(&self.consensus, log, context))
-        {
-            self.resign_leadership(term, log, context)?;
-            log.record_era_start();
-        }
         self.advance_resignation(log, context);
         if self.leader.is_none() {
             self.advance_election(log, context);
@@ -310,8 +299,7 @@ impl Participant {
         }
         if let Some(position) = self.consensus.take_appended(context) {
             if is_leader {
-                log.record_leadership(context);
-                log.append_entries(&[LogEntry { position, kind: BATCH_KIND, data: Bytes::new() }], context)?;
+                log.start_leadership(position, context)?;
                 self.leader =
                     Some(Leader::new(std::mem::take(&mut self.election).rival, &mut self.consensus, log, context));
             } else {
@@ -353,11 +341,12 @@ impl Participant {
             has_granted_vote |= matches!(message, RaftMessage::VoteResponse { is_granted: true, .. });
             let token =
                 request_token.filter(|_| message.is_response()).unwrap_or_else(|| self.incarnations.get_token(to));
+            let lineage = matches!(message, RaftMessage::VoteRequest { .. }).then(|| Box::new(log.get_lineage()));
             if self.held_messages.len() < MAX_HELD_MESSAGE_COUNT {
                 self.held_messages.push_back(HeldMessage {
                     sequence: log.last_write(),
                     to,
-                    envelope: RaftEnvelope { token, term, message },
+                    envelope: RaftEnvelope { token, term, lineage, message },
                 });
             }
         }

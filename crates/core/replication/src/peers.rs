@@ -125,11 +125,6 @@ impl Peers {
         is_new
     }
 
-    pub fn withdraw_declaration(&mut self, node: NodeId) {
-        self.lost_nodes.remove(&node);
-        (self.has_changed, self.is_heartbeat_due) = (true, true);
-    }
-
     pub fn get_inflight_bytes(&self, id: WorkerId) -> usize {
         self.get_peer(id).inflight_bytes
     }

@@ -1,12 +1,13 @@
 //! When a starting replica, which cannot trust its disk, may take part in Raft. The model checker runs this code too.
 
 use kenvat_protocol::WorkerId;
-use kenvat_protocol::cluster::{ERA_VERSION_COUNT, Placement};
+use kenvat_protocol::cluster::Placement;
 use kenvat_protocol::defect::{Defect, is_injected};
 use kenvat_protocol::replica_storage::{DiskId, LogPosition};
 use serde::{Deserialize, Serialize};
 
 use crate::fencing::{Epoch, EpochList};
+use crate::lineage::{Comparison, Evidence};
 use crate::membership::{MIN_VOTER_COUNT, Membership, WorkerList};
 
 /// What a replica tells a rejoining peer, after it has fenced the peer's earlier incarnations.
@@ -28,23 +29,9 @@ pub struct Report {
     pub epochs: EpochList,
     /// The reporter's disk has stalled, so a crash would make it forget the fence.
     pub is_unsynced: bool,
-    /// The latest era whose initial log the reporter has. `term` is of no later one.
-    pub era: u64,
-    pub acceptance: Option<Acceptance>,
-}
-
-/// An operator's acceptance of a loss of data. A replica that knows it finishes no rejoin before the era has started.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Acceptance {
-    /// The first term of the era in which the group continues.
-    pub term: u64,
-    /// The replica that had the highest log. No other may start that era.
-    pub survivor: WorkerId,
-    /// The term of that log's last entry.
-    pub last_term: u64,
-    /// The processes of the survivor and the empty replicas. The acceptance applies to no later ones, since the group may
-    /// have committed entries on its intact disks in between.
-    pub epochs: EpochList,
+    pub evidence: Evidence,
+    /// How the reporter's log relates to the evidence with which the recipient has started its rejoin.
+    pub comparison: Comparison,
 }
 
 impl Report {
@@ -58,11 +45,10 @@ impl Report {
 pub enum RejoinStep {
     /// Wait for reports, or newer reports, from these peers.
     Await(WorkerList),
-    /// These replicas, which may have made a quorum, have lost their data. Wait for the disks that hold it.
+    /// These replicas, which may have made a quorum, have lost their data or are declared lost. Wait for their disks.
     AwaitDisks(WorkerList),
-    /// The `lost` electors may have made a quorum, and no other quorum is left. Once an operator accepts that loss,
-    /// the replica with the highest log appends a membership entry that makes it the sole survivor.
-    AwaitAcceptance { lost: WorkerList },
+    /// The log of this peer and the replica's own contradict each other.
+    Forked(WorkerId),
     /// All replicas of a new group are empty. Each writes the same first entry.
     Form,
     /// Adopt `term`, and copy the log of `source` through `target`.
@@ -87,6 +73,9 @@ pub fn decide_rejoin_step(
     placement: &Placement,
     is_lost: impl Fn(WorkerId) -> bool,
 ) -> RejoinStep {
+    if let Some((peer, _)) = reports.iter().find(|(_, report)| report.comparison == Comparison::Forked) {
+        return RejoinStep::Forked(*peer);
+    }
     let (mut source, mut highest, mut term, mut reached_version) = (id, own, own.term, own.reached_version);
     for (peer, report) in reports {
         if report.last > highest.last {
@@ -96,10 +85,7 @@ pub fn decide_rejoin_step(
         reached_version = reached_version.max(report.reached_version);
     }
     let is_empty = highest.last.index == 0;
-    let is_outdated = reached_version.is_some_and(|version| {
-        is_empty
-            || precedes_version(&highest.membership, version) && !is_renumbered(&highest.membership, placement, version)
-    });
+    let is_outdated = reached_version.is_some_and(|version| is_empty || precedes_version(&highest.membership, version));
 
     let mut awaited: WorkerList = highest.membership.electors().collect();
     // A sole survivor makes a learner a voter with no transitional step.
@@ -117,6 +103,14 @@ pub fn decide_rejoin_step(
     let is_unsynced = |peer| find_report(peer).is_some_and(|report| report.is_unsynced);
     let needs_every_sync = own.is_incomplete && reached_version.is_none() || awaited.iter().copied().all(is_unsynced);
     awaited.retain(|&mut peer| find_report(peer).is_none() || needs_every_sync && is_unsynced(peer));
+    // An empty disk has forgotten the epochs of its peers, and the other elector may be a superseded process. Its successor
+    // has waited here too, so every member knows that one.
+    if own.is_incomplete && highest.membership.electors().any(|elector| elector == id) {
+        let is_missing = |&peer: &WorkerId| peer != id && !is_lost(peer) && find_report(peer).is_none();
+        awaited.extend(highest.membership.learners().filter(is_missing));
+        awaited.sort_unstable();
+        awaited.dedup();
+    }
 
     let electors: WorkerList =
         if is_empty { placement.replicas.iter().copied().collect() } else { highest.membership.electors().collect() };
@@ -148,18 +142,15 @@ pub fn decide_rejoin_step(
     if !awaited.is_empty() || is_outdated && !has_lost_quorum {
         RejoinStep::Await(awaited)
     } else if is_quorum_declared_lost && !is_outdated {
-        RejoinStep::AwaitAcceptance { lost: electors.into_iter().filter(|&peer| is_lost(peer)).collect() }
+        RejoinStep::AwaitDisks(electors.into_iter().filter(|&peer| is_lost(peer)).collect())
     } else if has_lost_quorum {
         RejoinStep::AwaitDisks(empty_electors)
-    } else if empty_electors.len() + lost_count > 0
-        && reached_version.is_some_and(|version| precedes_version(&highest.membership, version))
-    {
-        // The log is only renumbered, and the missing disk may hold the entries of the era.
-        RejoinStep::Await(WorkerList::new())
     } else if is_empty {
         RejoinStep::Form
     } else if source == id {
         RejoinStep::Finish { term }
+    } else if highest.comparison == Comparison::LacksCommitted {
+        RejoinStep::Forked(source)
     } else {
         RejoinStep::Copy { term, source, target: highest.last }
     }
@@ -169,15 +160,6 @@ pub fn decide_rejoin_step(
 fn precedes_version(membership: &Membership, version: u64) -> bool {
     membership.placement_version < version
         || membership.placement_version == version && membership.electors().any(|id| !membership.target.contains(&id))
-}
-
-/// Returns whether `version` is that with which an era has started `placement`, and `membership` has the same replicas. A
-/// rejoin then awaits every replica that may have a later log.
-fn is_renumbered(membership: &Membership, placement: &Placement, version: u64) -> bool {
-    version == placement.version
-        && version.is_multiple_of(ERA_VERSION_COUNT)
-        && membership.electors().count() == placement.replicas.len()
-        && membership.electors().all(|id| placement.replicas.contains(&id))
 }
 
 #[cfg(test)]
@@ -198,36 +180,12 @@ mod tests {
         assert_eq!(decide_step(Some(2)), RejoinStep::Await(WorkerList::new()));
     }
 
-    #[test]
-    fn log_from_before_an_era_that_moved_no_replica_is_not_outdated_once_every_replica_has_reported() {
-        let replicas = Vec::from_iter((0..3).map(WorkerId));
-        let old_placement = Placement { replicas: replicas.clone(), is_initialized: true, ..Placement::default() };
-        let (last, membership) = (LogPosition { term: 1, index: 9 }, Membership::from_placement(&old_placement));
-        let placement = Placement { version: ERA_VERSION_COUNT, ..old_placement };
-        let own = Report { term: 1, last, membership, reached_version: Some(placement.version), ..Report::default() };
-        let decide_step = |report: &Report, peers: &[WorkerId]| {
-            let reports = Vec::from_iter(peers.iter().map(|&peer| (peer, report.clone())));
-            decide_rejoin_step(replicas[0], &own, &reports, &placement, |_| false)
-        };
-        assert_eq!(decide_step(&own, &replicas[1..2]), RejoinStep::Await(replicas[2..].into()));
-        assert_eq!(decide_step(&own, &replicas[1..]), RejoinStep::Finish { term: 1 });
-        let erased = Report { is_incomplete: true, ..Report::default() };
-        assert_eq!(decide_step(&erased, &replicas[1..]), RejoinStep::AwaitDisks(replicas[1..].into()));
-
-        let reports = [(replicas[1], own.clone()), (replicas[2], erased)];
-        let steps = [
-            decide_rejoin_step(replicas[0], &own, &reports, &placement, |_| false),
-            decide_rejoin_step(replicas[0], &own, &reports[..1], &placement, |peer| peer == replicas[2]),
-        ];
-        assert_eq!(steps, [(); 2].map(|()| RejoinStep::Await(WorkerList::new())), "the third disk may be newer");
-    }
-
     /// Worker 3 has replaced worker 2. Then their disks and those of the other replicas return to copies from before that move.
     #[test]
-    #[should_panic(expected = "the rejoin waits although every worker has reported")]
-    fn known_issue_rollback_to_before_the_last_move_elects_no_leader() {
+    fn logs_from_before_the_last_move_finish_no_rejoin() {
         let create_placement = |version, replicas: [u32; 3]| Placement {
             version,
+            reached_version: version,
             replicas: replicas.map(WorkerId).into(),
             is_initialized: true,
             ..Placement::default()
@@ -237,48 +195,8 @@ mod tests {
         let own = Report { term: 1, last, membership, reached_version: Some(placement.version), ..Report::default() };
         let empty = Report { is_incomplete: true, reached_version: own.reached_version, ..Report::default() };
         let reports = [(WorkerId(1), own.clone()), (WorkerId(2), own.clone()), (WorkerId(3), empty)];
-        assert_rejoin_can_proceed(decide_rejoin_step(WorkerId(0), &own, &reports, &placement, |_| false));
-    }
-
-    /// Returns the placement of workers 0 to 2 in the second era, and the report of a log from before that era with `voters`.
-    fn create_rollback_across_era(voters: &[u32]) -> (Placement, Report) {
-        let old_placement =
-            Placement { replicas: Vec::from_iter((0..3).map(WorkerId)), is_initialized: true, ..Placement::default() };
-        let voters = voters.iter().copied().map(WorkerId).collect();
-        let membership = Membership { voters, ..Membership::from_placement(&old_placement) };
-        let (last, reached_version) = (LogPosition { term: 1, index: 9 }, Some(ERA_VERSION_COUNT));
-        let report = Report { term: 1, last, membership, reached_version, ..Report::default() };
-        (Placement { version: ERA_VERSION_COUNT, ..old_placement }, report)
-    }
-
-    /// An empty list of peers means that no further report can end the wait.
-    fn assert_rejoin_can_proceed(step: RejoinStep) {
-        assert_ne!(step, RejoinStep::Await(WorkerList::new()), "the rejoin waits although every worker has reported");
-    }
-
-    #[test]
-    #[should_panic(expected = "the rejoin waits although every worker has reported")]
-    fn known_issue_rollback_across_an_era_to_two_electors_elects_no_leader() {
-        let (placement, own) = create_rollback_across_era(&[0, 1]);
-        let reports = [1, 2].map(|index| (WorkerId(index), own.clone()));
-        assert_rejoin_can_proceed(decide_rejoin_step(WorkerId(0), &own, &reports, &placement, |_| false));
-    }
-
-    /// The third disk may be newer, so a fix would wait for an operator to accept its loss.
-    #[test]
-    #[should_panic(expected = "the rejoin waits although every worker has reported")]
-    fn known_issue_rollback_across_an_era_beside_an_empty_replica_elects_no_leader() {
-        let (placement, own) = create_rollback_across_era(&[0, 1, 2]);
-        let reports = [(WorkerId(1), own.clone()), (WorkerId(2), Report { is_incomplete: true, ..Report::default() })];
-        assert_rejoin_can_proceed(decide_rejoin_step(WorkerId(0), &own, &reports, &placement, |_| false));
-    }
-
-    #[test]
-    #[should_panic(expected = "the rejoin waits although every worker has reported")]
-    fn known_issue_rollback_across_an_era_beside_a_lost_replica_elects_no_leader() {
-        let (placement, own) = create_rollback_across_era(&[0, 1, 2]);
-        let (reports, is_lost) = ([(WorkerId(1), own.clone())], |peer| peer == WorkerId(2));
-        assert_rejoin_can_proceed(decide_rejoin_step(WorkerId(0), &own, &reports, &placement, is_lost));
+        let step = decide_rejoin_step(WorkerId(0), &own, &reports, &placement, |_| false);
+        assert_eq!(step, RejoinStep::Await(WorkerList::new()));
     }
 
     #[test]

@@ -3,20 +3,21 @@
 use std::collections::BTreeMap;
 
 use kenvat_protocol::cluster::Placement;
-use kenvat_protocol::replica_storage::{LogPosition, get_era};
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::status::{ReplicaRole, ReplicaStatus};
-use kenvat_protocol::{ShardId, WorkerId};
+use kenvat_protocol::{ShardId, Timestamp, WorkerId};
 
 use crate::Event;
 use crate::consensus::StateRole;
 use crate::context::{Context, WorkerState};
 use crate::fencing::Claim;
+use crate::forks::{Forks, Verdict};
 use crate::leader::Leader;
+use crate::lineage::Evidence;
 use crate::log::ReplicaLog;
-use crate::message::{Fitness, GroupMessage, RaftMessage};
+use crate::message::{Fitness, GroupMessage, RaftEnvelope, RaftMessage};
 use crate::participant::Participant;
-use crate::rejoin::{Rejoin, create_report};
+use crate::rejoin::{Rejoin, answer_query};
 use crate::rejoin_rule::list_initial_reports;
 use crate::snapshot::{Download, DownloadState};
 use crate::source::Source;
@@ -30,8 +31,11 @@ pub struct Replica {
     phase: Phase,
     source: Source,
     download: Option<Download>,
-    /// The `nonce` and `led_end` of each peer's latest query, while its report waits for the fence to be durable.
-    pending_queries: BTreeMap<WorkerId, (u64, Option<LogPosition>)>,
+    forks: Forks,
+    /// Since when the group has served nothing, or this replica's rejoin has depended on other replicas.
+    pub waiting_since: Option<Timestamp>,
+    /// The `nonce` and `evidence` of each peer's latest query, while its report waits for the fence to be durable.
+    pending_queries: BTreeMap<WorkerId, (u64, Evidence)>,
     /// The nonce of each peer's last rejoin for which [`Event::UnwitnessedRejoin`] was emitted.
     unwitnessed_nonces: BTreeMap<WorkerId, u64>,
 }
@@ -46,21 +50,32 @@ impl Replica {
     pub fn new(placement: Placement, context: &mut Context) -> Self {
         let reports = list_initial_reports(context.worker.id, context.worker.fencing.own_epoch(), &placement);
         let phase = Phase::Rejoining(Box::new(Rejoin::new(reports, context)));
-        let (log, source, download, pending_queries, unwitnessed_nonces) = Default::default();
-        Self { placement, log, phase, source, download, pending_queries, unwitnessed_nonces }
+        let (log, source, download, forks, pending_queries, unwitnessed_nonces) = Default::default();
+        Self {
+            placement,
+            log,
+            phase,
+            source,
+            download,
+            forks,
+            waiting_since: None,
+            pending_queries,
+            unwitnessed_nonces,
+        }
     }
 
     pub fn load_log(&mut self, context: &mut Context) -> Result<(), StateError> {
-        self.log = ReplicaLog::load(context)?;
+        self.log = ReplicaLog::read(context)?;
+        self.log.raise_ballot(context);
         if let Phase::Rejoining(rejoin) = &mut self.phase {
-            rejoin.set_initial_log(&self.log);
+            rejoin.set_initial_log(&self.log, context);
         }
         Ok(())
     }
 
     /// Erases the stored replica, and rejoins as a new, empty incarnation.
     pub fn erase(&mut self, context: &mut Context) {
-        self.log = ReplicaLog::default();
+        (self.log, self.forks) = Default::default();
         self.restart_rejoin(context);
         self.source.close(context);
         if let Some(download) = self.download.take() {
@@ -88,37 +103,48 @@ impl Replica {
         if self.is_installing() && !matches!(message, GroupMessage::Query { .. } | GroupMessage::Report { .. }) {
             return Ok(());
         }
-        // The era has started while this replica was paused or cut off, or this replica has to start it.
-        if !self.is_rejoining() && self.log.precedes_era(message.get_required_era()) {
-            self.restart_rejoin(context);
-        }
-        let mut is_snapshot_needed = false;
         match (message, &mut self.phase) {
             (GroupMessage::Raft(envelope), Phase::Participating(participant)) => {
-                participant.handle_message(from, &envelope, &self.placement, &mut self.log, context)?;
-                if let RaftMessage::Append(segment) = &envelope.message {
-                    is_snapshot_needed = segment.is_compacted && !self.log.contains(segment.previous, context);
+                if let Some(envelope) = participant.request_filter.admit_message(from, envelope, &self.log, context) {
+                    self.handle_admitted_message(from, &envelope, context)?;
                 }
             }
             (GroupMessage::Raft(_), Phase::Rejoining(rejoin)) => rejoin.add_peer(from, context),
-            (GroupMessage::Query { nonce, claim, disk, led_end, era }, _) => {
-                self.pending_queries.insert(from, (nonce, led_end));
+            (GroupMessage::Compare { nonce, term, evidence }, _) if term >= self.log.ballot().term => {
+                let (comparison, last) = (self.log.compare_evidence(&evidence, context)?, self.log.last());
+                context.send_message(from, GroupMessage::Compared { nonce, comparison, last });
+            }
+            (GroupMessage::Compared { nonce, comparison, last }, Phase::Participating(participant)) => {
+                match participant.request_filter.handle_comparison(from, nonce, comparison) {
+                    Some(Verdict::Admitted(envelope)) => self.handle_admitted_message(from, &envelope, context)?,
+                    Some(Verdict::Forked) => {
+                        self.forks.report_fork(from, last, &self.log, context);
+                        self.stop_for_fork(from, context);
+                    }
+                    None => {}
+                }
+            }
+            (GroupMessage::Compare { .. } | GroupMessage::Compared { .. }, _) => {}
+            (GroupMessage::Fork { last }, _) => {
+                self.forks.record_fork(from, last, &self.log, context);
+                self.stop_for_fork(from, context);
+            }
+            (GroupMessage::Query { nonce, claim, disk, evidence }, _) => {
+                self.pending_queries.insert(from, (nonce, *evidence));
                 context.worker.fencing.learn_disk(from, disk, context.storage);
-                self.handle_query(from, nonce, claim, era, context)
+                self.handle_query(from, nonce, claim, context)
             }
             (GroupMessage::Report { nonce, report, checksum }, Phase::Rejoining(rejoin)) => {
-                // A rollback reuses positions too, so a lost log contradicts no entry of a later era's log.
-                if let Some(checksum) = checksum.filter(|_| report.era >= self.log.get_era()) {
-                    self.log.verify_led_entry(checksum, context)?;
-                }
-                rejoin.handle_report(from, nonce, *report, context)
+                rejoin.handle_report(from, nonce, *report, checksum, &self.log, context)?
             }
+            _ if !self.forks.is_empty() => {}
             (GroupMessage::Fetched { request, segment }, Phase::Rejoining(rejoin)) => {
-                is_snapshot_needed = rejoin.handle_segment(request, &segment, &mut self.log, context)?;
+                if rejoin.handle_segment(request, &segment, &mut self.log, context)? {
+                    self.download.get_or_insert_with(|| Download::open(from, context));
+                }
             }
             (GroupMessage::Report { .. } | GroupMessage::Fetched { .. }, Phase::Participating(_)) => {}
-            (GroupMessage::Fetch(fetch), _) => self.source.handle_fetch(from, fetch),
-            (GroupMessage::ChunkRequest(id), _) if id.era > self.log.get_era() => {}
+            (GroupMessage::Fetch { request, evidence }, _) => self.source.handle_fetch(from, request, *evidence),
             (GroupMessage::ChunkRequest(id), _) => self.source.handle_chunk_request(from, id, context)?,
             // The state must not be replaced under a running kernel.
             (GroupMessage::Chunk(_) | GroupMessage::ChunkDelayed(_), Phase::Participating(participant))
@@ -132,13 +158,41 @@ impl Replica {
                 }
             }
         }
-        if is_snapshot_needed && self.download.is_none() {
-            self.download = Some(Download::open(from, get_era(self.log.ballot().term), context));
+        Ok(())
+    }
+
+    fn handle_admitted_message(
+        &mut self,
+        from: WorkerId,
+        envelope: &RaftEnvelope,
+        context: &mut Context,
+    ) -> Result<(), StateError> {
+        let Phase::Participating(participant) = &mut self.phase else { return Ok(()) };
+        participant.handle_message(from, envelope, &self.placement, &mut self.log, context)?;
+        if let RaftMessage::Append(segment) = &envelope.message
+            && segment.is_compacted
+            && !self.log.contains(segment.previous, context)
+        {
+            self.download.get_or_insert_with(|| Download::open(from, context));
         }
         Ok(())
     }
 
+    /// Leaves Raft, and queries `peer` so that the fork is found again for as long as it lasts.
+    fn stop_for_fork(&mut self, peer: WorkerId, context: &mut Context) {
+        if !self.is_rejoining() {
+            self.restart_rejoin(context);
+        }
+        if let Phase::Rejoining(rejoin) = &mut self.phase {
+            rejoin.add_peer(peer, context);
+        }
+    }
+
     pub fn handle_tick(&mut self, context: &mut Context) {
+        self.forks.handle_tick();
+        if !self.is_installing() {
+            self.log.handle_tick(context);
+        }
         if let Some(download) = &mut self.download {
             download.handle_tick(context);
         }
@@ -163,8 +217,7 @@ impl Replica {
             return Ok(());
         }
         if let Phase::Rejoining(rejoin) = &self.phase
-            && (self.log.last().index > 0 || self.download.is_some())
-            && self.log.precedes_era(rejoin.get_reported_era())
+            && rejoin.has_missed_accepted_loss(&self.log)
         {
             let (shard, last) = (context.shard, self.log.last());
             tracing::warn!(%shard, ?last, "discarding the replica, whose log is from before an accepted loss of data");
@@ -172,23 +225,26 @@ impl Replica {
             self.erase(context);
             context.worker.counters.repairs += 1;
         }
-        if self.log.is_era_durable(context)
-            && !matches!(&self.phase, Phase::Rejoining(rejoin) if rejoin.led_end.is_some())
-        {
+        if self.forks.is_empty() && !matches!(&self.phase, Phase::Rejoining(rejoin) if rejoin.has_unverified_end) {
             self.source.advance(&self.placement, &self.log, context)?;
         }
         if let Phase::Rejoining(rejoin) = &mut self.phase
-            && rejoin.advance(&self.placement, &mut self.log, context)?
+            && rejoin.advance(&self.placement, &mut self.log, &mut self.forks, context)?
         {
             tracing::debug!(shard = %context.shard, last = ?self.log.last(), "rejoined");
             context.worker.counters.rejoins += 1;
             context.worker.fencing.record_rejoin();
             self.phase = Phase::Participating(Box::new(Participant::new(&self.log, context)));
         }
-        match &mut self.phase {
-            Phase::Rejoining(_) => Ok(()),
-            Phase::Participating(participant) => participant.advance(&self.placement, &mut self.log, context),
-        }
+        let is_waiting = match &mut self.phase {
+            Phase::Rejoining(rejoin) => rejoin.is_waiting,
+            Phase::Participating(participant) => {
+                participant.advance(&self.placement, &mut self.log, context)?;
+                participant.consensus.leader().is_none() || self.needs_replacement_voter(context.worker)
+            }
+        };
+        self.waiting_since = is_waiting.then(|| self.waiting_since.unwrap_or(context.now));
+        Ok(())
     }
 
     /// Returns whether the replica needs no ticks.
@@ -196,6 +252,7 @@ impl Replica {
         self.download.is_none()
             && self.pending_queries.is_empty()
             && self.source.is_idle()
+            && self.log.is_commit_saved()
             && self.participant().is_some_and(|Participant { leader, consensus, .. }| {
                 leader.as_ref().is_none_or(|leader| leader.is_idle(consensus, &self.log, context))
             })
@@ -211,14 +268,6 @@ impl Replica {
             Phase::Rejoining(rejoin) if !self.log.is_complete() => rejoin.has_complete_quorum(worker),
             _ => true,
         }
-    }
-
-    /// Makes a rejoin that waits for lost disks continue in `era_term` from the highest log, or a leader adopt that term.
-    pub fn accept_data_loss(&mut self, era_term: u64, context: &mut Context) -> Result<(), StateError> {
-        if let Phase::Rejoining(rejoin) = &mut self.phase {
-            rejoin.accept_data_loss(era_term, &self.log, context);
-        }
-        self.adopt_later_term(era_term, context)
     }
 
     pub fn adopt_later_term(&mut self, term: u64, context: &mut Context) -> Result<(), StateError> {
@@ -295,6 +344,7 @@ impl Replica {
             lagging_followers: lagging_followers.unwrap_or_default(),
             awaited_peers,
             empty_replicas,
+            forked_peers: self.forks.list_peers(),
             is_behind: self.participant().is_none_or(|participant| {
                 participant.consensus.leader().is_none() || participant.leader_commit_index > self.log.last().index
             }),
@@ -321,14 +371,11 @@ impl Replica {
             participant.end_leadership(context);
         }
         let mut rejoin = Box::new(Rejoin::new(Vec::new(), context));
-        rejoin.set_initial_log(&self.log);
-        if let Phase::Rejoining(previous) = &self.phase {
-            rejoin.acceptance = previous.acceptance.clone();
-        }
+        rejoin.set_initial_log(&self.log, context);
         self.phase = Phase::Rejoining(rejoin);
     }
 
-    fn handle_query(&mut self, from: WorkerId, nonce: u64, claim: Claim, era: u64, context: &mut Context) {
+    fn handle_query(&mut self, from: WorkerId, nonce: u64, claim: Claim, context: &mut Context) {
         context.worker.fencing.learn_claim(from, claim);
         let (membership, WorkerState { id, peers, .. }) = (self.log.membership(), &*context.worker);
         let is_witness =
@@ -340,26 +387,20 @@ impl Replica {
             context.emit_event(Event::UnwitnessedRejoin { shard: context.shard });
         }
         match &mut self.phase {
-            Phase::Rejoining(rejoin) => rejoin.handle_query(from, era, context),
+            Phase::Rejoining(rejoin) => rejoin.handle_query(from, context),
             Phase::Participating(participant) => participant.handle_query(from, nonce, context),
         }
     }
 
     fn send_reports(&mut self, context: &mut Context) -> Result<(), StateError> {
-        let fencing = &context.worker.fencing;
-        let is_awaiting_sync = !fencing.is_durable() && !fencing.is_sync_stalled() || !self.log.is_era_durable(context);
-        if self.pending_queries.is_empty() || is_awaiting_sync {
+        if !context.worker.fencing.is_durable() && !context.worker.fencing.is_sync_stalled() {
             return Ok(());
         }
-        let report = create_report(&self.log, &self.placement, context);
-        for (peer, (nonce, led_end)) in std::mem::take(&mut self.pending_queries) {
-            let mut report = Box::new(report.clone());
-            // A peer never acknowledges its own demotion before that is committed, so its rejoin need not copy it.
-            if let Some(end) = self.log.find_end_before_demotion(peer, context).filter(|_| !self.is_rejoining()) {
-                (report.last, report.membership) = end;
-            }
-            let checksum = led_end.map(|end| self.log.compute_checksum(end, context)).transpose()?.flatten();
-            context.send_message(peer, GroupMessage::Report { nonce, report, checksum });
+        // A peer never acknowledges its own demotion before that is committed, so its rejoin need not copy it.
+        let hides_demotion = !self.is_rejoining();
+        while let Some((peer, (nonce, evidence))) = self.pending_queries.pop_first() {
+            let report = answer_query(peer, nonce, &evidence, hides_demotion, &self.log, &self.placement, context)?;
+            context.send_message(peer, report);
         }
         Ok(())
     }
@@ -374,6 +415,7 @@ impl Replica {
         if state == DownloadState::Installed {
             self.source.close(context);
             self.log.reset_to_applied_state(context)?;
+            self.log.raise_ballot(context);
             match &mut self.phase {
                 Phase::Rejoining(rejoin) => rejoin.handle_snapshot(),
                 Phase::Participating(participant) => **participant = Participant::new(&self.log, context),

@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
 
 use bytes::Bytes;
 use kenvat_protocol::cluster::Placement;
@@ -11,7 +12,7 @@ use kenvat_protocol::status::{Metric, Metrics, ReplicaStatus};
 use kenvat_protocol::{BatchId, HashMap, HashSet, NodeId, ShardId, Timestamp, WorkerId};
 
 use crate::context::{Context, WorkerState};
-use crate::fencing::{Epoch, FencingError, FencingRecord};
+use crate::fencing::{Epoch, FencingError, FencingRecord, MAX_PAUSE};
 use crate::leader::Leader;
 use crate::message::{Fitness, Message};
 use crate::replica::Replica;
@@ -111,19 +112,6 @@ impl Replicator {
         }
     }
 
-    /// Lets `shard` continue from the data that is left, if its replica waits for disks that will not return, or leads.
-    /// A replica that returns with the lost entries is then discarded.
-    pub fn accept_data_loss(
-        &mut self,
-        shard: ShardId,
-        era_term: u64,
-        now: Timestamp,
-        storage: &mut dyn ReplicaStorage,
-    ) {
-        self.run_replica(shard, now, storage, |replica, context| replica.accept_data_loss(era_term, context));
-        self.ready_shards.push(shard);
-    }
-
     /// Reports that some worker has seen `term` of `shard`. A local leader of an earlier term resigns. Either it has been
     /// deposed, or the group has lost that term with its data and must elect a leader in a later one.
     pub fn handle_known_term(&mut self, shard: ShardId, term: u64, now: Timestamp, storage: &mut dyn ReplicaStorage) {
@@ -181,16 +169,6 @@ impl Replicator {
     /// Fences `node` and stops waiting for it. It must have stopped for good. Repeat the call after every start.
     pub fn declare_lost(&mut self, node: NodeId) {
         self.has_new_lost_node |= self.worker.peers.declare_lost(node);
-    }
-
-    /// Undoes [`Self::declare_lost`]. The replicas that share a group with `node` rejoin, this time with its reports.
-    pub fn withdraw_declaration(&mut self, node: NodeId, now: Timestamp, storage: &mut dyn ReplicaStorage) {
-        self.worker.peers.withdraw_declaration(node);
-        for (&shard, replica) in &mut self.replicas {
-            if replica.list_peers().any(|peer| peer.node() == node) {
-                replica.restart_rejoin(&mut Context { shard, now, storage, worker: &mut self.worker });
-            }
-        }
     }
 
     pub fn handle_message(&mut self, from: WorkerId, message: Bytes, now: Timestamp, storage: &mut dyn ReplicaStorage) {
@@ -289,6 +267,7 @@ impl Replicator {
             self.handle_tick(now, storage);
         }
         if self.worker.fencing.poll_takeover() {
+            self.worker.counters.takeovers += 1;
             self.restart_rejoins(now, storage);
         }
         self.advance_peers(now, storage);
@@ -313,6 +292,12 @@ impl Replicator {
     pub fn list_sole_survivor_shards(&self) -> BTreeSet<ShardId> {
         let replicas = self.replicas.iter().filter(|(_, replica)| replica.needs_replacement_voter(&self.worker));
         replicas.map(|(&shard, _)| shard).collect()
+    }
+
+    /// Returns the shards whose local replicas have been waiting for other replicas for at least `min_duration`.
+    pub fn list_waiting_shards(&self, min_duration: Duration, now: Timestamp) -> BTreeSet<ShardId> {
+        let is_waiting = |replica: &Replica| replica.waiting_since.is_some_and(|start| start + min_duration <= now);
+        self.replicas.iter().filter(|(_, replica)| is_waiting(replica)).map(|(&shard, _)| shard).collect()
     }
 
     /// Returns whether a write has been waiting for seconds, as on a disk that hangs or is full.
@@ -380,10 +365,9 @@ impl Replicator {
         }
     }
 
-    /// Nothing that the replicas did under the previous epoch may leave under the new one.
+    /// Nothing that the replicas did before may leave afterwards.
     fn restart_rejoins(&mut self, now: Timestamp, storage: &mut dyn ReplicaStorage) {
         self.worker.outbox.clear();
-        self.worker.counters.takeovers += 1;
         (self.worker.peers.has_changed, self.worker.peers.is_heartbeat_due) = (true, true);
         for (&shard, replica) in &mut self.replicas {
             replica.restart_rejoin(&mut Context { shard, now, storage, worker: &mut self.worker });
@@ -414,6 +398,12 @@ impl Replicator {
     }
 
     fn handle_tick(&mut self, now: Timestamp, storage: &mut dyn ReplicaStorage) {
+        let duration = (now - self.next_tick) + self.worker.options.tick_interval;
+        // Opening the storage may take as long, before anything is sent.
+        if duration > MAX_PAUSE && self.worker.counters.sent_messages > 0 {
+            tracing::warn!(?duration, "the worker has paused, and may have been resumed from a snapshot; rejoining");
+            self.restart_rejoins(now, storage);
+        }
         self.next_tick = now + self.worker.options.tick_interval;
         self.worker.has_started_handover = false;
         self.worker.peers.handle_tick();

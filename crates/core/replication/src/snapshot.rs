@@ -1,6 +1,6 @@
 //! Snapshot transfer. The receiver requests a window of chunks, so its disk and the sender's budget set the rate.
 //!
-//! A snapshot is committed state, so it is valid in any term and from any replica of the receiver's era.
+//! A snapshot is committed state, so it is valid in any term and from any replica.
 
 use std::collections::VecDeque;
 
@@ -122,9 +122,9 @@ pub enum DownloadState {
 }
 
 impl Download {
-    pub fn open(source: WorkerId, era: u64, context: &mut Context) -> Self {
+    pub fn open(source: WorkerId, context: &mut Context) -> Self {
         context.worker.download_queue.push_back(context.shard);
-        let expected = ChunkId { transfer: context.worker.random.random(), index: 0, era };
+        let expected = ChunkId { transfer: context.worker.random.random(), index: 0 };
         Self { source, expected, upload_nonce: None, state: DownloadState::Queued }
     }
 

@@ -7,15 +7,16 @@ use kenvat_protocol::cluster::Placement;
 use kenvat_protocol::state::StateError;
 
 use crate::context::Context;
+use crate::lineage::Evidence;
 use crate::log::ReplicaLog;
 use crate::message::{ChunkId, Fetch, GroupMessage};
-use crate::rejoin::create_report;
+use crate::rejoin::answer_query;
 use crate::snapshot::Upload;
 
 /// Holds at most one fetch and one upload per peer.
 #[derive(Default)]
 pub struct Source {
-    fetches: BTreeMap<WorkerId, Fetch>,
+    fetches: BTreeMap<WorkerId, (Fetch, Evidence)>,
     uploads: BTreeMap<WorkerId, Upload>,
 }
 
@@ -28,8 +29,8 @@ impl Source {
         self.uploads.is_empty()
     }
 
-    pub fn handle_fetch(&mut self, from: WorkerId, fetch: Fetch) {
-        self.fetches.insert(from, fetch);
+    pub fn handle_fetch(&mut self, from: WorkerId, request: Fetch, evidence: Evidence) {
+        self.fetches.insert(from, (request, evidence));
     }
 
     pub fn handle_chunk_request(
@@ -64,10 +65,10 @@ impl Source {
         while let Some(entry) = self.fetches.first_entry()
             && context.request_catch_up()
         {
-            let (peer, request) = (*entry.key(), *entry.get());
-            let Fetch { nonce, target, next_index, era } = request;
+            let (peer, (request, evidence)) = (*entry.key(), *entry.get());
+            let Fetch { nonce, target, next_index } = request;
             let has_target = context.storage.get_term(context.shard, target.index) == Some(target.term);
-            let response = if has_target && era <= log.get_era() {
+            let response = if has_target {
                 let previous_index = next_index.saturating_sub(1).min(target.index);
                 let last_index = context.prefetch_entries(previous_index, target.index);
                 if last_index == previous_index && last_index < target.index {
@@ -78,7 +79,7 @@ impl Source {
                 GroupMessage::Fetched { request, segment }
             } else {
                 // The target was replaced, lost or compacted, so the peer needs a new one.
-                GroupMessage::Report { nonce, report: Box::new(create_report(log, placement, context)), checksum: None }
+                answer_query(peer, nonce, &evidence, false, log, placement, context)?
             };
             entry.remove();
             context.send_message(peer, response);

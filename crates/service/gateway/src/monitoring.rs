@@ -8,7 +8,7 @@ use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::IntoResponse;
 use bytes::Bytes;
-use kenvat_protocol::replica_storage::ERA_TERM_COUNT;
+use kenvat_protocol::eras::ERA_TERM_COUNT;
 use kenvat_protocol::status::{LatencyHistogram, Metric, ReplicaRole, WorkerStatus};
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, text};
@@ -51,7 +51,11 @@ pub async fn check_liveness() -> &'static str {
 }
 
 pub async fn check_readiness(State(state): State<SharedState>) -> (StatusCode, &'static str) {
-    if state.node.is_ready() { (StatusCode::OK, "ready\n") } else { (StatusCode::SERVICE_UNAVAILABLE, "not ready\n") }
+    if state.node.can_serve_clients() {
+        (StatusCode::OK, "ready\n")
+    } else {
+        (StatusCode::SERVICE_UNAVAILABLE, "not ready\n")
+    }
 }
 
 pub async fn get_metrics(State(state): State<SharedState>, headers: HeaderMap) -> ApiResult<impl IntoResponse> {
@@ -108,7 +112,7 @@ impl Samples {
     fn add_node(&mut self, state: &GatewayState, responsive_worker_count: usize) {
         let node_label = ("node", state.node.id().to_string());
         for (name, value) in [
-            ("ready", state.node.is_ready().into()),
+            ("ready", state.node.can_serve_clients().into()),
             ("unresponsive_workers", state.node.worker_count() - responsive_worker_count),
             ("http_connections", state.connections.total_size()),
             ("http_requests_in_progress", state.requests.total_size()),

@@ -72,8 +72,8 @@ impl JoinToken {
         format!("{JOIN_TOKEN_PREFIX}{}_{}", self.cluster_id(), secrets.join("_"))
     }
 
-    /// Returns the secrets that authorize a join request.
-    pub(crate) fn derive_request_secrets(&self) -> impl Iterator<Item = [u8; 32]> {
+    /// Returns the secrets that authorize a node's requests, and the declaration of a lost node.
+    pub fn derive_request_secrets(&self) -> impl Iterator<Item = [u8; 32]> {
         self.list_secrets().map(|secret| secret.derive_key("join request"))
     }
 

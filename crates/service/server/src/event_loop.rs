@@ -77,7 +77,7 @@ impl EventLoop {
                 let busy_time = statistics.busy_time - std::mem::replace(&mut reported_busy_time, statistics.busy_time);
                 self.spare_core.record_load(busy_time, REPORT_INTERVAL);
                 self.worker.record_load(busy_time, REPORT_INTERVAL);
-                self.readiness.record_sample(self.worker.is_ready(), clock.now);
+                self.readiness.record_sample(self.worker.is_ready(), self.worker.can_serve_clients(), clock.now);
             }
             self.report_changed_map();
             if !has_stopped && self.worker.is_shutdown_complete() {

@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::{self, Display};
 
-use kenvat_protocol::cluster::{ClusterMap, ClusterSettings, ERA_VERSION_COUNT, NodeRecord, NodeState, Placement};
+use kenvat_protocol::cluster::{ClusterMap, ClusterSettings, NodeRecord, NodeState, Placement};
+use kenvat_protocol::eras::ERA_VERSION_COUNT;
 use kenvat_protocol::problem::{Alarm, ProblemKind, format_ids};
 use kenvat_protocol::status::{Metric, ReplicaRole, ReplicaStatus, WorkerStatus};
 use kenvat_protocol::{NodeId, ShardId, WorkerId};
@@ -23,7 +24,7 @@ pub enum Condition {
 pub struct ClusterHealth {
     /// The condition of the worst problem.
     pub condition: Condition,
-    /// Without the era, with which a JSON number would lose precision.
+    /// Without the [era](kenvat_protocol::eras), with which a JSON number would lose precision.
     pub map_version: u64,
     /// The shards, including the control group, that have fewer than three healthy replicas.
     pub under_replicated_shard_count: usize,
@@ -72,6 +73,8 @@ pub struct Problem {
 /// Why a shard is not healthy. Shards with equal causes are reported together.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 enum ShardCause {
+    /// The replicas on the first nodes and those on the second hold different histories.
+    Forked([BTreeSet<NodeId>; 2]),
     /// A restarted replica may not vote until these unreachable nodes have answered.
     RejoinBlocked(BTreeSet<NodeId>),
     /// The replicas on these nodes may have made a quorum, and have lost their data.
@@ -205,7 +208,9 @@ fn diagnose_shard(
     let is_rejoining = |replica: &&ReplicaStatus| {
         replica.role == ReplicaRole::Rejoining && replica.awaited_peers.iter().all(has_no_replica)
     };
+    let fork = find_fork(shard, workers);
     let cause = match leader {
+        _ if fork.is_some() => fork.map(ShardCause::Forked),
         Some(_) if !is_serving => Some(ShardCause::NotServing),
         None if !empty_nodes.is_empty() => Some(ShardCause::DisksLost(empty_nodes)),
         Some(_)
@@ -237,6 +242,19 @@ fn diagnose_shard(
     (ShardHealth { shard, condition, leader, replicas: placement.replicas.clone(), healthy_replica_count }, cause)
 }
 
+/// A replica that was moved away, and has returned from an old disk, may be on one side.
+fn find_fork(shard: ShardId, workers: &BTreeMap<WorkerId, &WorkerStatus>) -> Option<[BTreeSet<NodeId>; 2]> {
+    let replicas = workers.values().flat_map(|status| status.replicas.iter().map(|replica| (status.worker, replica)));
+    let forked_replicas = replicas.filter(|(_, replica)| replica.shard == shard && !replica.forked_peers.is_empty());
+    let (worker, replica) = forked_replicas.clone().max_by_key(|(_, replica)| replica.forked_peers.len())?;
+    let opponents = forked_replicas.filter(|(opponent, _)| replica.forked_peers.contains(opponent));
+    let own_side = opponents.flat_map(|(_, opponent)| &opponent.forked_peers).chain([&worker]);
+    let mut sides: [BTreeSet<NodeId>; 2] =
+        [own_side.map(|id| id.node()).collect(), replica.forked_peers.iter().map(|id| id.node()).collect()];
+    sides.sort();
+    Some(sides)
+}
+
 fn find_shared_machine(placement: &Placement, colocated_pairs: &BTreeSet<(NodeId, NodeId)>) -> Option<ShardCause> {
     let has_replica = |node| placement.replicas.iter().any(|worker| worker.node() == node);
     let pairs = colocated_pairs.iter().filter(|&&(first, second)| has_replica(first) && has_replica(second));
@@ -245,7 +263,20 @@ fn find_shared_machine(placement: &Placement, colocated_pairs: &BTreeSet<(NodeId
 }
 
 fn explain_shards(condition: Condition, cause: &ShardCause, shards: &[ShardId]) -> Problem {
+    let kind =
+        if matches!(cause, ShardCause::Forked(_)) { ProblemKind::ForkedShard } else { ProblemKind::UnhealthyShard };
     let (cause, remedy) = match cause {
+        ShardCause::Forked([first_nodes, second_nodes]) => (
+            format!(
+                "nodes {} hold another history than nodes {}, as after a rollback of several disks; either side may have \
+                 confirmed turns that the other lacks",
+                format_ids(first_nodes),
+                format_ids(second_nodes)
+            ),
+            "copy the data directories of both sides; to give up the side of a single node, start that node with an empty \
+             data directory; otherwise stop all nodes and run `kenvat backup salvage`"
+                .to_owned(),
+        ),
         ShardCause::RejoinBlocked(nodes) => (
             format!("a restarted replica cannot rule out that only node {} has the newest turns", format_ids(nodes)),
             format_awaited_node_remedy(nodes),
@@ -257,7 +288,7 @@ fn explain_shards(condition: Condition, cause: &ShardCause, shards: &[ShardId]) 
         ShardCause::DisksLost(nodes) => (
             format!("nodes {} have lost their data, and only their disks may have the newest turns", format_ids(nodes)),
             "start those nodes with their intact data directories, which may not be mounted; if the disks are gone for \
-             good, stop all nodes, and run `kenvat backup salvage` as docs/backup.md describes"
+             good, restore a backup, or stop all nodes and run `kenvat backup salvage`"
                 .to_owned(),
         ),
         ShardCause::QuorumLost(nodes) => (
@@ -267,7 +298,7 @@ fn explain_shards(condition: Condition, cause: &ShardCause, shards: &[ShardId]) 
         ShardCause::RejoinUnfinished => (
             "no replica has finished its rejoin, and none waits for another replica".to_owned(),
             "run `kenvat status --wait`; if it persists and disks were rolled back, start the shard's nodes with their \
-             newest data directories, or restore a backup"
+             newest data directories, or stop all nodes and run `kenvat backup salvage`"
                 .to_owned(),
         ),
         ShardCause::NoLeader => (
@@ -298,11 +329,12 @@ fn explain_shards(condition: Condition, cause: &ShardCause, shards: &[ShardId]) 
     let name_shard =
         |&shard: &ShardId| if shard == ShardId::CONTROL { "0 (control)".to_owned() } else { shard.to_string() };
     let summary = format!("Shards {condition}: {}", format_ids(shards.iter().map(name_shard)));
-    Problem { kind: ProblemKind::UnhealthyShard, condition, summary, cause, remedy }
+    Problem { kind, condition, summary, cause, remedy }
 }
 
 fn format_awaited_node_remedy(nodes: &BTreeSet<NodeId>) -> String {
-    let commands = nodes.iter().map(|node| format!("`kenvat cluster declare-lost {node} --yes`"));
+    let commands =
+        nodes.iter().map(|node| format!("`kenvat cluster declare-lost {node} --yes --join-token-file FILE`"));
     format!("start that node; if its disk is gone for good, run {}", format_ids(commands))
 }
 
@@ -345,6 +377,10 @@ fn explain_alarms(statuses: &[WorkerStatus]) -> Vec<Problem> {
     let (mut reporters, mut problems) = (BTreeMap::new(), Vec::new());
     for status in statuses {
         for alarm in status.alarms.iter().chain(status.shards.iter().flat_map(|shard| &shard.alarms)) {
+            // `explain_shards` reports these with their causes.
+            if matches!(alarm.kind, ProblemKind::UnhealthyShard | ProblemKind::ForkedShard) {
+                continue;
+            }
             if *reporters.entry(&alarm.summary).or_insert(status.worker) == status.worker {
                 let Alarm { kind, summary, cause, remedy } = alarm.clone();
                 problems.push(Problem { kind, condition: Condition::Degraded, summary, cause, remedy });

@@ -1,4 +1,5 @@
 use kenvat_protocol::cluster::{ClusterMap, ClusterSettings, NodeDescriptor, NodeRecord, NodeState, Placement};
+use kenvat_protocol::problem::ProblemKind;
 use kenvat_protocol::status::{ReplicaRole, ReplicaStatus, WorkerStatus};
 use kenvat_protocol::{NodeId, ShardId, WorkerId};
 
@@ -29,6 +30,7 @@ fn create_cluster(roles: &[ReplicaRole]) -> (ClusterMap, Vec<WorkerStatus>) {
             lagging_followers: Vec::new(),
             awaited_peers: Vec::new(),
             empty_replicas: Vec::new(),
+            forked_peers: Vec::new(),
             is_behind: false,
         };
         WorkerStatus { worker, replicas: vec![replica], ..WorkerStatus::default() }
@@ -74,7 +76,7 @@ fn names_the_unreachable_one_of_two_voters() {
     statuses[1].replicas[0].last_index -= 1;
     let problem = get_problem(&statuses);
     assert!(problem.cause.contains("node 3 is one of only two voters"), "{problem:?}");
-    assert!(problem.remedy.contains("`kenvat cluster declare-lost 3 --yes`"), "{problem:?}");
+    assert!(problem.remedy.contains("`kenvat cluster declare-lost 3 --yes --join-token-file FILE`"), "{problem:?}");
 
     // Node 2 has been promoted again, and the log of node 1 ends before that entry.
     statuses[1].replicas[0].last_index += 2;
@@ -89,4 +91,16 @@ fn suggests_a_rollback_if_the_replicas_await_only_a_reachable_former_replica() {
     statuses.push(WorkerStatus { worker: former_replica, ..WorkerStatus::default() });
     let problem = diagnose_cluster(&map, &statuses).problems.remove(0);
     assert!(problem.remedy.contains("rolled back"), "{problem:?}");
+}
+
+#[test]
+fn names_both_sides_of_a_fork() {
+    let (map, mut statuses) = create_cluster(&[ReplicaRole::Rejoining; 3]);
+    let workers = map.placements[0].replicas.clone();
+    for (status, peers) in statuses.iter_mut().zip([&[1][..], &[0, 2], &[1]]) {
+        status.replicas[0].forked_peers = peers.iter().map(|&index| workers[index]).collect();
+    }
+    let problem = diagnose_cluster(&map, &statuses).problems.remove(0);
+    assert_eq!((problem.kind, problem.condition), (ProblemKind::ForkedShard, Condition::Unavailable));
+    assert!(problem.cause.starts_with("nodes 1, 3 hold another history than nodes 2,"), "{problem:?}");
 }

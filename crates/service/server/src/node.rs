@@ -29,7 +29,7 @@ use crate::memory_limit::MemoryLimit;
 use crate::network::{Acceptor, Network};
 use crate::pacer::LoopPacer;
 use crate::process::{get_file_limit, read_clock};
-use crate::readiness::Readiness;
+use crate::readiness::{Readiness, ReadinessFlags};
 use crate::relocation::Relocation;
 use crate::run_history::RunHistory;
 use crate::scheduling::avoid_disk_interrupt_core;
@@ -66,7 +66,7 @@ pub struct NodeHandle {
     listen_address: SocketAddr,
     tls_material: Arc<TlsMaterial>,
     mailboxes: Arc<[Mailbox]>,
-    worker_readiness: Arc<[Arc<AtomicBool>]>,
+    worker_readiness: Arc<[Arc<ReadinessFlags>]>,
     is_shutting_down: Arc<AtomicBool>,
     supervisor: Supervisor,
 }
@@ -316,10 +316,16 @@ impl NodeHandle {
         self.mailboxes.len()
     }
 
-    /// Returns whether every worker is ready and no shutdown has been requested. It never blocks.
+    /// Returns whether every replica has caught up, and no shutdown has been requested. It never blocks.
     pub fn is_ready(&self) -> bool {
         !self.is_shutting_down.load(Ordering::Relaxed)
-            && self.worker_readiness.iter().all(|is_ready| is_ready.load(Ordering::Relaxed))
+            && self.worker_readiness.iter().all(|flags| flags.is_ready.load(Ordering::Relaxed))
+    }
+
+    /// Like [`Self::is_ready`], but ignores the shards that wait for other nodes while others serve.
+    pub fn can_serve_clients(&self) -> bool {
+        !self.is_shutting_down.load(Ordering::Relaxed)
+            && self.worker_readiness.iter().all(|flags| flags.can_serve_clients.load(Ordering::Relaxed))
     }
 
     /// Blocks for at most `timeout`, and omits the workers that have not answered by then.

@@ -71,16 +71,21 @@ impl RetryingOperator {
         Ok(())
     }
 
-    /// Repeats the declaration until the node is removed, because the control group ignores one with a replaced token.
-    pub async fn declare_lost(&self, node: NodeId) -> Result<()> {
+    /// Repeats the declaration until the node is removed. `secret` is derived from the join token.
+    pub async fn declare_lost(&self, node: NodeId, secret: [u8; 32]) -> Result<()> {
         loop {
             let map = self.get_cluster_map().await?;
             if map.get_node(node).is_some_and(|record| record.state == NodeState::Removed) {
                 return Ok(());
             }
             let workers = map.members().filter(|member| member.id != node).flat_map(NodeRecord::workers);
-            let requests = workers.map(|worker| self.send_request(OperatorRequest::DeclareLost { worker, node }));
-            join_all(requests).await.into_iter().try_for_each(|result| result.map(drop))?;
+            let requests = workers
+                .map(|worker| self.client.send_operator_request(secret, OperatorRequest::DeclareLost { worker, node }));
+            for result in join_all(requests).await {
+                if !matches!(result, Err(ClientError::Unavailable { .. })) {
+                    result?;
+                }
+            }
             tokio::time::sleep(RETRY_DELAY).await;
         }
     }

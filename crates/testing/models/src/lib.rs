@@ -2,5 +2,6 @@
 
 pub mod escrow;
 pub mod escrow_batches;
+pub mod forks;
 pub mod partitions;
 pub mod rejoin;

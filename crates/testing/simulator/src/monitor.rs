@@ -86,6 +86,7 @@ fn check_shard_times(status: &WorkerStatus, cluster: &Cluster) -> Result {
 
 fn check_alarms(status: &WorkerStatus, has_faulty_disk: bool, has_several_wrong_clocks: bool) -> Result {
     let WorkerStatus { worker, alarms, .. } = status;
+    ensure!(status.metrics["replication_forks_total"] == 0, NoUnexpectedError, "worker {worker} has found a fork");
     for name in DAMAGE_METRICS {
         let is_explained = has_faulty_disk || status.metrics[name] == 0;
         ensure!(is_explained, NoUnexpectedError, "worker {worker} has an intact disk, but counts {name}: {alarms:?}");

@@ -1,6 +1,7 @@
 //! `kenvat cluster`: creation, membership, credentials and repair.
 
 mod formation_record;
+mod lost_node;
 mod orphaned_payouts;
 pub(super) mod reconciliation;
 mod time;
@@ -9,12 +10,12 @@ mod tokens;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use kenvat_backup::BackupStore;
 use kenvat_client::ClientError;
-use kenvat_protocol::cluster::{ClusterMap, ClusterSettings, NodeRecord, NodeState, Placement};
+use kenvat_protocol::NodeId;
+use kenvat_protocol::cluster::{ClusterMap, ClusterSettings, NodeState, Placement};
 use kenvat_protocol::operator::{ControlRequest, OperatorError, OperatorRequest};
-use kenvat_protocol::{NodeId, WorkerId};
 use serde_json::json;
 
 use self::formation_record::{check_formation_record, save_formation_record};
@@ -23,7 +24,6 @@ use crate::connection::{Authority, ConnectionArguments};
 use crate::output::Output;
 
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(250);
-const REMOVAL_TIMEOUT: Duration = Duration::from_secs(5);
 const FORMATION_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(clap::Subcommand)]
@@ -39,13 +39,7 @@ pub enum Command {
     /// Fence a drained node for good
     Remove(MemberArguments),
     /// Fence an unreachable node for good, so that shards stop waiting for it
-    DeclareLost {
-        /// Confirm that the node's disk will never return
-        #[arg(long, required = true)]
-        yes: bool,
-        #[command(flatten)]
-        member: MemberArguments,
-    },
+    DeclareLost(lost_node::Arguments),
     /// Add shards, for example after adding machines
     AddShards {
         /// The number of shards that the cluster should have in all
@@ -103,7 +97,9 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
             return output.print_result(&json!({ "shard_count": total }), format!("The cluster has {total} shards."));
         }
         Command::Drain(member) => drain_node(member, output).await.map(|()| (member, "drained"))?,
-        Command::DeclareLost { member, .. } => declare_lost(member).await.map(|()| (member, "fenced"))?,
+        Command::DeclareLost(arguments) => {
+            lost_node::declare_lost(arguments).await.map(|()| (&arguments.member, "fenced"))?
+        }
         Command::Activate(member) => {
             member.connection.connect_operator()?.set_draining(NodeId(member.node), false).await?;
             (member, "active")
@@ -217,39 +213,4 @@ async fn drain_node(member: &MemberArguments, output: Output) -> Result<()> {
 
 fn count_replicas(map: &ClusterMap, node: NodeId) -> u64 {
     map.placements.iter().flat_map(Placement::members).filter(|worker| worker.node() == node).count() as u64
-}
-
-/// Tells every other worker directly, because the control group may itself be waiting for the node.
-async fn declare_lost(member: &MemberArguments) -> Result<()> {
-    let node = NodeId(member.node);
-    let operator = member.connection.connect_operator()?;
-    let (_, map) = operator.get_cluster_map().await?;
-    let record = map.get_node(node).with_context(|| format!("the cluster has no node {node}"))?;
-    ensure!(
-        operator.get_worker_statuses(record.workers()).await.is_empty(),
-        "node {node} is running; retire it with `kenvat cluster drain {node}` instead"
-    );
-    let workers: Vec<WorkerId> = map.members().filter(|other| other.id != node).flat_map(NodeRecord::workers).collect();
-    let responses =
-        operator.send_to_workers(workers.iter().map(|&worker| OperatorRequest::DeclareLost { worker, node })).await;
-    for response in &responses {
-        if let Some(Err(ClientError::Operator(OperatorError::Refused(reason)))) = response {
-            bail!("{reason}");
-        }
-    }
-    let unanswered = workers.iter().zip(responses).filter(|(_, response)| !matches!(response, Some(Ok(_))));
-    let unreachable_workers: Vec<String> = unanswered.map(|(worker, _)| worker.to_string()).collect();
-    ensure!(
-        unreachable_workers.is_empty(),
-        "node {node} is fenced everywhere except on the unreachable workers {}; repeat this command when they are back",
-        unreachable_workers.join(", ")
-    );
-    // The next command should see the node as removed. The control group may be waiting for other nodes, though.
-    let wait_until_removed = async {
-        while operator.get_current_map().await.is_ok_and(|map| map.members().any(|member| member.id == node)) {
-            tokio::time::sleep(DRAIN_POLL_INTERVAL).await;
-        }
-    };
-    _ = tokio::time::timeout(REMOVAL_TIMEOUT, wait_until_removed).await;
-    Ok(())
 }

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use kenvat_client::{ClientError, Operator, Profile, Token};
 use kenvat_protocol::cluster::{AdminToken, ClusterMap, NodeRecord};
-use kenvat_protocol::operator::{ControlRequest, OperatorError, OperatorRequest};
+use kenvat_protocol::operator::{ADMIN_TOKEN_LEASE, ControlRequest, OperatorError, OperatorRequest};
 use kenvat_protocol::problem::format_ids;
 use kenvat_protocol::{NodeId, ShardId, WorkerId};
 use serde_json::json;
@@ -17,8 +17,6 @@ use crate::connection::{Authority, ConnectionArguments, create_operator};
 use crate::objects::describe_partial_failure;
 use crate::output::Output;
 
-/// How long the workers get to adopt a new administrator token before the command reports the rest.
-const PROPAGATION_TIMEOUT: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
@@ -74,19 +72,28 @@ pub async fn rotate_admin_token(arguments: &AdminTokenArguments, output: Output)
     let mut text = format!("The administrator token is replaced. The new one is in {path}.");
     if !outdated_nodes.is_empty() {
         let nodes = format_ids(&outdated_nodes);
-        text += &format!("\nNodes {nodes} gave no answer, and accept the old token until they reach another node.");
+        text += &format!(
+            "\nNodes {nodes} gave no answer. Until they reach another node, they show the old token their health."
+        );
     }
     output.print_result(&json!({ "profile": output_profile, "outdated_nodes": outdated_nodes }), text)
 }
 
-/// Returns the nodes of `map` that have not accepted the token of `operator` within [`PROPAGATION_TIMEOUT`].
+/// Waits until every worker of `map` has the token of `operator`, or the lease of its predecessor has ended everywhere. Returns
+/// the nodes that are not known to have it.
 async fn wait_for_propagation(operator: &Operator, map: &ClusterMap) -> BTreeSet<NodeId> {
     let mut workers: BTreeSet<WorkerId> = map.members().flat_map(NodeRecord::workers).collect();
-    let deadline = Instant::now() + PROPAGATION_TIMEOUT;
+    let (deadline, mut rotated_version) = (Instant::now() + ADMIN_TOKEN_LEASE, None);
     while !workers.is_empty() && Instant::now() < deadline {
         tokio::time::sleep(POLL_INTERVAL).await;
+        // A worker with an old map answers too, if another one forwards the request.
+        if rotated_version.is_none() {
+            rotated_version = operator.get_cluster_map().await.ok().map(|(_, map)| map.version);
+        }
         for status in operator.get_worker_statuses(workers.clone().into_iter()).await {
-            workers.remove(&status.worker);
+            if rotated_version.is_some_and(|version| status.map_version >= version) {
+                workers.remove(&status.worker);
+            }
         }
     }
     workers.into_iter().map(WorkerId::node).collect()

@@ -9,6 +9,9 @@ use super::Worker;
 use super::disk_space::ALARM_SPARE_BYTES;
 use crate::frame::LinkMessage;
 
+/// A shard that waits for longer needs an operator, or a node that is down.
+const WAIT_ALARM_DELAY: Duration = Duration::from_secs(10);
+
 impl Worker {
     /// Reports `alarm` for `duration`. Peers report it too, because this process may not live that long.
     pub fn raise_process_alarm(&mut self, alarm: Alarm, duration: Duration) {
@@ -82,8 +85,25 @@ impl Worker {
             alarms.push(Alarm::new(ProblemKind::RemovedNode, summary, "it is removed from the cluster", "stop it"));
         }
         alarms.extend(self.process_alarms.values().filter(|(_, end)| now < *end).map(|(alarm, _)| alarm.clone()));
+        alarms.extend(self.list_replica_alarms());
         alarms.extend(self.elections.list_alarms(now));
         alarms.extend(self.explain_wrong_clock());
         alarms
+    }
+
+    /// These are for the metrics. `kenvat status` explains the same problems from the statuses of all replicas.
+    fn list_replica_alarms(&self) -> impl Iterator<Item = Alarm> {
+        let waiting_shards = self.replicator.list_waiting_shards(WAIT_ALARM_DELAY, self.clock.now);
+        self.replicator.get_status().into_iter().filter_map(move |replica| {
+            let (kind, cause) = if !replica.forked_peers.is_empty() {
+                let peers = format_ids(&replica.forked_peers);
+                (ProblemKind::ForkedShard, format!("worker {} holds another history than workers {peers}", self.id))
+            } else if waiting_shards.contains(&replica.shard) {
+                (ProblemKind::UnhealthyShard, format!("worker {} depends on other replicas", self.id))
+            } else {
+                return None;
+            };
+            Some(Alarm::new(kind, format!("Shard {} waits", replica.shard), cause, "run `kenvat status`"))
+        })
     }
 }

@@ -5,32 +5,31 @@ use kenvat_protocol::client::ClientResponse;
 use kenvat_protocol::cluster::ClusterMap;
 use kenvat_protocol::codec::{decode_value, encode_value};
 use kenvat_protocol::operator::{OperatorError, OperatorResponse};
-use kenvat_protocol::replica_storage::{ERA_TERM_COUNT, ReplicaStorage, get_era};
+use kenvat_protocol::replica_storage::ReplicaStorage;
 use kenvat_protocol::session::SessionResponse;
 use kenvat_protocol::state::{StateError, StateKey, WriteBatch};
 use kenvat_protocol::{ShardId, Status};
 
 use super::Worker;
 use crate::control_leader::{ControlAnswer, ControlLeader, Decision};
-use crate::frame::{Content, ControlMessage};
+use crate::frame::{Content, ControlMessage, WorkerMessage};
 
 /// The control group's only key.
 const CLUSTER_MAP_KEY: StateKey = StateKey::new(1, [0; 3]);
 
 impl Worker {
     /// Takes over the control group. Until that has committed a map, the map that formed the cluster is current.
-    pub(super) fn open_control_leader(&mut self, term: u64) -> Result<(), StateError> {
+    pub(super) fn open_control_leader(&mut self) -> Result<(), StateError> {
         let map = match self.storage.read_state(ShardId::CONTROL, CLUSTER_MAP_KEY)? {
             Some(encoded) => decode_value(&encoded)?,
             None => self.cluster_map().clone(),
         };
         let now = self.clock.now;
         let mut controller = Controller::new(map.clone(), self.settings.clone(), self.options.control.clone(), now);
-        // After an accepted loss of data, the group's map may be older than those that it has distributed.
+        // After a rollback of several disks, the group's map may be older than those that it has distributed.
         if map.version < self.cluster_map().version {
             controller.resume_from_map(self.cluster_map().clone(), now);
         }
-        controller.start_era(get_era(term), &Vec::from_iter(self.list_unremoved_lost_nodes()), now);
         self.control_leader = Some(ControlLeader::new(controller));
         self.install_map(map);
         Ok(())
@@ -66,6 +65,9 @@ impl Worker {
             self.output_barrier = write;
         }
         proposal.answers.into_iter().for_each(|answer| self.send_control_answer(answer));
+        for (worker, confirmation) in proposal.confirmations {
+            self.router.send_to_worker(worker, &WorkerMessage::TokenConfirmed(confirmation));
+        }
     }
 
     fn send_control_answer(&mut self, ControlAnswer { client, request_id, decision }: ControlAnswer) {
@@ -87,12 +89,6 @@ impl Worker {
     /// Until the map shows a shard as initialized, its group would form again if all its replicas were lost.
     pub(super) fn is_uninitialized(&self, shard: ShardId) -> bool {
         self.cluster_map().get_placement(shard).is_some_and(|placement| !placement.is_initialized)
-    }
-
-    /// Returns the first term of the map's era. No leader serves in an earlier one, since a directory from before that era
-    /// may hold a lost log of any shard.
-    pub(super) fn get_min_leader_term(&self) -> u64 {
-        self.cluster_map().get_era() * ERA_TERM_COUNT
     }
 
     pub(super) fn leads_uninitialized_shard(&self) -> bool {
@@ -128,7 +124,6 @@ impl Worker {
             incarnation: self.replicator.epoch().0,
             disk: self.replicator.has_started().then(|| self.storage.get_disk_id()),
             is_disk_stalled: self.replicator.is_disk_stalled(),
-            era: self.router.map().get_era(),
             led_shards: led_shards.collect(),
             lost_nodes: self.list_unremoved_lost_nodes().collect(),
         };

@@ -70,30 +70,14 @@ impl Worker {
             return Ok(());
         }
         self.router.request_newer_map(from, header, self.clock.now);
-        // A newer map may show that the token of a declaration was replaced. No replica acts on one until that is known.
-        let may_have_invalid_declaration =
-            header.map_version > map_version && self.list_unremoved_lost_nodes().next().is_some();
-        if self.fenced_nodes.contains(&from.node()) || may_have_invalid_declaration {
-            return self.dispatch_map_records(from, &records);
+        if self.fenced_nodes.contains(&from.node()) {
+            return Ok(());
         }
         self.router.links.handle_frame(from, header, self.clock.now);
         if header.is_answer && from.node() != self.id.node() {
             self.last_peer_answer_at = Some(self.clock.now);
         }
         self.dispatch_records(from, &records)
-    }
-
-    /// Drops all records but those that exchange maps.
-    fn dispatch_map_records(&mut self, from: WorkerId, records: &Bytes) -> Result<(), DecodeError> {
-        let mut reader = Reader::new(records);
-        while !reader.is_empty() {
-            if let Record::Link(message @ (LinkMessage::MapRequest | LinkMessage::Map(_))) =
-                frame::read_record(&mut reader)?
-            {
-                self.handle_link_message(from, message);
-            }
-        }
-        Ok(())
     }
 
     fn dispatch_records(&mut self, from: WorkerId, records: &Bytes) -> Result<(), DecodeError> {
@@ -119,8 +103,6 @@ impl Worker {
             LinkMessage::MapRequest => {
                 let map = Box::new(self.cluster_map().clone());
                 self.router.links.send_link_message(from, &LinkMessage::Map(map));
-                // A peer ignores them while its map is of another era.
-                self.send_declarations(from);
             }
             LinkMessage::Map(map) => _ = self.install_map(*map),
             LinkMessage::WorkingSet { shard, role, working_set } => {
@@ -129,9 +111,7 @@ impl Worker {
             LinkMessage::SuccessorPrepared { shard } => self.replicator.confirm_successor(shard, from),
             LinkMessage::DiskNearlyFull { spare_bytes } => self.record_disk_report(from, spare_bytes),
             LinkMessage::GrantedDiskSpace { shard, granted_bytes } => self.record_grant(from, shard, granted_bytes),
-            LinkMessage::LostNode { node, token_generation, era } => {
-                self.adopt_declaration(node, token_generation, era)
-            }
+            LinkMessage::LostNode(node) => self.adopt_declaration(node),
             LinkMessage::ClockRequest(request) => self.handle_clock_request(from, request),
             LinkMessage::ClockResponse(response) => self.handle_clock_response(from, response),
             LinkMessage::ProcessAlarm { alarm, duration } => self.record_process_alarm(from.node(), alarm, duration),
@@ -196,10 +176,10 @@ impl Worker {
     fn handle_worker_message(&mut self, origin: WorkerId, message: WorkerMessage) {
         match message {
             WorkerMessage::ClientResponse { connection, response } => self.clients.send_response(connection, &response),
-            WorkerMessage::OperatorRequest { connection, request_id, token_generation, request } => {
-                if token_generation >= self.cluster_map().admin_token.generation {
+            WorkerMessage::OperatorRequest { connection, request_id, authority, request } => {
+                if !authority.is_replaced(self.cluster_map().admin_token.generation) {
                     let client = ClientAddress { worker: origin, connection };
-                    self.execute_operator_request(client, request_id, token_generation, request);
+                    self.execute_operator_request(client, request_id, authority, request);
                 }
             }
             WorkerMessage::LeaderQuery { shard, known_term, has_leader } => {
@@ -210,6 +190,7 @@ impl Worker {
                     self.router.send_to_worker(origin, &WorkerMessage::LeaderHint(hint));
                 }
             }
+            WorkerMessage::TokenConfirmed(confirmation) => self.handle_token_confirmation(confirmation),
             WorkerMessage::LeaderHint(hint) => {
                 if self.router.get_leader_hint(hint.shard) != Some(hint) {
                     self.handle_leader_hint(hint);

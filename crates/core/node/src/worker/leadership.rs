@@ -271,16 +271,11 @@ impl Worker {
         if self.is_uninitialized(shard) {
             self.router.set_has_run(shard, true);
         }
-        let min_term = self.get_min_leader_term();
-        if term < min_term {
-            return self.replicator.handle_known_term(shard, min_term, self.clock.now, &mut self.storage);
-        }
         if shard != ShardId::CONTROL && (!self.cluster_clock.is_known() || self.is_uninitialized(shard)) {
             self.deferred_leaderships.insert(shard, term);
             return;
         }
-        let result =
-            if shard == ShardId::CONTROL { self.open_control_leader(term) } else { self.open_kernel(shard, term) };
+        let result = if shard == ShardId::CONTROL { self.open_control_leader() } else { self.open_kernel(shard, term) };
         if let Err(error) = result {
             return self.handle_state_error(shard, error);
         }

@@ -1,39 +1,48 @@
 //! Stores the cluster map and the fenced nodes and processes, and starts and stops replicas to match them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use kenvat_protocol::cluster::{ClusterMap, NodeState, Placement};
 use kenvat_protocol::codec::{DecodeError, Reader, encode_value};
-use kenvat_protocol::replica_storage::{ReplicaStorage, WriteSequence, get_era};
+use kenvat_protocol::eras::{ERA_TERM_COUNT, ERA_VERSION_COUNT};
+use kenvat_protocol::replica_storage::{ReplicaStorage, WriteSequence};
 use kenvat_protocol::{NodeId, ShardId, WorkerId};
-use kenvat_replication::FencingRecord;
+use kenvat_replication::membership::MIN_VOTER_COUNT;
+use kenvat_replication::{FencingRecord, read_log_summary};
 use kenvat_storage::Storage;
 
 use super::Worker;
 use crate::frame::LinkMessage;
 use crate::routing::FOUNDING_WORKER;
 
-/// The cluster map and the worker's `lost_nodes`.
-type StoredMembership = (ClusterMap, BTreeMap<NodeId, u64>);
+/// The cluster map and the worker's `lost_nodes`. After each is the generation of the administrator token that
+/// has declared it in a version before 0.4.0, and otherwise `u64::MAX`.
+type StoredMembership = (ClusterMap, Vec<(NodeId, u64)>);
 
-type WorkerRecord = (StoredMembership, FencingRecord);
-
-pub(super) fn read_worker_record(storage: &Storage) -> Result<WorkerRecord, DecodeError> {
+pub(super) fn read_worker_record(storage: &Storage) -> Result<(StoredMembership, FencingRecord), DecodeError> {
     let Some(record) = storage.worker_record() else { return Ok(Default::default()) };
     let mut reader = Reader::new(&record);
     let membership = reader.read_value()?;
-    // Version 0.1.0 wrote only the first part. Version 0.3.0 wrote a third, which is ignored.
-    let fencing_record = if reader.is_empty() { FencingRecord::default() } else { reader.read_value()? };
-    Ok((membership, fencing_record))
+    // Version 0.1.0 wrote only the first part, and version 0.3.0 a third that is unused.
+    Ok((membership, if reader.is_empty() { FencingRecord::default() } else { reader.read_value()? }))
+}
+
+fn list_control_nodes(map: &ClusterMap) -> BTreeSet<NodeId> {
+    map.get_placement(ShardId::CONTROL).into_iter().flat_map(Placement::members).map(WorkerId::node).collect()
 }
 
 impl Worker {
-    pub(super) fn load_membership(&mut self, (stored_map, lost_nodes): StoredMembership, initial_map: ClusterMap) {
-        if stored_map.get_era() >= initial_map.get_era() {
-            lost_nodes.keys().for_each(|&node| self.fence_node(node));
-            self.lost_nodes = lost_nodes;
+    pub(super) fn load_membership(&mut self, (stored_map, mut lost_nodes): StoredMembership, initial_map: ClusterMap) {
+        let map = if stored_map.version > initial_map.version { stored_map } else { initial_map };
+        // Version 0.2.0 has kept declarations that the control group can never confirm.
+        lost_nodes.retain(|&(_, generation)| generation >= map.admin_token.generation);
+        self.lost_nodes = lost_nodes.into_iter().map(|(node, _)| node).collect();
+        let control_nodes = list_control_nodes(&map);
+        if control_nodes.difference(&self.lost_nodes).count() < MIN_VOTER_COUNT {
+            self.lost_nodes.retain(|node| !control_nodes.contains(node));
         }
-        self.activate_map(if stored_map.version > initial_map.version { stored_map } else { initial_map });
+        self.lost_nodes.clone().into_iter().for_each(|node| self.fence_node(node));
+        self.activate_map(map);
         if self.id == FOUNDING_WORKER && !self.cluster_map().is_formed() {
             self.start_control_leader(self.cluster_map().clone());
         }
@@ -86,30 +95,31 @@ impl Worker {
             // Either another leader has taken over, or the control group has lost committed state.
             leader.resume_from_map(map.clone(), self.clock.now);
         }
-        self.discard_earlier_eras(&map);
+        self.remove_given_up_shards(&map);
         let write = self.activate_map(map);
         // A node that was declared lost by mistake may have turns that no other replica has.
-        if self.is_removed(self.id.node()) {
-            return Some(write);
-        }
-        for shard in surplus {
-            tracing::info!(worker = %self.id, %shard, "removing replica");
-            self.stop_leading(shard);
-            self.standby_shards.remove(&shard);
-            self.replicator.remove_replica(shard, &mut self.storage);
+        if !self.is_removed(self.id.node()) {
+            surplus.into_iter().for_each(|shard| self.remove_replica(shard));
         }
         Some(write)
     }
 
+    fn remove_replica(&mut self, shard: ShardId) {
+        tracing::info!(worker = %self.id, %shard, "removing replica");
+        self.stop_leading(shard);
+        self.standby_shards.remove(&shard);
+        self.replicator.remove_replica(shard, &mut self.storage);
+    }
+
     /// Fences `node`, and holds back all output until that is stored. Returns the reason for a refusal.
-    pub(super) fn declare_lost(&mut self, node: NodeId, token_generation: u64) -> Result<(), String> {
-        if !self.fenced_nodes.contains(&node) && self.list_last_control_nodes(Some(node)).contains(&node) {
+    pub(super) fn declare_lost(&mut self, node: NodeId) -> Result<(), String> {
+        if !self.fenced_nodes.contains(&node) && self.is_needed_by_control_group(node) {
             return Err(format!(
                 "without node {node} the control group would have one replica, and could admit no new node; start node \
                  {node} at its address with an empty data directory, or run `kenvat backup salvage`"
             ));
         }
-        self.lost_nodes.insert(node, token_generation);
+        self.lost_nodes.insert(node);
         self.fence_node(node);
         self.output_barrier = self.save_membership();
         Ok(())
@@ -117,44 +127,24 @@ impl Worker {
 
     /// A peer that was down or has lost its disk would otherwise wait for the lost nodes, and the control group with it.
     pub(super) fn send_declarations(&mut self, peer: WorkerId) {
-        let era = self.cluster_map().get_era();
-        for (node, token_generation) in Vec::from_iter(self.list_unremoved_lost_nodes()) {
-            if node != peer.node() {
-                self.router.links.send_link_message(peer, &LinkMessage::LostNode { node, token_generation, era });
-            }
+        for node in Vec::from_iter(self.list_unremoved_lost_nodes().filter(|&node| node != peer.node())) {
+            self.router.links.send_link_message(peer, &LinkMessage::LostNode(node));
         }
     }
 
-    pub(super) fn adopt_declaration(&mut self, node: NodeId, token_generation: u64, era: u64) {
+    pub(super) fn adopt_declaration(&mut self, node: NodeId) {
         if !self.fenced_nodes.contains(&node)
-            && era == self.cluster_map().get_era()
-            && token_generation >= self.cluster_map().admin_token.generation
-            && let Err(reason) = self.declare_lost(node, token_generation)
+            && let Err(reason) = self.declare_lost(node)
         {
             tracing::warn!(worker = %self.id, %node, reason, "ignoring a peer's declaration of a lost node");
         }
     }
 
-    /// Returns the nodes of the control group's replicas if fewer than two are neither fenced nor `excluded_node`, and
-    /// otherwise none. Such a group could never remove the lost nodes, nor give an id to their replacements.
-    fn list_last_control_nodes(&self, excluded_node: Option<NodeId>) -> BTreeSet<NodeId> {
-        let members = self.cluster_map().get_placement(ShardId::CONTROL).into_iter().flat_map(Placement::members);
-        let nodes = BTreeSet::from_iter(members.map(WorkerId::node));
-        let remaining = nodes.iter().filter(|&&node| !self.fenced_nodes.contains(&node) && Some(node) != excluded_node);
-        if remaining.count() < 2 { nodes } else { BTreeSet::new() }
-    }
-
-    /// Forgets the declarations that the control group will never confirm: those of a replaced administrator token, and
-    /// those that leave it no quorum.
-    fn withdraw_invalid_declarations(&mut self) {
-        let (generation, control_nodes) =
-            (self.cluster_map().admin_token.generation, self.list_last_control_nodes(None));
-        for (node, token_generation) in Vec::from_iter(self.list_unremoved_lost_nodes()) {
-            if token_generation < generation || control_nodes.contains(&node) {
-                tracing::warn!(worker = %self.id, %node, token_generation, "withdrawing the declaration of a lost node");
-                self.unfence_node(node);
-            }
-        }
+    /// Returns whether `node` has a replica of the control group, and fewer than two others are not fenced. Such a group could
+    /// never remove the lost nodes, nor give an id to their replacements.
+    fn is_needed_by_control_group(&self, node: NodeId) -> bool {
+        let mut nodes = list_control_nodes(self.cluster_map());
+        nodes.remove(&node) && nodes.difference(&self.fenced_nodes).count() < MIN_VOTER_COUNT
     }
 
     pub(super) fn is_removed(&self, node: NodeId) -> bool {
@@ -162,9 +152,9 @@ impl Worker {
     }
 
     /// Returns the entries of `lost_nodes` that the map does not show as removed yet.
-    pub(super) fn list_unremoved_lost_nodes(&self) -> impl Iterator<Item = (NodeId, u64)> {
+    pub(super) fn list_unremoved_lost_nodes(&self) -> impl Iterator<Item = NodeId> {
         let is_member = |node| self.cluster_map().get_node(node).is_some_and(|node| node.state != NodeState::Removed);
-        self.lost_nodes.iter().map(|(&node, &generation)| (node, generation)).filter(move |&(node, _)| is_member(node))
+        self.lost_nodes.iter().copied().filter(move |&node| is_member(node))
     }
 
     fn activate_map(&mut self, map: ClusterMap) -> WriteSequence {
@@ -172,17 +162,11 @@ impl Worker {
             self.fence_node(node.id);
         }
         self.runtime.set_admin_token(map.admin_token);
-        let is_new_era = map.get_era() > self.cluster_map().get_era();
         self.router.set_map(map);
-        self.withdraw_invalid_declarations();
         let write = self.save_membership();
         for (shard, placement) in self.router.map().shards() {
             if placement.members().any(|member| member == self.id) {
                 self.replicator.set_placement(shard, placement, self.clock.now, &mut self.storage);
-                if is_new_era {
-                    let min_term = self.get_min_leader_term();
-                    self.replicator.handle_known_term(shard, min_term, self.clock.now, &mut self.storage);
-                }
             }
         }
         write
@@ -194,35 +178,23 @@ impl Worker {
         }
     }
 
-    fn unfence_node(&mut self, node: NodeId) {
-        self.lost_nodes.remove(&node);
-        self.fenced_nodes.remove(&node);
-        self.replicator.withdraw_declaration(node, self.clock.now, &mut self.storage);
-    }
-
-    /// Discards what contradicts `map` and is from an earlier era, since an operator has accepted its loss.
-    fn discard_earlier_eras(&mut self, map: &ClusterMap) {
-        let (era, known_shard_count) = (self.cluster_map().get_era(), self.cluster_map().shard_count());
-        if era < map.get_era() {
-            for node in self.fenced_nodes.clone() {
-                if map.get_node(node).is_none_or(|record| record.state != NodeState::Removed) {
-                    self.unfence_node(node);
-                }
-            }
-        }
-        // A shard that is added during `era` serves in no earlier one, so such a log is of a lost shard with its id.
-        for shard in (known_shard_count + 1..=map.shard_count()).map(ShardId) {
+    /// Removes the logs that have the ids of the shards which `map` adds, if they are from before its era. They belong to shards
+    /// that an operator of an earlier version has given up together with a newer map.
+    fn remove_given_up_shards(&mut self, map: &ClusterMap) {
+        for shard in (self.cluster_map().shard_count() + 1..=map.shard_count()).map(ShardId) {
             let last = self.storage.get_replica(shard).last;
-            if last.index > 0 && get_era(last.term) < era {
-                self.stop_leading(shard);
-                self.standby_shards.remove(&shard);
-                self.replicator.remove_replica(shard, &mut self.storage);
+            if last.index > 0
+                && last.term / ERA_TERM_COUNT < map.version / ERA_VERSION_COUNT
+                && read_log_summary(&mut self.storage, shard).is_ok_and(|log| log.evidence.last.leadership.id == 0)
+            {
+                self.remove_replica(shard);
             }
         }
     }
 
     pub(super) fn save_membership(&mut self) -> WriteSequence {
-        let record = (self.router.map(), &self.lost_nodes, self.replicator.create_fencing_record());
+        let lost_nodes = Vec::from_iter(self.lost_nodes.iter().map(|&node| (node, u64::MAX)));
+        let record = (self.router.map(), lost_nodes, self.replicator.create_fencing_record());
         let write = self.storage.save_worker_record(encode_value(&record).into());
         self.replicator.handle_fencing_record_write(write);
         write
@@ -233,8 +205,8 @@ impl Worker {
 mod tests {
     use std::sync::Arc;
 
-    use kenvat_protocol::cluster::{ERA_VERSION_COUNT, NodeDescriptor};
-    use kenvat_protocol::replica_storage::{ERA_TERM_COUNT, LogEntry, LogPosition};
+    use kenvat_protocol::cluster::NodeDescriptor;
+    use kenvat_protocol::replica_storage::{LogEntry, LogPosition};
     use kenvat_protocol::{Clock, Timestamp, TokenHash};
     use kenvat_sandbox::{Engine, EngineOptions};
     use kenvat_storage::SimulatedFileSystem;

@@ -1,6 +1,7 @@
 //! The worker's state and its loop iteration.
 
 mod alarms;
+mod authorization;
 mod backup;
 mod control;
 mod disk_space;
@@ -9,6 +10,7 @@ mod kept_files;
 mod leadership;
 mod membership;
 mod operator;
+mod readiness;
 mod restore;
 mod standby;
 #[cfg(test)]
@@ -19,6 +21,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use authorization::TokenLease;
 use backup::Backups;
 use bytes::Bytes;
 use disk_space::DiskReports;
@@ -29,7 +32,7 @@ use kenvat_protocol::codec::DecodeError;
 use kenvat_protocol::problem::Alarm;
 use kenvat_protocol::replica_storage::{DiskId, ReplicaStorage, WriteSequence};
 use kenvat_protocol::state::StateError;
-use kenvat_protocol::status::{LatencyHistogram, Metrics, ReplicaRole};
+use kenvat_protocol::status::{LatencyHistogram, Metrics};
 use kenvat_protocol::{Clock, ConnectionId, HashSet, NodeId, ShardId, Timestamp, TokenHash, WorkerId};
 use kenvat_replication::{FencingError, Replicator};
 use kenvat_sandbox::Engine;
@@ -125,8 +128,9 @@ pub struct Worker {
     control_leader: Option<ControlLeader>,
     /// The nodes that are removed or declared lost. Their frames are ignored.
     fenced_nodes: BTreeSet<NodeId>,
-    /// The nodes that were declared lost on this worker, each with the generation of the token that authorized it.
-    lost_nodes: BTreeMap<NodeId, u64>,
+    /// The nodes that were declared lost on this worker.
+    lost_nodes: BTreeSet<NodeId>,
+    token_lease: TokenLease,
     /// Where this process listens, which differs from the map's address until a change has committed.
     address: Option<String>,
     /// Whether the process takes its address back from a copy of its data directory.
@@ -192,7 +196,8 @@ impl Worker {
             standby_shards: BTreeMap::new(),
             control_leader: None,
             fenced_nodes: BTreeSet::new(),
-            lost_nodes: BTreeMap::new(),
+            lost_nodes: BTreeSet::new(),
+            token_lease: TokenLease::default(),
             address: None,
             reclaims_address: false,
             foreign_address: None,
@@ -362,32 +367,6 @@ impl Worker {
         self.process_metrics = metrics;
     }
 
-    /// Returns whether this worker's replicas have caught up, and its disk completes their writes.
-    pub fn is_ready(&self) -> bool {
-        self.has_caught_up() && !self.replicator.has_overdue_write()
-    }
-
-    /// Returns whether the cluster is formed, and each of this worker's replicas is a voter that has caught up with its leader.
-    /// A worker without replicas must be in contact with another node.
-    fn has_caught_up(&self) -> bool {
-        let mut replicas = self.replicator.get_status();
-        // An outgoing replica may already have been dropped by its group. Until it has rejoined, it may be a missing voter.
-        replicas.retain(|replica| {
-            replica.role == ReplicaRole::Rejoining
-                || self
-                    .cluster_map()
-                    .get_placement(replica.shard)
-                    .is_some_and(|shard| shard.replicas.contains(&self.id))
-        });
-        self.cluster_map().is_formed()
-            && !self.fenced_nodes.contains(&self.id.node())
-            && !self.leads_uninitialized_shard()
-            && (!replicas.is_empty() || self.has_peer_answer_within(ISOLATION_TIMEOUT))
-            && replicas.iter().all(|replica| {
-                !replica.is_behind && matches!(replica.role, ReplicaRole::Leader | ReplicaRole::Follower)
-            })
-    }
-
     /// Starts to hand over all leaderships.
     pub fn begin_shutdown(&mut self) {
         self.replicator.begin_shutdown();
@@ -416,6 +395,7 @@ impl Worker {
         self.next_tick_at = now + TICK_INTERVAL;
         self.corrected_senders.clear();
         self.request_clock_readings();
+        self.retry_held_requests();
         self.storage.handle_tick(now);
         // Otherwise a rare read, such as that of a spawn, would index seconds of batches at once.
         self.led_shards.keys().for_each(|&shard| self.storage.index_memtable(shard));

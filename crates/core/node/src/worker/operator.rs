@@ -1,15 +1,15 @@
-//! Authorizes and answers operator requests.
+//! Answers authorized operator requests.
 
 use kenvat_kernel::{Context, Shard};
 use kenvat_protocol::client::{ClientAddress, ClientResponse};
 use kenvat_protocol::operator::{ControlRequest, OperatorError, OperatorRequest, OperatorResponse};
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::status::{Metric, ShardStatus, WorkerStatus};
-use kenvat_protocol::{NodeId, ShardId, TokenHash};
+use kenvat_protocol::{NodeId, ShardId};
 
 use super::Worker;
 use super::backup::Requester;
-use crate::frame::{Content, ControlMessage, WorkerMessage};
+use crate::frame::{Authority, Content, ControlMessage, WorkerMessage};
 
 impl Worker {
     pub fn get_status(&self) -> WorkerStatus {
@@ -36,30 +36,8 @@ impl Worker {
             replicas: self.replicator.get_status(),
             shards,
             alarms: self.list_alarms(),
+            is_redacted: false,
         }
-    }
-
-    pub(super) fn handle_operator_request(
-        &mut self,
-        client: ClientAddress,
-        request_id: u64,
-        secret: &[u8],
-        request: OperatorRequest,
-    ) {
-        let token_hash = TokenHash::from_secret(secret);
-        let is_authorized = match request {
-            OperatorRequest::Control(ControlRequest::Join(_) | ControlRequest::ChangeAddress { .. })
-            | OperatorRequest::ConfirmJoin { .. } => self.join_token_hashes.contains(&token_hash),
-            _ if token_hash == self.cluster_map().admin_token.hash => true,
-            // The token may be newer than this worker's map. The client repeats its request through another worker.
-            _ if self.may_have_outdated_map() => return,
-            _ => false,
-        };
-        if !is_authorized {
-            return self.send_operator_result(client, request_id, Err(OperatorError::Unauthorized));
-        }
-        self.clients.mark_authenticated(client.connection);
-        self.execute_operator_request(client, request_id, self.cluster_map().admin_token.generation, request);
     }
 
     /// Answers an authorized request, or forwards it to the worker that can.
@@ -67,7 +45,7 @@ impl Worker {
         &mut self,
         client: ClientAddress,
         request_id: u64,
-        token_generation: u64,
+        authority: Authority,
         request: OperatorRequest,
     ) {
         let (map, connection) = (self.router.map(), client.connection);
@@ -76,7 +54,7 @@ impl Worker {
             if map.get_node(worker.node()).is_none() {
                 return self.send_operator_result(client, request_id, refuse_node(worker.node()));
             }
-            let message = WorkerMessage::OperatorRequest { connection, request_id, token_generation, request };
+            let message = WorkerMessage::OperatorRequest { connection, request_id, authority, request };
             return self.router.send_to_worker(worker, &message);
         }
         let queried_shard = match request {
@@ -85,15 +63,16 @@ impl Worker {
         };
         let result = match request {
             OperatorRequest::GetClusterMap => Ok(self.build_map_response()),
-            OperatorRequest::GetWorkerStatus { .. } => Ok(OperatorResponse::WorkerStatus(self.get_status())),
+            OperatorRequest::GetWorkerStatus { .. } => {
+                let mut status = self.get_status();
+                if let Authority::AdminToken { is_confirmed: false, .. } = authority {
+                    status.redact();
+                }
+                Ok(OperatorResponse::WorkerStatus(status))
+            }
             OperatorRequest::DeclareLost { node, .. } if map.get_node(node).is_none() => refuse_node(node),
-            OperatorRequest::DeclareLost { node, .. } => self
-                .declare_lost(node, token_generation)
-                .map(|()| OperatorResponse::Done)
-                .map_err(OperatorError::Refused),
-            OperatorRequest::AcceptDataLoss { shard, era_term, .. } => {
-                self.replicator.accept_data_loss(shard, era_term, self.clock.now, &mut self.storage);
-                Ok(OperatorResponse::Done)
+            OperatorRequest::DeclareLost { node, .. } => {
+                self.declare_lost(node).map(|()| OperatorResponse::Done).map_err(OperatorError::Refused)
             }
             OperatorRequest::Payouts { shard, request, .. } => self.query_kernel(shard, |kernel, context| {
                 kernel.handle_payout_request(&request, context).map(OperatorResponse::Payouts)
@@ -114,7 +93,7 @@ impl Worker {
             OperatorRequest::Control(request) => match self.find_returning_node(&request) {
                 Some(node) => Ok(self.build_join_response(node)),
                 None => {
-                    let message = ControlMessage::Request { connection, request_id, token_generation, request };
+                    let message = ControlMessage::Request { connection, request_id, authority, request };
                     return self.router.send_to_leader(Content::Control, &message);
                 }
             },

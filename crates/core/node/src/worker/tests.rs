@@ -14,6 +14,7 @@ use kenvat_protocol::{BatchId, Clock, ConnectionId, NodeId, ShardId, Timestamp, 
 use kenvat_sandbox::{Engine, EngineOptions};
 use kenvat_storage::{DiskSpace, SimulatedFileSystem};
 
+use crate::frame::Authority;
 use crate::{FrameSink, Worker, WorkerConfig};
 
 const SHARD: ShardId = ShardId(1);
@@ -270,7 +271,7 @@ fn leader_answers_a_query_of_its_kernel_only_after_a_commit() {
         let client = ClientAddress { worker: cluster.workers[0].id, connection: ConnectionId(1) };
         let request = OperatorRequest::Payouts { worker: client.worker, shard: SHARD, request: Default::default() };
         cluster.workers[0].clients.register_connection(client.connection);
-        cluster.workers[0].execute_operator_request(client, 1, 0, request);
+        cluster.workers[0].execute_operator_request(client, 1, Authority::JoinToken, request);
         for _ in 0..20_000 {
             cluster.advance_clock();
             (0..if has_quorum { 3 } else { 1 }).for_each(|index| cluster.run_worker(index));

@@ -9,10 +9,11 @@
 //!   too. It is checked only on a new link, because a snapshot keeps no connection, and a slow link delays messages.
 //!   Time that is lost while a link works is accepted, since that link shows the process to be the same.
 //!
-//! If the clock was advanced instead, the process sees a gap between its ticks. It then waits briefly for its peers to repeat
-//! its rounds, so that it commits nothing with one of them before another can object.
+//! If the clock was advanced instead, the process sees a gap between its ticks. That counts as a restart: every replica rejoins,
+//! and so waits for the peers that could object. The epoch stays, or a superseded process would overtake its successor.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use kenvat_protocol::{Timestamp, WorkerId};
 use serde::{Deserialize, Serialize};
@@ -21,8 +22,8 @@ use super::Epoch;
 
 /// The time that a peer's clock may lose, or by which its first message on a link may be delayed.
 const MAX_LAG_MS: i64 = 2000;
-/// How long a process waits for its peers after a gap of more than that.
-const CONFIRMATION_TICKS: u32 = 3;
+/// A longer time between two ticks counts as a restart.
+pub const MAX_PAUSE: Duration = Duration::from_millis(MAX_LAG_MS as u64);
 /// Clocks may differ in rate by one part in this many.
 const DRIFT_DIVISOR: i64 = 1000;
 
@@ -48,10 +49,6 @@ pub struct Continuity {
     peers: BTreeMap<WorkerId, PeerHistory>,
     /// The time of a message that a peer found late, and when the peer's notice arrived.
     late_message: Option<(i64, Timestamp)>,
-    last_tick_ms: Option<i64>,
-    /// The peers that have not repeated their round since a gap, and the ticks for which they are still awaited.
-    awaited_peers: Vec<WorkerId>,
-    remaining_ticks: u32,
 }
 
 #[derive(Default)]
@@ -93,12 +90,7 @@ impl Continuity {
         let peer = self.peers.entry(from).or_default();
         if round == peer.own_round {
             peer.own_round += 1;
-            self.awaited_peers.retain(|&awaited_peer| awaited_peer != from);
         }
-    }
-
-    pub fn is_awaiting_peers(&self) -> bool {
-        self.remaining_ticks > 0 && !self.awaited_peers.is_empty()
     }
 
     pub fn handle_link_opened(&mut self, peer: WorkerId) {
@@ -147,12 +139,6 @@ impl Continuity {
     /// A process can be paused after it has read the clock, so only a later reading bounds the time of an arrival.
     pub fn handle_tick(&mut self, now: Timestamp) -> bool {
         let now_ms = to_milliseconds(now);
-        self.remaining_ticks = self.remaining_ticks.saturating_sub(1);
-        if self.last_tick_ms.replace(now_ms).is_some_and(|tick_ms| now_ms - tick_ms > MAX_LAG_MS) {
-            let recent_peers = self.peers.iter().filter(|(_, peer)| peer.recent_times_ms != [None; 2]);
-            (self.awaited_peers, self.remaining_ticks) =
-                (recent_peers.map(|(&id, _)| id).collect(), CONFIRMATION_TICKS);
-        }
         for peer in self.peers.values_mut() {
             let [current_time_ms, previous_time_ms] = peer.recent_times_ms;
             peer.recent_times_ms = [None, current_time_ms];

@@ -14,8 +14,8 @@ mod epoch;
 use std::collections::BTreeMap;
 use std::mem::discriminant;
 
-pub use continuity::Stamp;
 use continuity::{Continuity, Discontinuity};
+pub use continuity::{MAX_PAUSE, Stamp};
 use empty_starts::{EmptyStarts, is_younger};
 pub use epoch::{Epoch, EpochList};
 use kenvat_protocol::defect::{Defect, is_injected};
@@ -181,10 +181,9 @@ impl Fencing {
         self.error
     }
 
-    /// Returns whether this process knows that its epoch is not the highest, or must first rule out that it is a
-    /// resumed snapshot. Its replicas must then stay silent.
+    /// Returns whether this process knows that its epoch is not the highest. Its replicas must then stay silent.
     pub fn is_fenced(&self) -> bool {
-        self.takeover.is_some() || self.error.is_some() || self.continuity.is_awaiting_peers()
+        self.takeover.is_some() || self.error.is_some()
     }
 
     pub fn record_rejoin(&mut self) {

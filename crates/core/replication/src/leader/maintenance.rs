@@ -34,9 +34,6 @@ impl Leader {
         for follower in &mut self.followers {
             follower.handle_tick(consensus.get_progress(follower.id), log, context);
         }
-        if let Some(era_start) = &mut self.era_start {
-            era_start.handle_tick(log);
-        }
         // A demotion may be due, which needs new responses.
         let is_voter_behind =
             |follower: &Follower| follower.in_sync_ticks == 0 && log.membership().voters.contains(&follower.id);
@@ -66,7 +63,6 @@ impl Leader {
     pub fn is_idle(&self, consensus: &Consensus, log: &ReplicaLog, context: &Context) -> bool {
         is_settled(log.membership(), context)
             && self.handover.is_none()
-            && self.era_start.is_none()
             && self.followers.iter().all(|follower| follower.is_idle(consensus.get_progress(follower.id), log))
     }
 
@@ -146,8 +142,7 @@ impl Leader {
                 })
             });
         }
-        // The start of an era may wait for a demotion.
-        if log.applied_index() < self.first_index || !log.is_membership_applied() {
+        if !self.is_serving || !log.is_membership_applied() {
             return None;
         }
         let next = membership.adopt_placement(placement).or_else(|| membership.plan_change(id, get_health))?;

@@ -1,19 +1,17 @@
 //! One term of leadership: proposals, their replication and their commit.
 
-mod era;
 mod maintenance;
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
-use era::EraStart;
 use kenvat_protocol::replica_storage::LogEntry;
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::{BatchId, Timestamp, WorkerId};
 use maintenance::Handover;
 
-use crate::consensus::Consensus;
+use crate::consensus::{Consensus, ProgressState};
 use crate::context::Context;
 use crate::follower::Follower;
 use crate::incarnation::Incarnations;
@@ -25,6 +23,8 @@ pub struct Leader {
     /// The index of the term's first entry. Once it is applied, the state includes every committed entry.
     first_index: u64,
     is_serving: bool,
+    /// Whether the log marks this leadership as served.
+    has_served: bool,
     followers: Vec<Follower>,
     /// The follower whose acknowledgments are enough to commit. Appends to the others are deferrable.
     quorum_partner: Option<WorkerId>,
@@ -35,7 +35,6 @@ pub struct Leader {
     /// The time from the append of the last committed batch until it was applied.
     commit_latency: Duration,
     handover: Option<Handover>,
-    era_start: Option<EraStart>,
     ticks_without_quorum: u32,
 }
 
@@ -57,6 +56,7 @@ impl Leader {
         let mut leader = Self {
             first_index: log.last().index,
             is_serving: false,
+            has_served: false,
             followers: Vec::new(),
             quorum_partner: None,
             proposals: VecDeque::new(),
@@ -64,7 +64,6 @@ impl Leader {
             uncommitted_bytes: 0,
             commit_latency: Duration::ZERO,
             handover: None,
-            era_start: EraStart::find_unfinished(log),
             ticks_without_quorum: 0,
         };
         leader.update_followers(consensus, log, context);
@@ -117,6 +116,9 @@ impl Leader {
         log: &mut ReplicaLog,
         context: &mut Context,
     ) -> Result<(), StateError> {
+        if self.is_serving && !std::mem::replace(&mut self.has_served, true) {
+            log.mark_served(consensus.append_entry(context), context)?;
+        }
         while let Some((id, data)) = self.proposals.pop_front_if(|_| self.handover.is_none()) {
             let (position, size_bytes) = (consensus.append_entry(context), data.len());
             log.append_entries(&[LogEntry { position, kind: BATCH_KIND, data }], context)?;
@@ -142,8 +144,8 @@ impl Leader {
         context: &mut Context,
     ) -> Result<(), StateError> {
         let term = consensus.term();
-        let send_request = |to, message, urgency, context: &mut Context| {
-            let envelope = RaftEnvelope { token: incarnations.get_token(to), term, message };
+        let send_request = |to, lineage, message, urgency, context: &mut Context| {
+            let envelope = RaftEnvelope { token: incarnations.get_token(to), term, lineage, message };
             context.send_with_urgency(to, GroupMessage::Raft(envelope), urgency);
         };
         self.choose_quorum_partner(consensus, log, context);
@@ -152,7 +154,8 @@ impl Leader {
             let is_needed = self.quorum_partner.is_none_or(|partner| partner == follower.id);
             let urgency = if is_needed { Urgency::Immediate } else { Urgency::Deferrable };
             while let Some(segment) = follower.poll_append(progress, log, context)? {
-                send_request(follower.id, RaftMessage::Append(segment), urgency, context);
+                let lineage = (progress.state == ProgressState::Probe).then(|| Box::new(log.get_lineage()));
+                send_request(follower.id, lineage, RaftMessage::Append(segment), urgency, context);
             }
         }
         // The request follows the last append on the same link, which saves waiting for its acknowledgment.
@@ -160,14 +163,20 @@ impl Leader {
             && consensus.get_progress(handover.successor).next_idx > log.last().index
             && std::mem::take(&mut handover.is_request_due)
         {
-            send_request(handover.successor, RaftMessage::TimeoutNow { last: log.last() }, Urgency::Immediate, context);
+            send_request(
+                handover.successor,
+                None,
+                RaftMessage::TimeoutNow { last: log.last() },
+                Urgency::Immediate,
+                context,
+            );
         }
         Ok(())
     }
 
     pub fn report_applied(&mut self, log: &ReplicaLog, context: &mut Context) {
         let shard = context.shard;
-        if !self.is_serving && self.era_start.is_none() && log.applied_index() >= self.first_index {
+        if !self.is_serving && log.applied_index() >= self.first_index {
             self.is_serving = true;
             context.emit_event(Event::BecameLeader { shard, term: log.ballot().term });
         }

@@ -1,5 +1,7 @@
 //! Elections and hand-over.
 
+use std::time::Duration;
+
 use rand::Rng;
 
 use crate::harness::{Cluster, SHARD, get_worker_id, milliseconds, seconds};
@@ -61,7 +63,7 @@ fn partitioned_follower_does_not_disturb_the_leader() {
 }
 
 #[test]
-fn short_stalls_and_a_stall_of_the_whole_host_cause_no_election() {
+fn short_stalls_and_a_short_stall_of_the_whole_host_cause_no_election() {
     let mut cluster = Cluster::with_one_shard(3);
     cluster.environment.network.round_trip = milliseconds(50);
     for round in 0..100 {
@@ -72,11 +74,23 @@ fn short_stalls_and_a_stall_of_the_whole_host_cause_no_election() {
         cluster.machines[round % 3].is_paused = false;
         cluster.run_for(milliseconds(50));
     }
-    for is_paused in [true, false] {
-        cluster.machines.iter_mut().for_each(|machine| machine.is_paused = is_paused);
-        cluster.run_for(seconds(10));
-    }
+    stall_all_workers(&mut cluster, milliseconds(1900));
+    cluster.run_for(seconds(10));
     assert_eq!(cluster.history().election_count(), 1);
+}
+
+#[test]
+fn long_stall_of_the_whole_host_causes_one_election() {
+    let mut cluster = Cluster::with_one_shard(3);
+    stall_all_workers(&mut cluster, seconds(10));
+    assert!(cluster.measure_stall(seconds(10)) < milliseconds(100));
+    assert_eq!(cluster.history().election_count(), 2);
+}
+
+fn stall_all_workers(cluster: &mut Cluster, duration: Duration) {
+    cluster.machines.iter_mut().for_each(|machine| machine.is_paused = true);
+    cluster.run_for(duration);
+    cluster.machines.iter_mut().for_each(|machine| machine.is_paused = false);
 }
 
 #[test]

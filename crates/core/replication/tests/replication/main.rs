@@ -1,10 +1,11 @@
 //! Replicators on real storage, with a simulated clock, network and disks. All durations are simulated time.
 
 mod commit;
-mod eras;
 mod failover;
+mod forks;
 mod formation;
 mod harness;
 mod membership;
+mod old_logs;
 mod randomized;
 mod rejoin;

@@ -166,6 +166,7 @@ fn run_seed(seed: u64) {
         let delay = milliseconds(scenario.cluster.random.random_range(0..=max_delay_ms));
         scenario.cluster.run_for(delay);
         scenario.damaged_worker = scenario.damaged_worker.filter(|&worker| !scenario.is_repaired(worker));
+        assert_eq!(scenario.cluster.sum_metric("replication_forks_total"), 0, "one disk's fault counts as a fork");
         scenario.inject_fault();
     }
     scenario.restore_communication();
@@ -175,6 +176,7 @@ fn run_seed(seed: u64) {
     // Delayed messages and slow syncs end within this time.
     scenario.cluster.run_for(milliseconds(3000));
     scenario.cluster.assert_recovery();
+    assert_eq!(scenario.cluster.sum_metric("replication_forks_total"), 0, "one disk's fault counts as a fork");
 }
 
 pub fn get_seeds() -> Range<u64> {

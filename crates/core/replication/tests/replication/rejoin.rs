@@ -2,7 +2,6 @@
 
 use kenvat_protocol::BatchId;
 use kenvat_protocol::defect::{Defect, inject_defect};
-use kenvat_protocol::replica_storage::ERA_TERM_COUNT;
 use kenvat_protocol::status::ReplicaRole;
 
 use crate::harness::{Cluster, Input, SHARD, get_worker_id, milliseconds, seconds};
@@ -189,19 +188,56 @@ fn corruption_of_one_disk_loses_nothing() {
 #[test]
 fn silent_replica_is_demoted_so_that_it_blocks_no_restart() {
     let mut cluster = Cluster::with_one_shard(3);
+    let image = cluster.machines[1].disk.copy_image();
     cluster.kill_worker(2);
     cluster.run_for(milliseconds(4800));
     assert_eq!(cluster.get_voters(0), [0, 1, 2]);
     cluster.run_for(milliseconds(400));
     assert_eq!(cluster.get_voters(0), [0, 1]);
 
-    cluster.cut_power(0);
-    cluster.wipe_worker(1);
-    cluster.start_worker(0);
-    cluster.start_worker(1);
+    (0..2).for_each(|index| cluster.cut_power(index));
+    cluster.machines[1].disk.restore_image(&image);
+    (0..2).for_each(|index| cluster.start_worker(index));
     assert!(cluster.measure_stall(seconds(2)) < milliseconds(400));
     cluster.start_worker(2);
     cluster.assert_recovery();
+}
+
+#[test]
+fn empty_voter_awaits_a_demoted_member_until_it_returns_or_is_declared_lost() {
+    for is_declared_lost in [false, true] {
+        let mut cluster = Cluster::with_one_shard(4);
+        cluster.kill_worker(2);
+        cluster.wait_until(|cluster| cluster.get_voters(0) == [0, 1]);
+        cluster.run_for(milliseconds(100));
+        cluster.wipe_worker(1);
+        cluster.start_worker(1);
+        cluster.assert_unavailable();
+        assert_eq!(cluster.get_status(1).awaited_peers, [get_worker_id(2)]);
+        if is_declared_lost {
+            cluster.declare_lost(2);
+            cluster.move_shard(SHARD, &[0, 1, 3]);
+        } else {
+            cluster.start_worker(2);
+        }
+        assert!(cluster.measure_stall(seconds(2)) < milliseconds(400));
+        cluster.assert_recovery();
+    }
+}
+
+#[test]
+fn replica_that_has_paused_for_over_two_seconds_awaits_every_voter() {
+    for (pause_ms, is_restart) in [(1800, false), (2100, true)] {
+        let mut cluster = Cluster::with_one_shard(3);
+        cluster.machines[2].is_paused = true;
+        cluster.run_for(milliseconds(pause_ms));
+        cluster.cut_power(1);
+        cluster.machines[2].is_paused = false;
+        assert_eq!(cluster.measure_stall(seconds(3)) == seconds(3), is_restart, "after {pause_ms} ms");
+        assert_eq!(cluster.get_status(2).awaited_peers.contains(&get_worker_id(1)), is_restart);
+        cluster.start_worker(1);
+        cluster.assert_recovery();
+    }
 }
 
 #[test]
@@ -275,11 +311,11 @@ fn delayed_chunk_requests_do_not_mix_two_snapshots() {
 #[test]
 fn demotion_waits_for_a_response_from_the_remaining_follower() {
     let mut cluster = Cluster::with_one_shard(3);
-    cluster.machines[2].is_paused = true;
+    [(0, 2), (1, 2), (2, 0), (2, 1)].into_iter().for_each(|(from, to)| cluster.block_link(from, to));
     cluster.run_for(milliseconds(4750));
     cluster.cut_power(1);
     cluster.run_for(milliseconds(350));
-    cluster.machines[2].is_paused = false;
+    cluster.heal_network();
     assert!(cluster.measure_stall(seconds(3)) < seconds(1));
 }
 
@@ -348,78 +384,4 @@ fn leader_that_restarts_with_other_entries_of_its_own_term_discards_them() {
         cluster.heal_network();
         cluster.assert_recovery();
     }
-}
-
-/// Makes the leader, worker 0, resign and adopt the first term of era 1.
-fn start_era(cluster: &mut Cluster) {
-    let process = cluster.machines[0].process.as_mut().unwrap();
-    process.replicator.accept_data_loss(SHARD, ERA_TERM_COUNT, cluster.environment.now, &mut process.storage);
-}
-
-#[test]
-fn group_recovers_from_crashes_at_any_time_during_the_start_of_an_era() {
-    let step_duration = milliseconds(1) / 2;
-    // The sync durations decide which replica has the first durable entry of the era.
-    for sync_milliseconds in [[1, 3, 3], [1, 3, 30], [3, 1, 30], [3, 30, 1], [30, 1, 3]] {
-        for step_count in 0.. {
-            let mut cluster = Cluster::with_one_shard(3);
-            for (machine, count) in cluster.machines.iter_mut().zip(sync_milliseconds) {
-                machine.sync_duration = milliseconds(count);
-            }
-            start_era(&mut cluster);
-            cluster.wait_until(|cluster| (0..3).any(|index| cluster.get_status(index).term > ERA_TERM_COUNT));
-            cluster.run_for(step_duration * step_count);
-            let is_serving = cluster.find_leader(SHARD).is_some();
-            // The second crash interrupts the rejoins.
-            for _ in 0..2 {
-                (0..3).for_each(|index| cluster.cut_power(index));
-                cluster.start_all();
-                cluster.run_for(step_duration * step_count);
-            }
-            cluster.assert_recovery();
-            if is_serving {
-                break;
-            }
-        }
-    }
-}
-
-#[test]
-fn replica_that_has_not_voted_in_an_era_is_discarded() {
-    let mut cluster = Cluster::with_one_shard(3);
-    cluster.kill_worker(2);
-    start_era(&mut cluster);
-    cluster.wait_until(|cluster| cluster.get_status(0).term >= ERA_TERM_COUNT);
-    cluster.run_for(seconds(2));
-    cluster.start_worker(2);
-    cluster.assert_recovery();
-    assert_eq!(cluster.sum_metric("replication_repairs_total"), 1);
-}
-
-#[test]
-fn directory_that_returns_before_the_first_election_of_an_era_is_discarded() {
-    let mut cluster = Cluster::with_one_shard(3);
-    cluster.kill_worker(2);
-    cluster.run_for(milliseconds(200));
-    let lost_image = cluster.machines[0].disk.copy_image();
-    (0..2).for_each(|index| cluster.wipe_worker(index));
-    cluster.start_all();
-    cluster.assert_unavailable();
-    for process in cluster.machines.iter_mut().flat_map(|machine| &mut machine.process) {
-        process.replicator.accept_data_loss(SHARD, ERA_TERM_COUNT, cluster.environment.now, &mut process.storage);
-    }
-    let has_rejoined = |cluster: &Cluster, index| {
-        let status = cluster.get_status(index);
-        status.term >= ERA_TERM_COUNT && status.role != ReplicaRole::Rejoining
-    };
-    cluster.wait_until(|cluster| has_rejoined(cluster, 1) && has_rejoined(cluster, 2));
-    // This delays the first election.
-    cluster.block_link(1, 2);
-    cluster.block_link(2, 1);
-    cluster.kill_worker(0);
-    cluster.machines[0].disk.restore_image(&lost_image);
-    cluster.start_worker(0);
-    let is_discarded = |cluster: &Cluster| cluster.sum_metric("replication_repairs_total") > 0;
-    cluster.wait_until(|cluster| has_rejoined(cluster, 0) || is_discarded(cluster));
-    assert!(is_discarded(&cluster), "the replica has rejoined with the lost entries");
 }

@@ -36,6 +36,12 @@ impl JoinTokens {
         Ok(Self { installed_file, next_files })
     }
 
+    /// Every node must have started with the installed token.
+    pub fn read_request_secret(&self) -> Result<[u8; 32]> {
+        let join_token: kenvat_server::JoinToken = fs::read_to_string(&self.installed_file)?.parse()?;
+        join_token.derive_request_secrets().next().context("the join token has no secret")
+    }
+
     /// Every node must have started with the previous token.
     pub fn install_next_token(&mut self) -> Result<()> {
         Ok(fs::rename(self.next_files.pop_front().context("all join tokens are used")?, &self.installed_file)?)

@@ -36,10 +36,10 @@ impl FaultInjector<'_> {
             FaultKind::LoseNode => {
                 self.cluster.check_processes()?;
                 self.cluster.wipe_node(node_indexes[0])?;
-                let delay = self.choose_delay(4000);
+                let (delay, secret) = (self.choose_delay(4000), self.join_tokens.read_request_secret()?);
                 Some(tokio::spawn(async move {
                     tokio::time::sleep(delay).await;
-                    operator.declare_lost(node).await
+                    operator.declare_lost(node, secret).await
                 }))
             }
             FaultKind::DuplicateNode => {

@@ -12,7 +12,7 @@ use kenvat_protocol::cluster::Placement;
 use kenvat_protocol::replica_storage::DiskId;
 use kenvat_replication::Epoch;
 use kenvat_replication::membership::{MemberHealth, Membership};
-use kenvat_replication::rejoin_rule::{RejoinStep, decide_rejoin_step, list_initial_reports};
+use kenvat_replication::rejoin_rule::{RejoinStep, Report, decide_rejoin_step, list_initial_reports};
 use state::{Entry, MAX_REPLICA_COUNT, Role};
 pub use state::{Replica, State};
 use stateright::{Model, Property};
@@ -59,6 +59,8 @@ pub enum Rule {
     NoFirstDisks,
     /// The disks of the peers are stored in the log, and unknown while that is unreadable.
     DisksInLog,
+    /// An empty voter awaits only the electors.
+    EmptyVoterSkipsLearners,
 }
 
 #[derive(Clone)]
@@ -70,6 +72,8 @@ pub struct RejoinModel {
     /// start empty, and never learn from it that the group has formed.
     pub placement: Placement,
     pub budget: Budget,
+    /// Whether a disk fault or a duplicate can have a prefix of the log, and not only an empty disk.
+    pub has_rollbacks: bool,
 }
 
 /// How many more of each event a run may contain.
@@ -160,6 +164,11 @@ impl RejoinModel {
             own.membership.transitional = None;
             reports.iter_mut().for_each(|(_, report)| report.membership.transitional = None);
         }
+        if self.rule == Rule::EmptyVoterSkipsLearners {
+            for Report { membership, .. } in reports.iter_mut().map(|(_, report)| report).chain([&mut own]) {
+                membership.target = membership.electors().collect();
+            }
+        }
         if self.rule == Rule::EmptyDisksCount {
             own.is_incomplete = false;
             reports.iter_mut().for_each(|(_, report)| report.is_incomplete = false);
@@ -180,7 +189,7 @@ impl RejoinModel {
 
     fn advance_rejoin(&self, state: &mut State, index: usize) -> Option<()> {
         match self.decide_step(&state.replicas[index]) {
-            RejoinStep::Await(_) | RejoinStep::AwaitDisks(_) | RejoinStep::AwaitAcceptance { .. } => return None,
+            RejoinStep::Await(_) | RejoinStep::AwaitDisks(_) | RejoinStep::Forked(_) => return None,
             RejoinStep::Form if state.replicas[index].has_kept_files => return None,
             RejoinStep::Form => {
                 let replica = state.get_replica_mut(index);
@@ -217,7 +226,7 @@ impl RejoinModel {
             RejoinStep::Copy { target, .. } => target == highest.last,
             RejoinStep::Finish { .. } => own.last == highest.last,
             RejoinStep::Form => highest.last.index == 0,
-            RejoinStep::Await(_) | RejoinStep::AwaitAcceptance { .. } => false,
+            RejoinStep::Await(_) | RejoinStep::Forked(_) => false,
             RejoinStep::AwaitDisks(_) => {
                 state.budget.concurrent_wipes < self.budget.concurrent_wipes
                     || state.budget.double_wipes < self.budget.double_wipes
@@ -226,7 +235,7 @@ impl RejoinModel {
     }
 }
 
-fn list_actions(rule: Rule, state: &State, index: usize) -> Vec<Action> {
+fn list_actions(&RejoinModel { rule, has_rollbacks, .. }: &RejoinModel, state: &State, index: usize) -> Vec<Action> {
     let (replica, budget, mut actions) = (&state.replicas[index], state.budget, Vec::new());
     let peers = (0..state.replicas.len()).filter(|&peer| state.replicas[peer].id() != replica.id());
     match replica.role {
@@ -270,7 +279,7 @@ fn list_actions(rule: Rule, state: &State, index: usize) -> Vec<Action> {
         || state.damaged_replica.is_none_or(|damaged| state.replicas[damaged].id() == replica.id());
     actions.extend((budget.restarts > 0 && may_start).then_some(Action::Restart));
     if state.damaged_replica.is_none() {
-        for length in 0..=replica.log.len() {
+        for length in 0..=if has_rollbacks { replica.log.len() } else { 0 } {
             actions.extend((budget.disk_faults > 0).then_some(Action::RollBack { length }));
             actions.extend((budget.duplications > 0).then_some(Action::Duplicate { length }));
         }
@@ -304,7 +313,7 @@ impl Model for RejoinModel {
 
     fn actions(&self, state: &State, actions: &mut Vec<Self::Action>) {
         for index in 0..state.replicas.len() {
-            actions.extend(list_actions(self.rule, state, index).into_iter().map(|action| (index, action)));
+            actions.extend(list_actions(self, state, index).into_iter().map(|action| (index, action)));
         }
     }
 

@@ -1,6 +1,7 @@
 //! Exhaustive checks of the models, and counterexamples for their flawed variants.
 
 mod escrow;
+mod forks;
 mod partitions;
 mod rejoin;
 

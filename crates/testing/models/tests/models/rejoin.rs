@@ -27,14 +27,20 @@ fn create_model(voters: &[u32], target: &[u32], budget: Budget) -> RejoinModel {
     let [voters, target] = [voters, target].map(|ids| ids.iter().copied().map(WorkerId).collect());
     let initial_membership = Membership { voters, transitional: None, target, placement_version: 1 };
     let placement = Placement { is_initialized: true, ..Placement::default() };
-    RejoinModel { rule: Rule::Complete, initial_membership, placement, budget }
+    RejoinModel { rule: Rule::Complete, initial_membership, placement, budget, has_rollbacks: true }
 }
 
 /// Returns three empty replicas. `founder_count` is 3 if their processes are older than the group, and otherwise 0.
 fn create_new_group(founder_count: usize, budget: Budget) -> RejoinModel {
     let mut placement = Placement { replicas: ALL.iter().copied().map(WorkerId).collect(), ..Placement::default() };
     placement.set_founders(&vec![(FIRST_INCARNATION, DiskId(0)); founder_count]);
-    RejoinModel { rule: Rule::Complete, initial_membership: Membership::from_placement(&placement), placement, budget }
+    RejoinModel {
+        rule: Rule::Complete,
+        initial_membership: Membership::from_placement(&placement),
+        placement,
+        budget,
+        has_rollbacks: true,
+    }
 }
 
 fn create_variant(rule: Rule) -> RejoinModel {
@@ -104,35 +110,6 @@ fn rule_is_safe_with_two_empty_disks() {
 }
 
 #[test]
-#[ignore = "run by scripts/test-large"]
-fn duplicated_process_is_safe_within_larger_bounds() {
-    assert_properties(create_model(ALL, ALL, Budget { proposals: 1, restarts: 1, ..ONE_DUPLICATE }));
-    assert_properties(create_model(ALL, ALL, Budget { proposals: 1, disk_faults: 1, ..ONE_DUPLICATE }));
-    assert_properties(create_model(ALL, ALL, Budget { membership_changes: 2, snapshots: 1, ..ONE_DUPLICATE }));
-    assert_properties(create_model(&[0, 1], ALL, Budget { membership_changes: 2, proposals: 1, ..ONE_DUPLICATE }));
-}
-
-#[test]
-#[ignore = "run by scripts/test-large"]
-fn new_group_is_safe_within_larger_bounds() {
-    assert_properties(create_new_group(3, Budget { campaigns: 2, restarts: 1, ..ONE_FAULT }));
-    assert_properties(create_new_group(3, Budget { campaigns: 2, disk_faults: 2, ..ONE_FAULT }));
-    assert_properties(create_new_group(3, Budget { campaigns: 2, membership_changes: 2, ..ONE_FAULT }));
-}
-
-#[test]
-#[ignore = "run by scripts/test-large"]
-fn rule_is_safe_within_larger_bounds() {
-    assert_properties(create_model(ALL, ALL, Budget { campaigns: 2, proposals: 1, restarts: 1, ..ONE_FAULT }));
-    assert_properties(create_model(ALL, ALL, Budget { proposals: 1, restarts: 2, ..ONE_FAULT }));
-    assert_properties(create_model(ALL, ALL, Budget { membership_changes: 4, snapshots: 1, ..ONE_FAULT }));
-    assert_properties(create_model(ALL, ALL, Budget { membership_changes: 2, campaigns: 2, ..ONE_FAULT }));
-    assert_properties(create_model(&[0, 1], ALL, Budget { membership_changes: 3, restarts: 1, ..ONE_FAULT }));
-    assert_properties(create_model(&[0, 1, 2, 3], &[0, 1, 3], Budget { membership_changes: 2, ..ONE_FAULT }));
-    assert_properties(create_model(ALL, &[0, 1, 3], Budget { membership_changes: 3, ..ONE_FAULT }));
-}
-
-#[test]
 fn plain_raft_loses_entries() {
     assert_violation(create_variant(Rule::NoRejoin), KEEPS_COMMITTED_ENTRIES);
 }
@@ -187,7 +164,7 @@ fn accepting_a_superseded_process_elects_two_leaders() {
 }
 
 #[test]
-#[ignore = "run by scripts/test-large"]
+#[ignore = "large"]
 fn reports_without_epochs_lose_entries() {
     let model = create_model(ALL, ALL, Budget { proposals: 1, disk_faults: 1, ..ONE_DUPLICATE });
     assert_violation(RejoinModel { rule: Rule::NoEpochsInReports, ..model }, KEEPS_COMMITTED_ENTRIES);
@@ -205,4 +182,124 @@ fn promotion_after_a_replacement_needs_the_epochs_of_its_membership_entry() {
 fn counting_the_reports_of_two_empty_disks_loses_entries() {
     let model = create_model(ALL, ALL, Budget { proposals: 1, concurrent_wipes: 1, ..ONE_FAULT });
     assert_violation(RejoinModel { rule: Rule::EmptyDisksCount, ..model }, KEEPS_COMMITTED_ENTRIES);
+}
+
+/// One voter is replaced from an empty directory while its process keeps running, and one disk is emptied.
+fn create_replacement_and_wipe(voters: &[u32], membership_changes: u8) -> RejoinModel {
+    let budget = Budget { proposals: 1, disk_faults: 1, membership_changes, ..ONE_DUPLICATE };
+    RejoinModel { has_rollbacks: false, ..create_model(voters, ALL, budget) }
+}
+
+#[test]
+fn two_voters_are_safe_with_a_replacement_and_a_wipe_only_if_an_empty_voter_awaits_the_learner() {
+    let model = create_replacement_and_wipe(&[0, 1], 0);
+    assert_properties(model.clone());
+    assert_violation(RejoinModel { rule: Rule::EmptyVoterSkipsLearners, ..model }, KEEPS_COMMITTED_ENTRIES);
+}
+
+/// This is a limit of the fault model. A process on an old disk cannot tell that from a restart, so it awaits no learner.
+#[test]
+fn two_voters_lose_entries_if_the_duplicate_or_the_other_voter_starts_from_an_old_disk() {
+    let model = RejoinModel { has_rollbacks: true, ..create_replacement_and_wipe(&[0, 1], 0) };
+    assert_violation(model, KEEPS_COMMITTED_ENTRIES);
+}
+
+mod larger_bounds {
+    use super::*;
+
+    #[test]
+    #[ignore = "large"]
+    fn duplicate_with_a_restart() {
+        assert_properties(create_model(ALL, ALL, Budget { proposals: 1, restarts: 1, ..ONE_DUPLICATE }));
+    }
+
+    #[test]
+    #[ignore = "large"]
+    fn duplicate_with_a_disk_fault() {
+        assert_properties(create_model(ALL, ALL, Budget { proposals: 1, disk_faults: 1, ..ONE_DUPLICATE }));
+    }
+
+    #[test]
+    #[ignore = "large"]
+    fn duplicate_with_a_demotion() {
+        assert_properties(create_model(ALL, ALL, Budget { membership_changes: 2, snapshots: 1, ..ONE_DUPLICATE }));
+    }
+
+    #[test]
+    #[ignore = "large"]
+    fn duplicate_with_a_promotion() {
+        assert_properties(create_model(&[0, 1], ALL, Budget { membership_changes: 2, proposals: 1, ..ONE_DUPLICATE }));
+    }
+
+    #[test]
+    #[ignore = "large"]
+    fn new_group_with_a_restart() {
+        assert_properties(create_new_group(3, Budget { campaigns: 2, restarts: 1, ..ONE_FAULT }));
+    }
+
+    #[test]
+    #[ignore = "large"]
+    fn new_group_with_two_disk_faults() {
+        assert_properties(create_new_group(3, Budget { campaigns: 2, disk_faults: 2, ..ONE_FAULT }));
+    }
+
+    #[test]
+    #[ignore = "large"]
+    fn new_group_with_a_demotion() {
+        assert_properties(create_new_group(3, Budget { campaigns: 2, membership_changes: 2, ..ONE_FAULT }));
+    }
+
+    #[test]
+    #[ignore = "large"]
+    fn two_campaigns_and_a_restart() {
+        assert_properties(create_model(ALL, ALL, Budget { campaigns: 2, proposals: 1, restarts: 1, ..ONE_FAULT }));
+    }
+
+    #[test]
+    #[ignore = "large"]
+    fn two_restarts() {
+        assert_properties(create_model(ALL, ALL, Budget { proposals: 1, restarts: 2, ..ONE_FAULT }));
+    }
+
+    #[test]
+    #[ignore = "large"]
+    fn demotion_and_promotion_with_a_snapshot() {
+        assert_properties(create_model(ALL, ALL, Budget { membership_changes: 4, snapshots: 1, ..ONE_FAULT }));
+    }
+
+    #[test]
+    #[ignore = "large"]
+    fn demotion_with_two_campaigns() {
+        assert_properties(create_model(ALL, ALL, Budget { membership_changes: 2, campaigns: 2, ..ONE_FAULT }));
+    }
+
+    #[test]
+    #[ignore = "large"]
+    fn promotion_with_a_restart() {
+        assert_properties(create_model(&[0, 1], ALL, Budget { membership_changes: 3, restarts: 1, ..ONE_FAULT }));
+    }
+
+    #[test]
+    #[ignore = "large"]
+    fn demotion_of_a_fourth_voter() {
+        assert_properties(create_model(&[0, 1, 2, 3], &[0, 1, 3], Budget { membership_changes: 2, ..ONE_FAULT }));
+    }
+
+    #[test]
+    #[ignore = "large"]
+    fn three_steps_of_a_move() {
+        assert_properties(create_model(ALL, &[0, 1, 3], Budget { membership_changes: 3, ..ONE_FAULT }));
+    }
+
+    #[test]
+    #[ignore = "large"]
+    fn replacement_and_wipe_with_a_promotion() {
+        assert_properties(create_replacement_and_wipe(&[0, 1], 2));
+    }
+
+    #[test]
+    #[ignore = "large"]
+    fn replacement_and_wipe_with_a_demotion() {
+        assert_properties(create_replacement_and_wipe(ALL, 2));
+    }
 }

@@ -6,7 +6,7 @@ use kenvat_protocol::NodeId;
 use kenvat_protocol::operator::{ControlRequest, OperatorRequest};
 
 use super::FaultInjector;
-use crate::configuration::ADMIN_TOKEN;
+use crate::configuration::{ADMIN_TOKEN, JOIN_SECRET};
 use crate::simulation::run_concurrently;
 use crate::violation::Result;
 
@@ -120,7 +120,7 @@ impl FaultInjector<'_> {
         tracing::info!(%node, "declaring the node lost");
         run_concurrently(workers.into_iter().map(async |worker| {
             let request = OperatorRequest::DeclareLost { worker, node };
-            while simulation.send_operator_request(ADMIN_TOKEN.secret, request.clone()).await.is_err() {
+            while simulation.send_operator_request(JOIN_SECRET, request.clone()).await.is_err() {
                 simulation.sleep(RETRY_DELAY).await;
             }
             Ok(())

@@ -3,15 +3,12 @@
 use std::cell::RefCell;
 use std::time::Duration;
 
-use kenvat_protocol::operator::OperatorRequest;
-use kenvat_protocol::replica_storage::ERA_TERM_COUNT;
+use kenvat_protocol::Timestamp;
 use kenvat_protocol::status::{ReplicaRole, ReplicaStatus};
-use kenvat_protocol::{ShardId, Timestamp};
 use kenvat_storage::{DiskImage, SimulatedFileSystem};
 
 use super::run_script_with_seed;
 use crate::cluster::{Cluster, Partition};
-use crate::configuration::ADMIN_TOKEN;
 use crate::faults::{isolate_nodes, stop_all_nodes};
 use crate::scenario::set_up_workloads;
 use crate::simulation::Simulation;
@@ -182,8 +179,12 @@ fn wake_replaced_voter_beside_an_empty_disk(witness_pause: Duration) {
         sleep_seconds(simulation, 8).await;
         simulation.cluster.borrow_mut().nodes[1].was_duplicated = true;
         simulation.cluster.borrow_mut().start_duplicate(1, &[DiskImage::new()]);
-        workloads[0].run_probe().await?;
+        // The replacement is empty, so it rejoins only with the report of node index 2.
+        sleep_seconds(simulation, 3).await;
+        let replicas = list_replicas(&simulation.cluster.borrow(), 1);
+        assert!(replicas.iter().all(|replica| replica.role == ReplicaRole::Rejoining), "{replicas:?}");
         simulation.cluster.borrow_mut().network.partitions.clear();
+        workloads[0].run_probe().await?;
         sleep_seconds(simulation, 3).await;
         simulation.wait_until(Cluster::is_ready).await;
         {
@@ -222,8 +223,7 @@ fn rejoin_of_one_of_two_voters_waits_for_a_reachable_third_replica() {
 }
 
 #[test]
-#[should_panic(expected = "Durability")]
-fn known_issue_superseded_voter_is_accepted_if_it_alone_answers_an_empty_disk() {
+fn empty_disk_does_not_rejoin_through_a_superseded_voter_that_alone_answers() {
     wake_replaced_voter_beside_an_empty_disk(Duration::from_secs(5));
 }
 
@@ -260,7 +260,7 @@ fn resume_snapshot(seed: u64, is_clock_restored: bool, is_witness_cut_off: bool)
             cluster.restore_dormant_process(2);
         }
         sleep_seconds(simulation, 4).await;
-        if is_clock_restored {
+        if is_witness_cut_off {
             let replicas = list_replicas(&simulation.cluster.borrow(), 2);
             assert!(replicas.iter().all(|replica| replica.role == ReplicaRole::Rejoining), "{replicas:?}");
         }
@@ -282,8 +282,7 @@ fn resumed_snapshot_makes_no_quorum_with_a_peer_that_was_cut_off() {
 }
 
 #[test]
-#[should_panic(expected = "Durability")]
-fn known_issue_snapshot_with_an_advanced_clock_makes_a_quorum_with_a_peer_that_was_cut_off() {
+fn snapshot_with_an_advanced_clock_makes_no_quorum_with_a_peer_that_was_cut_off() {
     (0..SEED_COUNT).for_each(|seed| resume_snapshot(seed, false, true));
 }
 
@@ -317,23 +316,6 @@ fn shards_wait_for_two_unmounted_disks_and_recover_with_them() {
         unmount_two_disks(simulation).await;
         (0..2).for_each(|node_index| simulation.cluster.borrow_mut().restore_dormant_process(node_index));
         workloads[0].run_probe().await?;
-        workloads[0].verify_final_state().await
-    });
-}
-
-#[test]
-fn accepting_the_loss_of_two_disks_continues_from_the_third() {
-    run_script(async |simulation| {
-        let workloads = set_up_workloads(simulation).await?;
-        workloads[0].run_probe().await?;
-        sleep_seconds(simulation, 2).await;
-        unmount_two_disks(simulation).await;
-        let worker = simulation.cluster.borrow().nodes[0].list_workers().next().expect("the node has joined");
-        for shard in (0..=6).map(ShardId) {
-            let request = OperatorRequest::AcceptDataLoss { worker, shard, era_term: ERA_TERM_COUNT };
-            simulation.send_operator_request(ADMIN_TOKEN.secret, request).await.expect("the request is valid");
-        }
-        simulation.wait_until(Cluster::is_ready).await;
         workloads[0].verify_final_state().await
     });
 }

@@ -135,7 +135,7 @@ fn declaring_a_node_lost_completes_a_formation_during_which_it_was_destroyed() {
             Vec::from_iter(simulation.cluster.borrow().iter_workers().flat_map(|(node, _)| node.list_workers()));
         for worker in workers {
             let request = OperatorRequest::DeclareLost { worker, node: lost_node };
-            simulation.send_operator_request(ADMIN_TOKEN.secret, request).await.expect("the request is valid");
+            simulation.send_operator_request(JOIN_SECRET, request).await.expect("the request is valid");
         }
         simulation.wait_until(|cluster| is_fully_replicated(cluster, 8)).await;
         set_up_workloads(simulation).await?[0].run_probe().await

@@ -29,8 +29,8 @@ impl History {
         self.leaders.len()
     }
 
-    /// Forgets all leaders, and the values after the first `kept_count`, whose loss an operator accepts.
-    pub fn accept_loss(&mut self, kept_count: usize) {
+    /// Forgets all leaders, and the values after the first `kept_count`, which a rollback of several disks has lost.
+    pub fn forget_values(&mut self, kept_count: usize) {
         self.leaders.clear();
         self.committed_values = std::mem::take(&mut self.committed_values).into_iter().take(kept_count).collect();
     }

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use history::History;
+pub use history::encode_batch;
 use kenvat_protocol::cluster::Placement;
 use kenvat_protocol::replica_storage::ReplicaStorage;
 use kenvat_protocol::status::{Metrics, ReplicaRole, ReplicaStatus};
@@ -256,19 +257,9 @@ impl Cluster {
         }
     }
 
-    /// Asserts that the replicas of [`SHARD`] that take part in Raft in `min_term` or later have applied the same values.
-    #[track_caller]
-    pub fn assert_consistent_states(&mut self, min_term: u64) {
-        let mut states = Vec::new();
-        for index in 0..self.machines.len() {
-            let status = self.find_status(index, SHARD);
-            if status.is_some_and(|status| status.role != ReplicaRole::Rejoining && status.term >= min_term) {
-                let process = self.machines[index].process.as_mut().unwrap();
-                states.push(history::read_values(&mut process.storage.state_reader(SHARD)).unwrap());
-            }
-        }
-        states.sort_by_key(Vec::len);
-        assert!(states.is_sorted_by(|shorter, longer| longer.starts_with(shorter)), "the applied values differ");
+    pub fn read_values(&mut self, index: usize) -> Vec<u64> {
+        let process = self.machines[index].process.as_mut().expect("the worker is running");
+        history::read_values(&mut process.storage.state_reader(SHARD)).unwrap()
     }
 
     pub fn history(&self) -> &History {
@@ -298,9 +289,12 @@ impl Cluster {
     }
 
     pub fn sum_metric(&self, name: &str) -> u64 {
-        let mut metrics = Metrics::new();
-        self.list_processes().for_each(|(_, process)| process.replicator.collect_metrics(&mut metrics));
-        metrics[name]
+        let get_value = |process: &Process| {
+            let mut metrics = Metrics::new();
+            process.replicator.collect_metrics(&mut metrics);
+            metrics[name]
+        };
+        self.list_processes().map(|(_, process)| get_value(process)).sum()
     }
 
     fn find_status(&self, index: usize, shard: ShardId) -> Option<ReplicaStatus> {

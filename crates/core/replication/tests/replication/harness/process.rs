@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use kenvat_protocol::cluster::Placement;
 use kenvat_protocol::codec::{decode_value, encode_value};
 use kenvat_protocol::replica_storage::{DiskId, ReplicaStorage};
@@ -130,6 +131,11 @@ impl Process {
             let queue = &mut self.disk_queues[usize::from(job.queue() == DiskQueue::Background)];
             queue.push_back((queue.back().map_or(now, |(completion_time, _)| *completion_time) + sync_duration, job));
         }
+    }
+
+    pub fn propose_batch(&mut self, shard: ShardId, batch: BatchId, data: Bytes) {
+        self.leaderships.get_mut(&shard).expect("the worker leads the shard").proposed_count = batch.0;
+        self.replicator.propose(shard, batch, data);
     }
 
     fn propose_batches(&mut self, environment: &mut Environment) {

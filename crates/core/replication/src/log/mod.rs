@@ -1,37 +1,50 @@
 //! One replica's stored term, vote, entries and memberships.
 
+mod leaderships;
+
 use bytes::Bytes;
 use kenvat_protocol::WorkerId;
 use kenvat_protocol::codec::{Reader, decode_value, encode_value};
-use kenvat_protocol::replica_storage::{LogEntry, LogPosition, WriteSequence, get_era};
+use kenvat_protocol::replica_storage::{LogEntry, LogPosition, WriteSequence};
 use kenvat_protocol::state::{Operation, StateError, StateKey, WriteBatch, read_operation};
 use kenvat_protocol::tables::REPLICATION;
+use leaderships::{LINEAGE_KIND, Lineages};
 use serde::{Deserialize, Serialize};
 
 use crate::context::Context;
 use crate::fencing::EpochList;
+use crate::lineage::LogPrefix;
 use crate::membership::Membership;
 use crate::message::{EntryChecksum, LogSegment};
-use crate::rejoin_rule::Acceptance;
 
-/// An entry whose data is a write batch of the kernel.
+/// An entry whose data is a write batch of the kernel. Kind 2, with which version 0.3.0 has put the key `[2, 0, 0]` of
+/// [`REPLICATION`], is applied in the same way.
 pub const BATCH_KIND: u8 = 0;
 /// An entry whose data is a write batch that puts [`MEMBERSHIP_KEY`], so that snapshots include the membership.
 pub const MEMBERSHIP_KIND: u8 = 1;
-/// An entry whose data is a write batch that puts [`ERA_KEY`]. It announces that an era continues this log.
-const ERA_KIND: u8 = 2;
 const MEMBERSHIP_KEY: StateKey = StateKey::new(REPLICATION, [0; 3]);
 /// The epochs of the members, as the leader knew them. With these, a new voter fences processes that it never met.
 const EPOCHS_KEY: StateKey = StateKey::new(REPLICATION, [1, 0, 0]);
-const ERA_KEY: StateKey = StateKey::new(REPLICATION, [2, 0, 0]);
 /// Bounds the time for which one replica's backlog of committed entries delays the worker's other work.
 const MAX_APPLY_BYTES: usize = 1 << 20;
+/// The ticks between two writes of the committed prefix.
+const COMMIT_SAVE_TICKS: u32 = 10;
 
-/// The start of the replica's metadata. The commit index is not stored: after a start it is the applied index.
+/// The start of the replica's metadata.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ballot {
     pub term: u64,
     pub vote: Option<WorkerId>,
+}
+
+/// The end of the replica's metadata.
+#[derive(Serialize, Deserialize)]
+enum MetadataEnd {
+    /// Versions 0.2.0 and 0.3.0 wrote this one,
+    Empty,
+    /// or this one and further bytes, which have no meaning any more.
+    Acceptance,
+    Committed(LogPrefix),
 }
 
 #[derive(Default)]
@@ -41,25 +54,23 @@ pub struct ReplicaLog {
     is_complete: bool,
     /// The last term in which this replica has led, or 0.
     led_term: u64,
-    /// Kept until a rejoin finishes.
-    acceptance: Option<Acceptance>,
     last: LogPosition,
+    /// After a start it is the applied index.
     commit_index: u64,
     applied_index: u64,
     applied_membership: Membership,
     /// The membership entries after `applied_index`, with their indexes.
     unapplied_memberships: Vec<(u64, Membership)>,
-    /// The era of the last applied announcement, or 0.
-    applied_era: u64,
-    /// The announcements after `applied_index`, with their positions.
-    unapplied_eras: Vec<(LogPosition, u64)>,
-    /// The write with which this process has last started or promised an era.
-    era_start_write: WriteSequence,
+    lineages: Lineages,
+    /// Only the evidence uses it. It shows a fork although a restart has moved the applied index back.
+    saved_commit: LogPrefix,
+    unsaved_commit_ticks: u32,
     last_write: WriteSequence,
 }
 
 impl ReplicaLog {
-    pub fn load(context: &mut Context) -> Result<Self, StateError> {
+    /// Writes nothing. Before the log is used in a group, [`Self::raise_ballot`] is due.
+    pub fn read(context: &mut Context) -> Result<Self, StateError> {
         let stored = context.storage.get_replica(context.shard);
         let mut log = Self::default();
         if !stored.metadata.is_empty() {
@@ -69,7 +80,11 @@ impl ReplicaLog {
             log.is_complete = reader.is_empty() || reader.read_value()?;
             // Version 2 lacks these.
             log.led_term = if reader.is_empty() { 0 } else { reader.read_value()? };
-            log.acceptance = if reader.is_empty() { None } else { reader.read_value()? };
+            if !reader.is_empty()
+                && let MetadataEnd::Committed(prefix) = reader.read_value()?
+            {
+                log.saved_commit = prefix;
+            }
         }
         log.reset_to_applied_state(context)?;
         while log.last.index < stored.last.index {
@@ -77,11 +92,6 @@ impl ReplicaLog {
             log.record_entries(&context.storage.read_entries(context.shard, indexes, MAX_APPLY_BYTES)?, context)?;
         }
         log.is_complete &= log.last.index > 0;
-        // A survivor writes the first entry of an era before its term.
-        if get_era(log.last.term) > get_era(log.ballot.term) {
-            log.adopt_term(log.last.term, context);
-            log.record_era_start();
-        }
         Ok(log)
     }
 
@@ -91,71 +101,28 @@ impl ReplicaLog {
         self.commit_index = self.last.index;
         self.applied_index = self.last.index;
         self.unapplied_memberships.clear();
-        self.unapplied_eras.clear();
         if self.applied_index > 0 {
             let value = context.storage.read_state(context.shard, MEMBERSHIP_KEY)?;
             let value = value.ok_or_else(|| StateError(format!("no membership at index {}", self.applied_index)))?;
             self.applied_membership = decode_value(&value)?;
-            let era = context.storage.read_state(context.shard, ERA_KEY)?;
-            self.applied_era = era.map_or(Ok(0), |value| decode_value(&value))?;
+            self.lineages = Lineages::read_applied(context)?;
             if let Some(value) = context.storage.read_state(context.shard, EPOCHS_KEY)? {
                 context.worker.fencing.learn_epochs(decode_value::<EpochList>(&value)?);
             }
         }
         context.worker.peers.is_stale = true;
+        Ok(())
+    }
+
+    /// Adopts the term of the last entry if that is later than the ballot's, as a snapshot's can be.
+    pub fn raise_ballot(&mut self, context: &mut Context) {
         if self.last.term > self.ballot.term {
             self.adopt_term(self.last.term, context);
         }
-        Ok(())
     }
 
     pub fn ballot(&self) -> Ballot {
         self.ballot
-    }
-
-    /// Returns the era of the log's last announcement, or 0.
-    pub fn get_announced_era(&self) -> u64 {
-        self.unapplied_eras.last().map_or(self.applied_era, |&(_, era)| era)
-    }
-
-    /// Returns the latest era whose initial log this one contains.
-    ///
-    /// A leader's own uncommitted announcement does not count, because a deposed leader with lost entries can write one too.
-    pub fn get_era(&self) -> u64 {
-        let is_confirmed = |&&(position, era): &&(LogPosition, u64)| {
-            position.term != self.led_term || self.last.term > self.led_term || era <= get_era(self.ballot.term)
-        };
-        let announced_era = self.unapplied_eras.iter().rfind(is_confirmed).map_or(self.applied_era, |&(_, era)| era);
-        announced_era.max(get_era(self.last.term))
-    }
-
-    /// Returns whether this replica may have entries that `era` has given up. An empty replica adopts a term of the era
-    /// before it copies a log of that era, so a partial copy has none.
-    pub fn precedes_era(&self, era: u64) -> bool {
-        get_era(self.ballot.term) < era && self.get_era() < era
-    }
-
-    /// Records that the writes so far start or promise an era. Peers rely on that, so no report may precede their sync.
-    pub fn record_era_start(&mut self) {
-        self.era_start_write = self.last_write;
-    }
-
-    pub fn is_era_durable(&self, context: &Context) -> bool {
-        self.era_start_write <= context.storage.get_durable_sequence()
-    }
-
-    pub fn acceptance(&self) -> Option<Acceptance> {
-        self.acceptance.clone()
-    }
-
-    pub fn save_acceptance(&mut self, acceptance: Option<Acceptance>, context: &mut Context) {
-        if self.acceptance != acceptance {
-            self.acceptance = acceptance;
-            self.save_metadata(context);
-            if self.acceptance.is_some() {
-                self.record_era_start();
-            }
-        }
     }
 
     pub fn is_complete(&self) -> bool {
@@ -233,17 +200,11 @@ impl ReplicaLog {
         }
     }
 
-    /// Records that this replica writes the entries of its current term itself.
-    pub fn record_leadership(&mut self, context: &mut Context) {
-        self.led_term = self.ballot.term;
-        self.save_metadata(context);
-    }
-
-    /// Returns the last position, if that entry is unapplied and this replica has written it as the leader.
+    /// Returns whether the last entry is unapplied, and this replica has written it as the leader.
     ///
     /// A position does not identify such an entry: a leader that was resumed from a snapshot uses positions a second time.
-    pub fn get_led_end(&self) -> Option<LogPosition> {
-        Some(self.last).filter(|last| last.term == self.led_term && last.index > self.applied_index)
+    pub fn has_led_end(&self) -> bool {
+        self.last.term == self.led_term && self.last.index > self.applied_index
     }
 
     /// Returns the checksum of the last stored entry that has the term of `end` and is not after it.
@@ -265,14 +226,39 @@ impl ReplicaLog {
         Ok(entries.first().map(|entry| EntryChecksum { position: entry.position, value: crc32fast::hash(&entry.data) }))
     }
 
-    /// Fails if this replica, as a leader, has written another entry at the position of a peer's `checksum`.
-    pub fn verify_led_entry(&self, checksum: EntryChecksum, context: &Context) -> Result<(), StateError> {
+    /// Returns whether this log has another entry at the position of a peer's `checksum`. Fails instead if this replica has
+    /// written that entry as the leader and never seen it committed, so that the peer's is the one to keep.
+    pub fn has_other_entry(&self, checksum: EntryChecksum, context: &Context) -> Result<bool, StateError> {
         let EntryChecksum { position, value } = checksum;
         let own_checksum = self.compute_checksum(position, context)?.filter(|own| own.position == position);
-        if position.term == self.led_term && own_checksum.is_some_and(|own| own.value != value) {
+        let has_other_entry = own_checksum.is_some_and(|own| own.value != value);
+        if has_other_entry
+            && position.term == self.led_term
+            && position.index > self.get_committed_prefix(context).index
+        {
             return Err(StateError(format!("a peer has another entry at {position:?}, as after a resumed snapshot")));
         }
-        Ok(())
+        Ok(has_other_entry)
+    }
+
+    pub fn is_commit_saved(&self) -> bool {
+        self.commit_index <= self.saved_commit.index
+    }
+
+    /// Stores the committed prefix once it has been unsaved for [`COMMIT_SAVE_TICKS`].
+    pub fn handle_tick(&mut self, context: &mut Context) {
+        self.unsaved_commit_ticks += u32::from(!self.is_commit_saved());
+        if self.unsaved_commit_ticks >= COMMIT_SAVE_TICKS {
+            // No message depends on this write, so none waits for it.
+            self.write_metadata(context);
+        }
+    }
+
+    fn get_committed_prefix(&self, context: &Context) -> LogPrefix {
+        match context.storage.get_term(context.shard, self.commit_index).filter(|_| !self.is_commit_saved()) {
+            Some(term) => self.lineages.get_prefix(LogPosition { term, index: self.commit_index }),
+            None => self.saved_commit,
+        }
     }
 
     /// Enters `term` with its vote spent, because an earlier incarnation may have voted in it.
@@ -307,8 +293,8 @@ impl ReplicaLog {
         for entry in context.storage.read_entries(context.shard, indexes, MAX_APPLY_BYTES)? {
             if entry.kind == MEMBERSHIP_KIND {
                 self.applied_membership = self.unapplied_memberships.remove(0).1;
-            } else if entry.kind == ERA_KIND {
-                self.applied_era = self.unapplied_eras.remove(0).1;
+            } else if entry.kind == LINEAGE_KIND {
+                self.lineages.apply_next();
             }
             self.applied_index = entry.position.index;
             context.storage.apply_entry(context.shard, entry.position, entry.data);
@@ -362,32 +348,27 @@ impl ReplicaLog {
                 context.worker.fencing.learn_epochs(epochs);
                 context.worker.peers.is_stale = true;
             }
-            while self.unapplied_eras.pop_if(|(replaced, _)| replaced.index >= index).is_some() {}
-            if entry.kind == ERA_KIND {
-                let era = decode_value(read_put(&mut Reader::new(&entry.data), ERA_KEY)?)?;
-                self.unapplied_eras.push((entry.position, era));
-            }
+            self.lineages.record_entry(entry)?;
             self.last = entry.position;
         }
         Ok(())
     }
 
     fn save_metadata(&mut self, context: &mut Context) {
-        let metadata = encode_value(&(self.ballot, self.is_complete, self.led_term, &self.acceptance));
-        let sequence = context.storage.save_metadata(context.shard, metadata.into());
+        let sequence = self.write_metadata(context);
         self.record_write(sequence, context);
+    }
+
+    fn write_metadata(&mut self, context: &mut Context) -> WriteSequence {
+        (self.saved_commit, self.unsaved_commit_ticks) = (self.get_committed_prefix(context), 0);
+        let metadata = (self.ballot, self.is_complete, self.led_term, MetadataEnd::Committed(self.saved_commit));
+        context.storage.save_metadata(context.shard, encode_value(&metadata).into())
     }
 
     fn record_write(&mut self, sequence: WriteSequence, context: &mut Context) {
         self.last_write = sequence;
         context.worker.disk.record_write(context.shard, sequence);
     }
-}
-
-pub fn create_era_entry(position: LogPosition, era: u64) -> LogEntry {
-    let mut batch = WriteBatch::default();
-    batch.put(ERA_KEY, &encode_value(&era));
-    LogEntry { position, kind: ERA_KIND, data: batch.into_bytes() }
 }
 
 /// Returns the data of an entry of [`MEMBERSHIP_KIND`].
@@ -410,6 +391,6 @@ fn decode_membership(data: &[u8]) -> Result<(Membership, EpochList), StateError>
 fn read_put<'a>(reader: &mut Reader<'a>, expected_key: StateKey) -> Result<&'a [u8], StateError> {
     match read_operation(reader)? {
         (key, Operation::Put(value)) if key == expected_key => Ok(value),
-        (key, _) => Err(StateError(format!("a membership entry changes {key:?}"))),
+        (key, _) => Err(StateError(format!("an entry changes {key:?} instead of {expected_key:?}"))),
     }
 }

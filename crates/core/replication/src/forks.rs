@@ -1,0 +1,119 @@
+//! Keeps a replica from following a log that contradicts its own. See "Forks" in `docs/internals/replication.md`.
+
+use std::collections::BTreeMap;
+
+use kenvat_protocol::WorkerId;
+use kenvat_protocol::replica_storage::LogPosition;
+use rand::Rng;
+
+use crate::context::Context;
+use crate::lineage::Comparison;
+use crate::log::ReplicaLog;
+use crate::message::{GroupMessage, RaftEnvelope, RaftMessage};
+
+/// The rejoins of both sides find a fork again at every tick. It ends this long after one side is erased or unreachable.
+const FORK_TIMEOUT_TICKS: u32 = 20;
+
+/// The peers whose logs contradict this replica's. While there is one, the replica finishes no rejoin, and neither changes
+/// nor serves its log.
+#[derive(Default)]
+pub struct Forks {
+    /// The ticks until each is forgotten.
+    peers: BTreeMap<WorkerId, u32>,
+}
+
+impl Forks {
+    pub fn is_empty(&self) -> bool {
+        self.peers.is_empty()
+    }
+
+    /// Records a fork that this replica has found, and tells `peer`, which may not find it by itself.
+    pub fn report_fork(&mut self, peer: WorkerId, peer_last: LogPosition, log: &ReplicaLog, context: &mut Context) {
+        self.record_fork(peer, peer_last, log, context);
+        context.send_message(peer, GroupMessage::Fork { last: log.last() });
+    }
+
+    pub fn record_fork(&mut self, peer: WorkerId, peer_last: LogPosition, log: &ReplicaLog, context: &mut Context) {
+        if self.peers.insert(peer, FORK_TIMEOUT_TICKS).is_none() {
+            let (shard, last) = (context.shard, log.last());
+            tracing::error!(%shard, %peer, ?last, ?peer_last, "the replica stops, because a peer has another history");
+            context.worker.counters.forks += 1;
+        }
+    }
+
+    pub fn handle_tick(&mut self) {
+        self.peers.retain(|_, remaining_ticks| {
+            *remaining_ticks -= 1;
+            *remaining_ticks > 0
+        });
+    }
+
+    pub fn list_peers(&self) -> Vec<WorkerId> {
+        self.peers.keys().copied().collect()
+    }
+}
+
+/// Admits a vote request or an append only if its sender's log is consistent with this replica's evidence.
+///
+/// The request's lineage usually shows that. Otherwise the request is held while its sender compares the evidence.
+#[derive(Default)]
+pub struct RequestFilter {
+    /// The sender, term and token of the appends that are admitted.
+    consistent_leader: Option<(WorkerId, u64, u64)>,
+    /// The latest held request of each peer, after the nonce of its comparison.
+    held_requests: BTreeMap<WorkerId, (u64, RaftEnvelope)>,
+}
+
+pub enum Verdict {
+    Admitted(RaftEnvelope),
+    Forked,
+}
+
+impl RequestFilter {
+    /// Returns `envelope` unless it is held.
+    pub fn admit_message(
+        &mut self,
+        from: WorkerId,
+        envelope: RaftEnvelope,
+        log: &ReplicaLog,
+        context: &mut Context,
+    ) -> Option<RaftEnvelope> {
+        let RaftEnvelope { token, term, .. } = envelope;
+        let can_change_log = term >= log.ballot().term
+            && match envelope.message {
+                RaftMessage::Append(_) => self.consistent_leader != Some((from, term, token)),
+                RaftMessage::VoteRequest { last, .. } => last >= log.last(),
+                _ => false,
+            };
+        if !can_change_log {
+            return Some(envelope);
+        }
+        let evidence = log.get_evidence(context);
+        if envelope.lineage.as_ref().is_some_and(|lineage| evidence.is_continued_by(lineage)) {
+            return Some(self.record_admission(from, envelope));
+        }
+        // A repeated request keeps the nonce, so that a slow answer still counts.
+        let repeated = self.held_requests.get(&from).filter(|(_, held)| (held.term, held.token) == (term, token));
+        let nonce = repeated.map_or_else(|| context.worker.random.random(), |(nonce, _)| *nonce);
+        self.held_requests.insert(from, (nonce, envelope));
+        context.send_message(from, GroupMessage::Compare { nonce, term, evidence: Box::new(evidence) });
+        None
+    }
+
+    /// Returns `None` unless `nonce` is that of a held request.
+    pub fn handle_comparison(&mut self, from: WorkerId, nonce: u64, comparison: Comparison) -> Option<Verdict> {
+        self.held_requests.get(&from).filter(|(expected_nonce, _)| *expected_nonce == nonce)?;
+        let (_, envelope) = self.held_requests.remove(&from)?;
+        Some(match (comparison, &envelope.message) {
+            (Comparison::Forked, _) | (Comparison::LacksCommitted, RaftMessage::Append(_)) => Verdict::Forked,
+            _ => Verdict::Admitted(self.record_admission(from, envelope)),
+        })
+    }
+
+    fn record_admission(&mut self, from: WorkerId, envelope: RaftEnvelope) -> RaftEnvelope {
+        if let RaftMessage::Append(_) = envelope.message {
+            self.consistent_leader = Some((from, envelope.term, envelope.token));
+        }
+        envelope
+    }
+}
