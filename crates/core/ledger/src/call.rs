@@ -121,6 +121,8 @@ pub struct Withdrawal {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Placement {
     CallerShard,
+    /// The caller has named no shard, and its own has no free row.
+    Substitute(ShardId),
     Partition(u32),
     Near(ShardId),
     /// The shard with this index, modulo the number of shards.
@@ -150,9 +152,14 @@ pub enum OfferName {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Setting {
     Frozen(bool),
-    Journal { entry_count: u64, max_age_us: Option<u64> },
+    Journal {
+        entry_count: u64,
+        max_age_us: Option<u64>,
+    },
     Policy(ObjectReference),
     PolicyExempt(bool),
+    /// It changes nothing, but starts a [repair](crate::repair).
+    Reset,
 }
 
 /// A read that the ledger's home answers with the help of other shards.
@@ -402,6 +409,7 @@ impl Call {
             Method::Configure(Setting::Journal { .. }) => "enable_journal",
             Method::Configure(Setting::Policy(_)) => "replace_policy",
             Method::Configure(Setting::PolicyExempt(_)) => "set_policy_exempt",
+            Method::Configure(Setting::Reset) => "reset_partitions",
             Method::Query(Query::Audit { .. }) => "audit",
             Method::Query(Query::GetUsage { .. }) => "get_usage",
             Method::Query(Query::ListPurses { .. }) => "list_purses",

@@ -307,10 +307,13 @@ impl<'a> CallDecoder<'a> {
     }
 
     fn decode_administration_method(&self, name: &[u8]) -> Result<Method> {
-        if name != b"set_ledger_frozen" {
-            return Err(create_method_error(name, "set_ledger_frozen"));
-        }
-        with_arguments!(self, "set_ledger_frozen", is_frozen: bool => Ok(Method::Configure(Setting::Frozen(is_frozen))))
+        Ok(Method::Configure(match name {
+            b"set_ledger_frozen" => {
+                with_arguments!(self, "set_ledger_frozen", is_frozen: bool => Setting::Frozen(is_frozen))
+            }
+            b"reset_partitions" => with_arguments!(self, "reset_partitions" => Setting::Reset),
+            _ => return Err(create_method_error(name, "set_ledger_frozen, reset_partitions")),
+        }))
     }
 
     /// Returns a handle for each reference of the message. Its value is the reference's index.

@@ -25,6 +25,7 @@ mod policy;
 mod queries;
 mod receipts;
 mod registration;
+mod repair;
 mod settings;
 pub mod settlement;
 mod steps;
@@ -60,6 +61,8 @@ const COUNTERS_KEY: StateKey = create_key(LEDGER_SERVICE_VALUES, 0);
 struct Counters {
     /// Numbers the calls of the entry, the steps and the requests to policies.
     last_number: u64,
+    /// The last one for which numbers were skipped.
+    id_epoch: u32,
     orphaned_payout_count: u64,
 }
 
@@ -79,6 +82,8 @@ pub struct LedgerService {
     /// The messages from this service to itself. It is empty between operations, so none is ever stored.
     local_messages: VecDeque<(AccountId, PeerMessage)>,
     audit: Audit<StepId>,
+    /// Whether [`Counters::id_epoch`] has been compared with the shard's, which is constant under one leader.
+    has_id_epoch: bool,
     counters: Counters,
     written_counters: (Counters, audit::Counters),
 }
@@ -102,6 +107,7 @@ impl LedgerService {
             congested_flows: CongestedFlows::default(),
             queries: Queries::default(),
             local_messages: VecDeque::new(),
+            has_id_epoch: false,
             audit: Audit::new(audit_counters),
             counters,
             written_counters: (counters, audit_counters),

@@ -16,6 +16,7 @@ use crate::journal::JournalMessage;
 use crate::queries::QueryMessage;
 use crate::receipts::Notice;
 use crate::registration::RegistrationMessage;
+use crate::repair::RepairMessage;
 use crate::settings::Settings;
 use crate::settlement::{Apply, HoldId};
 use crate::steps::StepId;
@@ -62,6 +63,7 @@ pub enum PeerMessage {
 
     Audit(AuditMessage),
     Registration(RegistrationMessage),
+    Repair(RepairMessage),
     /// From a ledger's home to a registered shard.
     Settings(Arc<Settings>),
     /// To a ledger's home, with the version of the settings that is in effect.

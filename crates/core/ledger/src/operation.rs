@@ -107,7 +107,11 @@ impl CreditResult {
 impl<'a> Operation<'a> {
     #[inline]
     pub fn new(service: &'a mut LedgerService, host: &'a mut dyn Host) -> Self {
-        Self { service, host, fuel_used: 0 }
+        let mut operation = Self { service, host, fuel_used: 0 };
+        if !std::mem::replace(&mut operation.service.has_id_epoch, true) {
+            operation.adopt_id_epoch();
+        }
+        operation
     }
 
     #[inline]
@@ -171,6 +175,7 @@ impl<'a> Operation<'a> {
             PeerMessage::Registration(message) => self.handle_registration_message(origin, account, message)?,
             PeerMessage::Journal(message) => self.handle_journal_message(message)?,
             PeerMessage::Query(message) => self.handle_query_message(origin, account, message)?,
+            PeerMessage::Repair(message) => self.handle_repair_message(origin, account, message)?,
             PeerMessage::Settings(settings) => self.adopt_settings(settings, account)?,
             PeerMessage::SettingsConfirmed(ledger, version) => self.record_confirmation(ledger, origin, version)?,
         }

@@ -77,6 +77,15 @@ impl Operation<'_> {
         Ok(())
     }
 
+    /// Repeats this shard's registrations for `ledger`, which its home may have lost.
+    pub fn repeat_registrations(&mut self, ledger: VatId) -> Result<(), StateError> {
+        for (key, _) in self.host.scan_values(StateKey::get_prefix_range(LEDGER_ACCOUNTS, &[ledger.0]), usize::MAX)? {
+            let message = RegistrationMessage::Register { ledger, requester: None };
+            self.send_peer(ledger.shard(), AccountId(key.parts[1]), PeerMessage::Registration(message));
+        }
+        Ok(())
+    }
+
     /// Records that the home of `ledger` lists this shard for `account`.
     pub fn mark_registered(&mut self, ledger: VatId, account: AccountId) -> Result<(), StateError> {
         if self.is_registered(ledger, account, self.shard())? {
@@ -154,10 +163,10 @@ impl Operation<'_> {
         Ok(())
     }
 
-    /// Returns the ledger of `settings`. A shard that already has settings gets each change in a message of its own.
+    /// Returns the ledger of `settings`, which are the latest that the home has sent to this shard.
     fn record_registration(&mut self, settings: Arc<Settings>, account: AccountId) -> Result<VatId, StateError> {
         let ledger = settings.ledger;
-        if self.find_settings(ledger)?.is_none() {
+        if ledger.shard() != self.shard() {
             self.store_settings(settings);
         }
         self.mark_registered(ledger, account).map(|()| ledger)

@@ -6,16 +6,18 @@ use std::collections::BTreeSet;
 use anyhow::{Context, Result, ensure};
 use futures_util::StreamExt;
 use kenvat_client::audit::{ANSWER_TIMEOUT, Completeness, audit_ledgers, list_ledgers, list_stale_shards};
-use kenvat_client::objects::Administration;
+use kenvat_client::objects::{Administration, LedgerEntry};
 use kenvat_client::{Reference, Status, retry_while_overloaded};
+use kenvat_protocol::VatId;
 use kenvat_protocol::operator::PayoutRequest;
-use kenvat_protocol::{ShardId, VatId};
 use serde::Serialize;
 
 use super::orphaned_payouts::{Leaders, PayoutList};
 use crate::commands::ledger_registration::{format_lost_ledgers, list_ledger_ids, register_unlisted_ledgers};
 use crate::connection::{Authority, ConnectionArguments};
 use crate::output::{Output, join_ids};
+
+const CONCURRENT_RESET_COUNT: usize = 16;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -60,7 +62,7 @@ impl LedgerRepairs {
             let result = register_unlisted_ledgers(administration, connection).await;
             self.lost_ledgers = &old_ledgers - &list_ledger_ids(administration).await?;
             result?;
-            self.reset_partitions(administration, &damaged_shards).await?;
+            self.reset_partitions(administration).await?;
             self.freeze_unbalanced_ledgers(administration).await
         };
         let result = connection.run_in_session(Authority::Administrator, repair_ledgers).await;
@@ -72,20 +74,19 @@ impl LedgerRepairs {
         Ok(())
     }
 
-    /// Without this, a ledger with a partition on one of `damaged_shards` would wait for the answers that it has lost.
-    async fn reset_partitions(
-        &mut self,
-        administration: &Administration,
-        damaged_shards: &BTreeSet<ShardId>,
-    ) -> Result<()> {
-        for ledger in list_ledgers(administration).await?.iter().filter(|ledger| ledger.partitions.is_some()) {
-            if ledger.list_vats().any(|vat| damaged_shards.contains(&vat.shard())) {
-                match retry_while_overloaded(|| administration.reset_partitions(ledger.vat)).await {
-                    Err(error) if error.status() == Some(Status::VatDeleted) => {
-                        self.incomplete_ledgers.insert(VatId(ledger.vat));
-                    }
-                    result => result?,
-                }
+    /// Without this, calls would wait for the messages that a shard has lost. Any shard can have calls of a native ledger.
+    async fn reset_partitions(&mut self, administration: &Administration) -> Result<()> {
+        let reset_ledger = async |ledger: LedgerEntry| {
+            (retry_while_overloaded(|| administration.reset_partitions(ledger.vat)).await, ledger)
+        };
+        let ledgers = futures_util::stream::iter(list_ledgers(administration).await?);
+        let mut results = ledgers.map(reset_ledger).buffer_unordered(CONCURRENT_RESET_COUNT);
+        while let Some((result, ledger)) = results.next().await {
+            match result.as_ref().err().and_then(|error| error.status()) {
+                Some(Status::VatDeleted) => _ = self.incomplete_ledgers.insert(VatId(ledger.vat)),
+                // An ordinary Wasm ledger waits for no other shard, and that of 0.1.0 lacks the method.
+                Some(Status::Forbidden | Status::UnknownMethod) if ledger.partitions.is_none() => {}
+                _ => result?,
             }
         }
         Ok(())

@@ -13,7 +13,7 @@ use kenvat_shard_state::object_ids::OPERATOR_ACCOUNT;
 use kenvat_shard_state::{Failure, Flow, Refusal, check_restriction, refuse_message};
 
 use super::{EntryCall, KeyCheck, Lane, Phase, get_caller_key, get_key_lane, get_weight, is_barrier};
-use crate::call::{Call, Method, Offer, OfferName, Order, Query, Route};
+use crate::call::{Call, Method, Offer, OfferName, Order, Placement, Query, Route, Withdrawal};
 use crate::decoding::CallDecoder;
 use crate::ids::{LedgerObject, Owner, PurseKey, get_service_vat};
 use crate::lanes::Slot;
@@ -83,6 +83,15 @@ impl Operation<'_> {
             && locate_source(target) != Some(self.shard())
         {
             offer.is_destination_revoked = self.check_local_destination(&offer.destination)?;
+        }
+        if let Method::CreatePurse(placement) | Method::Withdraw(Withdrawal { placement, .. }) = &mut method
+            && *placement == Placement::CallerShard
+            && !self.service.store.has_free_row(self.host)
+        {
+            // All accounts share the rows. The choice rotates, so that a retry avoids another full shard.
+            let offset = self.service.allocate_number() % u64::from(self.host.get_shard_count() - 1).max(1);
+            *placement =
+                Placement::Substitute(ShardId((self.shard().0 + offset as u32) % self.host.get_shard_count() + 1));
         }
         let owner = Owner { account: message.account, token };
         let argument_error = error.map(|error| convert_error(error).into());

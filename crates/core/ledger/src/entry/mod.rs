@@ -73,7 +73,8 @@ enum Phase {
         debit: Debit,
         is_early: bool,
     },
-    CreditSent,
+    /// To this shard.
+    CreditSent(ShardId),
     /// The call is in no lane. Until it ends, it only counts against its account's quota.
     Detached,
 }
@@ -223,6 +224,10 @@ impl Entry {
         }
     }
 
+    pub fn has_call(&self, number: u64) -> bool {
+        self.slots_by_number.contains_key(&number)
+    }
+
     pub fn pop_ready_slot(&mut self) -> Option<Slot> {
         self.ready_slots.pop_front()
     }
@@ -285,7 +290,7 @@ impl Entry {
     fn enter_submitted_lanes(&mut self, slot: Slot) {
         let EntryCall { call, route, phase, .. } = self.get_call(slot);
         let purses = match phase {
-            Phase::CreditSent => [None, None],
+            Phase::CreditSent(_) => [None, None],
             Phase::Joined => [None, route.destination],
             _ => [route.source, route.destination],
         };

@@ -10,7 +10,7 @@
 //!
 //! A call's phase implies that of all earlier calls in its lanes, so each decision looks only at its predecessors.
 
-use kenvat_protocol::ShardId;
+use kenvat_protocol::{ShardId, VatId};
 
 use super::{EntryCall, KeyCheck, Lane, Phase, get_caller_key};
 use crate::call::{Method, TransferKind};
@@ -18,6 +18,7 @@ use crate::ids::PurseKey;
 use crate::lanes::Slot;
 use crate::messages::{CreditResult, Debit, Mode, PeerMessage, StepRequest, StepResult};
 use crate::operation::Operation;
+use crate::repair::RepairMessage;
 
 /// Bounds the debits that one refusal makes a caller release.
 const MAX_EARLY_DEBIT_COUNT: u32 = 256;
@@ -135,8 +136,8 @@ impl Operation<'_> {
 
     fn send_credit(&mut self, slot: Slot, debit: Debit) {
         let EntryCall { number, ref call, route, .. } = *self.service.entry.get_call(slot);
-        let call = call.clone();
-        self.send_for_call(slot, debit.shard, PeerMessage::Credit(number, call.clone(), debit));
+        let (call, shard) = (call.clone(), debit.shard);
+        self.send_for_call(slot, shard, PeerMessage::Credit(number, call.clone(), debit));
         let entry = &mut self.service.entry;
         // The credit may cover a debit that was refused. Only early debits can be between the two.
         if let Some(destination) = route.destination.filter(|_| entry.get_counts(&call).refused_count > 0) {
@@ -152,7 +153,7 @@ impl Operation<'_> {
                 entry.ready_slots.push_back(later);
             }
         }
-        entry.set_phase(slot, Phase::CreditSent);
+        entry.set_phase(slot, Phase::CreditSent(shard));
         entry.leave_lanes(slot, |lane| matches!(lane, Lane::Purse(..)));
     }
 
@@ -163,12 +164,14 @@ impl Operation<'_> {
         match result {
             StepResult::Ended => return entry.remove_call(slot, self.host.get_steady_time_us()),
             StepResult::Detached => return entry.detach_call(slot),
-            _ if matches!(phase, Phase::Detached) => return,
+            _ if matches!(phase, Phase::Held | Phase::Detached) => return,
             StepResult::Credited(result) => return self.finish_call(slot, result),
-            StepResult::KeyChecked(Some(answer)) if !matches!(phase, Phase::CreditSent) => {
+            // This is the result of a key's lookup that a failure has overtaken, or comes from a shard that repeats lost turns.
+            _ if matches!(phase, Phase::CreditSent(_)) => return,
+            StepResult::KeyChecked(Some(answer)) => {
                 return self.finish_call(slot, CreditResult { credited: None, answer: answer.map(|()| None) });
             }
-            StepResult::KeyChecked(_) => entry.modify_call(slot, |record| record.key_check = KeyCheck::Passed),
+            StepResult::KeyChecked(None) => entry.modify_call(slot, |record| record.key_check = KeyCheck::Passed),
             StepResult::Waiting { is_blocked, awaits_verdict } => self.record_wait(slot, is_blocked, awaits_verdict),
             StepResult::Joined => {
                 entry.modify_call(slot, |record| (record.phase, record.awaits_verdict) = (Phase::Joined, false));
@@ -249,6 +252,33 @@ impl Operation<'_> {
         self.send_answer(&call, result.to_answer());
         self.send_step_request(slot, StepRequest::Finish(result));
         self.service.entry.remove_call(slot, self.host.get_steady_time_us());
+    }
+
+    /// Starts to give up the submitted calls of `ledger`.
+    pub fn abort_calls(&mut self, ledger: VatId) {
+        let records = self.service.entry.calls.iter().filter(|(_, record)| record.call.ledger == ledger);
+        for slot in Vec::from_iter(records.map(|(slot, _)| slot)) {
+            let EntryCall { number, route, ref phase, .. } = *self.service.entry.get_call(slot);
+            let (shard, message) = match *phase {
+                Phase::Held => continue,
+                Phase::CreditSent(shard) => (shard, RepairMessage::ProbeCredit(number)),
+                _ => {
+                    self.service.entry.detach_call(slot);
+                    (route.shard, RepairMessage::AbortStep(number))
+                }
+            };
+            self.send_for_call(slot, shard, PeerMessage::Repair(message));
+        }
+    }
+
+    /// Answers a call that has been given up, unless it has ended meanwhile.
+    pub fn abandon_call(&mut self, number: u64, may_be_credited: bool) {
+        if let Some(&slot) = self.service.entry.slots_by_number.get(&number) {
+            self.finish_call(
+                slot,
+                CreditResult::from_abandoned_call(&self.service.entry.get_call(slot).call, may_be_credited),
+            );
+        }
     }
 
     fn send_step_request(&mut self, slot: Slot, request: StepRequest) {

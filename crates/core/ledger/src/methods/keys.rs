@@ -74,7 +74,7 @@ fn describe_call(call: &Call) -> Option<KeyedCall<'_>> {
         }
         Method::Withdraw(Withdrawal { amount, placement, .. }) => {
             let (partition, placement) = match *placement {
-                Placement::CallerShard => (None, None),
+                Placement::CallerShard | Placement::Substitute(_) => (None, None),
                 Placement::Partition(partition) => (Some(partition), None),
                 Placement::Near(shard) => (None, Some((0, shard.0.into()))),
                 Placement::Spread(index) => (None, Some((1, index))),

@@ -125,6 +125,9 @@ impl Operation<'_> {
             Setting::Policy(_) | Setting::PolicyExempt(_) if settings.policy.is_none() => {
                 return create_refusal("the ledger has no policy");
             }
+            Setting::Reset => {
+                return Ok(Progress::Unconfirmed(settings.version, self.start_reset(settings, call.owner.account)));
+            }
             Setting::PolicyExempt(is_exempt) => settings.is_policy_exempt = is_exempt,
             // Holders may rely on a policy's attested code, so one that exists is never replaced.
             Setting::Policy(ref policy) => {

@@ -202,7 +202,7 @@ impl Operation<'_> {
                 (settings.partitions[partition as usize].shard(), partition)
             }
             Placement::Partition(_) | Placement::CallerShard => (caller_shard, caller_partition),
-            Placement::Near(shard) => (shard, caller_partition),
+            Placement::Near(shard) | Placement::Substitute(shard) => (shard, caller_partition),
             Placement::Spread(index) => {
                 let shard = ShardId((index % u64::from(self.host.get_shard_count())) as u32 + 1);
                 (shard, (index % u64::from(count)) as u32)
@@ -332,14 +332,17 @@ impl Operation<'_> {
         Ok(CreditResult { credited, answer })
     }
 
-    /// Ends a reservation whose amount the destination has got.
+    /// Ends a reservation whose amount the destination has got. After a loss of data, `result` can have an error all the same.
     pub fn commit_debit(
         &mut self,
         call: &Call,
         reservation: &Reservation,
-        new_purse: Option<PurseKey>,
+        result: &CreditResult,
     ) -> Result<(), StateError> {
-        self.record_success(call, reservation.key, new_purse)
+        match &result.answer {
+            Ok(new_purse) => self.record_success(call, reservation.key, *new_purse),
+            Err(error) => reservation.key.map_or(Ok(()), |key| self.store_failure(call, key, &error.to_refusal())),
+        }
     }
 
     /// Returns a reserved amount to its source. No error of a destination consumes a key.

@@ -44,13 +44,14 @@ impl Operation<'_> {
     pub fn handle_step_request(&mut self, id: StepId, request: StepRequest) -> Result<(), StateError> {
         // A step that has ended while it was parked ignores what its entry has sent meanwhile.
         match (request, self.service.steps.slots_by_id.get(&id).copied()) {
-            (StepRequest::Submit { call, mode, follows_approval }, _) => {
+            (StepRequest::Submit { call, mode, follows_approval }, None) => {
                 self.submit_step(id, call, mode, follows_approval)
             }
             (StepRequest::Start(mode), Some(slot)) => self.start_step_in_mode(slot, mode),
             (StepRequest::Release, Some(slot)) => self.release_early_debit(slot),
             (StepRequest::Finish(result), Some(slot)) => self.finish_reservation(slot, &result),
-            (_, None) => Ok(()),
+            // Only an entry that has lost turns submits a call twice.
+            (_, None) | (StepRequest::Submit { .. }, Some(_)) => Ok(()),
         }
     }
 

@@ -1,12 +1,14 @@
 //! The steps of a transfer to another shard: its early debit, its credit, and the end of its reservation.
 
+use kenvat_protocol::VatId;
 use kenvat_protocol::state::StateError;
 
 use super::{Lane, State, Step, StepId, Wait};
-use crate::call::Call;
+use crate::call::{Call, Order};
 use crate::lanes::Slot;
 use crate::messages::{CreditResult, Debit, PeerMessage, StepResult};
 use crate::operation::Operation;
+use crate::repair::RepairMessage;
 
 impl Operation<'_> {
     /// Reserves the debit of a parked transfer if nothing at its source can precede it, and it succeeds without waiting.
@@ -31,7 +33,8 @@ impl Operation<'_> {
 
     pub(super) fn release_early_debit(&mut self, slot: Slot) -> Result<(), StateError> {
         let Step { call, state: State::Reserved(reservation), .. } = self.service.steps.get_step(slot) else {
-            return Err(StateError("an entry has released a step that has no reservation".into()));
+            // Only a loss of data leads here.
+            return Ok(());
         };
         let (call, reservation) = (call.clone(), reservation.clone());
         self.return_debit(&call, &reservation)?;
@@ -53,7 +56,7 @@ impl Operation<'_> {
         let Step { id, call, state, .. } = self.service.steps.remove_step(slot);
         let State::Reserved(reservation) = state else { return Ok(()) };
         match result.credited {
-            Some(_) => self.commit_debit(&call, &reservation, result.answer.as_ref().ok().copied().flatten())?,
+            Some(_) => self.commit_debit(&call, &reservation, result)?,
             None => self.return_debit(&call, &reservation)?,
         }
         while let Some(slot) = self.service.steps.lanes.get_first(Lane::Joined(id)) {
@@ -64,5 +67,25 @@ impl Operation<'_> {
             }
         }
         self.confirm_drained_freeze(&call)
+    }
+
+    /// Asks the entry of each step of `ledger` whether it still has the call.
+    pub fn probe_calls(&mut self, ledger: VatId) {
+        let steps = self.service.steps.records.iter().map(|(_, step)| step);
+        let steps = steps.filter(|step| step.call.ledger == ledger && step.call.get_order() != Order::Privileged);
+        for (StepId { entry, number }, account) in Vec::from_iter(steps.map(|step| (step.id, step.call.owner.account)))
+        {
+            self.send_repair(entry, account, RepairMessage::ProbeCall(number));
+        }
+    }
+
+    /// Removes a step without an answer. Returns false for a change of settings, which the reset's confirmations answer.
+    pub fn abandon_step(&mut self, id: StepId, may_be_credited: bool) -> Result<bool, StateError> {
+        let Some(&slot) = self.service.steps.slots_by_id.get(&id) else { return Ok(true) };
+        let Step { call, state, .. } = self.service.steps.get_step(slot);
+        if matches!(state, State::Unconfirmed(..)) {
+            return Ok(false);
+        }
+        self.finish_reservation(slot, &CreditResult::from_abandoned_call(call, may_be_credited)).map(|()| true)
     }
 }

@@ -11,6 +11,7 @@ use kenvat_ledger::ids::{HoldKey, LedgerObject, PurseKey};
 use kenvat_ledger::settlement::{DecidedOffer, create_opening_notice};
 use kenvat_ledger::store::StoreOptions;
 use kenvat_protocol::message::{Message, MessageKind, ObjectReference, Reference, ReplyTarget};
+use kenvat_protocol::tables::{ACCEPTED_LOSSES, create_key};
 use kenvat_protocol::{AccountId, Role, ShardId, Status, VatId};
 use kenvat_shard_state::testing::MemoryHost;
 use kenvat_shard_state::{Host, Quotas};
@@ -230,6 +231,16 @@ impl Cluster {
         *service = LedgerService::open(ShardId(shard), StoreOptions::default(), &mut host.state).unwrap();
     }
 
+    /// Lets `shard` continue from its last commit, as a forced salvage does: its later turns and its messages in flight are lost.
+    pub fn lose_turns(&mut self, shard: u32) {
+        self.channels.retain(|&(sender, _), _| sender.0 != shard);
+        let Shard { service, host } = &mut self.shards[shard as usize - 1];
+        host.discard_changes();
+        host.id_epoch += 1;
+        host.put_value(create_key(ACCEPTED_LOSSES, shard.into()), Default::default());
+        *service = LedgerService::open(ShardId(shard), StoreOptions::default(), &mut host.state).unwrap();
+    }
+
     fn list_open_channels(&self) -> Vec<(ShardId, ShardId)> {
         let is_open = |(sender, receiver): &(ShardId, ShardId)| {
             !self.stopped_shards.contains(&sender.0) && !self.stopped_shards.contains(&receiver.0)
@@ -253,11 +264,9 @@ impl Cluster {
         match message.kind {
             MessageKind::Reply { target, status } => {
                 let reply = Reply { status, payload: message.payload.to_vec(), references };
-                assert!(
-                    self.replies.insert(target.call_id, reply).is_none(),
-                    "call {} has two answers",
-                    target.call_id
-                );
+                let has_lost_turns = self.shards.iter().any(|shard| shard.host.id_epoch > 0);
+                let is_first = self.replies.insert(target.call_id, reply).is_none();
+                assert!(is_first || has_lost_turns, "call {} has two answers", target.call_id);
             }
             MessageKind::Call { method, reply, .. } if method == "approve" => {
                 self.requests.push_back((

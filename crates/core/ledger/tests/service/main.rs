@@ -3,4 +3,5 @@
 mod cluster;
 mod order;
 mod payouts;
+mod repair;
 mod waits;

@@ -1,10 +1,12 @@
 //! What ends a call that waits for a verdict, a flow or an unavailable shard, and whom it delays.
 
 use kenvat_interface::{Handle, LedgerInfo, NoArguments, Outcome, Receipt};
-use kenvat_ledger::ids::get_service_vat;
+use kenvat_ledger::ids::{get_service_vat, locate_object};
+use kenvat_protocol::codec::encode_value;
 use kenvat_protocol::message::ObjectReference;
+use kenvat_protocol::tables::{LEDGER_STORE_VALUES, create_key};
 use kenvat_protocol::{OverloadCause, ShardId, Status, VatId};
-use kenvat_shard_state::Flow;
+use kenvat_shard_state::{Flow, Host};
 
 use crate::cluster::{ACCOUNT, CallId, Cluster, POLICY, REFERENCE, get_caller};
 
@@ -151,6 +153,19 @@ fn spending_facet_of_an_unavailable_shard_delays_only_the_purses_that_it_may_nam
     cluster.stopped_shards.clear();
     cluster.run_until_idle();
     assert_eq!(reads.map(|call| cluster.replies[&call].decode::<u64>()), [12, 10, 8]);
+}
+
+#[test]
+fn shard_without_a_free_row_places_new_purses_on_other_shards() {
+    let (mut cluster, _, [first, ..]) = open_purses(false);
+    // The first field of the allocator's record is the index of the first row that was never used.
+    let row_state = encode_value(&(1_u32 << 24, [0_u8; 5]));
+    cluster.shards[0].host.put_value(create_key(LEDGER_STORE_VALUES, 0), row_state.into());
+    cluster.fail_over(1);
+    let purses =
+        ["a", "b", "a"].map(|key| cluster.call(&first, "withdraw", &(1, None::<u32>, key), &[]).get_reference());
+    assert!(purses.iter().all(|purse| locate_object(purse) != ShardId(1)));
+    assert_eq!((&purses[0], cluster.get_balance(&first)), (&purses[2], 8));
 }
 
 #[test]
