@@ -384,6 +384,9 @@ fn transmit_message(
     if is_injected(Defect::DroppedPayout) && is_sampled_payout(&message) {
         return;
     }
+    if is_injected(Defect::RepeatedPayout) && is_sampled_payout(&message) {
+        transport.send_message(&message);
+    }
     let (sequence, can_wait) = (transport.send_message(&message), charge.class != Class::Overdraft);
     if charge.class != Class::Uncharged
         && windows.charge_message(charge.flow.widen_to_shard(), sequence, charge.size_bytes, can_wait, now)

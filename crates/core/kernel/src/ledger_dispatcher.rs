@@ -81,10 +81,9 @@ impl LedgerDispatcher<'_, '_> {
         let Services { vats, ledger_schedule: schedule, .. } = self.services;
         schedule.remaining_call_fuel = schedule.remaining_call_fuel.saturating_sub(fuel);
         if sender.role() == Some(Role::Contract) {
-            vats.charge_service_fuel(account, fuel, &mut self.context.as_vat_context())
-        } else {
-            vats.record_ledger_fuel(account, fuel, &mut self.context.as_vat_context())
+            vats.charge_service_fuel(account, fuel, &mut self.context.as_vat_context())?;
         }
+        vats.record_ledger_fuel(account, fuel, &mut self.context.as_vat_context())
     }
 
     /// Returns the fuel that the service has used, including that for its reads of the committed state.

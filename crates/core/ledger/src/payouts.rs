@@ -1,17 +1,20 @@
 //! Carries out the escrows' decisions. Nothing here waits or can be refused, whatever a third party does.
 
 use kenvat_interface::{Amount, EntryKind, OfferId};
+use kenvat_protocol::message::ReplyTarget;
+use kenvat_protocol::operator::OrphanedPayout;
 use kenvat_protocol::state::{StateError, StateKey};
 use kenvat_protocol::tables::LEDGER_ORPHANED_PAYOUTS;
-use kenvat_protocol::{ShardId, VatId};
+use kenvat_protocol::{Role, ShardId, Status, VatId};
+use kenvat_shard_state::Refusal;
 use serde::Serialize;
 
 use crate::ids::{Facet, HoldKey, Owner, PurseKey, PurseObject};
 use crate::journal::Details;
-use crate::operation::Operation;
+use crate::operation::{Operation, create_reply};
 use crate::receipts::{Notice, PaidOffer, PayoutResult};
 use crate::settings::Settings;
-use crate::settlement::{Apply, Credit, CreditPurpose, Release, ReleaseOutcome};
+use crate::settlement::{Apply, Credit, CreditPurpose, Payout, ReceiptRoute, Release, ReleaseOutcome};
 use crate::store::records::put_record;
 use crate::store::{Hold, NewPurse};
 
@@ -37,6 +40,7 @@ impl Operation<'_> {
         for (index, release) in releases.iter().enumerate() {
             if !self.release_hold(escrow, settlement, release)? {
                 self.record_orphan(escrow, (release.hold.offer_id, 0), release);
+                self.report_orphaned_release(escrow, release);
                 orphaned_offers.push((index, release.hold.offer_id));
             }
         }
@@ -45,7 +49,10 @@ impl Operation<'_> {
             let release_index =
                 if let CreditPurpose::Payout(payout) = &credit.purpose { payout.release_index } else { None };
             match orphaned_offers.iter().find(|&&(index, _)| Some(index) == release_index.map(usize::from)) {
-                Some(&(_, offer_id)) => self.record_orphan(escrow, (offer_id, 1), &credit),
+                Some(&(_, offer_id)) => {
+                    self.record_orphan(escrow, (offer_id, 1), &credit);
+                    self.report_orphaned_credit(escrow, &credit, "the hold of the payee's own offer does not exist");
+                }
                 None => self.apply_credit(escrow, settlement, credit)?,
             }
         }
@@ -142,6 +149,7 @@ impl Operation<'_> {
                 (settlement.map_or(0, |(_, number)| number), 2 + self.service.counters.orphaned_payout_count),
                 &credit,
             );
+            self.report_orphaned_credit(escrow, &credit, "the shard has no purse of the ledger that can receive it");
             return Ok(());
         };
         let Credit { account, amount, purpose, .. } = credit;
@@ -214,6 +222,58 @@ impl Operation<'_> {
                 failure.into_refusal()?;
                 Ok(self.service.store.open_overflow_purse(new_purse, account, self.host)?.map(Payee::Overflow))
             }
+        }
+    }
+
+    #[cold]
+    fn report_orphaned_release(&mut self, escrow: ShardId, Release { hold, outcome }: &Release) {
+        let (method, reply) = match outcome {
+            ReleaseOutcome::Refunded { reply, .. } => ("refund", *reply),
+            ReleaseOutcome::Paid { receipt, .. } => ("release", receipt.as_ref().and_then(|receipt| receipt.reply)),
+        };
+        let HoldKey { purse, offer_key } = hold.key;
+        self.report_orphan(
+            (escrow, purse.ledger()),
+            method,
+            vec![(purse.id, offer_key)],
+            reply,
+            "the hold does not exist",
+        );
+    }
+
+    #[cold]
+    fn report_orphaned_credit(&mut self, escrow: ShardId, credit: &Credit, cause: &str) {
+        let reply = match credit.purpose {
+            CreditPurpose::Payout(Payout { receipt: ReceiptRoute::Direct(reply), .. }) => reply,
+            _ => None,
+        };
+        let cause = format!("{:?} was not paid to account {}: {cause}", credit.amount, credit.account);
+        self.report_orphan((escrow, credit.destination.vat.get_ledger_vat()), "credit", Vec::new(), reply, &cause);
+    }
+
+    /// Tells the operator, and the caller that awaits the offer's receipt.
+    fn report_orphan(
+        &mut self,
+        (escrow, ledger): (ShardId, VatId),
+        method: &str,
+        holds: Vec<(u64, u64)>,
+        reply: Option<ReplyTarget>,
+        cause: &str,
+    ) {
+        let (sender, time_us) = (VatId::new(escrow, Role::Escrow, 0), self.host.get_time_us());
+        self.host.record_orphaned_payout(OrphanedPayout {
+            ledger,
+            sender,
+            method: method.into(),
+            holds,
+            time_us,
+            cause: cause.into(),
+        });
+        // The right to reply of a keyed offer leads to its key.
+        if let Some(reply) = reply.filter(|reply| reply.vat.role() != Some(Role::Ledger)) {
+            let reason =
+                format!("ledger {ledger} discarded the offer's {method}, because a shard has lost committed state");
+            self.send_message(create_reply(ledger, reply.account, reply, Err(Refusal::new(Status::Abandoned, reason))));
         }
     }
 

@@ -121,7 +121,8 @@ impl Operation<'_> {
     /// Returns the settings for a call. Every shard with an object of the ledger has them.
     #[inline]
     pub fn load_settings(&mut self, ledger: VatId) -> Result<Arc<Settings>, Failure> {
-        let create_failure = || Failure::new_refusal(Status::VatDeleted, format!("vat {ledger} does not exist"));
+        let create_failure =
+            || Failure::new_refusal(Status::VatDeleted, format!("vat {ledger} is deleted or was never created"));
         self.find_settings(ledger)?.ok_or_else(create_failure)
     }
 

@@ -7,6 +7,7 @@ pub enum Defect {
     DedupDisabled,
     VoteFromRolledBackDisk,
     DroppedPayout,
+    RepeatedPayout,
     UncheckedClock,
     FencingDisabled,
     RejoinOfTwoEmptyDisks,

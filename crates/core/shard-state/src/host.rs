@@ -4,6 +4,7 @@ use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use kenvat_protocol::message::{Expiry, Message, ShardTime};
+use kenvat_protocol::operator::OrphanedPayout;
 use kenvat_protocol::state::{StateError, StateKey, StateReader};
 use kenvat_protocol::{AccountId, VatId};
 
@@ -79,6 +80,9 @@ pub trait Host {
 
     /// Returns the status of a contract or a session of this shard.
     fn get_vat_status(&mut self, vat: VatId) -> Result<VatStatus, StateError>;
+
+    /// Lists a payout that a ledger cannot apply for the operator, and raises an alarm.
+    fn record_orphaned_payout(&mut self, _payout: OrphanedPayout) {}
 
     fn get_admission(&mut self) -> &mut dyn Admission;
 

@@ -4,11 +4,13 @@ use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use kenvat_protocol::message::{Message, ShardTime};
+use kenvat_protocol::operator::OrphanedPayout;
 use kenvat_protocol::state::{StateError, StateKey, StateReader};
 use kenvat_protocol::{AccountId, Role, Timestamp, VatId, tables};
 use kenvat_shard_state::{AccountQuotas, Admission, Host, MessageSink, Quotas, Usage, VatStatus};
 use rand::Rng;
 
+use crate::execution::turn::TURN_OVERHEAD_FUEL;
 use crate::scheduling::fuel_limiter::{SHORT_TURN_FUEL, TurnCost, get_long_turn_penalty};
 use crate::state::keys::get_vat_key;
 use crate::state::vat::VatRecord;
@@ -66,7 +68,7 @@ impl Vats {
         self.shared.scheduling.service_deadline = deadline;
     }
 
-    /// Records the `fuel` that the ledger service has used for a session or another shard in the name of `account`. Flow control
+    /// Records the `fuel` that the ledger service has used for a call of `account`. Flow control
     /// slows an account that exceeds its rate.
     #[inline]
     pub fn record_ledger_fuel(
@@ -75,7 +77,8 @@ impl Vats {
         fuel: u64,
         context: &mut VatContext,
     ) -> Result<(), StateError> {
-        self.shared.scheduling.system_load.record_turn(account, fuel.min(SHORT_TURN_FUEL));
+        self.shared.scheduling.system_load.record_turn(account, (TURN_OVERHEAD_FUEL + fuel).min(SHORT_TURN_FUEL));
+        self.shared.scheduling.system_fuel_limiter.record_activity(account, context.clock.now);
         if fuel > SHORT_TURN_FUEL {
             let fuel_per_second = self.get_quotas(account, context)?.fuel_per_second;
             let cost = TurnCost::from_fuel(get_long_turn_penalty(fuel));
@@ -190,6 +193,10 @@ impl Host for ShardHost<'_, '_> {
             Some(_) => VatStatus::Running,
             None => VatStatus::Deleted,
         })
+    }
+
+    fn record_orphaned_payout(&mut self, payout: OrphanedPayout) {
+        self.shared.orphaned_payouts.insert_discarded(&payout, &mut self.shared.overlay);
     }
 
     fn get_admission(&mut self) -> &mut dyn Admission {

@@ -16,13 +16,14 @@ use kenvat_simulator::{Report, RunOptions, Simulator};
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const DEFECTS: [(&str, Defect); 8] = [
+const DEFECTS: [(&str, Defect); 9] = [
     ("skipped-sync", Defect::SkippedSync),
     ("skipped-sync-and-rejoin", Defect::SkippedSyncAndRejoinOfTwoEmptyDisks),
     ("output-before-commit", Defect::OutputBeforeCommit),
     ("dedup-disabled", Defect::DedupDisabled),
     ("vote-from-rolled-back-disk", Defect::VoteFromRolledBackDisk),
     ("dropped-payout", Defect::DroppedPayout),
+    ("repeated-payout", Defect::RepeatedPayout),
     ("fencing-disabled", Defect::FencingDisabled),
     ("rejoin-of-two-empty-disks", Defect::RejoinOfTwoEmptyDisks),
 ];
@@ -75,7 +76,7 @@ impl Summary {
 }
 
 fn run_seeds(arguments: &Arguments) -> Summary {
-    let options = &RunOptions { node_count: arguments.nodes, defect: arguments.defect };
+    let options = &RunOptions { node_count: arguments.nodes, defect: arguments.defect, ..RunOptions::default() };
     let thread_count = arguments.threads.or(std::thread::available_parallelism().ok()).map_or(1, NonZeroUsize::get);
     let (next_index, progress) = (&AtomicU64::new(0), indicatif::ProgressBar::new(arguments.count));
     let mut summary = Summary::default();

@@ -39,8 +39,33 @@ fn keeps_the_promises_and_reaches_the_recovery_paths() {
 }
 
 #[test]
+fn keeps_the_promises_with_the_native_ledger() {
+    let (simulator, mut coverage) = (Simulator::default(), Metrics::new());
+    for seed in 0..50 {
+        let report = simulator.run_seed(seed, &RunOptions { is_ledger_native: true, ..RunOptions::default() });
+        assert_eq!(report.violation, None, "seed {seed}");
+        report.coverage.iter().for_each(|(name, &count)| coverage.add_by_name(name, count));
+    }
+    for name in ["swap Paid", "swap Refunded", "keyed repeats", "ledger_messages_total"] {
+        assert!(coverage.get(name) > Some(&0), "no seed reached {name}");
+    }
+}
+
+#[test]
+fn catches_a_dropped_or_repeated_payout_to_the_native_ledger() {
+    for (defect, expected_check) in
+        [(Defect::DroppedPayout, Check::EscrowOutcome), (Defect::RepeatedPayout, Check::NoUnexpectedError)]
+    {
+        assert_caught_with_options(
+            RunOptions { defect: Some(defect), is_ledger_native: true, node_count: None },
+            expected_check,
+        );
+    }
+}
+
+#[test]
 fn keeps_the_promises_on_a_relay_grid() {
-    let options = RunOptions { node_count: Some(50), defect: None };
+    let options = RunOptions { node_count: Some(50), ..RunOptions::default() };
     assert_eq!(Simulator::default().run_seed(0, &options).violation, None);
 }
 
@@ -55,7 +80,11 @@ fn reproduces_a_seed_whatever_ran_before_it() {
 }
 
 fn assert_caught(defect: Defect, expected_check: Check) {
-    let (simulator, options) = (Simulator::default(), RunOptions { node_count: None, defect: Some(defect) });
+    assert_caught_with_options(RunOptions { defect: Some(defect), ..RunOptions::default() }, expected_check);
+}
+
+fn assert_caught_with_options(options: RunOptions, expected_check: Check) {
+    let (simulator, defect) = (Simulator::default(), options.defect);
     let mut violations = (0..MAX_DEFECT_SEED_COUNT).filter_map(|seed| simulator.run_seed(seed, &options).violation);
     assert!(violations.any(|violation| violation.check == expected_check), "{expected_check:?} missed {defect:?}");
 }

@@ -6,7 +6,7 @@ use kenvat_protocol::state::StateError;
 use kenvat_protocol::status::{Metric, ShardStatus};
 use kenvat_protocol::{ShardId, Timestamp};
 use kenvat_shard_state::Host;
-use kenvat_vats::Vats;
+use kenvat_vats::{VatContext, Vats};
 
 use super::Services;
 use crate::Context;
@@ -56,8 +56,9 @@ impl Services {
         operation: impl FnOnce(&mut LedgerService, &mut dyn Host) -> T,
     ) -> T {
         let mut ledger = self.router.ledger.take().expect("the shard has a ledger service");
-        let result =
-            operation(&mut ledger, &mut self.vats.create_host(&mut context.as_vat_context(), &mut self.router));
+        let shard_count = context.shard_count.max(self.known_shard_count);
+        let context = &mut VatContext { shard_count, ..context.as_vat_context() };
+        let result = operation(&mut ledger, &mut self.vats.create_host(context, &mut self.router));
         self.escrow.escrow.observe_cut(ledger.cut_number());
         self.router.ledger = Some(ledger);
         result

@@ -137,7 +137,9 @@ fn operator_suspends_resumes_and_deletes_a_vat() {
 
 #[test]
 fn operator_audits_and_upgrades_every_ledger_and_inspects_escrows() {
-    let mut harness = Harness::default();
+    let mut options = kenvat_harness::HarnessOptions::default();
+    options.kernel.is_ledger_native = false;
+    let mut harness = Harness::new(options);
     let (home, administration) = (harness.create_account("alice"), harness.administration());
     let options = LedgerOptions::<Handle>::new("coin", Supply::Units(500));
     (0..3).for_each(|_| _ = harness.create_ledger(home, &options).unwrap());

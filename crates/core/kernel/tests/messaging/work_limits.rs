@@ -236,16 +236,19 @@ fn cancel_is_admitted_beyond_the_rate_of_its_account() {
 fn raised_rate_ends_the_refusals_that_the_lower_one_has_caused() {
     for is_local in [true, false] {
         let LedgerClients { mut harness, flooder, neighbor } = LedgerClients::new(is_local);
-        let ledger: Handle = harness.call(flooder, "get_ledger", &NoArguments).unwrap();
-        // With this many purses, an audit is a long turn.
-        (0..5_000).for_each(|_| _ = harness.call::<Handle>(ledger, "create_purse", &NoArguments).unwrap());
         set_quota(&mut harness, "fuel_per_second", 1_000);
         harness.call::<u64>(neighbor, "get_balance", &NoArguments).unwrap();
-        harness.start_call(ledger, "audit", &NoArguments);
+        // Decoding this many items is long work.
+        harness.start_call(flooder, "transfer", &(flooder, Amount::from_items((0..4_096).map(|item| item << 40))));
         harness.advance_time(Duration::from_millis(100));
         // The first call may precede the stop.
-        let results = [(); 2].map(|()| harness.call::<u64>(flooder, "get_balance", &NoArguments));
-        assert_eq!(results[1].as_ref().map_err(|error| error.overload_cause()), Err(Some(OverloadCause::WorkRate)));
+        let calls = [(); 2].map(|()| {
+            (harness.start_call(flooder, "get_balance", &NoArguments), harness.advance_time(100 * MILLISECOND)).0
+        });
+        let result = harness.poll_reply::<u64>(calls[1]).map(|result| result.map_err(|error| error.overload_cause()));
+        // A native ledger keeps the call on its caller's shard until the other shard lifts the stop.
+        let is_postponed = !is_local && kenvat_kernel::KernelOptions::default().is_ledger_native;
+        assert_eq!(result, (!is_postponed).then_some(Err(Some(OverloadCause::WorkRate))));
         set_quota(&mut harness, "fuel_per_second", 1_000_000_000);
         harness.advance_time(Duration::from_secs(2));
         assert_eq!(harness.call(flooder, "get_balance", &NoArguments), Ok(1u64), "is_local {is_local}");

@@ -170,14 +170,20 @@ impl FuelLimiter {
         true
     }
 
-    /// A throttled account, and any account while light ones keep the worker busy, pays `penalty` twice more for each
-    /// other such account. Together they therefore get about half the rate, and a few times the burst, that one would.
-    pub fn charge_turn(&mut self, account: AccountId, mut cost: TurnCost, fuel_per_second: u64, now: Timestamp) {
+    /// Records that `account` uses the worker, so that the others are paced.
+    #[inline]
+    pub fn record_activity(&mut self, account: AccountId, now: Timestamp) {
         if let Some((last_account, last_turn_at)) = self.last_turn.replace((account, now))
             && last_account != account
         {
             self.other_turn_at = Some(last_turn_at);
         }
+    }
+
+    /// A throttled account, and any account while light ones keep the worker busy, pays `penalty` twice more for each
+    /// other such account. Together they therefore get about half the rate, and a few times the burst, that one would.
+    pub fn charge_turn(&mut self, account: AccountId, mut cost: TurnCost, fuel_per_second: u64, now: Timestamp) {
+        self.record_activity(account, now);
         let is_alone = self.other_turn_at.is_none_or(|other_turn_at| now - other_turn_at > CONTENTION_WINDOW);
         if is_alone {
             if self.take_log_allowance(cost.log_bytes, now) {

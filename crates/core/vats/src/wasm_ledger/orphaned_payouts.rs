@@ -62,6 +62,12 @@ impl OrphanedPayouts {
         Ok(Self { counters: read_counters(state)?, blocked: BTreeMap::new() })
     }
 
+    pub fn insert_discarded(&mut self, payout: &OrphanedPayout, overlay: &mut kenvat_shard_state::StateOverlay) {
+        overlay.put_record(get_payout_key(self.counters.discarded_count), payout);
+        self.counters.discarded_count += 1;
+        overlay.put_record(PAYOUT_COUNTERS_KEY, &self.counters);
+    }
+
     pub fn handle_retry(&mut self) {
         self.blocked.clear();
     }
@@ -153,9 +159,7 @@ impl Dispatcher<'_, '_> {
             payouts.blocked.insert((payout.ledger, payout.sender), payout);
             return Ok(false);
         }
-        overlay.put_record(get_payout_key(payouts.counters.discarded_count), &payout);
-        payouts.counters.discarded_count += 1;
-        overlay.put_record(PAYOUT_COUNTERS_KEY, &payouts.counters);
+        payouts.insert_discarded(&payout, overlay);
         let OrphanedPayout { ledger, method, .. } = payout;
         let reason = format!("ledger {ledger} discarded `{method}`, because a shard has lost committed state: {cause}");
         self.shared.consume_message(self.vat, *source, message.account);

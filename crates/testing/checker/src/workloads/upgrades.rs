@@ -16,7 +16,11 @@ const UPGRADES_PER_DEFECTIVE_UPGRADE: u32 = 4;
 
 /// Upgrades `ledgers`, one at a time.
 pub async fn upgrade_system_contracts(context: &Context, ledgers: &[VatId]) -> Result<()> {
-    while context.wait_for_rounds(ROUNDS_PER_SYSTEM_UPGRADE).await {
+    let (operation, vat) =
+        (Operation::Prepare { method: "describe_vat".into() }, ledgers.first().context("`ledgers` is empty")?);
+    let description = context.call_administration(operation, "describe_vat", json!([convert_integer(vat.0)])).await?;
+    // A native ledger has no code.
+    while !description.to_json()?["code_hash"].is_null() && context.wait_for_rounds(ROUNDS_PER_SYSTEM_UPGRADE).await {
         let ledger = *ledgers.choose(&mut rand::rng()).context("`ledgers` is empty")?;
         upgrade_vat(context, ledger, None, kenvat_modules::LEDGER).await?;
     }

@@ -21,7 +21,8 @@ fn run_script_with_seed(node_count: usize, seed: u64, script: impl AsyncFnOnce(&
 }
 
 fn simulate_script(node_count: usize, seed: u64, script: impl AsyncFnOnce(&Simulation) -> Result) -> Report {
-    let (simulator, options) = (Simulator::default(), RunOptions { node_count: Some(node_count), defect: None });
+    let (simulator, options) =
+        (Simulator::default(), RunOptions { node_count: Some(node_count), ..RunOptions::default() });
     Simulation::new(seed, &options, simulator.engine.clone()).run_to_end(async |simulation| {
         simulation.load_end.set(Timestamp::ZERO);
         run_supervised(simulation, run_phase(simulation, "script", script(simulation))).await
