@@ -2,7 +2,7 @@
 
 use kenvat_interface::{Amount, Data, ItemRange, Supply, Terms};
 use kenvat_protocol::Status;
-use kenvat_protocol::codec::write_value;
+use kenvat_protocol::codec::encode_value;
 use kenvat_protocol::message::Payload;
 use kenvat_shard_state::Refusal;
 use serde::{Deserialize, Serialize};
@@ -74,10 +74,13 @@ impl From<Refusal> for EncodedRefusal {
     }
 }
 
+/// A message of ordinary size is encoded on the stack, and so needs at most the payload's own allocation.
+#[inline]
 pub fn encode_peer_payload(value: &impl Serialize) -> Payload {
-    let mut bytes = Vec::with_capacity(128);
-    write_value(&mut bytes, value);
-    bytes.into()
+    match postcard::to_slice(value, &mut [0; 256]) {
+        Ok(bytes) => Payload::copy_from_slice(bytes),
+        Err(_) => encode_value(value).into(),
+    }
 }
 
 /// Lets a `SlotTable` store `$record`, whose size `$estimate` computes from `$name`.

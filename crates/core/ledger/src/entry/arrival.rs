@@ -29,6 +29,7 @@ const POLL_INTERVAL_US: u64 = 1_000;
 const PENDING_CALLS_PER_WEIGHT: u64 = 4;
 /// The least such limit, and what cancels and settings can use beyond it.
 const RESERVE_WEIGHT: u64 = 4_096;
+const VISIT_FUEL: u64 = 100;
 const MAX_CACHED_FACET_COUNT: usize = 1 << 16;
 
 /// Returns the flow that the call's first message to another shard, or to an escrow, counts against.
@@ -319,8 +320,11 @@ impl Operation<'_> {
             return self.service.entry.detach_call(slot);
         }
         let mut deadline_us = entry.get_counts(&call).progress_time_us + MAX_ORDER_WAIT_US;
-        if is_held && (!is_facet_resolved || self.follows_obstacle(slot) || self.follows_held_offer(slot)) {
-            deadline_us = deadline_us.max(now_us + MAX_ORDER_WAIT_US / 10);
+        if deadline_us <= now_us
+            && is_held
+            && (!is_facet_resolved || self.follows_obstacle(slot) || self.follows_held_offer(slot))
+        {
+            deadline_us = now_us + MAX_ORDER_WAIT_US / 3;
         }
         if deadline_us > now_us {
             return self.service.entry.modify_call(slot, |record| record.deadline_us = Some(deadline_us));
@@ -338,14 +342,17 @@ impl Operation<'_> {
     }
 
     /// Returns whether the call cancels an offer that its purse's shard does not know yet.
-    fn follows_held_offer(&self, slot: Slot) -> bool {
+    fn follows_held_offer(&mut self, slot: Slot) -> bool {
         let entry = &self.service.entry;
         let EntryCall { call, route, .. } = entry.get_call(slot);
         let (&Method::CancelOffer { offer_key }, Some(purse)) = (&call.method, route.source) else { return false };
         let lane = Lane::HeldShard(get_caller_key(call), purse.shard());
-        entry.lanes.iterate(lane).take_while(|&earlier| earlier != slot).map(|earlier| entry.get_call(earlier)).any(|earlier| {
-            earlier.route.source == route.source
-                && matches!(earlier.call.method, Method::Offer(Offer { name: OfferName::OfferKey(key), .. }) if key == offer_key)
+        let mut earlier_slots = entry.lanes.iterate(lane).take_while(|&earlier| earlier != slot);
+        earlier_slots.any(|earlier| {
+            self.fuel_used += VISIT_FUEL;
+            let EntryCall { call, route: Route { source, .. }, .. } = entry.get_call(earlier);
+            let Method::Offer(Offer { name: OfferName::OfferKey(earlier_key), .. }) = call.method else { return false };
+            (*source, earlier_key) == (Some(purse), offer_key)
         })
     }
 }

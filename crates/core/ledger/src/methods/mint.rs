@@ -17,6 +17,9 @@ use crate::settings::{Authority, Settings};
 use crate::steps::Wait;
 use crate::store::create_closed_refusal;
 
+/// Each confirmation visits all of a ledger's unconfirmed changes. The operator's are not limited.
+const MAX_UNCONFIRMED_CHANGE_COUNT: usize = 1024;
+
 /// [`kenvat_interface::LedgerInfo`], with the shards that may not have the latest settings yet.
 #[derive(Encode)]
 #[value(crate = kenvat_interface)]
@@ -110,12 +113,20 @@ impl Operation<'_> {
         clearance: &Clearance<'_>,
     ) -> Result<Progress, Failure> {
         return_if_waiting!(clearance.step.is_none().then_some(Wait::Clearance));
+        let is_operator = call.target == LedgerObject::Administration;
+        if !is_operator
+            && self.service.steps.iterate_unconfirmed(call.ledger).nth(MAX_UNCONFIRMED_CHANGE_COUNT - 1).is_some()
+        {
+            let reason = format!(
+                "{MAX_UNCONFIRMED_CHANGE_COUNT} changes of the ledger wait for the `unconfirmed_shards` of get_info"
+            );
+            return Err(Failure::new_refusal(Status::QuotaExceeded, reason));
+        }
         let mut settings = Settings { version: old_settings.version + 1, ..old_settings.clone() };
         let create_refusal = |reason| Err(Failure::new_refusal(Status::Forbidden, reason));
         match *setting {
             Setting::Frozen(is_frozen) => {
-                let authority =
-                    if call.target == LedgerObject::Administration { Authority::Operator } else { Authority::Issuer };
+                let authority = if is_operator { Authority::Operator } else { Authority::Issuer };
                 let version = &mut settings.freeze_versions[authority as usize];
                 *version = is_frozen.then(|| version.unwrap_or(settings.version));
             }

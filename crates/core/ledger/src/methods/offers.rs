@@ -268,18 +268,29 @@ impl Operation<'_> {
             std::collections::BTreeMap::from_iter(holds.into_iter().map(|Hold { key, amount, escrow, .. }| {
                 (key.offer_key, HoldInfo { offer_key: key.offer_key, amount, escrow: Some(get_escrow_vat(escrow).0) })
             }));
-        let (offers, mut offer_count, mut last_key) =
-            (self.service.steps.iterate_offers(purse, first_offer_key), 0, None);
-        for (offer_key, _, call) in offers.filter(|&(_, step, call)| is_listed(step, call)) {
-            offer_count += usize::from(last_key.replace(offer_key) != Some(offer_key));
-            let (true, Some(amount)) = (offer_count <= limit, call.get_debit_amount()) else { break };
-            entries.entry(offer_key).or_insert_with(|| HoldInfo { offer_key, amount: amount.clone(), escrow: None });
+        // Offers that are not listed must not make the page expensive, so it can end early.
+        let (offers, mut last_key, mut unvisited_key) =
+            (self.service.steps.iterate_offers(purse, first_offer_key).enumerate(), None, None);
+        for (index, (offer_key, step, call)) in offers {
+            if last_key.replace(offer_key) != Some(offer_key) && index >= 2 * limit {
+                unvisited_key = Some(offer_key);
+                break;
+            }
+            if let Some(amount) = call.get_debit_amount().filter(|_| is_listed(step, call)) {
+                entries.entry(offer_key).or_insert_with(|| HoldInfo {
+                    offer_key,
+                    amount: amount.clone(),
+                    escrow: None,
+                });
+            }
         }
+        entries.retain(|&offer_key, _| unvisited_key.is_none_or(|unvisited_key| offer_key < unvisited_key));
         let weigh_entry = |(offer_key, info): (u64, HoldInfo)| {
             let weight = info.amount.items().len().max(1);
             (offer_key, info, weight)
         };
-        Ok(Page::from_entries(entries.into_iter().map(weigh_entry)))
+        let page = Page::from_entries(entries.into_iter().map(weigh_entry));
+        Ok(Page { next: page.next.or(unvisited_key), ..page })
     }
 
     /// Describes the offer of `key` as this shard knows it, if it has a hold or `is_listed`. For an unreleased hold it also returns

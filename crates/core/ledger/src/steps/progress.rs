@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use kenvat_protocol::state::StateError;
-use kenvat_protocol::{ShardId, VatId};
+use kenvat_protocol::{ShardId, Status, VatId};
 use kenvat_shard_state::{Failure, Refusal};
 
 use super::{DestinationCheck, Lane, State, Step, StepId, Wait};
@@ -15,6 +15,9 @@ use crate::methods::{Clearance, Progress};
 use crate::operation::{Answer, Operation};
 use crate::policy::Verdict;
 use crate::settings::Settings;
+
+/// The waiting offers of one purse with one offer key. Each cancel of that key visits them all.
+const MAX_SAME_KEY_OFFER_COUNT: usize = 256;
 
 impl Operation<'_> {
     /// Runs a call that no earlier call of its caller precedes, if it can end at once. Otherwise it has no effect, and returns false.
@@ -74,6 +77,10 @@ impl Operation<'_> {
             return Ok(());
         }
         let (sequence, offer_key) = (self.service.allocate_number(), self.get_first_offer_key(&call)?);
+        let offer_count = route.source.zip(offer_key).map(|(purse, offer_key)| {
+            self.service.steps.iterate_offers(purse, offer_key).take_while(|offer| offer.0 == offer_key).count()
+        });
+        let is_excess_offer = offer_count.is_some_and(|count| count >= MAX_SAME_KEY_OFFER_COUNT);
         let slot = self.service.steps.insert_step(Step {
             id,
             sequence,
@@ -86,6 +93,10 @@ impl Operation<'_> {
             destination_check: DestinationCheck::Unsent,
             reported_wait: (false, false),
         });
+        if is_excess_offer {
+            let reason = format!("{MAX_SAME_KEY_OFFER_COUNT} offers with this key already wait at the purse");
+            return self.end_step(slot, Some(Err(Refusal::new(Status::QuotaExceeded, reason))));
+        }
         self.start_step_in_mode(slot, mode)
     }
 
@@ -208,6 +219,10 @@ impl Operation<'_> {
             }
             Progress::Delegated => {
                 self.service.steps.set_state(slot, State::Delegated);
+                // Otherwise the credit of a later transfer from the purse would wait for the journal's shard, with a reservation.
+                if call.get_order() == Order::Balance {
+                    self.send_result(slot, StepResult::Detached);
+                }
                 return self.start_query(self.service.steps.get_step(slot).id, call);
             }
             Progress::Unconfirmed(version, shards) => {
@@ -232,7 +247,18 @@ impl Operation<'_> {
         if wait != Wait::Clearance {
             steps.lanes.push(Lane::Wait(wait), slot);
         }
-        let Step { id, ref state, ref verdict, reported_wait, .. } = *steps.get_step(slot);
+        let Step { id, ref state, ref verdict, destination_check, reported_wait, .. } = *steps.get_step(slot);
+        // The check of a destination never waits, so the entry need not release any early debit for it.
+        let awaits_only_check = wait == Wait::Clearance
+            && destination_check == DestinationCheck::Sent
+            && !matches!(verdict, Verdict::Awaited { .. })
+            && steps
+                .lanes
+                .iterate_neighbors(slot)
+                .all(|(lane, previous, _)| previous.is_none() || !matches!(lane, Lane::Caller(..)));
+        if awaits_only_check && reported_wait == (false, false) {
+            return;
+        }
         let (is_blocked, awaits_verdict) =
             (matches!(state, State::Executing(_)), matches!(verdict, Verdict::Awaited { .. }));
         if (is_blocked, awaits_verdict) != reported_wait {
@@ -327,8 +353,12 @@ impl Operation<'_> {
     pub fn record_confirmation(&mut self, ledger: VatId, shard: ShardId, version: u64) -> Result<(), StateError> {
         for slot in Vec::from_iter(self.service.steps.lanes.iterate(Lane::Unconfirmed(ledger))) {
             self.charge_transition();
-            if let State::Unconfirmed(changed_version, shards) = &mut self.service.steps.modify_step(slot).state
-                && *changed_version <= version
+            let is_awaited = matches!(
+                &self.service.steps.get_step(slot).state,
+                State::Unconfirmed(changed_version, shards) if *changed_version <= version && shards.contains(&shard)
+            );
+            if is_awaited
+                && let State::Unconfirmed(_, shards) = &mut self.service.steps.modify_step(slot).state
                 && shards.remove(&shard)
                 && shards.is_empty()
             {

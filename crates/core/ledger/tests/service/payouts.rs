@@ -125,7 +125,14 @@ fn receipt_follows_the_payout_the_change_and_the_fees_under_any_delays() {
 fn repeated_decision_pays_no_purse_beside_its_hold_twice() {
     let mut trade = Trade::new([2, 3, 2, 3], false, |_, _| {});
     trade.settle();
-    trade.settle();
+    trade.cluster.replies.clear();
+    trade.send_settlement(0, &[]);
+    trade.cluster.run_until_idle();
+    assert_eq!(
+        trade.calls.map(|call| trade.cluster.get_status(call)),
+        [Some(Status::Abandoned); 2],
+        "no second receipt"
+    );
     assert_eq!(trade.destinations.each_ref().map(|purse| trade.cluster.get_balance(purse)), [10, 10]);
     assert_eq!(trade.cluster.shards[1].service.orphaned_payout_count(), 2);
 }

@@ -1,6 +1,6 @@
 //! What ends a call that waits for a verdict, a flow or an unavailable shard, and whom it delays.
 
-use kenvat_interface::{Handle, LedgerInfo, NoArguments, Outcome, Receipt};
+use kenvat_interface::{Handle, HoldInfo, LedgerInfo, NoArguments, Outcome, Page, Receipt};
 use kenvat_ledger::ids::{get_service_vat, locate_object};
 use kenvat_protocol::codec::encode_value;
 use kenvat_protocol::message::ObjectReference;
@@ -166,6 +166,23 @@ fn shard_without_a_free_row_places_new_purses_on_other_shards() {
         ["a", "b", "a"].map(|key| cluster.call(&first, "withdraw", &(1, None::<u32>, key), &[]).get_reference());
     assert!(purses.iter().all(|purse| locate_object(purse) != ShardId(1)));
     assert_eq!((&purses[0], cluster.get_balance(&first)), (&purses[2], 8));
+}
+
+#[test]
+fn waiting_offers_are_listed_in_pages_and_limited_for_each_offer_key() {
+    let (mut cluster, _, [first, ..]) = open_purses(true);
+    let offer_keys = (0..700).chain([300; 256]);
+    let calls = Vec::from_iter(offer_keys.map(|offer_key| cluster.start_offer(CALLER, &first, offer_key, &first, 1)));
+    let (mut listed_keys, mut cursor) = (Vec::new(), Some(0_u64));
+    while cursor.is_some() {
+        let page: Page<HoldInfo> = cluster.call(&first, "list_holds", &(cursor,), &[]).decode();
+        listed_keys.extend(page.entries.iter().map(|hold| hold.offer_key));
+        cursor = page.next;
+    }
+    assert_eq!(listed_keys, Vec::from_iter(0..700));
+    let statuses =
+        Vec::from_iter(calls.iter().enumerate().filter_map(|(index, &call)| Some((index, cluster.get_status(call)?))));
+    assert_eq!(statuses, [(calls.len() - 1, Status::QuotaExceeded)]);
 }
 
 #[test]
