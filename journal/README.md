@@ -34,6 +34,8 @@ current figures.
 |---|---|
 | [vat-state](vat-state.md) | How references, inboxes and timers are stored |
 | [vat-scheduling](vat-scheduling.md) | Why accounts are paced as well as given fair shares |
+| [task-turns](task-turns.md) | Why a woken method gets a turn of its own, and what a panic can still take with it |
+| [control-generations](control-generations.md) | How a rotation ends control references, and which shards it waits for |
 | [upgrade-drain](upgrade-drain.md) | Why an upgrade waits for tasks, and how it finds those of old modules |
 | [long-turns](long-turns.md) | Which work leaves the worker thread |
 | [hostile-neighbors](hostile-neighbors.md) | What hostile contracts cost honest ones |

@@ -22,7 +22,8 @@ upgradable vats whose ids have the SDK's pattern for awaited calls. Those record
 the error its method names. Vats that are not upgradable pay nothing.
 
 Two kinds of task of the old SDK still show nothing, if they hold no reference, right to reply or timer: one that waits on a
-hand-written waker, and one whose call was sent before the nodes ran this version.
+hand-written waker, and one whose call was sent before the nodes ran this version. Its modules therefore
+[need `drop_tasks`](bugs/upgrade-misses-old-tasks.md).
 
 ## What runs during a drain
 

@@ -1,4 +1,4 @@
-# A stolen control reference survives a rotation (open)
+# A stolen control reference survives a rotation
 
 **Found by** reading the leak runbook.
 
@@ -25,4 +25,6 @@ replaces the contracts.
 
 A policy that the thief has set also survives, but the operator can delete it, and the runbook now says so.
 
-**Tests.** `known_issue_control_reference_survives_a_rotation` is expected to fail. `operator_and_issuer_replace_the_policy_that_a_thief_has_set`.
+**Fix.** The third rule was built after all, because a leak must be recoverable: see [control-generations](../control-generations.md).
+
+**Tests.** `control_reference_ends_with_a_rotation`, and `kernel/tests/messaging/control_rotation.rs`.

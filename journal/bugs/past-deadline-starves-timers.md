@@ -1,4 +1,4 @@
-# A loop of `sleep_until(0)` starves its contract's other timers (open)
+# A loop of `sleep_until(0)` starves its contract's other timers
 
 **Found** by reading the code, and reproduced in a test. 0.2.0 has it too.
 
@@ -16,5 +16,9 @@
 The kernel cannot tell an endless loop from a long, finite chain, whose order it must keep. Raising a past deadline to the current time in the SDK would reorder
 periodic timers that catch up, and would cover neither `set_timer` nor deployed code.
 
-**Tests.** `known_issue_timer_that_is_set_again_in_the_past_starves_no_other_timer` is expected to fail. `timers_that_are_set_in_the_past_keep_their_order_and_can_be_cancelled` and
-`short_chain_of_timers_in_the_past_runs_before_later_deadlines` guard the order.
+**Fix.** A deadline that has passed counts as now. The kernel stores that time beside the deadline, which still identifies the timer and breaks ties.
+This accepts the first regression above: a periodic timer that catches up after an outage no longer precedes an overdue closing timer. Unlike the undone
+fixes, the rule does not depend on how long a chain has run. Ledgers keep the order of deadlines.
+
+**Tests.** `timer_that_is_set_again_in_the_past_starves_no_other_timer`, `passed_deadline_counts_as_the_time_at_which_it_is_set` and
+`timers_that_are_set_in_the_past_keep_their_order_and_can_be_cancelled`.

@@ -1,4 +1,4 @@
-# An upgrade can miss a task of the first SDK (open)
+# An upgrade can miss a task of the first SDK
 
 **Found** by reading the code.
 
@@ -16,4 +16,7 @@ documents, and it failed six tests of that behavior. It cannot be limited to the
 saved only after a change of 64, and includes relayed calls. The fuel of a trial reply would show whether the old SDK awaits any call, but
 not a task that waits on its own waker. The table of tasks has a different address in each module.
 
-**Test.** `known_issue_upgrade_waits_for_a_call_that_was_sent_under_the_first_release`, which is expected to fail.
+**Fix.** The kernel cannot see such a task, so it no longer assumes that there is none. A module that has the SDK's section `kenvat.interface` and does not report its
+tasks needs `drop_tasks`, and then awaits the whole timeout. Contracts written against the ABI lack that section, and keep their default upgrade.
+
+**Tests.** `upgrade_drops_no_task_whose_call_was_sent_under_the_first_release` and `code_of_the_first_sdk_is_upgraded_only_with_drop_tasks`.

@@ -13,7 +13,7 @@ whose failure dropped that task. An independent test found worse bugs than the h
 - While tasks waited for their timer turns, later calls overtook the tasks that earlier calls had woken.
 - Two tasks that wake each other endlessly no longer failed their call, and starved the vat's other timers.
 
-**Fix.** Nothing changes until a `Cleanup` turn fails. The SDK has then asked the kernel to repeat it (`RepeatCleanup`), and each attempt does less:
+**Fix of 0.3.0, since replaced.** Nothing changes until a `Cleanup` turn fails. The SDK has then asked the kernel to repeat it (`RepeatCleanup`), and each attempt does less:
 
 | Attempt | The task that waited for the input | The tasks that its drop wakes |
 |---|---|---|
@@ -28,19 +28,15 @@ outlives its task now gets the failure as an `Application` result, and is woken 
 replaces its wrapper when the timer has fired. And attempt 3 ran a delayed task that is not a method, failed again, and kept its start timer. After 16 of those, no
 delayed task started. Attempt 3 now only frees that timer.
 
-**Tests.** `method_survives_thousands_of_delays`, `delayed_tasks_that_cannot_be_dropped_delay_no_later_method`, `panic_of_a_woken_method_leaves_no_call_unanswered`, `method_whose_drop_makes_a_worker_panic_fails_and_the_worker_keeps_its_state`,
-`panic_after_a_shared_future_leaves_no_call_unanswered`, `failed_cleanup_is_repeated_only_on_request_and_at_most_twice`.
-`woken_tasks_run_in_the_turn_that_wakes_them` guards the order.
-
 **Cost.** One syscall, and a pointer in each suspended `async` method. After attempt 2, later calls can overtake the woken methods. Contracts must be rebuilt.
 
-**What remains.** A lock stays held if its release is always undone: by attempt 3, or because a `Call` turn releases it. That caller gets an error, but the
+**What remained.** A lock stays held if its release is always undone: by attempt 3, or because a `Call` turn releases it. That caller gets an error, but the
 lock's waiters get no answer. Committing the release would drop a worker's state, as the reverted attempt did. Attempt 3 also answers no `Reply` that
 a method takes as a parameter or that a spawned task holds. An upgrade with `drop_tasks` answers all of these.
 
 A panic also fails the method that has woken the task. With a lock that wakes one waiter at a time, such as `futures::lock::Mutex`, that is each earlier waiter in turn.
 
-`known_issue_panic_of_a_woken_method_spares_the_method_that_woke_it`, `known_issue_panic_of_a_mutex_waiter_spares_the_waiters_before_it`,
-`known_issue_panic_of_a_woken_task_undoes_the_call_that_releases_its_lock`,
-`known_issue_reply_parameter_of_a_method_whose_drop_fails_is_answered` and
-`known_issue_reply_of_a_spawned_task_whose_drop_fails_is_answered` are expected to fail.
+**Fix.** A woken method gets a turn of its own: see [task-turns](../task-turns.md), which closed all of those cases.
+
+**Still open.** A task whose destructor panics keeps its locks, and the `Reply` values that it has taken from other calls.
+`known_issue_task_with_a_panicking_destructor_releases_its_lock` is expected to fail.

@@ -137,6 +137,26 @@ impl Drop for TargetGuard {
     }
 }
 
+struct PanickingGuard;
+
+impl Drop for PanickingGuard {
+    fn drop(&mut self) {
+        panic!("the destructor has failed")
+    }
+}
+
+/// Spawns a task that panics, and that repeats this when it is dropped.
+struct RestartGuard;
+
+impl Drop for RestartGuard {
+    fn drop(&mut self) {
+        let guard = Self;
+        kenvat::spawn(
+            async move { panic!("the restarted task has failed with a guard of {} bytes", size_of_val(&guard)) },
+        );
+    }
+}
+
 struct UndecodableResult;
 
 impl Decode<'_> for UndecodableResult {
@@ -177,6 +197,56 @@ impl Probe {
         panic!("the holder of the lock has failed")
     }
 
+    /// Like `divide_with_lock`, in a spawned task.
+    pub fn spawn_division(this: Shared<Self>, divisor: u64, is_isolated: bool, reply: &mut Reply<u64>) -> Result {
+        let mut reply = reply.take();
+        let task = async move { reply.send_result(Self::divide_with_lock(this, divisor, None).await) };
+        if is_isolated {
+            kenvat::spawn_isolated(task)
+        } else {
+            kenvat::spawn(task)
+        }
+        Ok(())
+    }
+
+    /// Sleeps with a value whose destructor panics.
+    pub async fn sleep_with_panicking_guard(this: Shared<Self>, holds_lock: bool) -> Result {
+        let _lock_guard = if holds_lock { Some(acquire_lock(&this).await) } else { None };
+        let _guard = PanickingGuard;
+        kenvat::sleep(DELAY).await
+    }
+
+    /// Like `sleep_with_panicking_guard`, with the right to reply in a parameter, or in the task of a spawned task.
+    pub async fn reply_after_panicking_guard(this: Shared<Self>, is_spawned: bool, reply: &mut Reply<()>) -> Result {
+        let future = Self::sleep_with_panicking_guard(this, false);
+        if is_spawned {
+            let mut reply = reply.take();
+            kenvat::spawn(async move {
+                _ = kenvat::sleep(DELAY).await;
+                kenvat::spawn(async move { reply.send_result(future.await) });
+            });
+        } else {
+            reply.send_result(future.await);
+        }
+        Ok(())
+    }
+
+    pub async fn start_restart_loop(_this: Shared<Self>) -> Result {
+        let _guard = RestartGuard;
+        kenvat::sleep(DELAY).await
+    }
+
+    /// Wakes the other such calls whenever it is woken, `wake_count` times.
+    pub async fn wake_others(this: Shared<Self>, mut wake_count: u64) {
+        poll_fn(|context| {
+            this.borrow_mut().set_locked(false);
+            this.borrow_mut().wakers.push(context.waker().clone());
+            wake_count -= 1;
+            if wake_count == 0 { Poll::Ready(()) } else { Poll::Pending }
+        })
+        .await
+    }
+
     /// Spawns a task that keeps the sum of its quotients to itself, and appends each sum to `quotients`.
     pub async fn start_worker(this: Shared<Self>) {
         let mut sum = 0;
@@ -194,6 +264,11 @@ impl Probe {
     pub fn send_divisor(&mut self, divisor: u64) {
         self.divisors.push(divisor);
         self.wakers.drain(..).for_each(Waker::wake);
+    }
+
+    pub async fn send_divisor_with_lock(this: Shared<Self>, divisor: u64) {
+        let _guard = acquire_lock(&this).await;
+        this.borrow_mut().send_divisor(divisor);
     }
 
     pub async fn send_divisor_on_drop(this: Shared<Self>, divisor: u64) -> Result {

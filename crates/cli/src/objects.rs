@@ -9,7 +9,7 @@ use kenvat_client::audit::check_ledger_role;
 use kenvat_client::json::parse_integer;
 use kenvat_client::names::find_names;
 use kenvat_client::objects::{AccountInfo, Administration, Home, LedgerEntry};
-use kenvat_client::{ClientError, Reference, Status};
+use kenvat_client::{ClientError, Reference, Reply, Status};
 use kenvat_protocol::problem::format_ids;
 use kenvat_protocol::{Role, ShardId};
 use serde_json::{Value, json};
@@ -132,6 +132,27 @@ pub fn check_no_stale_shard(stale_shards: &[ShardId]) -> Result<()> {
     Ok(())
 }
 
+/// Calls `control`, which the home `root` has saved for the vat `name`. If a rotation has revoked it, saves a new one first.
+pub async fn call_control(
+    root: &Reference,
+    name: &str,
+    control: &Reference,
+    method: &str,
+    arguments: &Value,
+) -> Result<Reply, ClientError> {
+    match control.call_json(method, arguments).await {
+        Err(error) if error.status() == Some(Status::Retired) => {
+            // Only the owner can recover it, and a partner needs the reason of the first error.
+            let Ok(control) = root.call_typed::<Reference>("recover_control", &(control,)).await else {
+                return Err(error);
+            };
+            Home(root.clone()).replace_reference(&get_control_name(name), &control).await?;
+            control.call_json(method, arguments).await
+        }
+        result => result,
+    }
+}
+
 /// A vat as its owner names it, or as an administrator does.
 #[derive(Clone)]
 pub enum VatSelector {
@@ -154,9 +175,9 @@ impl VatSelector {
         match self {
             Self::Name(name) => {
                 let control = resolve_name(root, &get_control_name(name)).await?;
-                let result = call_method(&control, method.by_owner, arguments.into()).await?;
+                let result = call_control(root, name, &control, method.by_owner, &arguments.into()).await?;
                 control.release()?;
-                Ok(result)
+                Ok(result.to_json()?)
             }
             Self::Id(vat) => {
                 arguments.insert(0, json!(vat));

@@ -182,7 +182,7 @@ define_codes! {
         Reply = 3,
         /// `id` is the timer id.
         Timer = 4,
-        /// The `Reply` or `Timer` turn for `id` failed, so its task must be freed. `status` is that turn's kind,
+        /// The `Reply`, `Timer` or `Continue` turn for `id` failed, so its task must be freed. `status` is that turn's kind,
         /// and the payload is the UTF-8 text of the failure.
         Cleanup = 5,
         /// An upgrade asks the old code for state chunk `id`, counted from 0. The turn calls [`Syscall::WriteState`].
@@ -192,6 +192,8 @@ define_codes! {
         /// An upgrade gives state chunk `id` to the new code, as the payload. `status` is 1 for the last chunk, after
         /// which the new code takes over. The new heap gets no `Start` turn.
         Import = 7,
+        /// The turn that [`Syscall::Continue`] has requested.
+        Continue = 8,
     }
 }
 
@@ -271,7 +273,7 @@ define_codes! {
         Reply = 3,
         /// `[handle]`: frees a slot. An unused right to reply answers [`Status::Abandoned`].
         Drop = 4,
-        /// `[timer_id, deadline_us]`.
+        /// `[timer_id, deadline_us]`. Among a contract's due timers, a deadline that has passed counts as the turn's time.
         SetTimer = 5,
         /// `[timer_id, deadline_us]`, as given to `SetTimer`.
         CancelTimer = 6,
@@ -324,6 +326,9 @@ define_codes! {
         /// `[]`: if this [`InputKind::Cleanup`] turn fails, it runs again with [`CLEANUP_REPEAT`] added to its `status`, at
         /// most [`MAX_CLEANUP_REPEAT_COUNT`] times. System contracts cannot use it.
         RepeatCleanup = 31,
+        /// `[is_new_chain]`: requests one [`InputKind::Continue`] turn before any other input. Consecutive such turns form a
+        /// chain, whose next turn fails once it has used the fuel of one turn. System contracts cannot use it.
+        Continue = 32,
     }
 }
 

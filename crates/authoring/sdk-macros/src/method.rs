@@ -139,14 +139,11 @@ impl Method {
                 }
             },
             (true, has_reply_parameter) => {
-                let (send, unborrowed_reply) = match has_reply_parameter {
-                    true => (quote!(send_if_error), quote!(::core::option::Option::None)),
-                    false => (quote!(send_result), quote!(::core::option::Option::Some(&mut reply))),
-                };
+                let send = if has_reply_parameter { quote!(send_if_error) } else { quote!(send_result) };
                 quote! {
                     let (this, mut reply) = (this.clone(), call.take_reply());
-                    ::kenvat::spawn(async move {
-                        let result = ::kenvat::__private::run_async_method(::core::pin::pin!(async { #result }), #unborrowed_reply).await;
+                    ::kenvat::__private::spawn_method(async move {
+                        let result = ::kenvat::__private::run_async_method(::core::pin::pin!(async { #result })).await;
                         reply.#send(result);
                     });
                 }

@@ -1,11 +1,10 @@
 //! Drops a failed task. If it holds more slots than one turn can free, later turns free the rest.
 //!
-//! The drop can wake a task that fails the `Cleanup` turn too. The kernel then repeats that turn, and each [`Attempt`] does less.
+//! No task is polled in a `Cleanup` turn, so only a destructor can fail it. The kernel then repeats the turn, which leaks the task.
 
 use alloc::rc::Rc;
 use alloc::vec::Vec;
 use core::cell::{Cell, RefCell};
-use core::task::Waker;
 
 use kenvat_abi::{CLEANUP_REPEAT, Handle, InputKind, Status, Syscall};
 
@@ -30,15 +29,12 @@ struct Cleanup {
     defer_hook: Cell<Option<DeferHook>>,
     effect_bytes: Cell<usize>,
     batches: RefCell<Vec<Vec<u64>>>,
-    /// The task of the latest [`Attempt::FailCall`].
-    failed_task: Cell<Option<TaskId>>,
 }
 
 static CLEANUP: VatLocal<Cleanup> = VatLocal::new(Cleanup {
     defer_hook: Cell::new(None),
     effect_bytes: Cell::new(0),
     batches: RefCell::new(Vec::new()),
-    failed_task: Cell::new(None),
 });
 
 /// Frees `slots` when it is dropped, and answers their calls with `failure`.
@@ -59,61 +55,24 @@ impl Drop for SlotBatch {
     }
 }
 
-/// What a `Cleanup` turn does about the task whose turn has failed.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Attempt {
-    /// Drops the task, and runs those that this wakes.
-    DropTask,
-    /// Like `DropTask`, but each woken `async` method runs in a turn of its own. A spawned task does not, because it may hold
-    /// the state of other calls, which its panic in such a turn would drop.
-    DelayMethods,
-    /// Keeps the task, and only fails its call.
-    FailCall,
-}
-
-/// Returns `None` unless this is a `Cleanup` turn.
 #[inline]
-pub fn get_attempt() -> Option<Attempt> {
-    let header = input::get_header();
-    (header.kind == InputKind::Cleanup as u32).then_some(match header.status / CLEANUP_REPEAT {
-        0 => Attempt::DropTask,
-        1 => Attempt::DelayMethods,
-        _ => Attempt::FailCall,
-    })
+pub fn is_cleanup_turn() -> bool {
+    input::get_header().kind == InputKind::Cleanup as u32
 }
 
-pub fn is_failing_call() -> bool {
-    get_attempt() == Some(Attempt::FailCall) && task::get_current_task() == CLEANUP.failed_task.get()
-}
-
-/// Runs the turn's [`Attempt`]. Returns false if `task_id` names no task, so that the waiter must get the failure instead.
+/// Ends the task whose turn has failed. Returns false if `task_id` names no task.
 #[cold]
 #[inline(never)]
 pub fn clean_up_task(task_id: Option<TaskId>) -> bool {
-    syscall::invoke_syscall(Syscall::RepeatCleanup, &[]);
-    if get_attempt() != Some(Attempt::FailCall) {
+    if input::get_header().status < CLEANUP_REPEAT {
+        syscall::invoke_syscall(Syscall::RepeatCleanup, &[]);
         return task_id.is_some_and(drop_failed_task);
     }
-    CLEANUP.failed_task.set(task_id);
-    task_id.into_iter().for_each(task::schedule_task);
+    let Some(reply_slot) = task_id.and_then(task::leak_task) else { return false };
+    // The right may have moved to other code that still acts for the call, so `TurnFailed` could be wrong.
+    let handle = Handle { kind: Handle::SLOT, value: reply_slot };
+    input::inspect_payload(|failure| reply::send_message(handle, Status::Application, failure));
     true
-}
-
-/// Calls its waker when it is dropped, and so in a `Cleanup` turn too.
-struct WakeGuard(Waker);
-
-impl Drop for WakeGuard {
-    fn drop(&mut self) {
-        self.0.wake_by_ref();
-    }
-}
-
-/// Calls `waker` in a later turn, so that the tasks that it wakes cannot undo this one.
-#[cold]
-#[inline(never)]
-pub fn wake_later(waker: Waker) {
-    let guard = WakeGuard(waker);
-    task::spawn_delayed(async move { drop(guard) });
 }
 
 /// Returns whether the task existed.

@@ -72,7 +72,7 @@ pub use promise::{CallSet, Promise, Response};
 pub use reference::{Attestation, Reference};
 pub use reply::Reply;
 pub use request::Request;
-pub use task::spawn;
+pub use task::{spawn, spawn_isolated};
 pub use timer::{cancel_timer, set_timer, sleep, sleep_until, with_timeout};
 pub use upgrade::{StateReader, StateWriter, Upgrade};
 
@@ -85,5 +85,6 @@ pub mod __private {
     pub use crate::id_epoch::has_only_exported_objects;
     pub use crate::object::{answer_call, run_method};
     pub use crate::reply::{fail_call, run_async_method};
+    pub use crate::task::spawn_method;
     pub use crate::upgrade::{refuse_upgrade, run_upgrade_turn};
 }

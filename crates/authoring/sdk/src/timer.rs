@@ -13,6 +13,8 @@ use crate::waiter::Waiter;
 use crate::{Decode, Decoder, Result, Status, get_time_us};
 
 /// Calls [`crate::Contract::handle_timer`] at `deadline_us`, with no heap use. `timer_id` must be below 2^62.
+///
+/// Timers fire in the order of their deadlines, in which one that has already passed counts as now.
 #[inline]
 pub fn set_timer(timer_id: u64, deadline_us: u64) -> Result {
     set_kernel_timer(encode_explicit_id(timer_id), deadline_us)
@@ -25,7 +27,7 @@ pub fn cancel_timer(timer_id: u64, deadline_us: u64) {
 }
 
 #[inline]
-fn set_kernel_timer(kernel_id: u64, deadline_us: u64) -> Result {
+pub(crate) fn set_kernel_timer(kernel_id: u64, deadline_us: u64) -> Result {
     check_result(invoke_syscall(Syscall::SetTimer, &[kernel_id, deadline_us]), "set_timer").map(drop)
 }
 
@@ -38,19 +40,19 @@ impl Decode<'_> for Expiry {
     }
 }
 
-pub(crate) struct Timer {
+struct Timer {
     waiter: Waiter<Expiry>,
     deadline_us: u64,
 }
 
 impl Timer {
-    pub(crate) fn new(deadline_us: u64) -> Result<Self> {
+    fn new(deadline_us: u64) -> Result<Self> {
         let timer = Self { waiter: Waiter::new(1), deadline_us };
         set_kernel_timer(timer.waiter.get_kernel_id(0), deadline_us)?;
         Ok(timer)
     }
 
-    pub(crate) fn poll_expiry(&self, context: &Context<'_>) -> Poll<Result> {
+    fn poll_expiry(&self, context: &Context<'_>) -> Poll<Result> {
         self.waiter.poll_result(context).map(|(_, result)| result.map(drop))
     }
 }

@@ -8,7 +8,7 @@ use core::cell::{Cell, RefCell};
 use core::task::{Context, Poll, Waker};
 
 use crate::call_id::encode_waiter_id;
-use crate::cleanup::{Attempt, clean_up_task, get_attempt, wake_later};
+use crate::cleanup::{clean_up_task, is_cleanup_turn};
 use crate::id_epoch::adopt_id_epoch;
 use crate::input::Input;
 use crate::local::VatLocal;
@@ -40,19 +40,16 @@ impl<T: DecodeOwned> ResultSink for RefCell<Queue<T>> {
         if index >= id_count {
             return;
         }
-        let has_failed_task = get_attempt().is_some() && clean_up_task(task);
         // A waiter that outlives its dropped task is shared, and the other tasks get the failure as its result.
-        if has_failed_task && (Rc::strong_count(&self) == 1 || get_attempt() == Some(Attempt::FailCall)) {
+        if is_cleanup_turn() && clean_up_task(task) && Rc::strong_count(&self) == 1 {
             return;
         }
         let result = Response::new(input).decode();
         let mut queue = self.borrow_mut();
         queue.results.reserve_exact(usize::from(id_count == 1));
         queue.results.push_back((index, result));
-        match &queue.waker {
-            Some(waker) if has_failed_task => wake_later(waker.clone()),
-            waker => waker.iter().for_each(Waker::wake_by_ref),
-        }
+        queue.waker.iter().for_each(Waker::wake_by_ref);
+        task::assign_turn(task);
     }
 }
 

@@ -1,16 +1,22 @@
 //! `kenvat account`: accounts, their tokens and their quotas.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use kenvat_client::json::convert_integer;
-use kenvat_client::objects::{AccountInfo, Administration};
-use kenvat_client::{Reference, Token};
+use kenvat_client::objects::{AccountInfo, Administration, hash_secret};
+use kenvat_client::{Profile, Reference, Token};
+use kenvat_protocol::ShardId;
+use kenvat_protocol::problem::format_ids;
 use serde_json::{Map, Value, json};
 
 use crate::connection::{Authority, ConnectionArguments};
 use crate::objects::{call_method, describe_partial_failure, find_account, list_items};
 use crate::output::{Output, format_records, format_scalar, format_table};
+use crate::vat_listing::list_available_vats;
+
+const ROTATION_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -24,7 +30,7 @@ pub struct Arguments {
 enum Command {
     /// Create an account and its token
     Create(TokenArguments),
-    /// Replace an account's tokens, which ends their sessions
+    /// Replace an account's tokens, which ends their sessions and its contracts' control references
     Rotate {
         #[command(flatten)]
         arguments: TokenArguments,
@@ -114,13 +120,53 @@ async fn deliver_token(
         );
     }
     let (profile, _) = connection.load_profile(Authority::Administrator)?;
-    let (info, token) = if keeps_sessions {
+    let mut unavailable_shards = Vec::new();
+    let (info, token) = if is_new {
+        administration.create_account_with_token(&name).await?
+    } else if keeps_sessions {
         let info = find_account(administration, &name).await?;
         let token = administration.renew_token(info.account).await?;
         (info, token)
     } else {
-        issue_token(administration, &name, is_new).await?
+        let (info, secret) = (find_account(administration, &name).await?, rand::random());
+        tokio::select! {
+            biased;
+            result = administration.rotate_token(info.account, &hash_secret(&secret)) => drop(result?),
+            shards = find_unavailable_shards(administration, info.account) => unavailable_shards = shards,
+        }
+        let token = info.create_token(secret);
+        (info, token)
     };
+    save_or_print_token(info, (profile, token), output_profile, output)?;
+    ensure!(
+        unavailable_shards.is_empty(),
+        "the token was replaced, but shards {} gave no answer. The old control references to the account's contracts there end \
+         when they return; check those contracts then",
+        format_ids(&unavailable_shards)
+    );
+    Ok(())
+}
+
+/// Completes only if the home of `account` has handled the earlier calls, while other shards give no answer.
+async fn find_unavailable_shards(administration: &Administration, account: u64) -> Vec<ShardId> {
+    loop {
+        tokio::time::sleep(ROTATION_CHECK_INTERVAL).await;
+        // After an error the rotation's own answer decides, because giving up would lose the new token.
+        if administration.find_account_by_id(account).await.is_ok()
+            && let Ok((_, shards)) = list_available_vats(&administration.0, Some(account), 1).await
+            && !shards.is_empty()
+        {
+            return shards;
+        }
+    }
+}
+
+fn save_or_print_token(
+    info: AccountInfo,
+    (profile, token): (Profile, Token),
+    output_profile: Option<PathBuf>,
+    output: Output,
+) -> Result<()> {
     let name = info.name;
     let mut account = json!({ "account": convert_integer(info.account), "name": name });
     let save_result = output_profile.map(|path| profile.with_token(token).save(&path).map(|()| path)).transpose();

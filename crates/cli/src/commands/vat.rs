@@ -14,8 +14,8 @@ use serde_json::{Value, json};
 use super::build::load_module;
 use crate::connection::{Authority, ConnectionArguments};
 use crate::objects::{
-    VatMethod, VatSelector, call_method, describe_partial_failure, find_account, get_control_name, list_items,
-    resolve_name,
+    VatMethod, VatSelector, call_control, call_method, describe_partial_failure, find_account, get_control_name,
+    list_items, resolve_name,
 };
 use crate::output::{Output, format_records};
 use crate::vat_listing::list_available_vats;
@@ -203,7 +203,7 @@ async fn delete_vat(root: &Reference, vat: &VatSelector) -> Result<()> {
     let (home, control_name) = (Home(root.clone()), get_control_name(name));
     let control = resolve_name(root, &control_name).await?;
     // An operator, or an interrupted command, may have deleted the vat and left its names.
-    if let Err(error) = control.call_json(DELETE.by_owner, &json!([])).await
+    if let Err(error) = call_control(root, name, &control, DELETE.by_owner, &json!([])).await
         && error.status() != Some(Status::VatDeleted)
     {
         return Err(error.into());

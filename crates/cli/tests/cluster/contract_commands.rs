@@ -185,5 +185,14 @@ async fn deploys_describes_calls_upgrades_and_deletes() -> Result<()> {
     build("deploy taken counter.wasm").assert_prints("Deployed taken");
     build("vat delete taken").assert_prints("deleted");
     build("describe tester/taken").assert_prints("interface Registry");
+
+    // A rotation revokes the saved control references, which the commands then recover.
+    build("deploy counter2 counter.wasm").assert_prints("Deployed counter2");
+    fixture.build_admin_command("account rotate tester --output-profile rotated.toml").assert_prints("rotated.toml");
+    let build = |arguments| build_command(fixture.cluster.directory(), &format!("{arguments} --profile rotated.toml"));
+    build("call registry.control describe").assert_fails_with("Retired");
+    build("vat upgrade registry registry.wasm").assert_prints("upgraded");
+    build("call registry.control describe").assert_prints("running");
+    build("vat delete counter2").assert_prints("deleted");
     Ok(())
 }

@@ -29,7 +29,7 @@ define_tables! {
     VAT_DATA = 1;
     /// `[vat]`: the vat's record.
     VAT_RECORDS = 2;
-    /// `[vat, deadline_us, timer_id]`: the account that is charged for the timer.
+    /// `[vat, deadline_us, timer_id]`: the account that is charged for the timer, and its due time if that is not its deadline.
     TIMERS = 3;
     /// `[vat]`: a lower bound of the vat's earliest deadline.
     WAKEUPS = 4;
@@ -50,6 +50,7 @@ define_tables! {
     /// `[index]`: one value of the whole shard, such as its time limit or its count of vats.
     SHARD_VALUES = 12;
     /// `[vat]`: what an unfinished upgrade does about tasks. `[vat, 1]`: the vat's deferred messages are older than its drain.
+    /// `[vat, 2]`: a rotation has cancelled the upgrade.
     DRAIN_POLICIES = 13;
     /// `[vat, call_id]`: a call that a task of an upgradable contract awaits.
     AWAITED_CALLS = 14;
@@ -216,6 +217,9 @@ define_tables! {
     ADMIN_TOKEN = 39;
     /// `[account]`: an account whose home is on this shard. `[account, 1]`: the home's current object id.
     ACCOUNTS = 50;
+    /// `[account]`: the generation of the valid control references to the account's contracts on this shard, if it is not 0.
+    /// On the home's shard, `[account, 1, shard]`: that shard may have issued one, and `[account, 2]`: no other has.
+    CONTROL_GENERATIONS = 79;
     /// `[account]`: the account's quotas that differ from the defaults. `[0, 1]`: the number of shards that have been sent
     /// those of this shard's homes.
     QUOTA_OVERRIDES = 51;

@@ -16,7 +16,8 @@ use crate::{AccountQuotas, NamedValues, QUEUED_MESSAGE_BYTES, QuotaOverrides, Qu
 
 /// Owns the escrows, and is charged for the memory of all system contracts. No real account has this id.
 pub const SYSTEM_ACCOUNT: AccountId = AccountId(0);
-/// A change of only the counters of turns is written this much later, so a failover can lose their latest increments.
+/// A change of only the counters of turns is written at most this much later, or when they are reported. A failover can
+/// lose the increments of that period, but none that a caller has seen.
 const COUNTER_WRITE_DELAY: Duration = Duration::from_secs(10);
 /// The most accounts that one batch writes for their counters.
 const MAX_COUNTER_WRITE_COUNT: usize = 1024;
@@ -295,6 +296,26 @@ impl Accounts {
 
     pub fn has_changes(&self) -> bool {
         !self.dirty_accounts.is_empty()
+    }
+
+    /// Makes the next batch write the counters of `id`, if they have changed.
+    pub fn save_counters(&mut self, id: AccountId) {
+        if self.accounts[&id].has_unwritten_counters {
+            self.modify_account(id);
+        }
+    }
+
+    /// Returns when [`Self::save_due_counters`] next has work.
+    pub fn next_deadline(&self) -> Timestamp {
+        let first_change = self.counted_accounts.front().filter(|_| !self.has_changes());
+        first_change.map_or(Timestamp::MAX, |&(time, _)| time + COUNTER_WRITE_DELAY)
+    }
+
+    /// Requests a batch if counters are due, because an idle shard has none.
+    pub fn save_due_counters(&mut self, now: Timestamp) {
+        if self.next_deadline() <= now {
+            self.modify_account(self.counted_accounts[0].1);
+        }
     }
 
     pub fn write_changes(&mut self, batch: &mut WriteBatch, now: Timestamp) {

@@ -44,9 +44,21 @@ pub const fn get_kernel_vat(shard: ShardId) -> VatId {
     VatId::new(shard, Role::Kernel, 0)
 }
 
-/// The object id of a control facet is the id of its vat, which is above every fixed object id.
-pub const fn get_control_facet(vat: VatId) -> ObjectReference {
-    ObjectReference::new(get_kernel_vat(vat.shard()), vat.0)
+/// A control facet has no bits for a higher generation.
+pub const MAX_CONTROL_GENERATION: u32 = ShardId::MAX.0;
+
+/// The object id of a control facet is the id of its vat, which is above every fixed object id. The shard in that id is also
+/// the facet's own, so `generation` is XORed into those bits.
+pub const fn get_control_facet(vat: VatId, generation: u32) -> ObjectReference {
+    let object_id = VatId::new(ShardId(vat.shard().0 ^ generation), Role::Contract, vat.index());
+    ObjectReference::new(get_kernel_vat(vat.shard()), object_id.0)
+}
+
+/// Returns the vat and the generation in `reference`, if that is or was a control facet.
+pub fn find_controlled_vat(reference: &ObjectReference) -> Option<(VatId, u32)> {
+    let (shard, object_id) = (reference.vat.shard(), VatId(reference.object_id));
+    let is_control = reference.vat.role() == Some(Role::Kernel) && object_id.role() == Some(Role::Contract);
+    is_control.then(|| (VatId::new(shard, Role::Contract, object_id.index()), object_id.shard().0 ^ shard.0))
 }
 
 #[inline]

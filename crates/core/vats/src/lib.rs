@@ -172,5 +172,6 @@ impl Vats {
             .next_deadline(&shared.clock)
             .min(shared.reclamation.next_deadline(&shared.batches))
             .min(shared.resident_set.next_deadline())
+            .min(shared.accounts.next_deadline())
     }
 }

@@ -271,13 +271,12 @@ fn operator_and_issuer_replace_the_policy_that_a_thief_has_set() -> Result {
 }
 
 #[test]
-#[should_panic(expected = "the thief has deleted the contract")]
-fn known_issue_control_reference_survives_a_rotation() {
+fn control_reference_ends_with_a_rotation() {
     let mut market = Market::default();
     let (contract, thief) = (market.spawn_fixture(), market.create_account("mallory"));
     let leaked_control = market.share_reference(contract.control, thief).unwrap();
     rotate_token(&mut market).unwrap();
-    assert!(market.call::<()>(leaked_control, "delete", &NoArguments).is_err(), "the thief has deleted the contract");
+    assert_error(market.call::<()>(leaked_control, "delete", &NoArguments), Status::Retired, "rotation");
 }
 
 #[test]

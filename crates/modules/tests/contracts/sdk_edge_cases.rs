@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kenvat_harness::{DrainOptions, PendingCall};
+use kenvat_harness::{DrainOptions, Faults, Harness, HarnessOptions, PendingCall};
 use kenvat_interface::{Handle, NoArguments, Result, Status};
 
 use crate::market::{FIXTURE, Market, assert_error};
@@ -122,17 +122,19 @@ fn check_lock_waiters(market: &mut Market, probe: Handle, divisors: &[u64], rele
 
 #[test]
 fn panic_of_a_woken_method_leaves_no_call_unanswered() {
-    // The second list is longer than the SDK's limit on start timers.
     for divisors in [vec![2, 0, 4, 0, 5], Vec::from_iter((1..100).map(|index| index % 7))] {
         for (is_holder_failing, max_timers) in [(false, 1000), (true, 1000), (true, 1)] {
             let Setup { mut market, control, probe, .. } = create_probe();
             market.set_quota("alice", "max_timers", max_timers);
-            let (first_call, expected_text) = match is_holder_failing {
-                true => (market.start_call(probe, "panic_with_lock", &NoArguments), "holder"),
-                false => (market.start_call(probe, "divide_with_lock", &(1, 1000)), "divide by zero"),
+            let first_call = match is_holder_failing {
+                true => market.start_call(probe, "panic_with_lock", &NoArguments),
+                false => market.start_call(probe, "divide_with_lock", &(1, 1000)),
             };
             check_lock_waiters(&mut market, probe, &divisors, |market| {
-                assert_error::<u64>(market.wait_for_reply(first_call), Status::TurnFailed, expected_text);
+                match market.wait_for_reply::<u64>(first_call) {
+                    result if is_holder_failing => assert_error(result, Status::TurnFailed, "holder"),
+                    result => assert_eq!(result, Ok(100)),
+                }
             });
             assert_eq!(market.upgrade_vat(control, FIXTURE), Ok(()), "no task remains");
         }
@@ -140,33 +142,61 @@ fn panic_of_a_woken_method_leaves_no_call_unanswered() {
 }
 
 #[test]
-fn method_whose_drop_makes_a_worker_panic_fails_and_the_worker_keeps_its_state() {
+fn invalid_item_fails_only_its_call_and_the_worker_keeps_its_state() {
     let Setup { mut market, probe, .. } = create_probe();
     market.query::<()>(probe, "start_worker");
     assert_eq!(market.call(probe, "send_divisor_on_drop", &(2,)), Ok(()));
     assert_error::<()>(market.call(probe, "send_divisor", &(0,)), Status::TurnFailed, "divide by zero");
-    assert_error::<()>(market.call(probe, "send_divisor_on_drop", &(0,)), Status::Application, "divide by zero");
+    // This method sends the item in a `Continue` turn.
+    market.call::<()>(probe, "set_locked", &(true,)).unwrap();
+    let call = market.start_call(probe, "send_divisor_with_lock", &(0,));
+    assert_eq!(market.call(probe, "set_locked", &(false,)), Ok(()));
+    assert_error::<()>(market.wait_for_reply(call), Status::TurnFailed, "divide by zero");
     assert_eq!(market.call(probe, "send_divisor", &(4,)), Ok(()));
     assert_eq!(market.query::<Vec<u64>>(probe, "list_quotients"), [50, 75]);
 }
 
 #[test]
-fn panic_after_a_shared_future_leaves_no_call_unanswered() {
-    for divisors in [[2, 0], [0, 2], [0, 0]] {
+fn spawned_task_that_panics_after_a_cleanup_is_dropped() {
+    let Setup { mut market, control, probe, .. } = create_probe();
+    let holder_call = market.start_call(probe, "divide_with_lock", &(1, 1000));
+    let spawning_call = market.start_call(probe, "spawn_division", &(0, false));
+    check_lock_waiters(&mut market, probe, &[2, 4], |market| {
+        for call in [holder_call, spawning_call] {
+            assert_error::<u64>(market.wait_for_reply(call), Status::TurnFailed, "divide by zero");
+        }
+    });
+    assert_eq!(market.upgrade_vat(control, FIXTURE), Ok(()), "no task remains");
+}
+
+#[test]
+fn panic_of_an_isolated_task_fails_no_call_that_wakes_it() {
+    let Setup { mut market, probe, .. } = create_probe();
+    market.call::<()>(probe, "set_locked", &(true,)).unwrap();
+    let calls = [0, 2].map(|divisor| market.start_call(probe, "spawn_division", &(divisor, true)));
+    assert_eq!(market.call(probe, "set_locked", &(false,)), Ok(()));
+    let results = calls.map(|call| market.wait_for_reply::<u64>(call).map_err(|error| error.status()));
+    assert_eq!(results, [Err(Status::TurnFailed), Ok(50)]);
+}
+
+#[test]
+fn panic_after_a_shared_future_fails_only_its_own_call() {
+    for divisors in [[2_u64, 0], [0, 2], [0, 0]] {
         let Setup { mut market, control, probe, .. } = create_probe();
         let calls = divisors.map(|divisor| market.start_call(probe, "divide_after_shared_sleep", &(divisor,)));
-        let first_status = if divisors[0] == 0 { Status::TurnFailed } else { Status::Application };
-        for (call, status) in calls.into_iter().zip([first_status, Status::TurnFailed]) {
-            assert_error::<u64>(market.wait_for_reply(call), status, "divide by zero");
+        for (call, divisor) in calls.into_iter().zip(divisors) {
+            match market.wait_for_reply::<u64>(call) {
+                result if divisor == 0 => assert_error(result, Status::TurnFailed, "divide by zero"),
+                result => assert_eq!(result, Ok(50)),
+            }
         }
         assert_eq!(market.upgrade_vat(control, FIXTURE), Ok(()), "no task remains");
     }
 }
 
 #[test]
-fn delayed_tasks_that_cannot_be_dropped_delay_no_later_method() {
+fn failed_waiters_of_a_shared_future_delay_no_later_method() {
     let Setup { mut market, probe, .. } = create_probe();
-    // The count exceeds the SDK's limit on start timers.
     for _ in 0..20 {
         market.query::<()>(probe, "spawn_sleep_waiter");
         assert_error::<u64>(
@@ -181,7 +211,7 @@ fn delayed_tasks_that_cannot_be_dropped_delay_no_later_method() {
 }
 
 #[test]
-fn method_survives_thousands_of_delays() {
+fn method_survives_thousands_of_continuations() {
     let Setup { mut market, probe, .. } = create_probe();
     let watch_call = market.start_call(probe, "watch_lock", &NoArguments);
     for _ in 0..3000 {
@@ -191,20 +221,16 @@ fn method_survives_thousands_of_delays() {
     assert_eq!(market.poll_reply::<()>(watch_call), None);
 }
 
-/// See `journal/bugs/woken-task-panic-hangs.md`.
 #[test]
-#[should_panic(expected = "the lock's holder fails")]
-fn known_issue_panic_of_a_woken_method_spares_the_method_that_woke_it() {
+fn panic_of_a_woken_method_spares_the_method_that_woke_it() {
     let Setup { mut market, probe, .. } = create_probe();
     let holder_call = market.start_call(probe, "divide_with_lock", &(1, 1000));
     market.start_call(probe, "divide_with_lock", &(0,));
     assert_eq!(market.wait_for_reply(holder_call), Ok(100_u64), "the lock's holder fails");
 }
 
-/// See `journal/bugs/woken-task-panic-hangs.md`.
 #[test]
-#[should_panic(expected = "the earlier waiters fail")]
-fn known_issue_panic_of_a_mutex_waiter_spares_the_waiters_before_it() {
+fn panic_of_a_mutex_waiter_spares_the_waiters_before_it() {
     let Setup { mut market, probe, .. } = create_probe();
     let mut run_waiters = |divisors: [u64; 5]| {
         market.start_call(probe, "divide_with_mutex", &(1, 1000));
@@ -217,10 +243,8 @@ fn known_issue_panic_of_a_mutex_waiter_spares_the_waiters_before_it() {
     assert_eq!(results[..3], [50, 25, 20].map(Ok), "the earlier waiters fail");
 }
 
-/// See `journal/bugs/woken-task-panic-hangs.md`.
 #[test]
-#[should_panic(expected = "the call that releases the lock fails")]
-fn known_issue_panic_of_a_woken_task_undoes_the_call_that_releases_its_lock() {
+fn panic_of_a_woken_method_spares_the_call_that_releases_its_lock() {
     let Setup { mut market, probe, .. } = create_probe();
     market.start_call(probe, "set_locked", &(true,));
     check_lock_waiters(&mut market, probe, &[2, 0, 4, 0, 5], |market| {
@@ -237,22 +261,95 @@ fn check_reply_of_a_task_whose_drop_fails(is_spawned: bool) {
     assert!(market.poll_reply::<()>(call).expect("the call is unanswered").is_err());
 }
 
-/// See `journal/bugs/woken-task-panic-hangs.md`.
 #[test]
-#[should_panic(expected = "the call is unanswered")]
-fn known_issue_reply_parameter_of_a_method_whose_drop_fails_is_answered() {
+fn reply_parameter_of_a_method_whose_drop_fails_is_answered() {
     check_reply_of_a_task_whose_drop_fails(false);
 }
 
-/// See `journal/bugs/woken-task-panic-hangs.md`.
 #[test]
-#[should_panic(expected = "the call is unanswered")]
-fn known_issue_reply_of_a_spawned_task_whose_drop_fails_is_answered() {
+fn reply_of_a_spawned_task_whose_drop_fails_is_answered() {
     check_reply_of_a_task_whose_drop_fails(true);
 }
 
 #[test]
-fn woken_tasks_run_in_the_turn_that_wakes_them() {
+fn panicking_destructor_fails_the_call_of_its_task() {
+    let calls = [
+        ("sleep_with_panicking_guard", false),
+        ("reply_after_panicking_guard", false),
+        ("reply_after_panicking_guard", true),
+    ];
+    let Setup { mut market, control, probe, .. } = create_probe();
+    for (method, flag) in calls {
+        assert_error::<()>(market.call(probe, method, &(flag,)), Status::Application, "the destructor has failed");
+    }
+    assert_eq!(market.upgrade_vat(control, FIXTURE), Ok(()), "no task remains");
+}
+
+/// See `journal/bugs/woken-task-panic-hangs.md`.
+#[test]
+#[should_panic(expected = "the lock stays held")]
+fn known_issue_task_with_a_panicking_destructor_releases_its_lock() {
+    let Setup { mut market, probe, .. } = create_probe();
+    let result = market.call::<()>(probe, "sleep_with_panicking_guard", &(true,));
+    assert_error(result, Status::Application, "the destructor has failed");
+    let call = market.start_call(probe, "divide_with_lock", &(2,));
+    market.advance_time(Duration::from_secs(60));
+    assert_eq!(market.poll_reply(call), Some(Ok(50_u64)), "the lock stays held");
+}
+
+#[test]
+fn methods_that_wake_each_other_endlessly_fail() {
+    let Setup { mut market, probe, .. } = create_probe();
+    market.set_quota("alice", "max_turn_fuel", 1_000_000);
+    let calls = [(); 2].map(|()| market.start_call(probe, "wake_others", &(50,)));
+    calls.into_iter().for_each(|call| assert_eq!(market.wait_for_reply(call), Ok(())));
+    let calls = [(); 2].map(|()| market.start_call(probe, "wake_others", &(u64::MAX,)));
+    assert!(market.query::<Vec<u64>>(probe, "list_quotients").is_empty());
+    market.run_until_idle();
+    let results = Vec::from_iter(calls.into_iter().filter_map(|call| market.poll_reply::<()>(call)));
+    assert_eq!(results.len(), 1);
+    assert_error(results[0].clone(), Status::TurnFailed, "wake each other exceeded max_fuel 1000000");
+}
+
+#[test]
+fn long_chain_of_distinct_methods_does_not_share_one_turns_fuel() {
+    let Setup { mut market, probe, .. } = create_probe();
+    market.set_quota("alice", "max_turn_fuel", 200_000);
+    market.start_call(probe, "divide_with_mutex", &(1, 1000));
+    let calls = Vec::from_iter((0..1000).map(|_| market.start_call(probe, "divide_with_mutex", &(2,))));
+    calls.into_iter().for_each(|call| assert_eq!(market.wait_for_reply(call), Ok(50_u64)));
+}
+
+#[test]
+fn destructor_that_restarts_its_failing_task_excludes_no_call() {
+    let Setup { mut market, probe, .. } = create_probe();
+    assert_error::<()>(market.call(probe, "start_restart_loop", &NoArguments), Status::TurnFailed, "restarted task");
+    assert_eq!(market.call(probe, "divide_with_lock", &(2,)), Ok(50_u64));
+}
+
+#[test]
+fn no_call_overtakes_a_woken_method_through_faults() -> Result {
+    for seed in 0..4 {
+        let mut harness = Harness::new(HarnessOptions { seed, faults: Faults::FREQUENT, ..HarnessOptions::default() });
+        let home = harness.create_account("owner");
+        let root = harness.spawn(home, FIXTURE, &(0,))?.root;
+        let probe: Handle = harness.call(root, "create_probe", &NoArguments)?;
+        let mut expected_quotients = Vec::new();
+        for _ in 0..5 {
+            harness.start_call(probe, "set_locked", &(true,));
+            for divisor in (0..100_u64).map(|index| index % 20) {
+                harness.start_call(probe, "divide_with_lock", &(divisor,));
+                expected_quotients.extend(100_u64.checked_div(divisor));
+            }
+            harness.start_call(probe, "set_locked", &(false,));
+            assert_eq!(harness.call::<Vec<u64>>(probe, "list_quotients", &NoArguments)?, expected_quotients);
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn woken_methods_need_no_timer_and_precede_later_calls() {
     let Setup { mut market, probe, .. } = create_probe();
     market.set_quota("alice", "max_timers", 1);
     market.start_call(probe, "answer_replies", &(1_000_000,));

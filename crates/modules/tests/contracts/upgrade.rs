@@ -2,7 +2,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use kenvat_harness::{DrainOptions, Faults, Harness, HarnessOptions, SpawnOptions, SpawnedVat};
-use kenvat_interface::{AccountUsage, Amount, ByteString, Handle, NoArguments, Page, Result, Status};
+use kenvat_interface::{AccountUsage, Amount, ByteString, Encode, Handle, NoArguments, Page, Result, Status};
 use kenvat_modules::{COUNTER, LEDGER, REGISTRY};
 
 use crate::market::{
@@ -49,19 +49,27 @@ fn spawn_fixtures(harness: &mut Harness, module: &[u8]) -> Result<(SpawnedVat, H
 }
 
 #[test]
-fn default_upgrade_finishes_every_task_through_crashes() -> Result {
+fn draining_upgrade_finishes_every_task_through_crashes() -> Result {
     for (seed, module) in (0..6).zip([FIXTURE, RELEASED_FIXTURE].into_iter().cycle()) {
         let mut harness = Harness::new(HarnessOptions { seed, faults: Faults::FREQUENT, ..HarnessOptions::default() });
         let (vat, target) = spawn_fixtures(&mut harness, module)?;
         let start_task =
             |harness: &mut Harness, delay_ms: u64| harness.start_call(vat.root, "relay_add", &(target, 1, delay_ms));
         let mut tasks = Vec::from_iter((0..100).map(|index| start_task(&mut harness, index * 30)));
-        let options = BTreeMap::from([("code", ByteString(FIXTURE.into()))]);
+        let code = ByteString(FIXTURE.into());
+        let mut options = BTreeMap::<_, &dyn Encode>::from([("code", &code as _)]);
+        if module == RELEASED_FIXTURE {
+            options.extend([("drop_tasks", &true as _), ("drain_timeout_ms", &10_000 as _)]);
+        }
         let upgrade = harness.start_call(vat.control, "upgrade", &(options,));
         // The load alone would never leave the vat idle.
         let result: Result = loop {
             tasks.push(start_task(&mut harness, 500));
             harness.advance_time(Duration::from_millis(100));
+            // Code that cannot report its tasks awaits the whole timeout, which each crash restarts.
+            if module == RELEASED_FIXTURE && tasks.len() == 200 {
+                harness.cluster().set_faults(Faults::default());
+            }
             if let Some(result) = harness.poll_reply(upgrade) {
                 break result;
             }
@@ -91,6 +99,18 @@ fn default_upgrade_fails_and_names_the_tasks_that_outlast_it() -> Result {
         assert_eq!(harness.wait_for_reply(task), Ok(Some(2)));
     }
     Ok(())
+}
+
+/// Such code can have a task that waits on a hand-written waker, or for a call that the kernel has not recorded.
+#[test]
+fn code_of_the_first_sdk_is_upgraded_only_with_drop_tasks() -> Result {
+    let mut harness = Harness::default();
+    let (vat, _) = spawn_fixtures(&mut harness, RELEASED_FIXTURE)?;
+    harness.call::<u64>(vat.root, "add", &(5,))?;
+    assert_error(harness.upgrade_vat(vat.control, FIXTURE), Status::LimitExceeded, "cannot report whether tasks");
+    harness.upgrade_vat_with_options(vat.control, FIXTURE, DrainOptions { timeout: None, drop_tasks: true })?;
+    assert_eq!(harness.call(vat.root, "add", &(0,)), Ok(5));
+    harness.upgrade_vat(vat.control, FIXTURE)
 }
 
 #[test]

@@ -29,14 +29,14 @@ pub struct AccountRecord {
     pub unvalidated_bytes: u64,
 }
 
-#[derive(PartialEq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct NamedAccount {
     pub account: AccountId,
     pub name: String,
 }
 
 impl NamedAccount {
-    fn into_value(self) -> Value {
+    pub(super) fn into_value(self) -> Value {
         data_map!(account: self.account.0, name: self.name, shard: self.account.home_vat().shard().0)
     }
 }
@@ -129,6 +129,7 @@ impl BuiltInObjects<'_, '_> {
             return self.forward_call(call, ShardId::ROOT, &PeerRequest::CancelAccount { name, token_hash: hash });
         }
         let home = ObjectReference::new(account.home_vat(), ROOT_OBJECT);
+        self.create_control_shard_list(account);
         self.issue_account_token(call, home, AccountRecord { name, ..AccountRecord::default() }, hash)
     }
 
@@ -147,14 +148,18 @@ impl BuiltInObjects<'_, '_> {
         Ok(Outcome::Reply(NamedAccount { account, name }.into_value()))
     }
 
-    /// Revokes every token for the home and every reference to it, and issues a token for a new reference.
+    /// Revokes every token for the home and every reference to it or to a contract's control, and issues a token for a new
+    /// reference.
     pub(super) fn replace_home_tokens(&mut self, call: &Call<'_>, account: AccountId, hash: TokenHash) -> MethodResult {
         let mut record = self.read_account(account)?;
         self.check_token_hash_unused(account, hash)?;
+        self.check_rotation_count(account)?;
         self.revoke_home_tokens(account, &mut record)?;
         let home = ObjectReference::new(account.home_vat(), self.services.allocate_home_object_id());
         self.sessions.end_retired_home_sessions(&home, self.services);
-        self.issue_account_token(call, home, record, hash)
+        let (owner, has_vats) = (NamedAccount { account, name: record.name.clone() }, record.vat_count > 0);
+        let outcome = self.issue_account_token(call, home, record, hash)?;
+        if has_vats { self.start_control_rotation(call, owner) } else { Ok(outcome) }
     }
 
     /// Makes `home` the account's current reference, and issues the operator's token for it.

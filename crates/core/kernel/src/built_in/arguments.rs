@@ -191,7 +191,11 @@ impl Argument for ShardId {
 
 impl Argument for VatId {
     fn decode(reader: &mut ArgumentReader<'_>) -> Result<Self, Error> {
-        let vat = Self(reader.decoder.u64()?);
+        let vat = Self(match reader.decoder.datatype()? {
+            // In JSON, the `vat` of a reference is decimal text.
+            Type::String => reader.decoder.str()?.parse().map_err(|_| Error::message("expected a vat id"))?,
+            _ => reader.decoder.u64()?,
+        });
         let shard = check_shard(vat.shard(), reader.shard_count);
         shard.map(|_| vat).map_err(|_| Error::message(format!("vat {vat} does not exist")))
     }

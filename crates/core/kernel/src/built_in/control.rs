@@ -16,16 +16,19 @@ use crate::work_budget::SCAN_COST;
 pub const METHODS: &[Method] = &[
     ("describe", "", |objects, call| {
         let () = call.decode_arguments()?;
-        objects.request_operation(call, VatId(call.target.object_id), VatOperation::DescribeInDetail)
+        let vat = objects.resolve_control(call.target)?;
+        objects.request_operation(call, vat, VatOperation::DescribeInDetail)
     }),
     ("get_logs", "after_index?", |objects, call| {
         let (after_index,) = call.decode_arguments()?;
-        objects.request_operation(call, VatId(call.target.object_id), VatOperation::GetLogs { after_index })
+        let vat = objects.resolve_control(call.target)?;
+        objects.request_operation(call, vat, VatOperation::GetLogs { after_index })
     }),
     ("upgrade", "{code, drain_timeout_ms?, drop_tasks?}", upgrade_vat),
     ("delete", "", |objects, call| {
         let () = call.decode_arguments()?;
-        objects.request_operation(call, VatId(call.target.object_id), VatOperation::Delete)
+        let vat = objects.resolve_control(call.target)?;
+        objects.request_operation(call, vat, VatOperation::Delete)
     }),
 ];
 
@@ -130,7 +133,7 @@ impl BuiltInObjects<'_, '_> {
 
 fn upgrade_vat(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> MethodResult {
     let (UpgradeOptions { code, policy },) = call.decode_arguments()?;
-    let vat = VatId(call.target.object_id);
+    let vat = objects.resolve_control(call.target)?;
     let account = objects.get_vat_description(vat)?.account;
     let home_shard = account.home_vat().shard();
     objects.admit_upgrade(vat)?;

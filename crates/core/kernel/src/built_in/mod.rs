@@ -9,6 +9,7 @@ mod administration;
 mod arguments;
 mod code;
 mod control;
+mod control_rotation;
 mod directory;
 mod exported_tokens;
 mod home;

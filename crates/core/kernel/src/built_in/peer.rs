@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use super::accounts::retry_account;
 use super::code::{CodeSource, CodeTransfer, CodeUse, PendingUpload};
 use super::control::VatOperation;
+use super::control_rotation::PendingRotation;
 use super::directory::NamedReference;
 use super::paging::Cursor;
 use super::partitions::{PartitionRequest, PartitionTask};
@@ -64,6 +65,7 @@ pub enum PeerRequest {
     RetryAccount { existing_account: AccountId, existing_name: String, name: String, token_hash: TokenHash },
     Registry(RegistryRequest),
     QuotaCopy(QuotaCopyRequest),
+    RetireControls(AccountId),
 }
 
 /// Returns whether no shard has changed anything for `request` yet. The homes of all shards can send an account's requests
@@ -105,7 +107,7 @@ pub struct Caller {
 
 #[derive(Serialize, Deserialize)]
 pub enum Continuation {
-    /// Waits for the first turn of a vat of this account.
+    /// Like `SpawnWithGeneration` with generation 0. Only version 0.3.0 or earlier has saved it.
     Spawn(AccountId),
     UsageQuery(UsageQuery),
     Upload(PendingUpload),
@@ -120,6 +122,9 @@ pub enum Continuation {
     UsageQueryWithScope(UsageQuery, QueryScope),
     /// Waits for a mint or a page of purses that was requested through this reference to a home.
     LedgerRecovery(ObjectReference),
+    /// Waits for the first turn of a vat of this account, whose control facet gets this generation.
+    SpawnWithGeneration(AccountId, u32),
+    Rotation(PendingRotation),
 }
 
 /// A built-in method that waits for replies.
@@ -297,6 +302,7 @@ impl BuiltInObjects<'_, '_> {
                 self.list_vat_page(&Call { shard_count, ..*call }, account, start)
             }
             PeerRequest::GrantControl { account, vat } => self.grant_control(account, vat),
+            PeerRequest::RetireControls(account) => self.retire_controls(account),
             PeerRequest::ReleaseVat(account) => self.release_vat(account),
             PeerRequest::OperateOnVat(vat, operation) => self.run_operation(vat, operation),
             PeerRequest::RetryAccount { existing_account, existing_name, name, token_hash } => {
@@ -328,7 +334,15 @@ impl BuiltInObjects<'_, '_> {
         let Some(mut pending_call) = self.read_record::<PendingCall>(key)? else { return Ok(reply.account) };
         self.services.overlay.delete(key);
         match &mut pending_call.continuation {
-            Continuation::Spawn(account) => self.finish_spawn(*account, pending_call.caller, status, reply),
+            Continuation::Spawn(account) => self.finish_spawn((*account, 0), pending_call.caller, status, reply),
+            Continuation::SpawnWithGeneration(account, generation) => {
+                self.finish_spawn((*account, *generation), pending_call.caller, status, reply)
+            }
+            Continuation::Rotation(rotation) => {
+                if !self.continue_rotation(rotation, pending_call.caller) {
+                    self.save_pending_call(call_id, &pending_call);
+                }
+            }
             Continuation::Upload(upload) => self
                 .finish_upload(*upload, pending_call.caller, status, reply)
                 .or_else(|failure| failure.into_refusal().map(drop))?,

@@ -112,14 +112,24 @@ impl BuiltInObjects<'_, '_> {
             Err(refusal) => Err(refusal),
         };
         match result {
-            Ok(()) => self.save_pending_call(target.call_id, &PendingCall::new(call, Continuation::Spawn(account))),
+            Ok(()) => {
+                // A rotation during the first turn must end this control facet too.
+                let continuation = Continuation::SpawnWithGeneration(account, self.read_control_generation(account)?);
+                self.save_pending_call(target.call_id, &PendingCall::new(call, continuation));
+            }
             Err(_) => self.report_released_vat(account),
         }
         Ok(result)
     }
 
     /// Handles the outcome of a vat's first turn. The sender of `outcome` is that vat.
-    pub(super) fn finish_spawn(&mut self, account: AccountId, caller: Caller, status: Status, outcome: &Message) {
+    pub(super) fn finish_spawn(
+        &mut self,
+        (account, generation): (AccountId, u32),
+        caller: Caller,
+        status: Status,
+        outcome: &Message,
+    ) {
         let vat = outcome.sender;
         if status != Status::Ok {
             self.report_released_vat(account);
@@ -132,7 +142,7 @@ impl BuiltInObjects<'_, '_> {
                 caller.reply,
             );
         } else {
-            let (root, control) = (ObjectReference::new(vat, ROOT_OBJECT), get_control_facet(vat));
+            let (root, control) = (ObjectReference::new(vat, ROOT_OBJECT), get_control_facet(vat, generation));
             self.answer_caller(caller, &data_map!(vat: vat.0; root: root, control: control));
         }
     }
@@ -148,6 +158,7 @@ pub fn spawn_contract(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> 
     let shard = shard.unwrap_or_else(|| objects.choose_contract_shard(record.vat_count));
     objects.share_quotas(account, shard)?;
     let outcome = objects.send_code(call, account, code, shard, CodeUse::Spawn(parameters))?;
+    objects.insert_control_shard(account, shard)?;
     objects.save_account(account, &record);
     Ok(outcome)
 }

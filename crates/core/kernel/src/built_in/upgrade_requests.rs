@@ -3,7 +3,7 @@
 use kenvat_protocol::message::{Message, ReplyTarget};
 use kenvat_protocol::state::{StateError, StateKey};
 use kenvat_protocol::tables::{PENDING_CALLS, UPGRADE_REQUESTS, create_key};
-use kenvat_protocol::{OverloadCause, Role, ShardId, Status, VatId};
+use kenvat_protocol::{AccountId, OverloadCause, Role, ShardId, Status, VatId};
 use kenvat_shard_state::object_ids::get_kernel_vat;
 use kenvat_shard_state::{Failure, Refusal};
 use serde::{Deserialize, Serialize};
@@ -56,12 +56,26 @@ impl BuiltInObjects<'_, '_> {
         Ok(Outcome::Deferred)
     }
 
+    /// Makes [`Self::check_upgrade_request`] refuse the modules that are on their way to the contracts of `account`.
+    pub(super) fn cancel_upgrade_requests(&mut self, account: AccountId) -> Result<(), StateError> {
+        let range = StateKey::get_prefix_range(UPGRADE_REQUESTS, &[]);
+        for (key, _) in self.services.overlay.scan_bytes(self.context.state, range, usize::MAX)? {
+            let vat = VatId(key.parts[0]);
+            let description = self.services.vats.describe(vat, &mut self.context.as_vat_context())?;
+            if description.is_some_and(|description| description.account == account) {
+                self.services.overlay.delete(key);
+                self.services.vats.end_module_wait(vat);
+            }
+        }
+        Ok(())
+    }
+
     fn is_current_request(&mut self, vat: VatId, call_id: u64) -> Result<bool, StateError> {
         let request = self.read_record::<UpgradeRequest>(create_request_key(vat))?;
         Ok(request.is_some_and(|request| request.call_id == call_id))
     }
 
-    /// Refuses an upgrade that is answered through `reply`, if its module has arrived after a later upgrade.
+    /// Refuses an upgrade that is answered through `reply`, if its module has arrived after a later upgrade or a rotation.
     pub(super) fn check_upgrade_request(
         &mut self,
         vat: VatId,
@@ -76,7 +90,10 @@ impl BuiltInObjects<'_, '_> {
                 Some(PendingCall { continuation: Continuation::OneWayCall(_), .. })
             )
         {
-            let reason = format!("the module took more than an hour to arrive, and vat {vat} has had a later upgrade");
+            let reason = format!(
+                "vat {vat} was not upgraded: its account's token was rotated before the module arrived, or that took more \
+                 than an hour, and the vat has had a later upgrade"
+            );
             return Ok(Err(Refusal::new(Status::LimitExceeded, reason)));
         }
         Ok(Ok(()))

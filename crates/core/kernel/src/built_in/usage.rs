@@ -63,7 +63,7 @@ impl BuiltInObjects<'_, '_> {
     /// Adopts the home's quotas, and answers with this shard's usage.
     pub(super) fn exchange_quotas(&mut self, account: AccountId, quotas: &QuotaOverrides) -> MethodResult {
         self.set_overrides(account, quotas)?;
-        let vat_usage = self.services.vats.get_usage(account, &mut self.context.as_vat_context())?;
+        let vat_usage = self.services.vats.report_usage(account, &mut self.context.as_vat_context())?;
         let mut usage = vat_usage.list_values();
         let module_bytes = self.services.vats.read_module_bytes(account, &mut self.context.as_vat_context())?;
         usage.insert("module_bytes".into(), module_bytes);

@@ -1,9 +1,12 @@
 //! Lists an account's vats by scanning the records of each shard in turn, which costs spawning no index.
 
 use kenvat_protocol::{AccountId, Role, ShardId, Status, VatId};
-use kenvat_shard_state::object_ids::get_control_facet;
+use kenvat_shard_state::object_ids::{find_controlled_vat, get_control_facet};
 use kenvat_shard_state::{Failure, Value};
+use minicbor::data::Type;
+use minicbor::decode::Error;
 
+use super::arguments::{Argument, ArgumentReader};
 use super::{BuiltInObjects, Call, MethodResult, Outcome, PeerRequest, data_map};
 
 /// The records that one page covers, whichever account they belong to.
@@ -45,7 +48,7 @@ impl BuiltInObjects<'_, '_> {
                 format!("vat {vat} is not a contract of account {account}"),
             ));
         }
-        Ok(Outcome::Reply(Value::Reference(get_control_facet(vat))))
+        Ok(Outcome::Reply(Value::Reference(get_control_facet(vat, self.read_control_generation(account)?))))
     }
 }
 
@@ -64,9 +67,23 @@ pub fn list_account_vats(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) 
     objects.request_vat_page(call, account, cursor)
 }
 
+/// A contract's vat id, or its control reference, which may be revoked.
+struct ContractSelector(VatId);
+
+impl Argument for ContractSelector {
+    fn decode(reader: &mut ArgumentReader<'_>) -> Result<Self, Error> {
+        if reader.decoder.datatype()? != Type::Tag {
+            return reader.read_argument().map(Self);
+        }
+        let control = find_controlled_vat(&reader.read_argument()?);
+        control.map(|(vat, _)| Self(vat)).ok_or_else(|| Error::message("expected a vat id or a control reference"))
+    }
+}
+
 /// Without this, a contract whose control reference is lost would use its account's quotas for ever.
 pub fn recover_control(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> MethodResult {
-    let (vat,): (VatId,) = call.decode_arguments()?;
+    let (ContractSelector(vat),) = call.decode_arguments()?;
     objects.admit_request(call, vat.shard())?;
+    objects.insert_control_shard(call.owner_account(), vat.shard())?;
     objects.forward_call(call, vat.shard(), &PeerRequest::GrantControl { account: call.owner_account(), vat })
 }

@@ -251,3 +251,22 @@ fn root_shard_that_has_lost_accounts_gives_their_homes_to_no_new_account() {
         assert_eq!((own_account.name.as_str(), own_account.account), (name, found_account.account));
     }
 }
+
+#[test]
+fn failover_loses_no_counter_of_an_idle_shard_and_none_that_was_reported() {
+    let mut harness = Harness::default();
+    let home = harness.create_account("alice");
+    let counter = harness.spawn(home, kenvat_modules::COUNTER, &NoArguments).unwrap().root;
+    let mut expected_count = get_usage(&mut harness, home)["turn_count"];
+    for is_reported in [false, true] {
+        (0..20).for_each(|_| _ = harness.call::<u64>(counter, "add", &(1,)).unwrap());
+        expected_count += 20;
+        if is_reported {
+            assert_eq!(get_usage(&mut harness, home)["turn_count"], expected_count);
+        } else {
+            harness.advance_time(std::time::Duration::from_secs(11));
+        }
+        harness.crash_all_shards();
+        assert_eq!(get_usage(&mut harness, home)["turn_count"], expected_count, "is_reported {is_reported}");
+    }
+}

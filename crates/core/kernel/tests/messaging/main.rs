@@ -3,6 +3,7 @@
 mod accounts;
 mod batch_sizes;
 mod built_in_objects;
+mod control_rotation;
 mod delivery;
 mod early_replies;
 mod full_sessions;

@@ -66,6 +66,7 @@ fn create_programs(syscall: Syscall) -> Vec<Program> {
         }
         Syscall::GetRandom => vec![call(&[&BUFFER]).repeat(4)],
         Syscall::WriteState => vec![call(&[&BUFFER, &[Literal(1)]])],
+        Syscall::Continue => vec![call(&[&[Literal(1)]]).repeat(10_000)],
         Syscall::ReportTasks => vec![call(&[&[Literal(1)]])],
         Syscall::GetQuota => vec![call(&[&[Literal(ALICE.0), Literal(1)]]).repeat(10_000)],
         Syscall::SetAccount => vec![call(&[&[Literal(ALICE.0)]]).repeat(10_000)],

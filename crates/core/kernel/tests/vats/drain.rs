@@ -16,10 +16,16 @@ const NEW_REPLY_REPORT: u64 = 200;
 
 /// Returns a vat with an unanswered call, which its export does not reveal, and a default upgrade.
 fn start_upgrade(call_id: u64) -> (Harness, VatId) {
+    start_upgrade_with_sections(call_id, &[])
+}
+
+/// `sections` are appended to the old module.
+fn start_upgrade_with_sections(call_id: u64, sections: &[u8]) -> (Harness, VatId) {
     let export = Program::new().call_kernel(Syscall::WriteState, &[&[Literal(HEAP_ADDRESS), Literal(8), Literal(1)]]);
     let create_handler = |report| (InputKind::Reply, Program::new().report_word(Literal(report)));
     let mut harness = Harness::new();
-    let vat = harness.spawn_contract(&[(InputKind::Export, export), create_handler(OLD_REPLY_REPORT)]);
+    let old_module = build_module(&[(InputKind::Export, export), create_handler(OLD_REPLY_REPORT)]);
+    let (vat, _) = harness.spawn_with([&old_module, sections].concat().into(), |request| request.is_upgradable = true);
     harness.run_program(vat, Program::new().send_call(Send { call_id, ..Send::to(create_own_handle(Literal(7))) }));
     harness.fail_over();
     let new_module = build_module(&[create_handler(NEW_REPLY_REPORT)]);
@@ -250,14 +256,14 @@ fn deferred_calls_of_the_owner_do_not_stop_the_large_replies_that_its_tasks_awai
 
 /// Version 0.1.0 recorded no awaited calls, and code built with its SDK does not report its tasks.
 #[test]
-#[should_panic(expected = "the upgrade dropped a task")]
-fn known_issue_upgrade_waits_for_a_call_that_was_sent_under_the_first_release() {
-    let (mut harness, _) = start_upgrade(4);
+fn upgrade_drops_no_task_whose_call_was_sent_under_the_first_release() {
+    let (mut harness, vat) = start_upgrade_with_sections(4, b"\x00\x11\x10kenvat.interface");
     harness.take_batch();
     while harness.commit_batch() {}
     harness.state.stored.values.retain(|key, _| key.table != kenvat_protocol::tables::AWAITED_CALLS);
     harness.fail_over();
-    assert!(harness.run_until_idle().is_empty(), "the upgrade dropped a task");
+    assert_eq!(get_replies(&harness.run_until_idle()), [(2, Status::LimitExceeded)]);
+    assert_eq!(get_reports(&harness.run_message(create_reply(CALLEE, vat, 4))), [OLD_REPLY_REPORT]);
 }
 
 #[test]

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use kenvat_kernel::vats::VatOptions;
 use kenvat_protocol::abi::{InputKind, Syscall};
+use kenvat_protocol::tables::VAT_DATA;
 use kenvat_protocol::{Status, Timestamp};
 use kenvat_shard_state::Quotas;
 use rand::{Rng, SeedableRng};
@@ -33,13 +34,14 @@ fn timers_fire_once_and_in_order_across_failovers() {
     harness.take_batch();
     harness.fail_over();
     assert_eq!(harness.collect_reports_after(0), [3, 4]);
+    // The usage counters are saved by then.
+    assert_eq!(harness.collect_reports_after(10 * SECOND_US), []);
     assert_eq!(harness.vats.next_deadline(), Timestamp::MAX);
     assert_eq!(harness.get_stored_keys(), initial_keys);
 }
 
 #[test]
-#[should_panic(expected = "the other timers are starved")]
-fn known_issue_timer_that_is_set_again_in_the_past_starves_no_other_timer() {
+fn timer_that_is_set_again_in_the_past_starves_no_other_timer() {
     // The second count makes each turn a long one.
     for iteration_count in [1, 100_000] {
         let mut harness = Harness::new();
@@ -60,7 +62,70 @@ fn known_issue_timer_that_is_set_again_in_the_past_starves_no_other_timer() {
 }
 
 #[test]
-fn short_chain_of_timers_in_the_past_runs_before_later_deadlines() {
+fn passed_deadline_counts_as_the_time_at_which_it_is_set() {
+    for has_failover in [false, true] {
+        let mut harness = Harness::new();
+        let vat = harness.spawn_contract(&create_timer_handlers());
+        let set_timer = |program: Program, id| program.set_timer(Literal(id), START_TIME_US + id * SECOND_US);
+        harness.run_program(vat, [1, 2, 9].into_iter().fold(Program::new(), set_timer));
+        // The call precedes the second of the overdue timers.
+        harness.advance_time(5 * SECOND_US);
+        let program = Program::new().set_timer(Literal(5), 0).set_timer(Literal(6), 0).cancel_timer(Literal(6), 0);
+        harness.deliver(create_call(vat, &program).without_reply());
+        harness.deliver(create_call(vat, &Program::new().spin_loop(100_000)).without_reply());
+        harness.run_iteration();
+        if has_failover {
+            harness.fail_over();
+        }
+        assert_eq!(harness.collect_reports_after(5 * SECOND_US), [1, 2, 5, 9]);
+    }
+}
+
+/// Returns handlers whose `Continue` turn adds 1 to the counter, reports it, and runs `program`.
+fn create_continue_handlers(program: impl FnOnce(Program) -> Program) -> [(InputKind, Program); 2] {
+    let handler = program(Program::new().add_to_counter(Literal(1)).report_word(Load(HEAP_ADDRESS)));
+    [(InputKind::Continue, handler), (InputKind::Timer, Program::new().report_word(INPUT_ID))]
+}
+
+#[test]
+fn continuation_precedes_every_other_input_across_failovers() {
+    for has_failover in [false, true] {
+        let mut harness = Harness::new();
+        harness.set_quotas(ALICE, Quotas { max_timers: 1, ..Quotas::default() });
+        // The `Continue` turn is a long one, so a batch commits while it is pending.
+        let vat = harness.spawn_contract(&create_continue_handlers(|program| program.spin_loop(100_000)));
+        let initial_keys = harness.get_stored_keys();
+        let program =
+            Program::new().call_kernel(Syscall::Continue, &[&[Literal(1)]]).repeat(2).set_timer(Literal(7), 0);
+        harness.deliver(create_call(vat, &program).without_reply());
+        harness.deliver(create_report_message(vat, 8));
+        harness.run_iteration();
+        assert_eq!(harness.output, []);
+        if has_failover {
+            harness.fail_over();
+        }
+        let mut reports = harness.collect_reports_after(0);
+        reports[1..].sort_unstable();
+        assert_eq!(reports, [1, 7, 8]);
+        assert!(harness.get_stored_keys().iter().all(|key| initial_keys.contains(key) || key.table == VAT_DATA));
+    }
+}
+
+#[test]
+fn endless_chain_of_continuations_fails_after_the_fuel_of_one_turn() {
+    let mut harness = Harness::new();
+    harness.set_quotas(ALICE, Quotas { max_turn_fuel: 1_000_000, ..Quotas::default() });
+    let request_turn = |program: Program| program.call_kernel(Syscall::Continue, &[&[Literal(0)]]);
+    let [handler, _] = create_continue_handlers(request_turn);
+    let vat = harness.spawn_contract(&[handler, (InputKind::Cleanup, Program::new().report_word(Literal(0)))]);
+    harness.deliver(create_call(vat, &request_turn(Program::new())).without_reply());
+    harness.deliver(create_report_message(vat, u64::MAX));
+    let reports = Vec::from_iter((0..10).flat_map(|_| harness.collect_reports_after(SECOND_US)));
+    assert!(reports.len() > 50 && reports.ends_with(&[0, u64::MAX]), "{reports:?}");
+}
+
+#[test]
+fn chain_of_timers_that_are_set_at_one_time_runs_in_the_order_of_deadlines() {
     let mut harness = Harness::new();
     // Each timer sets one with half of its id as id and deadline, down to 1.
     let handler = Program::new()

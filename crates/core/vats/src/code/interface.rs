@@ -8,7 +8,7 @@ use wasmparser::{Parser, Payload};
 use crate::state::keys::get_module_key;
 use crate::{VatContext, Vats};
 
-const INTERFACE_SECTION: &str = "kenvat.interface";
+pub const INTERFACE_SECTION: &str = "kenvat.interface";
 /// Leaves room for the other fields in a payload that a contract can receive.
 const MAX_INTERFACE_BYTES: usize = MAX_PAYLOAD_BYTES / 2;
 

@@ -22,7 +22,7 @@ pub enum Trigger {
     Message(Message, Option<InboxKind>),
     /// The first message, which [`Vats::spawn`](crate::Vats::spawn) queued, and the inbox that still holds it.
     Start(Message, Option<InboxKind>),
-    /// A timer that has been consumed, because its turn may set it again.
+    /// A timer or continuation that has been consumed, because its turn may set it again.
     Timer(Timer, AccountId),
     /// An `Export` turn that only shows whether tasks are in progress.
     TrialExport,
@@ -76,6 +76,7 @@ impl Turn {
                 is_guaranteed: vat.is_partition(),
                 ..Input::from_message(message)
             },
+            Trigger::Timer(Timer::CONTINUATION, account) => create_input(InputKind::Continue, 0, *account),
             Trigger::Timer(timer, account) => create_input(InputKind::Timer, timer.id, *account),
             Trigger::TrialExport => {
                 Input { status: EXPORT_TRIAL, ..create_input(InputKind::Export, 0, charged_account) }
@@ -172,7 +173,7 @@ impl Dispatcher<'_, '_> {
         };
         self.context.runtime.options.report_failure.inspect(|report_failure| report_failure(self.vat.id, &text));
         self.shared.append_log(self.vat, LEVEL_ERROR, text);
-        if matches!(input.kind, InputKind::Reply | InputKind::Timer) {
+        if matches!(input.kind, InputKind::Reply | InputKind::Timer | InputKind::Continue) {
             // The contract frees the task that waited for the input, in the batch that consumes the input.
             return self.run_turn(&Turn { cleanup_reason: Some(failure.to_string()), ..turn.clone() });
         }

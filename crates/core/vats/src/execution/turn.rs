@@ -229,6 +229,8 @@ impl Dispatcher<'_, '_> {
         let instance = self.vat.get_instance();
         instance.is_recently_used = true;
         instance.last_change = self.shared.batches.get_current();
+        let extends_chain = outcome.result.is_ok() && self.context.runtime.effects.continuation == Some(false);
+        self.vat.chain_fuel = if extends_chain { self.vat.chain_fuel + outcome.fuel_used } else { 0 };
         if outcome.result.is_ok() {
             // A patch can have a header for every changed word.
             let effect_bytes = self.context.runtime.effects.estimate_batch_bytes();

@@ -11,6 +11,7 @@ use kenvat_protocol::{Status, Timestamp, VatId, tables};
 use kenvat_shard_state::{Refusal, is_system_contract};
 use serde::{Deserialize, Serialize};
 
+use crate::code::interface::INTERFACE_SECTION;
 use crate::execution::trigger::{Trigger, Turn};
 use crate::scheduling::dispatch::Dispatcher;
 use crate::state::keys::encode_vat;
@@ -66,6 +67,14 @@ pub struct Drain {
 /// Returns the key that tells a new leader that the deferred inbox of `vat` is older than its drain.
 fn get_marker_key(vat: VatId) -> StateKey {
     StateKey::new(tables::DRAIN_POLICIES, [encode_vat(vat), 1, 0])
+}
+
+fn create_unreported_refusal(vat: VatId) -> Refusal {
+    let reason = format!(
+        "vat {vat} was not upgraded, because its code cannot report whether tasks are in progress, like all code of SDK 0.1.0. \
+         Pass drop_tasks with a drain_timeout_ms that its tasks do not outlast (--drop-tasks --drain-timeout-s 10)"
+    );
+    Refusal::new(Status::LimitExceeded, reason)
 }
 
 impl Vat {
@@ -166,7 +175,8 @@ impl Dispatcher<'_, '_> {
     /// Returns whether the vat's upgrade lets it run an ordinary input.
     pub fn is_waiting_for_tasks(&mut self) -> bool {
         let turn_count = self.vat.turn_count;
-        self.refresh_drain().is_some_and(|drain| drain.busy_turn_count == Some(turn_count))
+        let is_cancelled = self.vat.upgrade.as_ref().is_some_and(|upgrade| upgrade.is_cancelled);
+        self.refresh_drain().is_some_and(|drain| drain.busy_turn_count == Some(turn_count)) && !is_cancelled
     }
 
     /// Runs a trial in the resident vat, or ends the drain if the last trial is current and the timeout has passed.
@@ -194,6 +204,13 @@ impl Dispatcher<'_, '_> {
         let has_tasks = match self.context.runtime.effects.trial_outcome.take() {
             Some(TrialOutcome::Idle) => false,
             Some(TrialOutcome::Busy) => true,
+            // SDK 0.1.0 can have a task that shows in no way.
+            Some(TrialOutcome::Unreported) if self.has_interface_section() => {
+                if !self.vat.drain.as_ref().expect("the vat is draining").policy.drops_tasks {
+                    return self.abort_upgrade(create_unreported_refusal(self.vat.id));
+                }
+                true
+            }
             Some(TrialOutcome::Unreported) => self.has_awaited_call()?,
             None => return self.abort_transfer("export", 0, &result.err().unwrap_or_default()),
         };
@@ -203,6 +220,10 @@ impl Dispatcher<'_, '_> {
             self.shared.end_drain(self.vat);
         }
         Ok(())
+    }
+
+    fn has_interface_section(&mut self) -> bool {
+        self.vat.get_instance().heap.module().find_custom_section(INTERFACE_SECTION).is_some()
     }
 
     fn has_awaited_call(&mut self) -> Result<bool, StateError> {

@@ -7,7 +7,7 @@
 use bytes::Bytes;
 use kenvat_protocol::message::{Message, ReplyTarget};
 use kenvat_protocol::state::{StateError, StateKey};
-use kenvat_protocol::{CodeHash, OverloadCause, Status, VatId, tables};
+use kenvat_protocol::{AccountId, CodeHash, OverloadCause, Status, VatId, tables};
 use kenvat_sandbox::{Heap, TurnFailure};
 use kenvat_shard_state::batch_limits::MAX_TURN_EFFECT_BYTES;
 use kenvat_shard_state::{Refusal, create_overload_refusal, is_system_contract};
@@ -19,7 +19,8 @@ use crate::execution::exported_slots::ExportedSlots;
 use crate::execution::trigger::{Trigger, Turn};
 use crate::residency::eviction::ModuleCharge;
 use crate::scheduling::dispatch::Dispatcher;
-use crate::state::keys::{decode_vat, get_vat_key};
+use crate::state::keys::{decode_vat, encode_vat, get_vat_key};
+use crate::state::timers::Timer;
 use crate::state::vat::{Vat, VatState};
 use crate::{VatContext, Vats};
 
@@ -34,6 +35,17 @@ pub struct PendingUpgrade {
     reply: Option<ReplyTarget>,
     /// Where the latest attempt writes the new heap.
     heap_section: Option<u64>,
+    /// Whether the key of [`get_cancellation_key`] is stored.
+    #[serde(skip)]
+    pub is_cancelled: bool,
+}
+
+fn get_cancellation_key(vat: VatId) -> StateKey {
+    StateKey::new(tables::DRAIN_POLICIES, [encode_vat(vat), 2, 0])
+}
+
+fn create_cancelled_refusal(vat: VatId) -> Refusal {
+    Refusal::new(Status::Retired, format!("vat {vat} was not upgraded, because its account's token was rotated"))
 }
 
 /// This leader's attempt at an upgrade.
@@ -69,7 +81,8 @@ impl Vats {
         }
         let has_deferred_calls = vat.is_awaiting_module() && vat.is_drain_deferring();
         shared.end_module_wait(vat);
-        let upgrade = vat.upgrade.insert(Box::new(PendingUpgrade { code_hash, reply, heap_section: None }));
+        let upgrade =
+            vat.upgrade.insert(Box::new(PendingUpgrade { code_hash, reply, heap_section: None, is_cancelled: false }));
         shared.overlay.put_record(get_vat_key(tables::UPGRADES, id), upgrade);
         shared.overlay.put_record(get_vat_key(tables::DRAIN_POLICIES, id), &policy);
         if has_deferred_calls {
@@ -80,12 +93,30 @@ impl Vats {
         Ok(Ok(()))
     }
 
+    /// Makes the unfinished upgrades of the contracts of `account` fail at their next step.
+    pub fn cancel_upgrades(&mut self, account: AccountId, context: &mut VatContext) -> Result<(), StateError> {
+        let range = StateKey::get_prefix_range(tables::UPGRADES, &[]);
+        for (key, _) in self.shared.overlay.scan_bytes(context.state, range, usize::MAX)? {
+            let (vat, shared) = self.load_vat(decode_vat(self.shared.shard, key.parts[0]), context)?;
+            if let Some(upgrade) = &mut vat.upgrade
+                && vat.record.account == account
+                && !is_system_contract(vat.id)
+            {
+                upgrade.is_cancelled = true;
+                shared.overlay.put_record(get_cancellation_key(vat.id), &());
+            }
+            shared.schedule_vat(vat);
+        }
+        Ok(())
+    }
+
     /// Schedules the upgrades that an earlier leader did not finish.
     pub(crate) fn open_upgrades(&mut self, context: &mut VatContext) -> Result<(), StateError> {
         let range = StateKey::get_prefix_range(tables::UPGRADES, &[]);
         for (key, upgrade) in self.shared.overlay.scan_records(context.state, range, usize::MAX)? {
             let (vat, shared) = self.load_vat(decode_vat(self.shared.shard, key.parts[0]), context)?;
-            vat.upgrade = Some(upgrade);
+            let is_cancelled = shared.overlay.read_bytes(context.state, get_cancellation_key(vat.id))?.is_some();
+            vat.upgrade = Some(Box::new(PendingUpgrade { is_cancelled, ..upgrade }));
             let policy = shared.overlay.read_record(context.state, get_vat_key(tables::DRAIN_POLICIES, vat.id))?;
             shared.resume_drain(vat, policy.unwrap_or_default(), context)?;
             shared.schedule_vat(vat);
@@ -117,6 +148,8 @@ impl Dispatcher<'_, '_> {
             Err(create_deleted_refusal(self.vat.id))
         } else if self.vat.record.is_suspended {
             Err(create_suspended_refusal(self.vat.id))
+        } else if self.get_upgrade().is_cancelled {
+            Err(create_cancelled_refusal(self.vat.id))
         } else if self.shared.resident_set.is_exhausted_by(self.vat.get_memory_owner())
             && !is_system_contract(self.vat.id)
         {
@@ -205,6 +238,7 @@ impl Dispatcher<'_, '_> {
                 );
                 self.abort_upgrade(Refusal::new(Status::LimitExceeded, reason))
             }
+            Ok(()) if self.get_upgrade().is_cancelled => self.abort_upgrade(create_cancelled_refusal(self.vat.id)),
             Ok(()) if is_last => self.switch_code(),
             Ok(()) => Ok(()),
             Err(cause) => self.abort_transfer("import", chunk_index, &cause),
@@ -235,6 +269,8 @@ impl Dispatcher<'_, '_> {
         let heap_bytes = transfer.heap.size_bytes();
         self.shared.open_batch.unwritten_bytes += transfer.effect_bytes;
         instance.heap = transfer.heap;
+        // The new code may not know this kind of input.
+        instance.timers.iter_mut().for_each(|timers| timers.update_timer(Timer::CONTINUATION, None));
         self.shared.charge_module_memory(self.vat.get_memory_owner(), self.vat.get_instance());
         transfer.messages.into_iter().for_each(|message| self.sink.send(message));
 
@@ -265,6 +301,9 @@ impl Dispatcher<'_, '_> {
     }
 
     fn finish_upgrade(&mut self, unused_module: CodeHash, status: Status, payload: Bytes) -> Result<(), StateError> {
+        if self.get_upgrade().is_cancelled {
+            self.shared.overlay.delete(get_cancellation_key(self.vat.id));
+        }
         if let Some(target) = self.vat.upgrade.take().and_then(|upgrade| upgrade.reply) {
             self.sink.send(Message::new_reply(self.vat.id, self.vat.record.account, target, status, payload));
         }

@@ -6,6 +6,7 @@ use kenvat_protocol::abi::ATTEST_METHOD;
 use kenvat_protocol::message::{Message, MessageKind, Reference};
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::{Role, VatId};
+use kenvat_sandbox::TurnFailure;
 use kenvat_shard_state::batch_limits::{INPUT_OVERHEAD_BYTES, MESSAGE_OVERHEAD_BYTES, SLICE_OUTPUT_BYTES};
 use kenvat_shard_state::{
     Flow, MessageSink, Refusal, check_restriction, create_overload_refusal, get_content_bytes, is_system_contract,
@@ -17,6 +18,7 @@ use crate::execution::trigger::{Trigger, Turn};
 use crate::execution::turn::TURN_OVERHEAD_FUEL;
 use crate::management::lifecycle::{create_deleted_refusal, create_suspended_refusal};
 use crate::residency::instance::Instance;
+use crate::state::timers::Timer;
 use crate::state::vat::{InboxKind, Vat, VatState, Wait};
 use crate::wasm_ledger::ledger_messages::{check_auditor_facet, check_ledger_arguments, create_transfer_reversal};
 use crate::{Shared, StateImporter, VatContext, Vats};
@@ -51,6 +53,7 @@ impl Vats {
         let initial_load_count = self.shared.counters.load_count;
         let Shared { scheduling, accounts, .. } = &mut self.shared;
         scheduling.system_load.update_rates(now, |account, rate| accounts.exceeds_fuel_rate(account, rate));
+        accounts.save_due_counters(now);
         self.wake_vats(context)?;
         self.wake_draining_vats(context)?;
         if sink.take_freed_reply_space() {
@@ -210,6 +213,9 @@ impl Dispatcher<'_, '_> {
         if self.vat.record.is_suspended {
             return Ok(self.refuse_deferred_calls()? || self.run_next_message()?);
         }
+        if self.vat.has_continuation() {
+            return self.run_next_timer();
+        }
         if !self.vat.has_due_timers {
             return self.run_next_message();
         }
@@ -234,7 +240,17 @@ impl Dispatcher<'_, '_> {
             return Ok(false);
         };
         timers.update_timer(timer, None);
-        self.run_turn(&Turn::new(Trigger::Timer(timer, account)))?;
+        let turn = Turn::new(Trigger::Timer(timer, account));
+        if timer == Timer::CONTINUATION
+            && let max_fuel = self.get_turn_budget().limits.max_fuel
+            && self.vat.chain_fuel >= max_fuel
+        {
+            self.vat.chain_fuel = 0;
+            let reason = format!("a chain of tasks that wake each other exceeded max_fuel {max_fuel}");
+            self.finish_turn(&turn, Err(TurnFailure::Aborted(reason)))?;
+        } else {
+            self.run_turn(&turn)?;
+        }
         Ok(true)
     }
 
@@ -258,11 +274,12 @@ impl Dispatcher<'_, '_> {
             send_attestation(message, self.vat.record.code_hash, self.vat.record.is_upgradable, self.sink);
         } else if self.vat.record.is_suspended {
             self.shared.enqueue_message(self.vat, InboxKind::Deferred, &message);
-        } else if self.ensure_resident()? {
+        } else if self.ensure_resident()? && !self.vat.has_continuation() {
             return self.run_turn(&Turn::new(Trigger::Message(message, source))).map(|()| true);
         } else {
+            // The load is incomplete, or it has revealed a continuation.
             self.shared.retain_message(self.vat, source, &message);
-            return Ok(false);
+            return Ok(self.vat.has_continuation());
         }
         self.shared.consume_message(self.vat, source, account);
         self.shared.scheduling.blocked_inputs.finish_retry(self.vat.id, InputSource::Sender(sender));

@@ -86,4 +86,11 @@ impl Vats {
         self.shared.accounts.load_account(account, context.state)?;
         Ok(*self.shared.accounts.get_usage(account))
     }
+
+    /// Like [`Self::get_usage`], but the next batch saves the counters, so that no failover decreases them afterwards.
+    pub fn report_usage(&mut self, account: AccountId, context: &mut VatContext) -> Result<Usage, StateError> {
+        let usage = self.get_usage(account, context)?;
+        self.shared.accounts.save_counters(account);
+        Ok(usage)
+    }
 }

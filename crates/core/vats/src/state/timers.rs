@@ -2,6 +2,8 @@
 //!
 //! A contract's timers are bounded by its quota and are all in memory while it is resident. A system contract's are
 //! unbounded, so only a window of the earliest ones is.
+//!
+//! The request for a `Continue` turn is stored as the timer [`Timer::CONTINUATION`], so it survives a failover or an eviction.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -19,14 +21,31 @@ const WINDOW_TIMER_COUNT: usize = 16_384;
 /// The most timers that one read adds to an empty window.
 const READ_TIMER_COUNT: usize = 1024;
 
+/// A timer's deadline and id.
+type TimerIdentity = (u64, u64);
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Timer {
+    /// The position among the vat's timers. It is the time at which a contract has set the timer, if `deadline_us` had passed
+    /// then, so that an endless chain of such timers starves no other.
+    pub due_us: u64,
+    /// With `id`, identifies the timer.
     pub deadline_us: u64,
     pub id: u64,
 }
 
 impl Timer {
-    const MAX: Self = Self { deadline_us: u64::MAX, id: u64::MAX };
+    const MAX: Self = Self::new(u64::MAX, u64::MAX);
+    /// No contract can set or cancel a timer with this identity.
+    pub const CONTINUATION: Self = Self { due_us: 0, ..Self::MAX };
+
+    pub const fn new(deadline_us: u64, id: u64) -> Self {
+        Self { due_us: deadline_us, deadline_us, id }
+    }
+
+    pub fn get_identity(self) -> TimerIdentity {
+        (self.deadline_us, self.id)
+    }
 
     fn to_key(self, vat: VatId) -> StateKey {
         StateKey::new(tables::TIMERS, [encode_vat(vat), self.deadline_us, self.id])
@@ -34,6 +53,7 @@ impl Timer {
 }
 
 struct UnwrittenChange {
+    timer: Timer,
     /// `None` if the timer is cancelled.
     account: Option<AccountId>,
     may_be_stored: bool,
@@ -47,7 +67,9 @@ pub struct Timers {
     window_end: Option<Timer>,
     /// Timers whose turn failed and will be retried.
     blocked: BTreeMap<Timer, AccountId>,
-    unwritten: BTreeMap<Timer, UnwrittenChange>,
+    /// The timers in `window` and `blocked` whose `due_us` differs from their deadline.
+    reordered: BTreeMap<TimerIdentity, Timer>,
+    unwritten: BTreeMap<TimerIdentity, UnwrittenChange>,
     /// The changes that a read of the state may not show yet.
     uncommitted: VecDeque<(BatchNumber, Timer, Option<AccountId>)>,
 }
@@ -55,14 +77,19 @@ pub struct Timers {
 impl Timers {
     /// Returns the timers of a vat that has none stored.
     pub fn new(vat: VatId) -> Self {
-        let (window, blocked, unwritten, uncommitted) = Default::default();
-        Self { vat, window, window_end: None, blocked, unwritten, uncommitted }
+        let (window, blocked, reordered, unwritten, uncommitted) = Default::default();
+        Self { vat, window, window_end: None, blocked, reordered, unwritten, uncommitted }
     }
 
     /// Adds a stored timer.
     pub fn load_timer(&mut self, key: StateKey, value: &[u8]) -> Result<(), StateError> {
-        let timer = Timer { deadline_us: key.parts[1], id: key.parts[2] };
-        self.window.insert(timer, AccountId(Reader::new(value).read_varint()?));
+        let (mut timer, mut reader) = (Timer::new(key.parts[1], key.parts[2]), Reader::new(value));
+        let account = AccountId(reader.read_varint()?);
+        if !reader.is_empty() {
+            timer.due_us = reader.read_varint()?;
+            self.reordered.insert(timer.get_identity(), timer);
+        }
+        self.window.insert(timer, account);
         Ok(())
     }
 
@@ -71,17 +98,27 @@ impl Timers {
         self.read_window(Timer::default(), state)
     }
 
-    /// Returns the number of timers in memory, which for a contract is all of them.
+    /// Returns the number of timers in memory, which for a contract is all of them. A continuation does not count.
     pub fn get_loaded_count(&self) -> usize {
-        self.window.len() + self.blocked.len()
+        let has_continuation = self.reordered.contains_key(&Timer::CONTINUATION.get_identity());
+        self.window.len() + self.blocked.len() - usize::from(has_continuation)
+    }
+
+    /// Returns whether a `Continue` turn is requested and not blocked.
+    #[inline]
+    pub fn has_continuation(&self) -> bool {
+        !self.reordered.is_empty() && self.window.contains_key(&Timer::CONTINUATION)
     }
 
     pub fn iter_loaded(&self) -> impl Iterator<Item = &Timer> {
         self.window.keys().chain(self.blocked.keys())
     }
 
-    pub fn is_loaded(&self, timer: Timer) -> bool {
-        self.window.contains_key(&timer) || self.blocked.contains_key(&timer)
+    /// Returns the loaded timer with the identity of `timer`.
+    pub fn find_loaded(&self, timer: Timer) -> Option<Timer> {
+        let timer =
+            self.reordered.get(&timer.get_identity()).copied().unwrap_or(Timer::new(timer.deadline_us, timer.id));
+        (self.window.contains_key(&timer) || self.blocked.contains_key(&timer)).then_some(timer)
     }
 
     pub fn has_blocked_timers(&self) -> bool {
@@ -90,14 +127,28 @@ impl Timers {
 
     /// Returns a lower bound of the earliest deadline that is not blocked.
     pub fn get_next_deadline_us(&self) -> Option<u64> {
-        self.window.keys().next().or(self.window_end.as_ref()).map(|timer| timer.deadline_us)
+        let due_us = self.window.keys().next().or(self.window_end.as_ref())?.due_us;
+        Some(self.find_earliest_reordered().map_or(due_us, |(timer, _)| timer.deadline_us.min(due_us)))
+    }
+
+    /// After a reset of the shard's time, such a timer's deadline can have passed although its `due_us` has not.
+    fn find_earliest_reordered(&self) -> Option<(&Timer, &AccountId)> {
+        self.reordered.values().find_map(|timer| self.window.get_key_value(timer))
     }
 
     /// Sets `timer`, or cancels it if `account` is `None`.
     pub fn update_timer(&mut self, timer: Timer, account: Option<AccountId>) {
         let was_blocked = self.blocked.remove(&timer).is_some();
         let may_be_stored = self.update_window(timer, account) || was_blocked;
-        self.unwritten.entry(timer).or_insert(UnwrittenChange { account, may_be_stored }).account = account;
+        if timer.due_us != timer.deadline_us {
+            match account {
+                Some(_) => self.reordered.insert(timer.get_identity(), timer),
+                None => self.reordered.remove(&timer.get_identity()),
+            };
+        }
+        let change =
+            self.unwritten.entry(timer.get_identity()).or_insert(UnwrittenChange { timer, account, may_be_stored });
+        (change.timer, change.account) = (timer, account);
     }
 
     /// Returns false if `timer` was certainly not set before.
@@ -117,7 +168,7 @@ impl Timers {
         self.window_end = self.window.pop_last().map(|(timer, _)| timer);
     }
 
-    /// Returns the earliest timer, if it is due at `time_us`.
+    /// Returns the continuation, or else the first timer that is due at `time_us`.
     pub fn find_due_timer(
         &mut self,
         time_us: u64,
@@ -126,8 +177,10 @@ impl Timers {
         while let Some(start) = self.window_end.filter(|end| self.window.is_empty() && end.deadline_us <= time_us) {
             self.read_window(start, state)?;
         }
-        let first = self.window.first_key_value().map(|(timer, account)| (*timer, *account));
-        Ok(first.filter(|(timer, _)| timer.deadline_us <= time_us))
+        let due_timer = (self.has_continuation().then_some((&Timer::CONTINUATION, &AccountId(0))))
+            .or_else(|| self.window.first_key_value().filter(|(timer, _)| timer.due_us <= time_us))
+            .or_else(|| self.find_earliest_reordered().filter(|(timer, _)| timer.deadline_us <= time_us));
+        Ok(due_timer.map(|(timer, account)| (*timer, *account)))
     }
 
     /// Fills the empty window with the timers from `start` on.
@@ -139,7 +192,7 @@ impl Timers {
             self.shrink_window();
         }
         let uncommitted = self.uncommitted.iter().map(|&(_, timer, account)| (timer, account));
-        let changes = uncommitted.chain(self.unwritten.iter().map(|(timer, change)| (*timer, change.account)));
+        let changes = uncommitted.chain(self.unwritten.values().map(|change| (change.timer, change.account)));
         for (timer, account) in changes.filter(|(timer, _)| *timer >= start).collect::<Vec<_>>() {
             self.update_window(timer, account);
         }
@@ -160,10 +213,13 @@ impl Timers {
     /// Adds the net changes since the last call to `batch`. `buffer` is empty, and is left empty.
     pub fn write_changes(&mut self, batch: &mut WriteBatch, batches: &BatchTracker, buffer: &mut Vec<u8>) {
         while self.uncommitted.pop_front_if(|change| batches.is_committed(change.0)).is_some() {}
-        while let Some((timer, UnwrittenChange { account, may_be_stored })) = self.unwritten.pop_first() {
+        while let Some((_, UnwrittenChange { timer, account, may_be_stored })) = self.unwritten.pop_first() {
             match account {
                 Some(account) => {
                     write_varint(buffer, account.0);
+                    if timer.due_us != timer.deadline_us {
+                        write_varint(buffer, timer.due_us);
+                    }
                     batch.put(timer.to_key(self.vat), buffer);
                     buffer.clear();
                 }

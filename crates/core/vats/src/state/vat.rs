@@ -89,6 +89,8 @@ pub struct Vat {
     pub turn_count: u64,
     /// A moving average, which turns the length of the backlog into a delay.
     pub mean_turn_fuel: u64,
+    /// The fuel of the consecutive turns that have extended a chain of `Continue` turns. A new leader starts from zero.
+    pub chain_fuel: u64,
 }
 
 impl Vat {
@@ -109,6 +111,13 @@ impl Vat {
     /// Returns whether the instance is completely loaded, and not taken by a job.
     pub fn is_resident(&self) -> bool {
         self.instance.as_ref().is_some_and(|instance| instance.load_cursor.is_none())
+    }
+
+    /// Returns whether a `Continue` turn must precede all other inputs. Only a resident vat knows that.
+    #[inline]
+    pub fn has_continuation(&self) -> bool {
+        let timers = self.instance.as_ref().and_then(|instance| instance.timers.as_ref());
+        timers.is_some_and(|timers| timers.has_continuation()) && self.is_resident()
     }
 
     /// Returns the instance, which the caller has loaded.

@@ -22,7 +22,8 @@ pub struct AccountInfo {
 }
 
 impl AccountInfo {
-    fn create_token(&self, secret: [u8; 32]) -> Token {
+    /// Returns the token of this account whose secret has been registered by its hash.
+    pub fn create_token(&self, secret: [u8; 32]) -> Token {
         Token { shard: ShardId(self.shard), secret }
     }
 }

@@ -70,6 +70,8 @@ pub struct TurnEffects {
     pub rejection_status: Option<Status>,
     /// Whether a `Cleanup` turn has asked to run again after a failure.
     pub is_repeat_requested: bool,
+    /// `Some(is_new_chain)` if the turn has requested a `Continue` turn.
+    pub continuation: Option<bool>,
     /// The error with which the turn's one-way call has ended.
     pub reported_error: Option<Refusal>,
     /// The element of `messages` that passes on the turn's one-way call.
@@ -126,6 +128,7 @@ impl TurnEffects {
         self.call_count = 0;
         self.restriction_bytes = 0;
         self.timers.clear();
+        self.continuation = None;
         self.log_entries.clear();
         self.records.clear();
         self.record_reservation = None;
@@ -245,7 +248,9 @@ impl TurnHost<'_> {
             Syscall::SetTimer if self.input.kind == InputKind::Import => {
                 self.update_timer(guest.read_words(arguments)?, true, guest)
             }
-            Syscall::Send | Syscall::Reply | Syscall::SetTimer if is_upgrading => Err(Status::Forbidden.into()),
+            Syscall::Send | Syscall::Reply | Syscall::SetTimer | Syscall::Continue if is_upgrading => {
+                Err(Status::Forbidden.into())
+            }
             Syscall::ReserveRecords | Syscall::WriteRecord if is_upgrading => Err(Status::Forbidden.into()),
             // If an export wrote a clone, no code would own the slot of the original.
             Syscall::Attenuate if self.may_write_state() => Err(Status::Forbidden.into()),
@@ -274,6 +279,7 @@ impl TurnHost<'_> {
             Syscall::ReadRecords => self.read_records(guest.read_words(arguments)?, guest),
             Syscall::Reject => self.reject_call(guest.read_words(arguments)?, guest),
             Syscall::RepeatCleanup => self.request_repeat(),
+            Syscall::Continue => self.request_continuation(guest.read_words(arguments)?, guest),
             Syscall::ReportError => self.report_error(guest.read_words(arguments)?, guest),
         }
     }
@@ -292,10 +298,15 @@ impl TurnHost<'_> {
 
     fn update_timer(&mut self, [id, deadline_us]: [u64; 2], is_set: bool, guest: &mut Guest) -> SyscallResult {
         guest.charge_fuel(TIMER_FUEL)?;
-        let timer = Timer { deadline_us: deadline_us.saturating_add(self.timer_offset_us), id };
+        let mut timer = Timer::new(deadline_us.saturating_add(self.timer_offset_us), id);
         if !is_system_contract(self.vat) {
-            let is_loaded = || self.timers.is_some_and(|timers| timers.is_loaded(timer));
-            let was_set = self.effects.timers.get(&timer).copied().unwrap_or_else(is_loaded);
+            if timer.get_identity() == Timer::CONTINUATION.get_identity() {
+                // Its deadline never comes.
+                return Ok(0);
+            }
+            let loaded_timer = self.timers.and_then(|timers| timers.find_loaded(timer));
+            timer = loaded_timer.unwrap_or(Timer { due_us: timer.deadline_us.max(self.time.time_us), ..timer });
+            let was_set = self.effects.timers.get(&timer).copied().unwrap_or(loaded_timer.is_some());
             if is_set && !was_set && self.timer_count >= self.accounts.get_quotas(self.account).max_timers {
                 let limit = self.accounts.get_configured_quotas(self.account).max_timers;
                 check_condition(self.timer_count < limit, Status::QuotaExceeded)?;
@@ -304,6 +315,14 @@ impl TurnHost<'_> {
             self.timer_count = self.timer_count + u64::from(is_set) - u64::from(was_set);
         }
         self.effects.timers.insert(timer, is_set);
+        Ok(0)
+    }
+
+    fn request_continuation(&mut self, [is_new_chain]: [u64; 1], guest: &mut Guest) -> SyscallResult {
+        check_condition(!is_system_contract(self.vat), Status::Forbidden)?;
+        guest.charge_fuel(TIMER_FUEL)?;
+        self.effects.timers.insert(Timer::CONTINUATION, true);
+        self.effects.continuation = Some(is_new_chain != 0);
         Ok(0)
     }
 
