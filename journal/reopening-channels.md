@@ -1,5 +1,7 @@
 # Reopening a stopped channel
 
+The [salvage](salvage.md) has replaced the command. The rule for payouts without a hold remains.
+
 ## Problem
 
 A shard that has lost committed state stops its channels. One such shard made every account that used it wait for good, and the

@@ -6,7 +6,7 @@ Each note records how a bug was found, its cause, its fix and its test. The open
 | Entry | Subject |
 |---|---|
 | [acceptance-reports-waiting-shards](acceptance-reports-waiting-shards.md) | `accept-data-loss` said that waiting shards continue |
-| [accepted-loss-drops-newer-map](accepted-loss-drops-newer-map.md) | An accepted loss drops a newer map that only stopped nodes hold (open) |
+| [accepted-loss-drops-newer-map](accepted-loss-drops-newer-map.md) | An accepted loss drops a newer map that only stopped nodes hold |
 | [account-queue-blocks-seats](account-queue-blocks-seats.md) | One account's unfillable offers kept the ticket issuer from selling any seat |
 | [activity-mapping-kills-node](activity-mapping-kills-node.md) | A store to the activity file killed a node on a full disk |
 | [added-shard-expires-reference](added-shard-expires-reference.md) | A reference that an added shard had shortened was expired at once |
@@ -19,13 +19,14 @@ Each note records how a bug was found, its cause, its fix and its test. The open
 | [audit-trusts-imitation-ledger](audit-trusts-imitation-ledger.md) | `kenvat audit` believed an imitation ledger |
 | [auditor-of-first-release](auditor-of-first-release.md) | `revoke_mint` left an auditor facet of 0.1.0 valid |
 | [backlog-read-is-quadratic](backlog-read-is-quadratic.md) | Reading a backlog of replies after a restart took quadratic time |
+| [backup-deletes-own-parts](backup-deletes-own-parts.md) | A backup deleted its own parts after status 409 |
 | [backup-directory-not-synced](backup-directory-not-synced.md) | A backup was confirmed before its directory was durable |
 | [backup-gets-calls-refused](backup-gets-calls-refused.md) | A backup to the nodes' disk gets calls refused (open) |
 | [backup-reports-first-attempt](backup-reports-first-attempt.md) | A backup reported the time of its first attempt |
 | [batch-503-at-event-quota](batch-503-at-event-quota.md) | An HTTP batch got 503 for ever at the account's event quota |
 | [bench-reuse-false-violations](bench-reuse-false-violations.md) | The benchmark reported violations on a reused deployment |
 | [blocked-contracts-hide-ledger](blocked-contracts-hide-ledger.md) | Blocked contracts hid a blocked ledger |
-| [both-lost-directories-return](both-lost-directories-return.md) | Two lost directories that return without the survivor serve their old state (open) |
+| [both-lost-directories-return](both-lost-directories-return.md) | Two lost directories that return without the survivor serve their old state |
 | [busy-contract-suspended-by-restarts](busy-contract-suspended-by-restarts.md) | Restarts of a node suspended an honest busy contract |
 | [cached-confirmed-reply](cached-confirmed-reply.md) | A node returned a reply that was confirmed through another node |
 | [call-hangs-behind-full-inbox](call-hangs-behind-full-inbox.md) | A single call stalled behind a node's full inbox |
@@ -239,7 +240,7 @@ Each note records how a bug was found, its cause, its fix and its test. The open
 | [removed-node-stays-ready](removed-node-stays-ready.md) | A removed node stayed ready, and answered from its old map |
 | [removed-tests-of-0-1-0](removed-tests-of-0-1-0.md) | The successors of the tests that 0.2.0 removed |
 | [reopen-channels-hangs](reopen-channels-hangs.md) | `reopen-channels` hung, and a repeat never reset the partitions |
-| [reopening-discards-new-messages](reopening-discards-new-messages.md) | Reopening discards messages from after the loss (open) |
+| [reopening-discards-new-messages](reopening-discards-new-messages.md) | Reopening discards messages from after the loss |
 | [reopening-resets-intact-ledgers](reopening-resets-intact-ledgers.md) | `reopen-channels --yes` reset the ledgers of an intact shard |
 | [repeat-outwaits-cancel](repeat-outwaits-cancel.md) | A repeat through a spending facet still waited after its caller's cancel had ended |
 | [repeat-waits-for-outage](repeat-waits-for-outage.md) | The repeat of an open offer waited for another partition's outage |
@@ -252,7 +253,7 @@ Each note records how a bug was found, its cause, its fix and its test. The open
 | [reset-time-diverts-payout](reset-time-diverts-payout.md) | After wrong clocks, a revocation diverted the payouts of open offers |
 | [reset-time-revives-references](reset-time-revives-references.md) | `reset-time` revived expired references, and made offers end late |
 | [restore-keeps-lost-admin-token](restore-keeps-lost-admin-token.md) | A restore kept the administrator token of a lost rotation |
-| [restore-revives-tokens](restore-revives-tokens.md) | A restore revives the tokens that were revoked after its backup (open) |
+| [restore-revives-tokens](restore-revives-tokens.md) | A restore revives the tokens that were revoked after its backup |
 | [restored-ledgers-reuse-ids](restored-ledgers-reuse-ids.md) | A restored ledger reused the ids of purses, offers and journal entries |
 | [restores-reuse-ids](restores-reuse-ids.md) | A second restore, and a shard added after a restore, reused ids |
 | [restricted-agent-hears-no-refund](restricted-agent-hears-no-refund.md) | A restricted reference hid an offer's end from its agent |
@@ -335,6 +336,7 @@ Each note records how a bug was found, its cause, its fix and its test. The open
 | [status-needs-a-node-of-its-profile](status-needs-a-node-of-its-profile.md) | `status` depended on the first nodes of its profile |
 | [status-omits-blocked-vats](status-omits-blocked-vats.md) | `kenvat status` omitted a blocked vat during its retry |
 | [stopped-target-blocks-forwarder](stopped-target-blocks-forwarder.md) | One stopped target blocked a forwarder's calls to its whole shard |
+| [store-outage-fails-download](store-outage-fails-download.md) | A short outage of an object store ended a download |
 | [store-outage-reports-missing-backup](store-outage-reports-missing-backup.md) | An outage of the store made an intact backup missing, and then failed |
 | [storefront-books-after-restore](storefront-books-after-restore.md) | The storefront's `books` counted entries that a restore had undone |
 | [storefront-concurrent-open](storefront-concurrent-open.md) | The storefront's `close-sale` deleted the wrong contract |

@@ -1,4 +1,4 @@
-# An accepted loss drops a newer map that only stopped nodes hold (open)
+# An accepted loss drops a newer map that only stopped nodes hold
 
 **Found by** an independent test of the operator's tools.
 
@@ -15,3 +15,5 @@ not list the nodes that were added since.
 **Workaround.** Start every remaining node before `accept-data-loss --yes`.
 
 **Test.** `known_issue_accepted_loss_drops_a_newer_map_that_only_stopped_nodes_hold` is expected to fail.
+
+**Closed** with the [salvage](../salvage.md). It reads every collected map, and refuses while a node that any of them names is neither collected nor declared missing. Test: `salvage_keeps_the_shards_of_a_newer_map_than_the_last_control_replica_has`.

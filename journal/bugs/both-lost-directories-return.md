@@ -1,4 +1,4 @@
-# Two lost directories that return without the survivor serve their old state (open)
+# Two lost directories that return without the survivor serve their old state
 
 **Found by** an independent test of the operator's tools.
 
@@ -9,3 +9,5 @@ which were discarded when the survivor started. The same happens if the survivor
 from which a shard must recover by itself.
 
 **Test.** `known_issue_two_lost_directories_that_return_without_the_survivor_serve_nothing` is expected to fail.
+
+**Closed** with the [salvage](../salvage.md). The new cluster has another id and certificate authority, so old directories reach neither it nor its clients. Test: `lost_directories_that_return_reach_neither_the_new_cluster_nor_its_clients`.

@@ -19,3 +19,5 @@ restore or a loss.
 cannot skip ids that are opaque to it, nor refuse the old references: it keeps no list of a vat's objects, a reference does not say when it
 was made, and those from before the lost period must keep working. `known_issue_reference_to_a_lost_object_of_an_old_contract_reaches_no_new_one`
 shows it. An upgrade to a rebuilt module protects the objects that are created afterwards.
+
+**Closed** with the [salvage](../salvage.md). A forced one suspends the contracts of damaged shards whose modules do not promise to follow `id_epoch`. Test: `reference_to_a_lost_object_or_vat_reaches_no_new_one`.

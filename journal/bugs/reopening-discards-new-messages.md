@@ -1,4 +1,4 @@
-# Reopening discards messages from after the loss (open)
+# Reopening discards messages from after the loss
 
 **Found by** reading the code.
 
@@ -18,3 +18,5 @@ turn from a new one.
 
 **Tests.** `known_issue_reopening_delivers_a_call_that_was_made_after_the_accepted_loss` is expected to fail.
 `reopened_channel_does_not_deliver_the_messages_of_repeated_turns_again` failed with the change.
+
+**Closed** with the [salvage](../salvage.md). It changes only receivers, and discards no saved message. Test: `call_that_has_reused_the_number_of_a_forgotten_one_is_delivered`.

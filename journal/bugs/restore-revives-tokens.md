@@ -1,4 +1,4 @@
-# A restore revives the tokens that were revoked after its backup (open)
+# A restore revives the tokens that were revoked after its backup
 
 It is a documented limit, found by reading the code.
 
@@ -11,3 +11,5 @@ cluster may no longer exist. It must therefore keep all tokens or none. The manu
 lock every client out of the restored cluster, since a backup has only their hashes. The administrator token and the join token are new.
 
 **Test.** `known_issue_token_that_was_revoked_after_a_backup_stays_revoked_in_its_restore` is expected to fail.
+
+**Closed** with the [salvage](../salvage.md). `kenvat restore` needs `--revoke-tokens` or `--keep-tokens`. Test: `restore_revives_a_token_that_was_revoked_after_its_backup_only_on_request`.

@@ -22,3 +22,5 @@ An independent test then found the old advice after a rollback to before a move,
 and has no replica; `suggests_a_rollback_if_the_replicas_await_only_a_reachable_former_replica` failed before. While it is stopped, `status` first advises starting it.
 
 **Test.** `log_from_before_an_era_that_moved_no_replica_is_not_outdated_once_every_replica_has_reported` failed before.
+
+**Closed** with the [salvage](../salvage.md). The shard still waits, and a salvage ends that without a quorum. Test: `salvage_ends_the_wait_of_replicas_that_were_rolled_back_to_before_a_move`.

@@ -20,3 +20,5 @@ one of those left them unavailable until that node returned, although the stall 
 
 **A shutdown.** A leader hands over nothing during the start of an era, but exits once that ends or no successor has a quorum.
 `leader_that_shuts_down_during_the_start_of_an_era_does_not_time_out` passed without a change.
+
+**Closed** with the [salvage](../salvage.md). No leader starts an era any more.

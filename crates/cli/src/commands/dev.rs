@@ -5,7 +5,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use kenvat_backup::{BackupStore, Progress, restore_backup, verify_backup};
+use kenvat_backup::{BackupStore, Progress, TokenPolicy, restore_backup, verify_backup};
 use kenvat_client::Client;
 use kenvat_client::objects::Administration;
 use kenvat_local_cluster::{LocalCluster, LocalClusterOptions};
@@ -37,6 +37,9 @@ pub struct Arguments {
     /// Fill a new cluster from this backup: a directory, or s3://BUCKET/PREFIX
     #[arg(long, value_name = "LOCATION")]
     restore_from: Option<String>,
+    /// Keep the backup's tokens, including any that were revoked after it
+    #[arg(long, requires = "restore_from")]
+    keep_tokens: bool,
 }
 
 pub async fn run(arguments: Arguments, output: Output) -> Result<()> {
@@ -126,7 +129,8 @@ async fn start_cluster(directory: &Path, arguments: &Arguments) -> Result<LocalC
     if let Some(location) = &arguments.restore_from {
         let profile = cluster.admin_profile();
         let operator = create_operator(&profile, profile.token.context("the administrator's profile has no token")?)?;
-        restore_backup(&operator, &BackupStore::open(location)?, &Progress::default()).await?;
+        let token_policy = if arguments.keep_tokens { TokenPolicy::Keep } else { TokenPolicy::Revoke };
+        restore_backup(&operator, &BackupStore::open(location)?, token_policy, &Progress::default()).await?;
     }
     create_developer_profile(&cluster).await?;
     Ok(cluster)

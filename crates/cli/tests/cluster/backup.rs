@@ -54,7 +54,9 @@ async fn backup_under_load_is_restored_on_more_nodes() -> Result<()> {
     let newer_vat = fixture.spawn_vat(COUNTER, Some(counter.vat().shard())).await?.vat();
     fixture.build_admin_command(&format!("backup create {location}")).assert_fails_with("holds a backup already");
     fixture.build_account_command("backup create other").assert_fails_with("the token does not permit");
-    fixture.build_admin_command(&format!("restore {location}")).assert_fails_with("was not created for this backup");
+    fixture
+        .build_admin_command(&format!("restore {location} --keep-tokens"))
+        .assert_fails_with("was not created for this backup");
     build_command(directory.path(), "backup verify backup").assert_prints("6 shards");
     let (saved_session, token) = (fixture.home.0.session().save(), fixture.token);
     let old_admin_token = fixture.cluster.admin_profile().token.context("no token")?;
@@ -67,7 +69,7 @@ async fn backup_under_load_is_restored_on_more_nodes() -> Result<()> {
         command
     };
     build_admin_command("status").assert_fails_with("kenvat restore");
-    build_admin_command("restore backup").assert_prints("Restored backup");
+    build_admin_command("restore backup --keep-tokens").assert_prints("Restored backup");
     let client = connect_client(&cluster)?;
     assert!(matches!(client.resume_session(&saved_session).await, Err(ClientError::SessionEnded { .. })));
     assert!(matches!(client.open_session(&old_admin_token).await, Err(ClientError::Rejected { .. })));
@@ -88,7 +90,7 @@ async fn backup_under_load_is_restored_on_more_nodes() -> Result<()> {
     Market::create(&fixture).await?.assert_swap_is_paid().await?;
 
     // Neither a repeated restore nor a restart returns to the backup.
-    fixture.build_admin_command(&format!("restore {location}")).assert_prints("Restored backup");
+    fixture.build_admin_command(&format!("restore {location} --keep-tokens")).assert_prints("Restored backup");
     fixture.cluster.stop_nodes(0..4)?;
     (0..4).try_for_each(|node_index| fixture.cluster.restart_node(node_index))?;
     fixture.wait_until_healthy()?;
@@ -111,7 +113,7 @@ async fn restore_stops_at_a_damaged_part_and_continues_after_its_repair() -> Res
     let location = fixture.cluster.directory().join("backup");
     let part_name = format!("{}/shard-{:05}.000000", summary["id"].as_str().context("no id")?, counter.vat().shard().0);
     let (part_path, cluster) = (location.join(&part_name), start_empty_cluster(3, &location.display().to_string())?);
-    let mut restore = fixture.build_admin_command("restore backup");
+    let mut restore = fixture.build_admin_command("restore backup --keep-tokens");
     restore.env("KENVAT_PROFILE", cluster.admin_profile_path());
 
     let contents = fs::read(&part_path)?;
@@ -160,7 +162,8 @@ async fn restore_replaces_the_admin_token_of_a_rotation_that_the_map_has_lost() 
     create_backup(&transport, &BackupStore::create(&location)?, &BackupOptions::default(), &Progress::default())
         .await?;
 
-    let (cluster, mut restore) = (start_empty_cluster(3, &location)?, fixture.build_admin_command("restore backup"));
+    let (cluster, mut restore) =
+        (start_empty_cluster(3, &location)?, fixture.build_admin_command("restore backup --keep-tokens"));
     restore.env("KENVAT_PROFILE", cluster.admin_profile_path()).assert_prints("Restored backup");
     let client = connect_client(&cluster)?;
     assert!(with_timeout(client.open_session(&token)).await?.is_err(), "the restore has kept the token");

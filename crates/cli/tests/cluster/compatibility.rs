@@ -172,14 +172,26 @@ async fn create_backup_archive(data_path: &Path, backup_path: &Path) -> Result<(
 }
 
 async fn check_backup_archive(archive_path: &Path) -> Result<()> {
+    check_backup(&extract_archive(archive_path)?).await
+}
+
+/// Checks a salvage of the archived directories, which no node of this version has opened.
+async fn check_salvage(archive_path: &Path) -> Result<()> {
     let directory = extract_archive(archive_path)?;
+    build_command(directory.path(), "backup collect collection node-0 node-1 node-2").capture_output(true)?;
+    let report = build_command(directory.path(), "backup salvage backup --from collection").get_json()?;
+    assert_eq!([&report["faults"], &report["unproven_shards"]], [&json!([]); 2]);
+    check_backup(&directory).await
+}
+
+async fn check_backup(directory: &TempDir) -> Result<()> {
     let (location, profile_path) = (directory.path().join("backup"), directory.path().join("tester.toml"));
     let token = Profile::load(&profile_path)?.token.context("no token")?;
     build_command(directory.path(), "backup verify backup").capture_output(true)?;
     let restore_location = Some(location.display().to_string());
     let options = build_options(&directory.path().join("cluster"), CREATION_TIME + 2 * DAY)?;
     let cluster = LocalCluster::start(LocalClusterOptions { restore_location, shards_per_worker: None, ..options })?;
-    let mut restore = build_command(directory.path(), "restore backup");
+    let mut restore = build_command(directory.path(), "restore backup --keep-tokens");
     restore.env("KENVAT_PROFILE", cluster.admin_profile_path()).assert_prints("Restored backup");
     cluster.admin_profile().with_token(token).save(&cluster.directory().join("tester.toml"))?;
     let client = connect_client(&cluster)?;
@@ -212,6 +224,15 @@ async fn opens_the_data_directories_of_this_and_every_released_version() -> Resu
     check_backup_archive(&backup_path).await?;
     for entry in fs::read_dir(BACKUP_DIRECTORY)? {
         check_backup_archive(&entry?.path()).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn salvages_the_data_directories_of_every_released_version() -> Result<()> {
+    let _lock = lock_addresses().await?;
+    for entry in fs::read_dir(ARCHIVE_DIRECTORY)? {
+        check_salvage(&entry?.path()).await?;
     }
     Ok(())
 }

@@ -25,6 +25,7 @@ mod recovery;
 mod relocation;
 mod restored_ids;
 mod rust_client;
+mod salvage;
 mod statement;
 mod swaps;
 mod token_rotation;

@@ -1,12 +1,12 @@
-//! No id from after a backup names a new object in a cluster that is restored from it.
+//! No id from after a backup names a new object in a cluster that is restored from it, and no token revives unasked.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use kenvat_client::Token;
 use kenvat_client::interface::{Amount, LedgerOptions, Supply, Terms};
 use kenvat_client::objects::{Home, Mint, hash_secret};
+use kenvat_client::{Operator, Profile, Token};
 use kenvat_local_cluster::{LocalCluster, LocalClusterOptions};
 use kenvat_modules::{COUNTER, LEDGER, SDK_FIXTURE};
 use kenvat_protocol::{ShardId, VatId};
@@ -14,6 +14,7 @@ use serde_json::{Value, json};
 
 use crate::fixture::{
     BINARY, Fixture, RunCommand, TEST_TIMEOUT, build_command, call_method, connect_client, create_account,
+    find_disjoint_shard, wait_until,
 };
 
 fn start_empty_cluster(location: &str) -> Result<LocalCluster> {
@@ -27,26 +28,80 @@ fn start_empty_cluster(location: &str) -> Result<LocalCluster> {
 
 async fn restore_cluster(location: &str, token: Token) -> Result<Fixture> {
     let cluster = start_empty_cluster(location)?;
-    let mut restore = build_command(cluster.directory(), &format!("restore {location}"));
+    let mut restore = build_command(cluster.directory(), &format!("restore {location} --keep-tokens"));
     restore.env("KENVAT_PROFILE", cluster.admin_profile_path()).assert_prints("Restored backup");
     let client = connect_client(&cluster)?;
     Ok(Fixture { home: Home(client.open_session(&token).await?.root()), cluster, client, token })
 }
 
-/// The revocation is a turn after the backup, of which the restored cluster has no evidence.
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
-#[should_panic(expected = "the restore has revived a revoked token")]
-async fn known_issue_token_that_was_revoked_after_a_backup_stays_revoked_in_its_restore() {
-    let (fixture, directory) = (Fixture::start(3).await.unwrap(), tempfile::tempdir().unwrap());
-    let location = directory.path().join("backup").display().to_string();
-    let counter = fixture.spawn_vat(COUNTER, None).await.unwrap();
-    let token = fixture.home.create_token(&counter, None).await.unwrap();
-    fixture.build_admin_command(&format!("backup create {location}")).assert_prints("Wrote backup");
-    fixture.home.revoke_token(&hash_secret(&token.secret)).await.unwrap();
-    assert!(fixture.client.open_session(&token).await.is_err());
+async fn restore_revives_a_token_that_was_revoked_after_its_backup_only_on_request() -> Result<()> {
+    let fixture = Fixture::start(3).await?;
+    let counter = fixture.spawn_vat(COUNTER, Some(ShardId(4))).await?;
+    fixture.home.set_reference("counter", &counter).await?;
+    let token = fixture.home.create_token(&counter, None).await?;
+    fixture.build_admin_command("backup create backup").assert_prints("Wrote backup");
+    fixture.home.revoke_token(&hash_secret(&token.secret)).await?;
+    let location = fixture.cluster.directory().join("backup").display().to_string();
+    restore_cluster(&location, fixture.token).await?.client.open_session(&token).await?;
 
-    let restored = restore_cluster(&location, fixture.token).await.unwrap();
-    assert!(restored.client.open_session(&token).await.is_err(), "the restore has revived a revoked token");
+    let cluster = start_empty_cluster(&location)?;
+    let build_admin_command = |arguments: &str| {
+        let mut command = fixture.build_admin_command(arguments);
+        command.env("KENVAT_PROFILE", cluster.admin_profile_path());
+        command
+    };
+    build_admin_command("restore backup").assert_fails_with("add --revoke-tokens");
+    build_admin_command("restore backup --revoke-tokens").assert_prints("The backup's tokens are revoked");
+    let client = connect_client(&cluster)?;
+    for token in [token, fixture.token] {
+        assert!(client.open_session(&token).await.is_err(), "the restore has revived a token");
+    }
+    build_admin_command("restore backup --keep-tokens").assert_fails_with("was restored with --revoke-tokens");
+
+    build_admin_command("account rotate tester --output-profile new.toml").capture_output(true)?;
+    let new_token = Profile::load(&fixture.cluster.directory().join("new.toml"))?.token.context("no token")?;
+    let home = Home(client.open_session(&new_token).await?.root());
+    assert_eq!(call_method(&home.0, "list_tokens", json!([])).await?["items"].as_array().map(Vec::len), Some(1));
+    let counter_token = home.create_token(&home.get_reference("counter").await?, None).await?;
+    // A repetition revokes no token of the new cluster.
+    build_admin_command("restore backup --revoke-tokens").capture_output(true)?;
+    assert_eq!(call_method(&client.open_session(&counter_token).await?.root(), "add", json!([1])).await?, 1);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn restore_revokes_a_token_whose_export_was_on_its_way() -> Result<()> {
+    let fixture = Fixture::start(6).await?;
+    let (shard, node_indexes) = find_disjoint_shard(&fixture, fixture.home.0.vat().shard())?;
+    let counter = fixture.spawn_vat(COUNTER, Some(shard)).await?;
+    node_indexes.iter().try_for_each(|&node_index| fixture.cluster.kill_node(node_index))?;
+    let token = Token { shard, secret: [7; 32] };
+    let _export = fixture.home.0.call_typed::<()>("export_token", &(&counter, &hash_secret(&token.secret)));
+    assert_eq!(
+        call_method(&fixture.home.0, "list_tokens", json!([])).await?["items"].as_array().map(Vec::len),
+        Some(2)
+    );
+    (0..6).try_for_each(|node_index| fixture.cluster.kill_node(node_index))?;
+    let directory = fixture.cluster.directory();
+    build_command(directory, "backup collect copies node-0 node-1 node-2 node-3 node-4 node-5").capture_output(true)?;
+    build_command(directory, "backup salvage backup --from copies").capture_output(true)?;
+
+    for (flag, is_kept) in [("--keep-tokens", true), ("--revoke-tokens", false)] {
+        let cluster = start_empty_cluster(&directory.join("backup").display().to_string())?;
+        let mut restore = build_command(directory, &format!("restore backup {flag}"));
+        restore.env("KENVAT_PROFILE", cluster.admin_profile_path()).capture_output(true)?;
+        let (client, operator_token) = (connect_client(&cluster)?, cluster.admin_profile().token.context("no token")?);
+        let operator = Operator { client: client.clone(), token: operator_token };
+        wait_until(async || {
+            let (_, _, statuses) = operator.get_cluster_status().await?;
+            let shards = Vec::from_iter(statuses.iter().flat_map(|status| &status.shards));
+            Ok(shards.len() == 12 && shards.iter().all(|shard| shard.metrics["outbox_messages"] == 0))
+        })
+        .await?;
+        assert_eq!(client.open_session(&token).await.is_ok(), is_kept, "{flag}");
+    }
+    Ok(())
 }
 
 /// Adds a shard, and returns the ids of a new account, and of contracts on old and new shards.

@@ -27,7 +27,7 @@ fn upgrade_registers_the_ledgers_that_an_earlier_release_did_not_list() -> Resul
         command.env("KENVAT_PROFILE", cluster.admin_profile_path());
         command
     };
-    build_admin_command("restore backup").assert_prints("Restored backup");
+    build_admin_command("restore backup --keep-tokens").assert_prints("Restored backup");
     build_admin_command("status --wait").capture_output(true)?;
 
     for (upgraded_count, current_count) in [(LEDGER_COUNT, 0), (0, LEDGER_COUNT)] {

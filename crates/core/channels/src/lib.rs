@@ -10,7 +10,6 @@ mod outbox;
 mod packet;
 mod pressure;
 mod receiver;
-mod reopening;
 mod sender;
 mod stored_state;
 #[cfg(test)]
@@ -37,7 +36,7 @@ use self::packet::PacketHeader;
 pub use self::pressure::{MAX_PRESSURE, MIN_ROUND_TRIP_LENGTH, Pressure, compute_pressure};
 use self::receiver::{Feedback, Receiver};
 use self::sender::{ProbeCause, Sender};
-pub use self::stored_state::{build_loss_batch, is_channel_key, is_prepared_for_loss, read_channel_positions};
+pub use self::stored_state::{ChannelPosition, is_channel_key, read_channel_positions, write_channel_repair};
 
 /// The period of lazy acknowledgments and probe timers. Ticks fall on its multiples, so that the acknowledgments of
 /// all shards of a worker share frames.
@@ -127,10 +126,8 @@ pub struct Channels {
     /// The state of this shard's queued input. Every packet reports it, because a large cluster's many channels can overload a
     /// shard without any of them exceeding its implicit credit.
     pub input_state: InputState,
-    /// Whether a channel has stopped under this leader because of a loss that no earlier stop has revealed.
+    /// Whether a channel has stopped under this leader.
     pub has_found_loss: bool,
-    /// Whether the replicas may have been rolled back since the last stop of a channel.
-    may_have_lost_state: bool,
     /// Indexed by the peer's shard id.
     channels: Vec<Channel>,
     log: ChannelLog,
@@ -206,7 +203,6 @@ impl Channels {
 
     /// Makes the channel with `peer` compare its counters before it sends a new message.
     pub fn start_verification(&mut self, peer: ShardId) {
-        self.may_have_lost_state = true;
         let channel = get_channel(&mut self.channels, peer);
         if channel.unverified_sequence.is_none() && !channel.is_stopped {
             let sequence = channel.unverified_sequence.insert(channel.sender.committed_sequence);
@@ -427,12 +423,7 @@ impl Channels {
     /// Opens the output gate for the batches through `batch`.
     pub fn release_output(&mut self, batch: BatchId) {
         while let Some(update) = self.gated_updates.pop_front_if(|update| update.batch <= batch) {
-            // One loss stops many channels, and each skip of ids uses up a part of their range.
-            if update.is_regression_suspected
-                && (self.may_have_lost_state || self.list_stopped_peers().next().is_none())
-            {
-                self.has_found_loss = true;
-            }
+            self.has_found_loss |= update.is_regression_suspected;
             let channel = &mut self.channels[update.peer.0 as usize];
             channel.sender.committed_sequence = update.last_sequence;
             channel.receiver.handle_commit(update.feedback);

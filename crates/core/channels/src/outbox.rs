@@ -197,17 +197,6 @@ impl Outbox {
         chunks.last_sequence = self.last_sequence;
     }
 
-    /// Discards any messages through `sequence`, and numbers new ones after it.
-    pub fn skip_messages(&mut self, sequence: u64, peer: ShardId, overlay: &mut StateOverlay) {
-        let last_discarded_sequence = sequence.min(self.last_sequence);
-        if last_discarded_sequence > self.acknowledged_sequence {
-            self.discard_messages(last_discarded_sequence, peer, overlay);
-        }
-        if sequence > self.last_sequence {
-            (self.acknowledged_sequence, self.last_sequence) = (sequence, sequence);
-        }
-    }
-
     /// Discards the messages through `sequence`. Returns whether chunks were deleted, in which case the outbox must
     /// be saved in the same batch.
     pub fn discard_messages(&mut self, sequence: u64, peer: ShardId, overlay: &mut StateOverlay) -> bool {

@@ -32,11 +32,6 @@ impl Receiver {
         self.committed = self.speculative;
     }
 
-    /// Treats the messages through `sequence` as received. The counters must be saved in the open batch.
-    pub fn skip_messages(&mut self, sequence: u64) {
-        self.speculative.accepted_sequence = self.speculative.accepted_sequence.max(sequence);
-    }
-
     pub fn accepted_sequence(&self) -> u64 {
         self.speculative.accepted_sequence
     }

@@ -82,15 +82,6 @@ impl Sender {
         }
     }
 
-    /// Treats the numbers through `sequence` as acknowledged, also those not assigned yet, and sends the remaining
-    /// messages again. The outbox must be saved in the open batch.
-    pub fn skip_messages(&mut self, sequence: u64, peer: ShardId, overlay: &mut StateOverlay) {
-        let mut outbox = std::mem::take(&mut self.outbox);
-        outbox.skip_messages(sequence, peer, overlay);
-        let (sent_sequence, committed_sequence) = (outbox.acknowledged_sequence(), self.committed_sequence);
-        *self = Self { outbox, sent_sequence, committed_sequence, ..Self::default() };
-    }
-
     pub fn has_unsent_messages(&self) -> bool {
         self.sent_sequence < self.committed_sequence
     }

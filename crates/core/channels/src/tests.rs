@@ -3,7 +3,6 @@
 use std::time::{Duration, Instant};
 
 use kenvat_protocol::message::{MessageKind, ReplyTarget};
-use kenvat_protocol::operator::ChannelRequest;
 use kenvat_protocol::state::MemoryState;
 use kenvat_protocol::{AccountId, HashMap, Role, Status, VatId};
 use rand::{Rng, SeedableRng};
@@ -93,7 +92,7 @@ impl Endpoint {
         packets
     }
 
-    fn reopen_channels(&mut self, now: Timestamp) {
+    fn restart_leader(&mut self, now: Timestamp) {
         self.channels = Channels::open(ShardId(self.index as u32), &mut self.state, now).unwrap();
         self.last_batch = BatchId(0);
     }
@@ -207,7 +206,7 @@ fn delivers_once_and_in_order_through_random_faults() {
                 0 => {
                     uncommitted_batches[index].clear();
                     endpoint.counts = committed_counts[index].clone();
-                    endpoint.reopen_channels(now);
+                    endpoint.restart_leader(now);
                 }
                 1 => mesh.unreachable_index = rng.random_bool(0.5).then_some(index),
                 2..6 => mesh.now = now + Duration::from_millis(rng.random_range(0..400)),
@@ -267,7 +266,7 @@ fn run_retransmission_storm(message_count: u64) {
     mesh.run_steps(3000);
     assert_eq!(mesh.sum_metric("outbox_messages"), message_count);
     assert!(mesh.sum_metric("outbox_spilled_bytes") > message_count * PAYLOAD.len() as u64);
-    mesh.endpoints[1].reopen_channels(mesh.now);
+    mesh.endpoints[1].restart_leader(mesh.now);
 
     mesh.unreachable_index = None;
     let (start, transmitted_count) = (Instant::now(), mesh.sum_metric("channel_transmitted_messages_total"));
@@ -392,40 +391,9 @@ fn create_mesh_with_regression(reset_index: usize) -> Mesh {
 fn lost_state_on_either_side_stops_the_channel_across_restarts() {
     for reset_index in [0, 1] {
         let mut mesh = create_mesh_with_regression(reset_index);
-        mesh.endpoints[reset_index].reopen_channels(mesh.now);
+        mesh.endpoints[reset_index].restart_leader(mesh.now);
         assert_eq!(mesh.endpoints[reset_index].get_status().stopped_channels, [ShardId(1 - reset_index as u32)]);
         assert_eq!(mesh.endpoints[0].get_status().metrics["outbox_messages"], 1, "the message is not discarded");
-    }
-}
-
-#[test]
-fn reopened_channel_skips_the_used_numbers_and_delivers_all_later_messages() {
-    let send_request = |mesh: &mut Mesh, index: usize, request| {
-        let Endpoint { channels, state, .. } = &mut mesh.endpoints[index];
-        channels.handle_operator_request(ShardId(1 - index as u32), request, state).unwrap()
-    };
-    for (reset_index, restarts) in [(0, false), (0, true), (1, false), (1, true)] {
-        let mut mesh = create_mesh_with_regression(reset_index);
-        // Either way, the next message that endpoint 1 may receive is the sixth.
-        mesh.endpoints[1].counts.received.insert(0, 5);
-        mesh.endpoints[0].counts.sent.entry(1).and_modify(|sent_count| *sent_count = 5.max(*sent_count));
-
-        let peer_position = send_request(&mut mesh, 1 - reset_index, ChannelRequest::GetPosition);
-        let request = ChannelRequest::Reopen { peer_position };
-        assert!(send_request(&mut mesh, reset_index, request).is_stopped, "nothing has committed");
-        for _ in 0..2 {
-            mesh.run_step();
-            if restarts {
-                mesh.endpoints[reset_index].reopen_channels(mesh.now);
-            }
-            send_request(&mut mesh, reset_index, request);
-        }
-        assert!(!send_request(&mut mesh, reset_index, request).is_stopped);
-
-        mesh.send_messages(0, 1, 3);
-        mesh.send_messages(1, 0, 3);
-        mesh.run_steps(5000);
-        mesh.assert_drained();
     }
 }
 
@@ -590,7 +558,7 @@ fn verification_finds_a_reused_number_also_after_a_failover() {
     }
     mesh.run_steps(10);
     assert_eq!(mesh.endpoints[2].counts.received[&0], 1, "a peer that agrees needs no timeout");
-    mesh.endpoints[0].reopen_channels(mesh.now);
+    mesh.endpoints[0].restart_leader(mesh.now);
     mesh.unreachable_index = None;
     mesh.run_steps(1000);
     assert_eq!(mesh.endpoints[0].get_status().stopped_channels, [ShardId(1)]);
@@ -624,22 +592,19 @@ fn peer_of_a_stopped_channel_is_not_live() {
 }
 
 #[test]
-fn accepted_loss_stops_only_the_channels_that_disagree_even_if_their_numbers_are_reused() {
+fn verification_stops_only_the_channels_that_disagree_even_if_their_numbers_are_reused() {
     for (from, to, new_count) in [(1, 2, 5), (1, 2, 0), (2, 1, 0)] {
         let mut mesh = Mesh::new(4);
         mesh.send_messages(from, to, 5);
         mesh.run_steps(200);
         mesh.endpoints[1] = Endpoint::new(1);
-        let (endpoint, rng) = (&mut mesh.endpoints[1], &mut ChaCha8Rng::seed_from_u64(0));
-        let batch = build_loss_batch((ShardId(1), 3), Some(7), &mut endpoint.state, rng).unwrap().unwrap();
-        endpoint.state.apply_batch(&batch.into_bytes()).unwrap();
-        endpoint.reopen_channels(mesh.now);
+        [2, 3].into_iter().for_each(|peer| mesh.endpoints[1].channels.start_verification(ShardId(peer)));
 
         mesh.unreachable_index = Some(2);
         mesh.send_messages(1, 2, new_count);
         mesh.send_messages(1, 3, 2);
         mesh.run_steps(1000);
-        mesh.endpoints[1].reopen_channels(mesh.now);
+        mesh.endpoints[1].restart_leader(mesh.now);
         mesh.unreachable_index = None;
         mesh.run_steps(1000);
         assert_eq!(mesh.endpoints[1].get_status().stopped_channels, [ShardId(2)], "{from} to {to}, {new_count} new");
@@ -648,58 +613,77 @@ fn accepted_loss_stops_only_the_channels_that_disagree_even_if_their_numbers_are
     }
 }
 
-/// Returns a mesh whose endpoint 1 has lost the five messages that endpoint 2 has received from it.
-fn create_mesh_with_forgotten_messages() -> Mesh {
-    let mut mesh = Mesh::new(3);
-    mesh.send_messages(1, 2, 5);
-    mesh.run_steps(200);
-    let counts = mesh.endpoints[1].counts.clone();
-    mesh.endpoints[1] = Endpoint { counts, ..Endpoint::new(1) };
-    mesh
-}
-
-/// Prepares the state of endpoint 1 as its leader does after an accepted loss, or else after a restart. The
-/// skipped ids are omitted.
-fn start_loss_verification(mesh: &mut Mesh, loss_id: Option<u64>) {
-    let (endpoint, rng) = (&mut mesh.endpoints[1], &mut ChaCha8Rng::seed_from_u64(0));
-    let old_tables = Vec::from_iter(endpoint.state.values.keys().map(|key| key.table));
-    if let Some(batch) = build_loss_batch((ShardId(1), 2), loss_id, &mut endpoint.state, rng).unwrap() {
-        endpoint.state.apply_batch(&batch.into_bytes()).unwrap();
-        endpoint.state.values.retain(|key, _| key.table == UNVERIFIED_CHANNELS || old_tables.contains(&key.table));
-    }
-    endpoint.reopen_channels(mesh.now);
-    if loss_id.is_none() {
-        endpoint.channels.start_verification(ShardId(2));
-    }
-}
-
-/// Reopens the channel of endpoint 1, with a failover after each commit.
-fn reopen_stopped_channel(mesh: &mut Mesh) {
-    let send_request = |mesh: &mut Mesh, index: usize, request| {
-        let Endpoint { channels, state, .. } = &mut mesh.endpoints[index];
-        channels.handle_operator_request(ShardId(3 - index as u32), request, state).unwrap()
+/// Repairs the stored channels of endpoints 1 and 2 as a forced salvage does. Returns by how much that has changed the number
+/// that endpoint 2 has accepted from endpoint 1.
+fn salvage_mesh(mesh: &mut Mesh) -> i64 {
+    let mut read_position = |index: usize| {
+        let positions = read_channel_positions(ShardId(index as u32), &mut mesh.endpoints[index].state).unwrap();
+        positions.get(2 - index).copied().unwrap_or_default()
     };
-    assert_eq!(mesh.endpoints[1].get_status().stopped_channels, [ShardId(2)]);
-    let request = ChannelRequest::Reopen { peer_position: send_request(mesh, 2, ChannelRequest::GetPosition) };
-    while send_request(mesh, 1, request).is_stopped {
-        mesh.run_step();
-        mesh.endpoints[1].reopen_channels(mesh.now);
+    let positions = [1, 2].map(&mut read_position);
+    let sequences = [0, 1].map(|side| positions[1 - side].clamp_accepted_sequence(positions[side].accepted_sequence));
+    for (index, sequence) in [1, 2].into_iter().zip(sequences) {
+        let (endpoint, mut batch) = (&mut mesh.endpoints[index], WriteBatch::default());
+        let accepted_sequences = [(ShardId(3 - index as u32), sequence)];
+        write_channel_repair(ShardId(index as u32), accepted_sequences, &mut endpoint.state, &mut batch).unwrap();
+        endpoint.state.apply_batch(&batch.into_bytes()).unwrap();
+        endpoint.restart_leader(mesh.now);
     }
-    mesh.run_steps(5000);
+    sequences[1] as i64 - positions[1].accepted_sequence as i64
+}
+
+/// The step counts leave the messages in the log, and in chunks.
+const SALVAGE_DELAYS: [usize; 2] = [100, 4000];
+
+fn assert_both_directions_deliver(mesh: &mut Mesh) {
     mesh.send_messages(1, 2, 3);
     mesh.send_messages(2, 1, 3);
-    mesh.run_steps(5000);
+    mesh.run_until_quiescent();
+    mesh.assert_drained();
 }
 
 #[test]
-fn reopened_channel_does_not_deliver_the_messages_of_repeated_turns_again() {
-    for loss_id in [Some(7), None] {
-        let mut mesh = create_mesh_with_forgotten_messages();
-        start_loss_verification(&mut mesh, loss_id);
-        mesh.endpoints[1].counts.sent.clear();
+fn salvage_changes_no_channel_that_agrees() {
+    for step_count in SALVAGE_DELAYS {
+        let mut mesh = Mesh::new(3);
         mesh.send_messages(1, 2, 5);
-        mesh.run_steps(1000);
-        reopen_stopped_channel(&mut mesh);
-        mesh.assert_drained();
+        mesh.run_steps(200);
+        // Endpoint 2 receives these, and its acknowledgments are lost.
+        mesh.unreachable_index = Some(1);
+        mesh.send_messages(1, 2, 4);
+        mesh.send_messages(2, 1, 4);
+        mesh.run_steps(step_count);
+        assert_eq!(salvage_mesh(&mut mesh), 0);
+        mesh.unreachable_index = None;
+        assert_both_directions_deliver(&mut mesh);
+    }
+}
+
+#[test]
+fn salvage_counts_the_forgotten_messages_and_delivers_those_that_have_reused_their_numbers() {
+    for (step_count, new_count) in SALVAGE_DELAYS.into_iter().flat_map(|count| [0, 3, 5, 8].map(|new| (count, new))) {
+        let mut mesh = Mesh::new(3);
+        mesh.send_messages(1, 2, 5);
+        mesh.run_steps(200);
+        mesh.endpoints[1] = Endpoint { counts: mesh.endpoints[1].counts.clone(), ..Endpoint::new(1) };
+        mesh.endpoints[1].channels.start_verification(ShardId(2));
+        mesh.send_messages(1, 2, new_count);
+        mesh.run_steps(step_count);
+        assert_eq!(salvage_mesh(&mut mesh), -5);
+        assert_both_directions_deliver(&mut mesh);
+    }
+}
+
+#[test]
+fn salvage_counts_the_lost_messages_and_delivers_the_later_ones() {
+    for step_count in SALVAGE_DELAYS {
+        let mut mesh = Mesh::new(3);
+        mesh.send_messages(1, 2, 5);
+        mesh.run_until_quiescent();
+        mesh.endpoints[2] = Endpoint { counts: mesh.endpoints[2].counts.clone(), ..Endpoint::new(2) };
+        mesh.send_messages(1, 2, 2);
+        mesh.run_steps(step_count);
+        assert_eq!(salvage_mesh(&mut mesh), 5);
+        assert_both_directions_deliver(&mut mesh);
     }
 }

@@ -11,7 +11,7 @@ use kenvat_flow_control::{
 use kenvat_protocol::client::ClientAddress;
 use kenvat_protocol::defect::{Defect, is_injected};
 use kenvat_protocol::message::{Message, MessageKind};
-use kenvat_protocol::operator::{ChannelPosition, ChannelRequest, PayoutReport, PayoutRequest};
+use kenvat_protocol::operator::{PayoutReport, PayoutRequest};
 use kenvat_protocol::session::{SessionRequest, SessionResponse};
 use kenvat_protocol::state::{StateError, WriteBatch};
 use kenvat_protocol::status::{Metric, ShardStatus};
@@ -24,7 +24,7 @@ use kenvat_shard_state::{
 };
 use kenvat_vats::{Standby, StandbyRole, WorkingSet};
 
-use crate::built_in::{BuiltInObjects, create_stale_shard_key};
+use crate::built_in::BuiltInObjects;
 use crate::delivery_queue::DeliveryQueue;
 use crate::flow_receiver::FlowReceiver;
 use crate::input_queue::InputQueue;
@@ -96,7 +96,7 @@ impl Shard {
         let mut overlay = StateOverlay::default();
         let is_ledger_native = select_native_ledger(id, &mut overlay, context)?;
         let mut services = Services::open(id, standby, overlay, is_ledger_native, context)?;
-        let escrow_conversion = EscrowConversion::open(&mut services, context.state)?;
+        let escrow_conversion = EscrowConversion::open(&services);
         let reply_window_migration = ReplyWindowMigration::open(context.state)?;
         services.router.flow_control.is_migrating = reply_window_migration.is_some();
         let sessions = Sessions::open(&services, context)?;
@@ -175,22 +175,6 @@ impl Shard {
             context.clock.now,
         );
         Ok(())
-    }
-
-    /// Carries out an operator's request, and returns this shard's side of the channel with `peer`.
-    pub fn handle_channel_request(
-        &mut self,
-        peer: ShardId,
-        request: ChannelRequest,
-        context: &mut Context<'_>,
-    ) -> Result<ChannelPosition, StateError> {
-        if let ChannelRequest::Reopen { .. } = request {
-            self.services.vats.request_partition_reset();
-            if self.services.shard == ShardId::ROOT {
-                self.services.overlay.put_record(create_stale_shard_key(peer), &());
-            }
-        }
-        self.services.router.transport.channels.handle_operator_request(peer, request, context.state)
     }
 
     /// Compares the channels with those of the other `shard_count` shards, and stops each that has lost messages.
@@ -520,9 +504,6 @@ impl Shard {
             "immediate messages are delivered in the batch that sent them"
         );
         let batch_id = gate.seal_batch();
-        if router.transport.channels.has_found_loss {
-            batch.put(kenvat_shard_state::keys::FOUND_LOSS_KEY, &[]);
-        }
         vats.write_changes(batch, batch_id, &mut context.as_vat_context());
         escrow.escrow.write_changes(batch, batch_id);
         router.ledger.iter_mut().for_each(|ledger| ledger.write_changes(batch, batch_id));

@@ -20,7 +20,7 @@ pub use kenvat_kernel::{JobLane, JobQueues};
 pub use options::{RoutingOptions, WorkerOptions};
 pub use recurrence::Recurrence;
 pub use rounds::Round;
-pub use worker::{Worker, WorkerConfig, WorkerError};
+pub use worker::{Worker, WorkerConfig, WorkerError, read_stored_map};
 
 use kenvat_protocol::{ConnectionId, WorkerId};
 

@@ -12,6 +12,9 @@ pub const MAX_FRAGMENT_BYTES: usize = 512 << 10;
 /// On a restored shard, `[]`: its [`RestoreProgress`].
 pub const RESTORE_PROGRESS_KEY: StateKey = StateKey::new(u8::MAX, [0; 3]);
 
+/// On a restored shard, `[1]`: the [`TokenPolicy`] with which it was started.
+pub const TOKEN_POLICY_KEY: StateKey = StateKey::new(u8::MAX, [1, 0, 0]);
+
 /// Returns whether `key` belongs in a backup. The others describe one cluster's replicas, or its own restore.
 pub fn is_portable_key(key: StateKey) -> bool {
     key.table != 0 && key.table != RESTORE_PROGRESS_KEY.table
@@ -22,6 +25,13 @@ pub fn is_portable_key(key: StateKey) -> bool {
 pub struct RestoreSettings {
     pub backup_id: u64,
     pub shard_count: u32,
+}
+
+/// What a restore does with the accounts' tokens. A backup cannot know which of them were revoked after it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TokenPolicy {
+    Keep,
+    Revoke,
 }
 
 /// Every request may be repeated. `attempt` is random, and the same for all shards of one point in time.
@@ -56,6 +66,8 @@ pub enum RestoreStep {
     /// Starts the shard.
     Finish {
         chunk_count: u64,
+        /// For [`TokenPolicy::Revoke`], the last serial number of each shard of the backup.
+        revoked_serials: Option<Vec<u64>>,
     },
 }
 
@@ -76,6 +88,11 @@ pub enum BackupResponse {
     },
     /// `None` after the last. Joined, the fragments are an encoded write batch that gives the shard's state.
     Fragment(Option<Bytes>),
-    /// What is committed, and how many bytes of the next chunk this leader has.
-    Progress(RestoreProgress, u64),
+    Progress {
+        committed: RestoreProgress,
+        /// What this leader has of the next chunk.
+        received_bytes: u64,
+        /// Known once the shard has started.
+        token_policy: Option<TokenPolicy>,
+    },
 }

@@ -47,36 +47,6 @@ impl OperatorRequest {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum ChannelRequest {
-    GetPosition,
-    /// Advances the counters of a channel that is stopped or behind to those of its peer, which loses the messages in between, and resumes it.
-    /// It takes two commits, so the client repeats it until the returned position is not stopped.
-    Reopen {
-        peer_position: ChannelPosition,
-    },
-}
-
-/// One shard's sequence numbers for a channel.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ChannelPosition {
-    /// The last message that the shard has received from its peer.
-    pub accepted_sequence: u64,
-    /// The last message to the peer that the shard has discarded, because it was acknowledged.
-    pub discarded_sequence: u64,
-    /// The last message that the shard has saved for its peer.
-    pub last_sequence: u64,
-    pub is_stopped: bool,
-}
-
-impl ChannelPosition {
-    /// Returns whether this side has lost state, given a `peer_position` that was read no later than this one.
-    pub fn is_behind(self, peer_position: Self) -> bool {
-        peer_position.accepted_sequence > self.last_sequence
-            || peer_position.discarded_sequence > self.accepted_sequence
-    }
-}
-
 /// The default changes nothing.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PayoutRequest {
@@ -97,7 +67,7 @@ pub struct PayoutReport {
     pub discarded: Vec<OrphanedPayout>,
     /// Whether the request and all discarded payouts have committed. The client repeats the request until then.
     pub is_committed: bool,
-    /// Whether a channel was reopened since the ledgers with a partition on the shard were last reset.
+    /// Whether a salvage has found the shard damaged, and `kenvat cluster reconcile` has not completed since.
     pub is_reset_due: bool,
 }
 

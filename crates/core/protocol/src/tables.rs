@@ -188,11 +188,13 @@ define_tables! {
     /// `[token serial]`: what the sessions of a token use.
     TOKEN_USAGE = 18;
     /// `[]`: the last serial number given to a session, token or pending call. `[1]`: the last one before a restore.
-    /// `[2]`: the id of the last accepted loss of data. `[3]`: the id epoch. `[4]`: a loss that a channel has revealed.
+    /// `[3]`: the id epoch. Version 0.3.0 wrote `[2]` and `[4]`.
     /// `[5]`: a rotation's sweep of the sessions is incomplete.
     LAST_SERIAL = 35;
     /// `[token hash; 3]`: a token's target.
     TOKENS = 40;
+    /// `[]`: the last serial of each shard, in the backup whose tokens the last restore has revoked.
+    REVOKED_SERIALS = 121;
     /// `[token serial]`: a revoked token whose sessions have not all ended.
     REVOKED_TOKENS = 41;
     /// `[token serial, session key hash; 2]`: a session's index.

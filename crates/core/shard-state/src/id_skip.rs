@@ -6,7 +6,7 @@ use kenvat_protocol::state::{StateError, StateReader, WriteBatch};
 use kenvat_protocol::tables::{ACCOUNT_COUNT, LAST_SERIAL, LEDGER_PARTITIONS, create_key};
 use rand::Rng;
 
-use crate::keys::{FOUND_LOSS_KEY, ID_EPOCH_KEY, LAST_VAT_INDEX_KEY, read_counter};
+use crate::keys::{ID_EPOCH_KEY, LAST_VAT_INDEX_KEY, read_counter};
 
 /// The lower bound exceeds the ids that a shard is likely to have lost. The random excess separates two restores of one
 /// backup, which cannot know of each other. The upper bound keeps vat ids below 2^53 for at least seven restores in a row.
@@ -19,7 +19,6 @@ pub fn build_id_skip_batch(state: &mut dyn StateReader, rng: &mut impl Rng) -> R
         batch.put(key, &encode_value(&(read_counter(state, key)? + rng.random_range(SKIPPED_ID_COUNTS))));
     }
     batch.put(ID_EPOCH_KEY, &encode_value(&rng.random_range(1..=u32::MAX)));
-    batch.delete(FOUND_LOSS_KEY);
     // Partitioned ledgers have few serial numbers, so they skip a fraction of those that are left.
     let key = create_key(LEDGER_PARTITIONS, 0);
     let serial = read_counter(state, key)?;

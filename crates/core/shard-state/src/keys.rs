@@ -17,12 +17,8 @@ pub const GRANTED_BYTES_KEY: StateKey = StateKey::new(tables::SHARD_VALUES, [3, 
 pub const STEADY_TIME_KEY: StateKey = StateKey::new(tables::SHARD_VALUES, [0, 1, 0]);
 /// What the operator's resets of the shard's time have left.
 pub const TIME_RESETS_KEY: StateKey = StateKey::new(tables::SHARD_VALUES, [0, 2, 0]);
-/// The id of the last accepted loss of data for which the shard's state has been prepared.
-pub const LAST_LOSS_KEY: StateKey = create_key(LAST_SERIAL, 2);
 /// The `id_epoch` of all inputs. A contract skips ids of its own when that changes.
 pub const ID_EPOCH_KEY: StateKey = create_key(LAST_SERIAL, 3);
-/// Exists from the stop of a channel, which proves a loss of data, until the state has been prepared for that loss.
-pub const FOUND_LOSS_KEY: StateKey = create_key(LAST_SERIAL, 4);
 
 /// Returns the number under `key`, or 0 if there is none.
 pub fn read_counter(state: &mut dyn StateReader, key: StateKey) -> Result<u64, StateError> {

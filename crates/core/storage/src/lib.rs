@@ -15,7 +15,8 @@ mod store;
 
 pub use error::StorageError;
 pub use file_system::{
-    Caching, DIRECT_ALIGNMENT_BYTES, DiskImage, DiskSpace, File, FileSystem, OsFileSystem, SimulatedFileSystem,
+    Caching, DIRECT_ALIGNMENT_BYTES, DiskImage, DiskSpace, File, FileSystem, OsFileSystem, OverlayFileSystem,
+    SimulatedFileSystem,
 };
 pub use job::{DiskCompletion, DiskJob, DiskQueue};
 pub use options::StorageOptions;

@@ -29,6 +29,7 @@ pub use self::host::ShardHost;
 pub use self::management::drain::DrainPolicy;
 pub use self::management::export::StateImporter;
 pub use self::management::lifecycle::{SpawnRequest, VatCode, VatDescription};
+pub use self::management::lost_ids::{is_suspension_key, write_suspensions};
 pub use self::residency::standby::Standby;
 pub use self::residency::working_set::{StandbyRole, WorkingSet};
 pub use self::runtime::{SystemModules, VatContext, VatOptions, VatRuntime};
@@ -38,6 +39,7 @@ use self::state::logs;
 pub use self::state::logs::LogEntry;
 use self::state::vat::{Vat, VatState, Wait};
 pub use self::status::ThreadTimer;
+pub use self::wasm_ledger::orphaned_payouts::write_accepted_losses;
 
 /// The vats of one shard, on its leader.
 pub struct Vats {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use kenvat_harness::SpawnOptions;
 use kenvat_interface::{Handle, JournalPage, Status};
-use kenvat_kernel::restore::build_id_skip_batch;
+use kenvat_kernel::restore::{ShardRepair, build_id_skip_batch};
 use kenvat_protocol::{ShardId, tables};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -13,7 +13,7 @@ use crate::market::{FIXTURE, Market, UNITS, assert_error};
 
 const RELEASED_FIXTURE: &[u8] = include_bytes!("../released/sdk-fixture-0.1.0.wasm");
 
-/// Makes the shard of `root` lose the changes of `run_turns` to its heaps, and prepares it as after an accepted loss.
+/// Makes the shard of `root` lose the changes of `run_turns` to its heaps, and prepares it as a restore does.
 fn lose_turns<T>(market: &mut Market, root: Handle, seed: u64, run_turns: impl FnOnce(&mut Market) -> T) -> T {
     let shard = market.get_vat_id(root).shard();
     lose_changes(market, (shard, &[tables::VAT_DATA]), seed, run_turns)
@@ -69,9 +69,26 @@ fn reference_to_a_lost_object_reaches_no_new_one() {
 
 /// A contract numbers its objects itself, and the SDK of 0.2.0 or earlier ignores `id_epoch`.
 #[test]
-#[should_panic(expected = "the reference to a lost object reached a new one")]
-fn known_issue_reference_to_a_lost_object_of_an_old_contract_reaches_no_new_one() {
-    assert_lost_objects_stay_retired(RELEASED_FIXTURE, false);
+fn salvage_suspends_only_a_contract_that_may_reuse_the_id_of_a_lost_object() {
+    let mut market = Market::default();
+    let home = market.home;
+    let old_root = market.spawn_with_options(home, RELEASED_FIXTURE, &(0,), SpawnOptions::default()).unwrap().root;
+    let shard = market.get_vat_id(old_root).shard();
+    let options = SpawnOptions { shard: Some(shard), ..SpawnOptions::default() };
+    let new_root = market.spawn_with_options(home, kenvat_modules::COUNTER, &(), options).unwrap().root;
+    let lost_cell =
+        lose_turns(&mut market, old_root, 0, |market| market.call::<Handle>(old_root, "create_cell", &(1,)));
+
+    market.cluster().stop_shard(shard);
+    let repair = ShardRepair { shard, accepted_sequences: Vec::new(), damaged_shards: &[shard].into() };
+    let state = market.cluster().get_state(shard);
+    let (batch, suspended_vats) = repair.build_batch(state).unwrap();
+    state.apply_batch(&batch.into_bytes()).unwrap();
+    market.cluster().start_shard(shard);
+    assert_eq!(suspended_vats, [market.get_vat_id(old_root)]);
+    assert_error(market.call::<Handle>(old_root, "create_cell", &(1,)), Status::VatSuspended, "suspended");
+    assert_error(market.call::<u64>(lost_cell.unwrap(), "add", &(0,)), Status::VatSuspended, "suspended");
+    assert_eq!(market.call::<u64>(new_root, "add", &(1,)).unwrap(), 1);
 }
 
 #[test]

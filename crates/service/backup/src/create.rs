@@ -5,24 +5,19 @@ use std::num::NonZeroU32;
 use std::pin::pin;
 use std::time::{Duration, Instant, SystemTime};
 
-use anyhow::{Error, Result, anyhow};
+use anyhow::{Error, Result};
 use futures_util::future::{Either, join, select};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use kenvat_protocol::backup::is_portable_key;
 use kenvat_protocol::cluster::ClusterMap;
-use kenvat_protocol::codec::{DecodeError, Reader, write_bytes};
-use kenvat_protocol::operator::ChannelPosition;
-use kenvat_protocol::state::{WriteBatch, read_operation};
 use kenvat_protocol::{ShardId, WorkerId};
 
-use crate::channel_check::{ChannelTables, check_channels};
-use crate::manifest::{Manifest, ShardManifest};
+use crate::counters::{ShardCounters, check_channels};
+use crate::manifest::{Manifest, ShardManifest, convert_to_unix_time_s};
+use crate::parts::PartWriter;
 use crate::snapshots::{Snapshot, close_snapshots, find_leaders, renew_snapshots, take_snapshots};
 use crate::transport::{RETRY_DELAY, get_current_map};
 use crate::{BackupStore, MAX_CONCURRENT_SHARD_COUNT, Progress, Transport};
 
-/// Small enough for one request to any store, so that no multipart upload can be left behind.
-const PART_BYTES: usize = 8 << 20;
 /// The longest stall that each attempt may cause. Only a cluster that is too slow for the short ones gets a long one.
 const HOLD_TIMEOUTS_MS: [u64; 10] = [250, 250, 250, 250, 250, 250, 500, 500, 1000, 1000];
 
@@ -120,93 +115,30 @@ impl<T: Transport> Attempt<'_, T> {
             stream::iter(snapshots).then(|snapshot| self.copy_snapshot(snapshot)).try_collect::<Vec<_>>()
         });
         let shards = copies.buffer_unordered(MAX_CONCURRENT_SHARD_COUNT).try_concat().await?;
-        let (shards, positions): (Vec<_>, Vec<_>) = BTreeMap::from_iter(shards).into_values().unzip();
-        check_channels(&positions).map_err(Failure::Permanent)?;
+        let (shards, counters): (Vec<_>, Vec<_>) = BTreeMap::from_iter(shards).into_values().unzip();
+        check_channels(&counters).map_err(Failure::Permanent)?;
         Ok(Manifest {
             id: self.id.to_be_bytes(),
             kenvat_version: env!("CARGO_PKG_VERSION").to_owned(),
-            unix_time_s: time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs(),
+            unix_time_s: convert_to_unix_time_s(time),
             admin_token_generation: self.map.get_next_token_generation() - 1,
             shards,
+            loss: None,
         })
     }
 
-    async fn copy_snapshot(
-        &self,
-        snapshot: &Snapshot,
-    ) -> Result<(ShardId, (ShardManifest, Vec<ChannelPosition>)), Failure> {
+    async fn copy_snapshot(&self, snapshot: &Snapshot) -> Result<(ShardId, (ShardManifest, ShardCounters)), Failure> {
         let (shard, bytes_per_s) = (snapshot.leader.shard, u64::from(self.options.max_worker_mib_per_s.get()) << 20);
-        let (mut parts, mut contents, mut channels) = (Vec::new(), Vec::new(), ChannelTables::default());
-        let (mut unparsed, mut delay) = (Vec::new(), Duration::ZERO);
+        let (mut writer, mut delay) = (PartWriter::new(self.store, self.id.to_be_bytes(), shard), Duration::ZERO);
         for fragment_index in 0.. {
             let (fragment, ()) =
                 join(snapshot.read_fragment(self.transport, fragment_index), self.transport.sleep(delay)).await;
-            let fragment = fragment.map_err(Failure::Cluster)?;
-            if let Some(fragment) = &fragment {
-                unparsed.extend_from_slice(fragment);
-                let operations = take_operations(&mut unparsed).map_err(Failure::Permanent)?.into_bytes();
-                channels.apply_chunk(&operations).map_err(Failure::Permanent)?;
-                if !operations.is_empty() {
-                    write_bytes(&mut contents, &operations);
-                }
-                self.progress.add_bytes(fragment.len());
-                delay = Duration::from_secs_f64(fragment.len() as f64 / bytes_per_s as f64);
-            }
-            if contents.len() >= PART_BYTES || fragment.is_none() && !contents.is_empty() {
-                let write =
-                    self.store.write_part(self.id.to_be_bytes(), shard, parts.len(), std::mem::take(&mut contents));
-                parts.push(write.await.map_err(Failure::Permanent)?);
-            }
-            if fragment.is_none() {
-                break;
-            }
+            let Some(fragment) = fragment.map_err(Failure::Cluster)? else { break };
+            writer.write_fragment(&fragment).await.map_err(Failure::Permanent)?;
+            self.progress.add_bytes(fragment.len());
+            delay = Duration::from_secs_f64(fragment.len() as f64 / bytes_per_s as f64);
         }
-        if !unparsed.is_empty() {
-            return Err(Failure::Permanent(anyhow!("the snapshot of shard {shard} ends inside an operation")));
-        }
-        let positions = channels.into_positions(shard, self.map.shard_count()).map_err(Failure::Permanent)?;
-        Ok((shard, (ShardManifest { position: snapshot.position, parts }, positions)))
-    }
-}
-
-/// Removes the complete operations from the start of `unparsed`, and returns those that belong in a backup.
-fn take_operations(unparsed: &mut Vec<u8>) -> Result<WriteBatch> {
-    let (mut reader, mut batch) = (Reader::new(unparsed), WriteBatch::default());
-    let incomplete_bytes = loop {
-        let remaining_bytes = reader.remaining().len();
-        match read_operation(&mut reader) {
-            Ok((key, operation)) if is_portable_key(key) => batch.push(key, operation),
-            Ok(_) => {}
-            Err(DecodeError::Truncated) => break remaining_bytes,
-            Err(error) => return Err(error.into()),
-        }
-    };
-    unparsed.drain(..unparsed.len() - incomplete_bytes);
-    Ok(batch)
-}
-
-#[cfg(test)]
-mod tests {
-    use kenvat_protocol::state::StateKey;
-
-    use super::*;
-
-    #[test]
-    fn joins_fragments_that_end_anywhere() {
-        let (mut snapshot, mut expected_batch) = (WriteBatch::default(), WriteBatch::default());
-        snapshot.put(StateKey::new(0, [0; 3]), b"membership");
-        for batch in [&mut snapshot, &mut expected_batch] {
-            batch.put(StateKey::new(7, [u64::MAX; 3]), &[1; 300]);
-            batch.delete(StateKey::new(8, [1000, 0, 0]));
-        }
-        let (snapshot, expected_bytes) = (snapshot.into_bytes(), expected_batch.into_bytes());
-        for fragment_bytes in 1..=snapshot.len() {
-            let (mut unparsed, mut batch) = (Vec::new(), WriteBatch::default());
-            for fragment in snapshot.chunks(fragment_bytes) {
-                unparsed.extend_from_slice(fragment);
-                batch.append(&mut take_operations(&mut unparsed).unwrap());
-            }
-            assert_eq!((batch.into_bytes(), unparsed.len()), (expected_bytes.clone(), 0));
-        }
+        let (parts, counters) = writer.finish_parts().await.map_err(Failure::Permanent)?;
+        Ok((shard, (ShardManifest { position: snapshot.position, parts }, counters)))
     }
 }

@@ -1,24 +1,29 @@
 //! Copies a running cluster, as of one point in time, to a directory or an S3-compatible store, and restores it into a
-//! new cluster. `docs/backup.md` describes the protocol and the format.
+//! new cluster. A [`Salvage`] makes such a backup from the data directories of a stopped one.
+//! `docs/backup.md` describes the protocol and the format.
 //!
 //! The cluster is reached through a [`Transport`], so the simulator runs the same code as the command line.
 
-mod channel_check;
+mod counters;
 mod create;
 mod directory;
 mod directory_writer;
 mod manifest;
+mod parts;
 mod progress;
 mod restore;
 mod retry;
+mod salvage;
 mod snapshots;
 mod store;
 mod transport;
 
 pub use create::{BackupOptions, create_backup};
-pub use manifest::{Manifest, Summary};
+pub use kenvat_protocol::backup::TokenPolicy;
+pub use manifest::{AcceptedLoss, Manifest, Summary};
 pub use progress::Progress;
 pub use restore::{check_restore_target, restore_backup, verify_backup};
+pub use salvage::{NodeCopy, NodeDirectory, Salvage, SalvageOptions, SalvageReport, ShardLoss, collect_node};
 pub use store::BackupStore;
 pub use transport::Transport;
 

@@ -1,15 +1,20 @@
 //! The object that lists a backup's parts. It is written last, so a location without one holds no backup.
 
+use std::collections::BTreeSet;
+use std::time::SystemTime;
+
 use anyhow::{Context, Result, ensure};
 use kenvat_protocol::backup::RestoreSettings;
 use kenvat_protocol::codec::encode_value;
 use kenvat_protocol::replica_storage::LogPosition;
+use kenvat_protocol::{ShardId, VatId};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 /// Covers the manifest, the parts and the shard state in them.
-const FORMAT_VERSION: u32 = 2;
-/// Version 1 has the same layout. Its shard states lack the records that later releases added.
+const FORMAT_VERSION: u32 = 3;
+/// Versions 1 and 2 have the same layout, without `loss`. Their shard states lack the records that later releases added.
 const OLDEST_FORMAT_VERSION: u32 = 1;
 /// Exceeds the rotations that the root shard has adopted, and that the cluster map has lost without starting an era.
 const SKIPPED_TOKEN_GENERATION_COUNT: u64 = 1 << 10;
@@ -24,6 +29,18 @@ pub struct Manifest {
     pub(crate) admin_token_generation: u64,
     /// From shard 1.
     pub(crate) shards: Vec<ShardManifest>,
+    /// Omitting `None` keeps the checksums of the earlier versions.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub loss: Option<AcceptedLoss>,
+}
+
+/// What a forced salvage has accepted. The parts include its repairs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AcceptedLoss {
+    /// They have lost committed turns.
+    pub damaged_shards: BTreeSet<ShardId>,
+    /// The contracts on those shards that could give a new object the id of a lost one.
+    pub suspended_vats: Vec<VatId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,7 +70,7 @@ pub struct Summary {
 #[derive(Serialize, Deserialize)]
 struct ManifestFile<T> {
     format_version: u32,
-    /// Of the manifest's `postcard` encoding, so that reformatting the JSON does not change it.
+    /// Of the `postcard` encoding of `backup`, so that reformatting the JSON does not change it.
     #[serde(with = "hex")]
     sha256: [u8; 32],
     backup: T,
@@ -78,27 +95,32 @@ impl Manifest {
     pub fn get_next_token_generation(&self) -> u64 {
         self.admin_token_generation + SKIPPED_TOKEN_GENERATION_COUNT
     }
+}
 
-    pub(crate) fn encode(&self) -> Result<Vec<u8>> {
-        let file = ManifestFile { format_version: FORMAT_VERSION, sha256: self.compute_checksum(), backup: self };
-        Ok(serde_json::to_vec_pretty(&file)?)
-    }
+pub(crate) fn convert_to_unix_time_s(time: SystemTime) -> u64 {
+    time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs()
+}
 
-    pub(crate) fn decode(contents: &[u8]) -> Result<Self> {
-        let file: serde_json::Value = serde_json::from_slice(contents).context("it is damaged")?;
-        let version = &file["format_version"];
-        ensure!(
-            (OLDEST_FORMAT_VERSION..=FORMAT_VERSION).any(|supported_version| *version == supported_version),
-            "it has format version {version}; this build reads versions {OLDEST_FORMAT_VERSION} to {FORMAT_VERSION}"
-        );
-        let file: ManifestFile<Self> = serde_json::from_value(file).context("it is damaged")?;
-        ensure!(file.sha256 == file.backup.compute_checksum(), "it is damaged: its checksum does not match");
-        Ok(file.backup)
-    }
+/// Encodes a [`Manifest`], or the description of a node's copy, with the format version and a checksum.
+pub(crate) fn encode_file(backup: &impl Serialize) -> Result<Vec<u8>> {
+    let file = ManifestFile { format_version: FORMAT_VERSION, sha256: compute_checksum(backup), backup };
+    Ok(serde_json::to_vec_pretty(&file)?)
+}
 
-    fn compute_checksum(&self) -> [u8; 32] {
-        Sha256::digest(encode_value(self)).into()
-    }
+pub(crate) fn decode_file<T: Serialize + DeserializeOwned>(contents: &[u8]) -> Result<T> {
+    let file: serde_json::Value = serde_json::from_slice(contents).context("it is damaged")?;
+    let version = &file["format_version"];
+    ensure!(
+        (OLDEST_FORMAT_VERSION..=FORMAT_VERSION).any(|supported_version| *version == supported_version),
+        "it has format version {version}; this build reads versions {OLDEST_FORMAT_VERSION} to {FORMAT_VERSION}"
+    );
+    let file: ManifestFile<T> = serde_json::from_value(file).context("it is damaged")?;
+    ensure!(file.sha256 == compute_checksum(&file.backup), "it is damaged: its checksum does not match");
+    Ok(file.backup)
+}
+
+fn compute_checksum(value: &impl Serialize) -> [u8; 32] {
+    Sha256::digest(encode_value(value)).into()
 }
 
 #[cfg(test)]
@@ -107,16 +129,17 @@ mod tests {
 
     #[test]
     fn refuses_a_changed_manifest_and_an_unknown_version() {
-        let (kenvat_version, shards) = Default::default();
-        let manifest = Manifest { id: [7; 8], kenvat_version, unix_time_s: 1234, admin_token_generation: 0, shards };
-        let text = String::from_utf8(manifest.encode().unwrap()).unwrap();
-        assert_eq!(Manifest::decode(text.replace('\n', "\r\n").as_bytes()).unwrap(), manifest);
+        let (kenvat_version, shards, loss) = Default::default();
+        let manifest =
+            Manifest { id: [7; 8], kenvat_version, unix_time_s: 1234, admin_token_generation: 0, shards, loss };
+        let text = String::from_utf8(encode_file(&manifest).unwrap()).unwrap();
+        assert_eq!(decode_file::<Manifest>(text.replace('\n', "\r\n").as_bytes()).unwrap(), manifest);
         for (old_text, new_text, expected_text) in [
             (": 1234", ": 1235", "checksum"),
-            ("version\": 2", "version\": 3", "format version 3"),
+            ("version\": 3", "version\": 4", "format version 4"),
             ("}", "", "damaged"),
         ] {
-            let message = Manifest::decode(text.replace(old_text, new_text).as_bytes()).unwrap_err().to_string();
+            let message = decode_file::<Manifest>(text.replace(old_text, new_text).as_bytes()).unwrap_err().to_string();
             assert!(message.contains(expected_text), "{message}");
         }
     }

@@ -1,19 +1,17 @@
 //! Reads a backup back, to verify it or to write it into a new cluster.
 
-use std::collections::BTreeMap;
-
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use bytes::Bytes;
-use futures_util::{StreamExt, TryStreamExt, stream};
 use kenvat_protocol::ShardId;
-use kenvat_protocol::backup::{BackupRequest, BackupResponse, MAX_FRAGMENT_BYTES, RestoreProgress, RestoreStep};
-use kenvat_protocol::codec::Reader;
-use kenvat_protocol::operator::ChannelPosition;
+use kenvat_protocol::backup::{
+    BackupRequest, BackupResponse, MAX_FRAGMENT_BYTES, RestoreProgress, RestoreStep, TokenPolicy,
+};
 
-use crate::channel_check::{ChannelTables, check_channels};
+use crate::counters::{ShardCounters, check_channels};
 use crate::manifest::Manifest;
+use crate::parts::{map_shards, read_parts};
 use crate::transport::{REQUEST_TIMEOUT, RETRY_DELAY, Replica, get_cluster_map};
-use crate::{BackupStore, MAX_CONCURRENT_SHARD_COUNT, Progress, Transport};
+use crate::{BackupStore, Progress, Transport};
 
 /// A restore fails after this many consecutive requests to one shard have failed.
 const MAX_FAILURE_COUNT: u32 = 60;
@@ -22,9 +20,10 @@ const MAX_FAILURE_COUNT: u32 = 60;
 pub async fn verify_backup(store: &BackupStore, progress: &Progress) -> Result<Manifest> {
     let manifest = store.read_manifest().await?;
     progress.start_copy(manifest.to_summary().size_bytes);
-    let positions =
-        map_shards(&manifest, |shard| read_shard(store, &manifest, shard, progress, async |_| Ok(()))).await?;
-    check_channels(&positions).map(|()| manifest)
+    let counters =
+        map_shards(manifest.shards.len(), |shard| read_shard(store, &manifest, shard, progress, async |_| Ok(())))
+            .await?;
+    check_channels(&counters).map(|()| manifest)
 }
 
 /// Fails unless the cluster was created for `manifest`. No other cluster accepts a restore, so none overwrites data.
@@ -38,7 +37,14 @@ pub async fn check_restore_target(transport: &impl Transport, manifest: &Manifes
 
 /// Writes the backup into a formed cluster that was created for it. No shard starts before the whole backup is written
 /// and verified. A repetition continues an interrupted restore, and changes nothing after a complete one.
-pub async fn restore_backup(transport: &impl Transport, store: &BackupStore, progress: &Progress) -> Result<Manifest> {
+///
+/// If the result has a `loss`, the cluster also needs `kenvat cluster reconcile`.
+pub async fn restore_backup(
+    transport: &impl Transport,
+    store: &BackupStore,
+    token_policy: TokenPolicy,
+    progress: &Progress,
+) -> Result<Manifest> {
     let manifest = &store.read_manifest().await?;
     check_restore_target(transport, manifest).await?;
     progress.start_copy(manifest.to_summary().size_bytes);
@@ -47,6 +53,8 @@ pub async fn restore_backup(transport: &impl Transport, store: &BackupStore, pro
         transport,
         backup_id,
         shard,
+        token_policy,
+        started_policy: None,
         leader: None,
         progress: Default::default(),
         received_bytes: 0,
@@ -65,48 +73,29 @@ pub async fn restore_backup(transport: &impl Transport, store: &BackupStore, pro
         };
         Ok((read_shard(store, manifest, shard, progress, write_chunk).await?, chunk_count))
     };
-    let (positions, chunk_counts): (Vec<_>, Vec<_>) = map_shards(manifest, &write_shard).await?.into_iter().unzip();
-    check_channels(&positions)?;
+    let (counters, chunk_counts): (Vec<_>, Vec<_>) =
+        map_shards(manifest.shards.len(), &write_shard).await?.into_iter().unzip();
+    check_channels(&counters)?;
+    let last_serials = Vec::from_iter(counters.iter().map(|shard| shard.last_serial));
+    let revoked_serials = (token_policy == TokenPolicy::Revoke).then_some(last_serials);
     let finish_shard = async |shard: ShardId| {
-        let create_step = |_| RestoreStep::Finish { chunk_count: chunk_counts[shard.0 as usize - 1] };
+        let create_step = |_| RestoreStep::Finish {
+            chunk_count: chunk_counts[shard.0 as usize - 1],
+            revoked_serials: revoked_serials.clone(),
+        };
         create_writer(shard).commit_step(create_step, |progress| progress.is_finished).await
     };
-    map_shards(manifest, &finish_shard).await.map(|_| manifest.clone())
+    map_shards(manifest.shards.len(), &finish_shard).await.map(|_| manifest.clone())
 }
 
-/// Returns the results in the order of the shards.
-async fn map_shards<T, F: Future<Output = Result<T>>>(
-    manifest: &Manifest,
-    run: impl Fn(ShardId) -> F,
-) -> Result<Vec<T>> {
-    let tasks = stream::iter(1..=manifest.shards.len() as u32).map(|shard| {
-        let task = run(ShardId(shard));
-        async move { task.await.map(|result| (shard, result)) }
-    });
-    let results: BTreeMap<_, _> = tasks.buffer_unordered(MAX_CONCURRENT_SHARD_COUNT).try_collect().await?;
-    Ok(results.into_values().collect())
-}
-
-/// Passes each chunk to `visit_chunk` after its part has been verified.
 async fn read_shard(
     store: &BackupStore,
     manifest: &Manifest,
     shard: ShardId,
     progress: &Progress,
-    mut visit_chunk: impl AsyncFnMut(Bytes) -> Result<()>,
-) -> Result<Vec<ChannelPosition>> {
-    let mut channels = ChannelTables::default();
-    for (index, part) in manifest.shards[shard.0 as usize - 1].parts.iter().enumerate() {
-        let contents = store.read_part(manifest.id, shard, index, part).await?;
-        let mut reader = Reader::new(&contents);
-        while !reader.is_empty() {
-            let chunk = contents.slice_ref(reader.read_bytes()?);
-            channels.apply_chunk(&chunk).with_context(|| format!("part {index} of shard {shard} is malformed"))?;
-            visit_chunk(chunk).await?;
-        }
-        progress.add_bytes(contents.len());
-    }
-    channels.into_positions(shard, manifest.shards.len() as u32)
+    visit_chunk: impl AsyncFnMut(Bytes) -> Result<()>,
+) -> Result<ShardCounters> {
+    read_parts(store, (manifest.id, shard, &manifest.shards[shard.0 as usize - 1].parts), progress, visit_chunk).await
 }
 
 /// Follows one shard's leader through a restore.
@@ -114,6 +103,9 @@ struct ShardWriter<'a, T> {
     transport: &'a T,
     backup_id: u64,
     shard: ShardId,
+    token_policy: TokenPolicy,
+    /// The policy with which the shard has started.
+    started_policy: Option<TokenPolicy>,
     leader: Option<Replica>,
     progress: RestoreProgress,
     /// What the leader has of the next chunk.
@@ -137,6 +129,13 @@ impl<T: Transport> ShardWriter<'_, T> {
                 self.transport.sleep(RETRY_DELAY).await;
             }
         }
+        if let Some(policy) = self.started_policy.filter(|&policy| policy != self.token_policy) {
+            let flag = if policy == TokenPolicy::Keep { "--keep-tokens" } else { "--revoke-tokens" };
+            bail!(
+                "shard {} was restored with {flag}; repeat the command with that, or create a new cluster",
+                self.shard
+            );
+        }
         Ok(())
     }
 
@@ -154,7 +153,7 @@ impl<T: Transport> ShardWriter<'_, T> {
                 Replica::find_leader(transport, &get_cluster_map(transport).await?.1, shard, request).await?
             }
         };
-        let BackupResponse::Progress(progress, received_bytes) = response else {
+        let BackupResponse::Progress { committed: progress, received_bytes, token_policy } = response else {
             bail!("the response is not a restore's progress")
         };
         ensure!(
@@ -162,6 +161,7 @@ impl<T: Transport> ShardWriter<'_, T> {
             "worker {} is not at the expected chunk",
             leader.worker
         );
+        self.started_policy = token_policy;
         (self.leader, self.progress, self.received_bytes) = (Some(leader), progress, received_bytes);
         Ok(())
     }

@@ -1,11 +1,12 @@
-//! The objects of one backup, in a directory or an S3-compatible store.
+//! The objects of one backup or one collection, in a directory or an S3-compatible store.
 
+use std::collections::BTreeSet;
 use std::io::ErrorKind;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
-use futures_util::{StreamExt, TryStreamExt};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use kenvat_protocol::ShardId;
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
@@ -16,14 +17,17 @@ use sha2::{Digest, Sha256};
 
 use crate::directory::{create_directory, create_file};
 use crate::directory_writer::DirectoryWriter;
-use crate::manifest::{Manifest, Part, ShardManifest};
+use crate::manifest::{Manifest, Part, ShardManifest, decode_file, encode_file};
 use crate::retry::{RESPONSE_TIMEOUT, is_not_implemented, retry_request, upload_object};
+use crate::{MAX_CONCURRENT_SHARD_COUNT, NodeCopy};
 
 const MANIFEST_NAME: &str = "manifest.json";
 /// In an object store, the id of the last backup that was about to write the manifest.
 const CANDIDATE_NAME: &str = "candidate";
 /// In an object store without conditional writes, it exists once a backup may have written the manifest.
 const LOCK_NAME: &str = "lock";
+/// In a collection, the directory with one description for each copy of a node.
+const COPIES_NAME: &str = "copies";
 
 pub struct BackupStore {
     objects: Arc<dyn ObjectStore>,
@@ -106,7 +110,7 @@ impl BackupStore {
     }
 
     fn decode_manifest(&self, contents: Option<Bytes>) -> Result<Option<Manifest>> {
-        let manifest = contents.map(|contents| Manifest::decode(&contents)).transpose();
+        let manifest = contents.map(|contents| decode_file(&contents)).transpose();
         manifest.with_context(|| format!("cannot use {}", self.describe_object(MANIFEST_NAME)))
     }
 
@@ -119,7 +123,7 @@ impl BackupStore {
     /// no request for it can still take effect: none was sent, or the location has another manifest.
     pub(crate) async fn write_manifest(&self, manifest: &Manifest) -> Result<()> {
         self.check_parts_exist(manifest).await?;
-        let contents = Bytes::from(manifest.encode()?);
+        let contents = Bytes::from(encode_file(manifest)?);
         if let Writer::Bucket(_) = self.writer
             && !self.claim_location(manifest.id).await.with_context(|| format!("cannot claim {}", self.location))?
         {
@@ -229,6 +233,28 @@ impl BackupStore {
         let contents = self.read_object(&name).await?.with_context(|| format!("{object} is missing"))?;
         ensure!(describe_part(&contents) == *expected, "{object} is damaged: its checksum is not the manifest's");
         Ok(contents)
+    }
+
+    pub(crate) async fn write_node_copy(&self, copy: &NodeCopy) -> Result<()> {
+        let name = format!("{COPIES_NAME}/{}.json", copy.name);
+        let result = self.write_object(&name, encode_file(copy)?.into(), PutMode::Overwrite).await;
+        result.with_context(|| format!("cannot write {}", self.describe_object(&name)))
+    }
+
+    /// Returns the copies in the order of their names.
+    pub(crate) async fn read_node_copies(&self) -> Result<Vec<NodeCopy>> {
+        let path = &self.get_path(COPIES_NAME);
+        let objects = self.send_request(path, || self.objects.list(Some(path)).try_collect::<Vec<_>>()).await;
+        let objects = objects.with_context(|| format!("cannot list {}", self.describe_object(COPIES_NAME)))?;
+        let names =
+            objects.iter().filter_map(|object| object.location.filename()).filter(|name| name.ends_with(".json"));
+        let read_copy = async |name: String| {
+            let object = self.describe_object(&name);
+            let contents = self.read_object(&name).await?.with_context(|| format!("{object} is missing"))?;
+            decode_file(&contents).with_context(|| format!("cannot use {object}"))
+        };
+        let names = BTreeSet::from_iter(names.map(|name| format!("{COPIES_NAME}/{name}")));
+        stream::iter(names).map(&read_copy).buffered(MAX_CONCURRENT_SHARD_COUNT).try_collect().await
     }
 
     /// Deletes what a failed attempt has written.
@@ -341,8 +367,14 @@ mod tests {
         std::fs::rename(&location, directory.path().join("archive")).unwrap();
         let parts = vec![first_part, store.write_part(id, ShardId(1), 1, vec![2]).await.unwrap()];
         let shards = vec![ShardManifest { position: Default::default(), parts }];
-        let manifest =
-            Manifest { id, kenvat_version: String::new(), unix_time_s: 0, admin_token_generation: 0, shards };
+        let manifest = Manifest {
+            id,
+            kenvat_version: String::new(),
+            unix_time_s: 0,
+            admin_token_generation: 0,
+            shards,
+            loss: None,
+        };
         assert!(store.write_manifest(&manifest).await.unwrap_err().to_string().contains("shard-00001.000000"));
     }
 

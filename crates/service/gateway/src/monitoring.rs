@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::time::{Duration, Instant};
 
-use axum::extract::State;
+use axum::extract::{Query, State};
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::IntoResponse;
 use bytes::Bytes;
@@ -50,8 +50,19 @@ pub async fn check_liveness() -> &'static str {
     "alive\n"
 }
 
-pub async fn check_readiness(State(state): State<SharedState>) -> (StatusCode, &'static str) {
-    if state.node.can_serve_clients() {
+#[derive(serde::Deserialize)]
+pub struct ReadinessQuery {
+    /// Keeps a load balancer from using the nodes of a cluster that a restore has replaced.
+    cluster: Option<String>,
+}
+
+pub async fn check_readiness(
+    State(state): State<SharedState>,
+    Query(query): Query<ReadinessQuery>,
+) -> (StatusCode, &'static str) {
+    if query.cluster.is_some_and(|id| !id.eq_ignore_ascii_case(state.node.cluster_id())) {
+        (StatusCode::SERVICE_UNAVAILABLE, "another cluster\n")
+    } else if state.node.can_serve_clients() {
         (StatusCode::OK, "ready\n")
     } else {
         (StatusCode::SERVICE_UNAVAILABLE, "not ready\n")

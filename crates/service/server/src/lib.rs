@@ -22,6 +22,7 @@ mod pacer;
 mod process;
 mod readiness;
 mod relocation;
+mod retirement;
 mod run_history;
 mod scheduling;
 mod spare_cores;
@@ -36,4 +37,5 @@ pub use membership::{ClusterCredentials, RotatedCredentials, create_cluster, rot
 pub use memory_holder::start_memory_holder;
 pub use node::{Node, NodeHandle};
 pub use process::raise_file_limit;
+pub use retirement::{RetiredDirectory, retire_data_directory};
 pub use scheduling::avoid_disk_interrupt_core;

@@ -61,6 +61,7 @@ pub struct Node {
 /// What other services in the process may know about the node.
 #[derive(Clone)]
 pub struct NodeHandle {
+    cluster_id: Arc<str>,
     id: NodeId,
     address: Address,
     listen_address: SocketAddr,
@@ -75,6 +76,7 @@ impl Node {
     /// Joins the cluster if the data directory has no identity, which blocks until a seed answers, and starts serving.
     pub fn start(mut config: NodeConfig, join_token: &JoinToken, faults: Option<Arc<Faults>>) -> Result<Self> {
         let data_directory = DataDirectory::open(config.get_data_directory()?, join_token.cluster_id())?;
+        crate::retirement::check_marker(config.get_data_directory()?)?;
         superseded::check_marker(config.get_data_directory()?)?;
         let reclaims_address = superseded::is_displaced(config.get_data_directory()?);
         let stored_identity = data_directory.load_identity()?;
@@ -113,6 +115,7 @@ impl Node {
         let polls: Vec<Poll> = (0..identity.descriptor.worker_count).map(|_| Poll::new()).collect::<io::Result<_>>()?;
         let (supervisor, lifecycle_events) = Supervisor::new();
         let handle = NodeHandle {
+            cluster_id: join_token.cluster_id().into(),
             id: identity.node,
             address,
             listen_address,
@@ -296,6 +299,10 @@ impl Node {
 }
 
 impl NodeHandle {
+    pub fn cluster_id(&self) -> &str {
+        &self.cluster_id
+    }
+
     pub fn id(&self) -> NodeId {
         self.id
     }

@@ -4,7 +4,7 @@ use std::cell::OnceCell;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use kenvat_protocol::problem::ProblemKind;
+use kenvat_protocol::problem::{Alarm, ProblemKind};
 use kenvat_protocol::status::{Metric, Metrics, ReplicaRole, ReplicaStatus, ShardStatus, WorkerStatus};
 use kenvat_protocol::{HashMap, ShardId, WorkerId};
 
@@ -35,7 +35,12 @@ pub async fn monitor_workers(simulation: &Simulation, first_alarm: &OnceCell<Vio
         simulation.sleep(simulation.configuration.monitor_interval).await;
         let cluster = &mut *simulation.cluster.borrow_mut();
         let samples = cluster.iter_workers().map(|(node, worker)| (node.may_report_damage(), worker.get_status()));
-        for (has_faulty_disk, status) in samples.collect::<Vec<_>>() {
+        for (has_faulty_disk, mut status) in samples.collect::<Vec<_>>() {
+            if simulation.is_loss_accepted.get() {
+                let is_unexplained =
+                    |alarm: &Alarm| !matches!(alarm.kind, ProblemKind::NotRestored | ProblemKind::DiscardedPayouts);
+                status.shards.iter_mut().for_each(|shard| shard.alarms.retain(is_unexplained));
+            }
             check_shard_times(&status, cluster)?;
             status.replicas.iter().try_for_each(|replica| monitor.check_replica(status.worker, replica))?;
             if let Err(alarm) = check_alarms(&status, has_faulty_disk, cluster.wrong_clock_index.is_none())

@@ -42,6 +42,8 @@ pub struct Simulation {
     pub load_end: Cell<Timestamp>,
     /// Whether the load or faults can cause a backlog that refuses calls.
     pub is_overload_permitted: Cell<bool>,
+    /// Whether the cluster was restored from a forced salvage.
+    pub is_loss_accepted: Cell<bool>,
     timers: RefCell<EventQueue<oneshot::Sender<()>>>,
 }
 
@@ -64,6 +66,7 @@ impl Simulation {
             client: RefCell::new(Client::new(addresses, seed)),
             load_end: Cell::new(Timestamp::MAX),
             is_overload_permitted: Cell::new(true),
+            is_loss_accepted: Cell::new(false),
             timers: RefCell::default(),
         }
     }

@@ -121,7 +121,8 @@ async fn create_cluster(arguments: &CreateArguments, output: Output) -> Result<(
     if let Some(location) = restore_from {
         let manifest = BackupStore::open(location)?.read_manifest().await?;
         settings.restore = Some(manifest.to_restore_settings());
-        (token_generation, formation_command) = (manifest.get_next_token_generation(), format!("restore {location}"));
+        (token_generation, formation_command) =
+            (manifest.get_next_token_generation(), format!("restore {location} --revoke-tokens"));
     }
     let credentials = kenvat_server::create_cluster(&config, settings, token_generation, output_directory)?;
     let (profile, token_file) = (credentials.admin_profile.display(), credentials.join_token_file.display());

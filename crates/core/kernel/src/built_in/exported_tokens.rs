@@ -96,6 +96,8 @@ impl BuiltInObjects<'_, '_> {
     ) -> MethodResult {
         let failure = if self.services.is_retired_home(&target, self.context.state)? {
             Some(create_retired_home_refusal().into())
+        } else if self.is_revoked_by_restore(account, serial)? {
+            Some(Failure::new_invalid_argument("a restore has revoked the token"))
         } else {
             find_token(hash, self.services, self.context)?.map(|_| create_duplicate_error(hash))
         };

@@ -29,7 +29,7 @@ const STALE_SHARD_SCOPE: u64 = 2;
 /// Exists once the ledgers that version 0.2.0 or earlier has registered are indexed too.
 const COMPLETE_INDEX_KEY: StateKey = create_key(LEDGERS, 3);
 
-/// Exists from the reopening of the root shard's channel with `shard` until the lists have that shard's entries.
+/// Exists from a salvage that has found the root shard damaged until the lists have the entries of `shard`.
 pub fn create_stale_shard_key(shard: ShardId) -> StateKey {
     StateKey::new(LEDGERS, [STALE_SHARD_SCOPE, shard.0.into(), 0])
 }
@@ -129,9 +129,7 @@ impl BuiltInObjects<'_, '_> {
     pub(super) fn read_stale_shards(&mut self) -> Result<BTreeSet<u32>, StateError> {
         let range = StateKey::get_prefix_range(LEDGERS, &[STALE_SHARD_SCOPE]);
         let records = self.services.overlay.scan_bytes(self.context.state, range, usize::MAX)?;
-        let reopened_shards = records.iter().map(|(key, _)| key.parts[1] as u32);
-        let stopped_shards = self.services.router.transport.channels.list_stopped_peers().map(|shard| shard.0);
-        Ok(reopened_shards.chain(stopped_shards).collect())
+        Ok(records.iter().map(|(key, _)| key.parts[1] as u32).collect())
     }
 
     fn send_registry_request(&mut self, shard: ShardId, request: RegistryRequest) {

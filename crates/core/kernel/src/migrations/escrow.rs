@@ -1,7 +1,7 @@
 //! Converts the Wasm escrow that version 0.1.0 has stored, with its open offers.
 
-use kenvat_protocol::operator::{ChannelPosition, ChannelRequest};
-use kenvat_protocol::state::{StateError, StateReader};
+use kenvat_channels::ChannelPosition;
+use kenvat_protocol::state::StateError;
 
 use crate::Context;
 use crate::services::Services;
@@ -12,20 +12,19 @@ pub struct EscrowConversion {
     last_sequence: u64,
 }
 
-fn read_own_position(services: &mut Services, state: &mut dyn StateReader) -> Result<ChannelPosition, StateError> {
-    services.router.transport.channels.handle_operator_request(services.shard, ChannelRequest::GetPosition, state)
+fn get_own_position(services: &Services) -> ChannelPosition {
+    services.router.transport.channels.get_position(services.shard)
 }
 
 impl EscrowConversion {
     /// Returns `None` if the shard has no Wasm escrow.
-    pub fn open(services: &mut Services, state: &mut dyn StateReader) -> Result<Option<Self>, StateError> {
-        let last_sequence = read_own_position(services, state)?.last_sequence;
-        Ok(services.vats.has_wasm_escrow().then_some(Self { last_sequence }))
+    pub fn open(services: &Services) -> Option<Self> {
+        services.vats.has_wasm_escrow().then(|| Self { last_sequence: get_own_position(services).last_sequence })
     }
 
     /// Runs a slice of turns, including those that export the escrow. Returns whether the conversion continues.
     pub fn run_turns(&self, services: &mut Services, context: &mut Context<'_>) -> Result<bool, StateError> {
-        if read_own_position(services, context.state)?.accepted_sequence >= self.last_sequence {
+        if get_own_position(services).accepted_sequence >= self.last_sequence {
             let Services { vats, router, escrow, .. } = services;
             vats.run_turns_with_importer(&mut context.as_vat_context(), router, &mut |chunk, take_slot, host| {
                 escrow.escrow.import_chunk(chunk, take_slot, host)

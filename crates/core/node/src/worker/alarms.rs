@@ -61,7 +61,7 @@ impl Worker {
                 ProblemKind::NotRestored,
                 "The cluster is not restored yet",
                 "it was created with --restore-from, so its shards start only when they have the backup's state",
-                "run `kenvat restore LOCATION`, or wait for it to end",
+                "run `kenvat restore LOCATION` with --keep-tokens or --revoke-tokens, or wait for it to end",
             ));
         }
         if let Some(spare_bytes @ ..ALARM_SPARE_BYTES) = self.disk_reports.get_spare_bytes(worker) {

@@ -9,11 +9,15 @@ use std::time::Duration;
 use bytes::Bytes;
 use kenvat_protocol::backup::{BackupRequest, BackupResponse, MAX_FRAGMENT_BYTES};
 use kenvat_protocol::client::ClientAddress;
+use kenvat_protocol::cluster::ClusterMap;
+use kenvat_protocol::codec::DecodeError;
 use kenvat_protocol::operator::{OperatorError, OperatorResponse};
 use kenvat_protocol::replica_storage::{LogPosition, ReplicaStorage, SnapshotId};
 use kenvat_protocol::{BatchId, ShardId, Timestamp};
+use kenvat_storage::Storage;
 
 use super::Worker;
+use super::membership::read_worker_record;
 
 const MAX_HOLD_TIMEOUT: Duration = Duration::from_secs(1);
 /// A snapshot keeps obsolete tables on disk, so it ends this long after its last request.
@@ -67,6 +71,11 @@ enum Phase {
     /// The commit of this batch proves that no other leader revealed anything during the hold.
     Fencing(BatchId, Requester),
     Confirmed,
+}
+
+/// Returns the last cluster map that a stopped worker has stored, or an empty one.
+pub fn read_stored_map(storage: &Storage) -> Result<ClusterMap, DecodeError> {
+    Ok(read_worker_record(storage)?.0.0)
 }
 
 impl Backups {

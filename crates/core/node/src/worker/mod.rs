@@ -23,6 +23,7 @@ use std::time::Duration;
 
 use authorization::TokenLease;
 use backup::Backups;
+pub use backup::read_stored_map;
 use bytes::Bytes;
 use disk_space::DiskReports;
 use kenvat_kernel::{JobQueues, Runtime, SystemModules};

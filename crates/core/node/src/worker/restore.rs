@@ -2,7 +2,9 @@
 //! The ids of a shard that a restored cluster adds need one such batch too.
 
 use kenvat_kernel::restore::{build_final_batch, build_id_skip_batch};
-use kenvat_protocol::backup::{BackupResponse, RESTORE_PROGRESS_KEY, RestoreProgress, RestoreStep, is_portable_key};
+use kenvat_protocol::backup::{
+    BackupResponse, RESTORE_PROGRESS_KEY, RestoreProgress, RestoreStep, TOKEN_POLICY_KEY, TokenPolicy, is_portable_key,
+};
 use kenvat_protocol::codec::{Reader, decode_value, encode_value};
 use kenvat_protocol::replica_storage::ReplicaStorage;
 use kenvat_protocol::state::{MAX_BATCH_BYTES, StateError, WriteBatch, read_operation};
@@ -71,8 +73,10 @@ impl Worker {
         let progress = self.read_restore_progress(shard).map_err(|error| error.to_string())?;
         let rng = &mut self.create_id_rng(shard);
         let Some(restoring_shard) = self.restoring_shards.get_mut(&shard).filter(|shard| !shard.is_preparing) else {
-            let refuse = || format!("worker {} does not lead shard {shard}", self.id);
-            return progress.is_finished.then_some(Some(BackupResponse::Progress(progress, 0))).ok_or_else(refuse);
+            if !progress.is_finished {
+                return Err(format!("worker {} does not lead shard {shard}", self.id));
+            }
+            return self.describe_restore(shard, progress, 0);
         };
         if restoring_shard.requester.is_some() {
             restoring_shard.requester = Some(requester);
@@ -88,15 +92,22 @@ impl Worker {
             {
                 received.extend_from_slice(&fragment[..fragment.len().min(size_bytes.saturating_sub(offset) as usize)]);
                 if (received.len() as u64) < size_bytes {
-                    return Ok(Some(BackupResponse::Progress(progress, received.len() as u64)));
+                    let received_bytes = received.len();
+                    return self.describe_restore(shard, progress, received_bytes);
                 }
                 (decode_chunk(&std::mem::take(received)), RestoreProgress { chunk_count: chunk_index + 1, ..progress })
             }
-            RestoreStep::Finish { chunk_count } if chunk_count == progress.chunk_count => {
-                let batch = build_final_batch(&mut self.storage.state_reader(shard), rng);
+            RestoreStep::Finish { chunk_count, revoked_serials } if chunk_count == progress.chunk_count => {
+                let mut batch =
+                    build_final_batch(revoked_serials.as_deref(), &mut self.storage.state_reader(shard), rng);
+                let token_policy = revoked_serials.map_or(TokenPolicy::Keep, |_| TokenPolicy::Revoke);
+                batch.iter_mut().for_each(|batch| batch.put(TOKEN_POLICY_KEY, &encode_value(&token_policy)));
                 (batch, RestoreProgress { is_finished: true, ..progress })
             }
-            _ => return Ok(Some(BackupResponse::Progress(progress, received.len() as u64))),
+            _ => {
+                let received_bytes = received.len();
+                return self.describe_restore(shard, progress, received_bytes);
+            }
         };
         let mut batch = batch.map_err(|error| error.to_string())?;
         batch.put(RESTORE_PROGRESS_KEY, &encode_value(&next_progress));
@@ -121,8 +132,16 @@ impl Worker {
             self.start_leading(shard, term);
         }
         if let Some(requester) = requester {
-            self.send_backup_result(requester, Ok(Some(BackupResponse::Progress(progress, 0))));
+            let result = self.describe_restore(shard, progress, 0);
+            self.send_backup_result(requester, result);
         }
+    }
+
+    fn describe_restore(&mut self, shard: ShardId, committed: RestoreProgress, received_bytes: usize) -> BackupResult {
+        let encoded = self.storage.read_state(shard, TOKEN_POLICY_KEY).map_err(|error| error.to_string())?;
+        let token_policy =
+            encoded.map(|encoded| decode_value(&encoded)).transpose().map_err(|error| error.to_string())?;
+        Ok(Some(BackupResponse::Progress { committed, received_bytes: received_bytes as u64, token_policy }))
     }
 
     fn read_restore_progress(&mut self, shard: ShardId) -> Result<RestoreProgress, StateError> {

@@ -1,12 +1,14 @@
 //! The disk as storage sees it: one flat directory of files.
 
 mod os;
+mod overlay;
 mod simulated;
 
 use std::io;
 use std::sync::Arc;
 
 pub use os::OsFileSystem;
+pub use overlay::OverlayFileSystem;
 pub use simulated::{DiskImage, SimulatedFileSystem};
 
 /// The alignment of the address, offset and length of a write to a file opened with [`Caching::Direct`].

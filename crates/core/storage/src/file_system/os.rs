@@ -12,20 +12,31 @@ use super::{AlignedBuffer, Caching, DIRECT_ALIGNMENT_BYTES, DiskSpace, File, Fil
 pub struct OsFileSystem {
     path: PathBuf,
     directory: fs::File,
+    is_writable: bool,
 }
 
 impl OsFileSystem {
     /// Creates the directory durably if it is absent. Fails if another `OsFileSystem` uses it.
     pub fn new(path: impl AsRef<Path>) -> io::Result<Self> {
-        let this = Self::new_unlocked(path)?;
-        let result = this.directory.try_lock().map_err(|error| match error {
+        Self::new_unlocked(path)?.lock_directory()
+    }
+
+    /// Like [`Self::new`] for an existing directory, whose files it opens without the right to write.
+    pub fn open_read_only(path: impl AsRef<Path>) -> io::Result<Self> {
+        let path = std::path::absolute(path)?;
+        let directory = fs::File::open(&path).map_err(|error| describe_error(&path, error))?;
+        Self { path, directory, is_writable: false }.lock_directory()
+    }
+
+    fn lock_directory(self) -> io::Result<Self> {
+        let result = self.directory.try_lock().map_err(|error| match error {
             fs::TryLockError::WouldBlock => {
                 io::Error::new(io::ErrorKind::ResourceBusy, "directory is in use by another process")
             }
             fs::TryLockError::Error(error) => error,
         });
-        result.map_err(|error| describe_error(&this.path, error))?;
-        Ok(this)
+        result.map_err(|error| describe_error(&self.path, error))?;
+        Ok(self)
     }
 
     /// Like [`Self::new`] without the lock, which a network file system may not support.
@@ -33,11 +44,11 @@ impl OsFileSystem {
         let path = std::path::absolute(path)?;
         let result = create_directory(&path).and_then(|()| fs::File::open(&path));
         let directory = result.map_err(|error| describe_error(&path, error))?;
-        Ok(Self { path, directory })
+        Ok(Self { path, directory, is_writable: true })
     }
 
     fn open_with(&self, name: &str, caching: Caching, options: &mut OpenOptions) -> io::Result<Arc<dyn File>> {
-        let file = options.read(true).write(true).mode(0o600).open(self.path.join(name))?;
+        let file = options.read(true).write(self.is_writable).mode(0o600).open(self.path.join(name))?;
         let is_direct = caching == Caching::Direct && enable_direct_io(&file);
         Ok(Arc::new(OsFile { file, is_direct }))
     }

@@ -8,6 +8,12 @@ use kenvat_protocol::state::StateError;
 use super::Storage;
 
 impl Storage {
+    /// Describes the damage that recovery and later reads have found, without the consequences for a running node.
+    pub fn list_damage(&self) -> Vec<String> {
+        let alarms = self.health.borrow().list_alarms();
+        alarms.iter().filter_map(|alarm| alarm.rsplitn(3, "; ").last()).map(str::to_owned).collect()
+    }
+
     /// Returns about the size of a snapshot of `shard`.
     pub fn get_state_bytes(&self, shard: ShardId) -> u64 {
         self.replicas.get(&shard).map_or(0, |replica| {

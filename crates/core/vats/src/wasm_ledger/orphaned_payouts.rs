@@ -11,7 +11,7 @@ use kenvat_protocol::codec::decode_value;
 use kenvat_protocol::message::{Message, MessageKind};
 use kenvat_protocol::operator::{OrphanedPayout, PayoutReport, PayoutRequest};
 use kenvat_protocol::problem::{Alarm, ProblemKind};
-use kenvat_protocol::state::{StateError, StateKey, StateReader};
+use kenvat_protocol::state::{StateError, StateKey, StateReader, WriteBatch};
 use kenvat_protocol::status::{Metric, ShardStatus};
 use kenvat_protocol::{ShardId, Status, VatId, tables};
 use kenvat_sandbox::TurnFailure;
@@ -29,7 +29,7 @@ use crate::state::logs::LEVEL_ERROR;
 
 /// The most payouts in each list of a report.
 const MAX_REPORTED_COUNT: usize = 256;
-/// Exists from the reopening of a channel until the operator has reset the ledgers that have a partition on the shard.
+/// Exists from a salvage that has found the shard damaged until `kenvat cluster reconcile` has reset and audited the ledgers.
 const DUE_RESET_KEY: StateKey = StateKey::new(tables::ACCEPTED_LOSSES, [0, 1, 0]);
 
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
@@ -41,6 +41,7 @@ struct Counters {
 
 pub struct OrphanedPayouts {
     counters: Counters,
+    is_reset_due: bool,
     /// The payouts that have failed since the last retry, by ledger and sender.
     blocked: BTreeMap<(VatId, VatId), OrphanedPayout>,
 }
@@ -57,9 +58,15 @@ fn read_counters(state: &mut dyn StateReader) -> Result<Counters, StateError> {
     Ok(state.read_value(PAYOUT_COUNTERS_KEY)?.map(|value| decode_value(&value)).transpose()?.unwrap_or_default())
 }
 
+/// Appends the writes that make the ledgers discard the payouts from `peers` that have no hold.
+pub fn write_accepted_losses(peers: impl Iterator<Item = ShardId>, is_reset_due: bool, batch: &mut WriteBatch) {
+    peers.map(get_loss_key).chain(is_reset_due.then_some(DUE_RESET_KEY)).for_each(|key| batch.put(key, &[]));
+}
+
 impl OrphanedPayouts {
     pub fn open(state: &mut dyn StateReader) -> Result<Self, StateError> {
-        Ok(Self { counters: read_counters(state)?, blocked: BTreeMap::new() })
+        let is_reset_due = state.read_value(DUE_RESET_KEY)?.is_some();
+        Ok(Self { counters: read_counters(state)?, is_reset_due, blocked: BTreeMap::new() })
     }
 
     pub fn insert_discarded(&mut self, payout: &OrphanedPayout, overlay: &mut kenvat_shard_state::StateOverlay) {
@@ -75,6 +82,14 @@ impl OrphanedPayouts {
     pub fn collect_status(&self, status: &mut ShardStatus) {
         let (shard, Counters { discarded_count, acknowledged_count }) = (status.shard, self.counters);
         status.metrics.add(Metric::DiscardedPayouts, discarded_count);
+        if self.is_reset_due {
+            status.alarms.push(Alarm::new(
+                ProblemKind::NotRestored,
+                "The ledgers are not reconciled yet",
+                "the cluster was restored from a forced salvage, so some may not balance",
+                "keep clients away, and wait for `kenvat restore` to end, or run `kenvat cluster reconcile`",
+            ));
+        }
         if !self.blocked.is_empty() {
             status.alarms.push(Alarm::new(
                 ProblemKind::BlockedLedger,
@@ -95,10 +110,6 @@ impl OrphanedPayouts {
 }
 
 impl Vats {
-    pub fn request_partition_reset(&mut self) {
-        self.shared.overlay.put_record(DUE_RESET_KEY, &());
-    }
-
     /// Carries out an operator's request. The report lists only discarded payouts that have committed.
     pub fn handle_payout_request(
         &mut self,
@@ -115,6 +126,7 @@ impl Vats {
         }
         if request.has_reset_partitions && state.read_value(DUE_RESET_KEY)?.is_some() {
             overlay.delete(DUE_RESET_KEY);
+            payouts.is_reset_due = false;
             is_committed = false;
         }
         let acknowledged_count = request.acknowledged_count.min(payouts.counters.discarded_count);
@@ -129,7 +141,7 @@ impl Vats {
             Ok(())
         })?;
         Ok(PayoutReport {
-            is_reset_due: overlay.read_bytes(state, DUE_RESET_KEY)?.is_some(),
+            is_reset_due: payouts.is_reset_due,
             blocked: payouts.blocked.values().take(MAX_REPORTED_COUNT).cloned().collect(),
             discarded,
             is_committed: is_committed && read_counters(state)? == payouts.counters,

@@ -6,6 +6,7 @@ mod idle_cost;
 mod membership;
 mod read_errors;
 mod restore;
+mod salvage;
 mod skipped_sync;
 mod token_rotation;
 

@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::time::Duration;
 
-use kenvat_backup::{BackupStore, Progress, restore_backup};
+use kenvat_backup::{BackupStore, Progress, TokenPolicy, restore_backup};
 use kenvat_interface::{Audit, Decode, Handle, NoArguments};
 use kenvat_protocol::Timestamp;
 use rand::Rng;
@@ -63,7 +63,7 @@ async fn wait_until_balanced_without_holds(simulation: &Simulation, auditor: Obj
     }
 }
 
-async fn restore_and_audit(simulation: &Simulation, store: &BackupStore) -> Result {
+async fn restore_with_crashes(simulation: &Simulation, store: &BackupStore) {
     form_cluster(simulation).await;
     let crash_nodes = async {
         for _ in 0..3 {
@@ -74,7 +74,10 @@ async fn restore_and_audit(simulation: &Simulation, store: &BackupStore) -> Resu
         }
     };
     let progress = Progress::default();
-    futures::join!(restore_backup(simulation, store, &progress), crash_nodes).0.unwrap();
+    futures::join!(restore_backup(simulation, store, TokenPolicy::Keep, &progress), crash_nodes).0.unwrap();
+}
+
+pub(super) async fn audit_ledgers(simulation: &Simulation) -> Result {
     let administration = simulation.open_session(&ADMIN_TOKEN).await?;
     let ledgers: LedgerPage = administration.call("list_ledgers", &(None::<u64>,)).await?;
     assert_eq!(ledgers.items.len(), 3);
@@ -84,18 +87,28 @@ async fn restore_and_audit(simulation: &Simulation, store: &BackupStore) -> Resu
     Ok(())
 }
 
+/// Runs `script` in a new cluster into which `store` has been restored.
+pub(super) fn run_after_restore(seed: u64, store: &BackupStore, script: impl AsyncFnOnce(&Simulation) -> Result) {
+    let manifest = futures::executor::block_on(store.read_manifest()).unwrap();
+    let options = RunOptions { node_count: Some([3, 5][seed as usize % 2]), ..RunOptions::default() };
+    let (engine, restore) = (Simulator::default().engine.clone(), Some(manifest.to_restore_settings()));
+    let simulation = Simulation::new_with_restore(seed, &options, engine, restore);
+    simulation.cluster.borrow_mut().nodes.iter_mut().for_each(|node| node.clock_offset_us = RESTORE_DELAY_US);
+    simulation.load_end.set(Timestamp::ZERO);
+    simulation.is_loss_accepted.set(manifest.loss.is_some());
+    let report = simulation.run_to_end(async |simulation| {
+        let restore = async {
+            restore_with_crashes(simulation, store).await;
+            script(simulation).await
+        };
+        run_supervised(simulation, run_phase(simulation, "restore", restore)).await
+    });
+    assert_eq!(report.violation, None, "seed {seed}");
+}
+
 #[test]
 fn restored_cluster_balances_and_ends_every_offer() {
     for seed in 0..8 {
-        let store = create_backup_under_load(seed);
-        let restore = Some(futures::executor::block_on(store.read_manifest()).unwrap().to_restore_settings());
-        let options = RunOptions { node_count: Some([3, 5][seed as usize % 2]), ..RunOptions::default() };
-        let simulation = Simulation::new_with_restore(seed, &options, Simulator::default().engine.clone(), restore);
-        simulation.cluster.borrow_mut().nodes.iter_mut().for_each(|node| node.clock_offset_us = RESTORE_DELAY_US);
-        simulation.load_end.set(Timestamp::ZERO);
-        let report = simulation.run_to_end(async |simulation| {
-            run_supervised(simulation, run_phase(simulation, "restore", restore_and_audit(simulation, &store))).await
-        });
-        assert_eq!(report.violation, None, "seed {seed}");
+        run_after_restore(seed, &create_backup_under_load(seed), audit_ledgers);
     }
 }

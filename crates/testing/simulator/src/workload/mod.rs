@@ -11,7 +11,7 @@ mod swaps;
 use std::cell::Cell;
 use std::time::Duration;
 
-use account::Account;
+pub use account::Account;
 use futures::future::{try_join, try_join3, try_join5};
 use market::Market;
 use rand::Rng;

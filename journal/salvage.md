@@ -1,0 +1,52 @@
+# Salvage
+
+## Problem
+
+After a loss beyond the fault model, version 0.3.0 repaired the running cluster: `accept-data-loss` started a new *era* of terms, and
+`reopen-channels` raised the counters of the shard that was behind. Two histories then shared the cluster's, the nodes' and the messages' ids, and turns ran during
+the repair. Each fix exposed another case, and six stayed open:
+
+| Bug | Cause |
+|---|---|
+| [A newer map was dropped](bugs/accepted-loss-drops-newer-map.md) | Only running nodes were asked. |
+| [New messages were discarded](bugs/reopening-discards-new-messages.md) | The sender's counter was raised past them. |
+| [Two lost directories served their old state](bugs/both-lost-directories-return.md) | They belonged to the same cluster. |
+| [A rollback elected no leader](bugs/rollback-across-era-hangs.md), and [a stalled disk paused a shard](bugs/stalled-leader-starts-era.md) | The repair needed Raft. |
+| [An object id recurred](bugs/lost-object-id-recurs.md) | Contracts ran at once on the old state. |
+
+Two destroyed control nodes could also be replaced only at their old addresses.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Keep eras, and fix each case | Two of the six have no fix while both histories are one cluster. |
+| Nodes enter a read-only mode, and one command reads them over the network | One command, and it copies each shard once. But every remaining node must start, at an address that the command can find, and the start recovers and so writes to its directory. A superseded directory, a crash loop, a detached volume and two snapshots of one node each need a special case. It also needs the join token, and new requests in the worker. |
+| Each machine copies its stopped directory to a shared location, and one command chooses among the copies | Chosen. It needs a command on each machine, as stopping the nodes does, and copies three times the state, in parallel. It needs no protocol, address or secret, takes any number of copies of a node, and can be repeated with other choices. |
+
+Users lose the online recovery of one shard: the whole cluster stops, sessions end, and clients need a new `ca.pem`.
+
+## Decisions
+
+**The directory is not written.** Recovery rewrites the log's last frame and deletes unused files, so it runs on an overlay in memory. The
+only change is the marker `retired`. Without it, a loop that stops, collects and restarts one node after another would confirm turns behind the copies.
+
+**The highest log, to its end.** A replica does not store its commit index, so the entries after its tables are replayed whether or not they had committed. That is
+safe: an uncommitted batch has consumed only committed messages, and has revealed nothing. If at most one elector of the log's membership is unread, the log has every committed entry.
+
+**Only receivers change.** A forced salvage sets each receiver's counter to the nearest value between the sender's last discarded message and the last that it
+may have transmitted. The messages after a channel's verification mark were never transmitted, so they are delivered even if their numbers were used before. Raising
+the sender's counter, as reopening did, drops those. The cost is that a lost turn that runs again sends its message again: both sides keep only a counter, so a repeat equals a
+new message. Reopening hid that in one case, and dropped new payments in the others. The command therefore refuses without `--force`.
+
+**The repair is part of the backup.** It is one more chunk of each shard, so the result passes the same check of its channels as any backup, and the restore has
+no special case. It retires the channel log, because a leader takes the maximum of the accepted numbers there and in the counters. It suspends contracts in the same chunk,
+so none runs a turn first. What needs running ledgers, such as the audit and the freeze, is marked as due in the state, and runs until it has once completed.
+
+**A shard whose channel stops, stops.** It used to serve its old state to every other shard, which widened the loss with each turn.
+
+## Tokens
+
+A backup cannot know of later revocations, so `kenvat restore` has no default. `--revoke-tokens` deletes the tokens and their lists. A serial number below which tokens are
+invalid would be a smaller write, but would leave dead tokens in the lists and the quotas. An export that is in flight in the backup would then create a token that no list
+has, so each shard also stores the last serial of every other, and refuses such an export.
