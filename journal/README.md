@@ -81,6 +81,8 @@ current figures.
 | [fencing](fencing.md) | How two processes of one node, resumed snapshots and two empty disks are kept from losing data |
 | [lagging-replicas](lagging-replicas.md) | Why a leader does not wait for a slow replica |
 | [recovery-latency](recovery-latency.md) | Standbys, catch-up rates and backlogs |
+| [forks](forks.md) | Why leadership ids replaced eras, and what a quorum that returns to an earlier state can still lose |
+| [admin-token-lease](admin-token-lease.md) | How a node that is cut off stops obeying a replaced administrator token |
 | [cluster-time](cluster-time.md) | Why one wrong clock cannot move a shard's time |
 | [status-problems](status-problems.md) | How the status detects crash loops and repeated elections |
 | [cluster-formation](cluster-formation.md) | How the first nodes and new shards start |

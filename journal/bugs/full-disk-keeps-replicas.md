@@ -1,4 +1,4 @@
-# A replica waits on a disk that is too full for its snapshot (open)
+# A replica waits on a disk that is too full for its snapshot
 
 **Found by** an independent test of the operator's commands. Version 0.2.0 has the first case too.
 
@@ -16,3 +16,7 @@ the evacuation then filled the other nearly full disks and stopped all shards, w
 
 **Tests.** `known_issue_replicas_leave_a_node_whose_disk_is_too_full_for_their_snapshots` and `known_issue_rebuild_avoids_a_disk_that_is_too_full_for_the_snapshot` are
 expected to fail. Neither shows the stop of other replicas, since the simulated disk has no size.
+
+**Closed.** Each chunk states the bytes that remain, and the receiver refuses a snapshot that would take the log's reserve, or whose write fails. That reserve is half of the quotas', because a disk whose quotas are exhausted
+must still receive snapshots. Reports carry the spare space and the shards' sizes, and the controller moves a replica only to a node with room. Both tests above pass, and
+`snapshot_that_does_not_fit_leaves_the_disk_to_the_other_replicas` uses a simulated disk with a capacity.

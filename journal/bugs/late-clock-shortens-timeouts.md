@@ -18,3 +18,6 @@ longer tolerates a clock's lag.
 reads one time, and both compares it with deadlines and adds durations to it, so either clock breaks one of those uses. Waiting for a third clock would
 stop a cluster that has a quorum whenever two clocks differ slightly, and a slower correction would shorten the longer timers instead.
 `known_issue_third_clock_causes_no_jump_after_a_start_with_one_slightly_late_clock` is expected to fail.
+
+**Closed.** A correction of up to 0.5 s is slewed at 0.1%. A worker also adopts the time of a peer that is still slewing, or a shard that moves to it would see the step. Deadlines can thus be
+0.5 s late for 500 s. `third_clock_causes_no_jump_after_a_start_with_one_slightly_late_clock` and `starting_or_running_worker_adopts_the_time_of_a_peer_that_is_slewing` test it.

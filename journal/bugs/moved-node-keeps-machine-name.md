@@ -41,3 +41,8 @@ A shard stays degraded if no single move separates its replicas, until a node is
 **What remains.** The map does not record whether a name is explicit, so the former host name of a moved node looks like an explicit `machine`, which must hold.
 Drain that node, and join it again. `known_issue_node_that_joined_by_host_name_shares_the_machine_of_its_new_host` shows it.
 The vote on the cluster's time uses the stored names, so a shared host can count as two clocks (read, not run).
+
+**Closed.** The map now stores only a configured machine, and the default is the current host, so there is one rule of placement. An upgraded node without `machine` drops its
+stored name if that is its host, or if the cluster has several hosts and the name is an IP address or is shared with no member on another host. Keeping the name as a second label would have made every test cluster on one host a single machine.
+A cluster that moves to one host is degraded, so two replicas on one machine count each other's clocks, or their shard would never start.
+`node_that_joined_by_host_name_shares_the_machine_of_its_new_host` and `cluster_that_is_left_with_one_machine_serves_and_is_degraded` test it.

@@ -14,3 +14,5 @@ others have rotated the token or are destroyed, and in the second case it must o
 shows it.
 
 **Tests.** `declaration_with_a_replaced_token_has_no_effect_once_the_nodes_reconnect`, `worker_with_an_old_map_lends_no_authority_to_a_replaced_token`.
+
+**Closed.** `declare-lost` takes the join token, and the administrator token needs a lease ([admin-token-lease](../admin-token-lease.md)). `node_that_has_missed_a_rotation_shows_the_replaced_token_only_its_health` tests it.

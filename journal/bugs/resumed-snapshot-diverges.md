@@ -28,3 +28,5 @@ one paused node and one failed node would stop the shard for good. Only the hype
 generation id was available to build that on.
 
 `known_issue_snapshot_with_an_advanced_clock_makes_a_quorum_with_a_peer_that_was_cut_off` shows two leaders in one term.
+
+**Closed.** A pause of over 2 s now counts as a restart ([forks](../forks.md)). `snapshot_with_an_advanced_clock_makes_no_quorum_with_a_peer_that_was_cut_off` tests it. A resumption within 2 s is a limit of the fault model.

@@ -19,3 +19,5 @@ holds for an `accept-data-loss` that includes the control group.
 **What remains.** A rollback that stops no channel, as of all nodes to one time, leaves no evidence and starts no era: the disks
 are those of a cluster that has merely restarted. A directory from before that rollback can then replace later turns, as
 `known_issue_directory_that_returns_after_a_rollback_without_an_era_replaces_later_values` shows.
+
+**Closed.** Leadership ids have replaced eras, and need no operator ([forks](../forks.md)). `directory_that_returns_after_a_rollback_stops_the_shard_until_it_is_erased` tests it.

@@ -22,3 +22,5 @@ with a third node does not help either, because A cannot reach that node.
 `known_issue_superseded_voter_is_accepted_if_it_alone_answers_an_empty_disk` shows it.
 
 **Cost.** A restart in a group with two voters takes up to 300 ms longer, unless the third node refuses connections.
+
+**Closed.** An empty voter now awaits every member, so its successor has registered with the third replica ([forks](../forks.md)). `empty_disk_does_not_rejoin_through_a_superseded_voter_that_alone_answers` tests it. With an old disk in place of an empty one, it is a limit of the fault model.

@@ -17,3 +17,5 @@ A fix needs a join that names the node and cannot add a member, and must read th
 The error now tells the operator to delete the file if the error persists.
 
 **Tests.** `known_issue_node_with_an_unreadable_identity_joins_again` shows the bug, and `node_joins_again_after_its_unreadable_identity_is_deleted` the remedy.
+
+**Closed.** The file is written twice, and a start repairs either from the other, so no join is needed. `node_with_an_unreadable_identity_starts_from_the_other_file_and_repairs_it` tests it.

@@ -74,7 +74,9 @@ async fn founder_rejoins_without_its_identity_while_all_nodes_restart() -> Resul
         if is_wiped {
             cluster.wipe_node(founder)?;
         } else {
-            fs::write(cluster.get_data_directory(founder).join("identity"), [0x55; 200])?;
+            for name in ["identity", "identity.copy"] {
+                fs::write(cluster.get_data_directory(founder).join(name), [0x55; 200])?;
+            }
         }
         (0..3).try_for_each(|node_index| cluster.restart_node(node_index))?;
         fixture.wait_until_healthy()?;

@@ -11,7 +11,7 @@ use kenvat_client::{Client, ClientOptions, Operator, Profile, Token};
 use kenvat_local_cluster::{ADMIN_PROFILE_PATH, LocalCluster, LocalClusterOptions};
 use kenvat_modules::COUNTER;
 use kenvat_protocol::NodeId;
-use kenvat_protocol::cluster::{ClusterMap, NodeState};
+use kenvat_protocol::cluster::{ClusterMap, NodeState, Placement};
 use serde_json::json;
 
 use crate::fixture::{
@@ -131,14 +131,12 @@ async fn node_without_its_identity_takes_the_settings_of_its_first_join_instead_
     let fixture = Fixture::start(3).await?;
     let (cluster, addresses) = (&fixture.cluster, fixture.cluster.addresses());
     cluster.kill_node(2)?;
-    fs::write(cluster.get_data_directory(2).join("identity"), "")?;
     let directory = cluster.get_data_directory(2);
+    ["identity", "identity.copy"].iter().try_for_each(|name| fs::write(directory.join(name), ""))?;
     let arguments =
         format!("--seed {} --address {} --data-directory {}", addresses[0], addresses[2], directory.display());
-    for (setting, expected_text) in [("--machine other", "joined with local-2"), ("--workers 2", "joined with 1")] {
-        let mut command = build_command(cluster.directory(), &format!("node {CREDENTIALS} {arguments} {setting}"));
-        command.assert_fails_with(expected_text);
-    }
+    build_command(cluster.directory(), &format!("node {CREDENTIALS} {arguments} --workers 2"))
+        .assert_fails_with("joined with 1");
     let _node = start_node(&fixture, "returned", &format!("{arguments} --cores 4"))?;
     fixture.wait_for_status_text("healthy; 3 of 3 nodes are reachable").await
 }
@@ -160,7 +158,7 @@ async fn node_at_the_address_of_a_stopped_member_joins_again_with_its_own_id() -
     wait_for_map(&fixture, seed_index, |map| map.get_node(node).unwrap().descriptor.address == address).await?;
     drop(moved_node);
 
-    fs::remove_file(directory.join("identity"))?;
+    ["identity", "identity.copy"].iter().try_for_each(|name| fs::remove_file(directory.join(name)))?;
     let (_node, log_path) = (start_node(&fixture, "returned", &arguments)?, cluster.directory().join("returned.log"));
     wait_until(async || Ok(fs::read_to_string(&log_path)?.contains(&format!("starting node={node}")))).await
 }
@@ -296,8 +294,44 @@ async fn node_at_the_former_address_of_a_moved_node_is_another_machine() -> Resu
     drop(start_node_at("moved", 4, 2).await?);
     let _nodes = [start_node_at("moved", 4, 3).await?, start_node_at("new", 5, 2).await?];
     wait_for_map(&fixture, 0, |map| {
-        assert_ne!(map.nodes[3].descriptor.machine, map.nodes[4].descriptor.machine);
+        assert_eq!([3, 4].map(|index| map.nodes[index].descriptor.get_machine()), ["127.0.0.3", "127.0.0.2"]);
         true
     })
     .await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn replicas_separate_when_a_node_starts_on_the_machine_of_another() -> Result<()> {
+    let fixture = Fixture::start(4).await?;
+    let (cluster, addresses) = (&fixture.cluster, fixture.cluster.addresses());
+    let nodes = [0, 3].map(|node_index| cluster.get_node_id(node_index).expect("the node was ready"));
+    fixture.wait_until_healthy()?;
+    cluster.stop_nodes([3])?;
+    let directory = cluster.get_data_directory(3);
+    let arguments = format!("--address {} --machine local-0 --data-directory {}", addresses[3], directory.display());
+    let _node = start_node(&fixture, "moved", &arguments)?;
+    let has_both = |placement: &Placement| nodes.iter().all(|&node| placement.members().any(|id| id.node() == node));
+    wait_for_map(&fixture, 0, |map| !map.placements.iter().any(has_both)).await?;
+    fixture.wait_for_status_text("healthy; 4 of 4 nodes are reachable").await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn cluster_that_is_left_with_one_machine_serves_and_is_degraded() -> Result<()> {
+    let fixture = Fixture::start(3).await?;
+    let (cluster, counter) = (&fixture.cluster, fixture.spawn_vat(COUNTER, None).await?);
+    cluster.stop_nodes(0..3)?;
+    let start_nodes = || {
+        let start_one = |node_index| {
+            let directory = cluster.get_data_directory(node_index);
+            start_node(&fixture, "moved", &format!("--machine laptop --data-directory {}", directory.display()))
+        };
+        (0..3).map(start_one).collect::<Result<Vec<_>>>()
+    };
+    // At the second start, every map shows one machine from the beginning.
+    for expected_count in [1, 2] {
+        let _nodes = start_nodes()?;
+        fixture.wait_for_status_text("the replicas on nodes 1, 2, 3 share a machine").await?;
+        assert_eq!(call_method(&counter, "add", json!([1])).await?, expected_count);
+    }
+    Ok(())
 }

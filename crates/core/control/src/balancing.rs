@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use kenvat_protocol::cluster::ClusterMap;
 use kenvat_protocol::{NodeId, ShardId, WorkerId};
 
+use crate::disk_space::SpareSpace;
 use crate::occupancy::Occupancy;
 use crate::partition_spread::PartitionSpread;
 
@@ -31,6 +32,10 @@ pub(crate) struct ShardCondition {
     pub is_settled: bool,
     /// Whether the leader has changed recently.
     pub is_cold: bool,
+    /// What a new replica takes on its disk.
+    pub size_bytes: u64,
+    /// The replicas that have been refusing a snapshot for lack of disk space.
+    pub refusing_replicas: Vec<WorkerId>,
     /// The load that leading the shard puts on each of its replicas' workers.
     pub weights: Vec<(WorkerId, f64)>,
 }
@@ -46,6 +51,7 @@ impl ShardCondition {
 pub(crate) struct Balancer<'a> {
     map: &'a mut ClusterMap,
     occupancy: Occupancy,
+    space: SpareSpace,
     /// Indexed by shard id.
     conditions: Vec<ShardCondition>,
     /// The weight of the shards whose preferred leader is each worker of `occupancy`.
@@ -58,6 +64,7 @@ impl<'a> Balancer<'a> {
     pub fn new(
         map: &'a mut ClusterMap,
         occupancy: Occupancy,
+        mut space: SpareSpace,
         conditions: Vec<ShardCondition>,
         spread: PartitionSpread,
     ) -> Self {
@@ -66,22 +73,32 @@ impl<'a> Balancer<'a> {
             loads.entry(placement.replicas[0]).and_modify(|load| *load += condition.get_weight(placement.replicas[0]));
         }
         let mean_load = loads.values().sum::<f64>() / loads.len().max(1) as f64;
-        Self { map, occupancy, conditions, loads, mean_load, spread }
+        for (placement, condition) in map.placements.iter().zip(&conditions) {
+            // Each move has put its target last.
+            let targets = placement.replicas.iter().rev().take(placement.outgoing.len());
+            targets.for_each(|target| space.reserve_bytes(target.node(), condition.size_bytes));
+        }
+        Self { map, occupancy, space, conditions, loads, mean_load, spread }
     }
 
-    /// Starts to replace the replicas on `nodes` and those that share a host, as far as the rate limit permits.
+    /// Starts to replace the replicas that are on `nodes`, have no room on their disks, or share a machine, as far as the rate
+    /// limit permits.
     pub fn evacuate_nodes(&mut self, nodes: &BTreeSet<NodeId>) {
         // A silent node may be about to change its address too. And a separation must not delay a repair.
         let mut replicas = self.map.placements.iter().flat_map(|placement| &placement.replicas);
         let can_separate = replicas.all(|id| self.occupancy.workers.contains_key(id));
         for index in 0..self.map.placements.len() {
             let (shard, placement) = (ShardId(index as u32), &self.map.placements[index]);
-            let replacement = match placement.replicas.iter().find(|worker| nodes.contains(&worker.node())) {
-                Some(&source) => self.find_repair_target(shard, source).map(|target| (source, target)),
-                None if can_separate && self.conditions[index].is_settled => self.find_separating_move(shard),
-                None => None,
+            let condition = &self.conditions[index];
+            let evacuated_replica = placement.replicas.iter().find(|worker| nodes.contains(&worker.node()));
+            let source = match evacuated_replica.or(condition.refusing_replicas.first()) {
+                // The leader is first, so a follower moves.
+                None if can_separate && condition.is_settled => self.map.list_colocated_replicas(placement).pop(),
+                source => source.copied(),
             };
-            if let Some((source, target)) = replacement {
+            if let Some(source) = source
+                && let Some(target) = self.find_repair_target(shard, source)
+            {
                 self.move_replica(shard, source, target);
             }
         }
@@ -102,28 +119,22 @@ impl<'a> Balancer<'a> {
         let candidates = self.occupancy.workers.iter();
         let target = candidates
             .filter(|(id, _)| !self.occupancy.shares_machine(**id, &remaining) && (is_moving || !is_saturated(id)))
+            .filter(|(id, _)| **id != source && self.has_room(**id, shard))
             .min_by_key(|(id, worker)| {
                 // A second voter on one machine is the last resort, for a node that is replaced in a cluster of
                 // three machines. The source and the outgoing replicas vote until the move ends.
                 let other_members = Vec::from_iter(placement.members().filter(|member| member != *id));
                 let shares_machine = self.occupancy.shares_machine(**id, &other_members);
                 let cost = worker.shards.len() + self.count_new_partners(**id, &remaining);
-                // A replica on a shared host is better than a missing one.
-                (self.occupancy.shares_host(**id, &remaining), shares_machine, self.is_hot(**id), cost)
+                (shares_machine, self.is_hot(**id), cost)
             });
         target.map(|(&id, _)| id)
     }
 
-    /// Returns a replica on the host of another, and a target on a host of its own.
-    fn find_separating_move(&self, shard: ShardId) -> Option<(WorkerId, WorkerId)> {
-        let replicas = &self.map.placements[shard.0 as usize].replicas;
-        // The leader is first, and moves only if no follower can.
-        let mut sources = replicas.iter().rev().filter(|&&source| self.occupancy.shares_host(source, replicas));
-        sources.find_map(|&source| {
-            let target = self.find_repair_target(shard, source)?;
-            let remaining = self.list_remaining_replicas(shard, source);
-            (!self.occupancy.shares_host(target, &remaining)).then_some((source, target))
-        })
+    /// An outgoing replica that becomes the target again has its data already.
+    fn has_room(&self, target: WorkerId, shard: ShardId) -> bool {
+        let is_outgoing = self.map.placements[shard.0 as usize].outgoing.contains(&target);
+        self.space.has_room(target.node(), if is_outgoing { 0 } else { self.conditions[shard.0 as usize].size_bytes })
     }
 
     /// Moves follower replicas to workers that hold clearly fewer than the mean, one per worker at a time.
@@ -157,9 +168,8 @@ impl<'a> Balancer<'a> {
             let remaining = self.list_remaining_replicas(shard, source);
             let score = workers[&source].shards.len() - self.count_new_partners(target, &remaining);
             // The source counts too: during the move both vote, and one machine must not hold half of the voters.
-            let is_separate =
-                !self.occupancy.shares_machine(target, replicas) && !self.occupancy.shares_host(target, replicas);
-            is_separate.then_some((score, shard, source))
+            let is_possible = !self.occupancy.shares_machine(target, replicas) && self.has_room(target, shard);
+            is_possible.then_some((score, shard, source))
         });
         candidates.max().map(|(_, shard, source)| (shard, source))
     }
@@ -257,6 +267,7 @@ impl<'a> Balancer<'a> {
         placement.outgoing.push(source);
         placement.version += 1;
         self.conditions[shard.0 as usize].is_settled = false;
+        self.space.reserve_bytes(target.node(), self.conditions[shard.0 as usize].size_bytes);
 
         let workers = &mut self.occupancy.workers;
         workers.entry(source).and_modify(|worker| worker.shards.retain(|&other| other != shard));

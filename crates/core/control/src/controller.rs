@@ -10,10 +10,11 @@ use kenvat_protocol::{NodeId, ShardId, Timestamp, WorkerId};
 use serde::{Deserialize, Serialize};
 
 use crate::balancing::{Balancer, ShardCondition};
+use crate::disk_space::{DiskObservations, DiskReport};
 use crate::load::{AverageLoad, CostModel, ShardLoad};
 use crate::occupancy::Occupancy;
 use crate::partition_spread::PartitionSpread;
-use crate::{REPLICA_COUNT, machines, membership, placement};
+use crate::{REPLICA_COUNT, membership, placement};
 
 /// A node or leader counts as responsive for this many report intervals after its last report.
 const RESPONSIVE_INTERVAL_COUNT: u32 = 5;
@@ -53,6 +54,7 @@ pub struct WorkerReport {
     pub disk: Option<DiskId>,
     /// Whether its writes have been waiting for seconds, so that its replicas store nothing.
     pub is_disk_stalled: bool,
+    pub disk_space: DiskReport,
     pub led_shards: Vec<LeaderReport>,
     /// Nodes that an operator declared lost and that the map does not show as removed yet.
     pub lost_nodes: Vec<NodeId>,
@@ -62,6 +64,8 @@ pub struct WorkerReport {
 pub struct LeaderReport {
     pub shard: ShardId,
     pub load: ShardLoad,
+    /// The size of a snapshot.
+    pub size_bytes: u64,
     /// The version of the reporter's placement, if the Raft group's members match it.
     pub reached_version: Option<u64>,
 }
@@ -71,6 +75,7 @@ struct ShardObservation {
     last_report: Option<(WorkerId, Timestamp)>,
     is_placement_reached: bool,
     cold_until: Timestamp,
+    size_bytes: u64,
     last_load: ShardLoad,
     average_load: AverageLoad,
 }
@@ -94,6 +99,7 @@ pub struct Controller {
     incarnations: BTreeMap<WorkerId, (u64, Option<DiskId>)>,
     /// Since when each worker has reported a stalled disk.
     disk_stall_times: BTreeMap<WorkerId, Timestamp>,
+    disks: DiskObservations,
     shards: Vec<ShardObservation>,
     /// For how many consecutive rounds each worker has had a leadership that should move.
     imbalance_round_counts: BTreeMap<WorkerId, u32>,
@@ -114,6 +120,7 @@ impl Controller {
             last_contact_times: BTreeMap::new(),
             incarnations: BTreeMap::new(),
             disk_stall_times: BTreeMap::new(),
+            disks: DiskObservations::default(),
             imbalance_round_counts: BTreeMap::new(),
         }
     }
@@ -168,8 +175,8 @@ impl Controller {
                     return Err("shards were added, or the administrator token was replaced".to_owned());
                 }
             }
-            ControlRequest::ChangeAddress { node, ref address } => {
-                membership::change_address(&mut self.map, node, address)?;
+            ControlRequest::ChangeAddress { node, ref address, ref machine } => {
+                membership::change_address(&mut self.map, node, address, machine)?;
             }
             ControlRequest::GetCurrentMap => {}
             ControlRequest::Form => self.form_cluster(now)?,
@@ -186,12 +193,14 @@ impl Controller {
         } else {
             self.disk_stall_times.remove(&worker);
         }
+        self.disks.handle_report(worker, &report.disk_space, now);
         self.remove_lost_nodes(&report.lost_nodes);
         for led_shard in &report.led_shards {
             let Some(shard) = self.shards.get_mut(led_shard.shard.0 as usize) else { continue };
             if shard.last_report.replace((worker, now)).is_some_and(|(previous_leader, _)| previous_leader != worker) {
                 shard.cold_until = now + self.options.report_interval * WARM_UP_INTERVAL_COUNT;
             }
+            shard.size_bytes = led_shard.size_bytes;
             shard.last_load.clone_from(&led_shard.load);
             let placement = &mut self.map.placements[led_shard.shard.0 as usize];
             shard.is_placement_reached = led_shard.reached_version == Some(placement.version);
@@ -223,7 +232,8 @@ impl Controller {
             self.shards.iter().map(|shard| &shard.last_load.partitioned_ledgers[..]),
             occupancy.workers.len(),
         );
-        let mut balancer = Balancer::new(&mut self.map, occupancy, conditions, spread);
+        let mut balancer =
+            Balancer::new(&mut self.map, occupancy, self.disks.measure_spare_space(now), conditions, spread);
         balancer.evacuate_nodes(&evacuated_nodes);
         balancer.balance_leaders(&mut self.imbalance_round_counts);
         balancer.balance_replicas();
@@ -277,7 +287,7 @@ impl Controller {
         let is_counted = |node: &&NodeRecord| is_running(node.id) || node.state == NodeState::Removed;
         let node_count = self.map.nodes.iter().filter(is_counted).count();
         let initial_node_count = self.settings.initial_node_count as usize;
-        let machine_count = machines::count_active_machines(&self.map, is_running);
+        let machine_count = membership::count_active_machines(&self.map, is_running);
         if node_count < initial_node_count || machine_count < REPLICA_COUNT {
             let stopped_node = self.map.members().find(|node| !is_running(node.id));
             let remedy = stopped_node.map(|NodeRecord { id, descriptor, .. }| {
@@ -368,15 +378,18 @@ impl Controller {
     }
 
     fn list_shard_conditions(&self, now: Timestamp) -> Vec<ShardCondition> {
-        let shards = self.shards.iter().zip(&self.map.placements);
+        let shards = self.shards.iter().zip(self.map.shards());
         let costs = CostModel::new(self.shards.iter().map(|shard| &shard.average_load));
         shards
-            .map(|(shard, placement)| {
+            .map(|(shard, (shard_id, placement))| {
+                let is_refusing = |&worker: &WorkerId| self.disks.is_refusing(worker, shard_id, now);
                 let leader = self.get_leader(shard, now);
                 ShardCondition {
                     has_leader: leader.is_some(),
                     is_settled: shard.is_placement_reached && leader == Some(placement.replicas[0]),
                     is_cold: now < shard.cold_until,
+                    size_bytes: shard.size_bytes,
+                    refusing_replicas: placement.replicas.iter().copied().filter(is_refusing).collect(),
                     weights: placement
                         .replicas
                         .iter()

@@ -5,16 +5,16 @@
 
 mod balancing;
 mod controller;
+mod disk_space;
 mod load;
-mod machines;
 mod membership;
 mod occupancy;
 mod partition_spread;
 mod placement;
 
 pub use controller::{ControlOptions, Controller, LeaderReport, WorkerReport};
+pub use disk_space::DiskReport;
 pub use load::ShardLoad;
-pub use machines::{choose_machine, list_colocated_nodes};
 pub use membership::create_founding_map;
 
 /// The number of replicas of every shard.

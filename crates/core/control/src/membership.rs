@@ -1,11 +1,12 @@
 //! Changes to the set of nodes and to the administrator token. Each function is idempotent, and leaves the map unchanged
 //! when it returns an error.
 
+use std::collections::BTreeSet;
+
 use kenvat_protocol::cluster::{AdminToken, ClusterMap, NodeDescriptor, NodeRecord, NodeState};
 use kenvat_protocol::{NodeId, ShardId, TokenHash};
 
 use crate::REPLICA_COUNT;
-use crate::machines::{choose_machine, count_active_machines};
 
 /// Includes removed nodes, whose ids are never reused.
 const MAX_NODE_COUNT: usize = 4096;
@@ -25,24 +26,35 @@ fn check_name(field: &str, value: &str) -> Result<(), String> {
     Ok(())
 }
 
+fn check_location(descriptor: &NodeDescriptor) -> Result<(), String> {
+    check_name("address", &descriptor.address)?;
+    check_name("machine", descriptor.get_machine())
+}
+
+/// Returns the number of machines among the active nodes that `is_counted` accepts.
+pub(crate) fn count_active_machines(map: &ClusterMap, is_counted: impl Fn(NodeId) -> bool) -> usize {
+    let nodes = map.nodes.iter().filter(|node| node.state == NodeState::Active && is_counted(node.id));
+    BTreeSet::from_iter(nodes.map(|node| node.descriptor.get_machine())).len()
+}
+
 /// Another member may still have `address`, because nodes that exchange their addresses change them one at a time.
-pub(crate) fn change_address(map: &mut ClusterMap, node: NodeId, address: &str) -> Result<(), String> {
-    check_name("address", address)?;
+pub(crate) fn change_address(map: &mut ClusterMap, node: NodeId, address: &str, machine: &str) -> Result<(), String> {
     let record = map.nodes.iter_mut().find(|record| record.id == node);
-    record.ok_or_else(|| format!("the cluster has no node {node}"))?.descriptor.address = address.to_owned();
+    let record = record.ok_or_else(|| format!("the cluster has no node {node}"))?;
+    let descriptor = NodeDescriptor { address: address.to_owned(), machine: machine.to_owned(), ..record.descriptor };
+    check_location(&descriptor)?;
+    record.descriptor = descriptor;
     Ok(())
 }
 
 pub(crate) fn join_node(map: &mut ClusterMap, descriptor: &NodeDescriptor) -> Result<NodeId, String> {
-    let descriptor = &NodeDescriptor { machine: choose_machine(map, descriptor), ..descriptor.clone() };
-    check_name("address", &descriptor.address)?;
-    check_name("machine", &descriptor.machine)?;
+    check_location(descriptor)?;
     if descriptor.worker_count == 0 {
         return Err("worker_count must be at least 1".to_owned());
     }
     if let Some(node) = map.members().find(|node| node.descriptor.address == descriptor.address) {
-        let NodeDescriptor { address, machine, worker_count } = &node.descriptor;
-        if node.descriptor != *descriptor {
+        let (NodeDescriptor { address, worker_count, .. }, machine) = (&node.descriptor, node.descriptor.get_machine());
+        if (machine, *worker_count) != (descriptor.get_machine(), descriptor.worker_count) {
             return Err(format!(
                 "address {address} belongs to node {}, with machine {machine:?} and worker_count {worker_count}; \
                  start with those values, or remove that node first",
@@ -119,7 +131,9 @@ mod tests {
         for &(address, machine) in nodes {
             join_node(&mut map, &describe_node(address, machine)).unwrap();
         }
-        moves.iter().for_each(|&(node, address)| change_address(&mut map, NodeId(node), address).unwrap());
+        for &(node, address) in moves {
+            change_address(&mut map, NodeId(node), address, nodes[node as usize - 1].1).unwrap();
+        }
         count_active_machines(&map, |_| true)
     }
 
@@ -131,12 +145,12 @@ mod tests {
     fn node_that_returns_to_a_reused_host_shares_its_machine() {
         let mut map = ClusterMap::default();
         let node = join_node(&mut map, &describe_node("a:1", "")).unwrap();
-        change_address(&mut map, node, "b:1").unwrap();
+        change_address(&mut map, node, "b:1", "").unwrap();
         join_node(&mut map, &describe_node("a:2", "")).unwrap();
         join_node(&mut map, &describe_node("c:1", "")).unwrap();
         join_node(&mut map, &describe_node("d:1", "")).unwrap();
         assert_eq!(count_active_machines(&map, |_| true), 4);
-        change_address(&mut map, node, "a:1").unwrap();
+        change_address(&mut map, node, "a:1", "").unwrap();
         assert_eq!(count_active_machines(&map, |_| true), 3, "the nodes of one host count as two machines");
     }
 
@@ -159,14 +173,13 @@ mod tests {
     }
 
     #[test]
-    fn cluster_that_moves_to_a_single_host_keeps_its_machines() {
+    fn cluster_that_moves_to_a_single_host_has_one_machine() {
         let nodes = ["10.0.0.1:1", "10.0.0.2:1", "10.0.0.3:1"].map(|address| (address, ""));
-        assert_eq!(count_machines(&nodes, &[(1, "127.0.0.1:1"), (2, "127.0.0.1:2"), (3, "127.0.0.1:3")]), 3);
+        assert_eq!(count_machines(&nodes, &[(1, "127.0.0.1:1"), (2, "127.0.0.1:2"), (3, "127.0.0.1:3")]), 1);
     }
 
     #[test]
-    #[should_panic(expected = "the nodes of one host count as two machines")]
-    fn known_issue_node_that_joined_by_host_name_shares_the_machine_of_its_new_host() {
+    fn node_that_joined_by_host_name_shares_the_machine_of_its_new_host() {
         let machine_count = count_machines(&[("a:1", ""), ("b:1", ""), ("c:1", ""), ("d:1", "")], &[(2, "a:2")]);
         assert_eq!(machine_count, 3, "the nodes of one host count as two machines");
     }

@@ -3,9 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kenvat_protocol::cluster::{ClusterMap, NodeRecord, NodeState};
-use kenvat_protocol::{NodeId, ShardId, WorkerId};
-
-use crate::machines::list_colocated_nodes;
+use kenvat_protocol::{ShardId, WorkerId};
 
 #[derive(Default)]
 pub(crate) struct WorkerOccupancy {
@@ -22,7 +20,6 @@ pub(crate) struct Occupancy {
     pub workers: BTreeMap<WorkerId, WorkerOccupancy>,
     /// Each node's machine, numbered in order of first appearance.
     machine_indexes: Vec<usize>,
-    colocated_pairs: BTreeSet<(NodeId, NodeId)>,
 }
 
 impl Occupancy {
@@ -41,9 +38,9 @@ impl Occupancy {
         let mut machines = BTreeMap::new();
         let machine_indexes = map.nodes.iter().map(|node| {
             let next_index = machines.len();
-            *machines.entry(&node.descriptor.machine).or_insert(next_index)
+            *machines.entry(node.descriptor.get_machine()).or_insert(next_index)
         });
-        Self { workers, machine_indexes: machine_indexes.collect(), colocated_pairs: list_colocated_nodes(map) }
+        Self { workers, machine_indexes: machine_indexes.collect() }
     }
 
     pub fn get_machine_index(&self, worker: WorkerId) -> usize {
@@ -52,11 +49,5 @@ impl Occupancy {
 
     pub fn shares_machine(&self, worker: WorkerId, others: &[WorkerId]) -> bool {
         others.iter().any(|&other| self.get_machine_index(other) == self.get_machine_index(worker))
-    }
-
-    /// Returns whether a change of address has put `worker` on one host with any of `others`, despite different machines.
-    pub fn shares_host(&self, worker: WorkerId, others: &[WorkerId]) -> bool {
-        let mut nodes = others.iter().map(|other| other.node());
-        nodes.any(|other| self.colocated_pairs.contains(&(other.min(worker.node()), other.max(worker.node()))))
     }
 }

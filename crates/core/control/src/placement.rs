@@ -57,15 +57,11 @@ fn place_shard(ring: &[WorkerId], occupancy: &Occupancy, leader_index: usize, ra
     let step = if rank.is_multiple_of(2) { 1 } else { ring.len() - 1 };
     let mut replicas = Vec::with_capacity(REPLICA_COUNT);
     let mut index = leader_index;
-    let mut visit_count = 0;
     while replicas.len() < REPLICA_COUNT {
-        // A shared host is accepted only after a whole round of the ring.
-        let is_avoided = visit_count < ring.len() && occupancy.shares_host(ring[index], &replicas);
-        if !occupancy.shares_machine(ring[index], &replicas) && !is_avoided {
+        if !occupancy.shares_machine(ring[index], &replicas) {
             replicas.push(ring[index]);
         }
         index = (index + step) % ring.len();
-        visit_count += 1;
     }
     if rank % 4 >= 2 {
         replicas.swap(1, 2);

@@ -1,13 +1,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use kenvat_control::{ControlOptions, Controller, LeaderReport, ShardLoad, WorkerReport, create_founding_map};
+use kenvat_control::{
+    ControlOptions, Controller, DiskReport, LeaderReport, ShardLoad, WorkerReport, create_founding_map,
+};
 use kenvat_protocol::cluster::{AdminToken, ClusterMap, ClusterSettings, NodeDescriptor, NodeState, Placement};
 use kenvat_protocol::operator::ControlRequest;
 use kenvat_protocol::{NodeId, ShardId, Timestamp, TokenHash, VatId, WorkerId};
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+
+const SHARD_BYTES: u64 = 1 << 30;
 
 /// A controller with workers that carry out every placement within one second.
 struct TestCluster {
@@ -24,6 +28,8 @@ struct TestCluster {
     node_costs: BTreeMap<NodeId, f64>,
     /// The shards of one partitioned ledger.
     partition_shards: BTreeSet<ShardId>,
+    /// The room of some nodes, in replicas of [`SHARD_BYTES`]. A further one refuses its snapshot.
+    capacities: BTreeMap<NodeId, usize>,
 }
 
 fn describe_node(node_index: u32, machine_index: u32, worker_count: u8) -> NodeDescriptor {
@@ -59,6 +65,7 @@ impl TestCluster {
             shard_costs,
             node_costs,
             partition_shards,
+            capacities: BTreeMap::new(),
         };
         for index in 1..node_count {
             cluster.send_request(ControlRequest::Join(create_descriptor(index))).unwrap();
@@ -79,10 +86,14 @@ impl TestCluster {
 
     fn commit_map(&mut self) {
         let Some(map) = self.controller.take_changed_map() else { return };
-        for placement in &map.placements {
-            let get_machine = |worker: &WorkerId| &map.get_node(worker.node()).unwrap().descriptor.machine;
+        for (index, placement) in map.placements.iter().enumerate() {
+            let get_machine = |worker: &WorkerId| map.get_node(worker.node()).unwrap().descriptor.get_machine();
             assert_eq!(placement.replicas.len(), 3);
-            assert_eq!(placement.replicas.iter().map(get_machine).collect::<BTreeSet<_>>().len(), 3);
+            // Only a change of address can put two replicas on one machine.
+            let old_replicas = self.map.placements.get(index).map_or(&[][..], |placement| &placement.replicas);
+            for replica in placement.replicas.iter().filter(|replica| !old_replicas.contains(replica)) {
+                assert_eq!(placement.replicas.iter().filter(|id| get_machine(id) == get_machine(replica)).count(), 1);
+            }
         }
         self.map = map;
     }
@@ -108,6 +119,7 @@ impl TestCluster {
                     let report = LeaderReport {
                         shard,
                         load,
+                        size_bytes: SHARD_BYTES,
                         reached_version: (running.len() == 3).then_some(placement.version),
                     };
                     reports.get_mut(running[0]).unwrap().push(report);
@@ -118,6 +130,7 @@ impl TestCluster {
                     incarnation: worker.0.into(),
                     disk: (!self.starting_nodes.contains(&worker.node())).then(Default::default),
                     is_disk_stalled: false,
+                    disk_space: self.report_disk_space(worker),
                     led_shards,
                     lost_nodes: Vec::new(),
                 };
@@ -126,6 +139,14 @@ impl TestCluster {
             self.controller.handle_tick(self.now);
             self.commit_map();
         }
+    }
+
+    fn report_disk_space(&self, worker: WorkerId) -> DiskReport {
+        let Some(&capacity) = self.capacities.get(&worker.node()) else { return DiskReport::default() };
+        let shards = self.map.shards().filter(|(_, placement)| placement.replicas.contains(&worker));
+        let shards = Vec::from_iter(shards.map(|(shard, _)| shard));
+        let spare_bytes = capacity.checked_sub(shards.len()).map_or(0, |count| count as u64 * SHARD_BYTES + 1);
+        DiskReport { spare_bytes: Some(spare_bytes), refused_shards: shards.into_iter().skip(capacity).collect() }
     }
 
     fn count_replicas(&self, node: NodeId) -> usize {
@@ -528,7 +549,7 @@ fn delayed_drain_does_not_undo_an_activation() {
 fn start_cluster_with_default_machines(node_count: u32) -> TestCluster {
     let mut cluster = TestCluster::join_described_nodes(node_count, |index| {
         let host = format!("10.0.0.{}", index + 1);
-        NodeDescriptor { address: format!("{host}:1"), machine: host, worker_count: 1 }
+        NodeDescriptor { address: format!("{host}:1"), machine: String::new(), worker_count: 1 }
     });
     cluster.send_request(ControlRequest::Form).unwrap();
     cluster.run_seconds(10);
@@ -536,7 +557,13 @@ fn start_cluster_with_default_machines(node_count: u32) -> TestCluster {
 }
 
 fn change_address(cluster: &mut TestCluster, node: u32, address: &str) {
-    cluster.send_request(ControlRequest::ChangeAddress { node: NodeId(node), address: address.to_owned() }).unwrap();
+    cluster
+        .send_request(ControlRequest::ChangeAddress {
+            node: NodeId(node),
+            address: address.to_owned(),
+            machine: String::new(),
+        })
+        .unwrap();
 }
 
 #[test]
@@ -578,7 +605,7 @@ fn rotation_of_all_addresses_moves_no_replica() {
 fn start_cluster_with_exchanged_addresses(node_count: u32) -> TestCluster {
     let mut cluster = TestCluster::join_described_nodes(node_count, |index| {
         let host = format!("10.0.0.{}", index.max(1));
-        NodeDescriptor { address: format!("{host}:{index}"), machine: host, worker_count: 1 }
+        NodeDescriptor { address: format!("{host}:{index}"), machine: String::new(), worker_count: 1 }
     });
     cluster.send_request(ControlRequest::Form).unwrap();
     cluster.run_seconds(10);
@@ -631,4 +658,39 @@ fn no_replicas_are_separated_before_a_silent_nodes_are_rebuilt() {
     cluster.run_seconds(60);
     assert_eq!(cluster.count_replicas(NodeId(5)), 0);
     assert!(!cluster.map.placements.iter().any(|placement| has_replicas_on(placement, [1, 2])));
+}
+
+#[test]
+fn rebuild_gives_a_node_only_the_replicas_for_which_it_has_room() {
+    for other_room_count in [0, 100] {
+        let mut cluster = TestCluster::new(6, 1, 1);
+        cluster.run_seconds(10);
+        let capacity = cluster.count_replicas(NodeId(2)) + 1;
+        for node in (1..=5).map(NodeId) {
+            cluster.capacities.insert(node, cluster.count_replicas(node) + other_room_count);
+        }
+        cluster.capacities.insert(NodeId(2), capacity);
+        cluster.silent_nodes.insert(NodeId(6));
+        for _ in 0..120 {
+            cluster.run_seconds(1);
+            assert!(cluster.capacities.iter().all(|(&node, &capacity)| cluster.count_replicas(node) <= capacity));
+        }
+        assert_eq!(cluster.count_replicas(NodeId(6)) == 0, other_room_count > 0);
+        assert!(other_room_count > 0 || cluster.count_replicas(NodeId(2)) == capacity);
+    }
+}
+
+#[test]
+fn replica_without_room_moves_only_to_a_node_that_has_room() {
+    let mut cluster = TestCluster::new(4, 1, 1);
+    cluster.run_seconds(10);
+    cluster.capacities = (1..=4).map(NodeId).map(|node| (node, cluster.count_replicas(node))).collect();
+    cluster.capacities.insert(NodeId(4), 2);
+    let expected_placements = cluster.map.placements.clone();
+    cluster.run_seconds(120);
+    assert_eq!(cluster.map.placements, expected_placements);
+    cluster.capacities.retain(|&node, _| node == NodeId(4));
+    cluster.run_seconds(120);
+    assert_eq!(cluster.count_replicas(NodeId(4)), 2);
+    cluster.assert_stable();
 }

@@ -1,6 +1,7 @@
 //! The time that a worker gives to its kernels: the median of the wall clocks of its own machine and its peers'.
 //!
 //! A clock is represented by its offset from this process's monotonic clock, so a reading stays valid between exchanges.
+//! A small forward correction of the median is slewed, because a step would shorten every duration that a contract measures.
 //! See `journal/cluster-time.md`.
 
 use std::collections::BTreeMap;
@@ -12,6 +13,8 @@ use serde::{Deserialize, Serialize};
 /// Clocks that differ by more than this disagree.
 pub const CLOCK_TOLERANCE: Duration = Duration::from_millis(500);
 const TOLERANCE_US: i64 = CLOCK_TOLERANCE.as_micros() as i64;
+/// During a correction, the time runs faster by one part in this many.
+const SLEW_DIVISOR: i64 = 1000;
 const REQUEST_INTERVAL: Duration = Duration::from_secs(1);
 /// A silent machine loses its vote after this long, because its clock may have been corrected since.
 const READING_LIFETIME: Duration = Duration::from_secs(3);
@@ -50,6 +53,8 @@ pub(crate) struct ClusterClock {
     median_bounds_us: Option<(i64, i64)>,
     /// The last median, or before that a peer's. It breaks ties, and is all that an isolated worker has.
     last_offset_us: Option<i64>,
+    /// An offset of this worker's time or a peer's, and when it held. The time gains on it only by slewing.
+    slew_start: Option<(i64, Timestamp)>,
     slow_start_deadline: Option<Timestamp>,
     next_request_at: Timestamp,
 }
@@ -60,8 +65,17 @@ fn get_offset_us(unix_time_us: u64, now: Timestamp) -> i64 {
 
 impl ClusterClock {
     pub fn new(incarnation: u64) -> Self {
-        let (readings, median_bounds_us, last_offset_us, slow_start_deadline, next_request_at) = Default::default();
-        Self { incarnation, readings, median_bounds_us, last_offset_us, slow_start_deadline, next_request_at }
+        let (readings, median_bounds_us, last_offset_us, slew_start, slow_start_deadline, next_request_at) =
+            Default::default();
+        Self {
+            incarnation,
+            readings,
+            median_bounds_us,
+            last_offset_us,
+            slew_start,
+            slow_start_deadline,
+            next_request_at,
+        }
     }
 
     pub fn is_known(&self) -> bool {
@@ -70,7 +84,19 @@ impl ClusterClock {
 
     /// Returns the cluster's time at the moment at which this machine's clocks read `own_clock`.
     pub fn get_time_us(&self, own_clock: Clock) -> Option<u64> {
-        self.get_median_us(own_clock).map(|offset_us| own_clock.now.0.saturating_add_signed(offset_us))
+        self.get_slewed_offset_us(own_clock).map(|offset_us| own_clock.now.0.saturating_add_signed(offset_us))
+    }
+
+    /// It is never behind the median by more than [`CLOCK_TOLERANCE`]. A far larger correction is a step of most clocks.
+    fn get_slewed_offset_us(&self, own_clock: Clock) -> Option<i64> {
+        let median_us = self.get_median_us(own_clock)?;
+        let limit_us =
+            self.get_slew_limit_us(own_clock.now).filter(|limit_us| median_us - limit_us <= 2 * TOLERANCE_US);
+        Some(limit_us.map_or(median_us, |limit_us| limit_us.clamp(median_us - TOLERANCE_US, median_us)))
+    }
+
+    fn get_slew_limit_us(&self, now: Timestamp) -> Option<i64> {
+        self.slew_start.map(|(offset_us, time)| offset_us + (now - time).as_micros() as i64 / SLEW_DIVISOR)
     }
 
     fn get_median_us(&self, own_clock: Clock) -> Option<i64> {
@@ -78,8 +104,14 @@ impl ClusterClock {
         Some(get_offset_us(own_clock.unix_time_us, own_clock.now).clamp(low_us, high_us))
     }
 
-    /// Returns how far a third clock could move the time forward, while only two have been read.
+    /// Returns how far the time may be behind the true one: by the rest of a correction, and by what a third clock could add.
     pub fn get_max_lag_us(&self, own_clock: Clock) -> u64 {
+        let slewed_us = self.get_median_us(own_clock).zip(self.get_slewed_offset_us(own_clock));
+        slewed_us.map_or(0, |(median_us, offset_us)| median_us.abs_diff(offset_us))
+            + self.get_max_correction_us(own_clock)
+    }
+
+    fn get_max_correction_us(&self, own_clock: Clock) -> u64 {
         let Some(median_us) = self.get_median_us(own_clock).filter(|_| self.readings.len() < 2) else { return 0 };
         let votes_us = self.readings.values().map(|reading| reading.min_offset_us);
         let leads_us =
@@ -126,6 +158,14 @@ impl ClusterClock {
         let peer_median_us = response.cluster_time_us.map(|time_us| get_offset_us(time_us, received_at));
         self.last_offset_us = self.last_offset_us.or(peer_median_us);
         self.update_median(own_clock);
+        // A shard that moves here from a peer that is still slewing must see no step. No delay lowers this bound.
+        if let Some(peer_offset_us) = response.cluster_time_us.map(|time_us| get_offset_us(time_us, requested_at))
+            && let Some((median_us, offset_us)) =
+                self.get_median_us(own_clock).zip(self.get_slewed_offset_us(own_clock))
+            && (median_us - TOLERANCE_US..offset_us).contains(&peer_offset_us)
+        {
+            self.slew_start = Some((peer_offset_us, requested_at));
+        }
     }
 
     fn update_median(&mut self, own_clock: Clock) {
@@ -147,6 +187,12 @@ impl ClusterClock {
             _ => Some((votes_us[votes_us.len() / 2 - 1], votes_us[votes_us.len() / 2])),
         };
         self.last_offset_us = self.get_median_us(own_clock);
+        // A slew in progress keeps its start, so that no rounding accumulates.
+        if let Some(offset_us) = self.get_slewed_offset_us(own_clock)
+            && Some(offset_us) != self.get_slew_limit_us(now)
+        {
+            self.slew_start = Some((offset_us, now));
+        }
     }
 
     /// Returns the only peer, if its clock and the own one disagree and nothing breaks the tie.
@@ -325,16 +371,36 @@ mod tests {
         }
     }
 
-    /// The jump shortens the running timers of contracts. Two clocks alone cannot tell which of them is wrong.
     #[test]
-    #[should_panic(expected = "the time has jumped forward")]
-    fn known_issue_third_clock_causes_no_jump_after_a_start_with_one_slightly_late_clock() {
+    fn third_clock_causes_no_jump_after_a_start_with_one_slightly_late_clock() {
         let mut fixture = Fixture::new(-TOLERANCE_US + 1);
         fixture.query_peer(1, 0, 0);
         let initial_error_us = fixture.get_error_us();
         fixture.query_peer(2, 0, 0);
         let jump_us = initial_error_us.map_or(0, |error_us| fixture.get_error_us().unwrap() - error_us);
         assert!(jump_us <= 50_000, "the time has jumped forward by {jump_us} us");
+        for second in 1..=600 {
+            fixture.advance_time(SECOND_US);
+            [1, 2].into_iter().for_each(|node| fixture.query_peer(node, 0, 0));
+            assert_eq!(fixture.get_error_us(), Some((second * 1000 - TOLERANCE_US + 1).min(0)), "second {second}");
+        }
+    }
+
+    #[test]
+    fn starting_or_running_worker_adopts_the_time_of_a_peer_that_is_slewing() {
+        for is_running in [false, true] {
+            let (mut peer, mut fixture) = (Fixture::new(-400_000), Fixture::new(0));
+            [1, 2].into_iter().for_each(|node| peer.query_peer(node, 0, 0));
+            if is_running {
+                fixture.query_peer(2, 0, 0);
+            }
+            let request = fixture.clock.create_request(fixture.now);
+            let response = peer.clock.create_response(request, peer.read_clock(-400_000));
+            fixture.clock.handle_response(NodeId(3), "3", response, fixture.read_clock(0));
+            fixture.query_peer(2, 0, 0);
+            assert_eq!((fixture.get_error_us(), peer.get_error_us()), (Some(-400_000), Some(-400_000)));
+            assert_eq!(fixture.clock.get_max_lag_us(fixture.read_clock(0)), 400_000);
+        }
     }
 
     #[test]

@@ -35,9 +35,20 @@ pub struct AdminToken {
 pub struct NodeDescriptor {
     /// `host:port`, for peers and clients.
     pub address: String,
-    /// The failure domain. Replicas of one shard never share a machine.
+    /// The configured failure domain, or empty. Use [`Self::get_machine`].
     pub machine: String,
     pub worker_count: u8,
+}
+
+impl NodeDescriptor {
+    pub fn get_host(&self) -> &str {
+        self.address.rsplit_once(':').map_or(&self.address, |(host, _)| host.trim_matches(['[', ']']))
+    }
+
+    /// Returns the failure domain, which by default is the current host. Replicas of one shard belong on different ones.
+    pub fn get_machine(&self) -> &str {
+        if self.machine.is_empty() { self.get_host() } else { &self.machine }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -136,6 +147,16 @@ impl ClusterMap {
 
     pub fn get_placement(&self, shard: ShardId) -> Option<&Placement> {
         self.placements.get(shard.0 as usize)
+    }
+
+    /// Returns the replicas of `placement` that share their machine with another, as they can after a node has moved.
+    pub fn list_colocated_replicas(&self, placement: &Placement) -> Vec<WorkerId> {
+        let replicas = placement.replicas.iter().filter_map(|&id| Some((id, &self.get_node(id.node())?.descriptor)));
+        // Of two members with one address, one is stopped or has yet to change it, as when nodes exchange their addresses.
+        let is_colocated = |(_, own): &(WorkerId, &NodeDescriptor)| {
+            replicas.clone().any(|(_, other)| other.get_machine() == own.get_machine() && other.address != own.address)
+        };
+        replicas.clone().filter(is_colocated).map(|(id, _)| id).collect()
     }
 
     /// Returns the number of shards that hold vats. Their ids are `1..=shard_count`.

@@ -111,10 +111,12 @@ pub enum ControlRequest {
         shard_count: u32,
         token_generation: u64,
     },
-    /// Is sent with the join token, by a node that has started with its data directory at another address.
+    /// Is sent with the join token, by a node that has started with its data directory at another address or on another
+    /// machine. The fields are as in [`NodeDescriptor`].
     ChangeAddress {
         node: NodeId,
         address: String,
+        machine: String,
     },
     /// Like [`OperatorRequest::GetClusterMap`], but the map has every change that was confirmed before the request.
     GetCurrentMap,

@@ -84,10 +84,20 @@ pub trait ReplicaStorage {
     /// Returns the next chunk of about `max_bytes`, or `None` after the last.
     fn read_snapshot_chunk(&mut self, snapshot: SnapshotId, max_bytes: usize) -> Result<Option<Bytes>, StateError>;
 
+    /// Returns about how many bytes of the snapshot have not been read yet.
+    fn get_unread_snapshot_bytes(&self, snapshot: SnapshotId) -> u64;
+
     fn close_snapshot(&mut self, snapshot: SnapshotId);
 
     /// Starts to receive a snapshot beside the current state, discarding any unfinished one.
     fn begin_install(&mut self, shard: ShardId);
+
+    /// Reserves `size_bytes` of disk space for the chunks that are still to be written, in place of the last reservation. If that
+    /// would leave the log no room, the install is refused.
+    fn reserve_install_space(&mut self, shard: ShardId, size_bytes: u64);
+
+    /// Returns whether the install has lacked disk space. Its files are then removed, and it ignores all further chunks.
+    fn is_install_refused(&self, shard: ShardId) -> bool;
 
     fn write_install_chunk(&mut self, shard: ShardId, chunk: Bytes) -> Result<(), StateError>;
 

@@ -107,6 +107,8 @@ pub struct Chunk {
     pub upload_nonce: u64,
     pub position: LogPosition,
     pub is_last: bool,
+    /// About the size of this chunk and all later ones.
+    pub remaining_bytes: u64,
     #[serde(skip)]
     pub data: Bytes,
 }

@@ -24,6 +24,8 @@ use crate::source::Source;
 
 /// A peer that has been reachable for a shorter time may have restarted, and not have sent its query yet.
 const MIN_WITNESS_TICKS: u32 = 20;
+/// The ticks after which a snapshot for which the disk had no room is requested again.
+const REFUSAL_RETRY_TICKS: u32 = 30;
 
 pub struct Replica {
     pub placement: Placement,
@@ -31,6 +33,8 @@ pub struct Replica {
     phase: Phase,
     source: Source,
     download: Option<Download>,
+    /// The ticks without a download since a snapshot was refused. After twice the retry delay, no snapshot is needed any more.
+    refusal_ticks: Option<u32>,
     forks: Forks,
     /// Since when the group has served nothing, or this replica's rejoin has depended on other replicas.
     pub waiting_since: Option<Timestamp>,
@@ -57,6 +61,7 @@ impl Replica {
             phase,
             source,
             download,
+            refusal_ticks: None,
             forks,
             waiting_since: None,
             pending_queries,
@@ -140,7 +145,7 @@ impl Replica {
             _ if !self.forks.is_empty() => {}
             (GroupMessage::Fetched { request, segment }, Phase::Rejoining(rejoin)) => {
                 if rejoin.handle_segment(request, &segment, &mut self.log, context)? {
-                    self.download.get_or_insert_with(|| Download::open(from, context));
+                    self.request_snapshot(from, context);
                 }
             }
             (GroupMessage::Report { .. } | GroupMessage::Fetched { .. }, Phase::Participating(_)) => {}
@@ -173,9 +178,20 @@ impl Replica {
             && segment.is_compacted
             && !self.log.contains(segment.previous, context)
         {
-            self.download.get_or_insert_with(|| Download::open(from, context));
+            self.request_snapshot(from, context);
         }
         Ok(())
+    }
+
+    fn request_snapshot(&mut self, source: WorkerId, context: &mut Context) {
+        if self.download.is_none() && self.refusal_ticks.is_none_or(|ticks| ticks >= REFUSAL_RETRY_TICKS) {
+            self.download = Some(Download::open(source, context));
+        }
+    }
+
+    /// Returns whether the replica needs a snapshot, and its disk had no room for the last one.
+    pub fn has_refused_snapshot(&self) -> bool {
+        self.refusal_ticks.is_some()
     }
 
     /// Leaves Raft, and queries `peer` so that the fork is found again for as long as it lasts.
@@ -195,6 +211,9 @@ impl Replica {
         }
         if let Some(download) = &mut self.download {
             download.handle_tick(context);
+        } else {
+            self.refusal_ticks =
+                self.refusal_ticks.map(|ticks| ticks + 1).filter(|&ticks| ticks < 2 * REFUSAL_RETRY_TICKS);
         }
         match &mut self.phase {
             Phase::Rejoining(rejoin) => {
@@ -250,6 +269,7 @@ impl Replica {
     /// Returns whether the replica needs no ticks.
     pub fn is_idle(&self, context: &Context) -> bool {
         self.download.is_none()
+            && self.refusal_ticks.is_none()
             && self.pending_queries.is_empty()
             && self.source.is_idle()
             && self.log.is_commit_saved()
@@ -407,12 +427,16 @@ impl Replica {
 
     fn advance_download(&mut self, context: &mut Context) -> Result<(), StateError> {
         let Some(state) = self.download.as_mut().map(|download| download.advance(context)) else { return Ok(()) };
-        if let Some(download) =
-            self.download.take_if(|_| matches!(state, DownloadState::Installed | DownloadState::Abandoned))
+        if let Some(download) = self
+            .download
+            .take_if(|_| matches!(state, DownloadState::Installed | DownloadState::Abandoned | DownloadState::Refused))
         {
             download.close(context);
         }
-        if state == DownloadState::Installed {
+        if state == DownloadState::Refused && self.refusal_ticks.replace(0).is_none() {
+            tracing::warn!(shard = %context.shard, "the disk has no room for a snapshot");
+        } else if state == DownloadState::Installed {
+            self.refusal_ticks = None;
             self.source.close(context);
             self.log.reset_to_applied_state(context)?;
             self.log.raise_ballot(context);

@@ -300,6 +300,11 @@ impl Replicator {
         self.replicas.iter().filter(|(_, replica)| is_waiting(replica)).map(|(&shard, _)| shard).collect()
     }
 
+    /// Returns the shards whose local replicas need a snapshot, and have no room for it.
+    pub fn list_refused_shards(&self) -> BTreeSet<ShardId> {
+        self.replicas.iter().filter(|(_, replica)| replica.has_refused_snapshot()).map(|(&shard, _)| shard).collect()
+    }
+
     /// Returns whether a write has been waiting for seconds, as on a disk that hangs or is full.
     pub fn is_disk_stalled(&self) -> bool {
         self.worker.disk.is_stalled()

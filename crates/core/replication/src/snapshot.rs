@@ -92,7 +92,9 @@ impl Upload {
             let id = ChunkId { index: self.requested.index + self.sent_count as u64, ..self.requested };
             let (is_last, data) = (chunk.is_none(), chunk.unwrap_or_default());
             context.charge_catch_up(data.len());
-            let chunk = Chunk { id, upload_nonce: self.nonce, position: self.position, is_last, data };
+            let window_bytes: usize = self.window.range(self.sent_count..).flatten().map(Bytes::len).sum();
+            let remaining_bytes = context.storage.get_unread_snapshot_bytes(self.snapshot) + window_bytes as u64;
+            let chunk = Chunk { id, upload_nonce: self.nonce, position: self.position, is_last, remaining_bytes, data };
             context.send_message(receiver, GroupMessage::Chunk(chunk));
             self.sent_count += 1;
         }
@@ -119,6 +121,8 @@ pub enum DownloadState {
     Installing,
     Installed,
     Abandoned,
+    /// The disk has no room for the snapshot.
+    Refused,
 }
 
 impl Download {
@@ -132,7 +136,7 @@ impl Download {
         context.worker.download_queue.retain(|&shard| shard != context.shard);
         // The next `advance` starts a queued download.
         context.set_timer(context.now);
-        if self.state == DownloadState::Abandoned {
+        if matches!(self.state, DownloadState::Abandoned | DownloadState::Refused) {
             // This discards the chunks that were written.
             context.storage.begin_install(context.shard);
         }
@@ -143,7 +147,7 @@ impl Download {
     }
 
     pub fn handle_chunk(&mut self, chunk: Chunk, log: &ReplicaLog, context: &mut Context) {
-        let Chunk { id, upload_nonce, position, is_last, data } = chunk;
+        let Chunk { id, upload_nonce, position, is_last, remaining_bytes, data } = chunk;
         if id != self.expected || !matches!(self.state, DownloadState::Requested { .. } | DownloadState::Writing) {
             return;
         }
@@ -153,6 +157,7 @@ impl Download {
         self.state = if is_other_snapshot || log.contains(position, context) {
             DownloadState::Abandoned
         } else if !is_last {
+            context.storage.reserve_install_space(context.shard, remaining_bytes);
             match context.storage.write_install_chunk(context.shard, data) {
                 Ok(()) => DownloadState::Writing,
                 Err(error) => {
@@ -194,6 +199,11 @@ impl Download {
                 context.storage.begin_install(context.shard);
                 self.state = DownloadState::Writing;
                 return self.advance(context);
+            }
+            DownloadState::Writing | DownloadState::Requested { .. } | DownloadState::Installing
+                if context.storage.is_install_refused(context.shard) =>
+            {
+                self.state = DownloadState::Refused;
             }
             DownloadState::Writing if !context.storage.is_install_pending(context.shard) => {
                 context.send_message(self.source, GroupMessage::ChunkRequest(self.expected));

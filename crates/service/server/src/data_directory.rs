@@ -1,5 +1,6 @@
-//! A node's data directory: an `identity` file, and one subdirectory per worker.
+//! A node's data directory: an `identity` file with its copy, and one subdirectory per worker.
 
+use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
@@ -17,6 +18,8 @@ const FORMAT_VERSION: u32 = 4;
 const OLDEST_FORMAT_VERSION: u32 = 1;
 /// A SHA-256 checksum of the rest, then the format version, then the [`Identity`].
 const IDENTITY_FILE: &str = "identity";
+/// It is written first, so it is never the older of the two. A join could replace both, but only at the node's last address.
+const IDENTITY_COPY_FILE: &str = "identity.copy";
 const WORKER_PREFIX: &str = "worker-";
 
 /// What a node learns when it joins. All of it can be obtained again by joining again.
@@ -46,26 +49,21 @@ impl DataDirectory {
         Ok(directory)
     }
 
-    /// Returns `None` if the file is absent or damaged. An older version is raised, so that the release that wrote it
-    /// refuses the directory from now on.
+    /// Returns `None` if both files are absent or damaged. If one is not intact, both are written again. So is an older version,
+    /// which makes the release that wrote it refuse the directory from now on.
     pub fn load_identity(&self) -> Result<Option<Identity>> {
-        let path = self.path.join(IDENTITY_FILE);
-        let contents = match fs::read(&path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        let [original, copy] = [IDENTITY_FILE, IDENTITY_COPY_FILE].map(|name| self.read_identity_body(name));
+        let (body, are_both_intact) = match (original, copy) {
+            (Ok(Some(body)), Ok(Some(_))) => (body, true),
+            (Ok(Some(body)), _) | (_, Ok(Some(body))) => (body, false),
+            (Ok(None), Ok(None)) => return Ok(None),
             // The file may be intact, and a join from another address would add a member.
-            Err(error) if error.raw_os_error() == Some(libc::EIO) => bail!(
-                "cannot read {}: {error}; if the error persists, delete the file, \
-                 and start the node with its last address and a --seed",
-                path.display()
+            (Err(error), _) | (_, Err(error)) => bail!(
+                "{error:#}; if the error persists, delete {IDENTITY_FILE} and {IDENTITY_COPY_FILE}, \
+                 and start the node with its last address and a --seed"
             ),
-            result => result.with_context(|| format!("cannot read {}", path.display()))?,
         };
-        let parts = contents.split_first_chunk::<32>();
-        let Some((_, body)) = parts.filter(|(checksum, body)| Sha256::digest(body)[..] == checksum[..]) else {
-            warn!(path = %path.display(), "the identity file is damaged; joining the cluster again");
-            return Ok(None);
-        };
-        let mut reader = Reader::new(body);
+        let mut reader = Reader::new(&body);
         let version: u32 = reader.read_value()?;
         ensure!(
             (OLDEST_FORMAT_VERSION..=FORMAT_VERSION).contains(&version),
@@ -73,19 +71,44 @@ impl DataDirectory {
              this build supports versions {OLDEST_FORMAT_VERSION} to {FORMAT_VERSION}",
             self.path.display()
         );
-        let identity = if version == 1 { read_identity_of_version_1(&mut reader)? } else { reader.read_value()? };
+        let mut identity = if version == 1 { read_identity_of_version_1(&mut reader)? } else { reader.read_value()? };
         if identity.cluster_id != self.cluster_id {
             return self.refuse_foreign_entry(IDENTITY_FILE, "cluster");
         }
+        if version < 4 && has_default_machine(&identity) {
+            identity.descriptor.machine.clear();
+        }
         if version < FORMAT_VERSION {
             self.save_identity(&identity)?;
+        } else if !are_both_intact && let Err(error) = self.save_identity(&identity) {
+            warn!(error = format!("{error:#}"), "the identity has only one intact copy");
         }
         Ok(Some(identity))
     }
 
+    /// Returns what follows the checksum, or `None` if the file is absent or damaged.
+    fn read_identity_body(&self, name: &str) -> Result<Option<Vec<u8>>> {
+        let path = self.path.join(name);
+        let contents = match fs::read(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            result => result
+                .inspect_err(|error| warn!(path = %path.display(), %error, "an identity file is unreadable"))
+                .with_context(|| format!("cannot read {}", path.display()))?,
+        };
+        let parts =
+            contents.split_first_chunk::<32>().filter(|(checksum, body)| Sha256::digest(body)[..] == checksum[..]);
+        if parts.is_none() {
+            warn!(path = %path.display(), "an identity file is damaged");
+        }
+        Ok(parts.map(|(_, body)| body.to_vec()))
+    }
+
     pub fn save_identity(&self, identity: &Identity) -> Result<()> {
         self.check_worker_directories(&format!("{}.", identity.node), "node")?;
-        write_private_file(&self.path.join(IDENTITY_FILE), &encode_identity(FORMAT_VERSION, identity))
+        let contents = encode_identity(FORMAT_VERSION, identity);
+        [IDENTITY_COPY_FILE, IDENTITY_FILE]
+            .iter()
+            .try_for_each(|name| write_private_file(&self.path.join(name), &contents))
     }
 
     /// The name holds the cluster and the worker, so that even without the identity file no worker opens another's log.
@@ -120,6 +143,19 @@ impl DataDirectory {
     }
 }
 
+/// Before format version 4, the host of a node's first join was stored like a configured machine, possibly with a suffix `#N`.
+/// Returns whether the stored name is such a default, or separates no replicas that the node's host would not.
+fn has_default_machine(Identity { descriptor, initial_map, node, .. }: &Identity) -> bool {
+    let name = descriptor.machine.split_once('#').map_or(&*descriptor.machine, |(name, _)| name);
+    let others = initial_map.members().filter(|member| member.id != *node).map(|member| &member.descriptor);
+    let remote_members = Vec::from_iter(others.filter(|other| other.get_host() != descriptor.get_host()));
+    // The nodes of a test on one host need their names.
+    name == descriptor.get_host()
+        || !remote_members.is_empty()
+            && (name.parse::<IpAddr>().is_ok()
+                || remote_members.iter().all(|other| other.machine != descriptor.machine))
+}
+
 /// Its settings lack `restore`.
 fn read_identity_of_version_1(reader: &mut Reader<'_>) -> Result<Identity> {
     let (cluster_id, node, descriptor, initial_node_count, shards_per_worker, initial_map) = reader.read_value()?;
@@ -139,6 +175,7 @@ pub(crate) fn write_private_file(path: &Path, contents: &[u8]) -> Result<()> {
 
 #[cfg(test)]
 mod tests {
+    use kenvat_protocol::cluster::{NodeRecord, NodeState};
     use tempfile::TempDir;
 
     use super::*;
@@ -149,7 +186,7 @@ mod tests {
         let identity = Identity {
             cluster_id: "c1".to_owned(),
             node: NodeId(1),
-            descriptor: NodeDescriptor { address: "a:1".to_owned(), machine: "a".to_owned(), worker_count: 1 },
+            descriptor: NodeDescriptor { address: "a:1".to_owned(), machine: "rack".to_owned(), worker_count: 1 },
             settings: ClusterSettings::default(),
             initial_map: ClusterMap::default(),
         };
@@ -158,18 +195,50 @@ mod tests {
     }
 
     #[test]
-    fn treats_every_bit_flip_and_truncation_as_a_missing_identity() {
+    fn repairs_one_damaged_file_and_treats_two_as_a_missing_identity() {
         let (root, directory, identity) = create_directory();
-        assert_eq!(directory.load_identity().unwrap(), Some(identity));
-        let path = root.path().join(IDENTITY_FILE);
-        let original = fs::read(&path).unwrap();
+        let paths = [IDENTITY_FILE, IDENTITY_COPY_FILE].map(|name| root.path().join(name));
+        let original = fs::read(&paths[0]).unwrap();
         for index in 0..original.len() {
             let mut flipped = original.clone();
             flipped[index] ^= 1 << (index % 8);
             for damaged in [&flipped, &original[..index]] {
-                fs::write(&path, damaged).unwrap();
+                paths.iter().for_each(|path| fs::write(path, damaged).unwrap());
                 assert_eq!(directory.load_identity().unwrap(), None);
             }
+        }
+        for path in &paths {
+            paths.iter().for_each(|path| fs::write(path, &original).unwrap());
+            fs::write(path, "damaged").unwrap();
+            assert_eq!(directory.load_identity().unwrap().as_ref(), Some(&identity));
+            assert_eq!(fs::read(path).unwrap(), original);
+        }
+    }
+
+    #[test]
+    fn upgrade_keeps_a_stored_machine_only_if_it_may_be_configured_and_matters() {
+        // The first node is the own one. Each has a host and a stored machine.
+        for (nodes, expected_machine) in [
+            ([("a", "a"), ("b", "b"), ("c", "c")], ""),
+            ([("a", "a#4"), ("b", "a"), ("c", "c")], ""),
+            ([("b", "a"), ("b", "b"), ("c", "c")], ""),
+            ([("b", "10.0.0.1"), ("10.0.0.1", "10.0.0.1"), ("c", "c")], ""),
+            ([("a", "rack"), ("b", "rack"), ("c", "c")], "rack"),
+            ([("a", "test-1"), ("a", "test-2"), ("a", "test-3")], "test-1"),
+        ] {
+            let (root, directory, mut identity) = create_directory();
+            identity.initial_map.nodes = Vec::from_iter((1..).zip(nodes).map(|(id, (host, machine))| NodeRecord {
+                id: NodeId(id),
+                descriptor: NodeDescriptor {
+                    address: format!("{host}:{id}"),
+                    machine: machine.into(),
+                    worker_count: 1,
+                },
+                state: NodeState::Active,
+            }));
+            identity.descriptor = identity.initial_map.nodes[0].descriptor.clone();
+            fs::write(root.path().join(IDENTITY_FILE), encode_identity(3, &identity)).unwrap();
+            assert_eq!(directory.load_identity().unwrap().unwrap().descriptor.machine, expected_machine, "{nodes:?}");
         }
     }
 

@@ -107,11 +107,10 @@ impl ClusterHealth {
         let workers: BTreeMap<WorkerId, &WorkerStatus> =
             statuses.iter().map(|status| (status.worker, status)).collect();
         let nodes: Vec<NodeHealth> = map.members().map(|record| summarize_node(record, &workers)).collect();
-        let colocated_pairs = kenvat_control::list_colocated_nodes(map);
         let mut shards = Vec::new();
         let mut shards_by_cause: BTreeMap<(Condition, ShardCause), Vec<ShardId>> = BTreeMap::new();
         for (shard, placement) in map.shards() {
-            let (health, cause) = diagnose_shard(shard, placement, map, &colocated_pairs, &workers);
+            let (health, cause) = diagnose_shard(shard, placement, map, &workers);
             if let Some(cause) = cause {
                 shards_by_cause.entry((health.condition, cause)).or_default().push(shard);
             }
@@ -145,7 +144,7 @@ fn summarize_node(record: &NodeRecord, workers: &BTreeMap<WorkerId, &WorkerStatu
     NodeHealth {
         node: record.id,
         address: record.descriptor.address.clone(),
-        machine: record.descriptor.machine.clone(),
+        machine: record.descriptor.get_machine().to_owned(),
         state: record.state,
         is_reachable: statuses.len() == usize::from(record.descriptor.worker_count),
         version: statuses.first().map(|status| status.version.clone()),
@@ -163,7 +162,6 @@ fn diagnose_shard(
     shard: ShardId,
     placement: &Placement,
     map: &ClusterMap,
-    colocated_pairs: &BTreeSet<(NodeId, NodeId)>,
     workers: &BTreeMap<WorkerId, &WorkerStatus>,
 ) -> (ShardHealth, Option<ShardCause>) {
     let find_replica = |worker| workers.get(&worker)?.replicas.iter().find(|replica| replica.shard == shard);
@@ -217,7 +215,8 @@ fn diagnose_shard(
             if placement.is_initialized
                 && placement.replicas.iter().all(|worker| healthy_replicas.contains(&worker)) =>
         {
-            find_shared_machine(placement, colocated_pairs)
+            let nodes = BTreeSet::from_iter(map.list_colocated_replicas(placement).into_iter().map(WorkerId::node));
+            (!nodes.is_empty()).then_some(ShardCause::SharedMachine(nodes))
         }
         None if !unreachable_nodes.is_empty() && unreachable_nodes.len() + removed_nodes.len() > 1 => {
             Some(ShardCause::QuorumLost(unreachable_nodes))
@@ -253,13 +252,6 @@ fn find_fork(shard: ShardId, workers: &BTreeMap<WorkerId, &WorkerStatus>) -> Opt
         [own_side.map(|id| id.node()).collect(), replica.forked_peers.iter().map(|id| id.node()).collect()];
     sides.sort();
     Some(sides)
-}
-
-fn find_shared_machine(placement: &Placement, colocated_pairs: &BTreeSet<(NodeId, NodeId)>) -> Option<ShardCause> {
-    let has_replica = |node| placement.replicas.iter().any(|worker| worker.node() == node);
-    let pairs = colocated_pairs.iter().filter(|&&(first, second)| has_replica(first) && has_replica(second));
-    let colocated_nodes = BTreeSet::from_iter(pairs.flat_map(|&(first, second)| [first, second]));
-    (!colocated_nodes.is_empty()).then_some(ShardCause::SharedMachine(colocated_nodes))
 }
 
 fn explain_shards(condition: Condition, cause: &ShardCause, shards: &[ShardId]) -> Problem {
@@ -312,7 +304,7 @@ fn explain_shards(condition: Condition, cause: &ShardCause, shards: &[ShardId]) 
         ),
         ShardCause::ReplicasUnreachable(nodes) => (
             format!("a replica is on the unreachable node {}", format_ids(nodes)),
-            "start that node; otherwise the cluster rebuilds the replica, given a spare machine".to_owned(),
+            "start that node; otherwise the cluster rebuilds the replica, given a spare machine with room".to_owned(),
         ),
         ShardCause::ReplicasRemoved(nodes) => (
             format!("a replica was on node {}, which is removed", format_ids(nodes)),
@@ -320,9 +312,9 @@ fn explain_shards(condition: Condition, cause: &ShardCause, shards: &[ShardId]) 
         ),
         ShardCause::CatchingUp => ("a replica is catching up".to_owned(), "run `kenvat status --wait`".to_owned()),
         ShardCause::SharedMachine(nodes) => (
-            format!("the replicas on nodes {} share a host, whose loss could lose turns", format_ids(nodes)),
-            "start any stopped node, and run `kenvat status --wait`; if no machine is spare, add one, or move one of \
-             those nodes to another host"
+            format!("the replicas on nodes {} share a machine, whose loss could lose turns", format_ids(nodes)),
+            "start any stopped node, and run `kenvat status --wait`; if no machine is spare, add one, or restart one of \
+             those nodes on another host or with its true --machine"
                 .to_owned(),
         ),
     };

@@ -9,11 +9,7 @@ use crate::health::{ClusterHealth, Condition};
 fn create_cluster(roles: &[ReplicaRole]) -> (ClusterMap, Vec<WorkerStatus>) {
     let nodes = Vec::from_iter((1..=3).map(|id| NodeRecord {
         id: NodeId(id),
-        descriptor: NodeDescriptor {
-            address: format!("10.0.0.{id}:1"),
-            machine: format!("10.0.0.{id}"),
-            worker_count: 1,
-        },
+        descriptor: NodeDescriptor { address: format!("10.0.0.{id}:1"), machine: String::new(), worker_count: 1 },
         state: NodeState::Active,
     }));
     let replicas = Vec::from_iter(nodes.iter().map(|node| WorkerId::new(node.id, 0)));
@@ -50,7 +46,7 @@ fn reports_replicas_on_the_host_to_which_a_node_has_moved() {
     map.nodes[1].descriptor.address = "10.0.0.1:2".to_owned();
     let health = diagnose_cluster(&map, &statuses);
     assert_eq!(health.condition, Condition::Degraded);
-    assert!(health.problems[0].cause.contains("nodes 1, 2 share a host"), "{health:?}");
+    assert!(health.problems[0].cause.contains("nodes 1, 2 share a machine"), "{health:?}");
 }
 
 #[test]

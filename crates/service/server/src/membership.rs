@@ -130,9 +130,6 @@ pub(crate) fn join_cluster(
         !addresses.is_empty(),
         "the data directory has no identity; set --seed to another node, or run `kenvat cluster create` for a new cluster"
     );
-    // The cluster chooses the default machine, since a moved node may have kept the name of this host.
-    ensure!(!descriptor.machine.is_empty(), "machine must not be empty");
-    let descriptor = NodeDescriptor { machine: config.machine.clone().unwrap_or_default(), ..descriptor };
     info!(seeds = addresses.join(","), address = descriptor.address, "joining the cluster");
     let profile = Profile { addresses, token: None, ca_certificate: tls_material.ca_certificate_pem.clone() };
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
@@ -147,8 +144,7 @@ pub(crate) fn join_cluster(
         record.descriptor.address == descriptor.address && data_directory.has_worker(WorkerId::new(record.id, 0))
     };
     let node = map.members().filter(is_stored).min_by_key(|record| record.id != node).map_or(node, |record| record.id);
-    let descriptor = map.get_node(node).context("the seed's map lacks this node")?.descriptor.clone();
-    check_fixed_settings(&descriptor, config)?;
+    let descriptor = apply_settings(&map.get_node(node).context("the seed's map lacks this node")?.descriptor, config)?;
     let identity = Identity { cluster_id: join_token.cluster_id(), node, descriptor, settings, initial_map: map };
     data_directory.save_identity(&identity)?;
     Ok(identity)
@@ -255,33 +251,30 @@ async fn attempt_join(
 pub(crate) fn describe_node(config: &NodeConfig) -> Result<NodeDescriptor> {
     let port = config.listen_address.map_or(DEFAULT_PORT, |address| address.port());
     let address = config.address.clone().map_or_else(|| Address::discover(&config.seeds, port), Ok)?;
-    Ok(NodeDescriptor {
+    let descriptor = NodeDescriptor {
         address: address.to_string(),
-        machine: config.machine.clone().unwrap_or_else(|| address.host().to_owned()),
+        machine: String::new(),
         worker_count: config.get_worker_count(),
-    })
+    };
+    apply_settings(&descriptor, config)
 }
 
-/// Refuses explicit settings that differ from those of the node's first join, because placement depends on them.
-fn check_fixed_settings(stored: &NodeDescriptor, config: &NodeConfig) -> Result<()> {
-    for (key, stored_value, configured_value) in [
-        ("machine", &stored.machine, config.machine.clone()),
-        ("workers", &stored.worker_count.to_string(), config.workers.map(|count| count.to_string())),
-    ] {
-        if let Some(value) = configured_value.filter(|value| value != stored_value) {
-            bail!(
-                "{key} is {value}, but this node joined with {stored_value}; \
-                 to change it, drain and remove the node, and start it with an empty data directory"
-            );
-        }
+/// Returns `stored` with the configured machine, if there is one. Refuses another number of workers, because placements name them.
+fn apply_settings(stored: &NodeDescriptor, config: &NodeConfig) -> Result<NodeDescriptor> {
+    if let Some(count) = config.workers.filter(|count| count.get() != stored.worker_count) {
+        bail!(
+            "workers is {count}, but this node joined with {}; \
+             to change it, drain and remove the node, and start it with an empty data directory",
+            stored.worker_count
+        );
     }
-    Ok(())
+    ensure!(config.machine.as_deref() != Some(""), "machine must not be empty");
+    Ok(NodeDescriptor { machine: config.machine.as_ref().unwrap_or(&stored.machine).clone(), ..stored.clone() })
 }
 
-/// Returns the descriptor of a node that has joined, with its current address.
+/// Returns the descriptor of a node that has joined, with its current address and machine.
 pub(crate) fn update_descriptor(identity: &Identity, config: &NodeConfig) -> Result<NodeDescriptor> {
-    let stored = &identity.descriptor;
-    check_fixed_settings(stored, config)?;
+    let stored = apply_settings(&identity.descriptor, config)?;
     let stored_address: Address = stored.address.parse()?;
     let is_member =
         |seed: &Address| identity.initial_map.members().any(|node| node.descriptor.address == seed.to_string());
@@ -293,7 +286,7 @@ pub(crate) fn update_descriptor(identity: &Identity, config: &NodeConfig) -> Res
         }
         None => stored_address,
     };
-    Ok(NodeDescriptor { address: address.to_string(), ..stored.clone() })
+    Ok(NodeDescriptor { address: address.to_string(), ..stored })
 }
 
 fn list_other_seeds(seeds: &[Address], descriptor: &NodeDescriptor) -> Vec<String> {

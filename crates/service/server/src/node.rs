@@ -84,6 +84,7 @@ impl Node {
             Some(identity) => update_descriptor(identity, &config)?,
             None => describe_node(&config)?,
         };
+        let has_changed_descriptor = stored_identity.as_ref().is_some_and(|identity| identity.descriptor != descriptor);
         let address: Address = descriptor.address.parse()?;
         let tls_material = Arc::new(join_token.issue_certificate(address.host())?);
         // Binding before the join reports a taken port before the cluster counts on this node. Listening only after it
@@ -91,18 +92,16 @@ impl Node {
         let listen_address = config.listen_address.unwrap_or_else(|| address.to_listen_address());
         let describe_listen_error = || format!("cannot listen on {listen_address}");
         let socket = bind_socket(listen_address).with_context(describe_listen_error)?;
-        let has_moved = stored_identity.as_ref().is_some_and(|identity| {
-            let mapped_descriptor = identity.initial_map.get_node(identity.node).map(|node| &node.descriptor);
-            identity.descriptor != descriptor || mapped_descriptor != Some(&descriptor)
-        });
         let identity = match stored_identity {
-            Some(identity) if has_moved => {
+            Some(identity) if has_changed_descriptor => {
                 let identity = Identity { descriptor, ..identity };
                 data_directory.save_identity(&identity).map(|()| identity)?
             }
             Some(identity) => identity,
             None => join_cluster(&config, descriptor, join_token, &tls_material, &data_directory)?,
         };
+        let mapped_descriptor = identity.initial_map.get_node(identity.node).map(|node| &node.descriptor);
+        let has_moved = has_changed_descriptor || mapped_descriptor != Some(&identity.descriptor);
         limit_client_connections(&mut config, identity.descriptor.worker_count);
         socket.listen(LISTEN_BACKLOG).with_context(describe_listen_error)?;
 
@@ -145,8 +144,8 @@ impl Node {
         node.spawn_threads(socket.into(), polls)?;
         if has_moved || reclaims_address {
             let (seeds, secrets) = (node.config.seeds.clone(), join_token.derive_request_secrets().collect());
-            let relocation =
-                Relocation { node: node.handle.clone(), mailboxes: node.handle.mailboxes.clone(), seeds, secrets };
+            let (mailboxes, machine) = (node.handle.mailboxes.clone(), node.identity.descriptor.machine.clone());
+            let relocation = Relocation { node: node.handle.clone(), machine, mailboxes, seeds, secrets };
             let directory = node.config.get_data_directory()?.to_owned();
             let relocate = move || relocation.run().map(|()| superseded::clear_displacement(&directory));
             node.handle.supervisor.spawn_thread("relocation", relocate)?;

@@ -1,4 +1,4 @@
-//! Moves a node with an intact data directory to a new address, even if all other nodes have moved too.
+//! Moves a node with an intact data directory to a new address or machine, even if all other nodes have moved too.
 //!
 //! Only the control group can change the map, and its replicas find each other through the map. Until the change has
 //! committed, the node therefore announces its address to the seeds, which answer with those of the other moved nodes.
@@ -49,6 +49,8 @@ pub(crate) struct AnnouncementReply {
 
 pub(crate) struct Relocation {
     pub node: NodeHandle,
+    /// The configured one, or empty.
+    pub machine: String,
     pub mailboxes: Arc<[Mailbox]>,
     pub seeds: Vec<Address>,
     /// Each may authorize the change. There are two while the join token is being rotated.
@@ -59,7 +61,7 @@ impl Relocation {
     /// Returns once the control group has committed the node's address.
     pub fn run(mut self) -> Result<()> {
         let (start, address) = (Instant::now(), self.node.address().clone());
-        info!(%address, "the node has a new address; telling the seeds and the control group");
+        info!(%address, "the node has a new address or machine; telling the seeds and the control group");
         let mut tls_config = ClientConfig::clone(&*self.node.tls_material().build_dialer_config()?);
         tls_config.alpn_protocols = vec![ANNOUNCEMENT_ALPN.to_vec()];
         let tls_config = Arc::new(tls_config);
@@ -111,7 +113,8 @@ impl Relocation {
         let ca_certificate = self.node.tls_material().ca_certificate_pem.clone();
         let options = ClientOptions { request_timeout: REQUEST_TIMEOUT, ..ClientOptions::default() };
         let client = Client::connect_lazily(&Profile { addresses, token: None, ca_certificate }, options)?;
-        let request = OperatorRequest::Control(ControlRequest::ChangeAddress { node, address });
+        let request =
+            OperatorRequest::Control(ControlRequest::ChangeAddress { node, address, machine: self.machine.clone() });
         let requests =
             self.secrets.iter().map(|&secret| Box::pin(client.send_operator_request(secret, request.clone())));
         futures_util::future::select_ok(requests).await?;

@@ -72,6 +72,15 @@ impl Worker {
                 "delete data or add space",
             ));
         }
+        let refused_shards = self.replicator.list_refused_shards();
+        if !refused_shards.is_empty() {
+            alarms.push(Alarm::new(
+                ProblemKind::DiskNearlyFull,
+                format!("Worker {worker} has no room for its replicas of shards {}", format_ids(refused_shards)),
+                "a copy would leave no space for the log; the replicas move once another machine has room",
+                format!("add space on node {own_node}, or add a machine"),
+            ));
+        }
         if self.storage.get_indexable_bytes().is_some() {
             alarms.push(Alarm::new(
                 ProblemKind::IndexMemoryFull,

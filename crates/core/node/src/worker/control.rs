@@ -1,6 +1,6 @@
 //! The worker's dealings with the control group: it reports to the group's leader, and may be that leader.
 
-use kenvat_control::{Controller, LeaderReport, WorkerReport};
+use kenvat_control::{Controller, DiskReport, LeaderReport, WorkerReport};
 use kenvat_protocol::client::ClientResponse;
 use kenvat_protocol::cluster::ClusterMap;
 use kenvat_protocol::codec::{decode_value, encode_value};
@@ -113,6 +113,7 @@ impl Worker {
         let led_shards = loads.chain(control_group).chain(waiting_shards).map(|(shard, load)| LeaderReport {
             shard,
             load,
+            size_bytes: self.storage.get_replica_bytes(shard),
             reached_version: self
                 .router
                 .map()
@@ -124,6 +125,10 @@ impl Worker {
             incarnation: self.replicator.epoch().0,
             disk: self.replicator.has_started().then(|| self.storage.get_disk_id()),
             is_disk_stalled: self.replicator.is_disk_stalled(),
+            disk_space: DiskReport {
+                spare_bytes: self.disk_reports.own_spare_bytes,
+                refused_shards: self.replicator.list_refused_shards(),
+            },
             led_shards: led_shards.collect(),
             lost_nodes: self.list_unremoved_lost_nodes().collect(),
         };

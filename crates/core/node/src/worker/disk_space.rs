@@ -34,6 +34,8 @@ pub(super) struct DiskReports {
     spare_space: BTreeMap<WorkerId, Report>,
     /// What the shards with a replica on this node can still store without passing a quota.
     granted_space: BTreeMap<ShardId, Report>,
+    /// By how much the state on this worker's disk can still grow, if that is known.
+    pub own_spare_bytes: Option<u64>,
     /// `None` until the size of the disk is known.
     shard_reserve_bytes: Option<u64>,
 }
@@ -68,6 +70,7 @@ impl Worker {
         self.disk_reports.shard_reserve_bytes = Some(reserve_bytes / shard_count);
         let granted_bytes: u64 = self.disk_reports.granted_space.values().map(|report| report.size_bytes).sum();
         let spare_bytes = space.available_bytes.saturating_sub(reserve_bytes + granted_bytes);
+        self.disk_reports.own_spare_bytes = Some(spare_bytes);
         (spare_bytes < NEARLY_FULL_FACTOR * reserve_bytes).then_some(spare_bytes)
     }
 

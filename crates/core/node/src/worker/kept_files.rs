@@ -21,7 +21,9 @@ impl Worker {
 
     /// Returns whether the kept files may leave no room for replicas that two other disks hold.
     fn needs_space_for_copies(&self) -> bool {
-        (self.storage.was_disk_full_recently() || self.disk_reports.get_spare_bytes(self.id) == Some(0))
+        (self.storage.was_disk_full_recently()
+            || self.disk_reports.get_spare_bytes(self.id) == Some(0)
+            || !self.replicator.list_refused_shards().is_empty())
             && self.replicator.has_sources_for_all_replicas()
     }
 

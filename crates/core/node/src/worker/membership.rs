@@ -64,7 +64,7 @@ impl Worker {
         let [known_descriptor, new_descriptor] =
             [self.cluster_map(), &map].map(|map| map.get_node(self.id.node()).map(|node| &node.descriptor));
         if let Some((known, new)) = known_descriptor.zip(new_descriptor)
-            && (&known.machine, known.worker_count) == (&new.machine, new.worker_count)
+            && known.worker_count == new.worker_count
             && let Some(address) = &self.address
         {
             if known.address == *address && new.address != *address {

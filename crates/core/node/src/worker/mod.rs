@@ -83,7 +83,7 @@ pub enum WorkerError {
     )]
     ConflictingNodeId(NodeId),
     #[error(
-        "node {node} now runs at {address}, from a copy of this data directory; \
+        "node {node} now runs at {address}, from a copy of this data directory or in a cluster that was formed a second time; \
          leave this one stopped"
     )]
     Moved { node: NodeId, address: String },

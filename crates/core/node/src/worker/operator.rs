@@ -151,15 +151,13 @@ impl Worker {
     }
 
     /// Recognizes the join of a member whose disk was erased. Any worker answers it, because the control group may
-    /// itself be waiting for that node's replica. The node compares its other settings with the map itself, since only it
-    /// knows which of them are defaults.
+    /// itself be waiting for that node's replica. The node compares its other settings with the map itself.
     fn find_returning_node(&self, request: &ControlRequest) -> Option<NodeId> {
         let ControlRequest::Join(descriptor) = request else { return None };
         // A node may have moved to the address of a stopped member.
         let members = self.cluster_map().list_started_members();
         let members = members
             .filter(|node| node.descriptor.address == descriptor.address && !self.fenced_nodes.contains(&node.id));
-        let machine = kenvat_control::choose_machine(self.cluster_map(), descriptor);
-        members.min_by_key(|node| node.descriptor.machine != machine).map(|node| node.id)
+        members.min_by_key(|node| node.descriptor.get_machine() != descriptor.get_machine()).map(|node| node.id)
     }
 }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use kenvat_protocol::cluster::Placement;
 use kenvat_protocol::defect::{Defect, is_injected};
 use kenvat_protocol::operator::{OperatorError, OperatorResponse};
 use kenvat_protocol::problem::{Alarm, ProblemKind, format_duration, format_ids};
@@ -63,8 +64,12 @@ impl Worker {
     }
 
     pub(super) fn handle_clock_response(&mut self, from: WorkerId, response: ClockResponse) {
-        let get_machine = |worker: WorkerId| Some(&self.router.map().get_node(worker.node())?.descriptor.machine);
-        if let Some(machine) = get_machine(from).filter(|&machine| Some(machine) != get_machine(self.id)) {
+        let map = self.router.map();
+        let get_machine = |worker: WorkerId| Some(map.get_node(worker.node())?.descriptor.get_machine());
+        let Some(machine) = get_machine(from) else { return };
+        // Two replicas that have moved to one machine are a quorum, and may have no other clock to wait for.
+        let has_both = |placement: &Placement| [from, self.id].iter().all(|id| placement.replicas.contains(id));
+        if Some(machine) != get_machine(self.id) || map.placements.iter().any(has_both) {
             self.cluster_clock.handle_response(from.node(), machine, response, self.own_clock);
             self.set_clock(self.own_clock);
         }

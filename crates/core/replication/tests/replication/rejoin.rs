@@ -1,8 +1,8 @@
 //! Formation, restarts and damaged disks.
 
-use kenvat_protocol::BatchId;
 use kenvat_protocol::defect::{Defect, inject_defect};
 use kenvat_protocol::status::ReplicaRole;
+use kenvat_protocol::{BatchId, ShardId};
 
 use crate::harness::{Cluster, Input, SHARD, get_worker_id, milliseconds, seconds};
 
@@ -384,4 +384,33 @@ fn leader_that_restarts_with_other_entries_of_its_own_term_discards_them() {
         cluster.heal_network();
         cluster.assert_recovery();
     }
+}
+
+#[test]
+fn snapshot_that_does_not_fit_leaves_the_disk_to_the_other_replicas() {
+    let mut cluster = Cluster::new(1, 4, 1);
+    cluster.environment.batch_bytes = 100_000;
+    cluster.start_all();
+    cluster.run_for(seconds(2));
+    cluster.environment.proposal_interval = None;
+    cluster.run_for(seconds(3));
+    // Worker 3 is one of two voters of another shard, which commits only while that worker's log has room.
+    (cluster.environment.batch_bytes, cluster.environment.proposal_interval) = (10, Some(milliseconds(20)));
+    cluster.add_shard(&[0, 3]);
+    cluster.wait_until_converged();
+    let snapshot_bytes = cluster.get_process(0).storage.get_replica_bytes(SHARD);
+    let disk = cluster.machines[3].disk.clone();
+    disk.set_capacity(Some(disk.get_used_bytes() + snapshot_bytes * 9 / 10));
+
+    cluster.move_shard(SHARD, &[0, 1, 3]);
+    cluster.run_for(seconds(1));
+    for _ in 0..100 {
+        cluster.run_for(milliseconds(100));
+        assert_eq!(cluster.get_process(3).replicator.list_refused_shards(), [SHARD].into());
+        assert!(!cluster.get_process(3).storage.was_disk_full_recently());
+    }
+    assert!(cluster.environment.now - cluster.environment.histories[&ShardId(2)].last_commit_time < milliseconds(100));
+    disk.set_capacity(None);
+    cluster.assert_recovery();
+    assert!(cluster.get_process(3).replicator.list_refused_shards().is_empty());
 }

@@ -36,6 +36,7 @@ struct Disk {
     failing_read_count: u64,
     is_full: bool,
     refuses_table_files: bool,
+    capacity_bytes: Option<u64>,
     reported_space: DiskSpace,
 }
 
@@ -68,6 +69,7 @@ impl SimulatedFileSystem {
             failing_read_count: 0,
             is_full: false,
             refuses_table_files: false,
+            capacity_bytes: None,
             reported_space: DiskSpace { available_bytes: u64::MAX, total_bytes: u64::MAX },
         };
         Self { disk: Arc::new(Mutex::new(disk)) }
@@ -115,7 +117,12 @@ impl SimulatedFileSystem {
         lock(&self.disk).refuses_table_files = is_refused;
     }
 
-    /// Sets the result of `read_space`. It makes no write fail.
+    /// Makes the writes fail that would take the files beyond `capacity_bytes`, which `read_space` then reports.
+    pub fn set_capacity(&self, capacity_bytes: Option<u64>) {
+        lock(&self.disk).capacity_bytes = capacity_bytes;
+    }
+
+    /// Sets the result of `read_space` for a disk without a capacity. It makes no write fail.
     pub fn set_reported_space(&self, space: DiskSpace) {
         lock(&self.disk).reported_space = space;
     }
@@ -163,7 +170,7 @@ impl SimulatedFileSystem {
     }
 
     pub fn get_used_bytes(&self) -> u64 {
-        lock(&self.disk).directory.values().map(|inode| lock(inode).data.len() as u64).sum()
+        lock(&self.disk).get_used_bytes()
     }
 
     /// Counts one operation towards the crash point.
@@ -192,8 +199,13 @@ impl Disk {
         }
     }
 
-    fn check_free_space(&self) -> io::Result<()> {
-        if self.is_full { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
+    fn get_used_bytes(&self) -> u64 {
+        self.directory.values().map(|inode| lock(inode).data.len() as u64).sum()
+    }
+
+    fn check_free_space(&self, added_bytes: u64) -> io::Result<()> {
+        let exceeds_capacity = self.capacity_bytes.is_some_and(|bytes| self.get_used_bytes() + added_bytes > bytes);
+        if self.is_full || exceeds_capacity { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
     }
 }
 
@@ -241,7 +253,7 @@ impl FileSystem for SimulatedFileSystem {
 
     fn create_file(&self, name: &str, _caching: Caching) -> io::Result<Arc<dyn File>> {
         let mut disk = self.begin_operation()?;
-        disk.check_free_space()?;
+        disk.check_free_space(0)?;
         if disk.refuses_table_files && name.ends_with(".table") {
             return Err(io::ErrorKind::StorageFull.into());
         }
@@ -269,7 +281,11 @@ impl FileSystem for SimulatedFileSystem {
     }
 
     fn read_space(&self) -> io::Result<DiskSpace> {
-        Ok(lock(&self.disk).reported_space)
+        let disk = lock(&self.disk);
+        Ok(disk.capacity_bytes.map_or(disk.reported_space, |total_bytes| DiskSpace {
+            available_bytes: total_bytes.saturating_sub(disk.get_used_bytes()),
+            total_bytes,
+        }))
     }
 
     fn sync_directory(&self) -> io::Result<()> {
@@ -301,11 +317,12 @@ impl File for SimulatedFile {
 
     fn write_all_at(&self, data: &[u8], offset: u64) -> io::Result<()> {
         let disk = self.file_system.begin_operation()?;
-        let inode = &mut *lock(&self.inode);
         let range = offset as usize..offset as usize + data.len();
-        if range.end > inode.data.len() {
-            disk.check_free_space()?;
+        let added_bytes = range.end.saturating_sub(lock(&self.inode).data.len());
+        if added_bytes > 0 {
+            disk.check_free_space(added_bytes as u64)?;
         }
+        let inode = &mut *lock(&self.inode);
         write_extending(&mut inode.data, range.start, data);
         inode.unsynced_ranges.push(range);
         Ok(())

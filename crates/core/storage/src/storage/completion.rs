@@ -70,7 +70,7 @@ impl Storage {
         }
         match task {
             Task::WriteFrame(writer, frame) => self.log.handle_frame_refused(writer, frame),
-            Task::Install(owner, installer) => self.return_installer(owner, installer),
+            Task::Install(owner, _) if self.find_install(owner).is_some() => self.refuse_install(owner.shard),
             // Other tasks are planned again.
             _ => {}
         }

@@ -9,10 +9,13 @@ use super::Storage;
 use super::scheduler::sum_table_bytes;
 use crate::file_system::DiskSpace;
 use crate::job::{Owner, Task};
-use crate::store::{MergeRequest, Sampling};
+use crate::store::{Install, MergeRequest, Sampling};
 
 /// The smallest records take about this many times their part of the index.
 const MIN_TABLE_BYTES_PER_INDEX_BYTE: u64 = 8;
+/// No install takes this much of the disk, or a sixteenth if that is less. It is half of what the quotas leave free, so a disk
+/// whose quotas are exhausted can still receive a snapshot.
+const LOG_RESERVE_BYTES: u64 = 4 << 30;
 
 /// When obsolete values are worth a merge.
 struct ReclamationPolicy {
@@ -105,6 +108,27 @@ impl Storage {
     pub fn get_indexable_bytes(&self) -> Option<u64> {
         let free_bytes = self.options.max_index_bytes.saturating_sub(self.sum_index_bytes());
         (free_bytes < self.options.max_index_bytes / 2).then_some(free_bytes * MIN_TABLE_BYTES_PER_INDEX_BYTE)
+    }
+
+    /// Other workers and programs share the disk, so every chunk repeats this check.
+    pub(super) fn has_room_for_installs(&self) -> bool {
+        let reserved_bytes =
+            self.installs.values().map(|(_, install)| install.reserved_bytes).fold(0, u64::saturating_add);
+        self.disk.0.read_space().ok().is_none_or(|space| {
+            reserved_bytes <= space.available_bytes.saturating_sub(LOG_RESERVE_BYTES.min(space.total_bytes / 16))
+        })
+    }
+
+    pub(super) fn refuse_install(&mut self, shard: ShardId) {
+        self.discard_install(shard);
+        let owner = Owner { shard, generation: self.numbers.allocate_number() };
+        self.installs.insert(shard, (owner, Install::create_refused()));
+    }
+
+    /// Returns the size of a snapshot of `shard`.
+    pub fn get_replica_bytes(&self, shard: ShardId) -> u64 {
+        let store = self.replicas.get(&shard).map(|replica| &replica.store);
+        store.map_or(0, |store| sum_table_bytes(&store.tables) + store.memtable.size_bytes() as u64)
     }
 
     /// Returns whether a write has failed for lack of space in the last seconds.

@@ -152,6 +152,10 @@ impl ReplicaStorage for Storage {
         })
     }
 
+    fn get_unread_snapshot_bytes(&self, id: SnapshotId) -> u64 {
+        self.snapshots.get(&id).map_or(0, |(_, _, snapshot)| snapshot.get_unread_bytes())
+    }
+
     fn close_snapshot(&mut self, id: SnapshotId) {
         self.snapshots.remove(&id);
     }
@@ -160,6 +164,20 @@ impl ReplicaStorage for Storage {
         self.discard_install(shard);
         let owner = Owner { shard, generation: self.numbers.allocate_number() };
         self.installs.insert(shard, (owner, Install::new(self.options.job_step_bytes)));
+    }
+
+    fn reserve_install_space(&mut self, shard: ShardId, size_bytes: u64) {
+        let Some((_, install)) = self.installs.get_mut(&shard).filter(|(_, install)| !install.is_refused) else {
+            return;
+        };
+        install.reserved_bytes = size_bytes;
+        if !self.has_room_for_installs() {
+            self.refuse_install(shard);
+        }
+    }
+
+    fn is_install_refused(&self, shard: ShardId) -> bool {
+        self.installs.get(&shard).is_some_and(|(_, install)| install.is_refused)
     }
 
     fn write_install_chunk(&mut self, shard: ShardId, chunk: Bytes) -> Result<(), StateError> {

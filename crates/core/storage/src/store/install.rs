@@ -26,9 +26,12 @@ pub struct Install {
     pub table_numbers: Vec<u64>,
     /// Set once all chunks have arrived.
     pub position: Option<LogPosition>,
+    /// The size of the chunks that have not arrived yet.
+    pub reserved_bytes: u64,
+    pub is_refused: bool,
     batches: Vec<Bytes>,
     steps: VecDeque<Step>,
-    /// `None` while a job has it, and after a malformed chunk.
+    /// `None` while a job has it, and after a malformed chunk or a refusal.
     installer: Option<Installer>,
 }
 
@@ -36,11 +39,26 @@ impl Install {
     pub fn new(step_bytes: usize) -> Self {
         let installer = Installer { steps: VecDeque::new(), step_bytes, writer: None, tables: Vec::new() };
         let (table_numbers, batches, steps) = Default::default();
-        Self { table_numbers, position: None, batches, steps, installer: Some(installer) }
+        Self {
+            table_numbers,
+            position: None,
+            reserved_bytes: 0,
+            is_refused: false,
+            batches,
+            steps,
+            installer: Some(installer),
+        }
+    }
+
+    pub fn create_refused() -> Self {
+        Self { is_refused: true, installer: None, ..Self::new(0) }
     }
 
     /// `unused_number` names the table that `chunk` may start.
     pub fn push_chunk(&mut self, mut chunk: Bytes, unused_number: u64) -> Result<(), DecodeError> {
+        if self.is_refused {
+            return Ok(());
+        }
         let kind = *chunk.last().ok_or(DecodeError::Truncated)?;
         chunk.truncate(chunk.len() - 1);
         match kind {
@@ -85,7 +103,7 @@ pub struct Installer {
 }
 
 impl Installer {
-    /// Runs the queued steps, and returns the tables after the last one. May be repeated after the disk was full.
+    /// Runs the queued steps, and returns the tables after the last one.
     pub fn run_steps(&mut self, disk: &Disk) -> Result<Option<Vec<Arc<Table>>>, StorageError> {
         while let Some(step) = self.steps.front() {
             if let Some(writer) = self.writer.as_mut().filter(|_| !matches!(step, Step::AddOperations(_))) {

@@ -21,6 +21,7 @@ pub struct Snapshot {
     tables: VecDeque<Arc<Table>>,
     next_block: usize,
     batches: VecDeque<Bytes>,
+    batch_bytes: u64,
     /// The table data that has been read.
     pub read_bytes: u64,
 }
@@ -31,8 +32,16 @@ impl Snapshot {
             tables: store.tables.clone().into(),
             next_block: 0,
             batches: store.memtable.batches().to_vec().into(),
+            batch_bytes: store.memtable.batches().iter().map(|batch| batch.len() as u64).sum(),
             read_bytes: 0,
         }
+    }
+
+    pub fn get_unread_bytes(&self) -> u64 {
+        let next_offset =
+            self.tables.front().and_then(|table| table.index.blocks.get(self.next_block)).map(|block| block.offset);
+        let table_bytes = self.tables.iter().map(|table| table.size_bytes()).sum::<u64>() - next_offset.unwrap_or(0);
+        table_bytes + self.batch_bytes
     }
 
     pub fn read_chunk(&mut self, files: &mut FileCache, max_bytes: usize) -> Result<Option<Bytes>, StorageError> {
@@ -58,6 +67,7 @@ impl Snapshot {
         while let Some(batch) = self.batches.pop_front_if(|batch| chunk.len() + batch.len() <= max_bytes) {
             chunk.extend_from_slice(&batch);
         }
+        self.batch_bytes -= chunk.len() as u64;
         chunk.push(CHUNK_HOLDS_BATCHES);
         Some(chunk.into())
     }

@@ -51,7 +51,7 @@ pub(super) async fn find_hot_node(generator: &Generator, market: &Market) -> Res
     let node = poll_until("a leader of the ledger of issuer 0", find_leader).await?.node();
     let view = observer.view();
     if let Some(record) = view.map.get_node(node).filter(|_| generator.index == 0) {
-        let (machine, address) = (&record.descriptor.machine, &record.descriptor.address);
+        let (machine, address) = (record.descriptor.get_machine(), &record.descriptor.address);
         generator
             .run
             .progress

@@ -95,7 +95,7 @@ fn reset_of_shards_that_are_ahead_survives_a_power_loss() {
 }
 
 #[test]
-fn third_clock_ends_no_offer_early_after_a_start_with_one_slightly_late_clock() {
+fn third_clock_causes_no_step_and_ends_no_offer_early_after_a_start_with_one_slightly_late_clock() {
     run_script_with_seed(3, 0, async |simulation| {
         simulation.cluster.borrow_mut().wrong_clock_index = Some(0);
         let workloads = set_up_workloads(simulation).await?;
@@ -109,8 +109,18 @@ fn third_clock_ends_no_offer_early_after_a_start_with_one_slightly_late_clock() 
         simulation.cluster.borrow_mut().nodes[0].clock_offset_us = -450_000;
         (0..2).for_each(|node_index| stop_node(node_index, Duration::from_secs(2)));
         simulation.sleep(Duration::from_secs(8)).await;
+        let list_lags_us = || {
+            let cluster = simulation.cluster.borrow();
+            let statuses = cluster.iter_workers().map(|(_, worker)| worker.get_status());
+            Vec::from_iter(statuses.map(|status| cluster.get_true_time_us() as i64 - status.cluster_time_us as i64))
+        };
         workloads[0].run_one_sided_swap(Duration::from_secs(10)).await?;
-        assert_true_shard_times(&simulation.cluster.borrow());
+        // A status has the time of the worker's last iteration, which is at most a tick old.
+        let lags_us = list_lags_us();
+        assert!(lags_us.len() == 3 && lags_us.iter().all(|lag_us| (425_000..560_000).contains(lag_us)), "{lags_us:?}");
+        simulation.sleep(Duration::from_secs(60)).await;
+        let lags_us = list_lags_us();
+        assert!(lags_us.iter().all(|lag_us| (365_000..500_000).contains(lag_us)), "{lags_us:?}");
         workloads[0].verify_final_state().await
     });
 }

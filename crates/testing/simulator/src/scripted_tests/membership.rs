@@ -182,8 +182,7 @@ fn node_whose_disk_stays_stalled_raises_an_alarm_and_is_not_ready() {
 }
 
 #[test]
-#[should_panic(expected = "a shard keeps two replicas")]
-fn known_issue_replicas_leave_a_node_whose_disk_is_too_full_for_their_snapshots() {
+fn replicas_leave_a_node_whose_disk_is_too_full_for_their_snapshots() {
     run_script(4, async |simulation| {
         let workloads = set_up_workloads(simulation).await?;
         let disks = simulation.cluster.borrow().nodes[3].disks.clone();
@@ -192,7 +191,7 @@ fn known_issue_replicas_leave_a_node_whose_disk_is_too_full_for_their_snapshots(
         simulation.cluster.borrow_mut().stop_node(3, true);
         disks.iter().for_each(|disk| disk.restore_image(&DiskImage::new()));
         disks.iter().for_each(|disk| disk.set_table_files_refused(true));
-        simulation.sleep(Duration::from_secs(20)).await;
+        simulation.sleep(Duration::from_secs(8)).await;
         assert!(!is_fully_replicated(&simulation.cluster.borrow(), 8));
         let replication = simulation.wait_until(|cluster| is_fully_replicated(cluster, 8));
         simulation.run_with_timeout(Duration::from_secs(60), replication).await.expect("a shard keeps two replicas");
@@ -201,8 +200,7 @@ fn known_issue_replicas_leave_a_node_whose_disk_is_too_full_for_their_snapshots(
 }
 
 #[test]
-#[should_panic(expected = "a shard keeps two replicas")]
-fn known_issue_rebuild_avoids_a_disk_that_is_too_full_for_the_snapshot() {
+fn rebuild_avoids_a_disk_that_is_too_full_for_the_snapshot() {
     run_script(5, async |simulation| {
         set_up_workloads(simulation).await?;
         simulation.sleep(Duration::from_secs(5)).await;
