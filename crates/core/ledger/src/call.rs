@@ -182,9 +182,9 @@ pub enum Order {
     Light,
     /// As [`Self::Balance`], and no [`Self::Light`] call overtakes it.
     Close,
-    /// It follows all earlier calls and precedes all later ones, for a limited time each.
+    /// It follows all earlier calls and precedes all later ones, for a limited time each. Consecutive ones start together.
     Setting,
-    /// As [`Self::Setting`], but it waits for no verdict and for no other query.
+    /// As [`Self::Setting`], but it waits for no verdict.
     Query,
     /// It follows only settings and queries.
     Independent,

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::audit::AuditMessage;
 use crate::call::Call;
 use crate::encoding::{EncodedRefusal, encode_peer_payload};
-use crate::ids::{PurseKey, PurseObject, get_service_vat};
+use crate::ids::{Epoch, LedgerObject, PurseKey, PurseObject, get_service_vat};
 use crate::journal::JournalMessage;
 use crate::queries::QueryMessage;
 use crate::receipts::Notice;
@@ -62,6 +62,9 @@ pub enum PeerMessage {
     DestinationChecked(StepId, bool),
 
     Audit(AuditMessage),
+    /// To the entries that are likely to have the owner's own calls. No answer depends on it, only how long a call waits.
+    Revoked(Revocation),
+
     Registration(RegistrationMessage),
     Repair(RepairMessage),
     /// From a ledger's home to a registered shard.
@@ -84,6 +87,8 @@ pub enum StepRequest {
     Start(Mode),
     /// Undoes an early debit, and parks the step again.
     Release,
+    /// Fails the step if it still waits, because its destination is revoked.
+    FailDestination,
     /// Ends the step with the result of its credit.
     Finish(CreditResult),
 }
@@ -119,6 +124,26 @@ pub enum StepResult {
     Credited(CreditResult),
     /// With the answer to the call, if its key has an outcome or its mint is revoked.
     KeyChecked(Option<Result<(), EncodedRefusal>>),
+}
+
+/// The epochs of a purse after a revocation.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Revocation {
+    pub purse: PurseKey,
+    pub epoch: Epoch,
+    /// It counts only if `purse` is the treasury.
+    pub mint_epoch: u64,
+}
+
+impl Revocation {
+    /// Returns whether `call`, which credits the purse, does so through a revoked reference.
+    pub(crate) fn is_destination_of(self, call: &Call) -> bool {
+        match call.get_destination() {
+            Some(LedgerObject::Purse(destination)) => destination.epoch < self.epoch,
+            Some(LedgerObject::Mint(epoch)) => epoch < self.mint_epoch,
+            _ => false,
+        }
+    }
 }
 
 /// What a credit needs to know of its step.

@@ -172,6 +172,7 @@ impl<'a> Operation<'a> {
             }
             PeerMessage::DestinationChecked(step, is_revoked) => self.record_destination_check(step, is_revoked),
             PeerMessage::Audit(message) => self.handle_audit_message(origin, message)?,
+            PeerMessage::Revoked(revocation) => self.handle_revoked_destination(revocation),
             PeerMessage::Registration(message) => self.handle_registration_message(origin, account, message)?,
             PeerMessage::Journal(message) => self.handle_journal_message(message)?,
             PeerMessage::Query(message) => self.handle_query_message(origin, account, message)?,
@@ -247,7 +248,8 @@ impl<'a> Operation<'a> {
     pub fn run_background_work(mut self, max_fuel: u64) -> Result<(), StateError> {
         let share_fuel = max_fuel / 4 + 1;
         self.advance_audit()?;
-        if self.service.store.next_expiry_steady_us().is_some_and(|time_us| time_us <= self.host.get_steady_time_us()) {
+        let expiry_us = self.service.store.next_expiry_steady_us().filter(|_| !self.service.steps.is_recovering());
+        if expiry_us.is_some_and(|expiry_us| expiry_us <= self.host.get_steady_time_us()) {
             self.service.store.expire_keys(EXPIRED_KEY_COUNT, self.host)?;
         }
         self.continue_answering_waiters()?;

@@ -13,7 +13,7 @@ use kenvat_shard_state::object_ids::OPERATOR_ACCOUNT;
 use kenvat_shard_state::{Failure, Flow, Refusal, check_restriction, refuse_message};
 
 use super::{EntryCall, KeyCheck, Lane, Phase, get_caller_key, get_key_lane, get_weight, is_barrier};
-use crate::call::{Call, Method, Offer, OfferName, Order, Placement, Query, Route, Withdrawal};
+use crate::call::{Call, Method, Offer, OfferName, Order, Placement, Query, Route, Setting, Withdrawal};
 use crate::decoding::CallDecoder;
 use crate::ids::{LedgerObject, Owner, PurseKey, get_service_vat};
 use crate::lanes::Slot;
@@ -219,14 +219,15 @@ impl Operation<'_> {
                 entry.postponed_flows.insert(flow);
             }
             _ => {
-                self.leave_held_lanes(slot);
+                let (entry, now_us) = (&mut self.service.entry, self.host.get_steady_time_us());
+                if let Some(refusal) = entry.get_call(slot).check_key_age(now_us) {
+                    entry.remove_call(slot, now_us);
+                    return self.send_answer(&call, Err(refusal));
+                }
+                entry.leave_lanes(slot, |lane| !matches!(lane, Lane::All(_)));
                 self.submit_call(slot);
             }
         }
-    }
-
-    fn leave_held_lanes(&mut self, slot: Slot) {
-        self.service.entry.leave_lanes(slot, |lane| !matches!(lane, Lane::All(_) | Lane::Barriers(_)));
     }
 
     /// Returns whether an earlier setting or query has not ended, or an earlier call has an unknown purse on a shard of this one.
@@ -256,9 +257,12 @@ impl Operation<'_> {
         let call = &entry.get_call(slot).call;
         let Some(previous) = entry.lanes.get_previous(Lane::All(get_caller_key(call)), slot) else { return true };
         let previous = entry.get_call(previous);
-        let follows_sent_query = previous.call.get_order() == Order::Query && !matches!(previous.phase, Phase::Held);
+        // The home runs them in the order of their arrival. Only `replace_policy` can wait there.
+        let follows_own_kind = previous.call.get_order() == call.get_order()
+            && !matches!(previous.phase, Phase::Held)
+            && !matches!(previous.call.method, Method::Configure(Setting::Policy(_)));
         let follows_verdict = entry.get_counts(call).verdict_count > 0 && !self.follows_obstacle(slot);
-        call.get_order() == Order::Query && (follows_sent_query || follows_verdict)
+        follows_own_kind || (call.get_order() == Order::Query && follows_verdict)
     }
 
     fn submit_barrier(&mut self, slot: Slot) {

@@ -11,8 +11,8 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use kenvat_protocol::state::{StateError, StateReader, WriteBatch};
-use kenvat_protocol::{AccountId, HashMap, HashSet, OverloadCause, ShardId, VatId, tables};
-use kenvat_shard_state::Flow;
+use kenvat_protocol::{AccountId, HashMap, HashSet, OverloadCause, ShardId, Status, VatId, tables};
+use kenvat_shard_state::{Flow, Refusal};
 use serde::{Deserialize, Serialize};
 
 use crate::call::{Call, Order, Route};
@@ -38,6 +38,8 @@ enum Lane {
     Barriers(CallerKey),
     /// The submitted calls of a caller that name a purse, until they end or send their credit.
     Purse(VatId, PurseKey),
+    /// Those of all callers that will credit a purse from another shard.
+    Incoming(PurseKey),
     /// The submitted calls of the mint whose keys are in a bucket. A redemption's key is not on the shard of its step.
     MintKey(CallerKey, u32),
     /// The held calls of a caller that are known to name a purse.
@@ -160,6 +162,23 @@ fn get_key_lane(call: &Call) -> Option<Lane> {
     let key = call.get_key().filter(|_| matches!(call.target, LedgerObject::Mint(_)))?;
     let hash = key.text.bytes().fold(0_u32, |hash, byte| hash.wrapping_mul(31).wrapping_add(byte.into()));
     Some(Lane::MintKey(get_caller_key(call), hash % KEY_BUCKET_COUNT))
+}
+
+impl EntryCall {
+    /// Returns the error of a keyed call that has waited away from its key for a whole retention period. Another call with that key
+    /// may have run and been forgotten meanwhile.
+    fn check_key_age(&self, steady_time_us: u64) -> Option<Refusal> {
+        let key = self
+            .call
+            .get_key()
+            .filter(|key| steady_time_us.saturating_sub(self.arrival_time_us) >= key.retention_us)?;
+        let reason = format!(
+            "{}: the call has waited for another shard for longer than the `retention_us` {} of its key",
+            OverloadCause::FlowQueue,
+            key.retention_us
+        );
+        Some(Refusal::new(Status::Overloaded, reason))
+    }
 }
 
 impl CallerCounts {
@@ -295,7 +314,10 @@ impl Entry {
             _ => [route.source, route.destination],
         };
         let (caller, key_lane) = (call.caller, get_key_lane(call));
-        for lane in purses.into_iter().flatten().map(|purse| Lane::Purse(caller, purse)).chain(key_lane) {
+        let incoming_lane = purses[1].filter(|purse| purse.shard() != route.shard).map(Lane::Incoming);
+        for lane in
+            purses.into_iter().flatten().map(|purse| Lane::Purse(caller, purse)).chain(key_lane).chain(incoming_lane)
+        {
             self.lanes.push(lane, slot);
         }
     }
@@ -330,7 +352,11 @@ impl Entry {
             };
             ready_slots.extend(lanes.iterate_after(delayed_lane, slot).take_while(|&next| Some(next) != next_obstacle));
         }
-        lanes.remove(slot, is_selected, |_, next| ready_slots.push_back(next));
+        lanes.remove(slot, is_selected, |lane, next| {
+            if !matches!(lane, Lane::Incoming(_)) {
+                ready_slots.push_back(next);
+            }
+        });
     }
 
     fn detach_call(&mut self, slot: Slot) {

@@ -16,7 +16,7 @@ use super::{EntryCall, KeyCheck, Lane, Phase, get_caller_key};
 use crate::call::{Method, TransferKind};
 use crate::ids::PurseKey;
 use crate::lanes::Slot;
-use crate::messages::{CreditResult, Debit, Mode, PeerMessage, StepRequest, StepResult};
+use crate::messages::{CreditResult, Debit, Mode, PeerMessage, Revocation, StepRequest, StepResult};
 use crate::operation::Operation;
 use crate::repair::RepairMessage;
 
@@ -134,8 +134,11 @@ impl Operation<'_> {
         }
     }
 
-    fn send_credit(&mut self, slot: Slot, debit: Debit) {
-        let EntryCall { number, ref call, route, .. } = *self.service.entry.get_call(slot);
+    fn send_credit(&mut self, slot: Slot, mut debit: Debit) {
+        let record @ &EntryCall { number, ref call, route, .. } = self.service.entry.get_call(slot);
+        if call.has_remote_key() {
+            debit.failure = record.check_key_age(self.host.get_steady_time_us()).map(Into::into).or(debit.failure);
+        }
         let (call, shard) = (call.clone(), debit.shard);
         self.send_for_call(slot, shard, PeerMessage::Credit(number, call.clone(), debit));
         let entry = &mut self.service.entry;
@@ -154,7 +157,7 @@ impl Operation<'_> {
             }
         }
         entry.set_phase(slot, Phase::CreditSent(shard));
-        entry.leave_lanes(slot, |lane| matches!(lane, Lane::Purse(..)));
+        entry.leave_lanes(slot, |lane| matches!(lane, Lane::Purse(..) | Lane::Incoming(_)));
     }
 
     pub fn handle_step_result(&mut self, number: u64, result: StepResult) {
@@ -252,6 +255,22 @@ impl Operation<'_> {
         self.send_answer(&call, result.to_answer());
         self.send_step_request(slot, StepRequest::Finish(result));
         self.service.entry.remove_call(slot, self.host.get_steady_time_us());
+    }
+
+    /// Lets the transfers to a revoked reference, which can only fail, delay no later call of their destination.
+    pub fn handle_revoked_destination(&mut self, revocation: Revocation) {
+        for slot in Vec::from_iter(self.service.entry.lanes.iterate(Lane::Incoming(revocation.purse))) {
+            let entry = &mut self.service.entry;
+            if revocation.is_destination_of(&entry.get_call(slot).call) {
+                entry.leave_lanes(
+                    slot,
+                    |lane| matches!(lane, Lane::Purse(_, purse) | Lane::Incoming(purse) if purse == revocation.purse),
+                );
+                entry.modify_call(slot, |record| record.route.destination = None);
+                entry.ready_slots.push_back(slot);
+                self.send_step_request(slot, StepRequest::FailDestination);
+            }
+        }
     }
 
     /// Starts to give up the submitted calls of `ledger`.

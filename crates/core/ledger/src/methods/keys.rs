@@ -42,18 +42,6 @@ pub enum KeyStatus {
     Reserved(KeyId),
 }
 
-impl NewKey {
-    pub fn create_record(self, call: &Call, state: KeyState) -> KeyRecord {
-        KeyRecord {
-            fingerprint: self.fingerprint,
-            owner: call.owner,
-            epoch: self.epoch,
-            retention_us: self.retention_us,
-            state,
-        }
-    }
-}
-
 fn identify_purse(vat: VatId, object_id: u64) -> PurseIdentity {
     (vat.get_ledger_vat().0, PurseObject::parse(vat, object_id).map(|purse| purse.key.id))
 }
@@ -263,6 +251,16 @@ impl Operation<'_> {
         }
     }
 
+    pub(super) fn store_key(&mut self, call: &Call, key: NewKey, state: KeyState) -> Result<(), StateError> {
+        let NewKey { id, fingerprint, epoch, retention_us } = key;
+        self.service.steps.wake_key(id);
+        self.service.store.insert_key(
+            id,
+            KeyRecord { fingerprint, owner: call.owner, epoch, retention_us, state },
+            self.host,
+        )
+    }
+
     pub(super) fn store_success(
         &mut self,
         call: &Call,
@@ -272,7 +270,7 @@ impl Operation<'_> {
         let purse = new_purse.map(create_first_reference);
         let result =
             purse.map_or(KeyedResult::Transfer, |purse| KeyedResult::Withdrawal((purse.vat.0, purse.object_id)));
-        self.service.store.insert_key(key.id, key.create_record(call, KeyState::Finished(result)), self.host)
+        self.store_key(call, key, KeyState::Finished(result))
     }
 
     /// Stores a failure that is the operation's outcome. After any other, a repeat runs the operation again.
@@ -281,7 +279,7 @@ impl Operation<'_> {
             return Ok(());
         }
         let state = KeyState::Finished(KeyedResult::Error(refusal.status, refusal.reason.clone()));
-        self.service.store.insert_key(key.id, key.create_record(call, state), self.host)
+        self.store_key(call, key, state)
     }
 }
 

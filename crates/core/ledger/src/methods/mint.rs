@@ -9,8 +9,9 @@ use kenvat_shard_state::Failure;
 
 use super::{Clearance, Progress, return_if_waiting};
 use crate::call::{Call, Method, Setting};
-use crate::ids::{Facet, LedgerObject, PurseKey, PurseObject};
+use crate::ids::{Facet, LedgerObject, MAX_FIXED_EPOCH, PurseKey, PurseObject};
 use crate::journal::JournalSize;
+use crate::messages::Revocation;
 use crate::operation::{Answer, Operation};
 use crate::policy::Verdict;
 use crate::settings::{Authority, Settings};
@@ -47,6 +48,7 @@ impl Operation<'_> {
     ) -> Result<Progress, Failure> {
         self.check_target(call, settings)?;
         let (ledger, treasury) = (call.ledger, PurseKey::from_treasury(call.ledger));
+        let revoker = (call.owner.account, call.caller.shard());
         let create_answer = |object: LedgerObject| Answer::from_reference(object.to_reference(ledger));
         Ok(Progress::Answered(match call.method {
             Method::GetLedger => create_answer(LedgerObject::Public),
@@ -72,17 +74,22 @@ impl Operation<'_> {
             // The mint hands out the treasury and an auditor facet, so those are revoked with it.
             Method::RevokeMint => {
                 check_creator(call.owner.account == settings.issuer, call, "ledger")?;
-                self.service.store.revoke_purse(treasury, self.host)?;
-                self.service.steps.wake_source(treasury);
-                self.store_settings(Settings { mint_epoch: settings.mint_epoch + 1, ..settings.clone() }.into());
-                create_answer(LedgerObject::Mint(settings.mint_epoch + 1))
+                let (epoch, mint_epoch) =
+                    (self.service.store.revoke_purse(treasury, self.host)?, settings.mint_epoch + 1);
+                self.store_settings(Settings { mint_epoch, ..settings.clone() }.into());
+                self.end_revoked_calls(Revocation { purse: treasury, epoch, mint_epoch }, revoker)?;
+                create_answer(LedgerObject::Mint(mint_epoch))
             }
             // A revoked reference names the purse too, so that an owner who has lost the result can repeat the call.
             Method::RevokePurse(key) => {
                 let purse = self.service.store.find_purse(key, self.host)?.ok_or_else(create_closed_refusal)?;
                 check_creator(call.owner.account == purse.account, call, "purse")?;
+                if key == treasury && purse.epoch >= MAX_FIXED_EPOCH {
+                    let reason = "purse 0 cannot be revoked any more; move its funds to a new purse";
+                    return Err(Failure::new_refusal(Status::LimitExceeded, reason));
+                }
                 let epoch = self.service.store.revoke_purse(key, self.host)?;
-                self.service.steps.wake_source(key);
+                self.end_revoked_calls(Revocation { purse: key, epoch, mint_epoch: settings.mint_epoch }, revoker)?;
                 create_answer(LedgerObject::Purse(PurseObject { key, epoch, facet: Facet::Full }))
             }
             _ => return Ok(Progress::Delegated),

@@ -104,19 +104,13 @@ impl Operation<'_> {
         result
     }
 
-    /// Makes the checks whose result no earlier call of the caller can change, except perhaps a `close`.
+    /// Makes the checks whose result no earlier call of the caller can change. `veto` is one that ends the call.
     pub fn check_out_of_turn(
         &mut self,
         call: &Call,
         settings: &Settings,
         veto: Option<Refusal>,
-        may_follow_close: bool,
     ) -> Result<Progress, Failure> {
-        // The keys of a closed purse stay in use, unlike those of a closed spending facet.
-        if may_follow_close && call.get_key().is_some() && call.get_spending_facet().is_some() {
-            self.resolve_key_scope(call, settings)?;
-            return Ok(Progress::Wait(Wait::Clearance));
-        }
         match self.look_up_key(call, settings)? {
             KeyStatus::Stored(id, record) => return self.repeat_operation(call, id, record),
             // An earlier call can still use the key, whose outcome precedes every other error.
@@ -127,10 +121,7 @@ impl Operation<'_> {
         if !matches!(call.method, Method::Invalid(_) | Method::WaitForReceipt(_) | Method::Close) {
             self.resolve_source(call, settings)?;
         }
-        match veto {
-            Some(refusal) if !may_follow_close => Err(refusal.into()),
-            _ => Ok(Progress::Wait(Wait::Clearance)),
-        }
+        veto.map_or(Ok(Progress::Wait(Wait::Clearance)), |refusal| Err(refusal.into()))
     }
 
     #[inline]

@@ -21,7 +21,7 @@ use crate::ids::{Facet, HoldKey, PurseKey, PurseObject};
 use crate::journal::Details;
 use crate::operation::{Answer, Operation};
 use crate::settings::Settings;
-use crate::steps::{DestinationCheck, StepId, Wait};
+use crate::steps::{DestinationCheck, StepId, Viewer, Wait};
 use crate::store::{Access, Hold, KeyId, KeyState, KeyedResult, StoredReceipt};
 
 /// JSON has the offer keys that the ledger chooses as plain numbers.
@@ -31,7 +31,7 @@ const OFFER_KEY_MASK: u64 = (1 << 53) - 1;
 pub type OfferLocation = (ShardId, u64);
 
 /// Returns the offer key of a `submit_offer`, unless its purse has another offer with that key.
-pub fn get_keyed_offer_key(id: KeyId) -> u64 {
+fn get_keyed_offer_key(id: KeyId) -> u64 {
     id.checksum & OFFER_KEY_MASK
 }
 
@@ -113,7 +113,7 @@ impl Operation<'_> {
     /// Makes `key` pending with `call` as its first waiter, and returns the right to reply that stands for it.
     fn open_offer_key(&mut self, call: &Call, key: NewKey, offer_key: u64) -> Result<ReplyTarget, Failure> {
         let state = KeyState::Pending { offer_key: Some(offer_key), is_withdrawal: false, is_accepted: false };
-        self.service.store.insert_key(key.id, key.create_record(call, state), self.host)?;
+        self.store_key(call, key, state)?;
         if let Err(failure) = self.add_waiter(call, key.id) {
             self.service.store.remove_key(key.id, self.host)?;
             return Err(failure);
@@ -170,21 +170,6 @@ impl Operation<'_> {
         Ok(())
     }
 
-    /// Iterates over the waiting offers with `offer_key`, except those that the caller of `call` has made after it.
-    pub(super) fn iterate_earlier_offers<'a>(
-        &'a self,
-        call: &'a Call,
-        clearance: &Clearance<'_>,
-        purse: PurseKey,
-        offer_key: u64,
-    ) -> impl Iterator<Item = (StepId, &'a Call)> + use<'a> {
-        let own_number = clearance.step.map_or(u64::MAX, |step| step.number);
-        let offers = self.service.steps.iterate_offers(purse, offer_key).take_while(move |offer| offer.0 == offer_key);
-        offers
-            .filter(move |(_, step, offer)| offer.caller != call.caller || step.number < own_number)
-            .map(|(_, step, offer)| (step, offer))
-    }
-
     /// Ends the offers with `offer_key` that have no hold yet, and sends the one cancel of a hold behind its `add`.
     pub(super) fn cancel_offer(
         &mut self,
@@ -194,14 +179,15 @@ impl Operation<'_> {
         clearance: &Clearance<'_>,
     ) -> Result<(), Failure> {
         let key = HoldKey { purse: access.purse, offer_key };
-        let is_permitted = |offer_facet| access.spending_facet.is_none() || access.spending_facet == offer_facet;
         let create_refusal = |cause| Err(Failure::new_refusal(Status::Forbidden, format!("offer {offer_key} {cause}")));
         let hold = self.service.store.find_hold(key, self.host)?.filter(|hold| !hold.is_released);
-        let offers = self.iterate_earlier_offers(call, clearance, access.purse, offer_key);
-        let offers =
-            Vec::from_iter(offers.map(|(step, offer)| (step, offer.get_spending_facet().map(|facet| facet.id))));
-        let first_facet = hold.as_ref().map(|hold| hold.spending_facet).or(offers.first().map(|&(_, facet)| facet));
-        if first_facet.is_some_and(|facet| !is_permitted(facet)) {
+        let (steps, viewer) = (&self.service.steps, Viewer::new(call, clearance.step));
+        let offers = Vec::from_iter(steps.iterate_offers(key, access.spending_facet, viewer).map(|(step, _)| step));
+        let is_foreign = match &hold {
+            Some(hold) => access.spending_facet.is_some_and(|facet| hold.spending_facet != Some(facet)),
+            None => offers.is_empty() && steps.iterate_offers(key, None, viewer).next().is_some(),
+        };
+        if is_foreign {
             return create_refusal("was not made through this spending facet");
         }
         match hold {
@@ -215,7 +201,7 @@ impl Operation<'_> {
             }
             _ => {}
         }
-        for (step, _) in offers.into_iter().filter(|&(_, facet)| is_permitted(facet)) {
+        for step in offers {
             self.cancel_waiting_offer(step, offer_key, settings)?;
         }
         Ok(())
@@ -239,11 +225,7 @@ impl Operation<'_> {
                     reason,
                     purse: None,
                 });
-                self.service.store.insert_key(
-                    key.id,
-                    key.create_record(&call, KeyState::Finished(result)),
-                    self.host,
-                )?;
+                self.store_key(&call, key, KeyState::Finished(result))?;
                 Answer::from_value(&SubmittedOffer { offer_key, receipt: Some(receipt) })
             }
             // It is a repeat, or its reference is revoked, so it will never have a hold.
@@ -255,12 +237,12 @@ impl Operation<'_> {
         self.finish_step(step, Ok(answer))
     }
 
-    /// Lists the holds of `purse`, and the offers that `is_listed` among those that have none yet.
+    /// Lists the holds of `purse`, and the offers without one that `viewer` sees.
     pub fn create_hold_page(
         &mut self,
         purse: PurseKey,
         cursor: Option<u64>,
-        is_listed: impl Fn(StepId, &Call) -> bool,
+        viewer: Viewer,
     ) -> Result<Page<HoldInfo>, StateError> {
         let (first_offer_key, limit) = (cursor.unwrap_or(0), MAX_PAGE_ENTRY_COUNT + 1);
         let holds = self.service.store.list_holds(purse, first_offer_key, limit, self.host)?;
@@ -268,22 +250,16 @@ impl Operation<'_> {
             std::collections::BTreeMap::from_iter(holds.into_iter().map(|Hold { key, amount, escrow, .. }| {
                 (key.offer_key, HoldInfo { offer_key: key.offer_key, amount, escrow: Some(get_escrow_vat(escrow).0) })
             }));
-        // Offers that are not listed must not make the page expensive, so it can end early.
-        let (offers, mut last_key, mut unvisited_key) =
-            (self.service.steps.iterate_offers(purse, first_offer_key).enumerate(), None, None);
-        for (index, (offer_key, step, call)) in offers {
-            if last_key.replace(offer_key) != Some(offer_key) && index >= 2 * limit {
-                unvisited_key = Some(offer_key);
-                break;
-            }
-            if let Some(amount) = call.get_debit_amount().filter(|_| is_listed(step, call)) {
-                entries.entry(offer_key).or_insert_with(|| HoldInfo {
-                    offer_key,
-                    amount: amount.clone(),
-                    escrow: None,
-                });
+        // The offers that `viewer` does not see must not make the page expensive, so it can end early.
+        let steps = &self.service.steps;
+        let find_next_key = |offer_key: &u64| steps.find_offer_key(purse, offer_key.checked_add(1)?);
+        let mut offer_keys = std::iter::successors(steps.find_offer_key(purse, first_offer_key), find_next_key);
+        for offer_key in offer_keys.by_ref().take(2 * limit) {
+            if let Some(amount) = self.find_waiting_amount(HoldKey { purse, offer_key }, viewer) {
+                entries.entry(offer_key).or_insert(HoldInfo { offer_key, amount, escrow: None });
             }
         }
+        let unvisited_key = offer_keys.next();
         entries.retain(|&offer_key, _| unvisited_key.is_none_or(|unvisited_key| offer_key < unvisited_key));
         let weigh_entry = |(offer_key, info): (u64, HoldInfo)| {
             let weight = info.amount.items().len().max(1);
@@ -293,13 +269,17 @@ impl Operation<'_> {
         Ok(Page { next: page.next.or(unvisited_key), ..page })
     }
 
-    /// Describes the offer of `key` as this shard knows it, if it has a hold or `is_listed`. For an unreleased hold it also returns
+    fn find_waiting_amount(&self, key: HoldKey, viewer: Viewer) -> Option<Amount> {
+        self.service.steps.iterate_offers(key, None, viewer).next()?.1.get_debit_amount().cloned()
+    }
+
+    /// Describes the offer of `key` as this shard knows it, if it has a hold or `viewer` sees it. For an unreleased hold it also returns
     /// the escrow's shard and the offer's id, with which [`Self::request_offer_info`] gets the full description.
     pub fn describe_offer(
         &mut self,
         key: HoldKey,
         settings: &Settings,
-        is_listed: impl Fn(StepId, &Call) -> bool,
+        viewer: Viewer,
     ) -> Result<(Option<OfferInfo>, Option<OfferLocation>), StateError> {
         let (HoldKey { purse, offer_key }, ledger) = (key, settings.ledger.0);
         let create_info = |state, waiting_for, give| OfferInfo {
@@ -324,10 +304,9 @@ impl Operation<'_> {
                 (!is_released).then_some((escrow, offer_id)),
             ));
         }
-        let mut offers = self.service.steps.iterate_offers(purse, offer_key).take_while(|offer| offer.0 == offer_key);
-        let give = offers.find(|&(_, step, call)| is_listed(step, call)).and_then(|(.., call)| call.get_debit_amount());
+        let give = self.find_waiting_amount(key, viewer);
         let waiting_for = settings.policy.as_ref().map_or(ledger, |policy| policy.vat.0);
-        Ok((give.map(|give| create_info(OfferState::AwaitingPolicy, waiting_for, give.clone())), None))
+        Ok((give.map(|give| create_info(OfferState::AwaitingPolicy, waiting_for, give)), None))
     }
 
     /// Has the escrow answer `reply` with the open offer of `purse`, or with `fallback` if it has decided that offer.

@@ -4,11 +4,11 @@ use kenvat_protocol::Status;
 use kenvat_shard_state::Failure;
 
 use super::{Clearance, Progress, return_if_waiting};
-use crate::call::{Call, Method};
+use crate::call::{Call, Method, Order};
 use crate::ids::{Facet, HoldKey, LedgerObject, PurseObject};
 use crate::operation::{Answer, Operation};
 use crate::settings::Settings;
-use crate::steps::{StepId, Wait};
+use crate::steps::{Viewer, Wait};
 
 impl Operation<'_> {
     /// The decoder has checked that the facet of `target` permits the method.
@@ -29,9 +29,8 @@ impl Operation<'_> {
             _ => {}
         }
         let access = self.resolve_purse(target)?;
-        let (purse, own_number) = (access.purse, clearance.step.map_or(u64::MAX, |step| step.number));
-        let is_earlier_offer = |step: StepId, offer: &Call| offer.caller != call.caller || step.number < own_number;
-        if call.get_order() != crate::call::Order::Light {
+        let (purse, viewer) = (access.purse, Viewer::new(call, clearance.step));
+        if call.get_order() != Order::Light {
             return_if_waiting!(self.check_settled_balance(purse, clearance));
         }
         let store = &mut self.service.store;
@@ -40,11 +39,9 @@ impl Operation<'_> {
             Method::GetLedger => Answer::from_reference(LedgerObject::Public.to_reference(call.ledger)),
             Method::GetBalance => Answer::from_value(&store.read_balance(purse, self.host)?),
             Method::ListItems { cursor } => Answer::from_value(&store.list_items(purse, cursor, self.host)?),
-            Method::ListHolds { cursor } => {
-                Answer::from_value(&self.create_hold_page(purse, cursor, is_earlier_offer)?)
-            }
+            Method::ListHolds { cursor } => Answer::from_value(&self.create_hold_page(purse, cursor, viewer)?),
             Method::InspectOffer { offer_key } => {
-                match (self.describe_offer(HoldKey { purse, offer_key }, settings, is_earlier_offer)?, call.reply) {
+                match (self.describe_offer(HoldKey { purse, offer_key }, settings, viewer)?, call.reply) {
                     ((Some(fallback), Some(offer)), Some(reply)) => {
                         self.request_offer_info((purse, call.owner.account), offer, &fallback, reply);
                         return Ok(Progress::ReplyPassed);

@@ -14,12 +14,11 @@ use kenvat_protocol::tables::LEDGER_SERVICE_VALUES;
 use kenvat_shard_state::Failure;
 
 use super::keys::{create_keyed_answer, create_open_answer};
-use super::offers::get_keyed_offer_key;
 use super::{Clearance, Progress};
 use crate::call::{Call, Key, Method};
 use crate::ids::{LedgerObject, PurseKey, PurseObject};
 use crate::operation::{Operation, create_reply};
-use crate::steps::Wait;
+use crate::steps::{Viewer, Wait};
 use crate::store::records::{put_record, scan_committed};
 use crate::store::{KeyId, KeyRecord, KeyState, KeyWaiter, KeyedResult, StoredReceipt, create_revoked_refusal};
 
@@ -81,9 +80,7 @@ impl Operation<'_> {
         if let Some(record) = record {
             return self.repeat_operation(call, id, record);
         }
-        let (purse, offer_key) = (self.find_facet_purse(target.key)?, get_keyed_offer_key(id));
-        let mut offers = self.iterate_earlier_offers(call, clearance, purse, offer_key);
-        if offers.any(|(_, offer)| offer.get_key().is_some()) {
+        if self.service.steps.has_keyed_step(id, Viewer::new(call, clearance.step)) {
             return Ok(Progress::Wait(Wait::Offer(id)));
         }
         Err(Failure::new_invalid_argument(format!("idempotency key {text:?} is unused or has expired")))

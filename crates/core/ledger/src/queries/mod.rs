@@ -26,7 +26,7 @@ use crate::journal::{StatementRequest, create_disabled_failure};
 use crate::messages::PeerMessage;
 use crate::operation::{Answer, Operation};
 use crate::settings::Settings;
-use crate::steps::StepId;
+use crate::steps::{StepId, Viewer};
 use crate::store::{create_closed_refusal, require};
 
 /// The unanswered requests of one account to one shard. A response cannot be refused, and is far larger than its request.
@@ -201,8 +201,8 @@ impl Operation<'_> {
 
     fn is_offer_open(&mut self, call: &Call, offer_key: u64, settings: &Settings) -> Result<bool, Failure> {
         // The caller's earlier offers have ended their steps, because `find_outcome` follows them.
-        let is_listed = |_, offer: &Call| offer.caller != call.caller;
-        Ok(self.describe_offer(HoldKey { purse: get_called_purse(call)?, offer_key }, settings, is_listed)?.0.is_some())
+        let viewer = Viewer { caller: call.caller, number: 0 };
+        Ok(self.describe_offer(HoldKey { purse: get_called_purse(call)?, offer_key }, settings, viewer)?.0.is_some())
     }
 
     /// Returns the key of an auditor's `purse_id`, unless that names no shard.

@@ -12,6 +12,7 @@ use crate::encoding::EncodedRefusal;
 use crate::ids::{HoldKey, PurseKey, get_service_vat};
 use crate::journal::StatementRequest;
 use crate::operation::Operation;
+use crate::steps::Viewer;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Request {
@@ -100,12 +101,12 @@ impl Operation<'_> {
             }
             Request::ListHolds { purse, cursor } => {
                 self.check_audited_purse(purse)?;
-                Response::from_value(&self.create_hold_page(purse, cursor, |_, _| true)?)
+                Response::from_value(&self.create_hold_page(purse, cursor, Viewer::AUDITOR)?)
             }
             Request::InspectOffer(key) => {
                 self.check_audited_purse(key.purse)?;
                 let settings = self.get_settings(key.purse.ledger())?;
-                match self.describe_offer(key, &settings, |_, _| true)? {
+                match self.describe_offer(key, &settings, Viewer::AUDITOR)? {
                     (Some(fallback), Some(offer)) => {
                         let reply = ReplyTarget { vat: get_service_vat(origin), call_id: number, account };
                         self.request_offer_info((key.purse, account), offer, &fallback, reply);

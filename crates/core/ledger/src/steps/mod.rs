@@ -4,6 +4,7 @@
 //! credit. The credit is the commit point, and never waits. A step waits for a reservation only if that can change its result, and
 //! then in arrival order among all callers. For anything else, such as a verdict, it delays only its own caller's later steps.
 
+mod offers;
 mod progress;
 mod reservations;
 
@@ -15,9 +16,11 @@ use kenvat_protocol::{AccountId, HashMap, ShardId, VatId, tables};
 use kenvat_shard_state::Flow;
 use serde::{Deserialize, Serialize};
 
+use self::offers::OfferPosition;
+pub use self::offers::Viewer;
 use crate::call::{Call, Order};
 use crate::encoding::implement_slot_record;
-use crate::ids::{HoldKey, PurseKey};
+use crate::ids::{LedgerObject, PurseKey};
 use crate::lanes::{Lanes, Slot};
 use crate::methods::NewKey;
 use crate::policy::{Requester, Verdict, Verdicts};
@@ -37,8 +40,14 @@ enum Lane {
     Caller(VatId, PurseKey),
     /// The steps of a caller and a purse with [`Order::Light`] or [`Order::Close`], also the parked ones.
     Control(VatId, PurseKey),
-    /// The unreserved steps whose source is a purse or a spending facet, which its revocation fails.
+    /// The unreserved steps whose source is a purse or a spending facet. Those of a mint count for its treasury.
     Source(PurseKey),
+    /// The unreserved steps that credit a purse of this shard.
+    Destination(PurseKey),
+    /// The `close` calls of a caller for a purse or a spending facet.
+    Closing(VatId, PurseKey),
+    /// The unreserved steps with a key. They get its outcome as soon as it has one, so it cannot expire while they wait.
+    Keyed(KeyId),
     Wait(Wait),
     /// The steps with a reservation at a purse.
     Reserved(PurseKey),
@@ -59,7 +68,7 @@ pub enum Wait {
     Balance(PurseKey),
     /// The end of the operation that has reserved a key.
     Key(KeyId),
-    /// The hold or the failure of the waiting offer that has a key.
+    /// The end of an earlier step that has a key, and may be an offer.
     Offer(KeyId),
     /// The registration of an account's first purse of a ledger on a shard.
     Registration(VatId, AccountId, ShardId),
@@ -110,6 +119,8 @@ struct Step {
     purse: Option<PurseKey>,
     /// The key under which an offer is listed and cancelled until it has a hold.
     offer_key: Option<u64>,
+    /// The call's key, if that is on this shard.
+    key: Option<KeyId>,
     follows_approval: bool,
     state: State,
     verdict: Verdict,
@@ -128,19 +139,16 @@ pub struct Steps {
     records: SlotTable<Step>,
     slots_by_id: HashMap<StepId, Slot>,
     lanes: Lanes<Lane>,
-    /// The steps of offers, by their hold's key and their `sequence`.
-    offers: BTreeMap<(HoldKey, u64), Slot>,
+    offers: BTreeMap<OfferPosition, Slot>,
     /// By ledger, without those of `create_purse`.
     reservation_counts: HashMap<VatId, u32>,
     /// The steps that may be able to advance. A superfluous slot is harmless.
     ready_slots: VecDeque<Slot>,
+    /// How many of the first `ready_slots` are those from [`Self::open`].
+    unchecked_count: usize,
 }
 
 impl Step {
-    fn get_offer_index_key(&self) -> Option<(HoldKey, u64)> {
-        Some((HoldKey { purse: self.purse?, offer_key: self.offer_key? }, self.sequence))
-    }
-
     fn is_waiting(&self) -> bool {
         matches!(self.state, State::Parked | State::Executing(_) | State::Unordered)
     }
@@ -157,6 +165,7 @@ impl Steps {
             offers: BTreeMap::new(),
             reservation_counts: HashMap::default(),
             ready_slots: VecDeque::new(),
+            unchecked_count: 0,
         };
         let mut slots = Vec::from_iter(steps.records.iter().map(|(slot, _)| slot));
         slots.sort_unstable_by_key(|&slot| steps.get_step(slot).sequence);
@@ -175,6 +184,7 @@ impl Steps {
             }
             steps.ready_slots.push_back(slot);
         }
+        steps.unchecked_count = steps.ready_slots.len();
         Ok(steps)
     }
 
@@ -187,6 +197,7 @@ impl Steps {
     }
 
     pub fn pop_ready_slot(&mut self) -> Option<Slot> {
+        self.unchecked_count = self.unchecked_count.saturating_sub(1);
         self.ready_slots.pop_front()
     }
 
@@ -221,16 +232,6 @@ impl Steps {
         steps.filter_map(|(_, step)| Some((step.call.ledger, step.call.get_debit_amount()?.count())))
     }
 
-    /// Iterates over the offers of `purse` that have no hold yet, by offer key from `first_offer_key` on. Each has its key, its
-    /// step and its call.
-    pub fn iterate_offers(&self, purse: PurseKey, first_offer_key: u64) -> impl Iterator<Item = (u64, StepId, &Call)> {
-        let [first_key, last_key] = [first_offer_key, u64::MAX].map(|offer_key| HoldKey { purse, offer_key });
-        self.offers.range((first_key, 0)..=(last_key, u64::MAX)).map(|(&(key, _), &slot)| {
-            let step = self.get_step(slot);
-            (key.offer_key, step.id, &*step.call)
-        })
-    }
-
     /// Iterates over the versions of the settings of `ledger` that are not confirmed, each with the shards that have not.
     pub fn iterate_unconfirmed(&self, ledger: VatId) -> impl Iterator<Item = (u64, &BTreeSet<ShardId>)> {
         self.lanes.iterate(Lane::Unconfirmed(ledger)).filter_map(|slot| match &self.get_step(slot).state {
@@ -242,6 +243,23 @@ impl Steps {
     /// Lets the waiting steps of a purse or a spending facet check their references again.
     pub fn wake_source(&mut self, source: PurseKey) {
         self.ready_slots.extend(self.lanes.iterate(Lane::Source(source)));
+    }
+
+    /// Lets the waiting steps with `key` find its new record.
+    #[inline]
+    pub fn wake_key(&mut self, key: KeyId) {
+        self.ready_slots.extend(self.lanes.iterate(Lane::Keyed(key)));
+    }
+
+    /// Returns whether the oldest step with `key` is one that `viewer` sees.
+    pub fn has_keyed_step(&self, key: KeyId, viewer: Viewer) -> bool {
+        let step = self.lanes.get_first(Lane::Keyed(key)).map(|slot| self.get_step(slot));
+        step.is_some_and(|step| step.call.caller != viewer.caller || step.id.number < viewer.number)
+    }
+
+    /// Returns whether a step that the previous leader has stored may not have looked up its key yet.
+    pub fn is_recovering(&self) -> bool {
+        self.unchecked_count > 0
     }
 
     /// Wakes the steps that have waited for `wait`. One that needs it again is then the first to wait.
@@ -278,23 +296,33 @@ impl Steps {
     fn index_step(&mut self, slot: Slot) {
         let step = self.records.get(slot).expect("the step was just inserted");
         self.slots_by_id.insert(step.id, slot);
-        self.offers.extend(step.get_offer_index_key().map(|key| (key, slot)));
+        self.offers.extend(step.get_offer_position().map(|key| (key, slot)));
         if let (Some(purse), Order::Light | Order::Close) = (step.purse, step.call.get_order())
             && matches!(step.state, State::Parked | State::Executing(_))
         {
             self.lanes.push(Lane::Control(step.call.caller, purse), slot);
+            if step.call.get_order() == Order::Close {
+                self.lanes.push(Lane::Closing(step.call.caller, step.call.get_spending_facet().unwrap_or(purse)), slot);
+            }
         }
     }
 
     fn enter_state_lanes(&mut self, slot: Slot) {
         let step @ Step { call, purse, state, .. } = self.records.get(slot).expect("only an existing step has a state");
         let mut enter_lane = |lane| self.lanes.push(lane, slot);
+        let destination = call.get_route().destination.filter(|purse| purse.shard() == self.shard);
         if step.is_waiting() {
-            purse.iter().copied().chain(call.get_spending_facet()).for_each(|source| enter_lane(Lane::Source(source)));
+            let treasury = matches!(call.target, LedgerObject::Mint(_)).then(|| PurseKey::from_treasury(call.ledger));
+            destination.into_iter().for_each(|purse| enter_lane(Lane::Destination(purse)));
+            step.key.into_iter().for_each(|key| enter_lane(Lane::Keyed(key)));
+            purse
+                .or(treasury)
+                .into_iter()
+                .chain(call.get_spending_facet())
+                .for_each(|source| enter_lane(Lane::Source(source)));
         }
         match state {
             State::Executing(_) => {
-                let destination = call.get_route().destination.filter(|purse| purse.shard() == self.shard);
                 purse.iter().copied().chain(destination).for_each(|purse| enter_lane(Lane::Caller(call.caller, purse)));
             }
             State::Reserved(Reservation { source, key, .. }) => {
@@ -350,7 +378,8 @@ impl Steps {
         self.leave_lanes(slot, |_| true);
         let step = self.records.remove(slot).expect("only an existing step ends");
         self.slots_by_id.remove(&step.id);
-        step.get_offer_index_key().inspect(|key| _ = self.offers.remove(key));
+        step.key.into_iter().for_each(|key| self.end_wait(Wait::Offer(key)));
+        step.get_offer_position().inspect(|key| _ = self.offers.remove(key));
         step
     }
 }

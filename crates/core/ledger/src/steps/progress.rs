@@ -1,23 +1,22 @@
 //! Runs a step when its turn has come, and records what it waits for otherwise.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use kenvat_protocol::state::StateError;
-use kenvat_protocol::{ShardId, Status, VatId};
+use kenvat_protocol::{AccountId, ShardId, VatId};
 use kenvat_shard_state::{Failure, Refusal};
 
-use super::{DestinationCheck, Lane, State, Step, StepId, Wait};
+use super::{DestinationCheck, Lane, State, Step, StepId, Viewer, Wait};
 use crate::call::{Call, Method, Order, Route};
-use crate::ids::PurseObject;
+use crate::ids::{PurseKey, PurseObject};
 use crate::lanes::Slot;
-use crate::messages::{Debit, Mode, PeerMessage, StepRequest, StepResult};
+use crate::messages::{Debit, Mode, PeerMessage, Revocation, StepRequest, StepResult};
 use crate::methods::{Clearance, Progress};
 use crate::operation::{Answer, Operation};
 use crate::policy::Verdict;
 use crate::settings::Settings;
-
-/// The waiting offers of one purse with one offer key. Each cancel of that key visits them all.
-const MAX_SAME_KEY_OFFER_COUNT: usize = 256;
+use crate::store::create_revoked_refusal;
 
 impl Operation<'_> {
     /// Runs a call that no earlier call of its caller precedes, if it can end at once. Otherwise it has no effect, and returns false.
@@ -52,6 +51,7 @@ impl Operation<'_> {
             }
             (StepRequest::Start(mode), Some(slot)) => self.start_step_in_mode(slot, mode),
             (StepRequest::Release, Some(slot)) => self.release_early_debit(slot),
+            (StepRequest::FailDestination, Some(slot)) => self.fail_destination(slot),
             (StepRequest::Finish(result), Some(slot)) => self.finish_reservation(slot, &result),
             // Only an entry that has lost turns submits a call twice.
             (_, None) | (StepRequest::Submit { .. }, Some(_)) => Ok(()),
@@ -77,26 +77,21 @@ impl Operation<'_> {
             return Ok(());
         }
         let (sequence, offer_key) = (self.service.allocate_number(), self.get_first_offer_key(&call)?);
-        let offer_count = route.source.zip(offer_key).map(|(purse, offer_key)| {
-            self.service.steps.iterate_offers(purse, offer_key).take_while(|offer| offer.0 == offer_key).count()
-        });
-        let is_excess_offer = offer_count.is_some_and(|count| count >= MAX_SAME_KEY_OFFER_COUNT);
+        let key =
+            call.get_key().filter(|_| !call.has_remote_key()).map(|key| self.locate_key(&call, key)).transpose()?;
         let slot = self.service.steps.insert_step(Step {
             id,
             sequence,
             call,
             purse: route.source,
             offer_key,
+            key,
             follows_approval,
             state: State::Parked,
             verdict: Verdict::Unrequested,
             destination_check: DestinationCheck::Unsent,
             reported_wait: (false, false),
         });
-        if is_excess_offer {
-            let reason = format!("{MAX_SAME_KEY_OFFER_COUNT} offers with this key already wait at the purse");
-            return self.end_step(slot, Some(Err(Refusal::new(Status::QuotaExceeded, reason))));
-        }
         self.start_step_in_mode(slot, mode)
     }
 
@@ -162,18 +157,27 @@ impl Operation<'_> {
     /// Ends a step before its turn if no earlier call of its caller can change its answer.
     fn check_waiting_step(&mut self, slot: Slot, call: &Call, settings: &Settings) -> Result<Progress, Failure> {
         let steps = &self.service.steps;
-        let step @ &Step { sequence, purse, ref verdict, .. } = steps.get_step(slot);
-        let first_control = purse.and_then(|purse| steps.lanes.get_first(Lane::Control(call.caller, purse)));
-        let may_follow_close = first_control.is_some_and(|first_slot| steps.get_step(first_slot).sequence < sequence);
-        let mut veto = if let Verdict::Refused(refusal) = verdict { Some(refusal.to_refusal()) } else { None };
+        let step @ &Step { id, sequence, purse, ref verdict, .. } = steps.get_step(slot);
+        let follows_close = |record: PurseKey| {
+            let first_slot = steps.lanes.get_first(Lane::Closing(call.caller, record));
+            first_slot.is_some_and(|first_slot| steps.get_step(first_slot).sequence < sequence)
+        };
+        // The `close` of a spending facet ends the use of its keys, and cannot fail.
+        if call.get_spending_facet().is_some_and(follows_close) {
+            return Ok(Progress::Wait(Wait::Clearance));
+        }
+        let mut veto = match verdict {
+            Verdict::Refused(refusal) if !purse.is_some_and(follows_close) => Some(refusal.to_refusal()),
+            _ => None,
+        };
         // A repeated offer key is the more basic error, and only the offer's turn shows whether it has one.
-        if let Some((key, _)) = step.get_offer_index_key().filter(|_| veto.is_some())
-            && (steps.offers.range((key, 0)..(key, sequence)).next().is_some()
+        if let Some(key) = step.get_hold_key().filter(|_| veto.is_some())
+            && (steps.iterate_offers(key, None, Viewer::new(call, Some(id))).next().is_some()
                 || self.service.store.contains_hold(key, self.host)?)
         {
             veto = None;
         }
-        self.check_out_of_turn(call, settings, veto, may_follow_close)
+        self.check_out_of_turn(call, settings, veto)
     }
 
     /// Sends the requests that the step needs and has not sent.
@@ -299,10 +303,6 @@ impl Operation<'_> {
             }
         };
         self.send_peer(id.entry, call.owner.account, PeerMessage::Result(id.number, result));
-        if let (Method::Offer(_), Some(key)) = (&call.method, call.get_key()) {
-            let key_id = self.locate_key(&call, key)?;
-            self.service.steps.end_wait(Wait::Offer(key_id));
-        }
         Ok(())
     }
 
@@ -315,6 +315,37 @@ impl Operation<'_> {
             Err(failure) => Err(failure.into_refusal()?),
         };
         self.end_step(slot, Some(result))
+    }
+
+    /// Ends the waits of the calls that have used a revoked reference. `revoker` is the shard of the owner's home.
+    pub fn end_revoked_calls(
+        &mut self,
+        revocation: Revocation,
+        revoker: (AccountId, ShardId),
+    ) -> Result<(), StateError> {
+        let steps = &mut self.service.steps;
+        steps.wake_source(revocation.purse);
+        let slots = steps.lanes.iterate(Lane::Destination(revocation.purse));
+        for slot in Vec::from_iter(slots.filter(|&slot| revocation.is_destination_of(&steps.get_step(slot).call))) {
+            self.fail_destination(slot)?;
+        }
+        // The owner's sessions are on its home's shard, and its contract is usually on the purse's.
+        for shard in BTreeSet::from([self.shard(), revoker.1]) {
+            self.send_peer(shard, revoker.0, PeerMessage::Revoked(revocation));
+        }
+        Ok(())
+    }
+
+    /// The outcome of the step's key precedes that error, also one that a transfer in flight has yet to store.
+    fn fail_destination(&mut self, slot: Slot) -> Result<(), StateError> {
+        self.advance_step(slot)?;
+        let steps = &self.service.steps;
+        let Some(step) = steps.records.get(slot).filter(|step| step.is_waiting()) else { return Ok(()) };
+        if step.key.is_some_and(|key| steps.find_key_reservation(key).is_some()) {
+            return Ok(());
+        }
+        let refusal = create_revoked_refusal();
+        self.end_step(slot, Some(Err(Refusal::new(refusal.status, format!("`destination`: {}", refusal.reason)))))
     }
 
     /// Fails the steps that wait for `wait`.

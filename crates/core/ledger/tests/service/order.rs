@@ -1,5 +1,6 @@
 //! Random programs under random delays and failovers. The specification is the same program with one call at a time.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use kenvat_interface::{Handle, NoArguments, PolicyRequest, SubmittedOffer, Terms};
@@ -266,6 +267,41 @@ fn long_programs_of_several_callers_end_and_conserve_the_supply() {
         let (answers, balances) = world.collect_outcome(&program, &call_ids);
         assert!(answers.iter().all(Option::is_some), "seed {seed}: a call has no answer");
         assert_eq!(balances.into_iter().flatten().sum::<u64>(), SUPPLY, "seed {seed}");
+    }
+}
+
+#[test]
+fn transfers_that_race_with_revocations_report_their_effect() {
+    for seed in get_seeds(300) {
+        let random = &mut ChaCha8Rng::seed_from_u64(seed);
+        let mut program = Program::generate(random, 3, 20..60, &["transfer", "deposit"]);
+        program.calls.iter_mut().for_each(|call| call.key = None);
+        let (mut world, mut call_ids, mut revocations) = (World::new(&program), Vec::new(), BTreeMap::new());
+        for call in &program.calls {
+            call_ids.push(world.start_call(call));
+            if random.random_ratio(1, 15) {
+                let index = random.random_range(0..world.purse_count);
+                revocations.insert(index, world.cluster.start_revocation(&world.references[index]));
+            }
+            (0..random.random_range(0..6)).for_each(|_| _ = world.cluster.run_random_event(random, is_approved));
+        }
+        while world.cluster.run_random_event(random, is_approved) {}
+        let mut balances = Vec::from_iter([SUPPLY].into_iter().chain(program.purses.iter().map(|purse| purse.1)));
+        balances[0] -= balances[1..].iter().sum::<u64>();
+        for (call, call_id) in program.calls.iter().zip(&call_ids) {
+            let source = if call.source < world.purse_count { call.source } else { call.source - program.purses.len() };
+            let amount = if world.cluster.replies[call_id].status == Status::Ok { call.amount } else { 0 };
+            balances[source] = balances[source].wrapping_sub(amount);
+            balances[call.destination] = balances[call.destination].wrapping_add(amount);
+        }
+        for (index, revocation) in revocations {
+            world.references[index] = world.cluster.replies[&revocation].get_reference();
+        }
+        assert_eq!(
+            world.collect_outcome(&program, &call_ids).1,
+            Vec::from_iter(balances.into_iter().map(Some)),
+            "seed {seed}"
+        );
     }
 }
 

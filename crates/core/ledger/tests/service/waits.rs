@@ -1,6 +1,6 @@
 //! What ends a call that waits for a verdict, a flow or an unavailable shard, and whom it delays.
 
-use kenvat_interface::{Handle, HoldInfo, LedgerInfo, NoArguments, Outcome, Page, Receipt};
+use kenvat_interface::{Handle, HoldInfo, IdempotencyKey, LedgerInfo, NoArguments, Outcome, Page, Receipt};
 use kenvat_ledger::ids::{get_service_vat, locate_object};
 use kenvat_protocol::codec::encode_value;
 use kenvat_protocol::message::ObjectReference;
@@ -34,7 +34,7 @@ fn start_transfer(
 #[test]
 fn revocation_fails_the_calls_that_wait_at_its_purse_and_leaves_their_keys_unused() {
     let (mut cluster, _, [first, second, third]) = open_purses(true);
-    let awaiting_call = start_transfer(&mut cluster, CALLER, [&second, &third], 1, Some("key"));
+    let awaiting_call = start_transfer(&mut cluster, CALLER, [&second, &first], 1, Some("key"));
     let parked_call = start_transfer(&mut cluster, CALLER, [&third, &first], 1, None);
     cluster.run_until_idle();
     let revocation = cluster.start_revocation(&third);
@@ -169,9 +169,9 @@ fn shard_without_a_free_row_places_new_purses_on_other_shards() {
 }
 
 #[test]
-fn waiting_offers_are_listed_in_pages_and_limited_for_each_offer_key() {
+fn waiting_offers_are_listed_in_pages_and_cancelled_together() {
     let (mut cluster, _, [first, ..]) = open_purses(true);
-    let offer_keys = (0..700).chain([300; 256]);
+    let offer_keys = (0..700).chain([300; 600]);
     let calls = Vec::from_iter(offer_keys.map(|offer_key| cluster.start_offer(CALLER, &first, offer_key, &first, 1)));
     let (mut listed_keys, mut cursor) = (Vec::new(), Some(0_u64));
     while cursor.is_some() {
@@ -180,9 +180,52 @@ fn waiting_offers_are_listed_in_pages_and_limited_for_each_offer_key() {
         cursor = page.next;
     }
     assert_eq!(listed_keys, Vec::from_iter(0..700));
-    let statuses =
-        Vec::from_iter(calls.iter().enumerate().filter_map(|(index, &call)| Some((index, cluster.get_status(call)?))));
-    assert_eq!(statuses, [(calls.len() - 1, Status::QuotaExceeded)]);
+    cluster.call(&first, "cancel_offer", &(300,), &[]).decode::<()>();
+    let cancelled_indexes = (0..calls.len()).filter(|&index| cluster.get_status(calls[index]) == Some(Status::Ok));
+    assert_eq!(Vec::from_iter(cancelled_indexes), Vec::from_iter([300].into_iter().chain(700..calls.len())));
+}
+
+#[test]
+fn keyed_call_that_waits_beyond_the_retention_of_its_repeat_has_no_effect() {
+    let key = IdempotencyKey { text: "order", retention_us: 60_000_000 };
+    // The call waits at its purse, at its entry for the purse of a spending facet, and away from its key.
+    for (method, uses_facet, expected_status) in
+        [("transfer", false, Status::Ok), ("transfer", true, Status::Overloaded), ("redeem", false, Status::Overloaded)]
+    {
+        let (mut cluster, mint, [first, second, third]) = open_purses(false);
+        let facet = cluster.call(&third, "create_spending_facet", &(5,), &[]).get_reference();
+        cluster.stopped_shards.insert(3);
+        start_transfer(&mut cluster, CALLER, [if uses_facet { &facet } else { &third }, &second], 0, None);
+        cluster.start_call(CALLER, &second, "get_balance", &NoArguments, &[]);
+        let calls = [CALLER, get_caller(2)].map(|caller| {
+            let call = match method {
+                "redeem" => cluster.start_call(caller, &mint, method, &(REFERENCE, 4, key), &[&second]),
+                _ => cluster.start_call(caller, &second, method, &(REFERENCE, 4, None::<&str>, key), &[&first]),
+            };
+            cluster.run_until_idle();
+            call
+        });
+        cluster.advance_time(200_000_000);
+        cluster.stopped_shards.clear();
+        cluster.run_until_idle();
+        assert_eq!(calls.map(|call| cluster.get_status(call)), [Some(expected_status), Some(Status::Ok)], "{method}");
+        assert_eq!(cluster.get_balance(&second), 6, "{method}");
+    }
+}
+
+#[test]
+fn revocation_fails_the_transfers_into_its_purse_that_wait_for_a_verdict() {
+    // The source is on the destination's shard, or the caller is on that shard or on the shard of the owner's home.
+    for (source_shard, caller) in [(2, get_caller(4)), (3, get_caller(2)), (3, CALLER)] {
+        let (mut cluster, mint, [_, destination, _]) = open_purses(true);
+        let source = cluster.open_purse(&mint, source_shard, 1);
+        let transfer = start_transfer(&mut cluster, caller, [&source, &destination], 1, None);
+        cluster.run_until_idle();
+        cluster.start_revocation(&destination);
+        cluster.run_until_idle();
+        assert_eq!(cluster.get_status(transfer), Some(Status::Retired));
+        cluster.assert_nothing_waits();
+    }
 }
 
 #[test]
