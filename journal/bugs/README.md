@@ -173,6 +173,7 @@ Each note records how a bug was found, its cause, its fix and its test. The open
 | [lost-placement-stops-shards](lost-placement-stops-shards.md) | A returning directory kept lost placements, and its shards elected no leader |
 | [map-save-blocks-shutdown](map-save-blocks-shutdown.md) | A node that saved its cluster map to a stalled disk ignored `SIGTERM` |
 | [mass-expiry-of-many-accounts](mass-expiry-of-many-accounts.md) | Expiries of many accounts flooded a ledger |
+| [mass-receipts-are-late](mass-receipts-are-late.md) | Receipts of expired offers were late under lasting overload |
 | [mass-rejection-floods-ledger](mass-rejection-floods-ledger.md) | Agents that decide many offers at once flood a ledger (open) |
 | [metrics-plain-text](metrics-plain-text.md) | `/metrics` labelled OpenMetrics as plain text |
 | [moved-node-cannot-rejoin](moved-node-cannot-rejoin.md) | A moved node without its identity could not join again |
