@@ -101,6 +101,7 @@ current figures.
 | [column-gateway-fallback](column-gateway-fallback.md) | When a client leaves its entry worker |
 | [client-failure-detection](client-failure-detection.md) | How a client notices a failover |
 | [http-gateway](http-gateway.md) | Exactly-once calls over HTTP, and its shared pools |
+| [session-epochs](session-epochs.md) | The shard orders the takeovers of a session |
 | [session-placement](session-placement.md) | The short path for an ordinary account |
 
 ## Speed

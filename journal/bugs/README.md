@@ -286,7 +286,7 @@ Each note records how a bug was found, its cause, its fix and its test. The open
 | [rust-dropped-call](rust-dropped-call.md) | Dropping a call together with its `Session` cancelled it |
 | [rust-dropped-calls-stall](rust-dropped-calls-stall.md) | The replies to dropped calls keep the later ones from running (open) |
 | [rust-dropped-confirmations](rust-dropped-confirmations.md) | Dropping a `Session` discarded its confirmations |
-| [rust-dropped-sessions-collide](rust-dropped-sessions-collide.md) | Two dropped Rust sessions used the same numbers (partly open) |
+| [rust-dropped-sessions-collide](rust-dropped-sessions-collide.md) | Two dropped Rust sessions used the same numbers |
 | [rust-fences-have-equal-numbers](rust-fences-have-equal-numbers.md) | Two Rust clients took each other's fence for their own, and swapped replies |
 | [rust-held-call-outlives-takeover](rust-held-call-outlives-takeover.md) | A Rust call that waited in a full session got a successor's reply |
 | [rust-idle-resume-not-repeated](rust-idle-resume-not-repeated.md) | An idle Rust session did not repeat a lost resume |
@@ -298,7 +298,7 @@ Each note records how a bug was found, its cause, its fix and its test. The open
 | [rust-shared-session-hang](rust-shared-session-hang.md) | `wait_for_reply` hung after another process had submitted the command |
 | [rust-skipped-call-hangs](rust-skipped-call-hangs.md) | A Rust call that a successor had skipped never ended |
 | [rust-slow-transfer](rust-slow-transfer.md) | A slow transfer never ended in the Rust client |
-| [rust-takeover-has-no-order](rust-takeover-has-no-order.md) | A Rust client cannot tell its predecessor from its successor (open) |
+| [rust-takeover-has-no-order](rust-takeover-has-no-order.md) | A Rust client cannot tell its predecessor from its successor |
 | [rust-unsent-calls](rust-unsent-calls.md) | Some Rust calls were sent only when polled |
 | [sale-queue-fills-heap](sale-queue-fills-heap.md) | One buyer's refunded orders filled the ticket issuer's heap |
 | [save-reference-order](save-reference-order.md) | `--save` named references in another order than it printed them |
@@ -312,7 +312,7 @@ Each note records how a bug was found, its cause, its fix and its test. The open
 | [session-reply-releases-deferred-calls](session-reply-releases-deferred-calls.md) | A session's reply made its waiting calls run on the old code |
 | [shard-forms-again-empty](shard-forms-again-empty.md) | A shard with a confirmed turn formed again, empty |
 | [short-treasury-delays-buyers](short-treasury-delays-buyers.md) | Purchases that exceed the currency sale's treasury delay its other buyers (open) |
-| [skipped-call-after-second-resume](skipped-call-after-second-resume.md) | Calls that never ran got `ReplyConfirmed` after a second resume (partly open) |
+| [skipped-call-after-second-resume](skipped-call-after-second-resume.md) | Calls that never ran got `ReplyConfirmed` after a second resume |
 | [skipped-call-reported-as-confirmed](skipped-call-reported-as-confirmed.md) | `getReply` reported `ReplyConfirmed` for calls that never ran |
 | [slewed-clock-stalls-shards](slewed-clock-stalls-shards.md) | A slewed clock made running nodes rejoin |
 | [slow-commits-shrink-windows](slow-commits-shrink-windows.md) | Slow commits got calls refused on idle workers |
@@ -364,7 +364,7 @@ Each note records how a bug was found, its cause, its fix and its test. The open
 | [transfer-to-missing-partition](transfer-to-missing-partition.md) | A transfer to a partition that does not exist destroyed its units |
 | [two-declared-lost-nodes](two-declared-lost-nodes.md) | A second `declare-lost` made the third replica unusable |
 | [two-voter-wait-not-explained](two-voter-wait-not-explained.md) | `status` did not explain the wait for one of two voters |
-| [typescript-detach-discards-release](typescript-detach-discards-release.md) | The TypeScript `detach` discards earlier releases (open) |
+| [typescript-detach-discards-release](typescript-detach-discards-release.md) | The TypeScript `detach` discards earlier releases |
 | [typescript-slow-download](typescript-slow-download.md) | A slow transfer never ended in the TypeScript client |
 | [typescript-token-call-order](typescript-token-call-order.md) | Later TypeScript calls overtook the creation of a token |
 | [unconsumed-results-block-a-relay](unconsumed-results-block-a-relay.md) | A caller that consumes no results can block a relaying contract (open) |

@@ -1,4 +1,4 @@
-# Two dropped Rust sessions used the same numbers (partly open)
+# Two dropped Rust sessions used the same numbers
 
 **Found by** an independent test of [the fix for dropped calls](rust-dropped-call.md).
 
@@ -18,3 +18,5 @@ sent no fence while its own dropped calls were unadmitted.
 with the same number, so a fix needs an owner for each fence in the protocol. `known_issue_calls_of_two_released_clients_have_different_numbers` is expected to fail.
 The delayed first fence of a client that has crashed likewise skips the dropped calls that another has added to a full session after its own resume:
 `known_issue_dropped_call_runs_after_a_predecessor_has_crashed_with_a_held_call` is expected to fail too.
+
+**Closed by** [session epochs](../session-epochs.md). See `calls_of_two_released_clients_have_different_numbers` and `dropped_call_runs_after_a_predecessor_has_crashed_with_a_delayed_call`.

@@ -17,3 +17,5 @@ race of a million, as `known_issue_racing_clients_with_equal_random_fences_share
 constant count. `held_call_does_not_run_if_its_second_fence_arrives_after_a_successors_call` fails without the check for other calls.
 
 **Cost.** About 1 million dropped calls fit between the two fences, instead of 2 million. Further ones can share numbers with a client that has read the same position.
+
+**Closed by** [session epochs](../session-epochs.md). See `racing_clients_share_no_reply`. The client has no fences any more.

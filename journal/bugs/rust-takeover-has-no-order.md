@@ -1,4 +1,4 @@
-# A Rust client cannot tell its predecessor from its successor (open)
+# A Rust client cannot tell its predecessor from its successor
 
 **Found by** an independent test of the clients, and by a randomized test of resumes.
 
@@ -15,3 +15,5 @@
 shard to save the order of resumes, which changes the protocol and the stored session. [Random fences](rust-fences-have-equal-numbers.md) remove only the swapped replies.
 
 **Tests.** `known_issue_successors_call_runs_after_a_predecessors_held_call` and `known_issue_held_call_does_not_run_after_a_successors_dropped_call` are expected to fail.
+
+**Closed by** [session epochs](../session-epochs.md). See `successors_call_runs_after_a_predecessors_delayed_call_has_arrived` and `delayed_call_does_not_run_after_a_successors_dropped_call`.

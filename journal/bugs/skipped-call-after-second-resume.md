@@ -1,4 +1,4 @@
-# Calls that never ran got `ReplyConfirmed` after a second resume (partly open)
+# Calls that never ran got `ReplyConfirmed` after a second resume
 
 **Found by** an independent test of [an earlier fix](skipped-call-reported-as-confirmed.md). A process resumed with 70,000 unsent calls,
 released 100 references between calls, and stopped. Its successor got the outcome `unknown` for the last of them. Nothing ran twice.
@@ -23,3 +23,5 @@ then waits until their outcomes are confirmed. 300,000 do not. Version 0.2.0 ret
 
 A limit on placeholders brings the wrong answer back. Remembering the runs of fences apart from those of drops was considered and not built. That list needs a bound too,
 so enough resumes would still cause the wrong answer. A later resume would also ask for each skipped number, which took 7.8 s for 3,000 numbers on a loaded machine.
+
+**Closed by** [session epochs](../session-epochs.md). See "the outcomes of unsent calls do not fill a resumed session". The shard remembers each skip, and no placeholder is sent.

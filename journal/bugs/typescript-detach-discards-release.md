@@ -1,4 +1,4 @@
-# The TypeScript `detach` discards earlier releases (open)
+# The TypeScript `detach` discards earlier releases
 
 **Found by** an independent test of the clients. 0.2.0 has it too.
 
@@ -10,3 +10,5 @@
 could be admitted after it had resolved, in place of a plain HTTP successor's call. That is worse than an unused slot. It also missed a drop behind a recently admitted offer.
 
 **Test.** `known_issue: detach discards the releases that precede it` passes only while the bug exists.
+
+**Closed by** [session epochs](../session-epochs.md). See "detach delivers the calls and the releases that precede it". A full session admits a drop, and `detach` resolves only once nothing is left to admit.

@@ -29,6 +29,16 @@ export interface Position {
   last_event: number;
 }
 
+export interface Grant {
+  is_granted: true;
+  epoch: number;
+  admitted_sequence: number;
+  /** Runs of numbers that have no reply, each as its first and its last. */
+  replyless: [number, number][];
+}
+
+export type Claim = Grant | { is_granted: false; epoch: number };
+
 export interface BackupSummary {
   id: string;
   unix_time_s: number;
@@ -54,6 +64,14 @@ export const isEventPage: AnswerCheck<EventPage> = ({ events, admitted_sequence 
 
 export const isPosition: AnswerCheck<Position> = ({ admitted_sequence, last_event }) =>
   Number.isInteger(admitted_sequence) && Number.isInteger(last_event);
+
+export const isClaim: AnswerCheck<Claim> = ({ is_granted, epoch }) =>
+  typeof is_granted === "boolean" && Number.isInteger(epoch);
+
+export const isCallState: AnswerCheck<{
+  sequence: number;
+  state: "unanswered" | "saved" | "confirmed" | "replyless";
+}> = ({ sequence, state }) => Number.isInteger(sequence) && typeof state === "string";
 
 export const isBackupState: AnswerCheck<BackupState> = (body) =>
   (body.state === "running" && Number.isInteger(body.total_bytes)) ||

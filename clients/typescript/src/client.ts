@@ -1,11 +1,11 @@
 import { type BackupSummary, isBackupState, isOpenedSession } from "./answers.js";
-import { KenvatError } from "./errors.js";
+import { KenvatError, ignoreErrorCode } from "./errors.js";
 import { type NodeOptions, NodePool } from "./nodes.js";
 import { Session, type SessionOptions } from "./session.js";
 import { refuseArgument } from "./values.js";
 
 export interface ClientOptions extends NodeOptions {
-  /** How long opening, resuming and closing a session try to reach its shard. The default is 30 s. */
+  /** How long opening, resuming, detaching and closing a session try to reach its shard. The default is 30 s. */
   timeoutMs?: number;
 }
 
@@ -44,7 +44,7 @@ export class Client {
     return new Session(secret, this.#nodes, { ...options, timeoutMs: this.#timeoutMs });
   }
 
-  /** Takes over a session from a process that has crashed or detached. `secret` is from `Session.exposeSecret`. */
+  /** Takes over a session. No further call of an earlier process is admitted. `secret` is from `Session.exposeSecret`. */
   async resumeSession(secret: string, options: ResumeOptions = {}): Promise<Session> {
     const session = new Session(secret.trim(), this.#nodes, { ...options, timeoutMs: this.#timeoutMs });
     await session.takeOver(options.sequences ?? []);
@@ -60,8 +60,6 @@ export class Client {
     const request = { path: `/v1/backups/${encodeURIComponent(name)}`, secret: adminToken.trim() };
     const sendRequest = (method: string) =>
       this.#nodes.sendWithRetries({ ...request, method, isAnswer: isBackupState }, this.#timeoutMs);
-    const ignoreCode = (code: string) => (error: KenvatError) =>
-      error.code === code ? undefined : Promise.reject(error);
     let jobId: string | undefined;
     const startJob = async () => {
       const state = await sendRequest("PUT");
@@ -72,12 +70,12 @@ export class Client {
     for (let missCount = 0; state.state === "running";) {
       onProgress?.(state.copied_bytes, state.total_bytes);
       await new Promise((resolve) => setTimeout(resolve, BACKUP_POLL_INTERVAL_MS));
-      let nextState = await sendRequest("GET").catch(ignoreCode("NotFound"));
+      let nextState = await sendRequest("GET").catch(ignoreErrorCode("NotFound"));
       // Another node may remember the failure of an earlier job with this name.
       if (nextState?.state === "failed" && nextState.job_id !== jobId) nextState = undefined;
       // The backup's node has restarted or failed. Another may still be making another backup.
       if (!nextState && ++missCount >= MAX_BACKUP_MISS_COUNT)
-        nextState = await startJob().catch(ignoreCode("Conflict"));
+        nextState = await startJob().catch(ignoreErrorCode("Conflict"));
       if (nextState) [state, missCount] = [nextState, 0];
     }
     if (state.state === "complete") return state.backup;

@@ -33,8 +33,15 @@ export class KenvatError extends Error {
   }
 }
 
+/** Returns a handler for `catch` that rethrows every error with another `code`. */
+export function ignoreErrorCode(code: string): (error: KenvatError) => undefined {
+  return (error) => {
+    if (error.code !== code) throw error;
+  };
+}
+
 /** `setTimeout` treats a longer delay as 1 ms. */
-const MAX_TIMER_DELAY_MS = 2 ** 31 - 1;
+export const MAX_TIMER_DELAY_MS = 2 ** 31 - 1;
 
 /** Fails with the outcome `unknown` if `reply` takes longer than `timeoutMs`. It does not cancel the call. */
 export function withTimeout<T>(reply: Promise<T>, timeoutMs: number): Promise<T> {

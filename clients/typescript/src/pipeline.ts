@@ -1,11 +1,9 @@
 // Numbers a session's commands, sends them in batches until they are admitted, and polls for its events.
 
 import { type AdmissionWindow, type EventBody, type EventPage, isEventPage, isPosition } from "./answers.js";
-import { KenvatError } from "./errors.js";
+import { KenvatError, MAX_TIMER_DELAY_MS } from "./errors.js";
 import { ConnectionError, MIN_UPLOAD_LENGTH, type NodePool, isPossibleProxyRefusal } from "./nodes.js";
 
-/** The most numbers that a fence skips. No client sends further than this beyond the last admitted command. */
-export const MAX_FENCED_SEQUENCE_COUNT = 1 << 22;
 /** No command is sent further than this beyond the last admitted one. */
 const WINDOW_COMMAND_COUNT = 1024;
 /** Commands share a batch up to this length in UTF-16 units, which keeps the body within the node's limit. */
@@ -41,9 +39,10 @@ export interface ReplyConfirmation {
 }
 
 export interface PipelineOwner {
-  readonly id: string;
   /** A command that uses up a sequence number and is rejected. */
   readonly placeholderCommand: string;
+  /** Returns the path of a request with `query` in the owner's epoch. */
+  getPath(suffix: string, query?: string): string;
   exposeSecret(): string;
   expectsEvents(): boolean;
   /** Returns the first event that the cluster must keep. */
@@ -52,8 +51,6 @@ export interface PipelineOwner {
   handleEvent(event: EventBody): void;
   /** Reports that `placeholderCommand` replaces a command that cannot be sent. */
   handleRefusedCommand(sequence: number, error: KenvatError): void;
-  /** Reports that the fence is admitted or, with an `error`, that an attempt to get there has failed. */
-  handleFenceAttempt(error?: KenvatError): void;
   handleEnd(error: KenvatError): void;
 }
 
@@ -84,7 +81,6 @@ export class Pipeline {
   #nextSequence: number;
   /** Falls back to `#admittedSequence` after a failure. */
   #sentSequence: number;
-  #highestSentSequence: number;
   /** The length of the commands from `#admittedSequence` to `#sentSequence`. */
   #sentLength = 0;
   /** Limits `#sentLength`. It starts again from `MIN_BATCH_LENGTH` when a slow request fails. */
@@ -93,8 +89,6 @@ export class Pipeline {
   #maxBatchLength = MAX_BATCH_LENGTH;
   /** Halves after a failure, and grows back to `#maxBatchLength` as requests succeed. */
   #batchLength = MAX_BATCH_LENGTH;
-  /** The number of the fence, until it is admitted. Each earlier run of numbers without commands gets a fence too. */
-  #fenceSequence?: number;
   /** When the first unadmitted command is sent to another node, if no request carries it. */
   #resendTimeMs = Infinity;
   /** Identifies the node that was in use when `#resendTimeMs` was set. */
@@ -108,26 +102,17 @@ export class Pipeline {
   #confirmationTimeMs = 0;
   #isScheduled = false;
   #isStopped = false;
+  #flush?: { restartTimer(): void; finish(error?: KenvatError): void };
 
   constructor(owner: PipelineOwner, nodes: NodePool, admittedSequence: number) {
     this.#owner = owner;
     this.#nodes = nodes;
-    this.#admittedSequence = this.#sentSequence = this.#highestSentSequence = admittedSequence;
+    this.#admittedSequence = this.#sentSequence = admittedSequence;
     this.#nextSequence = admittedSequence + 1;
   }
 
   get nextSequence(): number {
     return this.#nextSequence;
-  }
-
-  /** The number that `enqueueFence` takes. */
-  get nextFenceSequence(): number {
-    return this.#admittedSequence + 1 + MAX_FENCED_SEQUENCE_COUNT;
-  }
-
-  /** Whether the cluster keeps events that only the application can confirm. */
-  get hasRetainedEvents(): boolean {
-    return this.confirmableIndex < this.#receivedIndex;
   }
 
   get confirmableIndex(): number {
@@ -150,21 +135,6 @@ export class Pipeline {
     this.scheduleRequests();
   }
 
-  /** Leaves the numbers before `sequence` without commands. `enqueueFence` must follow. */
-  skipToSequence(sequence: number): void {
-    this.#nextSequence = sequence;
-  }
-
-  /**
-   * After the queued commands, skips every number that an earlier process may have used. No later command is sent until
-   * then, because a successor of this process would choose the same fence and the same numbers after it.
-   */
-  enqueueFence(): void {
-    this.#fenceSequence = this.#highestSentSequence = this.nextFenceSequence;
-    this.#nextSequence = this.#fenceSequence + 1;
-    this.scheduleRequests();
-  }
-
   /** Sends after the running code and the continuations that it has unblocked, so that their calls share a batch. */
   scheduleRequests(): void {
     if (this.#isScheduled) return;
@@ -175,9 +145,38 @@ export class Pipeline {
     });
   }
 
-  stop(): void {
+  /** `error` fails a flush that has not finished. */
+  stop(error?: KenvatError): void {
     this.#isStopped = true;
     this.#abortRequests();
+    this.#flush?.finish(error);
+  }
+
+  /** Takes no more events, and stops once the queued commands are admitted, or none has been for `timeoutMs`. */
+  flushCommands(timeoutMs: number): Promise<void> {
+    return new Promise((resolve, reject) => {
+      let timer: ReturnType<typeof setTimeout> | undefined;
+      const handleTimeout = () => {
+        const message = `command ${this.#admittedSequence + 1} was not admitted within ${timeoutMs} ms: the shard is unavailable, or unconfirmed events fill the session`;
+        this.stop(new KenvatError({ outcome: "unknown", code: "Unavailable", message }));
+      };
+      const restartTimer = () => {
+        clearTimeout(timer);
+        timer = setTimeout(handleTimeout, Math.min(timeoutMs, MAX_TIMER_DELAY_MS));
+      };
+      const finish = (error?: KenvatError) => {
+        clearTimeout(timer);
+        if (error) reject(error);
+        else resolve();
+      };
+      this.#flush = { restartTimer, finish };
+      if (this.#commands.size === 0) return this.stop();
+      restartTimer();
+      // The requests in progress may be waiting for events.
+      this.#abortRequests();
+      this.#rewindCommands();
+      this.scheduleRequests();
+    });
   }
 
   #isWindowFull(): boolean {
@@ -189,22 +188,17 @@ export class Pipeline {
   #needsRequest(): boolean {
     const requests = [...this.#requests];
     if (this.#isStopped || requests.length >= MAX_REQUEST_COUNT) return false;
-    if (requests.length === 0) return this.#commands.size > 0 || !!this.#fenceSequence || this.#owner.expectsEvents();
+    if (requests.length === 0) return this.#commands.size > 0 || this.#owner.expectsEvents();
     if (this.#isWindowFull()) return requests.every((request) => request.waitMs > 0);
     const recentCount = requests.filter((request) => request.isRecent).length;
     return this.#getUnsentCommand() !== undefined && recentCount < MAX_RECENT_REQUEST_COUNT;
   }
 
-  /** A queued command can have the number of the fence, and then replaces it. */
   #getUnsentCommand(): string | undefined {
-    return this.#sentSequence === this.#fenceSequence ? undefined : this.#commands.get(this.#sentSequence + 1);
+    return this.#commands.get(this.#sentSequence + 1);
   }
 
   #takeBatch(): Batch {
-    if (this.#fenceSequence && !this.#commands.has(this.#admittedSequence + 1)) {
-      const [queuedSequence = this.#nextSequence] = this.#commands.keys();
-      return createBatch(queuedSequence - 1, ['{"fence":true}']);
-    }
     const [firstSequence, commands]: [number, string[]] = [this.#sentSequence + 1, []];
     let length = 0;
     while (!this.#isWindowFull()) {
@@ -212,14 +206,14 @@ export class Pipeline {
       if (command === undefined || (length > 0 && length + command.length > this.#batchLength)) break;
       length += command.length + (commands.push(command) > 1 ? ",".length : 0);
       this.#sentLength += command.length;
-      this.#highestSentSequence = Math.max(this.#highestSentSequence, ++this.#sentSequence);
+      this.#sentSequence++;
     }
     return createBatch(firstSequence, commands);
   }
 
   /** With a wait of zero, the node answers as soon as the commands are admitted. */
   #chooseWaitMs(): number {
-    if (this.#fenceSequence || this.#isWindowFull() || !this.#owner.expectsEvents()) return 0;
+    if (this.#isWindowFull() || !this.#owner.expectsEvents()) return 0;
     return this.#commands.size > 0 ? SUBMIT_WAIT_MS : POLL_WAIT_MS;
   }
 
@@ -227,10 +221,14 @@ export class Pipeline {
     const batch = this.#takeBatch();
     // On a slow link, a second download of the same events would delay both.
     const isReceiving = [...this.#requests].some((request) => request.isReceiving);
-    const [waitMs, afterIndex] = isReceiving ? [0, MAX_EVENT_INDEX] : [this.#chooseWaitMs(), this.#receivedIndex];
+    const [waitMs, afterIndex] =
+      isReceiving || this.#flush ? [0, MAX_EVENT_INDEX] : [this.#chooseWaitMs(), this.#receivedIndex];
     const confirmation =
       performance.now() >= this.#confirmationTimeMs ? this.#owner.takeReplyConfirmation() : undefined;
-    let path = `/v1/sessions/${this.#owner.id}/calls?pipelined=true&after=${afterIndex}&confirm=${this.confirmableIndex}&wait_ms=${waitMs}`;
+    let path = this.#owner.getPath(
+      "/calls",
+      `pipelined=true&after=${afterIndex}&confirm=${this.confirmableIndex}&wait_ms=${waitMs}`,
+    );
     if (confirmation) path += `&confirm_replies=${confirmation.indexes.join()}`;
     const request = { controller: new AbortController(), waitMs, isRecent: true, batch, isReceiving: false };
     const knownSequence = this.#admittedSequence;
@@ -274,7 +272,7 @@ export class Pipeline {
         failure.sequence === undefined &&
         this.#requests.has(request)
       ) {
-        // A proxy or an older node may have refused only `confirm_replies`. The repeat without it decides.
+        // A proxy may have refused only `confirm_replies`. The repeat without it decides.
         this.#confirmationTimeMs = performance.now() + CONFIRMATION_BACKOFF_MS;
         failure = new KenvatError({ outcome: "unknown", code: "Unavailable", message: failure.message });
       }
@@ -286,13 +284,10 @@ export class Pipeline {
 
   #handlePage({ events, admitted_sequence: admittedSequence, admission_window: window }: EventPage): void {
     this.#advice = window && { window, expiryMs: performance.now() + window.lifetime_ms };
-    if (admittedSequence > this.#highestSentSequence) {
-      const message = `another client has submitted command ${admittedSequence} in this session`;
-      return this.#owner.handleEnd(new KenvatError({ outcome: "unknown", code: "SessionTakenOver", message }));
-    }
     if (admittedSequence > this.#admittedSequence) {
       this.#batchLength = Math.min(1.25 * this.#batchLength, this.#maxBatchLength);
       this.#resendTimeMs = Infinity;
+      this.#flush?.restartTimer();
     }
     for (const [sequence, command] of this.#commands) {
       if (sequence > admittedSequence) break;
@@ -303,14 +298,11 @@ export class Pipeline {
     this.#admittedSequence = Math.max(this.#admittedSequence, admittedSequence);
     this.#sentSequence = Math.max(this.#sentSequence, this.#admittedSequence);
     for (const event of events) {
-      if (event.index <= this.#receivedIndex) continue;
+      if (event.index <= this.#receivedIndex || this.#flush) continue;
       this.#receivedIndex = event.index;
       this.#owner.handleEvent(event);
     }
-    if (this.#fenceSequence === this.#admittedSequence) {
-      this.#fenceSequence = undefined;
-      this.#owner.handleFenceAttempt();
-    }
+    if (this.#flush && this.#commands.size === 0) return this.stop();
     this.#resendLostCommands();
   }
 
@@ -342,7 +334,7 @@ export class Pipeline {
 
   /** Returns whether `count` batches without commands succeed in a row. */
   async #sendEmptyBatches(count: number): Promise<boolean> {
-    const path = `/v1/sessions/${this.#owner.id}/calls?after=${MAX_EVENT_INDEX}&wait_ms=0`;
+    const path = this.#owner.getPath("/calls", `after=${MAX_EVENT_INDEX}&wait_ms=0`);
     const request = { method: "POST", path, secret: this.#owner.exposeSecret(), body: createBatch(1, []).body };
     for (; count > 0; count--) {
       const page = await this.#nodes.sendRequest({ ...request, isAnswer: isEventPage }).catch(() => undefined);
@@ -381,7 +373,7 @@ export class Pipeline {
     if (this.#isStopped || performance.now() < this.#positionCheckTimeMs) return;
     this.#positionCheckTimeMs = performance.now() + POSITION_CHECK_INTERVAL_MS;
     const [knownSequence, knownIndex] = [this.#admittedSequence, this.#receivedIndex];
-    const request = { method: "GET", path: `/v1/sessions/${this.#owner.id}`, secret: this.#owner.exposeSecret() };
+    const request = { method: "GET", path: this.#owner.getPath(""), secret: this.#owner.exposeSecret() };
     const position = await this.#nodes.sendRequest({ ...request, isAnswer: isPosition }).catch(() => undefined);
     if (position && (position.admitted_sequence < knownSequence || position.last_event < knownIndex)) {
       const message = `the cluster has lost commands through ${knownSequence} or events through ${knownIndex} of this session`;
@@ -407,7 +399,6 @@ export class Pipeline {
     } else if (error.code === "Unavailable") {
       if (commandCount > 1)
         this.#batchLength = Math.min(this.#batchLength, Math.max(body.length / 2, MIN_BATCH_LENGTH));
-      if (this.#fenceSequence) this.#owner.handleFenceAttempt(error);
       void this.#checkPosition();
     } else {
       return this.#owner.handleEnd(error);

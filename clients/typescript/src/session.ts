@@ -1,8 +1,9 @@
 import { type AnswerCheck, type EventBody, isEmptyAnswer, isPosition } from "./answers.js";
-import { KenvatError, type Outcome } from "./errors.js";
+import { KenvatError, type Outcome, ignoreErrorCode } from "./errors.js";
 import { type NodePool, isPossibleProxyRefusal } from "./nodes.js";
-import { MAX_BATCH_LENGTH, MAX_FENCED_SEQUENCE_COUNT, Pipeline, type ReplyConfirmation } from "./pipeline.js";
+import { MAX_BATCH_LENGTH, Pipeline, type ReplyConfirmation } from "./pipeline.js";
 import { Reference, type SavedReference } from "./reference.js";
+import { Recovery, type RecoveryOwner, claimSession, createNeverArrivedError } from "./takeover.js";
 import { type Value, decodeValue, encodeValue, refuseArgument } from "./values.js";
 
 export interface SessionOptions {
@@ -28,10 +29,6 @@ const SECRET_PATTERN = /^kvs1_(\d+)_(\d+)_([0-9a-f]{8})[0-9a-f]{24}$/i;
 const MAX_COMMAND_BYTES = (16 << 20) - 64;
 /** No session reaches the slots from here on. */
 const FIRST_UNUSED_SLOT = 2 ** 52;
-/** A resume sends at most this many placeholders for numbers that are not in its `sequences`. */
-const MAX_UNLISTED_PLACEHOLDER_COUNT = 1 << 16;
-/** Beyond those, a gap up to this length gets empty drops, which share a batch. A fence takes its own round trip. */
-const MAX_DROPPED_GAP_LENGTH = 256;
 /** `confirm_replies` delays a batch by a commit, so batches carry it at this interval unless a full list is waiting. */
 const REPLY_CONFIRMATION_INTERVAL_MS = 100;
 /**
@@ -80,14 +77,13 @@ export class Session {
     deadlineMs: 0,
   };
   readonly #inbox = new Map<number, SessionEvent>();
-  /** The last number that was admitted before the resume, and those of `getReply` up to it in descending order. */
-  readonly #earlierCalls = { lastSequence: 0, sequences: [] as number[], isChecking: false, needsCheck: false };
-  /** During a resume, the event indexes of its recovered replies. They stay saved, because the resume can still fail. */
-  #recoveredIndexes?: number[];
+  /** A session that this client has opened has epoch 0. */
+  #epoch = 0;
+  #recovery?: Recovery;
+  #flush?: Promise<void>;
   #inboxWaiters: (() => void)[] = [];
   #pipeline: Pipeline;
   #endError?: KenvatError;
-  #handleFenceAttempt?: (error?: KenvatError) => void;
 
   /** @internal */
   constructor(secret: string, nodes: NodePool, options: SessionOptions & { timeoutMs: number }) {
@@ -188,7 +184,7 @@ export class Session {
       }
       const confirmation = this.#takeReplyConfirmation();
       if (!confirmation) break;
-      const path = `/v1/sessions/${this.id}?confirm_replies=${confirmation.indexes.join()}`;
+      const path = this.#getPath("", `confirm_replies=${confirmation.indexes.join()}`);
       const failure = await this.#nodes
         .sendRequest({ method: "GET", path, secret: this.#secret, isAnswer: isPosition })
         .then(
@@ -220,22 +216,34 @@ export class Session {
     if (this.#endError.code !== "SessionStopped") throw this.#endError;
   }
 
-  /** Stops using the session and sends its confirmations. The session stays open in the cluster. */
+  /**
+   * Stops using the session, and returns once its calls and releases are admitted and its confirmations are saved. The
+   * session stays open in the cluster, and keeps the replies that are still to come.
+   */
   async detach(): Promise<void> {
     const [replies, { confirmableIndex }] = [this.#consumedReplies, this.#pipeline];
     const indexes = [...replies.sentLists, replies.indexes].flat().filter((index) => index > confirmableIndex);
-    await this.#stop("GET", isPosition, "detach");
+    if (!this.#endError) this.#flush = this.#pipeline.flushCommands(this.#options.timeoutMs);
+    this.#rejectWaiters(createStopError("detach"));
+    // A successor handles the events that remain.
+    const confirmation = this.#sendLastConfirmations(indexes).catch(ignoreErrorCode("SessionTakenOver"));
+    for (const result of await Promise.allSettled([this.#flush, confirmation]))
+      if (result.status === "rejected") throw result.reason;
+  }
+
+  async #sendLastConfirmations(indexes: number[]): Promise<void> {
+    await this.#sendRequest("GET", isPosition);
     let deadlineMs = performance.now() + this.#options.timeoutMs;
     while (indexes.length > 0) {
-      const sentIndexes = indexes.slice(0, replies.maxCount);
-      const path = `/v1/sessions/${this.id}?confirm_replies=${sentIndexes.join()}`;
+      const sentIndexes = indexes.slice(0, this.#consumedReplies.maxCount);
+      const path = this.#getPath("", `confirm_replies=${sentIndexes.join()}`);
       try {
         await this.#nodes.sendRequest({ method: "GET", path, secret: this.#secret, isAnswer: isPosition });
       } catch (error) {
         if (isPossibleProxyRefusal(error)) this.#shortenConfirmations(sentIndexes.length);
-        // Other errors are ignored, because a node of version 0.2.0 refuses `confirm_replies`.
-        if ((error as KenvatError).code === "Unavailable") {
-          if (performance.now() >= deadlineMs) throw error;
+        // A proxy may refuse a long URL with 413.
+        if ((error as KenvatError).code !== "LimitExceeded") {
+          if ((error as KenvatError).code !== "Unavailable" || performance.now() >= deadlineMs) throw error;
           continue;
         }
       }
@@ -247,9 +255,8 @@ export class Session {
 
   /** Ends the session for good and frees its references. Unanswered calls get the outcome `unknown`. */
   async close(): Promise<void> {
-    await this.#stop("DELETE", isEmptyAnswer, "close").catch((error: KenvatError) => {
-      if (error.code !== "SessionEnded") throw error;
-    });
+    this.#handleEnd(createStopError("close"));
+    await this.#sendRequest("DELETE", isEmptyAnswer).catch(ignoreErrorCode("SessionEnded"));
   }
 
   /**
@@ -300,122 +307,52 @@ export class Session {
   }
 
   /**
-   * Commands of the earlier process may still be on their way. If a new command took the number of one, it could be
-   * ignored as a duplicate and get the other's reply. A fence therefore skips every number that may be in use: each
-   * earlier command has then either run or never will. The numbers of `sequences` first go to a call that is always
-   * rejected, so that each has a reply.
-   *
-   * A session with too many unconfirmed events admits no fence until the application has read some. It is then returned
-   * early, and its calls wait behind the fence.
+   * The claim ends the epoch of the earlier process and skips every number that it may have used, so each of its calls has
+   * then been admitted or never will be.
    * @internal
    */
-  async takeOver(sequences: readonly number[]): Promise<void> {
+  async takeOver(listedSequences: readonly number[]): Promise<void> {
+    const sequences = [...new Set(listedSequences)].sort((left, right) => left - right);
+    for (const sequence of sequences)
+      if (!Number.isSafeInteger(sequence) || sequence < 0)
+        refuseArgument(`sequence ${sequence} is not a call's number`);
     const deadlineMs = performance.now() + this.#options.timeoutMs;
-    const { admitted_sequence: admittedSequence } = await this.#sendRequest("GET", isPosition);
-    this.#pipeline = this.#createPipeline(admittedSequence);
-    const recoveredIndexes: number[] = (this.#recoveredIndexes = []);
-    const maxSequence = admittedSequence + 2 * MAX_FENCED_SEQUENCE_COUNT;
-    for (const sequence of new Set(sequences)) {
-      if (!Number.isInteger(sequence) || sequence < 0 || sequence > maxSequence)
-        refuseArgument(`sequence ${sequence} is outside 0..=${maxSequence}`);
+    const request = { method: "POST", path: `/v1/sessions/${this.id}/claims`, secret: this.#secret };
+    const grant = await claimSession(
+      (body, isAnswer) => this.#nodes.sendWithRetries({ ...request, body, isAnswer }, deadlineMs - performance.now()),
+      sequences,
+    );
+    this.#epoch = grant.epoch;
+    this.#pipeline = this.#createPipeline(grant.admitted_sequence);
+    for (const sequence of sequences) {
       const reply = new Promise<Value>((resolve, reject) => this.#pendingReplies.set(sequence, { resolve, reject }));
       // The application can attach its handler only after the session has been returned.
       reply.catch(() => undefined);
       this.#recoveredReplies.set(sequence, reply);
     }
-    this.#takePendingReply(0)?.reject(createNeverArrivedError(0));
-    const sortedSequences = [...new Set(sequences)].sort((left, right) => left - right);
-    const fenceSequence = this.#pipeline.nextFenceSequence;
-    const fencedSequences = sortedSequences.filter((next) => next > admittedSequence && next <= fenceSequence);
-    this.#enqueuePlaceholders(fencedSequences);
-    this.#pipeline.enqueueFence();
-    // An earlier process may have numbered calls behind a fence that was never admitted.
-    while (this.nextSequence <= (sortedSequences.at(-1) ?? 0)) this.#pipeline.enqueueCommand(this.#placeholderCommand);
-
-    const earlierSequences = sequences.filter((sequence) => sequence <= admittedSequence);
-    this.#earlierCalls.lastSequence = admittedSequence;
-    this.#earlierCalls.sequences = [...earlierSequences].sort((left, right) => right - left);
-    void this.#rejectMissingReplies(earlierSequences);
-    await new Promise<void>((resolve, reject) => {
-      let isReturned = false;
-      this.#handleFenceAttempt = (error) => {
-        if (this.#endError) return reject(this.#endError);
-        // A delayed fence or drop of an earlier process may have taken the numbers of placeholders.
-        if (!error) void this.#rejectMissingReplies(fencedSequences);
-        isReturned ||= !error || this.#pipeline.hasRetainedEvents;
-        if (isReturned) resolve();
-        else if (performance.now() >= deadlineMs) this.#handleEnd(error!);
-      };
-    });
-    this.#recoveredIndexes = undefined;
-    for (const index of recoveredIndexes) this.#consumeReply(index);
+    const owner: RecoveryOwner = {
+      isPending: (sequence) => this.#pendingReplies.has(sequence),
+      rejectCall: (sequence, error) => this.#takePendingReply(sequence)?.reject(error),
+      sendQuery: (suffix, isAnswer) =>
+        this.#nodes.sendRequest({ method: "GET", path: this.#getPath(suffix), secret: this.#secret, isAnswer }),
+    };
+    this.#recovery = new Recovery(owner, sequences, grant);
+    this.#pipeline.scheduleRequests();
   }
 
-  /**
-   * Gives each of the ascending `sequences` a placeholder. Its reply stays saved until it is confirmed, whereas the cluster
-   * remembers only the last 64 runs of numbers without a reply.
-   */
-  #enqueuePlaceholders(sequences: number[]): void {
-    let unlistedCount = 0;
-    for (const sequence of sequences) {
-      const gapLength = sequence - this.nextSequence;
-      unlistedCount += gapLength;
-      const gapCommand = unlistedCount <= MAX_UNLISTED_PLACEHOLDER_COUNT ? this.#placeholderCommand : '{"drop":[]}';
-      if (unlistedCount > MAX_UNLISTED_PLACEHOLDER_COUNT && gapLength > MAX_DROPPED_GAP_LENGTH)
-        this.#pipeline.skipToSequence(sequence);
-      while (this.nextSequence < sequence) this.#pipeline.enqueueCommand(gapCommand);
-      this.#pipeline.enqueueCommand(this.#placeholderCommand);
-    }
-  }
-
-  /** Asks for each of the admitted `sequences` whether a reply can still come. Those that can arrive as events. */
-  async #rejectMissingReplies(sequences: number[]): Promise<void> {
-    for (const sequence of sequences) {
-      const path = `/v1/sessions/${this.id}/calls/${sequence}?wait_ms=0`;
-      const isAnswer: AnswerCheck<EventBody> = (body, status) => status === 204 || body.sequence === sequence;
-      while (this.#pendingReplies.has(sequence)) {
-        const error = await this.#nodes.sendRequest({ method: "GET", path, secret: this.#secret, isAnswer }).then(
-          (answer) => (answer.sequence === undefined ? createNeverArrivedError(sequence) : undefined),
-          (error: KenvatError) => error,
-        );
-        if (error?.code === "Unavailable") continue;
-        // The error of a reply has another outcome.
-        if (error?.code === "NeverArrived" || error?.outcome === "unknown")
-          this.#takePendingReply(sequence)?.reject(error);
-        break;
-      }
-    }
-  }
-
-  /**
-   * The cluster reports every call that version 0.2.0 has admitted as unanswered until it has answered the last of them.
-   * So after a reply to an earlier call, this asks again for the oldest numbers, until one is still unanswered.
-   */
-  async #recheckEarlierCalls(): Promise<void> {
-    const calls = this.#earlierCalls;
-    calls.needsCheck = true;
-    if (calls.isChecking) return;
-    calls.isChecking = true;
-    while (calls.needsCheck) {
-      calls.needsCheck = false;
-      for (; calls.sequences.length > 0; calls.sequences.pop()) {
-        const sequence = calls.sequences.at(-1)!;
-        await this.#rejectMissingReplies([sequence]);
-        if (this.#pendingReplies.has(sequence)) break;
-      }
-    }
-    calls.isChecking = false;
+  #getPath(suffix: string, query?: string): string {
+    return `/v1/sessions/${this.id}${suffix}?epoch=${this.#epoch}${query ? `&${query}` : ""}`;
   }
 
   #createPipeline(admittedSequence: number): Pipeline {
     const owner = {
-      id: this.id,
       placeholderCommand: this.#placeholderCommand,
+      getPath: (suffix: string, query?: string) => this.#getPath(suffix, query),
       exposeSecret: () => this.#secret,
       expectsEvents: () => this.#pendingReplies.size > 0 || this.#inboxWaiters.length > 0,
       getFirstRetainedIndex: () => {
         const [[inboxIndex = Infinity], [replyIndex = Infinity]] = [this.#inbox.keys(), this.#retainedIndexes.values()];
-        return Math.min(inboxIndex, replyIndex, this.#recoveredIndexes?.[0] ?? Infinity);
+        return Math.min(inboxIndex, replyIndex);
       },
       takeReplyConfirmation: () => {
         const { indexes, maxCount, batchTimeMs } = this.#consumedReplies;
@@ -427,7 +364,6 @@ export class Session {
         const pendingReply = this.#pendingReplies.get(sequence);
         if (pendingReply) pendingReply.refusal = error;
       },
-      handleFenceAttempt: (error?: KenvatError) => this.#handleFenceAttempt?.(error),
       handleEnd: (error: KenvatError) => this.#handleEnd(error),
     };
     return new Pipeline(owner, this.#nodes, admittedSequence);
@@ -456,7 +392,7 @@ export class Session {
 
   #handleReply({ index, result: json, error: errorBody }: EventBody, sequence: number): void {
     const pendingReply = this.#takePendingReply(sequence);
-    if (sequence <= this.#earlierCalls.lastSequence) void this.#recheckEarlierCalls();
+    void this.#recovery?.handleReply(sequence);
     let error = errorBody && new KenvatError(errorBody);
     if (errorBody?.code === "InvalidReference" && errorBody.message.endsWith(`slot ${this.#placeholderSlot}`)) {
       if (!pendingReply) return;
@@ -465,7 +401,6 @@ export class Session {
     const result = decodeValue(json, this);
     if (!pendingReply) return this.#deliverEvent({ kind: "reply", index, sequence, result, error });
     if (this.#options.retainsReplies) this.#retainedIndexes.set(sequence, index);
-    else if (this.#recoveredIndexes) this.#recoveredIndexes.push(index);
     else this.#consumeReply(index);
     if (error) pendingReply.reject(error);
     else pendingReply.resolve(result);
@@ -481,28 +416,25 @@ export class Session {
   }
 
   #handleEnd(error: KenvatError): void {
+    this.#pipeline.stop(changeOutcome(error, "unknown"));
+    this.#rejectWaiters(error);
+  }
+
+  #rejectWaiters(error: KenvatError): void {
     this.#endError ??= changeOutcome(error, "unknown");
-    this.#pipeline.stop();
     for (const pendingReply of this.#pendingReplies.values()) pendingReply.reject(this.#endError);
     this.#pendingReplies.clear();
-    this.#handleFenceAttempt?.(this.#endError);
     this.#wakeInboxWaiters();
   }
 
-  #stop<Body>(method: string, isAnswer: AnswerCheck<Body>, cause: string): Promise<Body> {
-    this.#handleEnd(new KenvatError({ outcome: "unknown", code: "SessionStopped", message: `${cause}() was called` }));
-    return this.#sendRequest(method, isAnswer);
-  }
-
   #sendRequest<Body>(method: string, isAnswer: AnswerCheck<Body>): Promise<Body> {
-    const path = `/v1/sessions/${this.id}?confirm=${this.#pipeline.confirmableIndex}`;
+    const path = this.#getPath("", `confirm=${this.#pipeline.confirmableIndex}`);
     return this.#nodes.sendWithRetries({ method, path, secret: this.#secret, isAnswer }, this.#options.timeoutMs);
   }
 }
 
-function createNeverArrivedError(sequence: number): KenvatError {
-  const message = `call ${sequence} did not reach the session`;
-  return new KenvatError({ outcome: "rejected", code: "NeverArrived", message });
+function createStopError(method: string): KenvatError {
+  return new KenvatError({ outcome: "unknown", code: "SessionStopped", message: `${method}() was called` });
 }
 
 function changeOutcome({ code, message }: KenvatError, outcome: Outcome): KenvatError {

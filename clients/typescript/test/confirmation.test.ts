@@ -8,7 +8,6 @@ import {
   Client,
   Home,
   OwnObject,
-  type Reference,
   type Session,
   type Transport,
   createNodeTransport,
@@ -171,44 +170,16 @@ test("a resume confirms no recovered reply before it returns the session", TEST_
   const send = createNodeTransport(cluster.options.caCertificate);
   const session = await openRetainingSession(cluster);
   await session.detach();
-  const error = { outcome: "unknown", code: "Injected", message: "the answer to the fence is replaced" };
+  const error = { outcome: "unknown", code: "Injected", message: "the answer to the claim is replaced" };
   const transport: Transport = async (url, request) => {
     const response = await send(url, request);
-    return request.body?.includes("fence") ? { status: 400, text: JSON.stringify({ error }) } : response;
+    return url.includes("/claims") ? { status: 400, text: JSON.stringify({ error }) } : response;
   };
   const [secret, options] = [session.exposeSecret(), { sequences: [1, 2] }];
   await assert.rejects(new Client({ ...cluster.options, transport }).resumeSession(secret, options), error);
   const resumed = await new Client(cluster.options).resumeSession(secret, options);
   const replies = [resumed.getReply(1), assert.rejects(resumed.getReply(2), { code: "NeverArrived" })];
   await Promise.all(replies).finally(() => resumed.close());
-});
-
-test("calls that a fence has skipped get NeverArrived after later releases", TEST_OPTIONS, async (context) => {
-  const cluster = await startCluster(context);
-  const send = createNodeTransport(cluster.options.caCertificate);
-  const oldSession = await new Client(cluster.options).openSession(cluster.token);
-  await oldSession.detach();
-  let finishReleases: () => void;
-  const releases = new Promise<void>((resolve) => (finishReleases = resolve));
-  const transport: Transport = async (url, request) => {
-    if (url.includes("/calls/70000")) await withTimeout(releases, 2000).catch(() => undefined);
-    if (url.includes("/calls/70001")) await releases;
-    return send(url, request);
-  };
-  const client = new Client({ ...cluster.options, transport });
-  const session = await client.resumeSession(oldSession.exposeSecret(), { sequences: [70_000, 70_001] });
-  // The session remembers only 64 runs of numbers without a reply.
-  const references = await Promise.all(Array.from({ length: 70 }, () => session.root.attenuate({})));
-  const releaseAndCall = (reference: Reference) => {
-    reference.release();
-    return session.root.call("get_account");
-  };
-  await Promise.all(references.map(releaseAndCall));
-  finishReleases!();
-  const results = [70_000, 70_001].map((sequence) =>
-    assert.rejects(session.getReply(sequence), { code: "NeverArrived" }),
-  );
-  await Promise.all(results).finally(() => session.close());
 });
 
 test("confirm_replies lists regain their length after a connection reset", TEST_OPTIONS, async (context) => {
@@ -228,66 +199,6 @@ test("confirm_replies lists regain their length after a connection reset", TEST_
   while (!hasSentLastIndex) await session.root.call("get_account");
   await session.close();
   assert.ok(listLengths.slice(1).includes(256), `the list lengths are ${listLengths.join()}`);
-});
-
-/** Returns the error code of the last of `sequences`, none of which was sent, after a resume, 70 releases and a resume. */
-async function getCodeAfterSecondResume(cluster: Cluster, sequences: number[]): Promise<unknown> {
-  const client = new Client(cluster.options);
-  const firstSession = await client.openSession(cluster.token);
-  await firstSession.detach();
-  const secret = firstSession.exposeSecret();
-  const secondSession = await client.resumeSession(secret, { sequences, retainsReplies: true });
-  for (let count = 0; count < 70; count++) (await secondSession.root.attenuate({})).release();
-  await secondSession.detach();
-  const thirdSession = await client.resumeSession(secret, { sequences: sequences.slice(-1) });
-  const code = await thirdSession.getReply(sequences.at(-1)!).catch((error: { code: string }) => error.code);
-  await thirdSession.close();
-  return code;
-}
-
-test("70,000 unsent calls get NeverArrived after a second resume", TEST_OPTIONS, async (context) => {
-  const sequences = Array.from({ length: 70_000 }, (_, index) => index + 1);
-  assert.equal(await getCodeAfterSecondResume(await startCluster(context), sequences), "NeverArrived");
-});
-
-test("unsent calls after 65,536 unlisted numbers get NeverArrived", TEST_OPTIONS, async (context) => {
-  const cluster = await startCluster(context);
-  // They follow a long gap, a short gap and several gaps. The last has the number of the fence.
-  for (const sequences of [[70_000], [70_000, 70_010], [1, 70_000, 70_001, 200_000], [2 ** 22 + 1]])
-    assert.equal(await getCodeAfterSecondResume(cluster, sequences), "NeverArrived", sequences.join());
-});
-
-test("a call gets NeverArrived if a delayed fence has skipped its placeholder", TEST_OPTIONS, async (context) => {
-  const cluster = await startCluster(context);
-  const send = createNodeTransport(cluster.options.caCertificate);
-  const oldSession = await new Client(cluster.options).openSession(cluster.token);
-  await oldSession.detach();
-  const body = JSON.stringify({ first_sequence: 2 ** 22 + 1, commands: [{ fence: true }] });
-  const transport: Transport = async (url, request) => {
-    if (request.body) await send(url.replace("pipelined=true", "pipelined=false"), { ...request, body });
-    return send(url, request);
-  };
-  const client = new Client({ ...cluster.options, transport });
-  const session = await client.resumeSession(oldSession.exposeSecret(), { sequences: [1] });
-  const reply = withTimeout(session.getReply(1), 60_000);
-  await assert.rejects(reply, { code: "NeverArrived" }).finally(() => session.close());
-});
-
-// See journal/bugs/skipped-call-after-second-resume.md. The quota stands for the 64 MiB of a session, and holds 65,536 placeholders.
-test("known_issue: the outcomes of unsent calls fill a resumed session", TEST_OPTIONS, async (context) => {
-  const cluster = await startCluster(context);
-  const client = new Client(cluster.options);
-  const administration = (await client.openSession(cluster.adminToken)).root;
-  await administration.call("set_quotas", "developer", { max_session_event_bytes: 16 << 20 });
-  const oldSession = await client.openSession(cluster.token);
-  await oldSession.detach();
-  const sequences = Array.from({ length: 150_000 }, (_, index) => index + 1);
-  const session = await client.resumeSession(oldSession.exposeSecret(), { sequences, retainsReplies: true });
-  const result = await withTimeout(session.root.call("get_account"), 10_000).catch(
-    (error: { code: string }) => error.code,
-  );
-  await session.close();
-  assert.equal(result, "Timeout");
 });
 
 test("a resume directly after detach gets no handled event from another node", TEST_OPTIONS, async (context) => {

@@ -140,7 +140,7 @@ test("a delayed call of an earlier process cannot run after a resume", TEST_OPTI
   const sequences = [oldSession.nextSequence, oldSession.nextSequence + 1, oldSession.nextSequence + 2];
   await oldCounter.call("add", 1);
   await oldCounter.call("add", 1);
-  void oldCounter.call("add", 100);
+  oldCounter.call("add", 100).catch(() => undefined);
   const delayedRequest = await new Promise<[string, HttpRequest]>((resolve) => (delayRequest = resolve));
 
   const session = await new Client(cluster.options).resumeSession(oldSession.exposeSecret(), { sequences });
@@ -216,7 +216,7 @@ test("two overlapping refusals of one call fail only that call", TEST_OPTIONS, a
   assert.ok(refusalCount >= 2);
 });
 
-test("a resume fences numbers far beyond those that it names", TEST_OPTIONS, async (context) => {
+test("a resume skips numbers far beyond those that it names", TEST_OPTIONS, async (context) => {
   const cluster = await startCluster(context);
   const send = createNodeTransport(cluster.options.caCertificate);
   const oldSession = await new Client(cluster.options).openSession(cluster.token);

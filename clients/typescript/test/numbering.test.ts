@@ -69,19 +69,3 @@ test("the reply to a refused call is retained until confirmReply", TEST_OPTIONS,
   for (const sequence of [1, 2]) await assert.rejects(resumed.getReply(sequence), { code: "NeverArrived" });
   await resumed.close();
 });
-
-// See journal/bugs/typescript-detach-discards-release.md.
-test("known_issue: detach discards the releases that precede it", TEST_OPTIONS, async (context) => {
-  const cluster = await startCluster(context);
-  const client = new Client(cluster.options);
-  const session = await client.openSession(cluster.token);
-  const references = await Promise.all(Array.from({ length: 2 }, () => session.root.attenuate({})));
-  const [keptReference, releasedReference] = references.map((reference) => reference.toJSON());
-  references[1]!.release();
-  await session.detach();
-  const resumed = await client.resumeSession(session.exposeSecret());
-  await resumed.restoreReference(keptReference!).call("get_account");
-  const check = assert.rejects(resumed.restoreReference(releasedReference!).call("get_account"));
-  await assert.rejects(check, /Missing expected rejection/, "the known issue is fixed");
-  await resumed.close();
-});

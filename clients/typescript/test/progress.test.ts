@@ -89,7 +89,7 @@ test("a session with 64 MiB of unconfirmed events can be resumed and read", TEST
   const lostSequence = session.nextSequence;
   await session.detach();
 
-  // This process records a number behind its fence, which is never admitted.
+  // This process records a number, and makes no call.
   const interrupted = await withTimeout(client.resumeSession(session.exposeSecret()), REPLY_TIMEOUT_MS);
   const sequences = [lostSequence, interrupted.nextSequence];
   await interrupted.detach();
@@ -170,15 +170,15 @@ test("getReply fails for a confirmed reply of 0.2.0 once all its calls are answe
   const send = createNodeTransport(cluster.options.caCertificate);
   let [isOfferOpen, isQueried] = [true, false];
   const transport: Transport = async (url, request) => {
-    if (!isOfferOpen || !url.includes(`/calls/${confirmedSequence}?`)) return send(url, request);
+    if (!isOfferOpen || !url.includes(`/calls/${confirmedSequence}/state`)) return send(url, request);
     isQueried = true;
-    return { status: 202, text: "{}" };
+    return { status: 200, text: JSON.stringify({ sequence: confirmedSequence, state: "unanswered" }) };
   };
   const sequences = [confirmedSequence, offer.sequence];
   const resumed = await new Client({ ...cluster.options, transport }).resumeSession(session.exposeSecret(), {
     sequences,
   });
-  assert.ok(isQueried);
+  while (!isQueried) await setTimeout(10);
   isOfferOpen = false;
   await resumed.restoreReference(alice.gold.reference.toJSON()).call("cancel_offer", offer.key);
   const reply = withTimeout(resumed.getReply(confirmedSequence), REPLY_TIMEOUT_MS);
@@ -337,7 +337,8 @@ test("a session's timeout grows although another session's requests succeed", TE
   await slowSession.detach();
   // A node needs this long to load a session with many saved events, and starts again after an aborted request.
   const transport: Transport = async (url, request) => {
-    if (request.method === "GET") await setTimeout(4000, undefined, { signal: request.signal });
+    if (url.includes(slowSession.id) && request.method !== "DELETE")
+      await setTimeout(4000, undefined, { signal: request.signal });
     return send(url, request);
   };
   const client = new Client({ urls: cluster.options.urls.slice(0, 1), transport, timeoutMs: 15_000 });

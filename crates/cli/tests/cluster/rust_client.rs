@@ -12,10 +12,8 @@ use futures_util::future::try_join_all;
 use kenvat_client::interface::{LedgerOptions, Supply};
 use kenvat_client::json::{convert_bytes, encode_json};
 use kenvat_client::objects::{Home, Purse, hash_secret};
-use kenvat_client::protocol::session::{
-    Command, EventKind, MAX_DROPPED_SLOT_COUNT, MAX_FENCED_SEQUENCE_COUNT, ReceivedReference,
-};
-use kenvat_client::{Arguments, Client, ClientOptions, Status};
+use kenvat_client::protocol::session::{Command, EventKind, MAX_DROPPED_SLOT_COUNT, ReceivedReference};
+use kenvat_client::{Arguments, Client, ClientError, ClientOptions, Session, Status};
 use kenvat_modules::{COUNTER, REGISTRY, SEQUENCE_CHECKER};
 use serde_json::{Value, json};
 
@@ -317,15 +315,84 @@ async fn wait_fails_once_another_client_has_confirmed_the_reply() -> Result<()> 
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn resume_fences_earlier_processes_although_the_client_still_has_the_session() -> Result<()> {
+async fn resume_excludes_other_clients_although_this_one_still_has_the_session() -> Result<()> {
     let fixture = Fixture::start(3).await?;
     let counter = fixture.spawn_vat(COUNTER, None).await?;
     let session = fixture.client.open_session(&fixture.home.create_token(&counter, None).await?).await?;
-    let _open_call = session.root().call_json("add_later", &json!([1, 3_600_000]));
+    let open_call = session.root().call_json("add_later", &json!([1, 3_600_000]));
     call_method(&session.root(), "get_count", json!([])).await?;
-    call_method(&fixture.client.resume_session(&session.save()).await?.root(), "get_count", json!([])).await?;
-    assert!(session.position().admitted_sequence > MAX_FENCED_SEQUENCE_COUNT);
+
+    let other_session = connect_client(&fixture.cluster)?.resume_session(&session.save()).await?;
+    assert!(matches!(with_timeout(open_call).await?, Err(ClientError::OutcomeUnknown { .. })));
+    assert_eq!(session.root().call_json("add", &json!([100])).await.unwrap_err(), ClientError::SessionTakenOver);
+    assert_eq!(session.close().await, Err(ClientError::SessionTakenOver));
+    assert_eq!(call_method(&other_session.root(), "add", json!([1])).await?, 1);
+
+    // Concurrent handlers of one client share one claim.
+    let saved = session.save();
+    let resume_and_add =
+        async || call_method(&fixture.client.resume_session(&saved).await?.root(), "add", json!([1])).await;
+    try_join_all((0..10).map(|_| resume_and_add())).await?;
+    assert!(other_session.root().call_json("add", &json!([100])).await.is_err());
+    assert_eq!(call_method(&session.root(), "get_count", json!([])).await?, 11);
     Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn detach_delivers_dropped_calls_before_another_client_resumes() -> Result<()> {
+    let fixture = Fixture::start(3).await?;
+    let counter = fixture.spawn_vat(COUNTER, None).await?;
+    let token = fixture.home.create_token(&counter, None).await?;
+    let (clients, mut session) =
+        ([fixture.client.clone(), connect_client(&fixture.cluster)?], fixture.client.open_session(&token).await?);
+    let saved = session.save();
+    for round in 1..=10 {
+        session.confirm_events(u64::MAX);
+        assert_eq!(call_method(&session.root(), "get_count", json!([])).await?, 100 * (round - 1));
+        (0..100).for_each(|_| drop(session.root().call_json("add_later", &json!([1, 0]))));
+        with_timeout(session.detach()).await??;
+        session = clients[round % 2].resume_session(&saved).await?;
+        wait_until(async || Ok(session.list_events(0, usize::MAX).len() == 100)).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn flush_delivers_the_dropped_calls_that_detach_reports_as_blocked() -> Result<()> {
+    const CALL_COUNT: usize = 3000;
+    let fixture = Fixture::start(3).await?;
+    let counter = fixture.spawn_vat(COUNTER, None).await?;
+    let token = fixture.home.create_token(&counter, None).await?;
+    fixture.build_admin_command("account quotas tester max_session_event_bytes=100000").capture_output(true)?;
+    let mut options = ClientOptions { request_timeout: TEST_TIMEOUT, ..ClientOptions::default() };
+    let client = Client::connect_lazily(&fixture.cluster.admin_profile(), options.clone())?;
+    // The session answers a call of an empty slot at once, so these replies fill it before the last call is admitted.
+    let drop_calls = |session: &Session| {
+        let call = create_call(99, "add", json!([]))?;
+        (0..CALL_COUNT).for_each(|_| drop(session.submit_command(call.clone())));
+        drop(session.root().call_json("add", &json!([1])));
+        anyhow::Ok(())
+    };
+    let session = client.open_session(&token).await?;
+    drop_calls(&session)?;
+    session.flush().await?;
+    wait_until(async || Ok(call_method(&counter, "get_count", json!([])).await? == 1)).await?;
+    session.close().await?;
+
+    options.request_timeout = Duration::from_secs(5);
+    let client = Client::connect_lazily(&fixture.cluster.admin_profile(), options)?;
+    let session = client.open_session(&token).await?;
+    let saved = session.save();
+    drop_calls(&session)?;
+    let error = with_timeout(session.detach()).await?.unwrap_err();
+    assert!(error.to_string().contains("unconfirmed events fill session"), "{error}");
+    let session = client.resume_session(&saved).await?;
+    wait_until(async || {
+        session.confirm_events(u64::MAX);
+        session.request_position();
+        Ok(call_method(&counter, "get_count", json!([])).await? == 2)
+    })
+    .await
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -2,6 +2,11 @@
 //!
 //! Requests and responses may be lost, duplicated or reordered. Commands are numbered by the client and events by the
 //! session, both from 1. The client repeats `Resume` while it waits, and resends the commands that were not admitted.
+//!
+//! A session has at most one owner, which holds its current *epoch*: the opener has epoch 0, and each granted `Claim` the next.
+//! A request with any other epoch gets `Superseded`. A request without an epoch is always served, and ends the owner's epoch if
+//! it admits a command or deletes an event of that epoch. While its requests are served, an owner therefore gets each of its
+//! commands admitted under the number that it chose, and each reply stays saved until it has confirmed that itself.
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -27,7 +32,7 @@ pub const MAX_SLOT_COUNT: u64 = 1 << 22;
 pub const MAX_DROPPED_SLOT_COUNT: usize = 1 << 16;
 /// The most events that one [`SessionRequest::ConfirmReplies`] or [`SessionRequest::QueryReplies`] covers.
 pub const MAX_CONFIRMED_REPLY_COUNT: usize = 4096;
-/// The most numbers that one [`Command::Fence`] skips.
+/// The most numbers that one [`Command::Fence`] skips. No client numbers a command further beyond its admitted ones.
 pub const MAX_FENCED_SEQUENCE_COUNT: u64 = 1 << 22;
 /// One `Resume` sends saved events until they take this many bytes. The client resumes again for the rest.
 pub const MAX_RESUME_BYTES: usize = 1 << 20;
@@ -99,7 +104,7 @@ pub enum Command {
     Call { target_slot: u64, method: String, payload: Bytes, handles: SmallVec<[ClientHandle; 2]>, is_urgent: bool },
     /// Is answered with the narrowed reference.
     Attenuate { slot: u64, methods: Option<Vec<String>>, expiry_us: Option<u64> },
-    /// Frees slots. It has no reply, unless it is refused for its length.
+    /// Frees slots, also in a full session. It has no reply, unless it is refused for its length.
     Drop { slots: Vec<u64> },
     /// Skips the unused numbers before its own, so that delayed commands of an earlier process count as duplicates. It
     /// has no reply.
@@ -122,8 +127,8 @@ impl Command {
     }
 }
 
-/// The newest sequence numbers of a session that will never have a reply: those of drops and fences, and those that a
-/// fence skipped. It tells them from calls whose replies are pending or confirmed.
+/// The newest sequence numbers of a session that will never have a reply: those of drops and fences, and the skipped
+/// ones. It tells them from calls whose replies are pending or confirmed.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReplylessSequences(Vec<RangeInclusive<u64>>);
 
@@ -132,12 +137,11 @@ impl ReplylessSequences {
     pub const MAX_RUN_COUNT: usize = 64;
 
     pub fn contains(&self, sequence: u64) -> bool {
-        self.contains_range(sequence..=sequence)
+        self.0.iter().any(|run| run.contains(&sequence))
     }
 
-    /// Returns whether it contains all of `sequences`, which must not be empty.
-    pub fn contains_range(&self, sequences: RangeInclusive<u64>) -> bool {
-        self.0.iter().any(|run| run.contains(sequences.start()) && run.contains(sequences.end()))
+    pub fn runs(&self) -> &[RangeInclusive<u64>] {
+        &self.0
     }
 
     /// `sequences` must follow all earlier ones.
@@ -154,20 +158,75 @@ pub enum SessionRequest {
     Open { request_id: u64, token_secret: [u8; 32], key: SessionKey },
     /// Submits command `sequence`, confirms the events through `confirmed_event`, and directs events to this
     /// connection. A duplicate is ignored.
-    Submit { credential: SessionCredential, sequence: u64, confirmed_event: u64, command: Command },
+    Submit { credential: SessionCredential, epoch: Option<u64>, sequence: u64, confirmed_event: u64, command: Command },
     /// Directs events to this connection, and requests the saved events after `received_event`, then `Resumed`.
-    Resume { credential: SessionCredential, probe_id: u64, confirmed_event: u64, received_event: u64 },
+    Resume {
+        credential: SessionCredential,
+        epoch: Option<u64>,
+        probe_id: u64,
+        confirmed_event: u64,
+        received_event: u64,
+    },
     /// Is answered by `Ended`.
-    Close { credential: SessionCredential },
+    Close { credential: SessionCredential, epoch: Option<u64> },
     /// Asks whether a reply to command `sequence` can still come, and directs events to this connection. Is answered by
     /// `CallReported`.
-    QueryCall { credential: SessionCredential, query_id: u64, sequence: u64 },
+    QueryCall { credential: SessionCredential, epoch: Option<u64>, query_id: u64, sequence: u64 },
     /// Confirms single replies behind an unconfirmed event, and directs events to this connection. The index of a message
     /// is ignored. Is answered by `RepliesConfirmed`.
-    ConfirmReplies { credential: SessionCredential, indexes: Vec<u64> },
+    ConfirmReplies { credential: SessionCredential, epoch: Option<u64>, indexes: Vec<u64> },
     /// Asks which of the replies with the ascending event `indexes` are confirmed, and directs events to this connection.
     /// Is answered by `RepliesReported`.
-    QueryReplies { credential: SessionCredential, query_id: u64, indexes: Vec<u64> },
+    QueryReplies { credential: SessionCredential, epoch: Option<u64>, query_id: u64, indexes: Vec<u64> },
+    /// Starts the next epoch if the current one is `expected_epoch`, also in a full session. That condition keeps the delayed
+    /// claim of a crashed process from superseding its successor. Is answered by `ClaimAnswered`.
+    Claim { credential: SessionCredential, request_id: u64, expected_epoch: u64, mode: ClaimMode },
+}
+
+impl SessionRequest {
+    /// Returns the credential and the epoch of every request but `Open`.
+    #[inline]
+    pub fn get_sender(&self) -> Option<(SessionCredential, Option<u64>)> {
+        match *self {
+            Self::Open { .. } => None,
+            Self::Claim { credential, .. } => Some((credential, None)),
+            Self::Submit { credential, epoch, .. }
+            | Self::Resume { credential, epoch, .. }
+            | Self::Close { credential, epoch }
+            | Self::QueryCall { credential, epoch, .. }
+            | Self::ConfirmReplies { credential, epoch, .. }
+            | Self::QueryReplies { credential, epoch, .. } => Some((credential, epoch)),
+        }
+    }
+}
+
+/// When a claim skips the numbers before [`Grant::first_sequence`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ClaimMode {
+    /// If the epoch's first command has that number. An application that numbers its commands continues without a gap instead.
+    Reserve,
+    /// At once, so that each earlier command has been admitted or never will be. The session remembers every skip of this
+    /// mode until a claim's `oldest_sequence` is beyond it.
+    Skip { oldest_sequence: u64 },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ClaimAnswer {
+    /// Exactly one request gets this answer for each epoch, so a repeat of a granted claim is refused.
+    Granted(Grant),
+    Refused {
+        epoch: u64,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Grant {
+    pub epoch: u64,
+    pub admitted_sequence: u64,
+    /// No earlier owner has used this number or a higher one.
+    pub first_sequence: u64,
+    /// With [`ClaimMode::Skip`], runs of numbers from `oldest_sequence` on that have no reply. They can overlap, and there may be others.
+    pub replyless_runs: Vec<RangeInclusive<u64>>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -181,7 +240,7 @@ pub struct ReplyReport {
 pub enum CallState {
     /// The command is not admitted, or awaits its reply.
     Unanswered,
-    /// The number is among the [`ReplylessSequences`].
+    /// The number is among the [`ReplylessSequences`], or in a remembered [`ClaimMode::Skip`].
     Replyless,
     /// The reply is among the events through this index, unless the number had none and is too old to be `Replyless`.
     Answered { last_event: u64 },
@@ -283,6 +342,16 @@ pub enum SessionResponse {
         query_id: u64,
         report: ReplyReport,
     },
+    ClaimAnswered {
+        session: VatId,
+        request_id: u64,
+        answer: ClaimAnswer,
+    },
+    /// `epoch` has ended. Its requests have no effect, except that they still confirm the events from before the current epoch.
+    Superseded {
+        session: VatId,
+        epoch: u64,
+    },
 }
 
 impl SessionResponse {
@@ -311,7 +380,7 @@ mod tests {
         let later_sequences = (1..ReplylessSequences::MAX_RUN_COUNT as u64).map(|index| 1000 + 2 * index);
         later_sequences.clone().for_each(|sequence| sequences.append_run(sequence..=sequence));
         assert!(sequences.contains(1) && sequences.contains(1000) && !sequences.contains(1001));
-        assert!(sequences.contains_range(1..=1000) && !sequences.contains_range(1000..=1002));
+        assert_eq!(sequences.runs()[..2], [1..=1000, 1002..=1002]);
         sequences.append_run(5000..=6000);
         assert!(
             !sequences.contains(1000) && later_sequences.chain([5500]).all(|sequence| sequences.contains(sequence))

@@ -211,8 +211,10 @@ define_tables! {
     SESSION_SLOTS = 46;
     /// `[session index, confirmed event]`: an ended session whose events and slots are not all deleted.
     ENDED_SESSIONS = 47;
-    /// `[session index]`: the newest sequence numbers that have no reply.
-    SESSION_REPLYLESS = 49;
+    /// `[session index]`: the newest sequence numbers that have no reply, followed by the session's ownership.
+    SESSION_NUMBERING = 49;
+    /// `[session index, last sequence]`: the first of the numbers that a claim has skipped.
+    SESSION_SKIPS = 70;
 
     // Built-in objects
     /// On the root shard, `[]`: the administrator token that it has adopted.

@@ -18,6 +18,9 @@ pub enum ClientError {
     /// The session had ended, so the request was not sent.
     #[error("the session has ended: {reason}")]
     SessionEnded { reason: String },
+    /// Another client has resumed or changed the session, so the request had no effect. `resume_session` takes it back.
+    #[error("another client has taken the session over")]
+    SessionTakenOver,
     /// A request that is safe to repeat got no answer.
     #[error("the cluster is unavailable: {reason}")]
     Unavailable { reason: String },

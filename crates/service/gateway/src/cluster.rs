@@ -32,11 +32,15 @@ pub struct ClusterAccess {
 }
 
 struct Cache {
-    /// The sweep task runs while this is present.
-    client: Option<Client>,
+    /// For requests without and with an epoch. A client has one state for each session, which must send no command or confirmation
+    /// of one kind of request as the other. The sweep task runs while a client is present.
+    clients: [Option<Client>; 2],
     last_use_time: Instant,
-    sessions: HashMap<VatId, CacheEntry>,
+    sessions: HashMap<CacheKey, CacheEntry>,
 }
+
+/// A session, and whether its requests have an epoch.
+type CacheKey = (VatId, bool);
 
 struct CacheEntry {
     attachment: Arc<Attachment>,
@@ -47,13 +51,34 @@ struct CacheEntry {
 #[derive(Default)]
 struct Attachment {
     /// Requests try their keys one at a time, in order of arrival, so wrong keys cannot lock out the right one.
-    session: OnceCell<Session>,
+    session: OnceCell<(Session, Option<u64>)>,
     batch_arrived: Notify,
     /// When this node last answered a batch, with that batch's last sequence number and last event.
     last_answer: Mutex<Option<(Instant, [u64; 2])>>,
     /// When the session was loaded, if its saved events filled the inbox at once.
     full_load_time: Mutex<Option<Instant>>,
     eviction: CancellationToken,
+    /// Is cancelled once the client has forgotten `session`.
+    release: CancellationToken,
+}
+
+impl Drop for Attachment {
+    fn drop(&mut self) {
+        self.session.take();
+        self.release.cancel();
+    }
+}
+
+async fn run_until_evicted<T>(
+    eviction: &CancellationToken,
+    future: impl Future<Output = ApiResult<T>>,
+) -> ApiResult<T> {
+    eviction.run_until_cancelled(future).await.unwrap_or_else(|| {
+        Err(ApiError::new_unavailable(format!(
+            "this node has dropped the session from its cache: a request has a newer epoch, or unconfirmed events and unadmitted \
+             commands exceed {MAX_CACHED_BYTES} bytes and this caller has the most"
+        )))
+    })
 }
 
 /// One request's use of a session whose key it has proved.
@@ -112,7 +137,7 @@ impl ClusterAccess {
         let ca_certificate = node.tls_material().ca_certificate_pem.clone();
         Self {
             profile: Profile { addresses: vec![address.to_string()], token: None, ca_certificate },
-            cache: Mutex::new(Cache { client: None, last_use_time: Instant::now(), sessions: HashMap::new() }),
+            cache: Mutex::new(Cache { clients: [None, None], last_use_time: Instant::now(), sessions: HashMap::new() }),
         }
     }
 
@@ -121,69 +146,99 @@ impl ClusterAccess {
     }
 
     pub fn is_connected(&self) -> bool {
-        self.cache.lock().client.is_some()
+        self.cache.lock().is_connected()
     }
 
+    /// Returns the client for requests without an epoch.
     pub fn get_client(self: &Arc<Self>) -> Result<Client, ClientError> {
+        self.select_client(false)
+    }
+
+    fn select_client(self: &Arc<Self>, has_epoch: bool) -> Result<Client, ClientError> {
         let mut cache = self.cache.lock();
         cache.last_use_time = Instant::now();
-        if let Some(client) = &cache.client {
+        if let Some(client) = &cache.clients[usize::from(has_epoch)] {
             return Ok(client.clone());
         }
         let client = Client::connect_lazily(&self.profile, create_client_options())?;
-        tokio::spawn(self.clone().sweep_until_idle());
-        Ok(cache.client.insert(client).clone())
+        if !cache.is_connected() {
+            tokio::spawn(self.clone().sweep_until_idle());
+        }
+        Ok(cache.clients[usize::from(has_epoch)].insert(client).clone())
     }
 
-    /// Verifies the key of `saved`, and runs `serve_request` with its session.
+    /// Verifies the key of `saved`, and runs `serve_request` with its session as the holder of `epoch` sees it.
     pub async fn run_in_session<T, Served: Future<Output = ApiResult<T>>>(
         self: &Arc<Self>,
         saved: SavedSession,
+        epoch: Option<u64>,
         serve_request: impl FnOnce(SessionLease) -> Served,
     ) -> ApiResult<T> {
-        let id = saved.credential.session;
-        let (attachment, was_idle) = self.begin_request(id);
-        scopeguard::defer!(self.end_request(id));
-        let run_request = async {
-            let resume_session = async || {
-                let session = self.get_client()?.resume_session(&saved).await?;
-                *attachment.full_load_time.lock() = session.is_blocked_after(u64::MAX).then(Instant::now);
-                Ok::<_, ClientError>(session)
-            };
-            let session = attachment.session.get_or_try_init(resume_session).await?.clone();
-            // An integer comparison takes the same time wherever the keys differ.
-            if u128::from_ne_bytes(session.save().credential.key.0) != u128::from_ne_bytes(saved.credential.key.0) {
-                return Err(ClientError::SessionEnded { reason: format!("no session {id} has this key") }.into());
+        let (key, mut obsolete_attachment) = ((saved.credential.session, epoch.is_some()), None);
+        loop {
+            if let Some(release) = obsolete_attachment.take() {
+                CancellationToken::cancelled_owned(release).await;
             }
-            session.set_listening(true);
-            serve_request(SessionLease { session, was_idle, attachment: attachment.clone() }).await
-        };
-        attachment.eviction.run_until_cancelled(run_request).await.unwrap_or_else(|| {
-            Err(ApiError::new_unavailable(format!(
-                "unconfirmed events and unadmitted commands on this node exceed {MAX_CACHED_BYTES} bytes, and this caller has the most"
-            )))
-        })
+            let (attachment, was_idle) = self.begin_request(key);
+            scopeguard::defer!(self.end_request(key));
+            let eviction = &attachment.eviction;
+            if !eviction.is_cancelled() {
+                let (session, attached_epoch) =
+                    run_until_evicted(eviction, self.attach_session(&attachment, saved, epoch)).await?;
+                if attached_epoch > epoch {
+                    return Err(ClientError::SessionTakenOver.into());
+                } else if attached_epoch == epoch {
+                    session.set_listening(true);
+                    let lease = SessionLease { session, was_idle, attachment: attachment.clone() };
+                    return run_until_evicted(eviction, serve_request(lease)).await;
+                }
+                // The earlier owner's pending commands and confirmations must not be sent with this epoch.
+                eviction.cancel();
+            }
+            obsolete_attachment = Some(attachment.release.clone());
+        }
     }
 
-    fn begin_request(&self, id: VatId) -> (Arc<Attachment>, bool) {
+    async fn attach_session(
+        self: &Arc<Self>,
+        attachment: &Attachment,
+        saved: SavedSession,
+        epoch: Option<u64>,
+    ) -> ApiResult<(Session, Option<u64>)> {
+        let load_session = async || {
+            let session = self.select_client(epoch.is_some())?.attach_session(&saved, epoch).await?;
+            *attachment.full_load_time.lock() = session.is_blocked_after(u64::MAX).then(Instant::now);
+            Ok::<_, ClientError>((session, epoch))
+        };
+        let (session, attached_epoch) = attachment.session.get_or_try_init(load_session).await?;
+        // An integer comparison takes the same time wherever the keys differ.
+        if u128::from_ne_bytes(session.save().credential.key.0) != u128::from_ne_bytes(saved.credential.key.0) {
+            return Err(
+                ClientError::SessionEnded { reason: format!("no session {} has this key", session.id()) }.into()
+            );
+        }
+        Ok((session.clone(), *attached_epoch))
+    }
+
+    fn begin_request(&self, key: CacheKey) -> (Arc<Attachment>, bool) {
         let create_entry =
             || CacheEntry { attachment: Arc::default(), request_count: 0, last_use_time: Instant::now() };
         let mut cache = self.cache.lock();
-        let entry = cache.sessions.entry(id).or_insert_with(create_entry);
+        let entry = cache.sessions.entry(key).or_insert_with(create_entry);
         entry.request_count += 1;
         (entry.attachment.clone(), entry.request_count == 1)
     }
 
-    fn end_request(&self, id: VatId) {
+    fn end_request(&self, key: CacheKey) {
         let mut cache = self.cache.lock();
-        let entry = cache.sessions.get_mut(&id).expect("an entry stays while it has requests");
+        let entry = cache.sessions.get_mut(&key).expect("an entry stays while it has requests");
         entry.request_count -= 1;
         entry.last_use_time = Instant::now();
         match entry.attachment.session.get().filter(|_| !entry.attachment.eviction.is_cancelled()) {
             _ if entry.request_count > 0 => {}
             // The next request may go to another node, from which a listening session would take the events away.
-            Some(session) => session.set_listening(false),
-            None => drop(cache.sessions.remove(&id)),
+            Some((session, _)) => session.set_listening(false),
+            None => drop(cache.sessions.remove(&key)),
         }
     }
 
@@ -193,7 +248,7 @@ impl ClusterAccess {
             let mut cache = self.cache.lock();
             cache.evict_sessions();
             if cache.sessions.is_empty() && cache.last_use_time.elapsed() >= IDLE_TIMEOUT {
-                (cache.client, cache.sessions) = (None, HashMap::new());
+                (cache.clients, cache.sessions) = ([None, None], HashMap::new());
                 return;
             }
         }
@@ -201,12 +256,16 @@ impl ClusterAccess {
 }
 
 impl Cache {
+    fn is_connected(&self) -> bool {
+        self.clients.iter().any(Option::is_some)
+    }
+
     /// Drops expired sessions and, beyond [`MAX_CACHED_BYTES`], first unused sessions and then those of the party that
     /// holds the most.
     fn evict_sessions(&mut self) {
         let (mut used_sessions, mut unused_sessions) = (Vec::new(), Vec::new());
         for CacheEntry { attachment, request_count, last_use_time } in self.sessions.values() {
-            let session = attachment.session.get();
+            let session = attachment.session.get().map(|(session, _)| session);
             let holding = Holding {
                 key: &attachment.eviction,
                 party: session.map_or(Party::ANONYMOUS, Session::party),

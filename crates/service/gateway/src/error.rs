@@ -114,6 +114,9 @@ impl From<ClientError> for ApiError {
             ClientError::SessionEnded { reason } => {
                 Self::new_refusal(StatusCode::GONE, "SessionEnded", reason).with_outcome(Outcome::Unknown)
             }
+            error @ ClientError::SessionTakenOver => {
+                Self::new_refusal(StatusCode::CONFLICT, "SessionTakenOver", error).with_outcome(Outcome::Unknown)
+            }
             ClientError::Operator(OperatorError::Unauthorized) => {
                 Self::new_unauthorized("wrong token: this request needs the administrator token of this cluster")
             }

@@ -31,6 +31,8 @@ pub fn list_api_routes() -> Vec<(&'static str, MethodRouter<SharedState>)> {
         ("/v1/sessions/{id}", get(sessions::get_position).delete(sessions::close_session)),
         ("/v1/sessions/{id}/calls", post(sessions::submit_batch)),
         ("/v1/sessions/{id}/calls/{sequence}", get(sessions::get_reply).put(sessions::submit_call)),
+        ("/v1/sessions/{id}/calls/{sequence}/state", get(sessions::get_call_state)),
+        ("/v1/sessions/{id}/claims", post(sessions::claim_session)),
         ("/v1/sessions/{id}/events", get(sessions::list_events)),
         ("/v1/cluster", get(administration::get_cluster)),
         ("/v1/names", get(administration::get_names)),

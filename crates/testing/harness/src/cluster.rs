@@ -33,6 +33,7 @@ pub struct Cluster {
     hosts: Vec<ShardHost>,
     network: Network,
     responses: VecDeque<SessionResponse>,
+    addressed_responses: VecDeque<(ClientAddress, SessionResponse)>,
     now: Timestamp,
     clock_offset_us: i64,
     admin_token: Token,
@@ -66,6 +67,7 @@ impl Cluster {
             hosts,
             network,
             responses: VecDeque::new(),
+            addressed_responses: VecDeque::new(),
             now: Timestamp::ZERO,
             clock_offset_us: 0,
             admin_token,
@@ -197,8 +199,18 @@ impl Cluster {
 
     pub(crate) fn send_requests(&mut self, to: ShardId, requests: Vec<SessionRequest>) {
         if !requests.is_empty() {
-            self.network.send_delivery(Delivery::Requests { to, requests }, self.now);
+            self.network.send_delivery(Delivery::Requests { from: ClientAddress::default(), to, requests }, self.now);
         }
+    }
+
+    /// Sends a request of another client than the harness, whose address is the default one.
+    pub fn send_request_from(&mut self, from: ClientAddress, to: ShardId, request: SessionRequest) {
+        self.network.send_delivery(Delivery::Requests { from, to, requests: vec![request] }, self.now);
+    }
+
+    /// Returns the next response to a client of [`Self::send_request_from`].
+    pub fn poll_addressed_response(&mut self) -> Option<(ClientAddress, SessionResponse)> {
+        self.addressed_responses.pop_front()
     }
 
     pub fn poll_response(&mut self) -> Option<SessionResponse> {
@@ -251,13 +263,14 @@ impl Cluster {
             Delivery::LeaderChange { peer, to } => {
                 self.get_host(to).shard.iter_mut().for_each(|shard| shard.handle_leader_change(peer, clock.now));
             }
-            Delivery::Requests { to, requests } => {
-                let (from, host) = (ClientAddress::default(), self.get_host(to));
+            Delivery::Requests { from, to, requests } => {
+                let host = self.get_host(to);
                 for request in requests {
                     host.call_shard(clock, |shard, context| shard.handle_session_request(from, request, context));
                 }
             }
-            Delivery::Response(response) => self.responses.push_back(response),
+            Delivery::Response(to, response) if to == ClientAddress::default() => self.responses.push_back(response),
+            Delivery::Response(to, response) => self.addressed_responses.push_back((to, response)),
         }
     }
 }

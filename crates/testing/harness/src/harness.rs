@@ -172,7 +172,9 @@ impl Harness {
     pub fn close_session(&mut self, reference: Handle) {
         let credential = self.get_session(reference).credential;
         self.wait_until("the session closes", |harness| {
-            harness.cluster.send_request(credential.session.shard(), SessionRequest::Close { credential });
+            harness
+                .cluster
+                .send_request(credential.session.shard(), SessionRequest::Close { credential, epoch: Some(0) });
             harness.get_session(reference).end_reason.is_some().then_some(())
         });
     }
@@ -380,6 +382,8 @@ impl Harness {
             | SessionResponse::CallReported { .. }
             | SessionResponse::RepliesReported { .. }
             | SessionResponse::RepliesConfirmed { .. }
+            | SessionResponse::ClaimAnswered { .. }
+            | SessionResponse::Superseded { .. }
             | SessionResponse::EventsSkipped { .. } => {}
             SessionResponse::Ended { session, reason, .. } => {
                 self.sessions.entry(session).and_modify(|session| _ = session.end_reason.get_or_insert(reason));

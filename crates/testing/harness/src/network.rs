@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
+use kenvat_protocol::client::ClientAddress;
 use kenvat_protocol::session::{SessionRequest, SessionResponse};
 use kenvat_protocol::{ShardId, Timestamp};
 use rand::Rng;
@@ -24,10 +25,11 @@ pub enum Delivery {
     },
     /// One frame of a client. Its requests stay in order, and are lost together.
     Requests {
+        from: ClientAddress,
         to: ShardId,
         requests: Vec<SessionRequest>,
     },
-    Response(SessionResponse),
+    Response(ClientAddress, SessionResponse),
 }
 
 pub struct Network {

@@ -80,13 +80,18 @@ impl Session {
 
     fn create_request(&self, sequence: u64, command: &Command) -> SessionRequest {
         let (credential, confirmed_event) = (self.credential, self.received_event);
-        SessionRequest::Submit { credential, sequence, confirmed_event, command: command.clone() }
+        SessionRequest::Submit { credential, epoch: Some(0), sequence, confirmed_event, command: command.clone() }
     }
 
     pub fn send_resume(&self, cluster: &mut Cluster) {
         let (credential, received_event) = (self.credential, self.received_event);
-        let request =
-            SessionRequest::Resume { credential, probe_id: 1, confirmed_event: received_event, received_event };
+        let request = SessionRequest::Resume {
+            credential,
+            epoch: Some(0),
+            probe_id: 1,
+            confirmed_event: received_event,
+            received_event,
+        };
         cluster.send_request(credential.session.shard(), request);
     }
 

@@ -53,8 +53,8 @@ impl Output for NetworkOutput<'_> {
         self.network.send_delivery(Delivery::Packet { from: self.from, to, packet }, self.now);
     }
 
-    fn send_response(&mut self, _to: ClientAddress, response: SessionResponse) {
-        self.network.send_delivery(Delivery::Response(response), self.now);
+    fn send_response(&mut self, to: ClientAddress, response: SessionResponse) {
+        self.network.send_delivery(Delivery::Response(to, response), self.now);
     }
 }
 

@@ -36,6 +36,8 @@ fn use_every_operation(api: &Api) -> Result<()> {
     session.send_request(1, "GET /calls/4?wait_ms=0", "", 202)?;
     let expected_offer = session.call_method(0, 5, &treasury, "inspect_offer", json!([u64::MAX]))?;
     assert_eq!(expected_offer["waiting_for"], agent["vat"]);
+    assert_eq!(session.send_request(0, "GET /calls/4/state", "", 200)?["state"], "unanswered");
+    session.send_request(0, "POST /claims", json!({ "expected_epoch": 0 }), 200)?;
     for (request_line, expected_status) in [("GET /events", 200), ("GET", 200), ("DELETE", 204)] {
         session.send_request(0, request_line, "", expected_status)?;
     }

@@ -69,6 +69,52 @@ async fn call_that_is_repeated_through_every_node_runs_once() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn claim_ends_the_earlier_epoch_on_every_node() -> Result<()> {
+    let api = Api::start().await?;
+    let session = api.open_session()?;
+    let spawn = json!({ "method": "spawn", "arguments": [{ "code": convert_bytes(kenvat_modules::COUNTER) }] });
+    let counter = session.send_request(0, "PUT /calls/1?epoch=0", spawn, 200)?["result"]["root"].take();
+    let add = |amount: u64| json!({ "target": counter, "method": "add", "arguments": [amount] });
+    // Node 0 keeps this command, which follows a gap, for as long as it has the session.
+    let batch = json!({ "first_sequence": 3, "commands": [add(100)] });
+    session.send_request(0, "POST /calls?epoch=0&pipelined=true", batch, 200)?;
+
+    let (claim, last_skipped) = (json!({ "expected_epoch": 0, "oldest_sequence": 1 }), MAX_FENCED_SEQUENCE_COUNT + 2);
+    let expected_grant =
+        json!({ "is_granted": true, "epoch": 1, "admitted_sequence": last_skipped, "replyless": [[2, last_skipped]] });
+    assert_eq!(session.send_request(1, "POST /claims", &claim, 200)?, expected_grant);
+    assert_eq!(session.send_request(2, "POST /claims", &claim, 200)?, json!({ "is_granted": false, "epoch": 1 }));
+    for (node_index, sequence) in (0..3).zip(last_skipped + 1..) {
+        let result = session.send_request(node_index, &format!("PUT /calls/{sequence}?epoch=1"), add(1), 200)?;
+        assert_eq!(result["result"], node_index + 1);
+        for epoch in [0, 2] {
+            for (request_line, body) in [
+                (format!("PUT /calls/{}", sequence + 1), add(100).to_string()),
+                ("GET /events".into(), String::new()),
+                ("DELETE ".into(), String::new()),
+            ] {
+                let error = session.send_request(node_index, &format!("{request_line}?epoch={epoch}"), body, 409)?;
+                assert_eq!(error["error"]["code"], "SessionTakenOver");
+            }
+        }
+    }
+    for (query, sequence, expected_state) in [("", 1, "saved"), ("", 3, "replyless"), ("&confirm=1", 1, "confirmed")] {
+        let answer = session.send_request(0, &format!("GET /calls/{sequence}/state?epoch=1{query}"), "", 200)?;
+        assert_eq!(answer["state"], expected_state);
+    }
+
+    let mut wrong_session = session.clone();
+    wrong_session.secret = format!("{}{}", &session.secret[..session.secret.len() - 32], "0".repeat(32));
+    wrong_session.send_request(0, "POST /claims", json!({ "expected_epoch": 1 }), 410)?;
+    wrong_session.send_request(0, "GET ?epoch=2", "", 410)?;
+    session.send_request(0, "POST /claims", "{}", 400)?;
+    session.send_request(0, "GET /events", "", 200)?;
+    session.send_request(0, "GET ?epoch=1", "", 200)?;
+    assert_eq!(session.call_method(0, last_skipped + 4, &counter, "add", json!([1]))?, 4);
+    session.send_request(0, "GET ?epoch=1", "", 409).map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn errors_state_the_outcome_and_the_cause() -> Result<()> {
     let api = Api::start().await?;
     let session = api.open_session()?;

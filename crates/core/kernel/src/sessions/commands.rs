@@ -70,7 +70,9 @@ impl ActiveSession<'_, '_> {
     /// Admits `command` as the next in sequence. A refusal is saved like any reply, so a repeat cannot succeed later.
     pub fn execute_command(&mut self, sequence: u64, command: Command) -> Result<(), StateError> {
         self.mark_dirty();
-        let first_sequence = std::mem::replace(&mut self.session.progress.admitted_sequence, sequence) + 1;
+        if sequence - 1 > self.session.progress.admitted_sequence {
+            self.session.skip_through(sequence - 1);
+        }
         let is_replyless = matches!(command, Command::Drop { .. } | Command::Fence);
         let result = match command {
             Command::Call { target_slot, method, payload, handles, is_urgent } => {
@@ -86,9 +88,9 @@ impl ActiveSession<'_, '_> {
             self.charge_work(MESSAGE_COST);
             self.emit_event(EventKind::Reply { sequence, status: status as u32 }, reason.into(), &[]);
         } else if is_replyless {
-            self.session.replyless.append_run(first_sequence..=sequence);
-            self.session.is_replyless_dirty = true;
+            self.session.skip_through(sequence);
         }
+        self.session.progress.admitted_sequence = sequence;
         self.charge_usage()
     }
 

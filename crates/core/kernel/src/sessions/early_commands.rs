@@ -16,7 +16,8 @@ const LIFETIME: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub struct EarlyCommands {
-    commands: BTreeMap<(VatId, u64), Command>,
+    /// By session, epoch of the request and sequence number, so that a command runs only behind one of the same sender.
+    commands: BTreeMap<(VatId, Option<u64>, u64), Command>,
     total_bytes: usize,
     /// All commands are discarded together, at the first use after this time.
     expiry: Timestamp,
@@ -30,7 +31,7 @@ impl EarlyCommands {
     /// Keeps `command` if it follows a short gap after `admitted_sequence`, and there is room.
     pub fn offer_command(
         &mut self,
-        session: VatId,
+        (session, epoch): (VatId, Option<u64>),
         admitted_sequence: u64,
         sequence: u64,
         command: &Command,
@@ -44,14 +45,19 @@ impl EarlyCommands {
             *self = Self { expiry: now + LIFETIME, ..Self::default() };
         }
         let total_bytes = self.total_bytes + measure_command(command);
-        if total_bytes <= MAX_TOTAL_BYTES && !self.commands.contains_key(&(session, sequence)) {
-            self.commands.insert((session, sequence), command.clone());
+        if total_bytes <= MAX_TOTAL_BYTES && !self.commands.contains_key(&(session, epoch, sequence)) {
+            self.commands.insert((session, epoch, sequence), command.clone());
             self.total_bytes = total_bytes;
         }
     }
 
-    pub fn take_command(&mut self, session: VatId, sequence: u64, now: Timestamp) -> Option<Command> {
-        let command = self.commands.remove(&(session, sequence))?;
+    pub fn take_command(
+        &mut self,
+        (session, epoch): (VatId, Option<u64>),
+        sequence: u64,
+        now: Timestamp,
+    ) -> Option<Command> {
+        let command = self.commands.remove(&(session, epoch, sequence))?;
         self.total_bytes -= measure_command(&command);
         (now < self.expiry).then_some(command)
     }

@@ -6,8 +6,8 @@ use std::time::Duration;
 use kenvat_protocol::session::{SESSION_IDLE_TIMEOUT, SessionResponse};
 use kenvat_protocol::state::{StateError, StateKey};
 use kenvat_protocol::tables::{
-    ENDED_SESSIONS, LAST_SERIAL, REVOKED_TOKENS, SESSION_EVENTS, SESSION_PROGRESS, SESSION_REPLYLESS, SESSION_SLOTS,
-    SESSION_UNANSWERED_CALLS, SESSIONS, TOKEN_SESSIONS, create_key,
+    ENDED_SESSIONS, LAST_SERIAL, REVOKED_TOKENS, SESSION_EVENTS, SESSION_NUMBERING, SESSION_PROGRESS, SESSION_SKIPS,
+    SESSION_SLOTS, SESSION_UNANSWERED_CALLS, SESSIONS, TOKEN_SESSIONS, create_key,
 };
 use kenvat_protocol::{BatchId, Clock, Role, Timestamp, VatId};
 
@@ -115,7 +115,7 @@ impl Sessions {
             Some(session) => session.progress,
             None => overlay.read_record(context.state, progress_key)?.unwrap_or_default(),
         };
-        for key in [record_key, record.index_key(), progress_key, create_key(SESSION_REPLYLESS, index)] {
+        for key in [record_key, record.index_key(), progress_key, create_key(SESSION_NUMBERING, index)] {
             overlay.delete(key);
         }
         services.vats.modify_usage(record.token.account, &mut context.as_vat_context())?.session_count -= 1;
@@ -198,7 +198,7 @@ impl Sessions {
     ) -> Result<bool, StateError> {
         let mut key_budget = STEP_KEY_COUNT;
         for (marker, _) in list_keys(StateKey::get_prefix_range(ENDED_SESSIONS, &[]), STEP_KEY_COUNT, context)? {
-            for table in [SESSION_UNANSWERED_CALLS, SESSION_EVENTS, SESSION_SLOTS, ENDED_SESSIONS] {
+            for table in [SESSION_UNANSWERED_CALLS, SESSION_EVENTS, SESSION_SLOTS, SESSION_SKIPS, ENDED_SESSIONS] {
                 let (start, end) =
                     get_remaining_range(table, marker.parts[0], self.maintenance.deletion_cursor).into_inner();
                 let start = if table == SESSION_EVENTS { start.max(StateKey { table, ..marker }) } else { start };

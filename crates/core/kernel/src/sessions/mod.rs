@@ -6,6 +6,8 @@ mod early_commands;
 mod early_replies;
 mod maintenance;
 mod overflow;
+mod ownership;
+mod requests;
 mod session;
 mod slots;
 mod token_usage;
@@ -13,36 +15,30 @@ mod tokens;
 mod usage;
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use kenvat_protocol::abi::DELEGATED_SESSION_FLAG;
 use kenvat_protocol::client::{ClientAddress, Party};
 use kenvat_protocol::codec::encode_value;
 use kenvat_protocol::message::{Message, MessageKind};
-use kenvat_protocol::session::{
-    CallState, Command, MAX_CONFIRMED_REPLY_COUNT, MAX_FENCED_SEQUENCE_COUNT, MAX_RESUME_BYTES, ReplyReport,
-    SessionCredential, SessionKey, SessionRequest, SessionResponse,
-};
+use kenvat_protocol::session::{SessionCredential, SessionKey, SessionRequest, SessionResponse};
 use kenvat_protocol::state::{StateError, StateKey, WriteBatch};
-use kenvat_protocol::tables::{REVOKED_TOKENS, SESSION_PROGRESS, SESSION_REPLYLESS, SESSIONS, create_key};
-use kenvat_protocol::{AccountId, BatchId, HashMap, OverloadCause, Role, ShardId, Status, Timestamp, TokenHash, VatId};
+use kenvat_protocol::tables::{REVOKED_TOKENS, SESSION_NUMBERING, SESSION_PROGRESS, SESSIONS, create_key};
+use kenvat_protocol::{AccountId, BatchId, HashMap, OverloadCause, Role, ShardId, Status, TokenHash, VatId};
 use kenvat_shard_state::{Failure, Flow, GatedOutput, Refusal, SYSTEM_ACCOUNT, check_quota, get_content_bytes};
 
 use self::commands::ActiveSession;
 use self::early_commands::EarlyCommands;
 use self::maintenance::{Maintenance, ROTATION_SWEEP_KEY, get_current_day};
 use self::overflow::Overflows;
+use self::requests::Sender;
 pub use self::session::send_saved_events;
-use self::session::{
-    EVENT_OVERHEAD_BYTES, MAX_CONFIRMED_READ_BYTES, Progress, Session, SessionRecord, create_index_key,
-};
+use self::session::{EVENT_OVERHEAD_BYTES, Progress, Session, SessionRecord, create_index_key};
 use self::slots::Slots;
 pub use self::tokens::{find_token, insert_token};
 use crate::Context;
 use crate::services::Services;
-use crate::work_budget::{LOOKUP_COST, PAYLOAD_BYTE_COST, WorkBudget};
+use crate::work_budget::WorkBudget;
 
-const GAP_REPORT_INTERVAL: Duration = Duration::from_millis(100);
 /// With a smaller quota, the first replies to one abandoned session would stop those to all others.
 const MIN_STOP_BYTES: u64 = 4 << 20;
 const UNKNOWN_SESSION_REASON: &str = "the session is closed, expired, revoked or unknown";
@@ -150,30 +146,28 @@ impl Sessions {
         Ok(is_valid.then_some(ActiveSession { session, slots, dirty_indexes, work_budget, buffer, services, context }))
     }
 
-    /// Runs `handle_request` on the session of `credential` after directing its events to `from`, or answers `Ended`.
-    /// Returns whether the credential was valid.
-    fn serve_request(
+    /// Runs `handle_request` on the session of `credential`, or answers `Ended`.
+    fn serve_request<R>(
         &mut self,
         from: ClientAddress,
         credential: SessionCredential,
         services: &mut Services,
         context: &mut Context<'_>,
-        handle_request: impl FnOnce(&mut ActiveSession<'_, '_>) -> Result<(), StateError>,
-    ) -> Result<bool, StateError> {
+        handle_request: impl FnOnce(&mut ActiveSession<'_, '_>) -> Result<R, StateError>,
+    ) -> Result<Option<R>, StateError> {
         let SessionCredential { session, key } = credential;
         let day = get_current_day(services, context.clock);
         if let Some(mut active) = self.find_session(session, services, context)?
             && active.session.verify_key(key)
         {
-            active.session.address = Some(from);
             if std::mem::replace(&mut active.session.progress.last_request_day, day) != day {
                 active.mark_dirty();
             }
-            return handle_request(&mut active).map(|()| true);
+            return handle_request(&mut active).map(Some);
         }
         let reason = UNKNOWN_SESSION_REASON.to_owned();
         services.gate.push_response(from, SessionResponse::Ended { session, key, reason });
-        Ok(false)
+        Ok(None)
     }
 
     pub fn handle_request(
@@ -184,52 +178,25 @@ impl Sessions {
         context: &mut Context<'_>,
     ) -> Result<(), StateError> {
         services.retained_bytes += size_of::<GatedOutput>() + get_request_bytes(&request);
-        match request {
-            SessionRequest::Open { request_id, token_secret, key } => {
-                let response = match self.open_session(from, &token_secret, key, services, context) {
-                    Ok((session, root_vat, party)) => SessionResponse::Opened { request_id, session, root_vat, party },
-                    Err(failure) => {
-                        let Refusal { status, reason } = failure.into_refusal()?;
-                        SessionResponse::OpenRefused { request_id, status: status as u32, reason }
-                    }
-                };
-                services.gate.push_response(from, response);
+        if let Some((credential, epoch)) = request.get_sender() {
+            let (is_close, mut early_commands) =
+                (matches!(request, SessionRequest::Close { .. }), std::mem::take(&mut self.early_commands));
+            let is_served = self.serve_request(from, credential, services, context, |active| {
+                active.handle_request(Sender { address: from, epoch }, request, &mut early_commands)
+            })?;
+            self.early_commands = early_commands;
+            if is_close && is_served == Some(true) {
+                self.end_session(credential.session.index(), "the session was closed", services, context)?;
             }
-            SessionRequest::Submit { credential, sequence, confirmed_event, command } => {
-                let mut early_commands = std::mem::take(&mut self.early_commands);
-                self.serve_request(from, credential, services, context, |active| {
-                    active.confirm_events(confirmed_event)?;
-                    active.submit_with_successors(from, sequence, command, &mut early_commands)
-                })?;
-                self.early_commands = early_commands;
-            }
-            SessionRequest::QueryCall { credential, query_id, sequence } => {
-                self.serve_request(from, credential, services, context, |active| {
-                    active.report_call(from, query_id, sequence)
-                })?;
-            }
-            SessionRequest::ConfirmReplies { credential, indexes } => {
-                self.serve_request(from, credential, services, context, |active| {
-                    active.confirm_replies(from, &indexes)
-                })?;
-            }
-            SessionRequest::QueryReplies { credential, query_id, indexes } => {
-                self.serve_request(from, credential, services, context, |active| {
-                    active.report_replies(from, query_id, &indexes)
-                })?;
-            }
-            SessionRequest::Resume { credential, probe_id, confirmed_event, received_event } => {
-                self.serve_request(from, credential, services, context, |active| {
-                    active.confirm_events(confirmed_event)?;
-                    active.resend_events(from, probe_id, received_event);
-                    Ok(())
-                })?;
-            }
-            SessionRequest::Close { credential } => {
-                if self.serve_request(from, credential, services, context, |_| Ok(()))? {
-                    self.end_session(credential.session.index(), "the session was closed", services, context)?;
+        } else if let SessionRequest::Open { request_id, token_secret, key } = request {
+            let response = match self.open_session(from, &token_secret, key, services, context) {
+                Ok((session, root_vat, party)) => SessionResponse::Opened { request_id, session, root_vat, party },
+                Err(failure) => {
+                    let Refusal { status, reason } = failure.into_refusal()?;
+                    SessionResponse::OpenRefused { request_id, status: status as u32, reason }
                 }
-            }
+            };
+            services.gate.push_response(from, response);
         }
         Ok(())
     }
@@ -274,6 +241,7 @@ impl Sessions {
         self.resident_weight += session.get_resident_weight();
         self.resident.insert(id.index(), session);
         self.serve_request(from, SessionCredential { session: id, key }, services, context, |active| {
+            active.session.address = Some(from);
             active.mark_dirty();
             Ok(())
         })?;
@@ -311,15 +279,7 @@ impl Sessions {
         services: &mut Services,
         context: &mut Context<'_>,
     ) -> Result<(AccountId, Option<VatId>), StateError> {
-        let (SessionRequest::Submit { credential, .. }
-        | SessionRequest::Resume { credential, .. }
-        | SessionRequest::QueryCall { credential, .. }
-        | SessionRequest::ConfirmReplies { credential, .. }
-        | SessionRequest::QueryReplies { credential, .. }
-        | SessionRequest::Close { credential }) = request
-        else {
-            return Ok((SYSTEM_ACCOUNT, None));
-        };
+        let Some((credential, _)) = request.get_sender() else { return Ok((SYSTEM_ACCOUNT, None)) };
         let session = self.find_session(credential.session, services, context)?.map(|active| active.session);
         let account =
             session.and_then(|session| session.verify_key(credential.key).then_some(session.record.token.account));
@@ -371,8 +331,11 @@ impl Sessions {
                 self.buffer.clear();
                 session.write_progress(&mut self.buffer);
                 batch.put(create_key(SESSION_PROGRESS, index), &self.buffer);
-                if std::mem::take(&mut session.is_replyless_dirty) {
-                    batch.put(create_key(SESSION_REPLYLESS, index), &encode_value(&session.replyless));
+                if std::mem::take(&mut session.is_numbering_dirty) {
+                    batch.put(
+                        create_key(SESSION_NUMBERING, index),
+                        &encode_value(&(&session.replyless, session.ownership)),
+                    );
                 }
             }
         }
@@ -380,128 +343,5 @@ impl Sessions {
 
     pub fn handle_commit(&mut self, batch: BatchId) {
         self.committed_batch = batch;
-    }
-}
-
-impl ActiveSession<'_, '_> {
-    fn confirm_events(&mut self, confirmed_event: u64) -> Result<(), StateError> {
-        let Services { overlay, batch, .. } = &mut *self.services;
-        if self.session.confirm_events(confirmed_event, overlay, self.context.state, batch)? {
-            self.mark_dirty();
-        }
-        self.charge_usage()
-    }
-
-    fn confirm_replies(&mut self, to: ClientAddress, requested_indexes: &[u64]) -> Result<(), StateError> {
-        // The client repeats the request.
-        if !self.has_budget() {
-            return Ok(());
-        }
-        let (mut indexes, mut size_bytes) = (Vec::new(), 0);
-        for &index in requested_indexes.iter().take(MAX_CONFIRMED_REPLY_COUNT) {
-            size_bytes += self.session.confirm_reply(index, &mut self.services.overlay, self.context.state)?;
-            indexes.push(index);
-            if size_bytes >= MAX_CONFIRMED_READ_BYTES {
-                break;
-            }
-        }
-        self.charge_work(LOOKUP_COST * indexes.len() as u32);
-        if size_bytes > 0 {
-            self.mark_dirty();
-        }
-        self.services.gate.push_response(to, SessionResponse::RepliesConfirmed { session: self.session.id, indexes });
-        self.charge_usage()
-    }
-
-    fn report_replies(&mut self, to: ClientAddress, query_id: u64, indexes: &[u64]) -> Result<(), StateError> {
-        let indexes = &indexes[..indexes.len().min(MAX_CONFIRMED_REPLY_COUNT)];
-        // An answer from memory costs no more than the request's decoding. Otherwise the client repeats the query.
-        let has_budget = self.has_budget();
-        if !has_budget && indexes.iter().any(|&index| self.session.find_confirmation(index).is_none()) {
-            return Ok(());
-        }
-        let (mut report, mut read_bytes) = (ReplyReport::default(), 0);
-        for &index in indexes {
-            if self.session.is_event_confirmed(index, &self.services.overlay, self.context.state, &mut read_bytes)? {
-                report.confirmed_indexes.push(index);
-            }
-            report.last_index = index;
-            if read_bytes >= MAX_RESUME_BYTES {
-                break;
-            }
-        }
-        // Further debt would let a delegated token use up its owner's half of the budget.
-        if has_budget {
-            self.charge_work(LOOKUP_COST * indexes.len() as u32 + PAYLOAD_BYTE_COST * read_bytes as u32);
-        }
-        let response = SessionResponse::RepliesReported { session: self.session.id, query_id, report };
-        self.services.gate.push_response(to, response);
-        Ok(())
-    }
-
-    fn submit_with_successors(
-        &mut self,
-        from: ClientAddress,
-        sequence: u64,
-        command: Command,
-        early_commands: &mut EarlyCommands,
-    ) -> Result<(), StateError> {
-        let (session, now) = (self.session.id, self.context.clock.now);
-        early_commands.offer_command(session, self.session.progress.admitted_sequence, sequence, &command, now);
-        self.submit_command(from, sequence, command)?;
-        while let Some(command) = early_commands.take_command(session, self.session.progress.admitted_sequence + 1, now)
-        {
-            self.services.retained_bytes += command.get_heap_bytes();
-            self.submit_command(from, self.session.progress.admitted_sequence + 1, command)?;
-        }
-        Ok(())
-    }
-
-    fn report_call(&mut self, to: ClientAddress, query_id: u64, sequence: u64) -> Result<(), StateError> {
-        // The client repeats the query.
-        if !self.has_budget() {
-            return Ok(());
-        }
-        self.charge_work(LOOKUP_COST);
-        let session = &*self.session;
-        let state = if session.replyless.contains(sequence) {
-            CallState::Replyless
-        } else if sequence > session.progress.admitted_sequence
-            || session.call_log.is_unanswered(session.id, sequence, &self.services.overlay, self.context.state)?
-        {
-            CallState::Unanswered
-        } else {
-            CallState::Answered { last_event: session.last_event() }
-        };
-        self.services
-            .gate
-            .push_response(to, SessionResponse::CallReported { session: session.id, query_id, sequence, state });
-        Ok(())
-    }
-
-    fn submit_command(&mut self, from: ClientAddress, sequence: u64, command: Command) -> Result<(), StateError> {
-        let (next_sequence, now) = (self.session.progress.admitted_sequence + 1, self.context.clock.now);
-        let max_skipped_count = if matches!(command, Command::Fence) { MAX_FENCED_SEQUENCE_COUNT } else { 0 };
-        let is_next = sequence.checked_sub(next_sequence).is_some_and(|count| count <= max_skipped_count);
-        if is_next && self.can_admit_command()? && self.has_budget() {
-            self.session.next_gap_report = Timestamp::ZERO;
-            self.execute_command(sequence, command)?;
-        } else if sequence >= next_sequence && self.session.next_gap_report <= now {
-            self.session.next_gap_report = now + GAP_REPORT_INTERVAL;
-            self.services.gate.push_response(from, self.session.report_position(0));
-        }
-        Ok(())
-    }
-
-    fn resend_events(&mut self, to: ClientAddress, probe_id: u64, received_event: u64) {
-        let session = &*self.session;
-        let indexes = received_event.max(session.progress.confirmed_event).saturating_add(1)..=session.last_event();
-        if !indexes.is_empty() && self.has_budget() {
-            let size_bytes = MAX_RESUME_BYTES.min(session.get_usage().event_bytes as usize);
-            self.services.retained_bytes += size_bytes;
-            self.services.gate.push_output(GatedOutput::SavedEvents { to, session: session.id, indexes });
-            self.charge_work(PAYLOAD_BYTE_COST * size_bytes as u32);
-        }
-        self.services.gate.push_response(to, self.session.report_position(probe_id));
     }
 }

@@ -8,7 +8,7 @@ use kenvat_protocol::codec::{Reader, decode_value, write_value};
 use kenvat_protocol::session::{EventKind, MAX_RESUME_BYTES, ReplylessSequences, SessionKey, SessionResponse};
 use kenvat_protocol::state::{StateError, StateKey, StateReader, WriteBatch};
 use kenvat_protocol::tables::{
-    SESSION_EVENTS, SESSION_PROGRESS, SESSION_REPLYLESS, SESSIONS, TOKEN_SESSIONS, create_key, create_name_key,
+    SESSION_EVENTS, SESSION_NUMBERING, SESSION_PROGRESS, SESSIONS, TOKEN_SESSIONS, create_key, create_name_key,
 };
 use kenvat_protocol::{AccountId, BatchId, Timestamp, VatId};
 use kenvat_shard_state::{BYTES_PER_WEIGHT, StateOverlay, get_weight};
@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use super::call_log::CallLog;
 use super::early_replies::UncommittedEvents;
+use super::ownership::Ownership;
 use super::tokens::TokenRecord;
 use super::usage::MessageBacklog;
 use crate::services::session_usage::SessionUsage;
@@ -88,7 +89,9 @@ pub struct Session {
     pub last_message_event: u64,
     pub message_backlog: MessageBacklog,
     pub replyless: ReplylessSequences,
-    pub is_replyless_dirty: bool,
+    pub ownership: Ownership,
+    /// Whether `replyless` or `ownership` has changed.
+    pub is_numbering_dirty: bool,
     /// Where the last request came from. After a failover or an eviction, events wait for the next request.
     pub address: Option<ClientAddress>,
     /// The key, once a request has matched its saved hash.
@@ -119,7 +122,8 @@ impl Session {
             last_message_event: 0,
             message_backlog: MessageBacklog::default(),
             replyless: ReplylessSequences::default(),
-            is_replyless_dirty: false,
+            ownership: Ownership::default(),
+            is_numbering_dirty: false,
             address: None,
             verified_key: None,
             is_dirty: false,
@@ -153,7 +157,14 @@ impl Session {
         } else {
             reader.read_value()?
         };
-        session.replyless = overlay.read_record(state, create_key(SESSION_REPLYLESS, id.index()))?.unwrap_or_default();
+        if let Some(numbering) = overlay.read_bytes(state, create_key(SESSION_NUMBERING, id.index()))? {
+            let mut reader = Reader::new(&numbering);
+            session.replyless = reader.read_value()?;
+            // Up to version 0.3.0, the record ended here.
+            if !reader.is_empty() {
+                session.ownership = reader.read_value()?;
+            }
+        }
         session.last_possible_gap = session.last_event();
         let range = create_event_key(id, session.last_event() + 1)..=create_event_key(id, u64::MAX);
         state.scan_range(range, &mut |_, encoded| {
@@ -169,6 +180,12 @@ impl Session {
 
     pub fn write_progress(&self, output: &mut Vec<u8>) {
         write_value(output, &(&self.progress, &self.call_log, self.last_message_event, self.message_backlog));
+    }
+
+    /// Advances `admitted_sequence` to `sequence`, over numbers that have no reply. The caller saves the session's progress.
+    pub fn skip_through(&mut self, sequence: u64) {
+        self.replyless.append_run(self.progress.admitted_sequence + 1..=sequence);
+        (self.progress.admitted_sequence, self.is_numbering_dirty) = (sequence, true);
     }
 
     /// Returns what the session counts towards `max_resident_sessions`. Its root's restriction can be ten times its size.

@@ -27,7 +27,11 @@ fn exchange_request(harness: &mut Harness, home: Handle, request: SessionRequest
 /// Returns whether call `sequence` has a reply after 5 s.
 fn is_call_answered(harness: &mut Harness, home: Handle, credential: SessionCredential, sequence: u64) -> bool {
     harness.advance_time(Duration::from_secs(5));
-    let responses = exchange_request(harness, home, SessionRequest::QueryCall { credential, query_id: 1, sequence });
+    let responses = exchange_request(
+        harness,
+        home,
+        SessionRequest::QueryCall { credential, epoch: Some(0), query_id: 1, sequence },
+    );
     responses
         .iter()
         .any(|response| matches!(response, SessionResponse::CallReported { state: CallState::Answered { .. }, .. }))
@@ -53,7 +57,11 @@ fn open_idle_session(harness: &mut Harness, home: Handle, index: u8) -> SessionC
         handles: [ClientHandle::Own(1)].into_iter().collect(),
         is_urgent: false,
     };
-    exchange_request(harness, home, SessionRequest::Submit { credential, sequence: 1, confirmed_event: 0, command });
+    exchange_request(
+        harness,
+        home,
+        SessionRequest::Submit { credential, epoch: Some(0), sequence: 1, confirmed_event: 0, command },
+    );
     credential
 }
 
@@ -61,7 +69,13 @@ fn open_idle_session(harness: &mut Harness, home: Handle, index: u8) -> SessionC
 fn confirm_calls(harness: &mut Harness, home: Handle, credential: SessionCredential) -> u64 {
     let mut confirmed_event = 0;
     loop {
-        let request = SessionRequest::Resume { credential, probe_id: 1, confirmed_event, received_event: u64::MAX };
+        let request = SessionRequest::Resume {
+            credential,
+            epoch: Some(0),
+            probe_id: 1,
+            confirmed_event,
+            received_event: u64::MAX,
+        };
         let last_event = exchange_request(harness, home, request).into_iter().find_map(|response| match response {
             SessionResponse::Resumed { session, last_event, .. } if session == credential.session => Some(last_event),
             _ => None,
@@ -131,7 +145,8 @@ fn is_handler_answered(
         let (payload, handles) = encode_payload(arguments);
         let (payload, handles) = (payload.into(), handles.iter().map(|_| ClientHandle::Slot(target_slot)).collect());
         let command = Command::Call { target_slot, method: method.into(), payload, handles, is_urgent: false };
-        let request = SessionRequest::Submit { credential, sequence, confirmed_event: sequence - 1, command };
+        let request =
+            SessionRequest::Submit { credential, epoch: Some(0), sequence, confirmed_event: sequence - 1, command };
         exchange_request(harness, home, request).into_iter().find_map(|response| match response {
             SessionResponse::Event { event, .. } if event.kind == EventKind::Reply { sequence, status: 0 } => {
                 Some(event)
@@ -228,7 +243,7 @@ fn handler_of_the_first_event_can_make_a_call() {
         exchange_request(
             &mut harness,
             home,
-            SessionRequest::Submit { credential, sequence, confirmed_event: 0, command },
+            SessionRequest::Submit { credential, epoch: Some(0), sequence, confirmed_event: 0, command },
         );
         assert!(is_call_answered(&mut harness, home, credential, sequence), "{method} got no reply");
     }
@@ -245,7 +260,11 @@ fn fill_reserve_with_replies() -> (Harness, Handle, SessionCredential) {
         let (payload, handles) = encode_payload(arguments);
         let (payload, handles) = (payload.into(), handles.iter().map(|_| ClientHandle::Slot(target_slot)).collect());
         let command = Command::Call { target_slot, method: method.into(), payload, handles, is_urgent: false };
-        exchange_request(harness, home, SessionRequest::Submit { credential, sequence, confirmed_event: 1, command });
+        exchange_request(
+            harness,
+            home,
+            SessionRequest::Submit { credential, epoch: Some(0), sequence, confirmed_event: 1, command },
+        );
     };
     submit_call(&mut harness, 2, ROOT_SLOT, "get_reference", &("target",));
     for sequence in 3..110 {

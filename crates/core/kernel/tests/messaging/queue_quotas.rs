@@ -61,7 +61,7 @@ pub fn call_without_confirming(
         let (method, payload) = (method.into(), encode_payload(arguments).0.into());
         let command = Command::Call { target_slot, method, payload, handles: Default::default(), is_urgent: false };
         let credential = SessionCredential { session, key };
-        let request = SessionRequest::Submit { credential, sequence, confirmed_event: 0, command };
+        let request = SessionRequest::Submit { credential, epoch: Some(0), sequence, confirmed_event: 0, command };
         if !(sequence - 1).is_multiple_of(burst_length) {
             harness.cluster().send_request(token.shard, request);
             continue;
@@ -150,8 +150,13 @@ fn replies_to_admitted_calls_do_not_fill_a_nearly_full_disk() {
 fn assert_every_admitted_call_is_answered(harness: &mut Harness, credential: SessionCredential) {
     let (mut received_event, mut admitted_count) = (0, u64::MAX);
     for _ in 0..1_000 {
-        let request =
-            SessionRequest::Resume { credential, probe_id: 1, confirmed_event: received_event, received_event };
+        let request = SessionRequest::Resume {
+            credential,
+            epoch: Some(0),
+            probe_id: 1,
+            confirmed_event: received_event,
+            received_event,
+        };
         harness.cluster().send_request(credential.session.shard(), request);
         for response in collect_responses(harness, Duration::from_millis(200)) {
             match response {
@@ -324,7 +329,13 @@ fn events_that_are_older_than_the_leader_are_confirmed_in_steps() {
     let credential = call_without_confirming(&mut harness, token, key, ("get", &("key",)), 200, 1);
     harness.crash_all_shards();
     let event_sizes = [(); 3].map(|()| {
-        let request = SessionRequest::Resume { credential, probe_id: 1, confirmed_event: 200, received_event: 200 };
+        let request = SessionRequest::Resume {
+            credential,
+            epoch: Some(0),
+            probe_id: 1,
+            confirmed_event: 200,
+            received_event: 200,
+        };
         harness.cluster().send_request(token.shard, request);
         harness.advance_time(Duration::from_secs(1));
         get_usage(&mut harness, home)["session_event_bytes"]

@@ -7,12 +7,13 @@ use kenvat_harness::{
     Cluster, Handle, Harness, HarnessOptions, NoArguments, ShardId, SpawnOptions, Status, VatId, create_own_handle,
 };
 use kenvat_protocol::client::Party;
+use kenvat_protocol::codec::encode_value;
 use kenvat_protocol::session::{
-    CallState, ClientHandle, Command, Event, EventKind, MAX_BUILT_IN_PAYLOAD_BYTES, MAX_FENCED_SEQUENCE_COUNT,
-    MAX_SAVED_EVENT_BYTES, ROOT_SLOT, ReplyReport, ReplylessSequences, SESSION_IDLE_TIMEOUT, SessionCredential,
-    SessionKey, SessionRequest, SessionResponse,
+    CallState, ClaimAnswer, ClaimMode, ClientHandle, Command, Event, EventKind, Grant, MAX_BUILT_IN_PAYLOAD_BYTES,
+    MAX_FENCED_SEQUENCE_COUNT, MAX_SAVED_EVENT_BYTES, ROOT_SLOT, ReplyReport, ReplylessSequences, SESSION_IDLE_TIMEOUT,
+    SessionCredential, SessionKey, SessionRequest, SessionResponse,
 };
-use kenvat_protocol::tables::{SESSION_EVENTS, SESSION_UNANSWERED_CALLS};
+use kenvat_protocol::tables::{SESSION_EVENTS, SESSION_NUMBERING, SESSION_SKIPS, SESSION_UNANSWERED_CALLS, create_key};
 use kenvat_protocol::{Role, TokenHash};
 
 use crate::support::{assert_error, get_usage, measure_settled_state};
@@ -71,12 +72,24 @@ impl Client {
     }
 
     fn submit_command(&mut self, sequence: u64, command: Command) -> Vec<SessionResponse> {
-        self.send_request(SessionRequest::Submit { credential: self.credential, sequence, confirmed_event: 0, command })
+        self.send_request(SessionRequest::Submit {
+            credential: self.credential,
+            epoch: Some(0),
+            sequence,
+            confirmed_event: 0,
+            command,
+        })
     }
 
     fn resume_session(&mut self, confirmed_event: u64) -> Vec<SessionResponse> {
         let credential = self.credential;
-        self.send_request(SessionRequest::Resume { credential, probe_id: 9, confirmed_event, received_event: 0 })
+        self.send_request(SessionRequest::Resume {
+            credential,
+            epoch: Some(0),
+            probe_id: 9,
+            confirmed_event,
+            received_event: 0,
+        })
     }
 
     fn create_position(
@@ -163,12 +176,109 @@ fn fence_makes_skipped_commands_duplicates_across_a_failover() {
     assert_eq!(get_reply_status(&client.submit_command(fence_sequence + 1, create_account_command())), Status::Ok);
 }
 
+impl Client {
+    fn claim_session(&mut self, expected_epoch: u64, mode: ClaimMode) -> ClaimAnswer {
+        let request = SessionRequest::Claim { credential: self.credential, request_id: 1, expected_epoch, mode };
+        match self.send_request(request).pop() {
+            Some(SessionResponse::ClaimAnswered { answer, .. }) => answer,
+            response => panic!("expected ClaimAnswered, got {response:?}"),
+        }
+    }
+
+    fn obtain_grant(&mut self, expected_epoch: u64, mode: ClaimMode) -> Grant {
+        let ClaimAnswer::Granted(grant) = self.claim_session(expected_epoch, mode) else { panic!("it was refused") };
+        grant
+    }
+
+    fn submit_in_epoch(&mut self, epoch: Option<u64>, sequence: u64, command: Command) -> Vec<SessionResponse> {
+        self.send_request(SessionRequest::Submit {
+            credential: self.credential,
+            epoch,
+            sequence,
+            confirmed_event: 0,
+            command,
+        })
+    }
+
+    fn count_keys(&mut self, table: u8) -> usize {
+        self.cluster.get_state(ShardId::ROOT).values.keys().filter(|key| key.table == table).count()
+    }
+}
+
+#[test]
+fn claim_is_granted_once_and_supersedes_the_earlier_epoch_across_a_failover() {
+    let mut client = Client::new();
+    let Grant { epoch, first_sequence, .. } = client.obtain_grant(0, ClaimMode::Reserve);
+    client.cluster.crash_shard(ShardId::ROOT);
+    assert_eq!(client.claim_session(0, ClaimMode::Reserve), ClaimAnswer::Refused { epoch: 1 });
+    let session = client.credential.session;
+    assert_eq!(client.submit_command(1, create_account_command()), [SessionResponse::Superseded { session, epoch: 0 }]);
+    let responses = client.submit_in_epoch(Some(epoch), first_sequence, create_account_command());
+    assert_eq!(get_reply_status(&responses), Status::Ok);
+}
+
+#[test]
+fn reserved_number_skips_nothing_once_its_epoch_has_a_command() {
+    let mut client = Client::new();
+    let Grant { epoch, first_sequence, .. } = client.obtain_grant(0, ClaimMode::Reserve);
+    assert_eq!(
+        client.submit_in_epoch(None, first_sequence, create_account_command()),
+        [client.create_position(0, [0, 0, 0])]
+    );
+    client.submit_in_epoch(Some(epoch), 1, create_call("list_accounts", &NoArguments));
+    let responses = client.submit_in_epoch(Some(epoch), first_sequence, create_account_command());
+    assert_eq!(responses, [client.create_position(0, [1, 0, 1])]);
+}
+
+#[test]
+fn early_command_of_an_earlier_epoch_does_not_run_behind_a_successors_command() {
+    let mut client = Client::new();
+    let (credential, command) = (client.credential, create_account_command());
+    let list_accounts = create_call("list_accounts", &NoArguments);
+    for request in [
+        SessionRequest::Submit { credential, epoch: Some(0), sequence: 2, confirmed_event: 0, command },
+        SessionRequest::Claim { credential, request_id: 1, expected_epoch: 0, mode: ClaimMode::Reserve },
+        SessionRequest::Submit { credential, epoch: Some(1), sequence: 1, confirmed_event: 0, command: list_accounts },
+    ] {
+        client.cluster.send_request(ShardId::ROOT, request);
+    }
+    client.collect_responses(Duration::from_secs(1));
+    assert_eq!(get_reply_status(&client.submit_in_epoch(Some(1), 2, create_account_command())), Status::Ok);
+}
+
+#[test]
+fn skips_are_remembered_until_a_claim_passes_them_or_the_session_ends() {
+    let mut client = Client::new();
+    let grants = [0, 1, 2].map(|epoch| client.obtain_grant(epoch, ClaimMode::Skip { oldest_sequence: 1 }));
+    assert_eq!(client.count_keys(SESSION_SKIPS), 3);
+    client.cluster.crash_shard(ShardId::ROOT);
+    client.obtain_grant(3, ClaimMode::Skip { oldest_sequence: grants[1].admitted_sequence });
+    assert_eq!(client.count_keys(SESSION_SKIPS), 3);
+    client.obtain_grant(4, ClaimMode::Skip { oldest_sequence: u64::MAX });
+    assert_eq!(client.count_keys(SESSION_SKIPS), 1);
+    assert_ended(&client.send_request(SessionRequest::Close { credential: client.credential, epoch: Some(5) }));
+    assert_eq!([SESSION_SKIPS, SESSION_NUMBERING].map(|table| client.count_keys(table)), [0, 0]);
+}
+
+#[test]
+fn session_that_version_0_3_0_has_saved_keeps_its_replyless_numbers_and_can_be_claimed() {
+    let mut client = Client::new();
+    client.submit_command(9, Command::Fence);
+    client.replyless.append_run(1..=9);
+    client.cluster.stop_shard(ShardId::ROOT);
+    let key = create_key(SESSION_NUMBERING, client.credential.session.index());
+    client.cluster.get_state(ShardId::ROOT).values.insert(key, encode_value(&client.replyless).to_vec());
+    client.cluster.start_shard(ShardId::ROOT);
+    let grant = client.obtain_grant(0, ClaimMode::Skip { oldest_sequence: 1 });
+    assert_eq!(grant.replyless_runs, [1..=10 + MAX_FENCED_SEQUENCE_COUNT]);
+}
+
 #[test]
 fn delayed_duplicates_do_not_revive_a_closed_session() {
     let mut client = Client::new();
     assert_eq!(client.open_session(), client.credential.session);
     client.submit_command(1, create_account_command());
-    assert_ended(&client.send_request(SessionRequest::Close { credential: client.credential }));
+    assert_ended(&client.send_request(SessionRequest::Close { credential: client.credential, epoch: Some(0) }));
     client.cluster.crash_shard(ShardId::ROOT);
     assert_ne!(client.open_session(), client.credential.session);
     assert_ended(&client.submit_command(1, create_account_command()));
@@ -187,7 +297,7 @@ fn wrong_key_id_or_token_gets_nothing() {
         client.credential = SessionCredential { session, key };
         assert_ended(&client.resume_session(1));
         client.cluster.crash_shard(ShardId::ROOT);
-        assert_ended(&client.send_request(SessionRequest::Close { credential: client.credential }));
+        assert_ended(&client.send_request(SessionRequest::Close { credential: client.credential, epoch: Some(0) }));
     }
     let responses = client.send_request(SessionRequest::Open { request_id: 2, token_secret: [0; 32], key: KEY });
     assert!(matches!(responses[..], [SessionResponse::OpenRefused { request_id: 2, .. }]));
@@ -315,11 +425,15 @@ fn evicted_sessions_continue_where_they_were() {
 fn new_leader_loads_sessions_only_when_they_are_used() {
     let mut client = Client::new();
     let token_secret = client.cluster.admin_token().secret;
-    for request_id in 0..100_000 {
-        let key = SessionKey(u128::from(request_id).to_le_bytes());
-        client.cluster.send_request(ShardId::ROOT, SessionRequest::Open { request_id, token_secret, key });
+    let mut responses = Vec::new();
+    // The shard's request queue does not hold all of them at once.
+    for request_ids in [0..50_000, 50_000..100_000] {
+        for request_id in request_ids {
+            let key = SessionKey(u128::from(request_id).to_le_bytes());
+            client.cluster.send_request(ShardId::ROOT, SessionRequest::Open { request_id, token_secret, key });
+        }
+        responses.extend(client.collect_responses(Duration::from_secs(1)));
     }
-    let responses = client.collect_responses(Duration::from_secs(1));
     assert_eq!(responses.iter().filter(|response| response.is_authenticated()).count(), 100_000);
     client.cluster.crash_shard(ShardId::ROOT);
     assert_eq!(client.resume_session(0), [client.create_position(9, [0, 0, 0])]);
@@ -358,9 +472,10 @@ fn command_that_overtakes_its_predecessor_runs_without_a_resend() {
     let mut client = Client::new();
     for sequence in [3, 2, 1] {
         let (credential, command) = (client.credential, create_call("find_account", &("alice",)));
-        client
-            .cluster
-            .send_request(ShardId::ROOT, SessionRequest::Submit { credential, sequence, confirmed_event: 0, command });
+        client.cluster.send_request(
+            ShardId::ROOT,
+            SessionRequest::Submit { credential, epoch: Some(0), sequence, confirmed_event: 0, command },
+        );
     }
     client.collect_responses(Duration::from_secs(1));
     assert_eq!(client.resume_session(3), [client.create_position(9, [3, 3, 3])]);
@@ -385,9 +500,10 @@ fn query_tells_unanswered_calls_from_confirmed_ones_across_failovers() {
     };
     for sequence in 1..=LAST_SEQUENCE {
         let (credential, command) = (client.credential, create_call("add_later", &(1, get_delay_ms(sequence))));
-        client
-            .cluster
-            .send_request(ShardId::ROOT, SessionRequest::Submit { credential, sequence, confirmed_event: 0, command });
+        client.cluster.send_request(
+            ShardId::ROOT,
+            SessionRequest::Submit { credential, epoch: Some(0), sequence, confirmed_event: 0, command },
+        );
         client.collect_responses(Duration::from_millis(2));
     }
     for (elapsed_s, max_answered_delay_ms) in [(1, 0), (60, 30_000)] {
@@ -396,7 +512,10 @@ fn query_tells_unanswered_calls_from_confirmed_ones_across_failovers() {
         client.resume_session(u64::MAX);
         for sequence in (25..=LAST_SEQUENCE + 25).step_by(25) {
             let credential = client.credential;
-            client.cluster.send_request(ShardId::ROOT, SessionRequest::QueryCall { credential, query_id: 1, sequence });
+            client.cluster.send_request(
+                ShardId::ROOT,
+                SessionRequest::QueryCall { credential, epoch: Some(0), query_id: 1, sequence },
+            );
             let responses = client.collect_responses(Duration::from_millis(50));
             let [SessionResponse::CallReported { state, .. }] = responses[..] else { panic!("{responses:?}") };
             let is_unanswered = sequence > LAST_SEQUENCE || get_delay_ms(sequence) > max_answered_delay_ms;
@@ -408,7 +527,7 @@ fn query_tells_unanswered_calls_from_confirmed_ones_across_failovers() {
         keys.filter(|key| key.table == SESSION_UNANSWERED_CALLS).count()
     };
     assert!(count_words(&mut client) > 0);
-    client.send_request(SessionRequest::Close { credential: client.credential });
+    client.send_request(SessionRequest::Close { credential: client.credential, epoch: Some(0) });
     assert_eq!(count_words(&mut client), 0);
 }
 
@@ -425,7 +544,11 @@ fn single_confirmed_replies_are_skipped_and_counted_once() {
             client.resume_session(0);
         }
         let indexes = vec![0, 2, 3, 3, 6, 7, u64::MAX];
-        let responses = client.send_request(SessionRequest::ConfirmReplies { credential, indexes: indexes.clone() });
+        let responses = client.send_request(SessionRequest::ConfirmReplies {
+            credential,
+            epoch: Some(0),
+            indexes: indexes.clone(),
+        });
         assert_eq!(responses, [SessionResponse::RepliesConfirmed { session, indexes }]);
         if crashes_after {
             client.cluster.crash_shard(ShardId::ROOT);
@@ -434,7 +557,8 @@ fn single_confirmed_replies_are_skipped_and_counted_once() {
         client.last_possible_gap = 6;
         let report = ReplyReport { last_index: u64::MAX, confirmed_indexes: vec![2, 3, 6] };
         let indexes = (1..=7).chain([u64::MAX]).collect();
-        let responses = client.send_request(SessionRequest::QueryReplies { credential, query_id: 1, indexes });
+        let responses =
+            client.send_request(SessionRequest::QueryReplies { credential, epoch: Some(0), query_id: 1, indexes });
         assert_eq!(responses, [SessionResponse::RepliesReported { session, query_id: 1, report }]);
         let position = client.create_position(9, [6, 0, 6]);
         let expected_responses = [&events[0], &first_gap, &events[3], &events[4], &last_gap, &position];
@@ -442,7 +566,10 @@ fn single_confirmed_replies_are_skipped_and_counted_once() {
         assert_eq!(client.resume_session(2).pop(), Some(client.create_position(9, [6, 2, 6])));
 
         // Both requests delete event 5 before either has committed.
-        client.cluster.send_request(ShardId::ROOT, SessionRequest::ConfirmReplies { credential, indexes: vec![5] });
+        client.cluster.send_request(
+            ShardId::ROOT,
+            SessionRequest::ConfirmReplies { credential, epoch: Some(0), indexes: vec![5] },
+        );
         assert_eq!(client.resume_session(u64::MAX).pop(), Some(client.create_position(9, [6, 6, 6])));
         assert!(client.cluster.get_state(ShardId::ROOT).values.keys().all(|key| key.table != SESSION_EVENTS));
         assert_eq!(client.submit_command(7, create_account_command()).len(), 1);
@@ -466,9 +593,13 @@ fn confirm_replies_ignores_the_index_of_a_message() {
             client.cluster.crash_shard(ShardId::ROOT);
             client.resume_session(0);
         }
-        client.send_request(SessionRequest::ConfirmReplies { credential, indexes: vec![1, 2] });
-        let responses =
-            client.send_request(SessionRequest::QueryReplies { credential, query_id: 1, indexes: vec![1, 2] });
+        client.send_request(SessionRequest::ConfirmReplies { credential, epoch: Some(0), indexes: vec![1, 2] });
+        let responses = client.send_request(SessionRequest::QueryReplies {
+            credential,
+            epoch: Some(0),
+            query_id: 1,
+            indexes: vec![1, 2],
+        });
         let report = ReplyReport { last_index: 2, confirmed_indexes: vec![1] };
         assert_eq!(responses, [SessionResponse::RepliesReported { session, query_id: 1, report }]);
     }

@@ -40,7 +40,7 @@ fn create_add_request(credential: SessionCredential, sequence: u64, confirmed_ev
     let (method, payload) = ("add".into(), kenvat_harness::interface::encode_payload(&(1,)).0.into());
     let command =
         Command::Call { target_slot: ROOT_SLOT, method, payload, handles: Default::default(), is_urgent: false };
-    SessionRequest::Submit { credential, sequence, confirmed_event, command }
+    SessionRequest::Submit { credential, epoch: Some(0), sequence, confirmed_event, command }
 }
 
 #[test]
@@ -68,18 +68,21 @@ fn query_of_replies_that_needs_no_read_is_answered_without_a_budget() {
         let mut harness = Harness::default();
         let (credential, _) = open_counter_session(&mut harness, 3);
         let (session, shard) = (credential.session, credential.session.shard());
-        harness.cluster().send_request(shard, SessionRequest::ConfirmReplies { credential, indexes: vec![2] });
+        harness
+            .cluster()
+            .send_request(shard, SessionRequest::ConfirmReplies { credential, epoch: Some(0), indexes: vec![2] });
         collect_responses(&mut harness, 100 * MILLISECOND);
         if is_read_needed {
             harness.cluster().crash_shard(shard);
             collect_responses(&mut harness, 1000 * MILLISECOND);
         }
         // Each of these costs 1 ms, so they use up every budget that the passing time grants.
-        let flood_request = SessionRequest::ConfirmReplies { credential, indexes: vec![0; MAX_CONFIRMED_REPLY_COUNT] };
+        let flood_request =
+            SessionRequest::ConfirmReplies { credential, epoch: Some(0), indexes: vec![0; MAX_CONFIRMED_REPLY_COUNT] };
         let mut reports = Vec::new();
         for query_id in 0..100 {
             (0..20).for_each(|_| harness.cluster().send_request(shard, flood_request.clone()));
-            let query = SessionRequest::QueryReplies { credential, query_id, indexes: vec![1, 2, 3] };
+            let query = SessionRequest::QueryReplies { credential, epoch: Some(0), query_id, indexes: vec![1, 2, 3] };
             harness.cluster().send_request(shard, query);
             reports = collect_responses(&mut harness, 20 * MILLISECOND);
             reports.retain(|response| matches!(response, SessionResponse::RepliesReported { .. }));
@@ -97,7 +100,8 @@ fn discarded_requests_count_towards_the_slice() {
     let shard = credential.session.shard();
     // A slice takes 2,048 requests, and an iteration lasts 0.5 ms.
     (0..40_000).for_each(|_| harness.cluster().send_request(shard, create_add_request(credential, 1, 0)));
-    let probe = SessionRequest::Resume { credential, probe_id: 1, confirmed_event: 1, received_event: 1 };
+    let probe =
+        SessionRequest::Resume { credential, epoch: Some(0), probe_id: 1, confirmed_event: 1, received_event: 1 };
     harness.cluster().send_request(shard, probe);
     assert_eq!(collect_responses(&mut harness, 8 * MILLISECOND), []);
     assert!(matches!(collect_responses(&mut harness, 8 * MILLISECOND)[..], [SessionResponse::Resumed { .. }]));
@@ -116,7 +120,7 @@ fn deletion_of_an_ended_session_starts_after_its_confirmed_events() {
         |harness: &mut Harness| keys.map(|key| harness.cluster().get_state(shard).values.contains_key(&key));
     assert_eq!(find_keys(&mut harness), [false, true, true]);
     harness.cluster().get_state(shard).values.insert(keys[0], Vec::new());
-    harness.cluster().send_request(shard, SessionRequest::Close { credential });
+    harness.cluster().send_request(shard, SessionRequest::Close { credential, epoch: Some(0) });
     collect_responses(&mut harness, 100 * MILLISECOND);
     assert_eq!(find_keys(&mut harness), [true, false, false]);
 }
@@ -135,7 +139,13 @@ fn separately_reordered_resends_run_once_and_in_order() {
             for sequence in 1..=CALL_COUNT {
                 harness.cluster().send_request(shard, create_add_request(credential, sequence, 0));
             }
-            let probe = SessionRequest::Resume { credential, probe_id: 1, confirmed_event: 0, received_event: 0 };
+            let probe = SessionRequest::Resume {
+                credential,
+                epoch: Some(0),
+                probe_id: 1,
+                confirmed_event: 0,
+                received_event: 0,
+            };
             harness.cluster().send_request(shard, probe);
             for response in collect_responses(&mut harness, 20 * MILLISECOND) {
                 if let SessionResponse::Event { event, .. } = response

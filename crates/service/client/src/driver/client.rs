@@ -3,21 +3,21 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use kenvat_protocol::Token;
 use kenvat_protocol::operator::{OperatorRequest, OperatorResponse};
-use kenvat_protocol::session::{SessionCredential, SessionKey};
+use kenvat_protocol::session::{ClaimAnswer, ClaimMode, SessionCredential, SessionKey};
+use kenvat_protocol::{Timestamp, Token};
 use scopeguard::defer;
 
 use super::connection::create_connector;
-use super::shared::Shared;
+use super::shared::{ReplySender, Shared};
 use super::{SavedSession, Session};
-use crate::sans_io::{RoutingOptions, SessionOptions};
+use crate::sans_io::{RoutingOptions, SessionOptions, SessionTable};
 use crate::{ClientError, Profile};
 
 #[derive(Clone, Debug)]
 pub struct ClientOptions {
     pub connect_timeout: Duration,
-    /// Limits operator requests, and opening, resuming and closing sessions. Calls have no default timeout, because
+    /// Limits operator requests, and opening, resuming, detaching and closing sessions. Calls have no default timeout, because
     /// an offer may stay open for weeks.
     pub request_timeout: Duration,
     pub session: SessionOptions,
@@ -69,26 +69,32 @@ impl Client {
 
     /// Opens a session whose root is the token's target.
     pub async fn open_session(&self, token: &Token) -> Result<Session, ClientError> {
-        self.open_session_with_key(token, SessionKey(rand::random())).await
+        let saved = self.request_session(token, SessionKey(rand::random()), SessionTable::open_session).await?;
+        Session::register(&self.shared, saved, |_, _| {})
     }
 
     /// Creates a session for [`Self::resume_session`]. While it exists, a repeat with the same `token` and `key` returns
     /// it again, in any process. `key` must be unpredictable.
     pub async fn create_session(&self, token: &Token, key: SessionKey) -> Result<SavedSession, ClientError> {
-        Ok(self.open_session_with_key(token, key).await?.save())
+        self.request_session(token, key, SessionTable::create_session).await
     }
 
-    async fn open_session_with_key(&self, token: &Token, key: SessionKey) -> Result<Session, ClientError> {
+    async fn request_session(
+        &self,
+        token: &Token,
+        key: SessionKey,
+        start_open: fn(&mut SessionTable<ReplySender>, &Token, SessionKey, Timestamp) -> u64,
+    ) -> Result<SavedSession, ClientError> {
         let (sender, receiver) = tokio::sync::oneshot::channel();
         let request_id = self.shared.update_state(|state, now| {
-            let request_id = state.endpoint.sessions_mut().open_session(token, key, now);
+            let request_id = start_open(state.endpoint.sessions_mut(), token, key, now);
             state.open_waiters.insert(request_id, sender);
             request_id
         });
         let mut receiver = scopeguard::guard(receiver, |mut receiver| {
             self.shared.update_state(|state, _| {
                 state.open_waiters.remove(&request_id);
-                state.endpoint.sessions_mut().cancel_open(token.shard, request_id);
+                state.endpoint.sessions_mut().cancel_handshake(token.shard, request_id);
                 if let Ok(Ok((unclaimed_session, _))) = receiver.try_recv()
                     && !state.session_users.contains_key(&unclaimed_session)
                 {
@@ -99,18 +105,66 @@ impl Client {
         let describe_shard = || format!("the token's shard {}", token.shard);
         let answer = self.shared.wait_for_answer(self.shared.options.request_timeout, describe_shard, &mut *receiver);
         let (session, root_vat) = answer.await?.expect("an open waiter is removed only by its own guard")?;
-        Session::register(&self.shared, SavedSession { credential: SessionCredential { session, key }, root_vat })
+        Ok(SavedSession { credential: SessionCredential { session, key }, root_vat })
     }
 
-    /// Takes over a session after a crash or from another process, and waits for its unconfirmed events.
+    /// Takes over a session after a crash or from another client, and waits for its unconfirmed events. From then on, no
+    /// ordinary call of an earlier client is admitted. If this client still owns the session, its calls continue.
     ///
     /// The key is checked on every call, so one client can serve mutually untrusting users.
     pub async fn resume_session(&self, saved: &SavedSession) -> Result<Session, ClientError> {
-        let session = Session::register(&self.shared, *saved)?;
-        session.synchronize().await?;
-        // This client may have had the session before another process used it.
-        self.shared.update_state(|state, now| state.endpoint.sessions_mut().require_fence(session.id(), now));
+        let id = saved.credential.session;
+        let session = Session::register(&self.shared, *saved, |state, now| {
+            state.session_users.entry(id).or_default().resume_count += 1;
+            state.endpoint.sessions_mut().restore_session(saved.credential, now);
+        })?;
+        defer!(self.shared.update_state(|state, now| {
+            if let Some(users) = state.session_users.get_mut(&id) {
+                users.resume_count -= 1;
+                if users.resume_count == 0 {
+                    state.endpoint.sessions_mut().cancel_restore(id, now);
+                }
+            }
+        }));
+        session.wait_for_probe().await?;
         Ok(session)
+    }
+
+    /// As [`Self::resume_session`] without the takeover, for numbered commands and for reading events. With the `epoch` of
+    /// a [relayed claim](Self::relay_claim), it acts for that owner.
+    pub async fn attach_session(&self, saved: &SavedSession, epoch: Option<u64>) -> Result<Session, ClientError> {
+        let session = Session::register(&self.shared, *saved, |state, now| {
+            state.endpoint.sessions_mut().attach_session(saved.credential, epoch, now);
+        })?;
+        if epoch.is_some() && session.epoch() != epoch {
+            let reason = format!("this client still uses session {} with another epoch; retry", session.id());
+            return Err(ClientError::Unavailable { reason });
+        }
+        session.wait_for_probe().await?;
+        Ok(session)
+    }
+
+    /// Makes one attempt to claim a session for another client, as the HTTP API does.
+    pub async fn relay_claim(
+        &self,
+        saved: &SavedSession,
+        expected_epoch: u64,
+        mode: ClaimMode,
+    ) -> Result<ClaimAnswer, ClientError> {
+        let ((sender, receiver), shard) = (tokio::sync::oneshot::channel(), saved.credential.session.shard());
+        let request_id = self.shared.update_state(|state, now| {
+            let request_id = state.endpoint.sessions_mut().relay_claim(saved.credential, expected_epoch, mode, now);
+            state.claim_waiters.insert(request_id, sender);
+            request_id
+        });
+        defer! {
+            let mut state = self.shared.state.lock();
+            state.claim_waiters.remove(&request_id);
+            state.endpoint.sessions_mut().cancel_handshake(shard, request_id);
+        }
+        let answer =
+            self.shared.wait_for_answer(self.shared.options.request_timeout, || format!("shard {shard}"), receiver);
+        answer.await?.expect("a claim waiter is removed only by its own guard")
     }
 
     /// Sends `request` until it is answered. `secret` is that of the administrator token, or of the join token.

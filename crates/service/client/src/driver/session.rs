@@ -14,7 +14,7 @@ use kenvat_protocol::session::{
 use kenvat_protocol::{HashMap, Timestamp, TokenHash, VatId};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, oneshot};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::shared::{ReplySender, Shared, State};
 use super::{PendingReply, Reference};
@@ -110,7 +110,8 @@ impl Drop for Registration {
 /// An ordered, exactly-once stream of calls, with the references that they returned.
 ///
 /// Clones share the session. Dropping them all leaves it open in the cluster, so that it can be resumed; call
-/// [`Self::close`] to free it. Calls that are still on their way are delivered in the background, as are confirmations.
+/// [`Self::close`] to free it. Calls that are still on their way are delivered in the background, as are confirmations,
+/// until another client takes the session over. [`Self::detach`] waits for that delivery.
 #[derive(Clone)]
 pub struct Session(Arc<Registration>);
 
@@ -121,11 +122,16 @@ impl fmt::Debug for Session {
 }
 
 impl Session {
-    pub(super) fn register(shared: &Arc<Shared>, saved: SavedSession) -> Result<Self, ClientError> {
+    /// Checks the key against the table's entry, if there is one. `add_to_table` then runs under the same lock.
+    pub(super) fn register(
+        shared: &Arc<Shared>,
+        saved: SavedSession,
+        add_to_table: impl FnOnce(&mut State, Timestamp),
+    ) -> Result<Self, ClientError> {
         let SessionCredential { session: id, key } = saved.credential;
         let changed = shared.update_state(|state, now| {
             match state.endpoint.sessions().get_session(id) {
-                None => state.endpoint.sessions_mut().restore_session(saved.credential, now),
+                None => {}
                 // Comparing hashes keeps the time taken independent of the stored key.
                 Some(other) if TokenHash::from_secret(&other.credential().key.0) == TokenHash::from_secret(&key.0) => {}
                 Some(other) if other.position().is_some() => {
@@ -136,6 +142,7 @@ impl Session {
                     return Err(ClientError::Unavailable { reason });
                 }
             }
+            add_to_table(state, now);
             let users = state.session_users.entry(id).or_default();
             users.count += 1;
             Ok(users.changed.clone())
@@ -420,10 +427,66 @@ impl Session {
         self.read_state(|state| state.position().unwrap_or_default())
     }
 
-    /// Ends the session for good and frees its references. Unanswered calls get an unknown outcome.
+    /// See [`SessionState::epoch`].
+    pub fn epoch(&self) -> Option<u64> {
+        self.read_state(SessionState::epoch)
+    }
+
+    /// Waits until every call that has been made so far is admitted, and will therefore run. The replies of dropped futures
+    /// are discarded meanwhile, so they cannot fill the session. It fails after `request_timeout` without progress.
+    pub async fn flush(&self) -> Result<(), ClientError> {
+        let (epoch, last_sequence) = self.read_state(|state| (state.epoch(), state.last_assigned_sequence()));
+        let mut progress = (self.position().admitted_sequence, Instant::now());
+        let mut delay = Duration::ZERO;
+        while progress.0 < last_sequence {
+            let options = &self.0.shared.options;
+            if progress.1.elapsed() >= options.request_timeout {
+                let reason = format!(
+                    "command {last_sequence} is not admitted after {:?} without progress: unconfirmed events fill session {}",
+                    options.request_timeout,
+                    self.id()
+                );
+                return Err(ClientError::Unavailable { reason });
+            }
+            sleep(delay).await;
+            delay = (2 * delay).max(options.session.reorder_delay).min(options.session.probe_delay);
+            self.refresh_position().await?;
+            // In another epoch, the position has passed numbers that were skipped.
+            let position = self.read_state(|state| state.position().filter(|_| state.epoch() == epoch));
+            let admitted_sequence = position.ok_or(ClientError::SessionTakenOver)?.admitted_sequence;
+            if admitted_sequence > progress.0 {
+                progress = (admitted_sequence, Instant::now());
+            }
+        }
+        Ok(())
+    }
+
+    /// Drops this handle once its calls are admitted and its confirmations are saved, so that the process can exit or another
+    /// can resume the session. The replies of dropped futures stay saved as events. If those fill the session, it fails as
+    /// [`Self::flush`] does, and the remaining calls wait in the background until events are confirmed.
+    pub async fn detach(self) -> Result<(), ClientError> {
+        if self.read_state(|state| state.last_assigned_sequence() > 0) {
+            self.update_table(|table, now| table.release_replies(self.id(), ReplySender::is_closed, now));
+        }
+        self.flush().await?;
+        let confirm_events = async {
+            // This fetches the events of early replies.
+            self.refresh_position().await?;
+            let received_event = self.read_state(SessionState::received_event);
+            while !self.read_state(|state| state.is_confirmed_through(received_event)) {
+                self.synchronize().await?;
+            }
+            Ok(())
+        };
+        // A successor handles the events that remain.
+        confirm_events.await.or_else(|error| if error == ClientError::SessionTakenOver { Ok(()) } else { Err(error) })
+    }
+
+    /// Ends the session for good and frees its references. Unanswered calls get an unknown outcome. A client whose ordinary
+    /// calls another has superseded cannot close the session.
     pub async fn close(&self) -> Result<(), ClientError> {
         self.update_table(|table, now| table.close_session(self.id(), now));
-        self.wait_for_shard(|state| state.end_reason().is_some()).await
+        self.wait_for_shard(|state| matches!(state.end_error(), Some(ClientError::SessionEnded { .. }))).await
     }
 
     /// Waits until the shard has accepted the key, reported its current position and sent its saved events. Another
@@ -443,10 +506,10 @@ impl Session {
     }
 
     /// Waits for the answer to the newest request for the position, and for the events that it reports.
-    async fn wait_for_probe(&self) -> Result<(), ClientError> {
+    pub(super) async fn wait_for_probe(&self) -> Result<(), ClientError> {
         let probe_id = self.read_state(SessionState::sent_probe_id);
         self.wait_for_shard(|state| {
-            state.answered_probe_id() >= probe_id && state.is_synchronized() && state.end_reason().is_none()
+            state.answered_probe_id() >= probe_id && state.is_synchronized() && state.end_error().is_none()
         })
         .await
     }
@@ -471,10 +534,8 @@ impl Session {
     ) -> Result<R, ClientError> {
         loop {
             let changed = self.0.changed.notified();
-            let result = self.read_state(|state| {
-                let create_error = |reason: &str| Err(ClientError::SessionEnded { reason: reason.to_owned() });
-                find_result(state).map(Ok).or_else(|| state.end_reason().map(create_error))
-            });
+            let result =
+                self.read_state(|state| find_result(state).map(Ok).or_else(|| state.end_error().cloned().map(Err)));
             match result {
                 Some(result) => return result,
                 None => changed.await,

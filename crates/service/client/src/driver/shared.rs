@@ -7,7 +7,7 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant, SystemTime};
 
 use kenvat_protocol::operator::OperatorResult;
-use kenvat_protocol::session::{AdmissionWindow, CallState, Event, ReplyReport};
+use kenvat_protocol::session::{AdmissionWindow, CallState, ClaimAnswer, Event, ReplyReport};
 use kenvat_protocol::{HashMap, Timestamp, VatId};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
@@ -44,12 +44,15 @@ pub(super) struct SessionUsers {
     pub count: usize,
     /// How many of them belong to background tasks, which await no reply.
     pub task_count: usize,
+    /// How many calls of `resume_session` are in progress.
+    pub resume_count: usize,
     pub changed: Arc<Notify>,
 }
 
 pub(super) struct State {
     pub endpoint: Endpoint<ReplySender>,
     pub open_waiters: HashMap<u64, OpenSender>,
+    pub claim_waiters: HashMap<u64, oneshot::Sender<Result<ClaimAnswer, ClientError>>>,
     pub operator_waiters: HashMap<u64, oneshot::Sender<OperatorResult>>,
     pub query_waiters: HashMap<u64, oneshot::Sender<CallState>>,
     pub reply_query_waiters: HashMap<u64, oneshot::Sender<ReplyReport>>,
@@ -82,6 +85,7 @@ impl Shared {
         let state = State {
             endpoint: Endpoint::new(addresses, session_options, routing_options, rand::random(), Timestamp::ZERO),
             open_waiters: HashMap::default(),
+            claim_waiters: HashMap::default(),
             operator_waiters: HashMap::default(),
             query_waiters: HashMap::default(),
             reply_query_waiters: HashMap::default(),
@@ -194,6 +198,11 @@ fn dispatch_session_event(state: &mut State, event: SessionEvent<ReplySender>) {
         }
         SessionEvent::Opened { request_id, session, root_vat } => finish_open(request_id, Ok((session, root_vat))),
         SessionEvent::OpenRefused { request_id, error } => finish_open(request_id, Err(error)),
+        SessionEvent::ClaimAnswered { request_id, result } => {
+            if let Some(waiter) = state.claim_waiters.remove(&request_id) {
+                _ = waiter.send(result);
+            }
+        }
         SessionEvent::CallReported { query_id, state: call_state } => {
             if let Some(waiter) = state.query_waiters.remove(&query_id) {
                 _ = waiter.send(call_state);

@@ -50,7 +50,7 @@ pub struct Endpoint<T> {
 }
 
 impl<T> Endpoint<T> {
-    /// `seed` decides which nodes become gateways, and the numbers of fences. It must differ between clients.
+    /// `seed` decides which nodes become gateways. It should differ between clients.
     pub fn new(
         addresses: Vec<String>,
         session_options: SessionOptions,
@@ -59,7 +59,7 @@ impl<T> Endpoint<T> {
         now: Timestamp,
     ) -> Self {
         Self {
-            sessions: SessionTable::with_seed(session_options, seed),
+            sessions: SessionTable::new(session_options),
             router: RequestRouter::new(addresses, routing_options, seed, now),
             operator_requests: BTreeMap::new(),
             last_operator_request_id: 0,

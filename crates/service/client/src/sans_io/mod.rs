@@ -3,8 +3,11 @@
 //! [`SessionTable`] implements the session protocol over any lossy transport. [`Endpoint`] adds the choice of
 //! connections, failure detection, operator requests and framing.
 
+mod commands;
 mod endpoint;
+mod inbox;
 mod link;
+mod options;
 mod round_trip;
 mod router;
 mod session;
@@ -12,6 +15,7 @@ mod table;
 mod timers;
 
 pub use endpoint::{Endpoint, EndpointEvent};
+pub use options::SessionOptions;
 pub use router::{LinkAction, LinkId, RoutingOptions};
-pub use session::{SessionOptions, SessionPosition, SessionState};
+pub use session::{SessionPosition, SessionState};
 pub use table::{MAX_COMMAND_BYTES, SessionEvent, SessionTable};

@@ -7,23 +7,22 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use kenvat_protocol::session::{
-    AdmissionWindow, CallState, Command, Event, EventKind, MAX_BUILT_IN_PAYLOAD_BYTES, MAX_DROPPED_SLOT_COUNT,
-    MAX_FENCED_SEQUENCE_COUNT, ReplyReport, SessionCredential, SessionKey, SessionRequest, SessionResponse,
+    AdmissionWindow, CallState, ClaimAnswer, ClaimMode, Command, Event, EventKind, MAX_BUILT_IN_PAYLOAD_BYTES,
+    MAX_DROPPED_SLOT_COUNT, MAX_FENCED_SEQUENCE_COUNT, ReplyReport, SessionCredential, SessionKey, SessionRequest,
+    SessionResponse,
 };
 use kenvat_protocol::{HashMap, ShardId, Status, Timestamp, Token, VatId};
-use rand::SeedableRng;
-use rand::rngs::SmallRng;
 
+use super::SessionOptions;
 use super::link::SLOW_TRANSFER_TIMEOUT;
 use super::round_trip::RoundTripEstimator;
-use super::session::{SessionContext, SessionOptions, SessionPosition, SessionState};
+use super::session::{Access, SessionContext, SessionPosition, SessionState};
 use super::timers::{Timer, TimerQueue};
 use crate::ClientError;
 use kenvat_protocol::OverloadCause;
 use kenvat_protocol::throttle::Throttle;
 
-/// The most unanswered commands of one session.
-/// A fence must be able to skip all of them.
+/// The most unanswered commands of one session. A claim or a fence must be able to skip all of them.
 const MAX_PENDING_COMMAND_COUNT: usize = MAX_FENCED_SEQUENCE_COUNT as usize;
 /// Leaves room for the method and the references of any valid call, and keeps a command within one frame.
 pub const MAX_COMMAND_BYTES: usize = MAX_BUILT_IN_PAYLOAD_BYTES + (1 << 20);
@@ -46,10 +45,15 @@ pub enum SessionEvent<T> {
         tag: T,
         event: Event,
     },
-    /// The session ended, or another process has used it, so the outcome of the command is unknown.
+    /// The session ended or was taken over, so the outcome of the command is unknown.
     Unanswered {
         tag: T,
         reason: String,
+    },
+    /// The answer to [`SessionTable::relay_claim`].
+    ClaimAnswered {
+        request_id: u64,
+        result: Result<ClaimAnswer, ClientError>,
     },
     /// An answer to [`SessionTable::query_call`].
     CallReported {
@@ -61,7 +65,7 @@ pub enum SessionEvent<T> {
         query_id: u64,
         report: ReplyReport,
     },
-    /// The session's inbox, position or end reason changed.
+    /// The session's inbox, position or end error changed.
     Changed {
         session: VatId,
     },
@@ -77,8 +81,8 @@ enum TimerKey {
 #[derive(Default)]
 struct ShardWaiters {
     sessions: BTreeSet<VatId>,
-    opens: BTreeMap<u64, PendingOpen>,
-    closes: BTreeMap<VatId, SessionKey>,
+    handshakes: BTreeMap<u64, Handshake>,
+    closes: BTreeMap<VatId, SessionRequest>,
     unanswered_probe_count: u32,
     first_probe_time: Option<Timestamp>,
     /// Grows while the shard answers probes and nothing new is submitted.
@@ -86,24 +90,20 @@ struct ShardWaiters {
     timer: Timer,
 }
 
-struct PendingOpen {
-    token_secret: [u8; 32],
-    key: SessionKey,
+/// An `Open` or a relayed `Claim`.
+struct Handshake {
+    request: SessionRequest,
+    /// Whether the table keeps the opened session.
+    is_owner: bool,
 }
 
 impl ShardWaiters {
     fn has_handshakes(&self) -> bool {
-        !self.opens.is_empty() || !self.closes.is_empty()
+        !self.handshakes.is_empty() || !self.closes.is_empty()
     }
 
     fn list_handshakes(&self) -> impl Iterator<Item = SessionRequest> {
-        let opens = self.opens.iter().map(|(&request_id, &PendingOpen { token_secret, key })| SessionRequest::Open {
-            request_id,
-            token_secret,
-            key,
-        });
-        let credentials = self.closes.iter().map(|(&session, &key)| SessionCredential { session, key });
-        opens.chain(credentials.map(|credential| SessionRequest::Close { credential }))
+        self.handshakes.values().map(|handshake| &handshake.request).chain(self.closes.values()).cloned()
     }
 }
 
@@ -119,20 +119,13 @@ pub struct SessionTable<T> {
 }
 
 impl<T> SessionTable<T> {
-    /// As [`Self::with_seed`], with the seed 0.
     pub fn new(options: SessionOptions) -> Self {
-        Self::with_seed(options, 0)
-    }
-
-    /// `seed` decides the numbers of fences. Tables that restore the same session need different seeds.
-    pub fn with_seed(options: SessionOptions, seed: u64) -> Self {
         let context = SessionContext {
             options,
             requests: VecDeque::new(),
             events: VecDeque::new(),
             last_request_id: 0,
             slow_shards: BTreeSet::new(),
-            random: SmallRng::seed_from_u64(seed),
         };
         Self {
             context,
@@ -154,33 +147,72 @@ impl<T> SessionTable<T> {
         self.throttle.get_window(&self.sessions.get(&session)?.advice, now)
     }
 
-    /// Starts to open a session, and returns the `request_id` of its event. `key` must be random.
+    /// Starts to open a session with epoch 0, and returns the `request_id` of its event. `key` must be random.
     pub fn open_session(&mut self, token: &Token, key: SessionKey, now: Timestamp) -> u64 {
+        self.start_open(token, key, true, now)
+    }
+
+    /// As [`Self::open_session`], but the table does not keep the session. Other clients may therefore use the same `key`.
+    pub fn create_session(&mut self, token: &Token, key: SessionKey, now: Timestamp) -> u64 {
+        self.start_open(token, key, false, now)
+    }
+
+    fn start_open(&mut self, token: &Token, key: SessionKey, is_owner: bool, now: Timestamp) -> u64 {
         let (request_id, token_secret) = (self.context.allocate_request_id(), token.secret);
-        self.shards.entry(token.shard).or_default().opens.insert(request_id, PendingOpen { token_secret, key });
-        self.context.requests.push_back((token.shard, SessionRequest::Open { request_id, token_secret, key }));
-        self.expect_response(token.shard, now);
+        let request = SessionRequest::Open { request_id, token_secret, key };
+        self.start_handshake(token.shard, request_id, Handshake { request, is_owner }, now)
+    }
+
+    /// Repeats one claim for another client until it is answered, and returns the `request_id` of that event.
+    pub fn relay_claim(
+        &mut self,
+        credential: SessionCredential,
+        expected_epoch: u64,
+        mode: ClaimMode,
+        now: Timestamp,
+    ) -> u64 {
+        let request_id = self.context.allocate_request_id();
+        let request = SessionRequest::Claim { credential, request_id, expected_epoch, mode };
+        self.start_handshake(credential.session.shard(), request_id, Handshake { request, is_owner: false }, now)
+    }
+
+    fn start_handshake(&mut self, shard: ShardId, request_id: u64, handshake: Handshake, now: Timestamp) -> u64 {
+        self.context.requests.push_back((shard, handshake.request.clone()));
+        self.shards.entry(shard).or_default().handshakes.insert(request_id, handshake);
+        self.expect_response(shard, now);
         request_id
     }
 
-    /// Stops repeating an open request. A session that it created expires unused.
-    pub fn cancel_open(&mut self, shard: ShardId, request_id: u64) {
-        if let Some(waiters) = self.shards.get_mut(&shard) {
-            waiters.opens.remove(&request_id);
-        }
+    /// Stops repeating an open request or a relayed claim. A session that it created expires unused.
+    pub fn cancel_handshake(&mut self, shard: ShardId, request_id: u64) {
+        self.take_handshake(shard, request_id);
     }
 
-    /// Takes over an existing session, unless the table has it. It accepts commands once it has a
-    /// [`SessionState::position`], and its unconfirmed events arrive in its inbox.
+    fn take_handshake(&mut self, shard: ShardId, request_id: u64) -> Option<Handshake> {
+        self.shards.get_mut(&shard)?.handshakes.remove(&request_id)
+    }
+
+    /// Makes this client the owner of an existing session. That is complete, and the session accepts commands, once
+    /// [`SessionState::answered_probe_id`] reaches the current [`SessionState::sent_probe_id`]. Unconfirmed events arrive in the inbox.
     pub fn restore_session(&mut self, credential: SessionCredential, now: Timestamp) {
-        let create_state = || Box::new(SessionState::new(credential, None, &self.context));
-        self.sessions.entry(credential.session).or_insert_with(create_state);
+        let create_state =
+            || SessionState::new(credential, Access::Claiming { expected_epoch: 0 }, None, &self.context);
+        self.sessions.entry(credential.session).or_insert_with(|| Box::new(create_state())).begin_claim(&self.context);
         self.resume_session(credential.session, now);
     }
 
-    /// Makes the next ordinary command skip the numbers that another process may have used, as after a restore.
-    pub fn require_fence(&mut self, session: VatId, now: Timestamp) {
-        self.update_session(session, now, |state, _| state.require_fence());
+    /// Call it when no caller awaits a [`Self::restore_session`] any more.
+    pub fn cancel_restore(&mut self, session: VatId, now: Timestamp) {
+        self.update_session(session, now, SessionState::cancel_claim);
+    }
+
+    /// Adds an existing session without claiming it, unless the table has it. With the `epoch` of a relayed claim it acts
+    /// for that owner, and ends with that epoch.
+    pub fn attach_session(&mut self, credential: SessionCredential, epoch: Option<u64>, now: Timestamp) {
+        let access = epoch.map_or(Access::Shared, |epoch| Access::Owner { epoch, is_exclusive: true });
+        let create_state = || Box::new(SessionState::new(credential, access, None, &self.context));
+        self.sessions.entry(credential.session).or_insert_with(create_state);
+        self.resume_session(credential.session, now);
     }
 
     /// Sends the session's confirmation, directs its events to this client, and requests its position.
@@ -204,7 +236,7 @@ impl<T> SessionTable<T> {
     /// Probes one idle session, whose answer authenticates a connection. A waiting session sends its own probes.
     pub(super) fn probe_idle_session(&mut self, now: Timestamp) {
         let idle_sessions =
-            self.sessions.iter().filter(|(_, state)| state.end_reason().is_none() && !state.is_waiting());
+            self.sessions.iter().filter(|(_, state)| state.end_error().is_none() && !state.is_waiting());
         if let Some(session) = idle_sessions.map(|(&session, _)| session).min() {
             self.update_session(session, now, |state, context| state.send_probe(false, context));
             self.expect_response(session.shard(), now);
@@ -226,14 +258,13 @@ impl<T> SessionTable<T> {
     ) -> Result<u64, ClientError> {
         let mut sequence = self.check_submission(session, &command)?;
         let state = &self.sessions[&session];
+        if state.epoch().is_none() {
+            return Err(ClientError::SessionTakenOver);
+        }
         if matches!(command, Command::Call { is_urgent: false, .. }) && !self.throttle.is_open(&state.advice, now) {
             let message =
                 format!("{}: the client follows the cluster's advice; retry later", OverloadCause::LoadShedding);
             return Err(ClientError::Rejected { status: Status::Overloaded, message });
-        }
-        if state.is_fence_blocked() {
-            let message = format!("resumed session {session} has numbered commands that are not admitted yet");
-            return Err(ClientError::Rejected { status: Status::InvalidArgument, message });
         }
         if let Command::Drop { slots } = &command
             && slots.len() > MAX_DROPPED_SLOT_COUNT
@@ -273,8 +304,8 @@ impl<T> SessionTable<T> {
     pub fn query_call(&mut self, session: VatId, sequence: u64, query_id: u64, now: Timestamp) {
         self.update_session(session, now, |state, context| {
             state.set_listening(true);
-            let request = SessionRequest::QueryCall { credential: state.credential(), query_id, sequence };
-            context.requests.push_back((session.shard(), request));
+            let (credential, epoch) = (state.credential(), state.epoch());
+            state.send_request(SessionRequest::QueryCall { credential, epoch, query_id, sequence }, context);
         });
         self.expect_response(session.shard(), now);
     }
@@ -282,15 +313,15 @@ impl<T> SessionTable<T> {
     /// Asks once which of the replies with the ascending event `indexes` are confirmed. A repeat may use the same `query_id`.
     pub fn query_replies(&mut self, session: VatId, indexes: Vec<u64>, query_id: u64, now: Timestamp) {
         self.update_session(session, now, |state, context| {
-            let request = SessionRequest::QueryReplies { credential: state.credential(), query_id, indexes };
-            context.requests.push_back((session.shard(), request));
+            let (credential, epoch) = (state.credential(), state.epoch());
+            state.send_request(SessionRequest::QueryReplies { credential, epoch, query_id, indexes }, context);
         });
         self.expect_response(session.shard(), now);
     }
 
     /// Removes the events through `last_index` from the inbox, and lets the shard discard them.
     pub fn confirm_events(&mut self, session: VatId, last_index: u64, now: Timestamp) {
-        self.update_session(session, now, |state, _| state.confirm_events(last_index));
+        self.update_session(session, now, |state, _| state.inbox.confirm_events(last_index));
     }
 
     /// Confirms the replies with the event `indexes`, and leaves the events before them unconfirmed.
@@ -304,13 +335,18 @@ impl<T> SessionTable<T> {
         self.update_session(session, now, |state, _| state.set_listening(is_listening));
     }
 
-    /// Asks the shard to end the session, which then gets a [`SessionState::end_reason`].
+    /// Asks the shard to end the session, which then gets a [`SessionState::end_error`].
     pub fn close_session(&mut self, session: VatId, now: Timestamp) {
-        let Some(state) = self.get_session(session).filter(|state| state.end_reason().is_none()) else { return };
-        let credential = state.credential();
-        self.shards.entry(session.shard()).or_default().closes.insert(session, credential.key);
-        self.context.requests.push_back((session.shard(), SessionRequest::Close { credential }));
+        let Some(state) = self.get_session(session).filter(|state| state.end_error().is_none()) else { return };
+        let request = SessionRequest::Close { credential: state.credential(), epoch: state.exclusive_epoch() };
+        self.shards.entry(session.shard()).or_default().closes.insert(session, request.clone());
+        self.context.requests.push_back((session.shard(), request));
         self.expect_response(session.shard(), now);
+    }
+
+    /// Directs the pending replies whose tags `is_unused` selects to the inbox, so that they stay saved.
+    pub fn release_replies(&mut self, session: VatId, is_unused: impl Fn(&T) -> bool, now: Timestamp) {
+        self.update_session(session, now, |state, context| state.release_commands(is_unused, context));
     }
 
     /// Call it when no caller awaits the session's replies any more. Returns whether the session
@@ -318,7 +354,7 @@ impl<T> SessionTable<T> {
     pub fn release_session(&mut self, session: VatId, now: Timestamp) -> bool {
         let has_commands = self.get_session(session).is_some_and(SessionState::has_unadmitted_commands);
         if has_commands {
-            self.update_session(session, now, SessionState::release_commands);
+            self.release_replies(session, |_| true, now);
         }
         has_commands
     }
@@ -329,7 +365,7 @@ impl<T> SessionTable<T> {
         let has_confirmations = self.context.options.confirms_after_release
             && self.get_session(session).is_some_and(SessionState::has_pending_confirmations);
         if has_confirmations {
-            self.update_session(session, now, SessionState::release_commands);
+            self.release_replies(session, |_| true, now);
         }
         has_confirmations
     }
@@ -337,7 +373,8 @@ impl<T> SessionTable<T> {
     /// Forgets a session without ending it.
     pub fn remove_session(&mut self, session: VatId) {
         if let Some(mut state) = self.sessions.remove(&session) {
-            state.handle_end("the client removed the session".to_owned(), &mut self.context);
+            let reason = "the client removed the session".to_owned();
+            state.handle_end(ClientError::SessionEnded { reason }, &mut self.context);
         }
         if let Some(waiters) = self.shards.get_mut(&session.shard()) {
             waiters.sessions.remove(&session);
@@ -374,13 +411,13 @@ impl<T> SessionTable<T> {
                 let position = SessionPosition { admitted_sequence, confirmed_event, last_event };
                 self.update_session(session, now, |state, context| {
                     state.party = party;
-                    state.last_possible_gap = state.last_possible_gap.max(last_possible_gap);
+                    state.inbox.last_possible_gap = state.inbox.last_possible_gap.max(last_possible_gap);
                     state.handle_resumed(probe_id, position, replyless, now, context)
                 });
             }
-            SessionResponse::CallReported { session, query_id, sequence, state: call_state } => {
+            SessionResponse::CallReported { session, query_id, state: call_state, .. } => {
                 self.update_session(session, now, |state, context| {
-                    state.handle_call_report(query_id, sequence, call_state, context)
+                    state.handle_call_report(query_id, call_state, context)
                 });
             }
             SessionResponse::RepliesConfirmed { session, indexes } => {
@@ -398,7 +435,7 @@ impl<T> SessionTable<T> {
                 self.handle_opened(request_id, session, root_vat, now);
             }
             SessionResponse::OpenRefused { request_id, status, reason } => {
-                if self.shards.values_mut().any(|waiters| waiters.opens.remove(&request_id).is_some()) {
+                if self.shards.values_mut().any(|waiters| waiters.handshakes.remove(&request_id).is_some()) {
                     let error = ClientError::from_status(status, reason.as_bytes());
                     self.context.events.push_back(SessionEvent::OpenRefused { request_id, error });
                 }
@@ -409,11 +446,18 @@ impl<T> SessionTable<T> {
                 }
             }
             SessionResponse::Ended { session, key, reason } => {
-                if self.get_session(session).is_some_and(|state| state.credential().key == key) {
-                    self.update_session(session, now, |state, context| state.handle_end(reason, context));
-                    self.shards.entry(session.shard()).and_modify(|waiters| _ = waiters.closes.remove(&session));
+                self.handle_ended(SessionCredential { session, key }, ClientError::SessionEnded { reason }, now);
+            }
+            SessionResponse::ClaimAnswered { session, request_id, answer } => {
+                if self.take_handshake(session.shard(), request_id).is_some() {
+                    self.context.events.push_back(SessionEvent::ClaimAnswered { request_id, result: Ok(answer) });
+                } else {
+                    self.update_session(session, now, |state, context| {
+                        state.handle_claim_answer(request_id, answer, context)
+                    });
                 }
             }
+            SessionResponse::Superseded { session, epoch } => self.handle_superseded(session, epoch, now),
         }
         if let Some(shard) = shard {
             self.handle_shard_activity(shard, now);
@@ -475,8 +519,8 @@ impl<T> SessionTable<T> {
     fn check_submission(&self, session: VatId, command: &Command) -> Result<u64, ClientError> {
         let reject = |status, message| Err(ClientError::Rejected { status, message });
         let state = self.get_session(session);
-        if let Some(reason) = state.and_then(SessionState::end_reason) {
-            return Err(ClientError::SessionEnded { reason: reason.to_owned() });
+        if let Some(error) = state.and_then(SessionState::end_error) {
+            return Err(error.clone());
         }
         let Some(state) = state.filter(|state| state.position().is_some()) else {
             return reject(Status::InvalidArgument, format!("session {session} is not open in this client"));
@@ -509,7 +553,7 @@ impl<T> SessionTable<T> {
         now: Timestamp,
         update: impl FnOnce(&mut SessionState<T>, &mut SessionContext<T>),
     ) {
-        let Some(state) = self.sessions.get_mut(&session).filter(|state| state.end_reason().is_none()) else { return };
+        let Some(state) = self.sessions.get_mut(&session).filter(|state| state.end_error().is_none()) else { return };
         update(state, &mut self.context);
         state.update_timer(now, &self.context.options);
         self.timers.schedule_timer(TimerKey::Session(session), &mut state.timer);
@@ -521,14 +565,42 @@ impl<T> SessionTable<T> {
     }
 
     fn handle_opened(&mut self, request_id: u64, session: VatId, root_vat: VatId, now: Timestamp) {
-        let waiters = self.shards.get_mut(&session.shard());
-        let Some(open) = waiters.and_then(|waiters| waiters.opens.remove(&request_id)) else { return };
-        let credential = SessionCredential { session, key: open.key };
-        let create_state = || Box::new(SessionState::new(credential, Some(SessionPosition::default()), &self.context));
-        self.sessions.entry(session).or_insert_with(create_state);
-        self.update_session(session, now, |_, context| {
-            context.events.push_back(SessionEvent::Opened { request_id, session, root_vat });
-        });
+        let handshake = self.take_handshake(session.shard(), request_id);
+        let Some(Handshake { request: SessionRequest::Open { key, .. }, is_owner }) = handshake else { return };
+        if is_owner {
+            let (credential, access) =
+                (SessionCredential { session, key }, Access::Owner { epoch: 0, is_exclusive: false });
+            let create_state =
+                || SessionState::new(credential, access, Some(SessionPosition::default()), &self.context);
+            self.sessions.entry(session).or_insert_with(|| Box::new(create_state()));
+            self.update_session(session, now, |_, _| {});
+        }
+        self.context.events.push_back(SessionEvent::Opened { request_id, session, root_vat });
+    }
+
+    fn handle_ended(&mut self, credential: SessionCredential, error: ClientError, now: Timestamp) {
+        let session = credential.session;
+        if let Some(waiters) = self.shards.get_mut(&session.shard()) {
+            let has_credential =
+                |request: &SessionRequest| request.get_sender().is_some_and(|sender| sender.0 == credential);
+            for (request_id, _) in waiters.handshakes.extract_if(.., |_, handshake| has_credential(&handshake.request))
+            {
+                self.context.events.push_back(SessionEvent::ClaimAnswered { request_id, result: Err(error.clone()) });
+            }
+            waiters.closes.extract_if(session..=session, |_, request| has_credential(request)).for_each(drop);
+        }
+        if self.get_session(session).is_some_and(|state| state.credential() == credential) {
+            self.update_session(session, now, |state, context| state.handle_end(error, context));
+        }
+    }
+
+    fn handle_superseded(&mut self, session: VatId, epoch: u64, now: Timestamp) {
+        if let Some(waiters) = self.shards.get_mut(&session.shard()) {
+            let has_epoch =
+                |request: &SessionRequest| request.get_sender().is_some_and(|sender| sender.1 == Some(epoch));
+            waiters.closes.extract_if(session..=session, |_, request| has_epoch(request)).for_each(drop);
+        }
+        self.update_session(session, now, |state, context| state.handle_superseded(epoch, context));
     }
 
     fn expect_response(&mut self, shard: ShardId, now: Timestamp) {
@@ -544,7 +616,7 @@ impl<T> SessionTable<T> {
             self.round_trip.record_sample(now - probe_time);
         }
         let has_recovered = std::mem::take(&mut waiters.unanswered_probe_count) > 1;
-        // Opens and closes have no timer of their own, so other sessions' traffic must not postpone their retry.
+        // Handshakes and closes have no timer of their own, so other sessions' traffic must not postpone their retry.
         if !waiters.has_handshakes() && !has_recovered {
             waiters.timer.deadline = now + waiters.probe_delay.max(self.context.options.probe_delay);
             self.timers.schedule_timer(TimerKey::Shard(shard), &mut waiters.timer);
@@ -599,6 +671,8 @@ pub(super) fn get_response_shard(response: &SessionResponse) -> Option<ShardId> 
         | SessionResponse::RepliesConfirmed { session, .. }
         | SessionResponse::RepliesReported { session, .. }
         | SessionResponse::EventsSkipped { session, .. }
+        | SessionResponse::ClaimAnswered { session, .. }
+        | SessionResponse::Superseded { session, .. }
         | SessionResponse::Ended { session, .. } => Some(session.shard()),
         // Advice and early replies wait for no commit, so they do not prove that their sender leads the shard.
         SessionResponse::OpenRefused { .. }

@@ -1,21 +1,22 @@
-//! Tests of the sans-IO client. All durations are virtual time.
+//! Tests of the sans-IO client against the real kernel. All durations are virtual time.
 
 mod model;
+mod scenario;
+mod shard;
 mod takeover;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use bytes::Bytes;
 use kenvat_client::ClientError;
 use kenvat_client::protocol::client::Party;
 use kenvat_client::protocol::session::{
-    AdmissionWindow, Command, EventKind, MAX_FENCED_SEQUENCE_COUNT, SessionCredential, SessionKey, SessionRequest,
-    SessionResponse,
+    AdmissionWindow, Command, EventKind, SessionCredential, SessionKey, SessionRequest, SessionResponse,
 };
 use kenvat_client::protocol::{Timestamp, VatId};
 use kenvat_client::sans_io::{Endpoint, RoutingOptions, SessionEvent, SessionOptions, SessionTable};
-use model::{Model, NODE_COUNT, create_call};
+use model::{Model, NODE_COUNT};
+use shard::{LARGE_PAYLOAD_BYTES, create_call, create_deferred_call, create_listener_call, create_padded_call};
 
 const GRID_WIDTH: u32 = 5;
 
@@ -42,6 +43,12 @@ fn discover_nodes(mut model: Model) -> (Model, VatId) {
 fn complete_call(model: &mut Model, session: VatId, number: u64) -> Duration {
     model.submit_call(session, number);
     wait_for_reply(model, number)
+}
+
+/// Makes call 1, after which [`shard::Shard::send_messages`] reaches the session.
+fn add_listener(model: &mut Model, session: VatId) {
+    model.submit_command(session, create_listener_call(1), 1);
+    wait_for_reply(model, 1);
 }
 
 fn wait_for_reply(model: &mut Model, number: u64) -> Duration {
@@ -105,7 +112,7 @@ fn each_call_runs_once_and_in_order_through_loss_and_failover() {
         model.fault_probability = 0.1;
         let sessions = model.open_sessions(3);
         for number in 0..CALL_COUNT {
-            sessions.iter().for_each(|&session| model.submit_call(session, number));
+            (0..).zip(&sessions).for_each(|(index, &session)| model.submit_call(session, index * CALL_COUNT + number));
             model.run_for_ms((seed + number) % 40);
             if number % 20 == 7 {
                 model.elect_leader(1 + number as u32 % NODE_COUNT, seed % 2 == 0);
@@ -117,8 +124,9 @@ fn each_call_runs_once_and_in_order_through_loss_and_failover() {
         assert_eq!(model.client_events.len(), 3 * CALL_COUNT as usize, "seed {seed}");
         let is_own_reply = |event: &_| matches!(event, SessionEvent::<u64>::Reply { tag, event } if event.payload[..] == tag.to_le_bytes());
         assert!(model.client_events.iter().all(is_own_reply), "seed {seed}");
-        let expected_payloads = Vec::from_iter((0..CALL_COUNT).map(|number| number.to_le_bytes().to_vec()));
-        assert!(model.sessions.values().all(|session| session.executed == expected_payloads), "seed {seed}");
+        let mut numbers = model.shard.list_executed_calls();
+        numbers.sort_by_key(|number| number / CALL_COUNT);
+        assert!(numbers.into_iter().eq(0..3 * CALL_COUNT), "seed {seed}");
     }
 }
 
@@ -129,16 +137,15 @@ fn long_backlog_is_resent_in_growing_parts() {
     (1..=CALL_COUNT).for_each(|number| model.submit_call(session, number));
     assert_eq!(model.intercept_commands().len(), CALL_COUNT as usize);
 
-    let (mut part_sizes, mut executed_count) = (Vec::new(), 1);
-    while executed_count <= CALL_COUNT as usize {
-        model.run_until(|model| model.sessions[&session].executed.len() > executed_count);
+    let mut part_sizes = Vec::new();
+    while model.client_events.len() <= CALL_COUNT as usize {
+        let previous_count = model.client_events.len();
+        model.run_until(|model| model.client_events.len() > previous_count);
         model.run_for_ms(15);
-        let previous_count = std::mem::replace(&mut executed_count, model.sessions[&session].executed.len());
-        part_sizes.push(executed_count - previous_count);
+        part_sizes.push(model.client_events.len() - previous_count);
     }
     assert_eq!(part_sizes, [4_096, 8_192, 16_384, 1_328]);
-    let expected_payloads = Vec::from_iter((0..=CALL_COUNT).map(|number| number.to_le_bytes().to_vec()));
-    assert_eq!(model.sessions[&session].executed, expected_payloads);
+    assert!(model.shard.list_executed_calls().into_iter().eq(0..=CALL_COUNT));
 }
 
 #[test]
@@ -247,8 +254,8 @@ fn only_one_session_probes_an_unavailable_shard() {
 #[test]
 fn idle_session_confirms_its_last_reply_and_then_sends_nothing() {
     let (mut model, session) = start_model(RoutingOptions::default());
-    assert_eq!(model.sessions[&session].confirmed_event, 0);
-    model.run_until(|model| model.sessions[&session].confirmed_event == 1);
+    assert_eq!(model.shard.count_saved_events(session), 1);
+    model.run_until(|model| model.shard.count_saved_events(session) == 0);
     model.request_nodes.clear();
     model.run_for_ms(60_000);
     assert_eq!(model.request_nodes, [0; 0]);
@@ -257,15 +264,16 @@ fn idle_session_confirms_its_last_reply_and_then_sends_nothing() {
 #[test]
 fn steady_events_do_not_hide_a_lost_command() {
     let (mut model, session) = start_model(RoutingOptions::default());
+    add_listener(&mut model, session);
     let leader = model.leader.take();
-    model.submit_call(session, 1);
+    model.submit_call(session, 2);
     model.run_for_ms(5);
     model.leader = leader;
     for _ in 0..40 {
-        model.add_event(session, EventKind::Message { object_id: 1, method: "notify".into() }, Bytes::new());
+        model.shard.send_messages(1, 0);
         model.run_for_ms(50);
     }
-    assert_eq!(model.sessions[&session].executed.len(), 2);
+    assert_eq!((model.shard.list_executed_calls(), model.get_state(session).inbox().len()), (vec![0, 1, 2], 40));
 }
 
 #[test]
@@ -283,7 +291,7 @@ fn numbered_command_runs_once_across_a_client_crash() {
     }
     model.client.sessions_mut().confirm_events(session, 2, model.now);
     complete_call(&mut model, session, 8);
-    assert_eq!((model.sessions[&session].executed.len(), model.sessions[&session].confirmed_event), (3, 2));
+    assert_eq!((model.shard.list_executed_calls(), model.shard.count_saved_events(session)), (vec![0, 7, 8], 1));
 }
 
 #[test]
@@ -300,85 +308,65 @@ fn delayed_calls_of_crashed_processes_never_replace_a_later_call() {
     }
     model.fault_probability = 0.3;
     for number in 5..8 {
-        delayed_commands.iter().for_each(|(link, request)| model.handle_session_request(*link, request.clone()));
+        delayed_commands
+            .iter()
+            .for_each(|(connection, request)| model.shard.send_request(*connection, request.clone()));
         complete_call(&mut model, session, number);
     }
-    let executed_numbers = Vec::from_iter(model.sessions[&session].executed.iter().map(|payload| payload[0]));
-    assert_eq!(executed_numbers, [0, 1, 2, 5, 6, 7]);
-}
-
-#[test]
-fn call_of_a_released_session_never_replaces_a_call_of_its_successor() {
-    for release_delay_ms in 0..8 {
-        let (mut model, session) = start_model(RoutingOptions::default());
-        let credential = model.get_state(session).credential();
-        model.restart_client();
-        model.client.sessions_mut().restore_session(credential, model.now);
-        model.run_for_ms(100);
-        model.submit_call(session, 1);
-        model.run_for_ms(release_delay_ms);
-        let has_commands = model.client.sessions_mut().release_session(session, model.now);
-        assert!(has_commands || model.sessions[&session].executed.len() == 2);
-
-        // The successor reads its position before the released session continues.
-        let mut successor = SessionTable::new(SessionOptions::default());
-        successor.restore_session(credential, model.now);
-        successor.handle_response(model.report_position(session, 1), model.now);
-        model.run_until(|model| !model.get_state(session).has_unadmitted_commands());
-        assert_eq!(model.sessions[&session].executed.len(), 2, "{release_delay_ms} ms");
-        let sequence = successor.submit_command(session, create_call(2), Some(2), model.now).unwrap();
-        assert!(sequence > model.get_state(session).position().unwrap().admitted_sequence, "{release_delay_ms} ms");
-    }
+    assert_eq!(model.shard.list_executed_calls(), [0, 5, 6, 7]);
 }
 
 #[test]
 fn resumed_session_keeps_the_replies_to_its_released_calls() {
     let (mut model, session) = start_model(RoutingOptions::default());
-    model.submit_call(session, 1);
-    let (link, SessionRequest::Submit { credential, sequence, .. }) = model.intercept_commands().remove(0) else {
-        panic!("the call was not sent");
-    };
-    // The fence stands for a call whose reply comes later.
-    model.handle_session_request(
-        link,
-        SessionRequest::Submit { credential, sequence, confirmed_event: 0, command: Command::Fence },
-    );
+    let credential = model.get_state(session).credential();
+    model.submit_command(session, create_deferred_call(1), 1);
     assert!(model.client.sessions_mut().release_session(session, model.now));
     model.run_until(|model| !model.get_state(session).has_unadmitted_commands());
 
-    model.client.sessions_mut().require_fence(session, model.now);
+    model.client.sessions_mut().restore_session(credential, model.now);
     model.submit_call(session, 2);
-    model.add_event(session, EventKind::Reply { sequence, status: 0 }, vec![0; 1 << 20].into());
+    model.shard.answer_deferred_call();
     wait_for_reply(&mut model, 2);
     assert_eq!(model.get_state(session).inbox().len(), 1);
 }
 
+/// The replies exceed the size at which a client confirms without waiting for a command.
 #[test]
 fn replies_that_arrive_after_an_outage_stay_unconfirmed_for_a_released_session() {
-    const OFFER_COUNT: usize = 20;
+    const CALL_COUNT: u64 = 200;
     let (mut model, session) = start_model(RoutingOptions::default());
-    (1..=OFFER_COUNT).for_each(|number| model.submit_call(session, number as u64));
-    let mut sequences = Vec::new();
-    for (link, request) in model.intercept_commands() {
-        let SessionRequest::Submit { credential, sequence, .. } = request else { unreachable!() };
-        // The fence stands for a call whose reply comes later.
-        let request = SessionRequest::Submit { credential, sequence, confirmed_event: 0, command: Command::Fence };
-        model.handle_session_request(link, request);
-        sequences.push(sequence);
+    for number in 1..=CALL_COUNT {
+        model.submit_command(session, create_padded_call("echo", number, LARGE_PAYLOAD_BYTES), number);
     }
-    model.run_for_ms(1_000);
-
+    model
+        .intercept_commands()
+        .into_iter()
+        .for_each(|(connection, request)| model.shard.send_request(connection, request));
     model.paused_nodes.extend(1..=NODE_COUNT);
-    for sequence in sequences {
-        model.add_event(session, EventKind::Reply { sequence, status: 0 }, vec![0; 100_000].into());
-    }
     model.submit_call(session, 0);
     model.run_for_ms(500);
     assert!(model.client.sessions_mut().release_session(session, model.now));
     model.paused_nodes.clear();
     model.run_for_ms(60_000);
-    assert_eq!(model.get_state(session).inbox().len(), OFFER_COUNT + 1);
-    assert_eq!(model.sessions[&session].confirmed_event, 1);
+    let expected_count = CALL_COUNT as usize + 1;
+    assert_eq!([model.get_state(session).inbox().len(), model.shard.count_saved_events(session)], [expected_count; 2]);
+}
+
+/// Makes 30 calls, one per millisecond as far as the shard sees them, whose replies are ten times what the session may save.
+fn submit_calls_beyond_the_event_quota(model: &mut Model, session: VatId, is_released: bool) {
+    model.shard.set_low_event_quota(true);
+    (1..=30).for_each(|number| {
+        model.submit_command(session, create_padded_call("echo", number, LARGE_PAYLOAD_BYTES), number)
+    });
+    if is_released {
+        model.client.sessions_mut().release_session(session, model.now);
+    }
+    for (connection, request) in model.intercept_commands() {
+        model.shard.send_request(connection, request);
+        model.run_for_ms(1);
+    }
+    model.run_for_ms(100_000);
 }
 
 /// See `journal/bugs/rust-dropped-calls-stall.md`.
@@ -387,173 +375,35 @@ fn replies_that_arrive_after_an_outage_stay_unconfirmed_for_a_released_session()
 fn known_issue_released_calls_are_admitted_although_their_replies_fill_the_session() {
     for is_released in [false, true] {
         let (mut model, session) = start_model(RoutingOptions::default());
-        model.max_saved_event_count = 10;
-        (1..=30).for_each(|number| model.submit_call(session, number));
-        if is_released {
-            model.client.sessions_mut().release_session(session, model.now);
-        }
-        model.run_for_ms(100_000);
-        assert_eq!(model.sessions[&session].executed.len(), 31, "is_released {is_released}");
+        submit_calls_beyond_the_event_quota(&mut model, session, is_released);
+        assert_eq!(model.shard.list_executed_calls().len(), 31, "is_released {is_released}");
     }
 }
 
-/// Restores the session in a new client, and releases it after one call. Returns the number of that call.
-fn release_first_call(model: &mut Model, credential: SessionCredential) -> u64 {
-    model.restart_client();
-    model.client.sessions_mut().restore_session(credential, model.now);
-    model.run_for_ms(100);
-    model.submit_call(credential.session, 1);
-    assert!(model.client.sessions_mut().release_session(credential.session, model.now));
-    model.get_state(credential.session).next_sequence() - 1
-}
-
 #[test]
-fn call_after_a_release_takes_no_number_of_another_released_client() {
-    let (mut model, session) = start_model(RoutingOptions::default());
-    let credential = model.get_state(session).credential();
-    let released_sequence = release_first_call(&mut model, credential);
-    model.client.sessions_mut().require_fence(session, model.now);
-    let sequence = model.client.sessions_mut().submit_command(session, create_call(2), Some(2), model.now).unwrap();
-    assert!(sequence > released_sequence + MAX_FENCED_SEQUENCE_COUNT);
-    wait_for_reply(&mut model, 2);
-    assert_eq!(model.sessions[&session].executed.len(), 3);
-}
-
-#[test]
-fn calls_wait_behind_the_released_calls_of_a_full_session() {
-    for (release_delay_ms, fault_probability) in (0..40).flat_map(|delay_ms| [(delay_ms, 0.0), (delay_ms, 0.2)]) {
+fn ordinary_command_follows_numbered_commands_and_skips_none() {
+    for fault_probability in [0.0, 0.5] {
         let (mut model, session) = start_model(RoutingOptions::default());
         let credential = model.get_state(session).credential();
-        model.max_saved_event_count = 0;
-        release_first_call(&mut model, credential);
+        model.restart_client();
+        model.client.sessions_mut().restore_session(credential, model.now);
+        model.run_for_ms(100);
+        model.client.sessions_mut().submit_numbered_command(session, 2, create_call(1), model.now).unwrap();
+        model.intercept_commands();
         model.fault_probability = fault_probability;
-        for number in 2..=3 {
-            model.client.sessions_mut().require_fence(session, model.now);
-            model.submit_call(session, number);
-            model.run_for_ms(release_delay_ms);
-            assert!(model.client.sessions_mut().release_session(session, model.now));
-        }
-        // A successor that has read the position before the first fence uses the numbers after this one.
-        assert!(model.get_state(session).next_sequence() < MAX_FENCED_SEQUENCE_COUNT);
-
-        model.client.sessions_mut().require_fence(session, model.now);
-        model.submit_call(session, 4);
-        model.run_for_ms(1_000);
-        model.max_saved_event_count = u64::MAX;
-        wait_for_reply(&mut model, 4);
-        let executed_numbers = Vec::from_iter(model.sessions[&session].executed.iter().map(|payload| payload[0]));
-        assert_eq!(executed_numbers, [0, 1, 2, 3, 4], "release_delay_ms {release_delay_ms}");
+        complete_call(&mut model, session, 2);
+        assert_eq!(model.shard.list_executed_calls(), [0, 1, 2]);
     }
-}
-
-#[test]
-fn held_call_neither_runs_after_a_successors_call_nor_gets_its_reply() {
-    for (has_released_call, has_successor_call) in [(false, true), (true, true), (true, false), (false, false)] {
-        let (mut model, session) = start_model(RoutingOptions::default());
-        let credential = model.get_state(session).credential();
-        let second_fence = model.sessions[&session].admitted_sequence + MAX_FENCED_SEQUENCE_COUNT + 2;
-        if has_released_call {
-            release_first_call(&mut model, credential);
-            model.client.sessions_mut().require_fence(session, model.now);
-        } else {
-            model.restart_client();
-            model.client.sessions_mut().restore_session(credential, model.now);
-            model.run_for_ms(100);
-        }
-        model.submit_call(session, 2);
-        // A successor has read the same position, and its commands arrive first.
-        let sequence = second_fence + u64::from(has_successor_call);
-        model.sessions.get_mut(&session).unwrap().admitted_sequence = sequence;
-        if has_successor_call {
-            model.add_event(session, EventKind::Reply { sequence, status: 0 }, Bytes::new());
-        }
-        model.run_for_ms(1_000);
-        let is_unanswered = |event: &SessionEvent<u64>| matches!(event, SessionEvent::Unanswered { tag: 2, .. });
-        assert!(model.client_events.iter().any(is_unanswered), "{has_released_call} {has_successor_call}");
-        assert_eq!(model.sessions[&session].admitted_sequence, sequence);
-        complete_call(&mut model, session, 3);
-        let executed_numbers = Vec::from_iter(model.sessions[&session].executed.iter().map(|payload| payload[0]));
-        assert_eq!(executed_numbers, [0, 3]);
-    }
-}
-
-#[test]
-fn released_calls_of_a_predecessor_end_no_held_call() {
-    let (mut model, session) = start_model(RoutingOptions::default());
-    let credential = model.get_state(session).credential();
-    let released_sequence = release_first_call(&mut model, credential);
-    model.client.sessions_mut().require_fence(session, model.now);
-    model.submit_call(session, 2);
-    // A predecessor has read the same position, and its two released calls arrive first.
-    model.sessions.get_mut(&session).unwrap().admitted_sequence = released_sequence + 1;
-    wait_for_reply(&mut model, 2);
-    assert_eq!(model.sessions[&session].executed.last().unwrap()[0], 2);
-}
-
-/// Until a released call is admitted, the fence of another client can skip it.
-#[test]
-fn release_sends_the_calls_behind_withdrawn_fences_at_once() {
-    let (mut model, session) = start_model(RoutingOptions::default());
-    let credential = model.get_state(session).credential();
-    let released_sequence = release_first_call(&mut model, credential);
-    model.run_until(|model| model.get_state(session).position().unwrap().admitted_sequence == released_sequence - 1);
-    model.submit_call(session, 2);
-    assert!(model.client.sessions_mut().release_session(session, model.now));
-    let last_request = model.intercept_commands().pop().unwrap().1;
-    assert!(matches!(last_request, SessionRequest::Submit { sequence, .. } if sequence == released_sequence + 1));
-}
-
-#[test]
-fn released_calls_run_in_order_at_any_stage_of_their_fences() {
-    for release_delay_ms in 0..12 {
-        let (mut model, session) = start_model(RoutingOptions::default());
-        let credential = model.get_state(session).credential();
-        release_first_call(&mut model, credential);
-        for number in 2..=5 {
-            model.client.sessions_mut().require_fence(session, model.now);
-            model.submit_call(session, number);
-            model.run_for_ms(release_delay_ms);
-            model.client.sessions_mut().release_session(session, model.now);
-        }
-        model.run_until(|model| !model.get_state(session).has_unadmitted_commands());
-        let executed_numbers = Vec::from_iter(model.sessions[&session].executed.iter().map(|payload| payload[0]));
-        assert_eq!(executed_numbers, [0, 1, 2, 3, 4, 5], "release_delay_ms {release_delay_ms}");
-    }
-}
-
-/// See `journal/bugs/rust-dropped-sessions-collide.md`.
-#[test]
-#[should_panic(expected = "two calls have one number")]
-fn known_issue_calls_of_two_released_clients_have_different_numbers() {
-    let (mut model, session) = start_model(RoutingOptions::default());
-    let credential = model.get_state(session).credential();
-    let sequences = [(); 2].map(|()| release_first_call(&mut model, credential));
-    assert_ne!(sequences[0], sequences[1], "two calls have one number");
-}
-
-#[test]
-fn fence_follows_numbered_commands_and_skips_none() {
-    let (mut model, session) = start_model(RoutingOptions::default());
-    let credential = model.get_state(session).credential();
-    model.restart_client();
-    model.client.sessions_mut().restore_session(credential, model.now);
-    model.run_for_ms(100);
-    model.client.sessions_mut().submit_numbered_command(session, 2, create_call(1), model.now).unwrap();
-    let result = model.client.sessions_mut().submit_command(session, create_call(2), Some(2), model.now);
-    assert!(matches!(result, Err(ClientError::Rejected { .. })));
-    model.run_for_ms(100);
-    complete_call(&mut model, session, 3);
-    assert_eq!(model.sessions[&session].executed.len(), 3);
-    assert!(model.get_state(session).next_sequence() > MAX_FENCED_SEQUENCE_COUNT);
 }
 
 #[test]
 fn wrong_key_gets_no_event_that_was_directed_to_the_same_connection() {
     let (mut model, session) = start_model(RoutingOptions::default());
+    add_listener(&mut model, session);
     model.client.sessions_mut().remove_session(session);
     model.client.sessions_mut().restore_session(SessionCredential { session, key: SessionKey([0; 16]) }, model.now);
-    model.add_event(session, EventKind::Message { object_id: 1, method: "notify".into() }, Bytes::new());
-    model.run_until(|model| model.get_state(session).end_reason().is_some());
+    model.shard.send_messages(1, 0);
+    model.run_until(|model| model.get_state(session).end_error().is_some());
     assert!(model.get_state(session).inbox().is_empty() && model.get_state(session).position().is_none());
 }
 
@@ -571,7 +421,7 @@ fn end_of_a_session_makes_sent_calls_unknown_and_refuses_new_ones() {
 #[test]
 fn numbered_commands_are_sent_in_order_without_a_resend() {
     let (mut table, now, session) = (SessionTable::<()>::new(SessionOptions::default()), Timestamp::ZERO, VatId(19));
-    table.restore_session(SessionCredential { session, key: SessionKey([0; 16]) }, now);
+    table.attach_session(SessionCredential { session, key: SessionKey([0; 16]) }, None, now);
     let resumed = SessionResponse::Resumed {
         session,
         probe_id: 1,
@@ -596,7 +446,7 @@ fn numbered_commands_are_sent_in_order_without_a_resend() {
 #[test]
 fn reading_a_backlog_in_pages_verifies_each_reply_once() {
     let (mut table, now, session) = (SessionTable::<()>::new(SessionOptions::default()), Timestamp::ZERO, VatId(19));
-    table.restore_session(SessionCredential { session, key: SessionKey([0; 16]) }, now);
+    table.attach_session(SessionCredential { session, key: SessionKey([0; 16]) }, None, now);
     let resumed = SessionResponse::Resumed {
         session,
         probe_id: 1,
@@ -622,7 +472,7 @@ fn reading_a_backlog_in_pages_verifies_each_reply_once() {
 fn throttled_sessions_share_one_window_that_spares_cancels_and_expires() {
     let (mut table, sessions) = (SessionTable::<()>::new(SessionOptions::default()), [19, 20, 21].map(VatId));
     for (probe_id, session) in (1..).zip(sessions) {
-        table.restore_session(SessionCredential { session, key: SessionKey([0; 16]) }, Timestamp::ZERO);
+        table.attach_session(SessionCredential { session, key: SessionKey([0; 16]) }, Some(0), Timestamp::ZERO);
         let resumed = SessionResponse::Resumed {
             session,
             probe_id,
@@ -702,72 +552,47 @@ fn early_reply_answers_once_and_only_behind_the_earlier_events() {
 #[test]
 fn session_that_its_shard_has_rolled_back_ends() {
     let (mut model, session) = start_model(RoutingOptions::default());
-    model.roll_back(session);
-    model.submit_call(session, 1);
-    model.run_until(|model| matches!(model.client_events.last(), Some(SessionEvent::Unanswered { tag: 1, .. })));
-    assert!(model.get_state(session).end_reason().is_some_and(|reason| reason.contains("has lost")));
+    let state = model.shard.copy_state();
+    complete_call(&mut model, session, 1);
+    model.shard.roll_back(state);
+    model.submit_call(session, 2);
+    model.run_until(|model| matches!(model.client_events.last(), Some(SessionEvent::Unanswered { tag: 2, .. })));
+    assert!(model.get_state(session).end_error().is_some_and(|error| error.to_string().contains("has lost")));
 }
 
-#[test]
-fn call_whose_reply_another_process_has_confirmed_or_skipped_ends() {
-    for other_command in [create_call(1), Command::Fence] {
-        let (mut model, session) = start_model(RoutingOptions::default());
-        let credential = model.get_state(session).credential();
-        model.submit_call(session, 1);
-        let link = model.intercept_commands()[0].0;
-        let sequence = if other_command == Command::Fence { MAX_FENCED_SEQUENCE_COUNT } else { 2 };
-        model.handle_session_request(
-            link,
-            SessionRequest::Submit { credential, sequence, confirmed_event: 0, command: other_command },
-        );
-        let confirmed_event = if sequence == 2 { 2 } else { 1 };
-        model.handle_session_request(
-            link,
-            SessionRequest::Resume { credential, probe_id: 0, confirmed_event, received_event: 2 },
-        );
-        // The responses went to the other process.
-        model.intercept_commands();
-        model.run_until(|model| matches!(model.client_events.last(), Some(SessionEvent::Unanswered { tag: 1, .. })));
-        complete_call(&mut model, session, 2);
-    }
-}
-
-#[test]
-fn backlog_beyond_the_inbox_limit_is_read_in_parts() {
+/// Restores the session in a client whose inbox takes a fifth of the 100 messages that follow the replies 1 and 2. Event 103 is a reply.
+fn restore_with_small_inbox() -> (Model, VatId) {
     let (mut model, session) = start_model(RoutingOptions::default());
     let credential = model.get_state(session).credential();
-    for _ in 0..100 {
-        model.add_event(session, EventKind::Message { object_id: 1, method: "notify".into() }, vec![0; 1000].into());
-    }
+    add_listener(&mut model, session);
+    model.shard.send_messages(100, 1000);
+    complete_call(&mut model, session, 2);
     model.restart_client();
     let options = SessionOptions { max_inbox_bytes: 20_000, ..SessionOptions::default() };
     model.client = Endpoint::new(vec!["1".into()], options, RoutingOptions::default(), 0, model.now);
     model.client.sessions_mut().restore_session(credential, model.now);
+    (model, session)
+}
+
+#[test]
+fn backlog_beyond_the_inbox_limit_is_read_in_parts() {
+    let (mut model, session) = restore_with_small_inbox();
     let mut indexes = Vec::new();
-    while indexes.last() != Some(&101) {
+    while indexes.last() != Some(&103) {
         model.run_until(|model| model.get_state(session).is_synchronized());
         assert!(model.get_state(session).measure_buffered_bytes() < 22_000);
         indexes.extend(model.get_state(session).inbox().iter().map(|event| event.index));
         model.client.sessions_mut().confirm_events(session, u64::MAX, model.now);
     }
-    assert_eq!(indexes, Vec::from_iter(1..=101));
+    assert_eq!(indexes, Vec::from_iter(3..=103));
 }
 
 #[test]
 fn reply_beyond_a_full_inbox_can_be_confirmed() {
-    let (mut model, session) = start_model(RoutingOptions::default());
-    let credential = model.get_state(session).credential();
-    for _ in 0..100 {
-        model.add_event(session, EventKind::Message { object_id: 1, method: "notify".into() }, vec![0; 1000].into());
-    }
-    model.add_event(session, EventKind::Reply { sequence: 1, status: 0 }, Default::default());
-    model.restart_client();
-    let options = SessionOptions { max_inbox_bytes: 20_000, ..SessionOptions::default() };
-    model.client = Endpoint::new(vec!["1".into()], options, RoutingOptions::default(), 0, model.now);
-    model.client.sessions_mut().restore_session(credential, model.now);
+    let (mut model, session) = restore_with_small_inbox();
     model.run_until(|model| model.get_state(session).is_synchronized());
-    // Event 103 does not exist yet.
-    model.client.sessions_mut().confirm_replies(session, &[102, 103].into(), model.now);
-    assert_eq!([102, 103].map(|index| model.get_state(session).is_confirming_reply(index)), [true, false]);
-    model.run_until(|model| !model.get_state(session).is_confirming_reply(102));
+    // Event 104 does not exist yet.
+    model.client.sessions_mut().confirm_replies(session, &[103, 104].into(), model.now);
+    assert_eq!([103, 104].map(|index| model.get_state(session).is_confirming_reply(index)), [true, false]);
+    model.run_until(|model| !model.get_state(session).is_confirming_reply(103));
 }

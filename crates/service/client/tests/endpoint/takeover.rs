@@ -1,462 +1,208 @@
-//! Seeded sequences of calls, drops, resumes and faults of several clients that use one session in turn.
-//!
-//! Only the handle of the latest resume makes calls and confirms events. Calls are numbered in the order of their
-//! submission, so the shard must run them in ascending order. `KENVAT_TAKEOVER_SEED` runs and prints one seed.
+//! Takeovers of a session. `KENVAT_TAKEOVER_SEED` runs and prints one seed of the randomized tests.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use bytes::Bytes;
-use kenvat_client::Token;
-use kenvat_client::protocol::client::Party;
-use kenvat_client::protocol::session::{Command, EventKind, SessionCredential, SessionRequest, SessionResponse};
-use kenvat_client::protocol::{Timestamp, VatId};
-use kenvat_client::sans_io::{LinkId, RoutingOptions, SessionEvent, SessionOptions, SessionState, SessionTable};
-use rand::rngs::SmallRng;
-use rand::{Rng, SeedableRng};
+use kenvat_client::ClientError;
+use kenvat_client::protocol::session::{Command, MAX_FENCED_SEQUENCE_COUNT, SessionRequest};
+use kenvat_client::sans_io::SessionState;
+use rand::Rng;
 
-use crate::model::{Model, create_call};
+use crate::scenario::{Result, Scenario};
+use crate::shard::{LARGE_PAYLOAD_BYTES, create_call, create_deferred_call, create_listener_call, create_padded_call};
 
-const MAX_CLIENT_COUNT: usize = 3;
-const SEED_COUNT: u64 = 20_000;
+const SEED_COUNT: u64 = 2_000;
 const STEP_COUNT: usize = 40;
-const RECOVERY_TIMEOUT: Duration = Duration::from_secs(300);
+/// The connection of a client without epochs, such as curl, and the number of its calls.
+const FOREIGN_CONNECTION: usize = 9;
+const FOREIGN_NUMBER: u64 = 1_000_000;
 
-/// The stage of the driver's `Session::deliver_commands`.
-#[derive(Clone, Copy, PartialEq)]
-enum BackgroundTask {
-    AwaitsAdmission,
-    AwaitsProbe(u64),
+fn create_large_call(number: u64) -> Command {
+    create_padded_call("echo", number, LARGE_PAYLOAD_BYTES)
 }
 
-struct Client {
-    table: SessionTable<u64>,
-    link: LinkId,
-    has_handle: bool,
-    has_crashed: bool,
-    /// The probe whose answer completes `Client::resume_session`.
-    resume_probe_id: Option<u64>,
-    task: Option<BackgroundTask>,
-    awaited_calls: BTreeSet<u64>,
-    /// The calls that wait for a fence, and have never been sent.
-    held_calls: BTreeSet<u64>,
-    /// The earliest time of the next delivery to the shard, and to the client.
-    delivery_times: [Timestamp; 2],
+fn submit_without_epoch(scenario: &mut Scenario, sequence: u64, command: Command) {
+    let request =
+        SessionRequest::Submit { credential: scenario.credential, epoch: None, sequence, confirmed_event: 0, command };
+    scenario.send_request(FOREIGN_CONNECTION, request);
 }
 
-impl Client {
-    fn new(link: LinkId, seed: u64) -> Self {
-        Self {
-            table: SessionTable::with_seed(SessionOptions::default(), seed),
-            link,
-            has_handle: false,
-            has_crashed: false,
-            resume_probe_id: None,
-            task: None,
-            awaited_calls: BTreeSet::new(),
-            held_calls: BTreeSet::new(),
-            delivery_times: [Timestamp::ZERO; 2],
-        }
-    }
+fn confirm_without_epoch(scenario: &mut Scenario, confirmed_event: u64) {
+    let (credential, received_event) = (scenario.credential, u64::MAX);
+    let request = SessionRequest::Resume { credential, epoch: None, probe_id: 1, confirmed_event, received_event };
+    scenario.send_request(FOREIGN_CONNECTION, request);
 }
 
-enum Packet {
-    Request(SessionRequest),
-    Response(SessionResponse),
+/// Every client with a handle makes calls and confirms events, also after it has been superseded.
+struct RandomRun {
+    scenario: Scenario,
+    has_foreign_client: bool,
+    /// The client that nothing may supersede, because no claim or foreign request has been possible since its resume began.
+    protected_client: Option<usize>,
+    /// Its calls from this number on must all run.
+    first_protected_call: u64,
+    /// Whether the claim of a crashed or cancelled resume may be in the network. It fails against a later claim, but not against an owner
+    /// that has only verified its epoch.
+    has_orphaned_claim: bool,
 }
 
-struct Scenario {
-    model: Model,
-    credential: SessionCredential,
-    clients: Vec<Client>,
-    /// The client of the latest resume.
-    owner: usize,
-    /// Whether another client can resume the session while a handle has `held_calls`. Their order is then not checked. See
-    /// `journal/bugs/rust-takeover-has-no-order.md`.
-    allows_held_predecessor: bool,
-    call_count: u64,
-    /// The calls since the last change of `owner`, which all must run unless they end with an unknown outcome.
-    required_calls: BTreeSet<u64>,
-    /// The client of each call that was among its `held_calls` at a drop of its handle or a crash.
-    dropped_held_calls: BTreeMap<u64, usize>,
-    packets: BTreeMap<(Timestamp, u64), (usize, Packet)>,
-    packet_count: u64,
-    fault_probability: f64,
-    random: SmallRng,
-    is_verbose: bool,
-}
-
-fn decode_number(payload: &[u8]) -> u64 {
-    u64::from_le_bytes(payload.try_into().unwrap())
-}
-
-impl Scenario {
-    /// The first client has opened the session.
-    fn new(seed: u64, client_count: usize) -> Self {
-        let mut model =
-            Model::new(RoutingOptions { gateway_count: MAX_CLIENT_COUNT, ..RoutingOptions::default() }, seed);
-        let session = model.open_sessions(1)[0];
-        model.run_until(|model| model.links.len() >= MAX_CLIENT_COUNT);
-        model.intercept_responses();
-        let credential = model.get_state(session).credential();
-        let mut random = SmallRng::seed_from_u64(seed);
-        let mut clients =
-            Vec::from_iter(model.links.keys().take(client_count).map(|&link| Client::new(link, random.random())));
-        let (table, token) = (&mut clients[0].table, Token { shard: session.shard(), secret: [1; 32] });
-        let (request_id, party) = (table.open_session(&token, credential.key, model.now), Party::AUTHENTICATED);
-        table.handle_response(SessionResponse::Opened { request_id, session, root_vat: session, party }, model.now);
-        clients[0].has_handle = true;
-        Self {
-            credential,
-            clients,
-            model,
-            owner: 0,
-            allows_held_predecessor: false,
-            call_count: 0,
-            required_calls: BTreeSet::new(),
-            dropped_held_calls: BTreeMap::new(),
-            packets: BTreeMap::new(),
-            packet_count: 0,
-            fault_probability: 0.0,
-            random,
-            is_verbose: false,
-        }
-    }
-
-    fn session(&self) -> VatId {
-        self.credential.session
-    }
-
-    fn log_step(&self, index: usize, step: std::fmt::Arguments) {
-        if self.is_verbose {
-            println!("{:?} client {index}: {step}", self.model.now);
-        }
-    }
-
-    fn run_random_step(&mut self) -> Result<(), String> {
-        let (index, now, session) = (self.random.random_range(0..self.clients.len()), self.model.now, self.session());
-        let is_usable = self.clients[self.owner].has_handle && self.clients[self.owner].resume_probe_id.is_none();
-        match self.random.random_range(0..21) {
-            0..7 if is_usable => (0..self.random.random_range(1..4)).for_each(|_| self.submit_call()),
-            0..7 if self.clients[self.owner].has_handle => {}
-            0..7 if !self.clients[self.owner].has_crashed => self.resume_session(self.owner),
-            0..7 | 10..12 if self.clients[index].has_crashed => {}
-            0..7 => self.resume_session(index),
-            7..9 => self.drop_handle(self.owner),
-            9 => self.drop_handle(index),
-            10..12 => {
-                let predecessor = &self.clients[self.owner];
-                let must_drop = (!predecessor.held_calls.is_empty() && !self.allows_held_predecessor)
-                    || predecessor.resume_probe_id.is_some();
-                if index != self.owner && (must_drop || self.random.random()) {
-                    self.drop_handle(self.owner);
-                }
-                self.resume_session(index);
+impl RandomRun {
+    fn run_step(&mut self) -> Result {
+        let scenario = &mut self.scenario;
+        let (random_index, session) = (scenario.random.random_range(0..scenario.clients.len()), scenario.session());
+        let index = self.protected_client.filter(|_| scenario.random.random_bool(0.6)).unwrap_or(random_index);
+        let (client, now) = (&mut scenario.clients[index], scenario.now);
+        let (is_resuming, step) = (client.resume_probe_id.is_some(), scenario.random.random_range(0..23));
+        match step {
+            _ if client.has_crashed => {}
+            0..7 if is_resuming => {}
+            0..7 if client.has_handle => {
+                (0..scenario.random.random_range(1..4)).try_for_each(|_| self.submit_call(index))?
             }
-            12 => _ = self.clients[index].awaited_calls.pop_first(),
-            13 | 14 if is_usable => self.clients[self.owner].table.confirm_events(session, u64::MAX, now),
-            13 | 14 => {}
-            15 => self.model.max_saved_event_count = [0, 1, 2, 4, u64::MAX, u64::MAX][self.random.random_range(0..6)],
-            16 => self.reconnect_client(index),
+            0..7 | 10..12 => self.resume_session(index),
+            7..10 => {
+                self.has_orphaned_claim |= is_resuming;
+                self.protected_client.take_if(|&mut protected| protected == index && is_resuming);
+                scenario.drop_handle(index);
+            }
+            12 => _ = client.awaited_calls.pop_first(),
+            // A client that shares the session would rightly supersede its owner by confirming.
+            13 | 14
+                if client.has_handle && client.table.get_session(session).and_then(SessionState::epoch).is_some() =>
+            {
+                client.table.confirm_events(session, u64::MAX, now);
+            }
+            15 => scenario.shard.set_low_event_quota(scenario.random.random_bool(0.6)),
+            16 => scenario.reconnect_client(index),
             17 => {
-                let delay = Duration::from_millis(self.random.random_range(1..1_000));
-                self.clients[index].delivery_times[self.random.random_range(0..2)] = now + delay;
+                let delay = Duration::from_millis(scenario.random.random_range(1..1_000));
+                client.delivery_times[scenario.random.random_range(0..2)] = now + delay;
             }
-            18 if index > 0 && self.random.random_bool(0.3) => self.crash_client(index),
-            _ if self.model.sessions[&session].deferred_calls.is_empty() => {}
-            _ => self.model.send_deferred_reply(session),
+            18 if index > 0 && scenario.random.random_bool(0.3) => {
+                self.has_orphaned_claim |= is_resuming;
+                self.protected_client.take_if(|&mut protected| protected == index);
+                scenario.crash_client(index);
+            }
+            19 => scenario.shard.replace_leader(),
+            20 if self.has_foreign_client => self.send_foreign_request(index),
+            _ => scenario.shard.answer_deferred_call(),
         }
-        let duration_ms = [0, 0, 1, 1, 2, 3, 5, 10, 100, 700][self.random.random_range(0..10)];
-        self.run_for(Duration::from_millis(duration_ms))
+        let duration_ms = [0, 0, 1, 1, 2, 3, 5, 10, 100, 700][self.scenario.random.random_range(0..10)];
+        self.scenario.run_for_ms(duration_ms)?;
+        self.check_protected_client()
     }
 
-    fn submit_call(&mut self) {
-        self.call_count += 1;
-        let (number, session, client) = (self.call_count, self.session(), &mut self.clients[self.owner]);
-        let sequence = client.table.submit_command(session, create_call(number), Some(number), self.model.now).unwrap();
-        client.awaited_calls.insert(number);
-        client.held_calls.insert(number);
-        self.required_calls.insert(number);
-        self.log_step(self.owner, format_args!("submits call {number} with sequence {sequence}"));
+    fn submit_call(&mut self, index: usize) -> Result {
+        let create_call =
+            [create_call, create_deferred_call, create_large_call][self.scenario.random.random_range(0..3)];
+        match self.scenario.try_call(index, create_call) {
+            Err(ClientError::SessionTakenOver) if self.protected_client != Some(index) => Ok(()),
+            result => result.map_err(|error| format!("client {index} cannot call: {error}")),
+        }
     }
 
-    /// Follows the driver's `Client::resume_session`.
     fn resume_session(&mut self, index: usize) {
-        if index != self.owner {
-            self.required_calls.clear();
+        let scenario = &mut self.scenario;
+        if self.protected_client != Some(index) {
+            let is_concurrent = scenario.clients.iter().any(|client| client.resume_probe_id.is_some());
+            let may_keep_epoch = scenario.get_state(index).and_then(SessionState::epoch).is_some();
+            self.protected_client = (!(is_concurrent || (may_keep_epoch && self.has_orphaned_claim))).then_some(index);
+            self.first_protected_call = scenario.calls.len() as u64 + 1;
         }
-        self.log_step(index, format_args!("resumes"));
-        let (session, client) = (self.session(), &mut self.clients[index]);
-        client.table.restore_session(self.credential, self.model.now);
-        client.resume_probe_id = client.table.get_session(session).map(SessionState::sent_probe_id);
-        (self.owner, client.has_handle) = (index, true);
+        scenario.resume_session(index);
     }
 
-    fn complete_resume(&mut self, index: usize) -> Result<(), String> {
-        self.resume_session(index);
-        self.run_for(Duration::from_millis(10))?;
-        assert_eq!(self.clients[index].resume_probe_id, None);
-        Ok(())
+    /// Takes the next number of client `index`, skips it, or confirms its replies.
+    fn send_foreign_request(&mut self, index: usize) {
+        let scenario = &mut self.scenario;
+        let admitted_sequence =
+            scenario.get_state(index).and_then(SessionState::position).unwrap_or_default().admitted_sequence;
+        scenario.log_step(FOREIGN_CONNECTION, format_args!("uses the session after {admitted_sequence}"));
+        match scenario.random.random_range(0..3) {
+            0 => submit_without_epoch(scenario, admitted_sequence + 1, create_call(FOREIGN_NUMBER)),
+            1 => submit_without_epoch(scenario, admitted_sequence + 1 + MAX_FENCED_SEQUENCE_COUNT, Command::Fence),
+            _ => confirm_without_epoch(scenario, u64::MAX),
+        }
+        self.protected_client = None;
     }
 
-    fn delay_requests(&mut self, index: usize, delay_ms: u64) {
-        self.clients[index].delivery_times[0] = self.model.now + Duration::from_millis(delay_ms);
+    fn list_protected_calls(&self) -> impl Iterator<Item = (u64, bool)> {
+        let calls = self.scenario.calls.range(self.first_protected_call..);
+        calls
+            .filter(|(_, call)| Some(call.client) == self.protected_client)
+            .map(|(&number, call)| (number, call.is_abandoned))
     }
 
-    fn reconnect_client(&mut self, index: usize) {
-        self.log_step(index, format_args!("loses its connection"));
-        self.packets.retain(|_, (client_index, _)| *client_index != index);
-        self.clients[index].table.resume_shard(self.credential.session.shard(), self.model.now);
+    fn check_protected_client(&self) -> Result {
+        let abandoned_call = self.list_protected_calls().find(|&(_, is_abandoned)| is_abandoned);
+        abandoned_call
+            .map_or(Ok(()), |(number, _)| Err(format!("false takeover: call {number} has an unknown outcome")))
     }
 
-    /// The client's requests stay in the network. It is never used again, so that no later process gets their responses.
-    fn crash_client(&mut self, index: usize) {
-        self.log_step(index, format_args!("crashes"));
-        self.dropped_held_calls.extend(self.clients[index].held_calls.iter().map(|&number| (number, index)));
-        self.clients[index] = Client { has_crashed: true, ..Client::new(self.clients[index].link, 0) };
-        if index == self.owner {
-            self.required_calls.clear();
+    /// The calls that run are a prefix of the calls of each epoch, in the order of the epochs.
+    fn run_and_check(&mut self) -> Result {
+        self.scenario.fault_probability = [0.0, 0.03, 0.2][self.scenario.random.random_range(0..3)];
+        (0..STEP_COUNT).try_for_each(|_| self.run_step())?;
+        self.scenario.recover()?;
+        self.check_protected_client()?;
+        let mut numbers = self.scenario.shard.list_executed_calls();
+        numbers.retain(|&number| number != FOREIGN_NUMBER);
+        let calls = &self.scenario.calls;
+        if !numbers.iter().map(|number| (calls[number].epoch, number)).is_sorted_by(|left, right| left < right) {
+            return Err(format!("wrong order or repeated call: the calls {numbers:?} ran"));
         }
-    }
-
-    fn drop_handle(&mut self, index: usize) {
-        if std::mem::take(&mut self.clients[index].has_handle) {
-            self.log_step(index, format_args!("drops its handle"));
-            let client = &mut self.clients[index];
-            client.awaited_calls.clear();
-            self.dropped_held_calls.extend(client.held_calls.iter().map(|&number| (number, index)));
-            client.resume_probe_id = None;
-            self.release_session(index);
+        let has_successor =
+            |number: u64| numbers.iter().any(|&other| other > number && calls[&other].epoch == calls[&number].epoch);
+        let required_calls = calls.keys().copied().filter(|&number| has_successor(number));
+        if let Some(number) = required_calls
+            .chain(self.list_protected_calls().map(|call| call.0))
+            .find(|number| !numbers.contains(number))
+        {
+            return Err(format!("lost call: {number} is not among {numbers:?}"));
         }
-    }
-
-    /// Follows the drop of the driver's last `Registration`.
-    fn release_session(&mut self, index: usize) {
-        let (session, now, client) = (self.session(), self.model.now, &mut self.clients[index]);
-        if client.table.release_session(session, now) || client.table.flush_confirmations(session, now) {
-            client.task = Some(BackgroundTask::AwaitsAdmission);
-        } else if client.task.is_none() {
-            client.table.remove_session(session);
-        }
-    }
-
-    /// Continues the client's resume and its background task.
-    fn poll_tasks(&mut self, index: usize) {
-        let (session, client) = (self.session(), &mut self.clients[index]);
-        let Some(state) = client.table.get_session(session) else { return };
-        let is_answered = |probe_id| state.answered_probe_id() >= probe_id && state.is_synchronized();
-        if client.task == Some(BackgroundTask::AwaitsAdmission) && !state.has_unadmitted_commands() {
-            client.task = Some(BackgroundTask::AwaitsProbe(state.sent_probe_id()));
-        }
-        let is_done = |task: &mut _| matches!(*task, BackgroundTask::AwaitsProbe(probe_id) if is_answered(probe_id));
-        let has_task_ended = client.task.take_if(is_done).is_some();
-        if client.resume_probe_id.take_if(|probe_id| is_answered(*probe_id)).is_some() {
-            client.table.require_fence(session, self.model.now);
-        }
-        if has_task_ended && !client.has_handle {
-            self.release_session(index);
-        }
-    }
-
-    fn send_packet(&mut self, index: usize, create_packet: impl Fn() -> Packet) {
-        let [is_lost, is_delayed] = [(); 2].map(|()| self.random.random_bool(self.fault_probability));
-        let packet = create_packet();
-        let delivery_time = &mut self.clients[index].delivery_times[usize::from(matches!(packet, Packet::Response(_)))];
-        *delivery_time = (*delivery_time).max(self.model.now + Duration::from_millis(1));
-        let delay = Duration::from_millis(if is_delayed { self.random.random_range(1..500) } else { 0 });
-        self.packet_count += 1;
-        if !is_lost {
-            self.packets.insert((*delivery_time + delay, self.packet_count), (index, packet));
-        }
-    }
-
-    /// Sends the output of the shard and the clients, and checks the replies to awaited calls.
-    fn drain_output(&mut self) -> Result<(), String> {
-        for (link, response) in self.model.intercept_responses() {
-            let index = self.clients.iter().position(|client| client.link == link).unwrap();
-            self.send_packet(index, || Packet::Response(response.clone()));
-        }
-        for index in 0..self.clients.len() {
-            self.poll_tasks(index);
-            while let Some((_, request)) = self.clients[index].table.poll_request() {
-                if let SessionRequest::Submit { command: Command::Call { payload, .. }, .. } = &request {
-                    self.clients[index].held_calls.remove(&decode_number(payload));
-                }
-                self.send_packet(index, || Packet::Request(request.clone()));
-            }
-            while let Some(event) = self.clients[index].table.poll_event() {
-                match event {
-                    SessionEvent::Reply { tag, event } => {
-                        let number = decode_number(&event.payload);
-                        if self.clients[index].awaited_calls.remove(&tag) && number != tag {
-                            return Err(format!("wrong reply: call {tag} got the reply to call {number}"));
-                        }
-                    }
-                    SessionEvent::Unanswered { tag, reason } => {
-                        self.log_step(index, format_args!("call {tag} ends: {reason}"));
-                        let is_awaited = self.clients[index].awaited_calls.remove(&tag);
-                        if is_awaited && self.clients.len() == 1 {
-                            return Err(format!("false takeover: call {tag} of the only client ended with {reason:?}"));
-                        }
-                        if is_awaited && self.must_await_reply(tag) {
-                            return Err(format!("false takeover: deferred call {tag} ended with {reason:?}"));
-                        }
-                        self.clients[index].held_calls.remove(&tag);
-                        self.required_calls.remove(&tag);
-                    }
-                    _ => {}
-                }
-            }
-        }
-        Ok(())
-    }
-
-    /// Returns whether the shard has admitted call `number` of the current owner, and has yet to answer it.
-    fn must_await_reply(&self, number: u64) -> bool {
-        let deferred_calls = &self.model.sessions[&self.session()].deferred_calls;
-        !self.allows_held_predecessor
-            && self.required_calls.contains(&number)
-            && deferred_calls.iter().any(|(_, payload)| decode_number(payload) == number)
-    }
-
-    fn run_for(&mut self, duration: Duration) -> Result<(), String> {
-        let end_time = self.model.now + duration;
-        loop {
-            self.drain_output()?;
-            let packet_time = self.packets.first_key_value().map_or(Timestamp::MAX, |((time, _), _)| *time);
-            let next_time = self.clients.iter().map(|client| client.table.next_deadline()).fold(packet_time, Ord::min);
-            let now = self.model.now.max(next_time.min(end_time));
-            self.model.now = now;
-            if next_time > end_time {
-                return Ok(());
-            } else if next_time < packet_time {
-                self.clients.iter_mut().for_each(|client| client.table.handle_timeout(now));
-                continue;
-            }
-            match self.packets.pop_first().unwrap().1 {
-                (index, Packet::Request(request)) => {
-                    self.log_step(index, format_args!("-> {request:?}"));
-                    self.model.handle_session_request(self.clients[index].link, request);
-                }
-                (index, Packet::Response(response)) => {
-                    self.log_step(index, format_args!("<- {response:?}"));
-                    self.clients[index].table.handle_response(response, now);
-                }
-            }
-        }
-    }
-
-    /// Ends the faults, and waits for all awaited calls and background tasks.
-    fn recover(&mut self) -> Result<(), String> {
-        (self.fault_probability, self.model.max_saved_event_count) = (0.0, u64::MAX);
-        let (session, deadline) = (self.session(), self.model.now + RECOVERY_TIMEOUT);
-        let is_busy = |client: &Client| {
-            !client.awaited_calls.is_empty()
-                || client.task.is_some()
-                || client.resume_probe_id.is_some()
-                || client.table.get_session(session).is_some_and(SessionState::has_unadmitted_commands)
-        };
-        while let Some(index) = self.clients.iter().position(is_busy) {
-            if self.model.now > deadline {
-                return Err(format!("hang: client {index} awaits calls {:?}", self.clients[index].awaited_calls));
-            }
-            while !self.model.sessions[&session].deferred_calls.is_empty() {
-                self.model.send_deferred_reply(session);
-            }
-            self.run_for(Duration::from_secs(1))?;
-        }
-        Ok(())
-    }
-
-    /// See `journal/bugs/rust-dropped-sessions-collide.md`.
-    fn can_collide(&self, number: u64, other_number: u64) -> bool {
-        let find_client = |number| self.dropped_held_calls.get(&number);
-        find_client(number).zip(find_client(other_number)).is_some_and(|(index, other_index)| index != other_index)
-    }
-
-    fn list_executed_calls(&self) -> Vec<u64> {
-        self.model.sessions[&self.session()].executed.iter().map(|payload| decode_number(payload)).collect()
-    }
-
-    fn run_random_steps(&mut self) -> Result<(), String> {
-        self.fault_probability = [0.0, 0.03, 0.2][self.random.random_range(0..3)];
-        self.model.deferral_probability = 0.3;
-        self.allows_held_predecessor = self.random.random_bool(0.3);
-        (0..STEP_COUNT).try_for_each(|_| self.run_random_step())?;
-        self.recover()?;
-        let numbers = self.list_executed_calls();
-        if BTreeSet::from_iter(&numbers).len() < numbers.len() {
-            return Err(format!("repeated call: the calls {numbers:?} ran"));
-        }
-        if self.allows_held_predecessor {
-            return Ok(());
-        }
-        for (offset, &earlier) in numbers.iter().enumerate() {
-            if numbers[offset + 1..].iter().any(|&later| later < earlier && !self.can_collide(earlier, later)) {
-                return Err(format!("wrong order: the calls {numbers:?} ran"));
-            }
-        }
-        let is_lost =
-            |number: &&u64| !numbers.contains(number) && !(1..**number).any(|other| self.can_collide(**number, other));
-        match self.required_calls.iter().find(is_lost) {
-            Some(number) => Err(format!("lost call: {number} is not among {numbers:?}")),
-            None => Ok(()),
-        }
+        let sequences = BTreeSet::from_iter(calls.values().map(|call| call.sequence));
+        if sequences.len() < calls.len() { Err("two calls have one number".to_owned()) } else { Ok(()) }
     }
 }
 
-#[test]
-fn clients_that_use_a_session_in_turn_get_their_own_replies_and_keep_their_order() {
+fn run_random_steps(client_count: usize, has_foreign_client: bool) {
     let printed_seed = std::env::var("KENVAT_TAKEOVER_SEED").ok().map(|text| text.parse().unwrap());
     for seed in printed_seed.map_or(0..SEED_COUNT, |seed| seed..seed + 1) {
-        let mut scenario = Scenario::new(seed, 1 + seed as usize % MAX_CLIENT_COUNT);
+        let mut scenario = Scenario::new(seed, client_count);
         scenario.is_verbose = printed_seed.is_some();
-        assert_eq!(scenario.run_random_steps(), Ok(()), "seed {seed}");
+        let mut run = RandomRun {
+            scenario,
+            has_foreign_client,
+            protected_client: Some(0),
+            first_protected_call: 1,
+            has_orphaned_claim: false,
+        };
+        assert_eq!(run.run_and_check(), Ok(()), "seed {seed}");
     }
 }
 
 #[test]
-fn clients_that_use_a_session_in_turn_do_not_depend_on_old_replyless_runs() {
-    for seed in 0..SEED_COUNT {
-        let mut scenario = Scenario::new(seed, 1 + seed as usize % MAX_CLIENT_COUNT);
-        scenario.model.forgets_replyless_runs = true;
-        assert_eq!(scenario.run_random_steps(), Ok(()), "seed {seed}");
-    }
+fn one_client_that_drops_and_resumes_a_session_loses_no_call() {
+    run_random_steps(1, false);
 }
 
 #[test]
-fn awaited_call_that_a_successors_fence_has_skipped_ends() -> Result<(), String> {
-    let mut scenario = Scenario::new(0, 2);
-    scenario.delay_requests(0, 200);
-    scenario.submit_call();
-    scenario.complete_resume(1)?;
-    scenario.submit_call();
-    scenario.run_for(Duration::from_millis(10))?;
-    // The successor's reply stays unconfirmed, and reaches the first client before the position does.
-    scenario.crash_client(1);
-    scenario.recover()?;
-    assert_eq!(scenario.list_executed_calls(), [2]);
-    Ok(())
+fn two_clients_get_their_own_replies_and_keep_the_order_of_their_epochs() {
+    run_random_steps(2, false);
 }
 
 #[test]
-fn client_that_resumes_with_unadmitted_calls_skips_those_of_the_client_in_between() -> Result<(), String> {
-    let mut scenario = Scenario::new(0, 2);
-    scenario.model.max_saved_event_count = 0;
-    for index in 0..2 {
-        scenario.submit_call();
-        scenario.drop_handle(index);
-        scenario.complete_resume(1 - index)?;
-    }
-    scenario.delay_requests(1, 5_000);
-    scenario.submit_call();
-    scenario.recover()?;
-    assert_eq!(scenario.list_executed_calls(), [1, 3]);
-    Ok(())
+fn three_clients_get_their_own_replies_and_keep_the_order_of_their_epochs() {
+    run_random_steps(3, false);
 }
 
 #[test]
-fn idle_session_repeats_a_lost_resume() -> Result<(), String> {
+fn client_without_epochs_causes_no_wrong_reply_and_no_hang() {
+    run_random_steps(2, true);
+}
+
+#[test]
+fn idle_session_repeats_a_lost_resume() -> Result {
     let mut scenario = Scenario::new(0, 1);
     scenario.resume_session(0);
     scenario.drain_output()?;
@@ -464,259 +210,206 @@ fn idle_session_repeats_a_lost_resume() -> Result<(), String> {
     scenario.recover()
 }
 
-/// Returns a scenario in which client 1 has resumed the session while call 1 of client 0 waits behind a delayed fence.
-fn take_over_held_call(seed: u64) -> Result<Scenario, String> {
-    let mut scenario = Scenario::new(seed, 2);
-    scenario.allows_held_predecessor = true;
-    scenario.complete_resume(0)?;
-    scenario.delay_requests(0, 50);
-    scenario.submit_call();
+/// Returns a scenario in which client 2 has resumed the session while call 1, the first after the resume of client 1, is delayed.
+fn take_over_delayed_call() -> Result<Scenario> {
+    let mut scenario = Scenario::new(0, 3);
     scenario.complete_resume(1)?;
+    scenario.delay_requests(1, 50);
+    scenario.submit_call(1);
+    scenario.complete_resume(2)?;
     Ok(scenario)
 }
 
 #[test]
-fn only_one_of_two_clients_whose_fences_arrive_together_sends_its_call() -> Result<(), String> {
-    for seed in 0..20 {
-        let mut scenario = take_over_held_call(seed)?;
-        scenario.clients[1].delivery_times = scenario.clients[0].delivery_times;
-        scenario.submit_call();
-        scenario.recover()?;
-        assert_eq!(scenario.list_executed_calls().len(), 1, "seed {seed}");
-    }
-    Ok(())
-}
-
-/// See `journal/bugs/rust-fences-have-equal-numbers.md`.
-#[test]
-#[should_panic(expected = "got the reply")]
-fn known_issue_racing_clients_with_equal_random_fences_share_no_reply() {
-    let mut scenario = Scenario::new(0, 2);
-    scenario.allows_held_predecessor = true;
-    scenario.clients = Vec::from_iter(scenario.clients.iter().map(|client| Client::new(client.link, 0)));
-    scenario.complete_resume(0).unwrap();
-    scenario.delay_requests(0, 50);
-    scenario.submit_call();
-    scenario.complete_resume(1).unwrap();
-    scenario.clients[1].delivery_times = scenario.clients[0].delivery_times;
-    scenario.submit_call();
-    scenario.recover().unwrap();
-}
-
-#[test]
-fn held_call_does_not_run_if_its_second_fence_arrives_after_a_successors_call() -> Result<(), String> {
-    for seed in 0..20 {
-        let mut scenario = take_over_held_call(seed)?;
-        // No reply reveals the call of the successor.
-        scenario.model.deferral_probability = 1.0;
-        scenario.delay_requests(0, 100);
-        scenario.run_for(Duration::from_millis(50))?;
-        scenario.submit_call();
-        scenario.recover()?;
-        assert_eq!(scenario.list_executed_calls(), [2], "seed {seed}");
-    }
+fn racing_clients_share_no_reply() -> Result {
+    let mut scenario = take_over_delayed_call()?;
+    scenario.clients[2].delivery_times = scenario.clients[1].delivery_times;
+    scenario.submit_call(2);
+    scenario.assert_executed_calls(&[2])?;
+    assert_eq!([1, 2].map(|number| scenario.calls[&number].is_abandoned), [true, false]);
     Ok(())
 }
 
 #[test]
-fn call_behind_partly_admitted_dropped_calls_shares_no_number_with_a_successor() -> Result<(), String> {
-    for delay_ms in 0..10 {
-        let mut scenario = Scenario::new(delay_ms, 2);
-        scenario.model.max_saved_event_count = 1;
-        scenario.complete_resume(0)?;
-        (0..3).for_each(|_| scenario.submit_call());
-        scenario.drop_handle(0);
-        scenario.complete_resume(0)?;
-        scenario.submit_call();
-        scenario.complete_resume(1)?;
-        scenario.model.max_saved_event_count = u64::MAX;
-        for duration_ms in [5, delay_ms] {
-            scenario.reconnect_client(0);
-            scenario.run_for(Duration::from_millis(duration_ms))?;
-        }
-        (0..3).for_each(|_| scenario.submit_call());
-        scenario.recover()?;
-        assert_eq!(scenario.list_executed_calls()[..3], [1, 2, 3], "delay_ms {delay_ms}");
-    }
-    Ok(())
-}
-
-/// See `journal/bugs/rust-takeover-has-no-order.md`.
-#[test]
-#[should_panic(expected = "the successor's call did not run")]
-fn known_issue_successors_call_runs_after_a_predecessors_held_call() {
-    let mut scenario = take_over_held_call(0).unwrap();
-    scenario.run_for(Duration::from_millis(100)).unwrap();
-    assert_eq!(scenario.list_executed_calls(), [1]);
-    scenario.submit_call();
-    scenario.recover().unwrap();
-    assert_eq!(scenario.list_executed_calls(), [1, 2], "the successor's call did not run");
-}
-
-/// See `journal/bugs/rust-takeover-has-no-order.md`.
-#[test]
-#[should_panic(expected = "the calls [2, 1] ran")]
-fn known_issue_held_call_does_not_run_after_a_successors_dropped_call() {
-    let mut scenario = take_over_held_call(0).unwrap();
-    scenario.submit_call();
-    scenario.drop_handle(1);
-    scenario.recover().unwrap();
-    let numbers = scenario.list_executed_calls();
-    assert!(numbers.is_sorted(), "the calls {numbers:?} ran");
+fn successors_call_runs_after_a_predecessors_delayed_call_has_arrived() -> Result {
+    let mut scenario = take_over_delayed_call()?;
+    scenario.run_for_ms(100)?;
+    scenario.submit_call(2);
+    scenario.assert_executed_calls(&[2])?;
+    assert_eq!(scenario.try_call(1, create_call), Err(ClientError::SessionTakenOver));
+    scenario.complete_resume(1)?;
+    scenario.submit_call(1);
+    scenario.assert_executed_calls(&[2, 3])
 }
 
 #[test]
-fn first_fence_of_a_predecessor_ends_no_call_behind_unadmitted_calls() -> Result<(), String> {
-    let mut scenario = Scenario::new(0, 2);
-    scenario.model.max_saved_event_count = 0;
-    for index in 0..2 {
-        scenario.submit_call();
-        scenario.drop_handle(index);
-        scenario.complete_resume(1 - index)?;
-    }
-    scenario.delay_requests(0, 5_000);
-    scenario.submit_call();
-    scenario.recover()?;
-    assert_eq!(scenario.list_executed_calls(), [2, 3]);
-    Ok(())
+fn delayed_call_does_not_run_after_a_successors_dropped_call() -> Result {
+    let mut scenario = take_over_delayed_call()?;
+    scenario.submit_call(2);
+    scenario.drop_handle(2);
+    scenario.assert_executed_calls(&[2])
+}
+
+/// The replies to calls 1 to 3 fill the session, and client 0 has dropped it.
+fn fill_session(client_count: usize) -> Result<Scenario> {
+    let mut scenario = Scenario::new(0, client_count);
+    (0..3).for_each(|_| scenario.try_call(0, create_large_call).unwrap());
+    scenario.drop_handle(0);
+    scenario.run_for_ms(100)?;
+    scenario.shard.set_low_event_quota(true);
+    Ok(scenario)
 }
 
 #[test]
-fn skipped_call_ends_although_the_shard_has_forgotten_its_fence() -> Result<(), String> {
-    let mut scenario = Scenario::new(0, 2);
-    scenario.delay_requests(0, 5_000);
-    scenario.submit_call();
-    forget_fence_and_recover(scenario)
-}
-
-#[test]
-fn skipped_call_before_held_calls_ends_although_the_shard_has_forgotten_its_fence() -> Result<(), String> {
-    let mut scenario = Scenario::new(0, 2);
-    scenario.model.max_saved_event_count = 0;
-    scenario.submit_call();
-    scenario.complete_resume(0)?;
-    scenario.delay_requests(0, 5_000);
-    scenario.submit_call();
-    scenario.model.max_saved_event_count = u64::MAX;
-    forget_fence_and_recover(scenario)
-}
-
-/// Client 1 resumes the session until the shard has forgotten its first fence, and confirms no event.
-fn forget_fence_and_recover(mut scenario: Scenario) -> Result<(), String> {
-    scenario.model.max_resent_event_count = usize::MAX;
-    for _ in 0..70 {
-        scenario.complete_resume(1)?;
-        scenario.submit_call();
-        scenario.drop_handle(1);
-        scenario.run_for(Duration::from_millis(10))?;
-    }
-    scenario.recover()
-}
-
-/// Returns a scenario in which client 1 awaits `call_count` calls from 2 on, and has missed the reply to call 1 that client 0
-/// has confirmed.
-fn miss_reply_of_predecessor(call_count: u64) -> Result<Scenario, String> {
-    let mut scenario = Scenario::new(0, 2);
-    scenario.model.deferral_probability = 1.0;
-    for (index, call_count) in [(0, 1), (1, call_count)] {
+fn calls_of_two_released_clients_have_different_numbers() -> Result {
+    let mut scenario = fill_session(3)?;
+    for index in [1, 2] {
         scenario.complete_resume(index)?;
-        (0..call_count).for_each(|_| scenario.submit_call());
-        scenario.run_for(Duration::from_secs(1))?;
+        scenario.submit_call(index);
+        scenario.drop_handle(index);
     }
-    scenario.delay_requests(1, 5_000);
-    scenario.reconnect_client(0);
-    scenario.run_for(Duration::from_millis(10))?;
-    scenario.model.send_deferred_reply(scenario.session());
-    scenario.run_for(Duration::from_millis(4_000))?;
-    assert_eq!(scenario.model.sessions[&scenario.session()].confirmed_event, 1);
-    Ok(scenario)
+    assert_ne!(scenario.calls[&4].sequence, scenario.calls[&5].sequence, "two calls have one number");
+    scenario.assert_executed_calls(&[1, 2, 3, 5])
 }
 
 #[test]
-fn successors_call_gets_its_reply_after_a_predecessor_has_confirmed_another() -> Result<(), String> {
-    let mut scenario = miss_reply_of_predecessor(1)?;
-    scenario.run_for(Duration::from_secs(60))?;
-    assert_eq!(scenario.clients[1].awaited_calls, [2].into());
-    scenario.recover()?;
-    assert!(scenario.required_calls.contains(&2), "call 2 ended with an unknown outcome");
-    Ok(())
-}
-
-#[test]
-fn missed_replies_end_only_their_own_calls_among_thousands() -> Result<(), String> {
-    let mut scenario = miss_reply_of_predecessor(3_000)?;
-    let session = scenario.session();
-    scenario.model.sessions.get_mut(&session).unwrap().deferred_calls.rotate_right(1);
-    scenario.model.send_deferred_reply(session);
-    scenario.model.sessions.get_mut(&session).unwrap().confirmed_event = 2;
-    scenario.model.intercept_responses();
-    scenario.packets.clear();
-    scenario.clients[1].delivery_times = [scenario.model.now; 2];
-    scenario.reconnect_client(1);
-    scenario.run_for(Duration::from_millis(50))?;
-    assert!(scenario.clients[1].awaited_calls.iter().copied().eq(2..3_001), "only the last call has lost its reply");
-    Ok(())
-}
-
-#[test]
-fn queried_call_waits_for_a_saved_reply_behind_many_events() -> Result<(), String> {
-    let mut scenario = miss_reply_of_predecessor(1)?;
-    let session = scenario.session();
-    scenario.model.max_resent_event_count = 2;
-    for _ in 0..20 {
-        scenario.model.add_event(session, EventKind::Message { object_id: 1, method: "notify".into() }, Bytes::new());
-    }
-    scenario.model.send_deferred_reply(session);
-    scenario.model.intercept_responses();
-    scenario.packets.clear();
-    scenario.crash_client(0);
-    scenario.clients[1].delivery_times = [scenario.model.now; 2];
-    scenario.reconnect_client(1);
-    scenario.recover()?;
-    assert!(scenario.required_calls.contains(&2), "call 2 ended with an unknown outcome");
-    Ok(())
-}
-
-#[test]
-fn call_whose_reply_was_missed_ends_although_its_query_is_lost_and_events_keep_arriving() -> Result<(), String> {
-    let mut scenario = miss_reply_of_predecessor(1)?;
-    let (session, now) = (scenario.session(), scenario.model.now);
-    scenario.model.send_deferred_reply(session);
-    scenario.model.sessions.get_mut(&session).unwrap().confirmed_event = 2;
-    scenario.model.intercept_responses();
-    scenario.packets.clear();
-    scenario.clients[1].delivery_times = [now; 2];
-    scenario.reconnect_client(1);
-    scenario.run_for(Duration::from_millis(2))?;
-    let is_query = |packet: &Packet| matches!(packet, Packet::Request(SessionRequest::QueryCall { .. }));
-    assert_eq!(scenario.packets.extract_if(.., |_, (_, packet)| is_query(packet)).count(), 1);
-    for _ in 0..100 {
-        scenario.model.add_event(session, EventKind::Message { object_id: 1, method: "notify".into() }, Bytes::new());
-        scenario.run_for(Duration::from_millis(100))?;
-    }
-    assert_eq!(scenario.clients[1].awaited_calls, [].into());
-    Ok(())
-}
-
-/// See `journal/bugs/rust-dropped-sessions-collide.md`.
-#[test]
-#[should_panic(expected = "dropped call 3 did not run")]
-fn known_issue_dropped_call_runs_after_a_predecessor_has_crashed_with_a_held_call() {
-    let mut scenario = Scenario::new(0, 2);
-    scenario.model.max_saved_event_count = 0;
-    scenario.submit_call();
+fn dropped_call_runs_after_a_predecessor_has_crashed_with_a_delayed_call() -> Result {
+    let mut scenario = fill_session(2)?;
+    scenario.complete_resume(0)?;
+    scenario.submit_call(0);
     scenario.drop_handle(0);
-    scenario.complete_resume(1).unwrap();
-    // The first fence of client 1 is still in the network at its crash.
+    scenario.complete_resume(1)?;
     scenario.delay_requests(1, 100);
-    scenario.submit_call();
-    scenario.drain_output().unwrap();
+    scenario.submit_call(1);
+    scenario.drain_output()?;
     scenario.crash_client(1);
-    scenario.complete_resume(0).unwrap();
-    scenario.submit_call();
+    scenario.complete_resume(0)?;
+    scenario.submit_call(0);
     scenario.drop_handle(0);
-    scenario.run_for(Duration::from_millis(50)).unwrap();
+    scenario.run_for_ms(50)?;
     scenario.delay_requests(0, 200);
-    scenario.recover().unwrap();
-    assert!(scenario.list_executed_calls().contains(&3), "dropped call 3 did not run");
+    scenario.assert_executed_calls(&[1, 2, 3, 6])
+}
+
+#[test]
+fn client_that_resumes_its_own_full_session_keeps_its_dropped_calls() -> Result {
+    for (delay_ms, fault_probability) in (0..12).flat_map(|delay_ms| [(delay_ms, 0.0), (delay_ms, 0.2)]) {
+        let mut scenario = fill_session(1)?;
+        scenario.fault_probability = fault_probability;
+        for _ in 0..4 {
+            scenario.resume_session(0);
+            while scenario.clients[0].resume_probe_id.is_some() {
+                scenario.run_for_ms(1)?;
+            }
+            scenario.submit_call(0);
+            scenario.run_for_ms(delay_ms)?;
+            scenario.drop_handle(0);
+        }
+        assert_eq!(scenario.shard.list_executed_calls(), [1, 2, 3], "the session is full");
+        scenario.assert_executed_calls(&[1, 2, 3, 4, 5, 6, 7])?;
+    }
+    Ok(())
+}
+
+#[test]
+fn delayed_claim_of_a_crashed_client_does_not_supersede_its_successor() -> Result {
+    let mut scenario = Scenario::new(0, 3);
+    scenario.delay_requests(1, 100);
+    scenario.resume_session(1);
+    scenario.drain_output()?;
+    scenario.crash_client(1);
+    scenario.complete_resume(2)?;
+    scenario.run_for_ms(200)?;
+    scenario.submit_call(2);
+    scenario.assert_executed_calls(&[1])
+}
+
+#[test]
+fn predecessor_confirms_its_own_replies_and_none_of_its_successors() -> Result {
+    let mut scenario = Scenario::new(0, 2);
+    scenario.submit_call(0);
+    scenario.run_for_ms(10)?;
+    scenario.delay_requests(0, 100);
+    scenario.drop_handle(0);
+    scenario.complete_resume(1)?;
+    scenario.submit_call(1);
+    scenario.drop_handle(1);
+    scenario.run_for_ms(200)?;
+    assert_eq!(scenario.shard.count_saved_events(scenario.session()), 1);
+    let (credential, epoch) = (scenario.credential, Some(0));
+    for request in [
+        SessionRequest::Resume { credential, epoch, probe_id: 1, confirmed_event: 2, received_event: 0 },
+        SessionRequest::ConfirmReplies { credential, epoch, indexes: vec![2] },
+        SessionRequest::Close { credential, epoch },
+    ] {
+        scenario.send_request(0, request);
+    }
+    assert_eq!(scenario.shard.count_saved_events(scenario.session()), 1);
+    Ok(())
+}
+
+#[test]
+fn call_ends_if_a_client_without_epochs_takes_its_number_skips_it_or_confirms_its_reply() -> Result {
+    let interferences: [fn(&mut Scenario); 4] = [
+        |scenario| submit_without_epoch(scenario, 2, create_call(FOREIGN_NUMBER)),
+        |scenario| submit_without_epoch(scenario, MAX_FENCED_SEQUENCE_COUNT, Command::Fence),
+        |scenario| confirm_without_epoch(scenario, 1),
+        |scenario| {
+            let request =
+                SessionRequest::ConfirmReplies { credential: scenario.credential, epoch: None, indexes: vec![1] };
+            scenario.send_request(FOREIGN_CONNECTION, request);
+        },
+    ];
+    for interfere in interferences {
+        let mut scenario = Scenario::new(0, 1);
+        scenario.try_call(0, create_deferred_call).unwrap();
+        scenario.run_for_ms(10)?;
+        scenario.delay_requests(0, 100);
+        scenario.submit_call(0);
+        confirm_without_epoch(&mut scenario, 0);
+        scenario.shard.answer_deferred_call();
+        interfere(&mut scenario);
+        scenario.shard.replace_leader();
+        scenario.recover()?;
+        assert!(scenario.calls.values().all(|call| call.is_abandoned));
+        assert!(!scenario.shard.list_executed_calls().contains(&2));
+        scenario.complete_resume(0)?;
+        scenario.submit_call(0);
+        scenario.recover()?;
+        assert_eq!(scenario.shard.list_executed_calls().last(), Some(&3));
+    }
+    Ok(())
+}
+
+#[test]
+fn reader_without_epochs_and_a_late_confirmation_of_inherited_events_end_no_epoch() -> Result {
+    let mut scenario = Scenario::new(0, 2);
+    scenario.try_call(0, create_listener_call).unwrap();
+    scenario.run_for_ms(10)?;
+    scenario.shard.send_messages(20, 0);
+    scenario.complete_resume(1)?;
+    scenario.try_call(1, create_deferred_call).unwrap();
+    scenario.run_for_ms(10)?;
+    confirm_without_epoch(&mut scenario, 21);
+    scenario.shard.answer_deferred_call();
+    scenario.assert_executed_calls(&[1, 2])?;
+    assert!(!scenario.calls[&2].is_abandoned);
+    Ok(())
+}
+
+#[test]
+fn superseded_client_continues_its_numbered_commands() -> Result {
+    let mut scenario = Scenario::new(0, 2);
+    scenario.delay_requests(0, 50);
+    let session = scenario.session();
+    scenario.clients[0].table.submit_numbered_command(session, 1, create_call(1), scenario.now).unwrap();
+    scenario.complete_resume(1)?;
+    for (index, sequence) in [(1, 2), (0, 3), (1, 3), (1, 4)] {
+        scenario.clients[index]
+            .table
+            .submit_numbered_command(session, sequence, create_call(sequence), scenario.now)
+            .unwrap();
+        scenario.run_for_ms(2_000)?;
+    }
+    scenario.assert_executed_calls(&[1, 2, 3, 4])
 }

@@ -153,7 +153,7 @@ fn split_batch<'a, T: Deserialize<'a>>(body: &'a [u8]) -> ApiResult<BatchBody<T>
     Ok(batch)
 }
 
-fn parse_body<'a, T: Deserialize<'a>>(body: &'a [u8]) -> ApiResult<T> {
+pub fn parse_body<'a, T: Deserialize<'a>>(body: &'a [u8]) -> ApiResult<T> {
     parse_json(body).map_err(|error| ApiError::new_invalid_request(format!("invalid JSON body: {error}")))
 }
 

@@ -1,6 +1,7 @@
 //! The handlers under `/v1/sessions`. The caller numbers its commands and confirms its events, and the session's shard
 //! removes duplicates, so every request may be repeated through any node.
 
+mod claims;
 mod commands;
 mod events;
 
@@ -21,6 +22,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
 
+pub use self::claims::claim_session;
 use self::commands::{Sequence, parse_batch, parse_command};
 use self::events::{Advised, EventBody, EventPage, is_full_page, list_page_events, measure_event, verify_page_events};
 use crate::SharedState;
@@ -43,6 +45,7 @@ pub struct SessionRequest {
     state: SharedState,
     requester: Requester,
     saved: SavedSession,
+    epoch: Option<u64>,
     confirmed_index: u64,
     confirmed_replies: BTreeSet<u64>,
     after_index: u64,
@@ -64,6 +67,7 @@ pub struct CallPath {
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 struct SessionQuery {
+    epoch: Option<u64>,
     confirm: u64,
     confirm_replies: String,
     after: u64,
@@ -77,7 +81,7 @@ impl FromRequestParts<SharedState> for SessionRequest {
     async fn from_request_parts(parts: &mut Parts, state: &SharedState) -> ApiResult<Self> {
         let Bearer::<SavedSession>(saved) = Bearer::from_request_parts(parts, state).await?;
         let Checked(Path(SessionPath { id })) = Checked::from_request_parts(parts, state).await?;
-        let Checked(Query(SessionQuery { confirm, confirm_replies, after, wait_ms, pipelined })) =
+        let Checked(Query(SessionQuery { epoch, confirm, confirm_replies, after, wait_ms, pipelined })) =
             Checked::from_request_parts(parts, state).await?;
         if saved.credential.session.0 != id {
             return Err(ApiError::new_unauthorized(format!("the secret is not that of session {id}")));
@@ -103,6 +107,7 @@ impl FromRequestParts<SharedState> for SessionRequest {
             state,
             requester,
             saved,
+            epoch,
             confirmed_index: confirm,
             confirmed_replies,
             after_index: after.max(confirm),
@@ -132,7 +137,7 @@ impl SessionRequest {
             lease.evict_if_blocked(self.after_index.max(last_index))?;
             serve_request(lease).await
         };
-        self.state.cluster.run_in_session(self.saved, confirm_and_serve).await
+        self.state.cluster.run_in_session(self.saved, self.epoch, confirm_and_serve).await
     }
 
     /// Brings this node's copy of the session up to date, and makes the confirmation durable.
@@ -147,9 +152,12 @@ impl SessionRequest {
         Ok(())
     }
 
-    /// Answers for the command that was admitted as `sequence`, whatever the request's own body was: with its reply, with
-    /// 204 if it has none, with 409 if that was confirmed, or with 202 if the reply is not available in time.
-    async fn wait_for_answer(&self, lease: &SessionLease, sequence: u64) -> ApiResult<Response> {
+    /// Returns `None` if command `sequence` is admitted, and has no answer after `wait_duration`.
+    async fn find_answer(
+        lease: &SessionLease,
+        sequence: u64,
+        wait_duration: Duration,
+    ) -> ApiResult<Option<CallAnswer>> {
         let session = &lease.session;
         let evict_when_full = async {
             session.wait_for_full_inbox().await?;
@@ -157,7 +165,7 @@ impl SessionRequest {
         };
         let result = tokio::select! {
             biased;
-            result = timeout(self.wait_duration, session.wait_for_answer(sequence)) => result,
+            result = timeout(wait_duration, session.wait_for_answer(sequence)) => result,
             Err(error) = evict_when_full => return Err(error),
         };
         let mut answer = match result {
@@ -176,7 +184,24 @@ impl SessionRequest {
         {
             answer = Some(CallAnswer::Confirmed);
         }
-        match answer {
+        Ok(answer)
+    }
+
+    /// Brings this node's copy of the session up to date, and fails unless command `sequence` is admitted.
+    async fn check_admission(&self, session: &Session, sequence: u64) -> ApiResult<()> {
+        self.synchronize_session(session).await?;
+        if sequence > session.position().admitted_sequence {
+            let error = ApiError::new_not_found(format!("command {sequence} has not been admitted so far"));
+            return Err(error.with_outcome(Outcome::Unknown));
+        }
+        Ok(())
+    }
+
+    /// Answers for the command that was admitted as `sequence`, whatever the request's own body was: with its reply, with
+    /// 204 if it has none, with 409 if that was confirmed, or with 202 if the reply is not available in time.
+    async fn wait_for_answer(&self, lease: &SessionLease, sequence: u64) -> ApiResult<Response> {
+        let session = &lease.session;
+        match Self::find_answer(lease, sequence, self.wait_duration).await? {
             None => Ok((StatusCode::ACCEPTED, Json(json!({ "sequence": sequence }))).into_response()),
             Some(CallAnswer::NoReply) => Ok(StatusCode::NO_CONTENT.into_response()),
             Some(CallAnswer::Confirmed) => {
@@ -299,12 +324,26 @@ pub async fn get_reply(
     Checked(Path(CallPath { sequence: Sequence(sequence) })): Checked<Path<CallPath>>,
 ) -> ApiResult<Response> {
     let serve_request = async |lease: SessionLease| {
-        request.synchronize_session(&lease.session).await?;
-        if sequence > lease.session.position().admitted_sequence {
-            let error = ApiError::new_not_found(format!("command {sequence} has not been admitted so far"));
-            return Err(error.with_outcome(Outcome::Unknown));
-        }
+        request.check_admission(&lease.session, sequence).await?;
         request.wait_for_answer(&lease, sequence).await
+    };
+    request.run_handler(serve_request).await
+}
+
+/// Unlike the empty 204 of [`get_reply`], no answer of this handler resembles one that a proxy makes up.
+pub async fn get_call_state(
+    request: SessionRequest,
+    Checked(Path(CallPath { sequence: Sequence(sequence) })): Checked<Path<CallPath>>,
+) -> ApiResult<Json<Value>> {
+    let serve_request = async |lease: SessionLease| {
+        request.check_admission(&lease.session, sequence).await?;
+        let state = match SessionRequest::find_answer(&lease, sequence, Duration::ZERO).await? {
+            None => "unanswered",
+            Some(CallAnswer::Reply(_)) => "saved",
+            Some(CallAnswer::Confirmed) => "confirmed",
+            Some(CallAnswer::NoReply) => "replyless",
+        };
+        Ok(Json(json!({ "sequence": sequence, "state": state })))
     };
     request.run_handler(serve_request).await
 }

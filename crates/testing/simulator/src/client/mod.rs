@@ -152,8 +152,10 @@ impl Client {
             SessionEvent::Unanswered { reason, .. } => {
                 return Err(Violation::new(Check::Durability, format!("an open session ended: {reason}")));
             }
-            SessionEvent::Changed { .. } | SessionEvent::CallReported { .. } | SessionEvent::RepliesReported { .. } => {
-            }
+            SessionEvent::Changed { .. }
+            | SessionEvent::ClaimAnswered { .. }
+            | SessionEvent::CallReported { .. }
+            | SessionEvent::RepliesReported { .. } => {}
         }
         Ok(())
     }
