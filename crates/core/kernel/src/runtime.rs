@@ -36,7 +36,7 @@ pub struct KernelOptions {
     /// five. It is off, unless `KENVAT_NATIVE_LEDGER` is 1, until stored Wasm ledgers can be converted. Set it on all nodes or on
     /// none. See `journal/native-ledger-wiring.md`.
     pub is_ledger_native: bool,
-    /// The memory for the pages of purses that one worker's shards cache.
+    /// The memory for the pages of purses that one worker's shards cache. Each shard also caches items in an eighth of that.
     pub purse_cache_bytes: usize,
     /// The holds that each shard keeps in memory. The others are on disk only.
     pub max_resident_hold_count: usize,
@@ -108,6 +108,7 @@ impl Runtime {
             store_options: StoreOptions {
                 page_budget: PageBudget::new(options.purse_cache_bytes),
                 max_resident_hold_count: options.max_resident_hold_count,
+                max_chunk_cache_bytes: options.purse_cache_bytes / 8,
             },
             options,
             admin_token,

@@ -7,6 +7,7 @@ use kenvat_protocol::tables::{ISSUED_ITEM_COUNTS, create_key};
 use kenvat_shard_state::{Failure, Host};
 
 use super::Store;
+use super::chunk_cache::ChunkCache;
 use super::failures::{FinalFailure, create_closed_refusal, require};
 use super::ids::Access;
 use super::items::{CHUNK_BYTES, ChunkChange, plan_insertion, plan_removal, read_ranges};
@@ -65,9 +66,10 @@ fn plan_item_debit(
     purse: PurseKey,
     row: &Row,
     items: &[u64],
+    cache: &mut ChunkCache,
     host: &mut dyn Host,
 ) -> Result<Vec<ChunkChange>, Failure> {
-    let chunk_changes = plan_removal((purse, row.value), items, host)?
+    let chunk_changes = plan_removal((purse, row.value), items, cache, host)?
         .map_err(|item| FinalFailure::InsufficientFunds.create_refusal(format_args!("item {item} is absent")))?;
     if purse.id == TREASURY {
         let issued_count = read_record(get_issued_count_key(purse), host)?.unwrap_or(0) + items.len() as u64;
@@ -95,7 +97,9 @@ impl Store {
                 // A spending facet may not read the balance.
                 return Err(create_shortfall(count, "balance", plan.facet.is_none().then_some(row.value)));
             }
-            Amount::Items(items) if count > 0 => plan.chunk_changes = plan_item_debit(source.purse, &row, items, host)?,
+            Amount::Items(items) if count > 0 => {
+                plan.chunk_changes = plan_item_debit(source.purse, &row, items, &mut self.chunks, host)?
+            }
             _ => {}
         }
         Ok(plan)
@@ -145,7 +149,7 @@ impl Store {
             return Ok(());
         }
         let row = self.get_purse_row(purse, host)?;
-        let chunk_changes = plan_insertion((purse, row.value), iterate_ranges(amount.items()), host)?;
+        let chunk_changes = plan_insertion((purse, row.value), iterate_ranges(amount.items()), &mut self.chunks, host)?;
         let chunk_count =
             row.value.saturating_add_signed(chunk_changes.iter().map(ChunkChange::get_count_change).sum());
         match chunk_count.saturating_sub(row.value.max(1)) {
@@ -163,7 +167,7 @@ impl Store {
                 self.write_row(purse.into(), &Row { value: row.value.saturating_add(count), ..row }, host)
             }
             (Amount::Items(items), RowKind::ItemPurse) => {
-                let chunk_changes = plan_insertion((purse, row.value), iterate_ranges(items), host)?;
+                let chunk_changes = plan_insertion((purse, row.value), iterate_ranges(items), &mut self.chunks, host)?;
                 self.move_items((purse, &row), chunk_changes, items.len() as i64, host)
             }
             _ if amount.is_empty() => Ok(()),

@@ -74,7 +74,7 @@ impl Store {
         if row.kind != RowKind::ItemPurse {
             return Err(StateError(format!("purse {} of vat {} has units, and gets items", purse.id, purse.vat)));
         }
-        let changes = plan_insertion((purse, row.value), ranges.iter().copied(), host)?;
+        let changes = plan_insertion((purse, row.value), ranges.iter().copied(), &mut self.chunks, host)?;
         self.write_chunks((purse, &row), changes, host)
     }
 

@@ -5,11 +5,12 @@
 
 use kenvat_interface::ItemRange;
 use kenvat_protocol::codec::{Reader, write_varint};
-use kenvat_protocol::state::{StateError, StateKey};
+use kenvat_protocol::state::StateError;
 use kenvat_protocol::tables::ITEM_CHUNKS;
 use kenvat_shard_state::Host;
 
 use super::Store;
+use super::chunk_cache::ChunkCache;
 use super::records::get_range_from;
 use super::rows::Row;
 use crate::ids::Owner;
@@ -27,6 +28,8 @@ type ItemPurse = (PurseKey, u64);
 
 /// The new content of one chunk, which may be empty or too long.
 pub struct ChunkChange {
+    /// The items from this one through `bound` belong to the chunk, and perhaps earlier ones. None of `ranges` precedes it.
+    first_item: u64,
     bound: u64,
     /// 0 if the chunk does not exist.
     old_item_count: u128,
@@ -86,9 +89,23 @@ fn read_chunks(
 }
 
 /// Returns the chunk to which `item` belongs, as a change that alters nothing yet.
-fn open_chunk(purse: ItemPurse, item: u64, host: &mut dyn Host) -> Result<ChunkChange, StateError> {
-    let (bound, ranges) = read_chunks(purse, item, 1, host)?.pop().unwrap_or((u64::MAX, Vec::new()));
-    Ok(ChunkChange { bound, old_item_count: count_items(&ranges), ranges })
+fn open_chunk(
+    purse: ItemPurse,
+    item: u64,
+    cache: &mut ChunkCache,
+    host: &mut dyn Host,
+) -> Result<ChunkChange, StateError> {
+    let (first_item, bound, ranges) = match cache.find_chunk(purse.0, item) {
+        Some((first_item, bound, encoded_ranges)) => (first_item, bound, decode_ranges(encoded_ranges)?),
+        None => {
+            let (bound, ranges) = read_chunks(purse, item, 1, host)?.pop().unwrap_or((u64::MAX, Vec::new()));
+            let is_only_chunk = purse.1 == u64::from(!ranges.is_empty());
+            let first_item = if is_only_chunk { 0 } else { ranges.first().map_or(item, |range| range.first.min(item)) };
+            cache.store_chunk(purse.0, (first_item, bound), &encode_ranges(&ranges));
+            (first_item, bound, ranges)
+        }
+    };
+    Ok(ChunkChange { first_item, bound, old_item_count: count_items(&ranges), ranges })
 }
 
 /// Appends `range`, which starts at or after the last of `ranges`, and joins the two if no item is between them.
@@ -123,11 +140,12 @@ pub fn read_ranges(
 pub fn plan_removal(
     purse: ItemPurse,
     items: &[u64],
+    cache: &mut ChunkCache,
     host: &mut dyn Host,
 ) -> Result<Result<Vec<ChunkChange>, u64>, StateError> {
     let (mut changes, mut items) = (Vec::new(), items.iter().copied().peekable());
     while let Some(&first_item) = items.peek() {
-        let mut change = open_chunk(purse, first_item, host)?;
+        let mut change = open_chunk(purse, first_item, cache, host)?;
         let old_ranges = std::mem::take(&mut change.ranges);
         for ItemRange { first, last } in old_ranges {
             let mut kept_first = Some(first);
@@ -152,11 +170,12 @@ pub fn plan_removal(
 pub fn plan_insertion(
     purse: ItemPurse,
     mut ranges: impl Iterator<Item = ItemRange>,
+    cache: &mut ChunkCache,
     host: &mut dyn Host,
 ) -> Result<Vec<ChunkChange>, StateError> {
     let (mut changes, mut next_range) = (Vec::new(), ranges.next());
     while let Some(ItemRange { first, .. }) = next_range {
-        let mut change = open_chunk(purse, first, host)?;
+        let mut change = open_chunk(purse, first, cache, host)?;
         let bound = change.bound;
         let mut old_ranges = std::mem::take(&mut change.ranges).into_iter().peekable();
         while let Some(range) = next_range.filter(|range| range.first <= bound) {
@@ -181,25 +200,36 @@ impl Store {
         host: &mut dyn Host,
     ) -> Result<(), StateError> {
         let chunk_count = row.value.saturating_add_signed(changes.iter().map(ChunkChange::get_count_change).sum());
-        for ChunkChange { bound, old_item_count, ranges } in changes {
+        for ChunkChange { mut first_item, bound, old_item_count, ranges } in changes {
             // Equal parts leave room in each for the next insertions.
             let part_length = ranges.len().div_ceil(ranges.len().div_ceil(MAX_CHUNK_RANGE_COUNT).max(1));
             let mut remaining_ranges = &ranges[..];
             while remaining_ranges.len() > part_length {
                 let part = remaining_ranges.split_off(..part_length).expect("more than part_length ranges remain");
-                self.write_chunk(purse.get_record_key(ITEM_CHUNKS, part[part_length - 1].last), 0, part, host);
+                let part_bound = part[part_length - 1].last;
+                self.write_chunk(purse, (first_item, part_bound), 0, part, host);
+                first_item = part_bound + 1;
             }
-            self.write_chunk(purse.get_record_key(ITEM_CHUNKS, bound), old_item_count, remaining_ranges, host);
+            self.write_chunk(purse, (first_item, bound), old_item_count, remaining_ranges, host);
         }
         let charged_difference = chunk_count.max(1) as i64 - row.value.max(1) as i64;
         Owner::from(row.account()).charge_bytes(charged_difference * CHUNK_BYTES as i64, host)?;
         self.write_row(purse.into(), &Row { value: chunk_count, ..*row }, host)
     }
 
-    fn write_chunk(&mut self, key: StateKey, old_item_count: u128, ranges: &[ItemRange], host: &mut dyn Host) {
+    fn write_chunk(
+        &mut self,
+        purse: PurseKey,
+        (first_item, bound): (u64, u64),
+        old_item_count: u128,
+        ranges: &[ItemRange],
+        host: &mut dyn Host,
+    ) {
+        let (key, value) = (purse.get_record_key(ITEM_CHUNKS, bound), encode_ranges(ranges));
+        self.chunks.store_chunk(purse, (first_item, bound), &value);
         if let Some(scan) = &mut self.totals_scan {
             scan.count_chunk_once(key, old_item_count);
         }
-        if ranges.is_empty() { host.delete_value(key) } else { host.put_value(key, encode_ranges(ranges).into()) }
+        if ranges.is_empty() { host.delete_value(key) } else { host.put_value(key, value.into()) }
     }
 }

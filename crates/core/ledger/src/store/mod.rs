@@ -8,6 +8,7 @@
 
 mod allocation;
 mod balances;
+mod chunk_cache;
 mod failures;
 mod holds;
 mod ids;
@@ -33,6 +34,7 @@ use kenvat_shard_state::{Failure, Host};
 
 use self::allocation::Allocator;
 pub use self::balances::check_amount_type;
+use self::chunk_cache::ChunkCache;
 pub(crate) use self::failures::require;
 pub use self::failures::{FinalFailure, create_closed_refusal, create_revoked_refusal, is_final_failure};
 pub use self::holds::Hold;
@@ -56,12 +58,18 @@ pub struct StoreOptions {
     pub page_budget: Arc<PageBudget>,
     /// The holds that stay in memory, and that a new leader reads.
     pub max_resident_hold_count: usize,
+    /// The memory for the chunks of items that have been used.
+    pub max_chunk_cache_bytes: usize,
 }
 
 impl Default for StoreOptions {
     /// At most 256 MiB for 8 million purses, and 10 MiB of holds of units.
     fn default() -> Self {
-        Self { page_budget: PageBudget::new(256 << 20), max_resident_hold_count: 1 << 16 }
+        Self {
+            page_budget: PageBudget::new(256 << 20),
+            max_resident_hold_count: 1 << 16,
+            max_chunk_cache_bytes: 32 << 20,
+        }
     }
 }
 
@@ -69,6 +77,7 @@ impl Default for StoreOptions {
 pub struct Store {
     shard: ShardId,
     pages: PageCache,
+    chunks: ChunkCache,
     allocator: Allocator,
     holds: Holds,
     keys: Keys,
@@ -82,6 +91,7 @@ impl Store {
         Ok(Self {
             shard,
             pages: PageCache::new(options.page_budget),
+            chunks: ChunkCache::new(options.max_chunk_cache_bytes),
             allocator: Allocator::open(state)?,
             holds: Holds::open(options.max_resident_hold_count, state)?,
             keys: Keys::open(state)?,

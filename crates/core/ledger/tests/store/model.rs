@@ -99,7 +99,9 @@ impl Model {
 
 impl Run {
     fn new(seed: u64) -> Self {
-        let options = StoreOptions { page_budget: PageBudget::new(8192), max_resident_hold_count: 4 };
+        let max_chunk_cache_bytes = [0, 1000, 1 << 20][seed as usize % 3];
+        let options =
+            StoreOptions { page_budget: PageBudget::new(8192), max_resident_hold_count: 4, max_chunk_cache_bytes };
         let (mut fixture, mut model) = (Fixture::new(options, Quotas::default()), Model::default());
         let Fixture { store, host, .. } = &mut fixture;
         for ledger in LEDGERS {
