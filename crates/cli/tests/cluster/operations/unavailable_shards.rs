@@ -11,7 +11,7 @@ use kenvat_modules::{COUNTER, LEDGER, SDK_FIXTURE};
 use kenvat_protocol::ShardId;
 use serde_json::{Value, json};
 
-use crate::fixture::{Fixture, RunCommand, find_disjoint_shard, open_administration, with_timeout};
+use crate::fixture::{Fixture, RunCommand, build_command, find_disjoint_shard, open_administration, with_timeout};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn offer_list_prints_the_available_offers_and_names_the_unavailable_shards() -> Result<()> {
@@ -190,5 +190,31 @@ async fn suspension_of_an_account_reaches_the_available_shards_and_names_the_oth
             "{report}"
         );
     }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn rotation_delivers_its_token_and_names_the_unavailable_shard_of_a_contract() -> Result<()> {
+    let fixture = Fixture::start(6).await?;
+    let (shard, node_indexes) = find_disjoint_shard(&fixture, ShardId::ROOT)?;
+    std::fs::write(fixture.cluster.directory().join("counter.wasm"), COUNTER)?;
+    fixture.build_account_command(&format!("deploy counter counter.wasm --shard {shard}")).assert_prints("Deployed");
+    // The shard loses its quorum, and the home's shard keeps one.
+    let home_nodes = fixture.wait_until_healthy()?[fixture.home.0.vat().shard().0 as usize].list_nodes();
+    let (shared_nodes, other_nodes): (Vec<_>, Vec<_>) = node_indexes.iter().partition(|node| home_nodes.contains(node));
+    let killed_nodes: Vec<usize> = other_nodes.into_iter().chain(shared_nodes).take(2).collect();
+    killed_nodes.iter().try_for_each(|&node_index| fixture.cluster.kill_node(node_index))?;
+
+    fixture
+        .build_admin_command("account rotate tester --output-profile new.toml")
+        .assert_fails_with("token was replaced");
+    fixture.build_account_command("vat list").assert_fails_with("revoked");
+    let build = |arguments| build_command(fixture.cluster.directory(), &format!("{arguments} --profile new.toml"));
+    build("vat list").assert_prints("counter.control");
+    killed_nodes.iter().try_for_each(|&node_index| fixture.cluster.restart_node(node_index))?;
+    // This follows the rotation on the way to the shard.
+    build("describe counter --timeout-s 60").assert_prints("contract");
+    build("call counter.control describe").assert_fails_with("Retired");
+    build("vat delete counter").assert_prints("deleted");
     Ok(())
 }

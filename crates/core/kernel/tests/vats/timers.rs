@@ -257,3 +257,23 @@ fn deadlines_pass_after_the_wall_clock_jumps_back() {
     assert!(harness.run_program(vat, Program::new().get_word(INPUT_TIME))[0] as u64 >= START_TIME_US);
     assert_eq!(harness.collect_reports_after(2 * SECOND_US), [5]);
 }
+
+#[test]
+fn continuation_waits_during_a_suspension_and_ends_with_its_vat() {
+    let mut harness = Harness::new();
+    let request_turn = |program: Program| program.call_kernel(Syscall::Continue, &[&[Literal(1)]]);
+    let vat = harness.spawn_contract(&create_continue_handlers(request_turn));
+    harness.deliver(create_call(vat, &request_turn(Program::new())).without_reply());
+    let count_reports = |harness: &mut Harness| {
+        harness.advance_time(SECOND_US);
+        harness.run_iteration();
+        std::mem::take(&mut harness.output).len()
+    };
+    assert!(count_reports(&mut harness) > 0);
+    for is_suspended in [true, false] {
+        harness.apply(|vats, context| vats.set_suspended(vat, is_suspended, context)).unwrap();
+        assert_eq!(count_reports(&mut harness) == 0, is_suspended);
+    }
+    harness.apply(|vats, context| vats.delete(vat, context)).unwrap();
+    assert_eq!(count_reports(&mut harness), 0);
+}

@@ -113,11 +113,14 @@ impl Vat {
         self.instance.as_ref().is_some_and(|instance| instance.load_cursor.is_none())
     }
 
-    /// Returns whether a `Continue` turn must precede all other inputs. Only a resident vat knows that.
+    /// Returns whether a `Continue` turn must precede all other inputs. Only a resident vat knows that, and a deleted
+    /// one keeps its instance until the next batch.
     #[inline]
     pub fn has_continuation(&self) -> bool {
         let timers = self.instance.as_ref().and_then(|instance| instance.timers.as_ref());
-        timers.is_some_and(|timers| timers.has_continuation()) && self.is_resident()
+        timers.is_some_and(|timers| timers.has_continuation())
+            && self.is_resident()
+            && self.record.state == VatState::Started
     }
 
     /// Returns the instance, which the caller has loaded.
