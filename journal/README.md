@@ -23,6 +23,7 @@ current figures.
 | [ledger-history](ledger-history.md) | Where a ledger keeps its journal, and why that is an option |
 | [idempotency-keys](idempotency-keys.md) | How a ledger learns and keeps the outcome of a keyed operation, and whose key it is |
 | [native-escrow](native-escrow.md) | Why the escrow is native code, and how it stores offers |
+| [native-ledger](native-ledger.md) | How the native ledger orders calls, and what it does with a revoked destination |
 | [ledger-storage](ledger-storage.md) | How the native ledger stores purses, holds, keys and journals |
 | [ledger-audit](ledger-audit.md) | How the native ledger is summed at one cut of the whole cluster |
 | [ledger-gate](ledger-gate.md) | How the native ledger is checked against a reference model and the Wasm ledger |

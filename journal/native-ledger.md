@@ -1,0 +1,81 @@
+# The native ledger: calls, order and payouts
+
+[The ledger service](../docs/internals/ledger.md) describes the result. Its [storage](ledger-storage.md), its [audit](ledger-audit.md)
+and its [gate](ledger-gate.md) have their own entries.
+
+## Problem
+
+With the Wasm ledger a swap took five commits in sequence, and a currency was one thread unless its issuer had guessed a partition
+count. Each method also decided for itself whether to wait, and no vat saw all calls of one caller. That caused most of the known
+wrong answers, and several attempts to fix single cases were undone as regressions.
+
+The plan was one service per shard, with each purse on its owner's shard. An *entry* orders a caller's calls (rule 1), a debit reserves
+its funds until the credit is confirmed (rule 2), and transfers may try their debits early. A model of these rules had been checked
+exhaustively for programs of five calls. It omitted settings, cancels, facets, registration and journals.
+
+## What changed from the plan
+
+| Plan | Problem | Built |
+|---|---|---|
+| The entry caches settings and asks the policy. A step with an old version is refused, and the call restarts. | A restart reorders pipelined calls. A revocation cannot reach a call that waits at the entry. | The entry knows no settings. Each call is submitted at once, parked if necessary, and its source's shard asks the policy. |
+| A credit to an unregistered shard is refused, and the call restarts. | Later debits of the source have run by then. | The registration precedes the debit. It is per ledger and account, which also serves `recover_purses`. |
+| Only single-step calls of one purse follow each other at once. All transfers in a pipeline are early debits. | A remote issuer gets 256 per round trip, and a ledger with a journal needs a second mechanism. | Any calls with one source, or within one shard, follow at once. The step's shard orders them per caller. |
+| A reservation is only a lock. | The audit would have to count the entries' call records. | It holds the units. Only `Credited`, `Finish` and `Apply` have an effect in flight. |
+| Every receipt leaves from the hold's shard. | A fourth commit if the destination is elsewhere, as for all converted purses | Only those with change, a key or a third shard's fee |
+| A payout without a usable destination goes to an unclaimed balance, and `claim_payouts` asks the policy again. | A second kind of balance, and a new method in every client | A purse to which no reference resolves until it is approved. `recover_purses` asks again. |
+| A freeze is confirmed on arrival. | An early debit from before it can be credited after its answer. | It is confirmed when the shard's reservations have ended. |
+| No stored object id starts with the bits `11`. | The operator's listed auditor facets do. | The epoch field skips that value, so a local purse can be revoked 254 times. |
+| A full quota passes a new purse to the next shard. | A quota would no longer be one. | Only a lack of rows does. |
+| The key of a call is at its source. | That of `redeem` shares the mint's scope with `issue`. | The entry looks it up at the home, and the credit stores it. |
+
+Round trips for 1,000 pipelined transfers among 12 purses on three other shards, in `pipeline_of_covered_transfers_takes_few_round_trips`:
+
+| | One source | One destination | Random |
+|---|---|---|---|
+| Without early debits | 3 | 1,001 | 281 |
+| With them | 3 | 6 | 6 |
+
+## A payout to a revoked destination
+
+An offer that was open at a revocation must reach the purse, and a later one must not. The Wasm ledger compared two shards' clocks.
+
+| Option | Result |
+|---|---|
+| Ignore epochs | The holder of a revoked reference can pay into the purse for ever. |
+| Broadcast revocations, and stamp offers with the count | A later offer reaches the purse while the broadcast is delayed. |
+| Check the destination in parallel with `add` | An earlier offer is diverted if the check is delayed. |
+| Answer a revocation only when all shards know of it | Exact and free for offers, but any outage delays the recovery from a leak. |
+| **Ask the destination's shard before the offer opens** | Exact. It is free if the destination is on the caller's or the source's shard, and otherwise takes two more commits. |
+
+While the two shards cannot reach each other, either the offer or the revocation has to wait, or one of them errs. The last option
+makes the rare layout pay. A swap between converted purses of two other shards therefore takes seven commits, against five with Wasm.
+Routing the step through the destination's shard would save one, but not for pipelined calls, and was not built. A fee has no such
+step, so it is checked when it is credited.
+
+## `set_policy_exempt`
+
+The policy is an ordinary caller, so an `approve` that awaits its own vat's call behind its own payment times out. The switch skips
+the approval of the policy's own calls. It is off by default, because a policy may rely on vetoing them.
+
+## What the checks found
+
+`tests/service` runs a program with random delays on each channel and random failovers, and compares it with the same program run one
+call at a time. For several callers it searches for a serial order. 100,000 programs of all methods, and 60,000 each of payments by one
+and by three callers, passed after these fixes:
+
+| Found | Cause |
+|---|---|
+| A keyed call got `Retired` instead of `Conflict` or `Forbidden`. | A parked step reported its closed source, although an earlier call could still take its key. |
+| An offer got a veto instead of the error for its repeated `offer_key`. | The same, for a veto |
+
+Each of four injected defects fails these tests with their default 1,500 programs: no release of early debits, no rule 1 across shards, no wait for
+reservations, and no order between the keys of `issue` and `redeem`.
+
+The Wasm ledger's tests of outages then found what no serial comparison can:
+
+- **A double payment.** A keyed call waited for an unavailable shard, another session ran its repeat, and the key expired. A waiting step
+  now gets its key's outcome when that is stored. A call that waits elsewhere for a whole retention period fails with `Overloaded`.
+- **A revocation did not end the transfers into its purse** that awaited a verdict. It now does on its own shard, and tells two
+  entries: its own and the owner's. A broadcast would cost a message per shard for each of the purses that a leak makes one revoke.
+  Other entries' transfers fail when their verdict arrives.
+- A limit of 256 waiting offers per `offer_key` kept cancels cheap, but broke a tested case. An index that skips them replaced it.
