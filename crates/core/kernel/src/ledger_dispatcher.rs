@@ -77,12 +77,14 @@ impl LedgerDispatcher<'_, '_> {
         } else {
             0
         };
+        let ledger = message.receiver().get_ledger_vat();
         let fuel = self.run_message(self.services.shard, token, message)?;
         let Services { vats, ledger_schedule: schedule, .. } = self.services;
         schedule.remaining_call_fuel = schedule.remaining_call_fuel.saturating_sub(fuel);
         if sender.role() == Some(Role::Contract) {
             vats.charge_service_fuel(account, fuel, &mut self.context.as_vat_context())?;
         }
+        vats.count_ledger_call(ledger, account, fuel, &mut self.context.as_vat_context())?;
         vats.record_ledger_fuel(account, fuel, &mut self.context.as_vat_context())
     }
 

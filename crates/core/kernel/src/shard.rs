@@ -611,9 +611,9 @@ impl Shard {
         output_deadline.min(work_deadline).min(write_deadline.unwrap_or(Timestamp::MAX))
     }
 
-    /// Returns the number of messages that the shard has delivered, and the fuel that its turns have used.
+    /// Returns the number of messages that the shard has delivered, and the fuel that its turns and its ledger service have used.
     pub fn measure_work(&self) -> (u64, u64) {
-        (self.delivered_count, self.services.vats.get_used_fuel())
+        (self.delivered_count, self.services.vats.get_used_fuel() + self.services.ledger_schedule.fuel_used)
     }
 
     pub fn describe_working_set(&self, role: StandbyRole, runtime: &Runtime) -> WorkingSet {

@@ -7,14 +7,16 @@ use std::cmp::Reverse;
 use std::time::Duration;
 
 use kenvat_protocol::problem::{Alarm, ProblemKind};
+use kenvat_protocol::state::StateError;
 use kenvat_protocol::status::{Metric, RecentLoad, ShardStatus, VatActivity};
 use kenvat_protocol::{AccountId, Timestamp, VatId};
+use kenvat_shard_state::SYSTEM_ACCOUNT;
 
 use self::extended_turns::ExtendedTurns;
 pub use self::extended_turns::{ThreadTimer, TurnProgress};
 use self::load_tracker::LoadTracker;
-use super::Vats;
 use super::state::vat::{InboxKind, Vat};
+use crate::{Shared, VatContext, Vats};
 
 const HOTTEST_VAT_COUNT: usize = 8;
 const MAX_ALARM_COUNT: usize = 16;
@@ -74,6 +76,25 @@ fn sort_by_activity(vats: &mut [VatActivity]) {
 }
 
 impl Vats {
+    /// Counts a call that the ledger service has taken like a turn, in the usage of `account` and in the recent load.
+    #[inline]
+    pub fn count_ledger_call(
+        &mut self,
+        ledger: VatId,
+        account: AccountId,
+        fuel: u64,
+        context: &mut VatContext,
+    ) -> Result<(), StateError> {
+        let Shared { accounts, counters, .. } = &mut self.shared;
+        accounts.load_account(account, context.state)?;
+        let usage = accounts.modify_counters(account);
+        (usage.turn_count, usage.fuel_used) = (usage.turn_count + 1, usage.fuel_used.saturating_add(fuel));
+        // The caller's shard need not know the issuer.
+        counters.vat_load.record_turn((ledger, SYSTEM_ACCOUNT), fuel, context.clock.now);
+        counters.account_load.record_turn(account, fuel, context.clock.now);
+        Ok(())
+    }
+
     pub fn get_used_fuel(&self) -> u64 {
         self.shared.counters.fuel_used
     }

@@ -91,8 +91,8 @@ impl Services {
         if let Some(ledger) = &self.router.ledger {
             status.metrics.add(Metric::LedgerCalls, ledger.waiting_call_count() as u64);
             status.metrics.add(Metric::LedgerSteps, ledger.step_count() as u64);
-            status.metrics.add(Metric::LedgerMessagesTotal, self.ledger_schedule.message_count);
-            status.metrics.add(Metric::LedgerFuelTotal, self.ledger_schedule.fuel_used);
         }
+        status.metrics.add(Metric::LedgerMessagesTotal, self.ledger_schedule.message_count);
+        status.metrics.add(Metric::LedgerFuelTotal, self.ledger_schedule.fuel_used);
     }
 }

@@ -47,8 +47,9 @@ impl LedShard {
     /// Returns the load in the `elapsed` time since the last call.
     pub fn sample_load(&mut self, elapsed: Duration) -> ShardLoad {
         let ShardStatus { metrics, hottest_vats, .. } = self.kernel.get_status();
-        let turn_count = metrics.get_value(Metric::TurnsTotal)
-            - std::mem::replace(&mut self.reported_turn_count, metrics.get_value(Metric::TurnsTotal));
+        // A message of the ledger service loads a worker about as much as a turn.
+        let total_count = metrics.get_value(Metric::TurnsTotal) + metrics.get_value(Metric::LedgerMessagesTotal);
+        let turn_count = total_count - std::mem::replace(&mut self.reported_turn_count, total_count);
         self.turns_per_s = (turn_count as f64 / elapsed.as_secs_f64()) as u64;
         let partitions = hottest_vats.iter().map(|activity| activity.vat).filter(|vat| vat.is_partition());
         ShardLoad {

@@ -172,8 +172,8 @@ impl Suite<'_> {
     async fn take_costs(&self) -> [u64; 3] {
         self.observer.sample_workers(&[]).await;
         let counters = self.observer.take_usage().counters;
-        [Metric::ProcessCpuMicrosecondsTotal, Metric::FuelTotal, Metric::BatchBytesTotal]
-            .map(|metric| counters.get_value(metric))
+        let fuel = counters.get_value(Metric::FuelTotal) + counters.get_value(Metric::LedgerFuelTotal);
+        [counters.get_value(Metric::ProcessCpuMicrosecondsTotal), fuel, counters.get_value(Metric::BatchBytesTotal)]
     }
 
     /// Kills every node of a local cluster, and starts them again.
