@@ -16,8 +16,6 @@ use crate::fixture::{Fixture, ProcessGuard, RunCommand, TEST_TIMEOUT, build_comm
 use crate::http::api::{Api, Caller};
 use crate::interposer::Interposer;
 
-const LIST_RESPONSE: &str = "<ListBucketResult><Contents><Key>daily/part</Key><Size>1</Size>\
-     <LastModified>2024-01-01T00:00:00Z</LastModified></Contents></ListBucketResult>";
 const BULK_DELETE_RESPONSE: &str =
     "<DeleteResult><Error><Key>other</Key><Code>AccessDenied</Code><Message>denied</Message></Error></DeleteResult>";
 
@@ -49,6 +47,11 @@ fn start_object_store_with_hooks(
         }
         let (objects, put_hook, get_hook) = &mut *state.lock().unwrap();
         let is_conditional = find_header("if-none-match: *").is_some();
+        let copy_keys = objects
+            .keys()
+            .filter_map(|path: &String| path.strip_prefix("/bucket/"))
+            .filter(|key| key.contains("copies"));
+        let (copy_list, part_list) = (format_list(copy_keys), format_list(["daily/part"].into_iter()));
         let (status, body) = match lines.first().context("no request")?.split(' ').collect::<Vec<_>>()[..] {
             ["PUT", path, _] => {
                 let refusal = put_hook(path, is_conditional, objects);
@@ -56,8 +59,9 @@ fn start_object_store_with_hooks(
                 (refusal.unwrap_or_else(|| (objects.insert(path.to_owned(), body), 200).1), &[][..])
             }
             ["GET", path, _] if let Some(status) = get_hook(path) => (status, &[][..]),
+            ["GET", path, _] if path.contains("list-type=2") && path.contains("copies") => (200, copy_list.as_bytes()),
             // A client that deletes the listed key in bulk gets an error for another key.
-            ["GET", path, _] if path.contains("list-type=2") => (200, LIST_RESPONSE.as_bytes()),
+            ["GET", path, _] if path.contains("list-type=2") => (200, part_list.as_bytes()),
             ["POST", _, _] => (200, BULK_DELETE_RESPONSE.as_bytes()),
             [_, path, _] => objects.get(path).map_or((404, &[][..]), |body| (200, &body[..])),
             _ => (400, &[][..]),
@@ -74,6 +78,12 @@ fn start_object_store_with_hooks(
         }
     });
     Ok(endpoint)
+}
+
+fn format_list<'a>(keys: impl Iterator<Item = &'a str>) -> String {
+    let fields = "<Size>1</Size><LastModified>2024-01-01T00:00:00Z</LastModified>";
+    let entries = String::from_iter(keys.map(|key| format!("<Contents><Key>{key}</Key>{fields}</Contents>")));
+    format!("<ListBucketResult>{entries}</ListBucketResult>")
 }
 
 fn build_store_command(fixture: &Fixture, endpoint: &str, arguments: &str) -> Command {
@@ -194,6 +204,25 @@ async fn backup_keeps_its_parts_if_its_manifest_is_refused_but_not_visible() -> 
     let endpoint = start_object_store_with_hooks(usize::MAX, Box::new(hide_manifest), Box::new(record_listing))?;
     build_store_command(&Fixture::start(3).await?, &endpoint, "create").assert_fails_with("does not have it yet");
     assert!(!*has_listed_parts.lock().unwrap(), "the parts were listed for their deletion");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn salvage_reads_its_collection_from_an_object_store_after_an_outage() -> Result<()> {
+    let mut statuses = [503; 11].into_iter();
+    let refuse_first_lists = move |path: &str| path.contains("list-type=2").then(|| statuses.next()).flatten();
+    let endpoint = start_object_store_with_hooks(usize::MAX, Box::new(|_, _, _| None), Box::new(refuse_first_lists))?;
+    let fixture = Fixture::start(3).await?;
+    fixture.cluster.stop_nodes(0..3)?;
+    let template = build_store_command(&fixture, &endpoint, "collect");
+    let mut collect =
+        build_command(fixture.cluster.directory(), "backup collect s3://bucket/remains node-0 node-1 node-2");
+    collect
+        .env_clear()
+        .envs(template.get_envs().filter_map(|(name, value)| Some((name, value?))))
+        .capture_output(true)?;
+    let report = build_store_command(&fixture, &endpoint, "salvage --from s3://bucket/remains").get_json()?;
+    assert_eq!(build_store_command(&fixture, &endpoint, "verify").get_json()?, report["backup"]);
     Ok(())
 }
 

@@ -26,6 +26,8 @@ pub(crate) struct DirectoryWriter {
     root_directory: PathBuf,
     /// Is held while a file is written, and during the pause after it.
     backoff: Mutex<Backoff>,
+    /// Whether a node may share the disk.
+    pub is_paced: bool,
 }
 
 struct Backoff {
@@ -51,7 +53,7 @@ impl Backoff {
 
 impl DirectoryWriter {
     pub fn new(root_directory: PathBuf) -> Self {
-        Self { root_directory, backoff: Mutex::new(Backoff::new()) }
+        Self { root_directory, backoff: Mutex::new(Backoff::new()), is_paced: true }
     }
 
     /// Makes the file `relative_path` durable. A failure may leave a part of it, which no manifest names.
@@ -62,6 +64,9 @@ impl DirectoryWriter {
             let (directory, start) = (OsFileSystem::new_unlocked(directory)?, Instant::now());
             write_in_pieces(&directory, &name, &contents).map(|()| start.elapsed())
         };
+        if !self.is_paced {
+            return tokio::task::spawn_blocking(write_timed).await?.map(drop);
+        }
         let mut backoff = self.backoff.lock().await;
         let write_time = tokio::task::spawn_blocking(write_timed).await??;
         tokio::time::sleep(backoff.record_write(size_bytes, write_time)).await;

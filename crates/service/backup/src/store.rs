@@ -86,6 +86,14 @@ impl BackupStore {
         Self::open(location)
     }
 
+    /// Writes to a directory at full speed, for a cluster that is stopped.
+    pub fn disable_pacing(mut self) -> Self {
+        if let Writer::Directory(writer) = &mut self.writer {
+            writer.is_paced = false;
+        }
+        self
+    }
+
     /// Like [`Self::open`], but returns `None` for a directory that does not exist.
     pub fn open_if_present(location: &str) -> Result<Option<Self>> {
         let is_present =

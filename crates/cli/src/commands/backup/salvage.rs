@@ -43,7 +43,7 @@ pub struct SalvageArguments {
 }
 
 pub async fn collect_nodes(arguments: CollectArguments, output: Output) -> Result<()> {
-    let collection = BackupStore::create(&arguments.collection)?;
+    let collection = BackupStore::create(&arguments.collection)?.disable_pacing();
     let (mut copies, mut lines) = (Vec::new(), Vec::new());
     for path in &arguments.data_directories {
         let directory = kenvat_server::retire_data_directory(path)?;
@@ -84,7 +84,7 @@ pub async fn salvage_cluster(arguments: SalvageArguments, output: Output) -> Res
              restore an earlier backup, which is consistent. To continue from these shards, add --force; {LOSS_WARNING}"
         );
     }
-    let store = BackupStore::create(&location)?;
+    let store = BackupStore::create(&location)?.disable_pacing();
     let manifest = show_progress(salvage.write_backup(&store, rand::random(), progress), progress, output).await?;
     let backup_text;
     (document["backup"], backup_text) = describe_backup(&manifest, "Wrote");

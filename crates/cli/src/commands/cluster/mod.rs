@@ -122,7 +122,7 @@ async fn create_cluster(arguments: &CreateArguments, output: Output) -> Result<(
         let manifest = BackupStore::open(location)?.read_manifest().await?;
         settings.restore = Some(manifest.to_restore_settings());
         (token_generation, formation_command) =
-            (manifest.get_next_token_generation(), format!("restore {location} --revoke-tokens"));
+            (manifest.get_next_token_generation(), format!("restore {location} <--keep-tokens|--revoke-tokens>"));
     }
     let credentials = kenvat_server::create_cluster(&config, settings, token_generation, output_directory)?;
     let (profile, token_file) = (credentials.admin_profile.display(), credentials.join_token_file.display());

@@ -307,6 +307,30 @@ async fn shard_without_any_replica_continues_empty_and_stops_no_other() -> Resul
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn lost_root_shard_lists_the_accounts_of_the_other_shards_again() -> Result<()> {
+    let mut fixture = Fixture::start(6).await?;
+    let (shard, _) = find_disjoint_shard(&fixture, ShardId::ROOT)?;
+    let root_indexes = fixture.wait_until_healthy()?[ShardId::ROOT.0 as usize].list_nodes();
+    // Homes are placed in rotation.
+    let mut name = "tester".to_owned();
+    while fixture.home.0.vat().shard() != shard {
+        name.push('a');
+        (fixture.home, fixture.token) = create_account(&fixture.cluster, &fixture.client, &name).await?;
+    }
+    kill_all_nodes(&fixture)?;
+    root_indexes.iter().try_for_each(|&node_index| fixture.cluster.wipe_node(node_index))?;
+    collect_all_nodes(&fixture)?;
+    let flags = format_lost_nodes(&fixture, &root_indexes) + " --force";
+    build_salvage_command(&fixture, &flags).assert_prints("no replica");
+
+    let (restored, _) = restore_salvage(&fixture).await?;
+    restored.build_admin_command(&format!("account usage {name}")).capture_output(true)?;
+    let creation = format!("account create {name} --output-profile new.toml");
+    restored.build_admin_command(&creation).assert_fails_with("already named");
+    restored.wait_until_healthy().map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn operator_chooses_the_side_of_a_fork() -> Result<()> {
     let fixture = Fixture::start(3).await?;
     let (cluster, directory) = (&fixture.cluster, fixture.cluster.directory());

@@ -214,5 +214,11 @@ async fn read_replica(
 ) -> Result<ShardCounters> {
     let Some(ReplicaCopy { id, worker, shard, parts, .. }) = replica else { return Ok(ShardCounters::default()) };
     let result = read_parts(collection, (*id, *shard, parts), progress, visit_chunk).await;
-    result.with_context(|| format!("cannot copy shard {shard} of node {}", worker.node()))
+    result.with_context(|| {
+        format!(
+            "cannot copy shard {shard} of node {node}; if the collection is damaged, delete its files copies/{node}-*.json, \
+             and collect that node again",
+            node = worker.node()
+        )
+    })
 }
