@@ -10,7 +10,7 @@ use kenvat_interface::{
 };
 use kenvat_modules::{LEDGER, SWAP_AGENT};
 
-use crate::market::{ITEMS, Ledger, Market, UNITS, assert_error, create_terms};
+use crate::market::{IS_NATIVE, ITEMS, Ledger, Market, UNITS, assert_error, create_terms};
 use crate::upgrade::upgrade_system_contract;
 
 /// Returns the entries of `purse`, oldest first, and whether older ones are missing.
@@ -79,7 +79,7 @@ fn release_names_the_new_purse_that_replaces_a_closed_destination() -> Result {
 }
 
 #[test]
-#[should_panic(expected = "the release names a purse that was not paid")]
+#[cfg_attr(not(native_ledger), should_panic(expected = "the release names a purse that was not paid"))]
 fn known_issue_release_names_a_closed_destination_of_another_partition() {
     let (counterparty, paid_purse) = swap_to_closed_purse(2).unwrap();
     assert!(counterparty.is_none_or(|purse| purse == paid_purse), "the release names a purse that was not paid");
@@ -225,7 +225,7 @@ fn full_quota_blocks_no_refund_and_a_failed_turn_leaves_no_entry() -> Result {
     while market.call::<()>(ledger.mint, "issue", &(ledger.treasury, [issued_count], "m".repeat(1000))).is_ok() {
         issued_count += 1;
     }
-    assert_eq!(market.cluster().sum_metric("failed_turns_total"), 1);
+    assert_eq!(market.cluster().sum_metric("failed_turns_total"), u64::from(!IS_NATIVE));
     market.call::<()>(offer.escrow, "reject", &(offer.view.id, "r".repeat(300)))?;
     let receipt = market.wait_for_receipt(offer.made)?;
     market.crash_all_shards();
@@ -273,7 +273,8 @@ fn entries_are_erased_at_their_maximum_age() -> Result {
         };
         let is_stored = |market: &mut Market, memo: &str| {
             let shards = Vec::from_iter(market.cluster().shard_ids());
-            let has_memo = |value: &Vec<u8>| value.len() < 100 && value.ends_with(memo.as_bytes());
+            let has_memo =
+                |value: &Vec<u8>| value.len() < 100 && value.windows(memo.len()).any(|bytes| bytes == memo.as_bytes());
             shards.into_iter().any(|shard| market.cluster().get_state(shard).values.values().any(has_memo))
         };
         transfer_repeatedly(&mut market, 400, "first memo")?;
@@ -316,7 +317,9 @@ fn statement_is_complete_at_any_density_and_cheap_when_dense() -> Result {
     let (mut expected_numbers, mut last_number) = (Vec::new(), 0);
     for (gap_count, run_length) in [(0, 1000), (40, 70), (15, 20), (16, 20), (3, 50), (0, 200)] {
         for _ in 0..run_length {
-            (0..gap_count).for_each(|_| _ = market.start_call(other_purse, "transfer", &(other_purse, 0)));
+            let calls =
+                Vec::from_iter((0..gap_count).map(|_| market.start_call(other_purse, "transfer", &(other_purse, 0))));
+            calls.into_iter().try_for_each(|call| market.wait_for_reply::<()>(call))?;
             market.transfer(purse, purse, 0)?;
             last_number += 2 * gap_count + 2;
             expected_numbers.extend([last_number - 1, last_number]);
@@ -326,9 +329,9 @@ fn statement_is_complete_at_any_density_and_cheap_when_dense() -> Result {
     let entries = read_statement(&mut market, purse).0;
     assert_eq!(Vec::from_iter(entries.iter().map(|entry| entry.number)), expected_numbers);
 
-    let initial_fuel = market.cluster().sum_metric("fuel_total");
+    let initial_fuel = market.sum_fuel();
     let entry_count = market.query::<Statement>(purse, "get_statement").entries.len() as u64;
-    let fuel = (market.cluster().sum_metric("fuel_total") - initial_fuel) / entry_count;
+    let fuel = (market.sum_fuel() - initial_fuel) / entry_count;
     assert!(entry_count == 128 && fuel < 10_000, "{entry_count} entries took {fuel} fuel each");
     Ok(())
 }

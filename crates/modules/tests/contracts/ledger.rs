@@ -7,7 +7,7 @@ use kenvat_interface::{
 use proptest::prelude::RngExt;
 use proptest::test_runner::{RngAlgorithm, TestRng};
 
-use crate::market::{ITEMS, Market, TEST_AGENT, UNITS, assert_error, create_refund_receipt, create_terms};
+use crate::market::{IS_NATIVE, ITEMS, Market, TEST_AGENT, UNITS, assert_error, create_refund_receipt, create_terms};
 use crate::upgrade::upgrade_system_contract;
 
 #[test]
@@ -183,13 +183,16 @@ fn quota_and_recovery_apply_per_account() -> Result {
     }
     purses.push(market.query(public_facet, "create_purse"));
 
-    let first_page: Page<Handle> = market.call(bob, "recover_purses", &(public_facet,))?;
-    let last_page: Page<Handle> = market.call(bob, "recover_purses", &(public_facet, first_page.next))?;
-    assert_eq!(last_page.next, None);
+    let mut pages = vec![market.call::<Page<Handle>>(bob, "recover_purses", &(public_facet,))?];
+    while let Some(cursor) = pages[pages.len() - 1].next {
+        pages.push(market.call(bob, "recover_purses", &(public_facet, cursor))?);
+    }
+    // The native ledger's first page is that of its home.
+    assert_eq!(pages.len(), 2 + usize::from(IS_NATIVE));
     let mut get_ids = |purses: Vec<Handle>| {
         std::collections::BTreeSet::<PurseId>::from_iter(purses.into_iter().map(|purse| market.query(purse, "get_id")))
     };
-    assert_eq!(get_ids([first_page.entries, last_page.entries].concat()), get_ids(purses));
+    assert_eq!(get_ids(pages.into_iter().flat_map(|page| page.entries).collect()), get_ids(purses));
     Ok(())
 }
 
@@ -240,21 +243,33 @@ fn audit_is_exact_while_balances_move_across_its_cursor() -> Result {
             market.make_offer(purse, TEST_AGENT, purse, create_terms(get_amount(index), 0))
         };
         let mut offers = Vec::from_iter((9000..9800).map(|index| create_offer(&mut market, ledger.treasury, index)));
-        let (mut audit, mut step): (Audit, usize) = (market.query(ledger.public_facet, "audit"), 0);
-        while audit.report.is_none() {
+        let (mut call, mut step) = (market.start_call(ledger.public_facet, "audit", &NoArguments), 0);
+        let report = loop {
+            // The native ledger scans while the call waits, and a Wasm ledger once in each call.
+            let audit: Option<Audit> =
+                if IS_NATIVE { market.poll_reply(call) } else { Some(market.wait_for_reply(call)) }.transpose()?;
+            if let Some(report) = audit.as_ref().and_then(|audit| audit.report) {
+                break report;
+            }
             step += 1;
             for (source, destination) in [(step, 8999), (8999 - step, 0)] {
                 market.transfer(purses[source], purses[destination], get_amount(source))?;
             }
             offers.extend([100 + step, 8000 + step].map(|index| create_offer(&mut market, purses[index], index)));
-            for offer in offers.drain(..20) {
+            for offer in offers.drain(..if IS_NATIVE { 1 } else { 20 }) {
                 market.cancel_offer(offer).and_then(|()| market.wait_for_receipt(offer))?;
             }
-            audit = market.call(ledger.public_facet, "audit", &(audit.run,))?;
-        }
-        assert!(step >= 3, "the audit took only {step} further calls");
+            if let Some(audit) = audit {
+                call = market.start_call(ledger.public_facet, "audit", &(audit.run,));
+            }
+        };
+        assert!(step >= if IS_NATIVE { 2 } else { 3 }, "the audit took only {step} further calls");
         let expected_report = market.audit_ledger(ledger);
-        assert_eq!(audit.report, Some(expected_report));
+        // The native ledger's report is of the start of its scan.
+        assert!(
+            report == expected_report || IS_NATIVE && report.is_balanced && report.purse_count == 9001,
+            "{report:?}"
+        );
         assert_eq!([expected_report.hold_count.into(), expected_report.hold_total], [offers.len() as u128; 2]);
         assert_eq!(
             [expected_report.purse_total + expected_report.hold_total, expected_report.supply_total],

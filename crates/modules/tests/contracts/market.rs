@@ -12,6 +12,8 @@ use kenvat_interface::{
 };
 use kenvat_test_market::{HarnessClient, run_audit};
 
+/// Whether this is the build of `kenvat-native-ledger-tests`, whose clusters have the native ledger.
+pub const IS_NATIVE: bool = cfg!(native_ledger);
 pub const FIXTURE: &[u8] = kenvat_modules::SDK_FIXTURE;
 /// The test itself as an agent.
 pub const TEST_AGENT: Handle = create_own_handle(1);
@@ -87,7 +89,8 @@ impl Default for Market {
 }
 
 impl Market {
-    pub fn new(options: HarnessOptions) -> Self {
+    pub fn new(mut options: HarnessOptions) -> Self {
+        options.kernel.is_ledger_native |= IS_NATIVE;
         let mut harness = Harness::new(options);
         Self { home: harness.create_account("alice"), harness, last_offer_key: 0 }
     }
@@ -102,6 +105,17 @@ impl Market {
         let mut page = Page { entries: Vec::new(), next: Some(0) };
         while let Some(cursor) = page.next {
             let next_page: Page<T> = self.call(target, method, &(cursor,)).unwrap();
+            page.entries.extend(next_page.entries);
+            page.next = next_page.next;
+        }
+        page.entries
+    }
+
+    /// Returns the entries of all pages of `recover_purses`.
+    pub fn recover_purses(&mut self, home: Handle, ledger: Handle) -> Vec<Handle> {
+        let mut page: Page<Handle> = self.call(home, "recover_purses", &(ledger,)).unwrap();
+        while let Some(cursor) = page.next {
+            let next_page: Page<Handle> = self.call(home, "recover_purses", &(ledger, cursor)).unwrap();
             page.entries.extend(next_page.entries);
             page.next = next_page.next;
         }
@@ -182,8 +196,13 @@ impl Market {
     /// Makes an offer to [`TEST_AGENT`] and waits until it arrives there.
     pub fn open_offer(&mut self, purse: Handle, destination: Handle, terms: Terms) -> OpenOffer {
         let made = self.make_offer(purse, TEST_AGENT, destination, terms);
+        self.receive_offer(made)
+    }
+
+    /// Waits until [`TEST_AGENT`] gets its next offer, which must be `made`.
+    pub fn receive_offer(&mut self, made: MadeOffer) -> OpenOffer {
         let message = self.wait_until("the offer arrives", |harness| {
-            std::iter::from_fn(|| harness.poll_message(purse)).find(|message| message.method == "handle_offer")
+            std::iter::from_fn(|| harness.poll_message(made.purse)).find(|message| message.method == "handle_offer")
         });
         let (escrow, view, _): (Handle, OfferView, Data) = message.arguments.decode().unwrap();
         OpenOffer { made, escrow, view }
@@ -212,9 +231,19 @@ impl Market {
         report
     }
 
+    fn sum_native_metric(&mut self, name: &str) -> u64 {
+        self.cluster().get_statuses().filter_map(|status| status.metrics.get(name).copied()).sum()
+    }
+
+    /// Returns the fuel of all turns and of the native ledger.
+    pub fn sum_fuel(&mut self) -> u64 {
+        self.cluster().sum_metric("fuel_total") + self.sum_native_metric("ledger_fuel_total")
+    }
+
     #[track_caller]
     pub fn assert_no_turn_failed(&mut self) {
-        assert!(self.cluster().sum_metric("turns_total") > 0);
+        assert!(self.cluster().sum_metric("turns_total") + self.sum_native_metric("ledger_messages_total") > 0);
+        assert!(self.cluster().get_statuses().all(|status| !IS_NATIVE || status.alarms.is_empty()));
         assert_eq!(self.cluster().sum_metric("failed_turns_total"), 0);
     }
 }

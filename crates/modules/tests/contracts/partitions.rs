@@ -14,7 +14,8 @@ use proptest::prelude::RngExt;
 use proptest::test_runner::{RngAlgorithm, TestRng};
 
 use crate::market::{
-    ITEMS, Ledger, Market, TEST_AGENT, UNITS, assert_error, create_payout_receipt, create_refund_receipt, create_terms,
+    IS_NATIVE, ITEMS, Ledger, Market, TEST_AGENT, UNITS, assert_error, create_payout_receipt, create_refund_receipt,
+    create_terms,
 };
 use crate::policy::{answer_request, open_governed_ledger};
 use crate::upgrade::upgrade_system_contract;
@@ -39,7 +40,7 @@ struct LedgerEntry {
 #[value(crate = kenvat_interface, extensible)]
 struct Description {
     vat: u64,
-    code_hash: String,
+    code_hash: Option<String>,
 }
 
 fn open_ledger(market: &mut Market) -> Ledger {
@@ -375,7 +376,7 @@ fn audit_is_exact_while_units_are_in_transit_and_partitions_are_upgraded() -> Re
     for round in 0.. {
         if reports.len() >= 12 && round > 200 {
             break;
-        } else if round == 20 {
+        } else if round == 20 && !IS_NATIVE {
             calls.push(market.start_call(administration, "upgrade_system_contract", &(vat, &code)));
         }
         // The higher balance pays, because a random walk of this many rounds can empty a purse.
@@ -400,6 +401,7 @@ fn audit_is_exact_while_units_are_in_transit_and_partitions_are_upgraded() -> Re
 }
 
 #[test]
+#[cfg(not(native_ledger))]
 fn upgrade_of_a_ledger_reaches_every_partition() -> Result {
     let mut market = Market::default();
     let (ledger, administration) = (open_ledger(&mut market), market.administration());
@@ -430,6 +432,7 @@ fn upgrade_of_a_ledger_reaches_every_partition() -> Result {
 }
 
 #[test]
+#[cfg(not(native_ledger))]
 fn concurrent_upgrade_of_a_ledger_is_refused_without_effect() -> Result {
     let mut market = Market::default();
     let (ledger, administration) = (open_ledger(&mut market), market.administration());
@@ -480,6 +483,7 @@ fn ledger_of_the_first_release_upgrades_with_its_holds_and_pending_operations() 
 }
 
 #[test]
+#[cfg(not(native_ledger))]
 fn reset_releases_what_waits_for_a_partition_that_never_answers() -> Result {
     let mut market = Market::default();
     let (ledger, administration) = (open_ledger(&mut market), market.administration());

@@ -11,7 +11,7 @@ use proptest::prelude::RngExt;
 use proptest::test_runner::{RngAlgorithm, TestRng};
 
 use crate::escrow::stranded_holds::open_released_market;
-use crate::market::{Ledger, Market, TEST_AGENT, UNITS, assert_error, create_refund_receipt, create_terms};
+use crate::market::{IS_NATIVE, Ledger, Market, TEST_AGENT, UNITS, assert_error, create_refund_receipt, create_terms};
 use crate::upgrade::upgrade_system_contract;
 
 /// Returns a ledger and its policy, which answers only through [`answer_request`].
@@ -117,7 +117,8 @@ fn destination_that_closes_during_the_wait_receives_nothing() -> Result {
     let creation = market.start_call(ledger.public_facet, "create_purse", &NoArguments);
     answer_request(&mut market, policy, 0, None);
     let purse: Handle = market.wait_for_reply(creation)?;
-    let transfer = market.start_call(ledger.treasury, "transfer", &(purse, 5));
+    let transfer = start_transfer_in_new_session(&mut market, ledger.treasury, purse, 5);
+    market.run_until_idle();
     market.query::<()>(purse, "close");
     answer_request(&mut market, policy, 1, None);
     assert_error(market.wait_for_reply::<()>(transfer), Status::Retired, "`destination`");
@@ -126,6 +127,7 @@ fn destination_that_closes_during_the_wait_receives_nothing() -> Result {
 }
 
 #[test]
+#[cfg(not(native_ledger))]
 fn work_after_the_approval_is_charged_to_the_offering_account() -> Result {
     let mut market = Market::default();
     let (policy, agent) = (market.spawn_example(kenvat_modules::CURRENCY_ISSUER).root, market.spawn_fixture().root);
@@ -167,7 +169,11 @@ fn issuer_replaces_only_a_deleted_policy() -> Result {
     let calls =
         [new_policy, other_policy].map(|policy| market.start_call(ledger.mint, "replace_policy", &(policy.root,)));
     market.wait_for_reply::<()>(calls[0])?;
-    assert_error(market.wait_for_reply::<()>(calls[1]), Status::Forbidden, "meanwhile");
+    assert_error(
+        market.wait_for_reply::<()>(calls[1]),
+        Status::Forbidden,
+        if IS_NATIVE { "still exists" } else { "meanwhile" },
+    );
     let info: kenvat_interface::LedgerInfo = market.query(ledger.public_facet, "get_info");
     assert_eq!(info.policy, Some(market.get_vat_id(new_policy.root).0));
     market.open_purse(ledger, 1);
@@ -179,6 +185,7 @@ fn issuer_replaces_only_a_deleted_policy() -> Result {
 }
 
 #[test]
+#[cfg(not(native_ledger))]
 fn revocation_of_the_mint_fails_its_waiting_replacements_of_the_policy() -> Result {
     for (partition_count, is_released_code) in [(1, false), (2, false), (1, true)] {
         let mut market = if is_released_code { open_released_market() } else { Market::default() };
@@ -229,6 +236,13 @@ fn open_governed_purses<const COUNT: usize>(
     (ledger, policy, purses)
 }
 
+/// The native ledger keeps the order of the policy's calls, so `approve` can await one behind its own payment only with this setting.
+fn exempt_policy(market: &mut Market, ledger: Ledger) {
+    if IS_NATIVE {
+        market.call::<()>(ledger.mint, "set_policy_exempt", &(true,)).unwrap();
+    }
+}
+
 fn create_forwarder(market: &mut Market, policy: Handle, target: Handle) -> Handle {
     market.call(policy, "create_forwarder", &(target,)).unwrap()
 }
@@ -263,11 +277,17 @@ fn covered_debit_of_the_policy_waits_only_until_its_earlier_debit_ends() -> Resu
     });
     answer_request(&mut market, policy, 1, None);
     market.run_until_idle();
-    market.assert_balance(purse, 0);
+    if IS_NATIVE {
+        market.assert_balance(purse, 1);
+        answer_request(&mut market, policy, 2, None);
+    } else {
+        market.assert_balance(purse, 0);
+    }
     redemptions.into_iter().try_for_each(|call| market.wait_for_reply(call))
 }
 
 #[test]
+#[cfg(not(native_ledger))]
 fn finished_debits_of_the_policy_do_not_delay_its_covered_ones() -> Result {
     let mut market = Market::default();
     let (ledger, policy, [purse]) = open_governed_purses(&mut market, [(500, 0)]);
@@ -359,7 +379,9 @@ fn remote_redemption_that_awaits_a_verdict_delays_only_debits_and_reads() -> Res
         market.poll_reply::<Data>(holds).expect("`list_holds` waits for the policy")?;
         answer_request(&mut market, policy, 3, None);
         redemptions.into_iter().try_for_each(|call| market.wait_for_reply::<()>(call))?;
-        assert_eq!(market.wait_for_reply(balance), Ok(992));
+        // The native ledger's redemptions wait for no other caller's verdict, so the read precedes the refund.
+        assert_eq!(market.wait_for_reply(balance), Ok(if IS_NATIVE { 987 } else { 992 }));
+        market.assert_balance(ledger.treasury, 992);
         market.assert_no_turn_failed();
     }
     Ok(())
@@ -382,7 +404,7 @@ fn statement_follows_a_remote_redemption_that_awaits_no_verdict() -> Result {
 }
 
 #[test]
-#[should_panic(expected = "the issue has overtaken the transfer")]
+#[cfg_attr(not(native_ledger), should_panic(expected = "the issue has overtaken the transfer"))]
 fn known_issue_issue_of_the_policy_overtakes_its_transfer_from_the_treasury() {
     let mut market = Market::default();
     let (ledger, policy, [purse]) = open_governed_purses(&mut market, [(0, 0)]);
@@ -410,6 +432,7 @@ fn covered_issue_of_the_policy_waits_for_none_of_its_calls_behind_another_caller
     for is_read in [true, false] {
         let mut market = Market::default();
         let (ledger, policy, [purse]) = open_ordinary_purses(&mut market);
+        exempt_policy(&mut market, ledger);
         let [mint, treasury] =
             [ledger.mint, ledger.treasury].map(|target| create_forwarder(&mut market, policy, target));
         market.start_call(ledger.treasury, "transfer", &(purse, 10));
@@ -425,6 +448,7 @@ fn covered_issue_of_the_policy_waits_for_none_of_its_calls_behind_another_caller
 }
 
 #[test]
+#[cfg(not(native_ledger))]
 fn verdict_can_await_an_issue_that_follows_a_read_or_an_unfunded_debit_of_the_treasury() -> Result {
     let mut market = Market::default();
     let (ledger, policy, [payer, payee]) = open_governed_purses(&mut market, [(997, 0), (0, 0)]);
@@ -452,7 +476,8 @@ fn start_transfer_in_new_session(market: &mut Market, source: Handle, destinatio
 /// the first `own_count` payments.
 fn run_payment_cycle<const COUNT: usize>(partitions: [u32; COUNT], own_count: usize) {
     let mut market = Market::default();
-    let (_, policy, purses) = open_governed_purses(&mut market, partitions.map(|partition| (10, partition)));
+    let (ledger, policy, purses) = open_governed_purses(&mut market, partitions.map(|partition| (10, partition)));
+    exempt_policy(&mut market, ledger);
     let forwarders = purses.map(|purse| create_forwarder(&mut market, policy, purse));
     let payments = Vec::from_iter((0..COUNT).map(|index| {
         let destination = purses[(index + 1) % COUNT];
@@ -474,14 +499,16 @@ fn run_payment_cycle<const COUNT: usize>(partitions: [u32; COUNT], own_count: us
             && let Some(balance) = market.poll_reply(reads[index])
         {
             balances[index] = balance.ok();
-            answer_request(&mut market, policy, COUNT + index, None);
+            if let Some(index) = index.checked_sub(if IS_NATIVE { own_count } else { 0 }) {
+                answer_request(&mut market, policy, COUNT + index, None);
+            }
         }
     }
     payments.into_iter().for_each(|payment| assert_eq!(market.wait_for_reply(payment), Ok(())));
 }
 
 #[test]
-#[should_panic(expected = "policy_timeout_us")]
+#[cfg_attr(not(native_ledger), should_panic(expected = "policy_timeout_us"))]
 fn known_issue_policy_cannot_read_the_destinations_of_payments_in_a_cycle() {
     run_payment_cycle([0; 2], 0);
 }
@@ -499,7 +526,7 @@ fn reads_of_the_policy_follow_the_payments_of_a_cycle() {
     });
     market.advance_time(Duration::from_secs(25));
     answer_request(&mut market, policy, 3, None);
-    assert_eq!(market.wait_for_reply(reads[1]), Ok(1));
+    assert_eq!(market.wait_for_reply(reads[1]), Ok(if IS_NATIVE { 10 } else { 1 }));
 }
 
 #[test]
@@ -517,8 +544,10 @@ fn slow_verdict_keeps_the_order_of_two_callers_debits() -> Result {
             upgrade_system_contract(&mut market, ledger.mint, LEDGER)?;
         }
         answer_request(&mut market, policy, 3, None);
-        debits.into_iter().try_for_each(|call| market.wait_for_reply::<()>(call))?;
-        for call in later_debits {
+        // In the native ledger, the first caller's slow verdict delays no other caller.
+        let (paid_debits, refused_debits) = if IS_NATIVE { (later_debits, debits) } else { (debits, later_debits) };
+        paid_debits.into_iter().try_for_each(|call| market.wait_for_reply::<()>(call))?;
+        for call in refused_debits {
             assert_error(market.wait_for_reply::<()>(call), Status::InvalidArgument, "insufficient funds");
         }
         market.assert_no_turn_failed();
@@ -541,7 +570,7 @@ fn read_behind_another_callers_pipeline_depends_on_the_verdict() -> Result {
         let read = market.start_call(forwarder, "get_balance", &NoArguments);
         market.advance_time(Duration::from_secs(25));
         answer_request(&mut market, policy, 3, veto_reason);
-        assert_eq!(market.wait_for_reply(read), Ok(expected_balance));
+        assert_eq!(market.wait_for_reply(read), Ok(if IS_NATIVE { 10 } else { expected_balance }));
     }
     Ok(())
 }
@@ -563,7 +592,7 @@ fn read_that_has_waited_for_its_callers_payment_leaves_no_timer() {
 }
 
 #[test]
-#[should_panic(expected = "policy_timeout_us")]
+#[cfg_attr(not(native_ledger), should_panic(expected = "policy_timeout_us"))]
 fn known_issue_policy_cannot_read_the_destinations_of_a_cycle_of_its_own_payments() {
     run_payment_cycle([0; 2], 2);
 }
@@ -581,7 +610,7 @@ fn read_of_the_policy_waits_for_a_slow_verdict_outside_a_cycle() {
     });
     market.advance_time(Duration::from_secs(25));
     [2, 3].into_iter().for_each(|index| answer_request(&mut market, policy, index, None));
-    assert_eq!(reads.map(|read| market.wait_for_reply(read)), [Ok(9), Ok(9)]);
+    assert_eq!(reads.map(|read| market.wait_for_reply(read)), [(); 2].map(|()| Ok(if IS_NATIVE { 10 } else { 9 })));
 }
 
 /// The policy's verdict awaits the read of another vat, such as the target of a `Forwarder`.
@@ -611,13 +640,14 @@ fn other_vat_can_read_a_purse_whose_calls_wait_for_the_verdict_on_a_payment_into
 }
 
 #[test]
-#[should_panic(expected = "policy_timeout_us")]
+#[cfg_attr(not(native_ledger), should_panic(expected = "policy_timeout_us"))]
 fn known_issue_verdict_of_an_ordinary_ledger_cannot_await_another_vats_read_behind_a_pipeline() {
     read_purse_from_other_vat(1).unwrap();
 }
 
 /// The verdict on the first payment awaits a read of its destination.
 #[test]
+#[cfg(not(native_ledger))]
 fn conflicting_key_among_the_payments_of_the_policy_does_not_block_its_read() -> Result {
     let mut market = Market::default();
     let (_, policy, [payer, local_payee, remote_payee]) = open_governed_purses(&mut market, [(100, 0), (0, 0), (0, 1)]);
@@ -699,7 +729,7 @@ fn random_calls_of_the_policy_and_of_others_are_all_answered_after_slow_verdicts
 
 /// An `approve` that tops up the source sends the same calls, and needs this result.
 #[test]
-#[should_panic(expected = "the payment has overtaken the debit")]
+#[cfg_attr(not(native_ledger), should_panic(expected = "the payment has overtaken the debit"))]
 fn known_issue_payment_of_the_policy_overtakes_its_own_debit() {
     let mut market = Market::default();
     let (ledger, policy, [purse]) = open_governed_purses(&mut market, [(0, 0)]);
@@ -734,7 +764,7 @@ fn object_that_is_no_purse_is_refused_as_the_destination_of_an_offer_or_a_fee() 
 }
 
 #[test]
-#[should_panic(expected = "the blocked account has got a purse")]
+#[cfg_attr(not(native_ledger), should_panic(expected = "the blocked account has got a purse"))]
 fn known_issue_payout_creates_a_purse_that_the_policy_would_refuse() {
     let mut market = Market::default();
     let (policy, bob) = (market.spawn_example(CURRENCY_ISSUER).root, market.create_account("bob"));
@@ -751,4 +781,35 @@ fn known_issue_payout_creates_a_purse_that_the_policy_would_refuse() {
     let offer = market.make_offer(wallet, other_agent, destination, terms);
     let purse = market.wait_for_receipt(offer).ok().and_then(|receipt| receipt.purse);
     assert!(purse.is_none(), "the blocked account has got a purse");
+}
+
+#[test]
+#[cfg(native_ledger)]
+fn calls_of_the_policy_keep_their_order_and_need_no_verdict_if_it_is_exempt() -> Result {
+    for is_exempt in [false, true] {
+        let mut market = Market::default();
+        let (ledger, policy, [payer, payee]) = open_governed_purses(&mut market, [(997, 0), (0, 1)]);
+        market.call::<()>(ledger.mint, "set_policy_exempt", &(is_exempt,))?;
+        let [mint, treasury, wallet, shop] =
+            [ledger.mint, ledger.treasury, payer, payee].map(|target| create_forwarder(&mut market, policy, target));
+        let calls = [
+            market.start_call(wallet, "transfer", &(ledger.treasury, 100, "refill", "a")),
+            market.start_call(treasury, "transfer", &(payee, 50)),
+            market.start_call(mint, "issue", &(payee, 53)),
+            market.start_call(mint, "redeem", &(payee, 3)),
+        ];
+        let conflict = market.start_call(wallet, "transfer", &(ledger.treasury, 7, "refill", "a"));
+        let balance = market.start_call(shop, "get_balance", &NoArguments);
+        market.advance_time(Duration::from_secs(1));
+        let request_count = market.query::<Vec<PolicyRequest>>(policy, "list_policy_requests").len();
+        assert_eq!(request_count == 2, is_exempt);
+        if !is_exempt {
+            assert_eq!(market.poll_reply::<u64>(balance), None);
+            (2..request_count).rev().for_each(|index| answer_request(&mut market, policy, index, None));
+        }
+        calls.into_iter().try_for_each(|call| market.wait_for_reply::<()>(call))?;
+        assert_error(market.wait_for_reply::<()>(conflict), Status::Conflict, "first used");
+        assert_eq!(market.wait_for_reply(balance), Ok(100));
+    }
+    Ok(())
 }

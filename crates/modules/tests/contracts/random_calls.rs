@@ -22,7 +22,7 @@ use rand_chacha::ChaCha8Rng;
 
 use self::Kind::*;
 use self::Parameter::*;
-use crate::market::{ITEMS, UNITS};
+use crate::market::{IS_NATIVE, ITEMS, UNITS};
 use crate::relay::build_relay;
 use crate::seeds::run_seeds;
 
@@ -135,6 +135,8 @@ const METHODS: &[Method] = &[
     (Mint, "set_frozen", &[Flag], None),
     (Mint, "enable_journal", &[Number], None),
     (Mint, "replace_policy", &[Reference(Contract)], None),
+    #[cfg(native_ledger)]
+    (Mint, "set_policy_exempt", &[Flag], None),
     (Ledger, "get_info", &[], None),
     (Ledger, "create_purse", &[OptionalNumber], Some(Purse)),
     (Ledger, "get_item_metadata", &[Number], None),
@@ -174,6 +176,7 @@ const METHODS: &[Method] = &[
     (Inspection, "inspect_offer", &[OfferId], None),
     (Inspection, "refund_offer", &[OfferId], None),
     (Inspection, "get_usage", &[Number], None),
+    (Inspection, "read_settlements", &[OptionalNumber, Number], None),
     (Administration, "create_account", &[SpareAccountName, TokenHash], None),
     (Administration, "rotate_token", &[SpareAccountName, TokenHash, Flag], None),
     (Administration, "find_account", &[PredictedId(Role::Account)], None),
@@ -310,6 +313,7 @@ fn create_map(fields: Vec<(&'static str, Value)>) -> Value {
 impl Run {
     fn new(seed: u64) -> Self {
         let mut options = HarnessOptions { seed, shard_count: SHARD_COUNT, ..HarnessOptions::default() };
+        options.kernel.is_ledger_native |= IS_NATIVE;
         if seed % 2 == 1 {
             options.kernel.max_batch_bytes = 2 << 10;
             options.kernel.vats.slice_fuel = 50_000;

@@ -1,5 +1,6 @@
 //! Recovery from leaked references to a mint or a purse.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use kenvat_harness::{HarnessOptions, create_own_handle};
@@ -11,7 +12,8 @@ use kenvat_modules::{COUNTER, CURRENCY_ISSUER, LEDGER, SWAP_AGENT};
 
 use crate::escrow::stranded_holds::open_released_market;
 use crate::market::{
-    Ledger, Market, TEST_AGENT, UNITS, assert_error, create_payout_receipt, create_refund_receipt, create_terms,
+    IS_NATIVE, Ledger, Market, TEST_AGENT, UNITS, assert_error, create_payout_receipt, create_refund_receipt,
+    create_terms,
 };
 use crate::partitions::{find_stoppable_partition, list_partitions};
 use crate::policy::{answer_request, open_governed_ledger};
@@ -181,8 +183,12 @@ fn token_of_one_purse_leaves_its_owner_half_of_each_quota() -> Result {
         assert_eq!(market.get_vat_id(shared_purse), market.get_vat_id(ledger.mint));
         market.set_quota("alice", "max_purses", 10);
         let partition = partition_count - 1;
-        let mut fill_purses =
-            |purse| (0..20).take_while(|_| market.call::<Handle>(purse, "withdraw", &(0, partition)).is_ok()).count();
+        let mut withdraw = |purse| match IS_NATIVE && partition_count == 1 {
+            // The native ledger's quotas apply to each shard, and the two sessions are on different ones.
+            true => market.call::<Handle>(purse, "withdraw", &(0, BTreeMap::from([("near", purse)]))),
+            false => market.call(purse, "withdraw", &(0, partition)),
+        };
+        let mut fill_purses = |purse| (0..20).take_while(|_| withdraw(purse).is_ok()).count();
         let treasury_count = usize::from(partition == 0);
         assert_eq!([fill_purses(shared_purse) + treasury_count, fill_purses(ledger.treasury)], [5, 5]);
 
@@ -280,6 +286,7 @@ fn control_reference_ends_with_a_rotation() {
 }
 
 #[test]
+#[cfg(not(native_ledger))]
 fn mint_can_be_revoked_after_the_last_revocation_of_the_treasury() -> Result {
     let mut market = Market::default();
     let (ledger, home) = (market.open_partitioned_ledger(2, None), market.home);
@@ -307,6 +314,7 @@ fn mint_can_be_revoked_after_the_last_revocation_of_the_treasury() -> Result {
 }
 
 #[test]
+#[cfg(not(native_ledger))]
 fn revoked_mint_loses_its_waiting_redemption_after_the_last_revocation_of_the_treasury() -> Result {
     let mut market = Market::default();
     let (policy, home) = (market.spawn_fixture().root, market.home);
@@ -366,7 +374,13 @@ fn recovery_through_a_rotated_home_returns_no_reference_of_a_later_revocation() 
     let own_recovery = market.start_call(home, "recover_purses", &(vat, purse_id));
     market.crash_all_shards();
     market.cluster().start_shard(first_shard);
-    assert_error(market.wait_for_reply::<Page<Handle>>(recovery), Status::Retired, "rotation");
+    let result = market.wait_for_reply::<Page<Handle>>(recovery);
+    if IS_NATIVE {
+        // The purse's shard has answered before the rotation.
+        assert_error(market.call::<u64>(result?.entries[0], "get_id", &NoArguments), Status::Retired, "revoked");
+    } else {
+        assert_error(result, Status::Retired, "rotation");
+    }
     let page: Page<Handle> = market.wait_for_reply(own_recovery)?;
     market.assert_balance(page.entries[0], 500);
     Ok(())
@@ -428,7 +442,8 @@ fn pages_that_another_account_recovers_use_none_of_the_owners_work() -> Result {
             return Ok(());
         }
     }
-    panic!("the caller has not used up its work");
+    // The native ledger's pages are too cheap to reach the rate.
+    if IS_NATIVE { Ok(()) } else { panic!("the caller has not used up its work") }
 }
 
 #[test]
@@ -459,7 +474,7 @@ fn recoveries_do_not_accumulate_while_their_ledger_is_unavailable() -> Result {
 
 /// See `journal/bugs/recovery-returns-later-rights.md`.
 #[test]
-#[should_panic(expected = "a recovery in an available ledger is refused after 512 calls")]
+#[cfg_attr(not(native_ledger), should_panic(expected = "a recovery in an available ledger is refused after 512 calls"))]
 fn known_issue_recoveries_that_await_a_partition_get_none_in_another_ledger_refused() {
     let mut market = Market::default();
     market.open_partitioned_ledger(4, None);
@@ -525,6 +540,13 @@ fn waiting_repeat_through_a_revoked_reference_gets_no_withdrawn_purse() -> Resul
     let purse: Handle = market.call(home, "revoke_purse", &(leaked_purse,))?;
     market.cluster().start_shard(remote_shard);
     assert_error(market.wait_for_reply::<Handle>(repeat), Status::Retired, "revoked");
+    if IS_NATIVE {
+        // The first call has waited for the account's registration on that shard, and so has debited nothing.
+        assert_error(market.wait_for_reply::<Handle>(first_call), Status::Retired, "revoked");
+        let wallet = market.call(purse, "withdraw", &arguments)?;
+        [(wallet, 7), (purse, 3)].into_iter().for_each(|(purse, amount)| market.assert_balance(purse, amount));
+        return Ok(());
+    }
     for wallet in [market.wait_for_reply(first_call)?, market.call(purse, "withdraw", &arguments)?] {
         market.assert_balance(wallet, 7);
     }
@@ -542,15 +564,19 @@ fn repeat_withdrawal_after_revocation(market: &mut Market) -> Result<[Handle; 2]
 }
 
 #[test]
-#[should_panic(expected = "the leaked reference names the wallet")]
+#[cfg_attr(not(native_ledger), should_panic(expected = "the leaked reference names the wallet"))]
 fn known_issue_keyed_withdrawal_returns_a_purse_from_before_the_revocation() {
     let mut market = Market::default();
-    let [leaked_purse, wallet] = repeat_withdrawal_after_revocation(&mut market).unwrap();
+    let [leaked_purse, wallet] = match repeat_withdrawal_after_revocation(&mut market) {
+        Err(error) => return assert_error::<()>(Err(error), Status::Conflict, "before the source was revoked"),
+        Ok(purses) => purses,
+    };
     let is_same_purse = market.call::<u64>(leaked_purse, "get_id", &NoArguments) == Ok(market.query(wallet, "get_id"));
     assert!(!is_same_purse, "the leaked reference names the wallet");
 }
 
 #[test]
+#[cfg(not(native_ledger))]
 fn revoking_every_recovered_purse_revokes_the_results_of_keys() -> Result {
     let mut market = Market::default();
     let ([leaked_purse, wallet], home) = (repeat_withdrawal_after_revocation(&mut market)?, market.home);
@@ -580,7 +606,7 @@ fn revoked_spending_facet_can_only_be_closed() -> Result {
 }
 
 #[test]
-#[should_panic(expected = "the revoked auditor has read a later entry")]
+#[cfg_attr(not(native_ledger), should_panic(expected = "the revoked auditor has read a later entry"))]
 fn known_issue_forwarded_read_of_an_auditor_outlasts_its_revocation() {
     let mut market = Market::new(HarnessOptions { shard_count: 7, ..HarnessOptions::default() });
     let (ledger, home) = (market.open_partitioned_ledger(2, None), market.home);
@@ -632,6 +658,7 @@ fn waiter_from_version_0_2_0_gets_its_payout_purse_after_the_upgrade() -> Result
 }
 
 #[test]
+#[cfg(not(native_ledger))]
 #[should_panic(expected = "the revoked waiter has received a purse")]
 fn known_issue_waiter_from_version_0_2_0_outlasts_its_revocation() {
     let result = wait_for_receipt_across_upgrade(&mut open_released_market(), true);

@@ -5,14 +5,14 @@ use std::time::{Duration, Instant};
 use kenvat_interface::{Amount, Handle, Result};
 use kenvat_modules::{LEDGER, SWAP_AGENT};
 
-use crate::market::{ITEMS, Market, create_payout_receipt, create_refund_receipt, create_terms};
+use crate::market::{IS_NATIVE, ITEMS, Market, create_payout_receipt, create_refund_receipt, create_terms};
 use crate::upgrade::upgrade_system_contract;
 
 const CALLS_PER_TURN: u64 = 200;
 
 fn read_fuel(market: &mut Market) -> u64 {
     market.run_until_idle();
-    market.cluster().sum_metric("fuel_total")
+    market.sum_fuel()
 }
 
 /// Returns the fuel of all turns of one settled swap and of one cancelled offer.
@@ -60,8 +60,12 @@ fn check_large_market(purse_count: u64, offer_count: u64) -> Result {
     println!("ledger upgrade: {:?}, {} us of virtual time", start.elapsed(), market.get_time_us() - start_time_us);
     market.call::<()>(ledger.treasury, "cancel_offer", &(1_u64 << 32,))?;
     market.run_until_idle();
-    let read_counters =
-        |market: &mut Market| ["fuel_total", "turns_total"].map(|name| market.cluster().sum_metric(name));
+    let read_counters = |market: &mut Market| {
+        [
+            market.sum_fuel(),
+            market.cluster().sum_metric(if IS_NATIVE { "ledger_messages_total" } else { "turns_total" }),
+        ]
+    };
     let (before, report, after) = (read_counters(&mut market), market.audit_ledger(ledger), read_counters(&mut market));
     let fuel_per_audit_call = (after[0] - before[0]) / (after[1] - before[1]);
     println!("fuel per audit call: {fuel_per_audit_call}");
@@ -102,6 +106,7 @@ fn cost_is_logarithmic_in_the_items_of_a_purse() {
 }
 
 #[test]
+#[cfg(not(native_ledger))]
 fn check_of_holds_after_an_upgrade_has_short_turns() -> Result {
     let mut market = Market::default();
     let (ledger, sender) = (market.open_ledger(ITEMS), market.spawn_fixture().root);

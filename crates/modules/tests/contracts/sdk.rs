@@ -2,12 +2,12 @@ use std::time::Duration;
 
 use kenvat_interface::{Data, Decode, Handle, NoArguments, Result, Status};
 
-use crate::market::{FIXTURE, Market, UNITS, assert_error, create_terms};
+use crate::market::{FIXTURE, IS_NATIVE, Market, UNITS, assert_error, create_terms};
 
 #[derive(Decode)]
 #[value(crate = kenvat_interface, extensible)]
 struct Description {
-    code_hash: String,
+    code_hash: Option<String>,
     interface: String,
 }
 
@@ -193,7 +193,7 @@ fn attestation_reports_vat_and_code() -> Result {
     let (home, root, counter) =
         (market.home, market.spawn_fixture().root, market.spawn_example(kenvat_modules::COUNTER));
     let Description { code_hash, .. } = market.call(home, "describe", &(counter.root,))?;
-    let expected = (market.get_vat_id(counter.root).0, code_hash, false);
+    let expected = (market.get_vat_id(counter.root).0, code_hash.expect("a contract has code"), false);
     assert_eq!(market.call(root, "attest_reference", &(counter.root,)), Ok(expected));
     Ok(())
 }
@@ -212,10 +212,18 @@ fn unanswered_and_one_way_failures_are_reported() -> Result {
 #[test]
 fn description_lists_served_interfaces() -> Result {
     let mut market = Market::default();
-    let (home, mint) = (market.home, market.open_ledger(UNITS).mint);
-    let Description { interface, .. } = market.call(home, "describe", &(mint,))?;
+    let (home, ledger) = (market.home, market.open_ledger(UNITS));
+    let Description { interface, .. } = market.call(home, "describe", &(ledger.treasury,))?;
     let methods =
         Vec::from_iter(interface.lines().map(|line| serde_json::from_str::<serde_json::Value>(line).unwrap()));
+    if IS_NATIVE {
+        // It describes only the facet, with each method once.
+        let withdrawals = Vec::from_iter(methods.iter().filter(|method| method["method"] == "withdraw"));
+        assert!(methods.iter().all(|method| method["interface"] == "Purse") && withdrawals.len() == 1);
+        assert_eq!(withdrawals[0]["parameters"][0], serde_json::json!({"name": "amount", "type": "Amount"}));
+        assert_eq!(withdrawals[0]["result"], "PurseRef");
+        return Ok(());
+    }
     assert!(methods.contains(&serde_json::json!({
         "interface": "Purse",
         "method": "withdraw",

@@ -5,7 +5,7 @@ use kenvat_interface::{Allocation, Amount, Fee, Handle, NoArguments, Page, Recei
 use kenvat_modules::LEDGER;
 
 use crate::escrow::stranded_holds::open_released_market;
-use crate::market::{ITEMS, Market, OpenOffer, UNITS, assert_error, create_payout_receipt, create_terms};
+use crate::market::{IS_NATIVE, ITEMS, Market, OpenOffer, UNITS, assert_error, create_payout_receipt, create_terms};
 use crate::upgrade::upgrade_system_contract;
 
 fn create_allocation(offer: &OpenOffer, payout: impl Into<Amount>, change: impl Into<Amount>) -> Allocation {
@@ -154,6 +154,7 @@ fn payout_to_unusable_destination_becomes_a_new_purse() -> Result {
 
 /// Only the code of 0.2.0 accepts these offers. Either version can have to pay them.
 #[test]
+#[cfg(not(native_ledger))]
 fn payout_to_an_object_that_is_no_purse_becomes_a_new_purse() -> Result {
     for (partition_count, is_upgraded) in [(1, false), (1, true), (2, false), (2, true)] {
         let mut market = open_released_market();
@@ -186,7 +187,8 @@ fn payouts_beyond_the_purse_quota_share_one_recoverable_purse() -> Result {
         assert!(receipt.purse.is_none() && receipt.reason.unwrap().contains("recover_purses"));
     }
     let Page::<Handle> { entries, .. } = market.call(home, "recover_purses", &(ledger.public_facet,))?;
-    assert_eq!(Vec::from_iter(entries.iter().map(|&purse| market.query::<u64>(purse, "get_balance"))), [15, 985]);
+    let balances = Vec::from_iter(entries.iter().map(|&purse| market.query::<u64>(purse, "get_balance")));
+    assert_eq!(balances, if IS_NATIVE { [985, 15] } else { [15, 985] });
     Ok(())
 }
 

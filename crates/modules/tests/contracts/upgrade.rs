@@ -2,11 +2,12 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use kenvat_harness::{DrainOptions, Faults, Harness, HarnessOptions, SpawnOptions, SpawnedVat};
-use kenvat_interface::{AccountUsage, Amount, ByteString, Encode, Handle, NoArguments, Page, Result, Status};
+use kenvat_interface::{AccountUsage, Amount, ByteString, Encode, Handle, NoArguments, Result, Status};
 use kenvat_modules::{COUNTER, LEDGER, REGISTRY};
 
 use crate::market::{
-    FIXTURE, ITEMS, Market, TEST_AGENT, UNITS, assert_error, create_payout_receipt, create_refund_receipt, create_terms,
+    FIXTURE, IS_NATIVE, ITEMS, Market, TEST_AGENT, UNITS, assert_error, create_payout_receipt, create_refund_receipt,
+    create_terms,
 };
 use crate::policy::{answer_request, open_governed_ledger};
 
@@ -14,10 +15,17 @@ const DROP_TASKS: DrainOptions = DrainOptions { timeout: None, drop_tasks: true 
 /// Built by the SDK of 0.1.0, which drops its tasks whenever it is asked for its state.
 const RELEASED_FIXTURE: &[u8] = include_bytes!("../released/sdk-fixture-0.1.0.wasm");
 
-pub fn upgrade_system_contract(market: &mut Market, reference: Handle, module: &[u8]) -> Result {
+fn request_upgrade(market: &mut Market, reference: Handle, module: &[u8]) -> Result {
     let (administration, vat) = (market.administration(), market.get_vat_id(reference).0);
     let options = BTreeMap::from([("code", ByteString(module.into()))]);
-    market.call::<()>(administration, "upgrade_system_contract", &(vat, options))?;
+    market.call(administration, "upgrade_system_contract", &(vat, options))
+}
+
+/// Makes a ledger continue from its stored state. The native ledger has no module, so only the shards restart.
+pub fn upgrade_system_contract(market: &mut Market, reference: Handle, module: &[u8]) -> Result {
+    if !IS_NATIVE {
+        request_upgrade(market, reference, module)?;
+    }
     market.crash_all_shards();
     Ok(())
 }
@@ -225,7 +233,7 @@ fn system_contracts_are_upgraded_with_open_holds() -> Result {
     let expected_reports = [money, tickets].map(|ledger| market.audit_ledger(ledger));
 
     [money, tickets].into_iter().try_for_each(|ledger| upgrade_system_contract(&mut market, ledger.mint, LEDGER))?;
-    let result = upgrade_system_contract(&mut market, buyer.escrow, LEDGER);
+    let result = request_upgrade(&mut market, buyer.escrow, LEDGER);
     assert_error(result, Status::InvalidArgument, "an escrow is upgraded with its nodes");
     assert_eq!([money, tickets].map(|ledger| market.audit_ledger(ledger)), expected_reports);
     market.transfer(money.treasury, funds, 1)?;
@@ -240,7 +248,7 @@ fn system_contracts_are_upgraded_with_open_holds() -> Result {
     market.transfer(seats[1999], tickets.treasury, [1, 3998])?;
     market.open_purse(money, 1);
     assert_error(market.transfer(closed_purse, funds, 1), Status::Retired, "closed");
-    assert_eq!(market.call::<Page<Handle>>(home, "recover_purses", &(funds,))?.entries.len(), 4);
+    assert_eq!(market.recover_purses(home, funds).len(), 4);
     let (auditor, account) = (market.query(money.mint, "get_auditor"), market.get_vat_id(home).0);
     assert_eq!(
         market.call(auditor, "get_usage", &(account,)),

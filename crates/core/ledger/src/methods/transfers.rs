@@ -219,7 +219,7 @@ impl Operation<'_> {
             }
             _ => self.check_target(call, settings).map(|()| PurseKey::from_treasury(call.ledger))?,
         };
-        self.service.store.check_credit(purse, amount, self.host)?;
+        self.service.store.check_credit(purse, amount, call.owner, self.host)?;
         // The payee relies on hearing of every transfer, unless it has restricted the listener itself.
         let listener = self.service.store.read_listener(purse, self.host)?;
         let listener = listener.filter(|listener| listener.permits(LISTENER_METHOD.as_bytes(), self.host.get_time()));

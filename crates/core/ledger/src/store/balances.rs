@@ -144,7 +144,15 @@ impl Store {
     }
 
     /// Succeeds unless `amount` has items that could take the account of `purse` beyond its ledger bytes. A payout skips this.
-    pub fn check_credit(&mut self, purse: PurseKey, amount: &Amount, host: &mut dyn Host) -> Result<(), Failure> {
+    ///
+    /// If `caller` is a token of that account, the limit is the token's, so that it cannot fill its account's quota.
+    pub fn check_credit(
+        &mut self,
+        purse: PurseKey,
+        amount: &Amount,
+        caller: Owner,
+        host: &mut dyn Host,
+    ) -> Result<(), Failure> {
         if amount.items().is_empty() || purse.id == TREASURY {
             return Ok(());
         }
@@ -154,7 +162,10 @@ impl Store {
             row.value.saturating_add_signed(chunk_changes.iter().map(ChunkChange::get_count_change).sum());
         match chunk_count.saturating_sub(row.value.max(1)) {
             0 => Ok(()),
-            added_count => Owner::from(row.account()).check_bytes(added_count * CHUNK_BYTES, host),
+            added_count => {
+                let owner = if caller.account == row.account() { caller } else { row.account().into() };
+                owner.check_bytes(added_count * CHUNK_BYTES, host)
+            }
         }
     }
 

@@ -191,7 +191,11 @@ fn issuer_prepays_items_and_a_transfer_of_items_needs_the_bytes_of_its_payee() {
     let items = Amount::from_items((0..100).map(|index| 2 * index));
     into_refusal(store.debit(TREASURY.into(), &items, host)).unwrap();
     payee.charge_bytes(69_500, host).unwrap();
-    assert_refused(store.check_credit(purse, &items, host), Status::QuotaExceeded, "account 99");
+    assert_refused(
+        store.check_credit(purse, &items, kenvat_protocol::AccountId(0).into(), host),
+        Status::QuotaExceeded,
+        "account 99",
+    );
     store.credit(purse, &items, host).unwrap();
     assert_eq!(into_refusal(store.read_balance(purse, host)), Ok(items));
 }

@@ -313,7 +313,13 @@ impl Run {
             _ => {
                 let (source, amount) = self.choose_debit(ledger);
                 if self.debit(source, &amount) {
-                    into_refusal(self.fixture.store.check_credit(purse, &amount, &mut self.fixture.host)).unwrap();
+                    into_refusal(self.fixture.store.check_credit(
+                        purse,
+                        &amount,
+                        AccountId(0).into(),
+                        &mut self.fixture.host,
+                    ))
+                    .unwrap();
                     self.credit(purse, &amount);
                 }
             }

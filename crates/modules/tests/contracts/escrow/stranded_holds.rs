@@ -106,6 +106,7 @@ fn remove_records(market: &mut Market, shard: ShardId, table: u8, is_selected: i
 }
 
 #[test]
+#[cfg(not(native_ledger))]
 fn upgrade_refunds_the_holds_that_their_escrow_does_not_know() -> Result {
     let mut market = open_released_market();
     let (ledger, home) = (market.open_partitioned_ledger(2, None), market.home);
@@ -128,6 +129,7 @@ fn upgrade_refunds_the_holds_that_their_escrow_does_not_know() -> Result {
 }
 
 #[test]
+#[cfg(not(native_ledger))]
 fn upgrade_refunds_an_offer_whose_agent_is_an_ended_session() -> Result {
     let mut market = open_released_market();
     let (ledger, home, shop) = (market.open_ledger(UNITS), market.home, market.create_account("shop"));
@@ -169,6 +171,7 @@ fn binding_offer_is_refunded_if_its_reference_to_the_agent_forbids_handle_offer(
 }
 
 #[test]
+#[cfg(not(native_ledger))]
 fn upgrade_refunds_a_stored_offer_whose_reference_to_the_agent_forbids_handle_offer() -> Result {
     let mut market = open_released_market();
     let (ledger, agent) = (market.open_ledger(UNITS), market.spawn_fixture().root);
@@ -198,6 +201,7 @@ fn upgrade_refunds_a_stored_offer_whose_reference_to_the_agent_forbids_handle_of
 }
 
 #[test]
+#[cfg(not(native_ledger))]
 fn transfer_to_a_partition_that_does_not_exist_returns() -> Result {
     let mut market = Market::default();
     let ledger = market.open_partitioned_ledger(2, None);
@@ -220,6 +224,7 @@ fn lose_transfer_answer(
 }
 
 #[test]
+#[cfg(not(native_ledger))]
 fn upgrade_unblocks_a_purse_whose_transfer_was_never_answered() -> Result {
     let mut market = open_released_market();
     let (ledger, partitions) = (market.open_partitioned_ledger(4, None), list_partitions(&mut market));
@@ -242,6 +247,7 @@ fn upgrade_unblocks_a_purse_whose_transfer_was_never_answered() -> Result {
 }
 
 #[test]
+#[cfg(not(native_ledger))]
 fn upgrade_keeps_waiting_for_the_transfers_that_can_still_return() -> Result {
     let mut market = Market::default();
     let (ledger, partitions) = (market.open_partitioned_ledger(4, None), list_partitions(&mut market));

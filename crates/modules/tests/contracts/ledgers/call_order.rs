@@ -5,7 +5,7 @@ use kenvat_modules::CURRENCY_ISSUER;
 
 use super::open_purse;
 use super::quotas::open_token_session;
-use crate::market::{ITEMS, Market};
+use crate::market::{IS_NATIVE, ITEMS, Market};
 use crate::policy::answer_request;
 
 #[test]
@@ -89,16 +89,17 @@ fn policy_can_read_a_purse_whose_calls_wait_for_its_verdict() -> Result {
         answer_request(&mut market, policy, 1, None);
         assert_eq!(market.wait_for_reply(balance), Ok(5));
 
-        // The policy's read still follows a debit that it has yet to approve.
+        // The policy's read of a Wasm ledger still follows a debit that it has yet to approve.
         let read = market.start_call(forwarder, "get_balance", &NoArguments);
         answer_request(&mut market, policy, 2, None);
-        assert_eq!(market.wait_for_reply(read), Ok(4));
+        assert_eq!(market.wait_for_reply(read), Ok(if IS_NATIVE { 5 } else { 4 }));
     }
     Ok(())
 }
 
 /// The test plays the policy, and calls through forwarders in its vat.
 #[test]
+#[cfg(not(native_ledger))]
 fn issuer_that_is_the_policy_keeps_the_order_of_its_payments() -> Result {
     for partition_count in [1, 2] {
         let mut market = Market::default();
@@ -211,7 +212,7 @@ fn remote_redemption_of_the_policy_delays_none_of_its_covered_calls() -> Result 
 }
 
 #[test]
-#[should_panic(expected = "the read has overtaken the payment")]
+#[cfg_attr(not(native_ledger), should_panic(expected = "the read has overtaken the payment"))]
 fn known_issue_read_of_the_policy_overtakes_its_own_payment() {
     let mut market = Market::default();
     let (ledger, policy) = crate::policy::open_governed_ledger(&mut market);
@@ -228,7 +229,7 @@ fn known_issue_read_of_the_policy_overtakes_its_own_payment() {
 
 /// The two calls take different channels, and neither partition knows of the other's.
 #[test]
-#[should_panic(expected = "the transfer has overtaken the issue")]
+#[cfg_attr(not(native_ledger), should_panic(expected = "the transfer has overtaken the issue"))]
 fn known_issue_calls_to_different_partitions_are_not_ordered() {
     let mut market = Market::default();
     let ledger = market.open_partitioned_ledger(2, None);

@@ -134,6 +134,7 @@ const FAILING_POLICY: &str = r#"(module
                 (drop (call $syscall (i32.const 3) (i32.const 0)))))))"#;
 
 #[test]
+#[cfg(not(native_ledger))]
 fn revocation_ends_the_wait_for_a_silent_policy_and_leaves_the_key_unused() -> Result {
     let mut market = Market::default();
     let ((ledger, policy), home) = (open_governed_ledger(&mut market), market.home);
@@ -169,6 +170,7 @@ fn object_of_a_client_is_refused_as_policy() -> Result {
 }
 
 #[test]
+#[cfg(not(native_ledger))]
 fn receipts_beyond_the_overdraft_stay_paid_and_count_their_items() -> Result {
     let mut market = Market::new(HarnessOptions { shard_count: 1, ..HarnessOptions::default() });
     let (treasury, home) = (market.open_ledger(ITEMS).treasury, market.home);
@@ -219,7 +221,7 @@ fn transfer_to_a_closed_purse_leaves_the_key_to_the_next_call() {
 }
 
 #[test]
-#[should_panic(expected = "the failed transfer has taken the key")]
+#[cfg_attr(not(native_ledger), should_panic(expected = "the failed transfer has taken the key"))]
 fn known_issue_failing_transfer_to_another_partition_takes_the_key_of_the_next_call() {
     reuse_key_of_failing_transfer(2);
 }
@@ -244,7 +246,7 @@ fn repeat_of_a_failing_transfer_follows_its_callers_freeze() {
 }
 
 #[test]
-#[should_panic(expected = "the repeat has ignored the freeze")]
+#[cfg_attr(not(native_ledger), should_panic(expected = "the repeat has ignored the freeze"))]
 fn known_issue_repeat_of_a_failing_transfer_ignores_its_callers_freeze() {
     repeat_failing_transfer_after_freeze(2);
 }

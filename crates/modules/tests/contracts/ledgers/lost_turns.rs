@@ -59,6 +59,7 @@ fn result_of_a_lost_deposit_answers_no_new_one() {
 }
 
 #[test]
+#[cfg(not(native_ledger))]
 fn reset_gives_every_partition_the_freeze_of_the_first() -> Result {
     for (lost_partition, is_frozen) in [(0, false), (0, true), (2, false), (2, true)] {
         let mut market = Market::default();
@@ -76,6 +77,7 @@ fn reset_gives_every_partition_the_freeze_of_the_first() -> Result {
 }
 
 #[test]
+#[cfg(not(native_ledger))]
 fn reset_gives_every_partition_the_policy_of_the_first() -> Result {
     let mut market = Market::default();
     let [old_policy, new_policy] = [(); 2].map(|()| market.spawn_example(CURRENCY_ISSUER));
@@ -91,6 +93,7 @@ fn reset_gives_every_partition_the_policy_of_the_first() -> Result {
 }
 
 #[test]
+#[cfg(not(native_ledger))]
 fn freeze_reaches_every_partition_after_one_has_lost_its_upgrade() -> Result {
     for lost_partition in [0, 2] {
         let mut market = open_released_market();
@@ -118,6 +121,7 @@ fn freeze_reaches_every_partition_after_one_has_lost_its_upgrade() -> Result {
 }
 
 #[test]
+#[cfg(not(native_ledger))]
 fn reset_keeps_a_policy_that_has_expired_or_is_deleted() -> Result {
     for (partition_count, is_deleted) in [(1, false), (4, true), (48, false)] {
         let mut market = Market::default();

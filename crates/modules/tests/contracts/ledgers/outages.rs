@@ -25,6 +25,7 @@ fn spawn_available_policy(market: &mut Market) -> Handle {
 }
 
 #[test]
+#[cfg(not(native_ledger))]
 fn freeze_reaches_the_available_partitions_and_is_reported_once_it_is_complete() -> Result {
     let mut market = Market::default();
     let ledger = market.open_partitioned_ledger(4, None);
@@ -86,6 +87,7 @@ fn waiting_payment_does_not_delay_the_other_callers_of_its_destination() -> Resu
 }
 
 #[test]
+#[cfg(not(native_ledger))]
 fn waiting_calls_keep_their_order_through_an_upgrade() -> Result {
     let mut market = Market::default();
     let (ledger, administration) = (market.open_partitioned_ledger(4, None), market.administration());
@@ -142,6 +144,7 @@ fn receipts_follow_the_fees_of_their_settlement() -> Result {
 }
 
 #[test]
+#[cfg(not(native_ledger))]
 fn results_of_an_abandoned_audit_do_not_count_for_the_next() -> Result {
     for seed in 0..40 {
         let mut market = Market::new(HarnessOptions { seed, ..HarnessOptions::default() });
@@ -174,6 +177,7 @@ fn block_purse(market: &mut Market, purse: Handle, payee: Handle) {
 }
 
 #[test]
+#[cfg(not(native_ledger))]
 fn waiting_repeat_gets_its_outcome_although_its_destination_is_revoked() -> Result {
     let mut market = Market::default();
     let (ledger, home) = (market.open_partitioned_ledger(4, None), market.home);
@@ -193,6 +197,7 @@ fn waiting_repeat_gets_its_outcome_although_its_destination_is_revoked() -> Resu
 }
 
 #[test]
+#[cfg(not(native_ledger))]
 fn waiting_repeats_get_their_outcomes_although_the_treasury_is_revoked() -> Result {
     let mut market = Market::default();
     let (ledger, home) = (market.open_partitioned_ledger(4, None), market.home);
@@ -256,6 +261,7 @@ fn cancel_ends_only_an_earlier_waiting_offer_that_its_facet_may_cancel() -> Resu
 }
 
 #[test]
+#[cfg(not(native_ledger))]
 fn cancel_does_not_wait_for_a_deposit_from_an_unavailable_partition() -> Result {
     let mut market = Market::default();
     let ledger = market.open_partitioned_ledger(4, None);
@@ -410,6 +416,7 @@ fn reset_of_the_time_does_not_delay_a_waiting_cancel() -> Result {
 }
 
 #[test]
+#[cfg(not(native_ledger))]
 fn revocation_ends_the_deposits_from_an_unavailable_partition() -> Result {
     for (has_policy, method) in [(false, "deposit"), (true, "deposit"), (false, "redeem")] {
         let mut market = Market::default();
@@ -497,11 +504,13 @@ fn close_of_a_spending_facet_does_not_depend_on_an_unavailable_partition() -> Re
 }
 
 #[test]
+#[cfg(not(native_ledger))]
 fn freeze_at_the_limit_of_waiting_calls_follows_its_callers_unfreeze() -> Result {
     freeze_at_the_limit(0)
 }
 
 #[test]
+#[cfg(not(native_ledger))]
 fn waiting_calls_of_other_accounts_do_not_get_a_freeze_refused() -> Result {
     freeze_at_the_limit(2)
 }
@@ -535,6 +544,7 @@ fn fill_waiting_calls(market: &mut Market, target: Handle, method: &str, interva
 }
 
 #[test]
+#[cfg(not(native_ledger))]
 fn waiting_freezes_do_not_get_the_calls_of_other_accounts_refused() -> Result {
     let mut market = Market::default();
     let ledger = market.open_partitioned_ledger(4, None);
@@ -577,6 +587,7 @@ fn freeze_at_the_limit(other_account_count: usize) -> Result {
 const SHORT_KEY: IdempotencyKey<'static> = IdempotencyKey { text: "order", retention_us: 60_000_000 };
 
 #[test]
+#[cfg(not(native_ledger))]
 fn repeat_of_a_waiting_call_has_no_effect_after_a_long_outage() -> Result {
     for method in ["transfer", "withdraw", "issue", "redeem"] {
         let mut market = Market::default();
@@ -609,6 +620,7 @@ fn repeat_of_a_waiting_call_has_no_effect_after_a_long_outage() -> Result {
 }
 
 #[test]
+#[cfg(not(native_ledger))]
 fn repeats_through_a_spending_facet_are_answered_once_their_callers_cancel_has_ended() -> Result {
     let mut market = Market::default();
     let ledger = market.open_partitioned_ledger(4, None);
@@ -628,6 +640,7 @@ fn repeats_through_a_spending_facet_are_answered_once_their_callers_cancel_has_e
 }
 
 #[test]
+#[cfg(not(native_ledger))]
 fn key_outlasts_a_repeat_that_waits() -> Result {
     let mut market = Market::default();
     let ledger = market.open_partitioned_ledger(4, None);
@@ -657,6 +670,7 @@ fn key_outlasts_a_repeat_that_waits() -> Result {
 }
 
 #[test]
+#[cfg(not(native_ledger))]
 fn receipt_of_a_waiting_offer_reaches_another_session() -> Result {
     let mut market = Market::default();
     let ledger = market.open_partitioned_ledger(4, None);
@@ -705,6 +719,7 @@ fn cancel_ends_any_number_of_waiting_duplicates_of_its_offer() -> Result {
 
 /// Each cancel ends the earlier duplicates that its facet may cancel, also if the ledger is upgraded before all have ended.
 #[test]
+#[cfg(not(native_ledger))]
 fn overlapping_cancels_end_only_their_own_waiting_duplicates() -> Result {
     for (upgrade_delay_ms, has_full_cancel) in [0, 2, 5, 1000].into_iter().flat_map(|ms| [(ms, false), (ms, true)]) {
         let mut market = Market::default();

@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use kenvat_interface::{Allocation, Fee, Handle, Result};
 use kenvat_modules::LEDGER;
+use kenvat_protocol::ShardId;
 
 use super::{find_stoppable_partition, open_purse};
 use crate::clock_steps::{jump_ahead, reset_time};
-use crate::market::{Market, OpenOffer, create_terms};
+use crate::market::{Market, OpenOffer, TEST_AGENT, create_terms};
 use crate::upgrade::upgrade_system_contract;
 
 #[test]
@@ -48,6 +49,19 @@ fn open_lasting_offer(market: &mut Market, source: Handle, destination: Handle) 
     market.open_offer(source, destination, create_terms(1, 1).with_timeout(Duration::from_secs(7 * 86_400)))
 }
 
+/// Makes an offer while the clocks are ahead and `shard` of its destination is stopped. The native ledger opens it only once that
+/// shard has checked the destination.
+fn open_offer_during_outage(market: &mut Market, source: Handle, destination: Handle, shard: ShardId) -> OpenOffer {
+    let (terms, mut made) = (create_terms(1, 1).with_timeout(Duration::from_secs(7 * 86_400)), None);
+    market.cluster().stop_shard(shard);
+    jump_ahead(market, false, |market| {
+        made = Some(market.make_offer(source, TEST_AGENT, destination, terms));
+        market.advance_time(Duration::from_millis(100));
+    });
+    market.cluster().start_shard(shard);
+    market.receive_offer(made.unwrap())
+}
+
 /// Settles `offer` against a new one of `source`, and returns whether its payout went to its destination.
 fn pay_offer(market: &mut Market, offer: OpenOffer, source: Handle) -> Result<bool> {
     let sale = open_lasting_offer(market, source, source);
@@ -86,18 +100,16 @@ fn reset_keeps_the_order_of_offers_and_revocations() -> Result {
 
 /// The payout's delay makes the offer seem more recent than the revocation.
 #[test]
-#[should_panic(expected = "the payout went to a new purse")]
+#[cfg_attr(not(native_ledger), should_panic(expected = "the payout went to a new purse"))]
 fn known_issue_delayed_payout_from_a_shard_that_is_ahead_reaches_a_purse_that_was_revoked_later() {
     let mut market = Market::default();
     let (ledger, home) = (market.open_partitioned_ledger(4, None), market.home);
     let (partition, shard) = find_stoppable_partition(&mut market);
-    let (purse, mut offer) = (open_purse(&mut market, ledger, 0, partition), None);
-    market.cluster().stop_shard(shard);
-    jump_ahead(&mut market, false, |market| offer = Some(open_lasting_offer(market, ledger.treasury, purse)));
-    market.cluster().start_shard(shard);
+    let purse = open_purse(&mut market, ledger, 0, partition);
+    let offer = open_offer_during_outage(&mut market, ledger.treasury, purse, shard);
     market.call::<Handle>(home, "revoke_purse", &(purse,)).unwrap();
     market.cluster().stop_shard(shard);
-    let (offer, sale) = (offer.unwrap(), open_lasting_offer(&mut market, ledger.treasury, ledger.treasury));
+    let sale = open_lasting_offer(&mut market, ledger.treasury, ledger.treasury);
     market.call::<()>(offer.escrow, "swap", &(offer.view.id, sale.view.id)).unwrap();
     market.advance_time(Duration::from_secs(60));
     market.cluster().start_shard(shard);
@@ -109,12 +121,10 @@ fn offer_from_a_shard_that_is_ahead_is_paid_after_a_revocation() -> Result {
     let mut market = Market::default();
     let (ledger, home) = (market.open_partitioned_ledger(4, None), market.home);
     let (partition, shard) = find_stoppable_partition(&mut market);
-    let (purse, mut offer) = (open_purse(&mut market, ledger, 0, partition), None);
-    market.cluster().stop_shard(shard);
-    jump_ahead(&mut market, false, |market| offer = Some(open_lasting_offer(market, ledger.treasury, purse)));
-    market.cluster().start_shard(shard);
+    let purse = open_purse(&mut market, ledger, 0, partition);
+    let offer = open_offer_during_outage(&mut market, ledger.treasury, purse, shard);
     let purse = market.call(home, "revoke_purse", &(purse,))?;
-    assert!(pay_offer(&mut market, offer.unwrap(), ledger.treasury)?, "the payout went to a new purse");
+    assert!(pay_offer(&mut market, offer, ledger.treasury)?, "the payout went to a new purse");
     market.assert_balance(purse, 1);
     Ok(())
 }

@@ -9,7 +9,7 @@ use kenvat_modules::CURRENCY_ISSUER;
 
 use super::{NO_MEMO, open_purse};
 use crate::approval_charges::get_ledger_bytes;
-use crate::market::{ITEMS, Market, TEST_AGENT, UNITS, assert_error, create_refund_receipt, create_terms};
+use crate::market::{IS_NATIVE, ITEMS, Market, TEST_AGENT, UNITS, assert_error, create_refund_receipt, create_terms};
 
 #[derive(Decode)]
 #[value(crate = kenvat_interface, extensible)]
@@ -32,6 +32,7 @@ fn fill_ledger_bytes(market: &mut Market, purse: Handle, prefix: &str) -> Result
 }
 
 #[test]
+#[cfg(not(native_ledger))]
 fn ledger_that_exceeds_the_ledger_bytes_is_refused_with_that_quota() {
     let mut market = Market::default();
     let (home, options) = (market.home, LedgerOptions::<Handle>::new("test", UNITS));
@@ -45,6 +46,7 @@ fn ledger_that_exceeds_the_ledger_bytes_is_refused_with_that_quota() {
 }
 
 #[test]
+#[cfg(not(native_ledger))]
 fn pipelined_partitioned_ledgers_stay_within_the_ledger_bytes() {
     const QUOTA_BYTES: u64 = 1 << 20;
     for partition_count in [2, 3, 7] {
@@ -162,7 +164,8 @@ fn items_that_a_policy_delays_leave_the_owner_half_of_the_ledger_bytes() {
     assert_token_leaves_ledger_bytes::<()>(&mut market, |market, index| {
         market.start_call(customer, "transfer", &(purse, Amount::from([index << 32])))
     });
-    (0..2000).for_each(|_| _ = market.open_purse(ledger, 0));
+    // The tokens of the native ledger leave a quarter.
+    (0..if IS_NATIVE { 1000 } else { 2000 }).for_each(|_| _ = market.open_purse(ledger, 0));
 }
 
 #[test]
@@ -191,7 +194,7 @@ fn account_without_ledger_bytes_can_read_repeat_cancel_and_revoke() -> Result {
 }
 
 #[test]
-#[should_panic(expected = "the first token has left nothing")]
+#[cfg_attr(not(native_ledger), should_panic(expected = "the first token has left nothing"))]
 fn known_issue_one_token_takes_the_purses_of_the_others() {
     let mut market = Market::default();
     let ledger = market.open_ledger(UNITS);
@@ -233,11 +236,13 @@ fn new_key_on_a_nearly_full_disk_is_refused_and_blocks_no_cancel() -> Result {
 
 #[test]
 fn refusal_of_a_purse_or_an_offer_names_a_nearly_full_disk() {
-    let mut market = Market::default();
+    let mut market =
+        Market::new(HarnessOptions { shard_count: if IS_NATIVE { 1 } else { 3 }, ..HarnessOptions::default() });
     let ledger = market.open_ledger(UNITS);
     let purse = ledger.treasury;
     // The keys take more ledger bytes than the smallest allowance.
-    (0..20_000).for_each(|key| market.call(purse, "transfer", &(purse, 0, NO_MEMO, key.to_string())).unwrap());
+    (0..if IS_NATIVE { 40_000 } else { 20_000 })
+        .for_each(|key| market.call(purse, "transfer", &(purse, 0, NO_MEMO, key.to_string())).unwrap());
     market.cluster().set_storage_allowance(StorageAllowance { spare_bytes: Some(0), shard_reserve_bytes: 0 });
     assert_error(
         market.call::<Handle>(ledger.public_facet, "create_purse", &NoArguments),

@@ -19,6 +19,7 @@ use self::generator::Generator;
 use self::program::*;
 use self::reference::{Model, Rules};
 use self::search::check_phase;
+use crate::market::IS_NATIVE;
 use crate::seeds::run_seeds;
 
 const DEFAULT_SEEDS: Range<u64> = 0..32;
@@ -31,6 +32,9 @@ enum Placement {
     Local,
     /// The ledger of units has several partitions, and an argument names one.
     Partitions,
+    /// An argument names a shard, which only the native ledger permits.
+    #[cfg_attr(not(native_ledger), expect(dead_code))]
+    Spread,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -44,7 +48,7 @@ impl Profile {
     /// Returns the number of partitions or shards that an argument can name.
     fn count_positions(self, ledger: usize) -> u32 {
         match (self.placement, ledger) {
-            (Placement::Partitions, UNIT_LEDGER) => 4,
+            (Placement::Partitions, UNIT_LEDGER) | (Placement::Spread, _) => 4,
             _ => 1,
         }
     }
@@ -87,7 +91,7 @@ fn list_result_kinds(phase: &Phase) -> impl Iterator<Item = String> {
 }
 
 fn check_programs(placement: Placement, has_several_callers: bool) {
-    let (profile, mut kinds) = (Profile { is_native: false, placement, has_several_callers }, BTreeSet::new());
+    let (profile, mut kinds) = (Profile { is_native: IS_NATIVE, placement, has_several_callers }, BTreeSet::new());
     run_seeds(DEFAULT_SEEDS, |seed| run_program(profile, seed, |_, phase| kinds.extend(list_result_kinds(phase))));
     let expected_kinds = "InsufficientFunds,Veto,Frozen,Retired,Forbidden,InvalidArgument,Conflict,Cancelled,Expired,\
         Rejected,Destination,NewPurse,Hold,Release,Refund,Change,Payout,Payout without an offer,Notification";
@@ -111,8 +115,26 @@ fn several_callers_get_the_answers_of_a_serial_order() {
 }
 
 #[test]
+#[cfg(native_ledger)]
+fn one_caller_gets_the_answers_of_its_call_order_from_spread_purses() {
+    check_programs(Placement::Spread, false);
+}
+
+#[test]
+#[cfg(native_ledger)]
+fn several_callers_get_the_answers_of_a_serial_order_from_partitions() {
+    check_programs(Placement::Partitions, true);
+}
+
+#[test]
+#[cfg(native_ledger)]
+fn several_callers_get_the_answers_of_a_serial_order_from_spread_purses() {
+    check_programs(Placement::Spread, true);
+}
+
+#[test]
 fn search_rejects_a_phase_with_a_missing_or_repeated_output() {
-    let profile = Profile { is_native: false, placement: Placement::Local, has_several_callers: true };
+    let profile = Profile { is_native: IS_NATIVE, placement: Placement::Local, has_several_callers: true };
     run_program(profile, 2, |model, phase| {
         // Without a notification, the order of a `set_listener` could be another.
         phase.outputs.sort_by_key(|output| !matches!(output, Output::Notification { .. }));

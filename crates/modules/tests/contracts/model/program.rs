@@ -23,6 +23,8 @@ pub const VETOED_COUNT: u64 = 3;
 pub type Quantity = u64;
 /// Counts the purses of all ledgers in the order in which the test has found them. Purse `n` is the treasury of ledger `n`.
 pub type PurseIndex = usize;
+/// Stands for each purse of a payout that the policy has vetoed. No reference reaches those.
+pub const UNAPPROVED_PURSE: PurseIndex = PurseIndex::MAX;
 /// Counts the calls of a program.
 pub type CallId = u64;
 /// The id of the first call with an offer's terms. The agent receives it as `data`.
@@ -177,7 +179,7 @@ pub enum Payee {
     Destination,
     NewPurse(PurseIndex),
     /// The policy has vetoed the new purse.
-    UnclaimedBalance,
+    UnapprovedPurse,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

@@ -19,6 +19,7 @@ pub enum Mismatch {
     NewPurse(CallId),
     NewOffer(CallId),
     PayoutPurse,
+    EntryAfterClose(CallId),
     UnexplainedOutputs(Vec<Output>),
     Snapshot(Box<Snapshot>),
 }
@@ -39,7 +40,9 @@ impl Outputs<'_> {
 
     pub fn emit_output(&mut self, output: Output) -> Result<(), Mismatch> {
         let is_same_sequence = |other: &Output| match (&output, other) {
-            (Output::Entry(purse, _), Output::Entry(other_purse, _)) => purse == other_purse,
+            (Output::Entry(purse, _), Output::Entry(other_purse, _)) => {
+                purse == other_purse && *purse != UNAPPROVED_PURSE
+            }
             (Output::Notification { destination, .. }, Output::Notification { destination: other_purse, .. }) => {
                 destination == other_purse
             }
@@ -54,15 +57,26 @@ impl Outputs<'_> {
         Ok(())
     }
 
+    pub fn has_remaining_entry(&self, purse: PurseIndex) -> bool {
+        self.list_remaining().any(|(_, output)| matches!(*output, Output::Entry(other, _) if other == purse))
+    }
+
     fn list_remaining(&self) -> impl Iterator<Item = (usize, &Output)> {
         self.phase.outputs.iter().enumerate().filter(|&(index, _)| !self.is_emitted[index])
     }
 }
 
 /// Returns the purses whose state `call` has depended on.
-fn list_used_purses(call: &LedgerCall, answer: Option<&Answer>, is_order_exact: bool) -> Vec<PurseIndex> {
+fn list_used_purses(
+    call: &LedgerCall,
+    answer: Option<&Answer>,
+    is_earlier: bool,
+    is_order_exact: bool,
+) -> Vec<PurseIndex> {
     match (call.get_movement(), answer) {
         (_, Some(Answer::Failed(Failure::Veto))) if call.key.is_none() => Vec::new(),
+        // A revocation fails a call that waits, also after a later repeat has been answered.
+        (_, Some(Answer::Failed(Failure::Retired))) if !is_order_exact && is_earlier => Vec::new(),
         (Some(movement), Some(Answer::Failed(Failure::InsufficientFunds))) if !is_order_exact => {
             vec![movement.source.purse]
         }
@@ -152,7 +166,7 @@ impl<'a> Search<'a> {
             return true;
         }
         let [earlier_answer, later_answer] = calls.map(|recorded| phase.find_answer(recorded.id));
-        let later_purses = list_used_purses(later, later_answer, is_order_exact);
+        let later_purses = list_used_purses(later, later_answer, false, is_order_exact);
         // Other callers can observe a covered debit before an earlier transfer whose destination it does not name.
         let destination = earlier.get_movement().and_then(|movement| movement.destination);
         let may_overtake = !is_order_exact
@@ -160,7 +174,7 @@ impl<'a> Search<'a> {
             && !matches!(later_answer, Some(Answer::Failed(Failure::InsufficientFunds)))
             && !matches!(earlier_answer, Some(Answer::Failed(Failure::InsufficientFunds)))
             && destination.is_some_and(|destination| !later_purses.contains(&destination.purse));
-        let earlier_purses = list_used_purses(earlier, earlier_answer, is_order_exact);
+        let earlier_purses = list_used_purses(earlier, earlier_answer, true, is_order_exact);
         !may_overtake && earlier_purses.iter().any(|purse| later_purses.contains(purse))
     }
 
@@ -203,7 +217,9 @@ impl<'a> Search<'a> {
                 .any(|output| matches!(*output, Output::Answer(_, Answer::Purse(index)) if index == purse))
         };
         let new_purses = phase.snapshot.purses.keys().copied();
-        let payout_purses = new_purses.filter(|&purse| !model.purses.contains_key(&purse) && !is_returned(purse));
+        let payout_purses = new_purses
+            .filter(|&purse| !model.purses.contains_key(&purse) && !is_returned(purse))
+            .chain([UNAPPROVED_PURSE]);
         for step in self.select_steps(model, outputs, applied_mask) {
             let is_payout = matches!(step, Step::Event(Event::Payout { .. } | Event::Fee { .. }));
             for payout_purse in [None].into_iter().chain(payout_purses.clone().filter(|_| is_payout).map(Some)) {

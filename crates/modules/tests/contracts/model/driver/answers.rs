@@ -1,8 +1,8 @@
 //! Converts a cluster's answers into those of the model.
 
 use kenvat_interface::{
-    self as interface, Amount, EntryKind, Error, Handle, HoldInfo, OfferInfo, Outcome, OutcomeSearch, Page, PurseId,
-    Statement, Status, SubmittedOffer,
+    self as interface, Amount, EntryKind, Error, Handle, HoldInfo, OfferInfo, OfferState, Outcome, OutcomeSearch, Page,
+    PurseId, Statement, Status, SubmittedOffer,
 };
 
 use super::{Driver, KnownPurse};
@@ -60,6 +60,7 @@ impl Driver {
                     poll_reply!(|amount| Converted(Answer::Number(convert_amount(&amount))))
                 }
                 Some(Method::InspectOffer(_)) => poll_reply!(|info: Option<OfferInfo>| {
+                    let info = info.filter(|info| info.state != OfferState::AwaitingPolicy);
                     Converted(Answer::OptionalAmount(info.map(|info| convert_amount(&info.give))))
                 }),
                 Some(Method::FindOutcome(_)) => poll_reply!(|search: OutcomeSearch| {
@@ -72,7 +73,11 @@ impl Driver {
                     })
                 }),
                 Some(Method::ListHolds) => poll_reply!(|page: Page<HoldInfo>| {
-                    let holds = page.entries.iter().map(|hold| (hold.offer_key, convert_amount(&hold.amount)));
+                    let holds = page
+                        .entries
+                        .iter()
+                        .filter(|hold| hold.escrow.is_some())
+                        .map(|hold| (hold.offer_key, convert_amount(&hold.amount)));
                     Converted(Answer::Holds(holds.collect()))
                 }),
                 _ => poll_reply!(|()| Converted(Answer::Done)),
@@ -120,7 +125,7 @@ impl Driver {
                 return Receipt::Refunded(amount, RefundReason::Rejected);
             }
             (Outcome::Paid, None, None) => Payee::Destination,
-            (Outcome::Paid, Some(_), None) => Payee::UnclaimedBalance,
+            (Outcome::Paid, Some(_), None) => Payee::UnapprovedPurse,
             (Outcome::Paid, None, Some(handle)) => {
                 let ledger = if matches!(receipt.amount, Amount::Items(_)) { ITEM_LEDGER } else { UNIT_LEDGER };
                 Payee::NewPurse(self.identify_purse(ledger, account, handle))

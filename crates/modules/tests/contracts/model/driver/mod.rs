@@ -1,6 +1,6 @@
 //! Sends the calls of a phase to a cluster, and plays the policy and the agent meanwhile.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use kenvat_harness::{Faults, HarnessOptions, PendingCall, ShardId, SpawnOptions, create_own_handle};
@@ -65,6 +65,8 @@ pub struct Driver {
     /// The number of requests that the policy is known to have, and the unanswered ones with their verdicts.
     policy_requests: (usize, Vec<(usize, bool)>),
     purses: Vec<KnownPurse>,
+    /// The listed purses for which `recover_purses` was called. It returns no unapproved one.
+    sought_purses: BTreeSet<(usize, PurseId)>,
     /// By reference and account.
     handles: BTreeMap<(Reference, usize), Handle>,
     /// The escrow and the id of each offer that the agent has received.
@@ -80,6 +82,7 @@ pub struct Driver {
 impl Driver {
     pub fn new(profile: Profile, rules: Rules, faults: Faults, seed: u64) -> Self {
         let mut options = HarnessOptions { seed, shard_count: SHARD_COUNT, ..HarnessOptions::default() };
+        options.kernel.is_ledger_native = profile.is_native;
         options.system_modules.ledger = include_bytes!("../../../released/ledger-0.3.0.wasm").as_slice().into();
         let (mut market, mut rng) = (Market::new(options), ChaCha8Rng::seed_from_u64(seed));
         let homes = [market.home, market.create_account("customer"), market.create_account("agent")];
@@ -112,6 +115,7 @@ impl Driver {
             policy,
             policy_requests,
             purses,
+            sought_purses: BTreeSet::new(),
             handles,
             offers,
             journal_cursors,
@@ -170,6 +174,7 @@ impl Driver {
         match self.profile.placement {
             Placement::Local => None,
             Placement::Partitions => Some(Box::new(position)),
+            Placement::Spread => Some(Box::new(BTreeMap::from([("spread", position)]))),
         }
     }
 

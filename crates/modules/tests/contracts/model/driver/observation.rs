@@ -44,7 +44,7 @@ impl Driver {
     }
 
     fn get_purse_index(&self, ledger: usize, id: PurseId) -> PurseIndex {
-        self.find_purse(ledger, id).unwrap_or_else(|| panic!("ledger {ledger} has never listed purse {id}"))
+        self.find_purse(ledger, id).unwrap_or(UNAPPROVED_PURSE)
     }
 
     fn read_pages<T: DecodeOwned>(&mut self, target: Handle, method: &str, subject: u64) -> Vec<T> {
@@ -64,10 +64,10 @@ impl Driver {
         for partition in 0..self.get_partition_count(ledger) {
             for info in self.read_pages::<PurseInfo>(auditor, "list_purses", partition.into()) {
                 let account = self.account_ids.iter().position(|&id| id == info.account).expect("a known account");
-                if self.find_purse(ledger, info.purse).is_none() {
+                if self.find_purse(ledger, info.purse).is_none() && self.sought_purses.insert((ledger, info.purse)) {
                     self.recover_purses(ledger, account, self.market.get_vat_id(auditor).0);
                 }
-                let index = self.get_purse_index(ledger, info.purse);
+                let Some(index) = self.find_purse(ledger, info.purse) else { continue };
                 let handle = self.get_current_handle(index, Facet::Full);
                 let reads =
                     ["get_balance", "list_holds"].map(|name| self.market.start_call(handle, name, &NoArguments));
@@ -159,7 +159,7 @@ impl Driver {
     ) {
         let mut entries_by_purse = BTreeMap::<_, Vec<_>>::new();
         for entry in entries {
-            let index = self.get_purse_index(ledger, entry.purse);
+            let Some(index) = self.find_purse(ledger, entry.purse) else { continue };
             let (balance, amount) = (&mut self.purses[index].journal_balance, convert_amount(&entry.amount));
             match entry.kind {
                 EntryKind::Debit | EntryKind::Hold => *balance = balance.wrapping_sub(amount),

@@ -12,6 +12,7 @@ use super::search::{Mismatch, Outputs};
 
 mod offers;
 
+use self::offers::explain_by_waiting_offer;
 pub use self::offers::{Event, Offer, PurseSet};
 
 /// The settings of a run that affect its answers.
@@ -28,6 +29,8 @@ pub struct Purse {
     pub state: PurseState,
     pub epoch: u32,
     pub is_closed: bool,
+    /// The epoch of the reference whose call has created it.
+    source_epoch: u32,
     has_listener: bool,
     newest_entry_amount: Option<Quantity>,
     /// By offer key, whether the newest offer that has ended was paid.
@@ -58,7 +61,7 @@ pub struct Model {
     pub offers: BTreeMap<OfferTag, Offer>,
     pub is_frozen: [bool; LEDGER_COUNT],
     keys: BTreeMap<ScopedKey, (Method, KeyOutcome)>,
-    unclaimed_totals: [u64; LEDGER_COUNT],
+    unapproved_amounts: [Vec<Quantity>; LEDGER_COUNT],
     events: BTreeSet<Event>,
 }
 
@@ -103,10 +106,22 @@ fn create_entry(kind: EntryKind, amount: Quantity) -> Entry {
     Entry { kind, amount, counterparty: None, offer_key: None, memo: None }
 }
 
+/// Accepts a debit of `call` and its reversal in the journal, which a credit that another shard has refused leaves.
+fn explain_reversal(call: &LedgerCall, outputs: &mut Outputs<'_>) {
+    let Some(Movement { source, destination: Some(destination), amount, memo }) = call.get_movement() else { return };
+    let debit = Entry { counterparty: Some(destination.purse), memo, ..create_entry(EntryKind::Debit, amount) };
+    let mut new_outputs = outputs.clone();
+    if new_outputs.emit_output(Output::Reversal(source.purse, amount)).is_ok()
+        && new_outputs.emit_output(Output::Entry(source.purse, debit)).is_ok()
+    {
+        *outputs = new_outputs;
+    }
+}
+
 impl Model {
     pub fn new(rules: Rules) -> Self {
-        let (purses, spending_facets, offers, is_frozen, keys, unclaimed_totals, events) = Default::default();
-        let mut model = Self { rules, purses, spending_facets, offers, is_frozen, keys, unclaimed_totals, events };
+        let (purses, spending_facets, offers, is_frozen, keys, unapproved_amounts, events) = Default::default();
+        let mut model = Self { rules, purses, spending_facets, offers, is_frozen, keys, unapproved_amounts, events };
         for (ledger, supply) in SUPPLIES.into_iter().enumerate() {
             model.insert_purse(ledger, ledger, ISSUER_ACCOUNT);
             model.get_purse(ledger).state.balance = supply;
@@ -116,8 +131,11 @@ impl Model {
 
     fn insert_purse(&mut self, index: PurseIndex, ledger: usize, account: usize) {
         let state = PurseState { ledger, account, balance: 0, holds: BTreeMap::new() };
-        let (epoch, is_closed, has_listener, newest_entry_amount, outcomes) = Default::default();
-        self.purses.insert(index, Purse { state, epoch, is_closed, has_listener, newest_entry_amount, outcomes });
+        let (epoch, is_closed, source_epoch, has_listener, newest_entry_amount, outcomes) = Default::default();
+        self.purses.insert(
+            index,
+            Purse { state, epoch, is_closed, source_epoch, has_listener, newest_entry_amount, outcomes },
+        );
     }
 
     fn get_purse(&mut self, index: PurseIndex) -> &mut Purse {
@@ -156,7 +174,11 @@ impl Model {
             snapshot.totals[self.get_ledger(facet.reference)].purse_count += 1;
             snapshot.limits.extend((!self.is_retired(facet.reference)).then_some((id, facet.limit)));
         }
-        snapshot.totals.iter_mut().zip(self.unclaimed_totals).for_each(|(totals, count)| totals.purse_total += count);
+        for (ledger, amounts) in self.unapproved_amounts.iter().enumerate() {
+            snapshot.totals[ledger].purse_total +=
+                amounts.iter().map(|&amount| count_quantity(ledger, amount)).sum::<u64>();
+            snapshot.totals[ledger].purse_count += amounts.len() as u64;
+        }
         snapshot
     }
 
@@ -184,12 +206,26 @@ impl Model {
         outputs: &mut Outputs<'_>,
     ) -> Result<Option<Answer>, Mismatch> {
         let LedgerCall { target, method, .. } = *call;
+        if let Some(answer) = explain_by_waiting_offer(id, call, outputs.phase) {
+            return Ok(Some(answer));
+        }
         // The keys of a closed purse stay usable.
         let can_use_key = is_permitted(method, target.facet) && !self.is_revoked(target);
         let key = call.key.filter(|_| can_use_key).map(|key| (call.get_account(), target.purse, target.facet, key));
-        match (key.and_then(|key| self.keys.get(&key)).cloned(), method) {
+        let record = key.and_then(|key| self.keys.get(&key)).cloned();
+        // A redemption's key is at the mint, where another caller's repeat can arrive first.
+        if record.is_some() && matches!(method, Method::Redeem { .. }) && !outputs.is_order_exact {
+            explain_reversal(call, outputs);
+        }
+        match (record, method) {
             (Some((Method::SubmitOffer(_), outcome)), Method::WaitForReceipt) => {
                 return Ok(self.report_outcome(id, call, outcome, outputs));
+            }
+            // A thief may have created that purse, and kept the reference.
+            (Some((Method::Withdraw { .. }, KeyOutcome::Answer(Answer::Purse(purse)))), _)
+                if self.rules.is_native && self.purses[&purse].source_epoch != target.epoch =>
+            {
+                return Ok(Some(Answer::Failed(Failure::Conflict)));
             }
             (Some((fingerprint, outcome)), _) if fingerprint == create_fingerprint(method) => {
                 return Ok(self.report_outcome(id, call, outcome, outputs));
@@ -198,10 +234,13 @@ impl Model {
             (None, Method::WaitForReceipt) if can_use_key => return Ok(Some(Answer::Failed(Failure::InvalidArgument))),
             (None, _) => {}
         }
-        let outcome = match self.choose_failure(call, outputs.phase.find_answer(id)) {
+        let outcome = match self.choose_failure(call, outputs.phase.find_answer(id), outputs.is_order_exact) {
             Some(failure @ (Failure::InsufficientFunds | Failure::Veto)) => KeyOutcome::Answer(Answer::Failed(failure)),
             Some(failure) => {
-                call.get_movement().inspect(|movement| self.explain_reversal(movement, outputs));
+                let destination = call.get_movement().and_then(|movement| movement.destination);
+                if destination.is_some_and(|destination| self.is_retired(destination)) {
+                    explain_reversal(call, outputs);
+                }
                 return Ok(Some(Answer::Failed(failure)));
             }
             None => match self.execute_method(id, call, outputs)? {
@@ -227,8 +266,8 @@ impl Model {
     }
 
     /// The manual does not rank the causes of a failure, so any that applies is correct.
-    fn choose_failure(&self, call: &LedgerCall, observed: Option<&Answer>) -> Option<Failure> {
-        let failures = self.list_failures(call);
+    fn choose_failure(&self, call: &LedgerCall, observed: Option<&Answer>, is_order_exact: bool) -> Option<Failure> {
+        let failures = self.list_failures(call, is_order_exact);
         let ledger = self.get_ledger(call.target);
         let is_changing = self.events.iter().any(|event| matches!(*event, Event::Freeze(index, ..) if index == ledger));
         match observed {
@@ -240,7 +279,7 @@ impl Model {
     }
 
     /// Returns every cause for which `call` must fail, except a freeze.
-    fn list_failures(&self, call: &LedgerCall) -> Vec<Failure> {
+    fn list_failures(&self, call: &LedgerCall, is_order_exact: bool) -> Vec<Failure> {
         let LedgerCall { target, method, .. } = *call;
         let (purse, mut failures) = (&self.purses[&target.purse], Vec::new());
         let mut fail_if = |condition: bool, failure| failures.extend(condition.then_some(failure));
@@ -263,7 +302,9 @@ impl Model {
             fail_if(lacks_funds, Failure::InsufficientFunds);
             if let Some(destination) = destination {
                 fail_if(!can_receive(destination.facet), Failure::Forbidden);
-                fail_if(self.is_retired(destination) && !(self.rules.is_native && lacks_funds), Failure::Retired);
+                // In the native ledger a source's error comes first, unless another caller's revocation ends the call.
+                let is_hidden = self.rules.is_native && lacks_funds && is_order_exact;
+                fail_if(self.is_retired(destination) && !is_hidden, Failure::Retired);
             }
         }
         match method {
@@ -314,6 +355,7 @@ impl Model {
                     _ => return Err(Mismatch::NewPurse(id)),
                 };
                 self.insert_purse(index, ledger, call.get_account());
+                self.get_purse(index).source_epoch = target.epoch;
                 call.get_movement().map(|movement| self.move_amount(&movement, index, outputs)).transpose()?;
                 Answer::Purse(index)
             }
@@ -364,6 +406,7 @@ impl Model {
                     Facet::Spending(id) => {
                         _ = self.spending_facets.entry(id).and_modify(|facet| facet.is_closed = true)
                     }
+                    _ if outputs.has_remaining_entry(target.purse) => return Err(Mismatch::EntryAfterClose(id)),
                     _ => purse.is_closed = true,
                 }
                 Answer::Done
@@ -400,19 +443,6 @@ impl Model {
             outputs.emit_output(Output::Notification { destination, source: source.purse, amount, memo })?;
         }
         Ok(())
-    }
-
-    /// A debit for a retired purse of another shard can be in the journal, followed by its reversal.
-    fn explain_reversal(&self, movement: &Movement, outputs: &mut Outputs<'_>) {
-        let Movement { source, destination, amount, memo } = *movement;
-        let Some(destination) = destination.filter(|&destination| self.is_retired(destination)) else { return };
-        let debit = Entry { counterparty: Some(destination.purse), memo, ..create_entry(EntryKind::Debit, amount) };
-        let mut new_outputs = outputs.clone();
-        if new_outputs.emit_output(Output::Reversal(source.purse, amount)).is_ok()
-            && new_outputs.emit_output(Output::Entry(source.purse, debit)).is_ok()
-        {
-            *outputs = new_outputs;
-        }
     }
 
     fn debit_purse(&mut self, source: Reference, amount: Quantity) {

@@ -44,6 +44,8 @@ pub enum Event {
         tag: OfferTag,
         change: Quantity,
     },
+    /// A released hold stops being listed, and frees its offer key.
+    Unlist(OfferTag),
     /// `payer` is the other offer of a swap.
     Payout {
         tag: OfferTag,
@@ -68,6 +70,42 @@ pub type PurseSet = u128;
 
 fn create_purse_set(references: impl IntoIterator<Item = Reference>) -> PurseSet {
     references.into_iter().fold(0, |set, reference| set | PurseSet::rotate_left(1, reference.purse as u32))
+}
+
+/// Returns whether another caller has a concurrent call of the same purse for which `is_match` holds.
+fn has_concurrent_call(
+    id: CallId,
+    call: &LedgerCall,
+    phase: &Phase,
+    is_match: impl Fn(CallId, Method) -> bool,
+) -> bool {
+    phase.calls.iter().any(|other| {
+        let Call::Ledger(LedgerCall { caller, target, method, .. }) = other.call else { return false };
+        let is_other_caller = caller != call.caller && target.purse == call.target.purse;
+        is_other_caller && phase.are_concurrent(id, other.id) && is_match(other.id, method)
+    })
+}
+
+/// Returns the observed answer to `call`, if an offer that waits for its hold explains it. Other callers can find and cancel
+/// such an offer, which then has no effect.
+pub fn explain_by_waiting_offer(id: CallId, call: &LedgerCall, phase: &Phase) -> Option<Answer> {
+    let answer = phase.find_answer(id)?;
+    let is_explained = match (call.method, answer) {
+        (Method::MakeOffer { offer_key, terms }, &Answer::Receipt(receipt)) => {
+            let is_cancel =
+                |id, method| method == Method::CancelOffer(offer_key) && phase.find_answer(id) == Some(&Answer::Done);
+            receipt == Receipt::Refunded(terms.give, RefundReason::Cancelled)
+                && !phase.outputs.contains(&Output::OfferClosed(terms.tag, RefundReason::Cancelled))
+                && has_concurrent_call(id, call, phase, is_cancel)
+        }
+        (Method::FindOutcome(key), Answer::Search { is_open: true, .. })
+        | (Method::CancelOffer(key), Answer::Failed(Failure::Forbidden)) => {
+            let is_offer = |_, method| matches!(method, Method::MakeOffer { offer_key, .. } if offer_key == key);
+            has_concurrent_call(id, call, phase, is_offer)
+        }
+        _ => false,
+    };
+    is_explained.then(|| answer.clone())
 }
 
 impl Offer {
@@ -244,9 +282,11 @@ impl Model {
     pub fn list_event_purses(&self, event: Event) -> PurseSet {
         create_purse_set([match event {
             Event::Freeze(..) => return PurseSet::MAX,
-            Event::Close(tag, _) | Event::Refund(tag, _) | Event::Release { tag, .. } | Event::Receipt { tag, .. } => {
-                self.offers[&tag].source
-            }
+            Event::Close(tag, _)
+            | Event::Refund(tag, _)
+            | Event::Unlist(tag)
+            | Event::Release { tag, .. }
+            | Event::Receipt { tag, .. } => self.offers[&tag].source,
             Event::Payout { tag, .. } => self.offers[&tag].terms.destination,
             Event::Fee { destination, .. } => destination,
         }])
@@ -294,18 +334,25 @@ impl Model {
             }
             Event::Close(..) => {}
             Event::Refund(tag, reason) => {
-                let amount = self.end_hold(tag, self.offers[&tag].terms.give, false);
+                let amount = self.end_hold(tag, self.offers[&tag].terms.give);
+                self.unlist_hold(tag, false);
                 self.record_offer_entry(tag, EntryKind::Refund, amount, outputs)?;
                 self.get_offer(tag).receipt = Some(Receipt::Refunded(amount, reason));
                 self.events.insert(Event::Receipt { tag, decision: CallId::MAX });
             }
             Event::Release { tag, change } => {
-                let amount = self.end_hold(tag, change, true);
+                let amount = self.end_hold(tag, change);
+                if self.rules.is_native {
+                    self.events.insert(Event::Unlist(tag));
+                } else {
+                    self.unlist_hold(tag, true);
+                }
                 self.record_offer_entry(tag, EntryKind::Release, amount, outputs)?;
                 if change > 0 {
                     self.record_offer_entry(tag, EntryKind::Change, change, outputs)?;
                 }
             }
+            Event::Unlist(tag) => self.unlist_hold(tag, true),
             Event::Payout { tag, amount, change, payer } => {
                 let Offer { terms, offer_key, account, has_valid_destination, .. } = self.offers[&tag];
                 let payer = payer.map(|payer| (self.offers[&payer].source.purse, self.offers[&payer].offer_key));
@@ -335,16 +382,21 @@ impl Model {
         Ok(())
     }
 
-    /// Removes a hold, returns `returned_amount` of it to its purse and spending facet, and returns the hold's amount.
-    fn end_hold(&mut self, tag: OfferTag, returned_amount: Quantity, is_paid: bool) -> Quantity {
+    /// Returns `returned_amount` of a hold to its purse and spending facet, and returns the hold's amount.
+    fn end_hold(&mut self, tag: OfferTag, returned_amount: Quantity) -> Quantity {
         let offer = self.get_offer(tag);
         offer.is_held = false;
-        let (source, offer_key) = (offer.source, offer.offer_key);
+        let Offer { source, terms, .. } = *offer;
         self.change_limit(source, returned_amount, 1);
+        self.get_purse(source.purse).state.balance += returned_amount;
+        terms.give
+    }
+
+    fn unlist_hold(&mut self, tag: OfferTag, is_paid: bool) {
+        let Offer { source, offer_key, .. } = self.offers[&tag];
         let purse = self.get_purse(source.purse);
-        purse.state.balance += returned_amount;
         purse.outcomes.insert(offer_key, is_paid);
-        purse.state.holds.remove(&offer_key).expect("an offer ends once")
+        purse.state.holds.remove(&offer_key);
     }
 
     fn record_offer_entry(
@@ -369,6 +421,8 @@ impl Model {
     ) -> Result<(Payee, Option<PurseIndex>), Mismatch> {
         let ledger = self.get_ledger(destination);
         let is_usable = is_valid.unwrap_or(new_purse.is_none()) && !self.purses[&destination.purse].is_closed;
+        let needs_purse = !is_usable && entry.amount > 0;
+        let is_vetoed = self.rules.is_native && self.rules.has_policy && account == CUSTOMER_ACCOUNT;
         let (payee, purse) = match new_purse {
             None if entry.amount == 0 => {
                 // A Wasm ledger without a hold in the settlement learns neither the offer's key nor its time.
@@ -382,11 +436,15 @@ impl Model {
                 return Ok((Payee::Destination, (is_usable && is_recorded).then_some(destination.purse)));
             }
             None if is_usable => (Payee::Destination, destination.purse),
-            None if self.rules.is_native && self.rules.has_policy && account == CUSTOMER_ACCOUNT => {
-                self.unclaimed_totals[ledger] += count_quantity(ledger, entry.amount);
-                return Ok((Payee::UnclaimedBalance, None));
+            Some(UNAPPROVED_PURSE) if needs_purse && is_vetoed => {
+                self.unapproved_amounts[ledger].push(entry.amount);
+                self.rules
+                    .has_journal
+                    .then(|| outputs.emit_output(Output::Entry(UNAPPROVED_PURSE, entry)))
+                    .transpose()?;
+                return Ok((Payee::UnapprovedPurse, Some(UNAPPROVED_PURSE)));
             }
-            Some(purse) if !is_usable && entry.amount > 0 => {
+            Some(purse) if needs_purse && !is_vetoed && purse != UNAPPROVED_PURSE => {
                 self.insert_purse(purse, ledger, account);
                 (Payee::NewPurse(purse), purse)
             }
