@@ -94,18 +94,19 @@ impl LedgerService {
         let (counters, audit_counters) =
             state.read_value(COUNTERS_KEY)?.map(|value| decode_value(&value)).transpose()?.unwrap_or_default();
         let mut verdicts = Verdicts::open(state)?;
+        let steps = Steps::open(shard, &mut verdicts, state)?;
         Ok(Self {
             shard,
             store: Store::open(shard, options, state)?,
             entry: Entry::open(state)?,
-            steps: Steps::open(shard, &mut verdicts, state)?,
+            queries: Queries::open(&steps),
+            steps,
             verdicts,
             settings: SettingsCache::default(),
             registrations: KnownRegistrations::default(),
             answered_keys: AnsweredKeys::open(state)?,
             journals: Journals::open(state)?,
             congested_flows: CongestedFlows::default(),
-            queries: Queries::default(),
             local_messages: VecDeque::new(),
             has_id_epoch: false,
             audit: Audit::new(audit_counters),

@@ -46,13 +46,15 @@ pub enum Progress {
     Joined(StepId, VatId),
     /// The call is a query, which has not started yet.
     Delegated,
+    /// The response of this shard to the request is the answer.
+    Reading(ShardId, crate::queries::Request),
     /// The call has changed the settings to this version, and has sent them to these shards.
     Unconfirmed(u64, BTreeSet<ShardId>),
 }
 
 impl Progress {
     #[inline]
-    fn from_value(value: &impl kenvat_interface::Encode) -> Self {
+    pub fn from_value(value: &impl kenvat_interface::Encode) -> Self {
         Self::Answered(Answer::from_value(value))
     }
 }

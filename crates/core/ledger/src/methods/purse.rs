@@ -78,7 +78,11 @@ impl Operation<'_> {
                 self.service.steps.wake_source(purse);
                 Answer::from_value(&())
             }
-            _ => return Ok(Progress::Delegated),
+            Method::GetStatement { cursor } => return self.run_history_read(call, cursor, None, settings),
+            Method::FindOutcome { offer_key, cursor } => {
+                return self.run_history_read(call, cursor, Some(offer_key), settings);
+            }
+            _ => unreachable!("`{}` is no method of a purse", call.get_method_name()),
         }))
     }
 }

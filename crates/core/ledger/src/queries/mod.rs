@@ -3,6 +3,8 @@
 //! A query changes nothing, so its state is in memory only, and a new leader starts it again under another number. The other shards
 //! keep no state: each [`Request`] gets one [`Response`] at once. Every result returns through the step, which checks the caller's
 //! reference again.
+//!
+//! A read of a purse's history must not include its caller's later calls. So its request is sent in its turn, and stays in its step.
 
 mod flushes;
 mod listings;
@@ -19,14 +21,16 @@ use serde::{Deserialize, Serialize};
 
 use self::flushes::{FlushMessage, PartitionFlush};
 use self::listings::{Listing, ListingScope};
-use self::requests::{Request, Response, create_unknown_purse_failure};
+pub use self::requests::Request;
+use self::requests::{Response, create_unknown_purse_failure};
 use crate::call::{Call, Method, Query};
 use crate::ids::{HoldKey, LedgerObject, PurseKey, is_local_purse};
 use crate::journal::{StatementRequest, create_disabled_failure};
 use crate::messages::PeerMessage;
+use crate::methods::Progress;
 use crate::operation::{Answer, Operation};
 use crate::settings::Settings;
-use crate::steps::{StepId, Viewer};
+use crate::steps::{StepId, Steps, Viewer, Wait};
 use crate::store::{create_closed_refusal, require};
 
 /// The unanswered requests of one account to one shard. A response cannot be refused, and is far larger than its request.
@@ -43,6 +47,9 @@ pub enum QueryMessage {
 enum QueryState {
     /// The next response is the answer.
     Single,
+    /// As [`Self::Single`], for a request that an earlier leader has sent. It is repeated in case a salvage has lost it. Otherwise
+    /// the first response arrives first.
+    Inherited(ShardId, Request),
     Usage {
         usage: AccountUsage,
         remaining_count: usize,
@@ -82,6 +89,20 @@ pub struct Queries {
 }
 
 impl Queries {
+    pub fn open(steps: &Steps) -> Self {
+        let mut queries = Self::default();
+        for (number, step, call, shard, request) in steps.iterate_history_reads() {
+            queries.insert_query(number, step, call, QueryState::Inherited(shard, request.clone()));
+            queries.set_deadline(number, Some(0));
+        }
+        queries
+    }
+
+    fn insert_query(&mut self, number: u64, step: StepId, call: &Call, state: QueryState) {
+        let (ledger, account) = (call.ledger, call.owner.account);
+        self.pending.insert(number, PendingQuery { step, ledger, account, deadline_us: None, state });
+    }
+
     pub fn next_deadline_us(&self) -> Option<u64> {
         self.deadlines.first().map(|&(deadline_us, _)| deadline_us)
     }
@@ -123,26 +144,42 @@ impl Operation<'_> {
         if let Method::Query(Query::Audit { run, allows_partial }) = call.method {
             return self.start_audit(step, call.ledger, run, allows_partial);
         }
-        let (number, ledger, account) = (self.service.allocate_number(), call.ledger, call.owner.account);
-        let query = PendingQuery { step, ledger, account, deadline_us: None, state: QueryState::Single };
-        self.service.queries.pending.insert(number, query);
-        match self.load_settings(ledger).and_then(|settings| self.send_first_requests(number, call, &settings)) {
+        let number = self.service.allocate_number();
+        self.service.queries.insert_query(number, step, call, QueryState::Single);
+        match self.load_settings(call.ledger).and_then(|settings| self.send_first_requests(number, call, &settings)) {
             Ok(()) => Ok(()),
             Err(failure) => self.finish_query(number, Err(failure.into_refusal()?)),
         }
     }
 
+    /// Runs `get_statement`, or `find_outcome` with `offer_key`, up to the request for the journal's shard.
+    pub fn run_history_read(
+        &mut self,
+        call: &Call,
+        cursor: Option<u64>,
+        offer_key: Option<u64>,
+        settings: &Settings,
+    ) -> Result<Progress, Failure> {
+        let (shard, request) = self.create_statement_request(call, cursor, offer_key, settings)?;
+        if let Some(offer_key) = offer_key
+            && self.is_offer_open(call, offer_key, settings)?
+        {
+            return Ok(Progress::from_value(&OutcomeSearch { is_open: true, ..OutcomeSearch::default() }));
+        }
+        Ok(match self.service.queries.is_congested(call.owner.account, shard) {
+            true => Progress::Wait(Wait::Responses(call.owner.account, shard)),
+            false => Progress::Reading(shard, request),
+        })
+    }
+
+    /// `number` is the step's, which a new leader still knows.
+    pub fn send_history_request(&mut self, number: u64, step: StepId, call: &Call, shard: ShardId, request: Request) {
+        self.service.queries.insert_query(number, step, call, QueryState::Single);
+        self.send_query_request(number, shard, request);
+    }
+
     fn send_first_requests(&mut self, number: u64, call: &Call, settings: &Settings) -> Result<(), Failure> {
         let (shard, request) = match call.method {
-            Method::GetStatement { cursor } => self.create_statement_request(call, cursor, None, settings)?,
-            Method::FindOutcome { offer_key, cursor } => {
-                let request = self.create_statement_request(call, cursor, Some(offer_key), settings)?;
-                if self.is_offer_open(call, offer_key, settings)? {
-                    let search = OutcomeSearch { is_open: true, ..OutcomeSearch::default() };
-                    return Ok(self.finish_query(number, Ok(Answer::from_value(&search)))?);
-                }
-                request
-            }
             Method::RecoverPurses { cursor } => {
                 return self.start_listing(number, ListingScope::Account, cursor, settings);
             }
@@ -234,8 +271,11 @@ impl Operation<'_> {
         let mut requests = std::iter::from_fn(|| queue.waiting_requests.pop_front());
         match requests.find(|(number, _)| queries.pending.contains_key(number)) {
             Some((number, request)) => self.send_query_request(number, shard, request),
-            None if queue.sent_numbers.is_empty() => _ = queries.request_queues.remove(&(account, shard)),
-            None => {}
+            None if queue.sent_numbers.is_empty() => {
+                queries.request_queues.remove(&(account, shard));
+                self.service.steps.end_wait(Wait::Responses(account, shard));
+            }
+            None => _ = self.service.steps.wake_first(Wait::Responses(account, shard)),
         }
     }
 
@@ -318,6 +358,7 @@ impl Operation<'_> {
             self.service.queries.set_deadline(number, None);
             match self.service.queries.pending[&number].state {
                 QueryState::JournalPage { vat, .. } => self.end_flush_wait(number, vat),
+                QueryState::Inherited(shard, ref request) => self.send_query_request(number, shard, request.clone()),
                 _ => self.interrupt_listing(number).map(drop)?,
             }
         }

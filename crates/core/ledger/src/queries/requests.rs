@@ -14,7 +14,7 @@ use crate::journal::StatementRequest;
 use crate::operation::Operation;
 use crate::steps::Viewer;
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Request {
     /// With an `offer_key`, it searches the page for the end of that offer.
     ReadStatement {

@@ -24,6 +24,7 @@ use crate::ids::{LedgerObject, PurseKey};
 use crate::lanes::{Lanes, Slot};
 use crate::methods::NewKey;
 use crate::policy::{Requester, Verdict, Verdicts};
+use crate::queries::Request;
 use crate::store::slots::SlotTable;
 use crate::store::{Access, KeyId};
 
@@ -74,6 +75,8 @@ pub enum Wait {
     Registration(VatId, AccountId, ShardId),
     /// The window of the flow that carries the call's journal entries.
     Window(Flow),
+    /// A response to one of an account's many requests to a shard.
+    Responses(AccountId, ShardId),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -98,6 +101,8 @@ enum State {
     Joined(StepId),
     /// Another module will call [`crate::operation::Operation::finish_step`].
     Delegated,
+    /// As [`Self::Delegated`], for a read of its purse's history that has sent this request to this shard. It never runs again.
+    Reading(ShardId, Request),
     /// It has changed the settings to this version, which these shards have not confirmed.
     Unconfirmed(u64, BTreeSet<ShardId>),
 }
@@ -226,6 +231,14 @@ impl Steps {
         }
     }
 
+    /// Iterates over the steps that await a part of a history, each with its number and the shard and contents of its request.
+    pub fn iterate_history_reads(&self) -> impl Iterator<Item = (u64, StepId, &Call, ShardId, &Request)> {
+        self.records.iter().filter_map(|(_, step)| match &step.state {
+            State::Reading(shard, request) => Some((step.sequence, step.id, &*step.call, *shard, request)),
+            _ => None,
+        })
+    }
+
     /// Iterates over the ledger and the number of units or items of each reservation.
     pub fn iterate_reservations(&self) -> impl Iterator<Item = (VatId, u64)> {
         let steps = self.records.iter().filter(|(_, step)| matches!(step.state, State::Reserved(_)));
@@ -264,10 +277,15 @@ impl Steps {
 
     /// Wakes the steps that have waited for `wait`. One that needs it again is then the first to wait.
     pub fn end_wait(&mut self, wait: Wait) {
-        while let Some(slot) = self.lanes.get_first(Lane::Wait(wait)) {
-            self.lanes.remove(slot, |lane| lane == Lane::Wait(wait), |_, _| {});
-            self.ready_slots.push_back(slot);
-        }
+        while self.wake_first(wait) {}
+    }
+
+    /// Wakes the step that has waited longest for `wait`, and returns whether there was one.
+    pub fn wake_first(&mut self, wait: Wait) -> bool {
+        let Some(slot) = self.lanes.get_first(Lane::Wait(wait)) else { return false };
+        self.lanes.remove(slot, |lane| lane == Lane::Wait(wait), |_, _| {});
+        self.ready_slots.push_back(slot);
+        true
     }
 
     pub fn wake_step(&mut self, id: StepId) {
@@ -334,7 +352,7 @@ impl Steps {
             }
             State::Joined(first) => enter_lane(Lane::Joined(*first)),
             State::Unconfirmed(..) => enter_lane(Lane::Unconfirmed(call.ledger)),
-            State::Parked | State::Unordered | State::Delegated => {}
+            State::Parked | State::Unordered | State::Delegated | State::Reading(..) => {}
         }
     }
 

@@ -9,7 +9,7 @@ use kenvat_shard_state::{Failure, Refusal};
 
 use super::{DestinationCheck, Lane, State, Step, StepId, Viewer, Wait};
 use crate::call::{Call, Method, Order, Route};
-use crate::ids::{PurseKey, PurseObject};
+use crate::ids::{LedgerObject, PurseKey, PurseObject};
 use crate::lanes::Slot;
 use crate::messages::{Debit, Mode, PeerMessage, Revocation, StepRequest, StepResult};
 use crate::methods::{Clearance, Progress};
@@ -223,11 +223,14 @@ impl Operation<'_> {
             }
             Progress::Delegated => {
                 self.service.steps.set_state(slot, State::Delegated);
-                // Otherwise the credit of a later transfer from the purse would wait for the journal's shard, with a reservation.
-                if call.get_order() == Order::Balance {
-                    self.send_result(slot, StepResult::Detached);
-                }
                 return self.start_query(self.service.steps.get_step(slot).id, call);
+            }
+            Progress::Reading(shard, request) => {
+                self.service.steps.set_state(slot, State::Reading(shard, request.clone()));
+                // Otherwise the credit of a later transfer from the purse would wait for the journal's shard, with a reservation.
+                self.send_result(slot, StepResult::Detached);
+                let Step { id, sequence, .. } = *self.service.steps.get_step(slot);
+                self.send_history_request(sequence, id, call, shard, request);
             }
             Progress::Unconfirmed(version, shards) => {
                 self.service.steps.set_state(slot, State::Unconfirmed(version, shards))
@@ -310,6 +313,13 @@ impl Operation<'_> {
     pub fn finish_step(&mut self, id: StepId, result: Result<Answer, Refusal>) -> Result<(), StateError> {
         let Some(&slot) = self.service.steps.slots_by_id.get(&id) else { return Ok(()) };
         let call = self.service.steps.get_step(slot).call.clone();
+        // A later call of the same caller may have closed the purse of a history.
+        if let (State::Reading(..), LedgerObject::Purse(purse)) =
+            (&self.service.steps.get_step(slot).state, call.target)
+            && !self.is_revoked(purse)?
+        {
+            return self.end_step(slot, Some(result));
+        }
         let result = match self.load_settings(call.ledger).and_then(|settings| self.check_target(&call, &settings)) {
             Ok(()) => result,
             Err(failure) => Err(failure.into_refusal()?),
