@@ -50,6 +50,10 @@ therefore stored once a second. No message waits for that write.
 Refusing only the other replica would let a majority continue. But that majority may be the rolled-back side, and each further turn may spend money twice. So both
 replicas stop. The state is soft: it is found again at every tick and expires after 2 s, so erasing one side needs no command, and a wrong verdict costs 2 s.
 
+The cluster map forks too, and the higher version wins. Eras had renumbered it. Without them, one returning directory could make every replica of a shard
+erase itself, if the abandoned history had moved that shard. Ids in the map would need the control group's history on every worker, so a
+replica instead asks its group before it erases itself.
+
 ## Checks
 
 | Model | Elections, batches, membership changes | States |

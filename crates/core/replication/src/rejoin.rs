@@ -257,7 +257,11 @@ impl Rejoin {
         self.awaited_peers.clear();
         self.empty_replicas.clear();
         let copy = self.copy.take();
-        let step = self.decide_step(placement, log, forks, context)?;
+        let mut step = self.decide_step(placement, log, forks, context)?;
+        if placement.members().all(|member| member != context.worker.id) {
+            // The replica only waits for `has_successor`.
+            step = RejoinStep::Await(WorkerList::new());
+        }
         self.is_waiting = !forks.is_empty() || matches!(step, RejoinStep::Await(_) | RejoinStep::AwaitDisks(_));
         if !forks.is_empty() {
             return Ok(false);
@@ -343,6 +347,15 @@ impl Rejoin {
             }
         }
         Ok(None)
+    }
+
+    /// Returns whether a peer's log has all that this one has seen committed, and a membership without worker `id`.
+    pub fn has_successor(&self, id: WorkerId) -> bool {
+        self.reports.iter().any(|(_, report)| {
+            !report.is_incomplete
+                && report.comparison == Comparison::Consistent
+                && report.membership.members().all(|member| member != id)
+        })
     }
 
     /// Returns whether two reachable voters have reported complete logs, from which the rule allows a copy.

@@ -266,6 +266,26 @@ impl Replica {
         Ok(())
     }
 
+    /// A replica that `placement` excludes leaves Raft, and asks the group whether it is still needed.
+    pub fn set_placement(&mut self, placement: Placement, context: &mut Context) {
+        self.placement = placement;
+        if !self.is_placed(context.worker.id) && !self.is_rejoining() {
+            self.restart_rejoin(context);
+        }
+    }
+
+    /// Returns whether the replica can be erased. The placement alone does not show that, because a directory that returns after a
+    /// rollback of several disks spreads the placements of an abandoned history.
+    pub fn is_obsolete(&self, id: WorkerId) -> bool {
+        !self.is_placed(id)
+            && self.forks.is_empty()
+            && (!self.log.is_complete() || matches!(&self.phase, Phase::Rejoining(rejoin) if rejoin.has_successor(id)))
+    }
+
+    fn is_placed(&self, id: WorkerId) -> bool {
+        self.placement.members().any(|member| member == id)
+    }
+
     /// Returns whether the replica needs no ticks.
     pub fn is_idle(&self, context: &Context) -> bool {
         self.download.is_none()

@@ -119,7 +119,8 @@ impl Replicator {
         self.ready_shards.push(shard);
     }
 
-    /// Starts the local replica of `shard` if it is not running, and sets the placement to which its group converges.
+    /// Starts the local replica of `shard` if it is not running, and sets the placement to which its group converges. A
+    /// replica that `placement` excludes is erased once a peer's log has continued without it.
     ///
     /// `replicas` and `version` must not change before `is_initialized`, since every replica writes the first entry.
     pub fn set_placement(
@@ -137,7 +138,9 @@ impl Replicator {
         }
         match self.replicas.get_mut(&shard) {
             Some(replica) if replica.placement == *placement => return,
-            Some(replica) => replica.placement = placement.clone(),
+            Some(replica) => {
+                replica.set_placement(placement.clone(), &mut Context { shard, now, storage, worker: &mut self.worker })
+            }
             None => {
                 let context = &mut Context { shard, now, storage, worker: &mut self.worker };
                 self.replicas.insert(shard, Replica::new(placement.clone(), context));
@@ -148,7 +151,7 @@ impl Replicator {
         self.ready_shards.push(shard);
     }
 
-    /// Erases the local replica. Its group must have reached a placement that excludes this worker.
+    /// Erases the local replica at once.
     pub fn remove_replica(&mut self, shard: ShardId, storage: &mut dyn ReplicaStorage) {
         match self.replicas.remove(&shard) {
             Some(mut replica) => {
@@ -274,6 +277,10 @@ impl Replicator {
         while let Some(shard) = self.worker.budget.poll_waiting_shard(now).or_else(|| self.ready_shards.pop()) {
             self.run_replica(shard, now, storage, Replica::advance);
             self.active_shards.push(shard);
+            if self.replicas.get(&shard).is_some_and(|replica| replica.is_obsolete(self.worker.id)) {
+                tracing::info!(%shard, "removing replica");
+                self.remove_replica(shard, storage);
+            }
         }
         self.has_started |= self.replicas.is_empty() || self.worker.counters.rejoins > 0;
         self.send_messages(now, transport);

@@ -82,15 +82,6 @@ impl Worker {
             // The control group takes over from the founding worker.
             self.control_leader = None;
         }
-        // Replicas are removed here and not at start, when the only map at hand may be older than they are.
-        let is_member = |map: &ClusterMap, shard: ShardId| {
-            map.get_placement(shard).is_none_or(|placement| placement.members().any(|member| member == self.id))
-        };
-        let running = self.cluster_map().shards().map(|(shard, _)| shard);
-        let mut surplus: BTreeSet<_> = running.filter(|&shard| is_member(self.cluster_map(), shard)).collect();
-        surplus.extend(self.storage.list_replicas());
-        surplus.retain(|&shard| !is_member(&map, shard));
-
         if let Some(leader) = self.control_leader.as_mut().filter(|leader| leader.map_version() < map.version) {
             // Either another leader has taken over, or the control group has lost committed state.
             leader.resume_from_map(map.clone(), self.clock.now);
@@ -99,16 +90,22 @@ impl Worker {
         let write = self.activate_map(map);
         // A node that was declared lost by mistake may have turns that no other replica has.
         if !self.is_removed(self.id.node()) {
-            surplus.into_iter().for_each(|shard| self.remove_replica(shard));
+            self.release_unplaced_replicas();
         }
         Some(write)
     }
 
-    fn remove_replica(&mut self, shard: ShardId) {
-        tracing::info!(worker = %self.id, %shard, "removing replica");
-        self.stop_leading(shard);
-        self.standby_shards.remove(&shard);
-        self.replicator.remove_replica(shard, &mut self.storage);
+    /// This is not done at the start, when the only map at hand may be older than the replicas.
+    fn release_unplaced_replicas(&mut self) {
+        let running_shards = self.replicator.get_status().into_iter().map(|replica| replica.shard);
+        for shard in BTreeSet::from_iter(running_shards.chain(self.storage.list_replicas())) {
+            let Some(placement) = self.router.map().get_placement(shard) else { continue };
+            if placement.members().all(|member| member != self.id) {
+                self.replicator.set_placement(shard, placement, self.clock.now, &mut self.storage);
+                self.stop_leading(shard);
+                self.standby_shards.remove(&shard);
+            }
+        }
     }
 
     /// Fences `node`, and holds back all output until that is stored. Returns the reason for a refusal.
@@ -187,7 +184,7 @@ impl Worker {
                 && last.term / ERA_TERM_COUNT < map.version / ERA_VERSION_COUNT
                 && read_log_summary(&mut self.storage, shard).is_ok_and(|log| log.evidence.last.leadership.id == 0)
             {
-                self.remove_replica(shard);
+                self.replicator.remove_replica(shard, &mut self.storage);
             }
         }
     }

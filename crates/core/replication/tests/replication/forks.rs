@@ -183,6 +183,30 @@ fn replica_that_is_cut_off_during_a_rollback_of_the_others_follows_none_of_them(
     }
 }
 
+/// The directory of any node can spread that placement, also one without a replica of the shard.
+#[test]
+fn placement_of_an_abandoned_history_erases_no_replica() {
+    let mut cluster = Cluster::with_one_shard(6);
+    let kept_count = synchronize_replicas(&mut cluster);
+    let images = Vec::from_iter(cluster.machines.iter().map(|machine| machine.disk.copy_image()));
+    let old_placements = cluster.placements.clone();
+    cluster.move_shard(SHARD, &[3, 4, 5]);
+    cluster.wait_until_converged();
+    cluster.wait_until(|cluster| (0..3).all(|worker| cluster.get_process(worker).storage.list_replicas().is_empty()));
+
+    let abandoned_placements = std::mem::replace(&mut cluster.placements, old_placements.clone());
+    (0..6).for_each(|worker| cluster.kill_worker(worker));
+    cluster.machines.iter_mut().for_each(|machine| machine.placements = old_placements.clone());
+    (0..6).for_each(|worker| restart_from_image(&mut cluster, worker, &images[worker]));
+    forget_lost_values(&mut cluster, kept_count);
+    cluster.wait_until(|cluster| cluster.history().commit_count() > kept_count);
+    cluster.placements = abandoned_placements;
+    cluster.assert_unavailable();
+    let values = cluster.read_values(0);
+    assert!(values.len() > kept_count);
+    cluster.history().check_values(&values, u64::MAX);
+}
+
 /// A leader that is resumed from a snapshot of its memory keeps its leadership id, so only the entries differ.
 #[test]
 fn followers_with_other_entries_of_one_leadership_stop_the_shard() {

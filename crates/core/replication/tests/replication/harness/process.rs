@@ -85,10 +85,8 @@ impl Process {
         let mut local_shards = self.storage.list_replicas();
         local_shards.extend(self.replicator.get_status().iter().map(|status| status.shard));
         for (&shard, placement) in placements {
-            if placement.members().any(|member| member == self.id) {
+            if placement.members().any(|member| member == self.id) || local_shards.contains(&shard) {
                 self.replicator.set_placement(shard, placement, now, &mut self.storage);
-            } else if local_shards.contains(&shard) {
-                self.replicator.remove_replica(shard, &mut self.storage);
             }
         }
     }
