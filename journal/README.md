@@ -26,6 +26,7 @@ current figures.
 | [native-ledger](native-ledger.md) | How the native ledger orders calls, and what it does with a revoked destination |
 | [ledger-storage](ledger-storage.md) | How the native ledger stores purses, holds, keys and journals |
 | [ledger-audit](ledger-audit.md) | How the native ledger is summed at one cut of the whole cluster |
+| [ledger-conversion](ledger-conversion.md) | How stored Wasm ledgers become native ones, and why the whole cluster stops for it |
 | [ledger-gate](ledger-gate.md) | How the native ledger is checked against a reference model and the Wasm ledger |
 | [large-ledgers](large-ledgers.md) | Large bundles, audits and millions of open offers |
 

@@ -25,6 +25,8 @@ no key.
 page stays until its batch has committed. The caches of a worker share one budget. A limit for each shard was built first, and
 replaced: it let one account with 5 million purses on each of a worker's shards take 160 MB for each.
 
+There is no standby. A purse that is not cached costs one read, while a Wasm ledger had to load its whole heap before any call.
+
 ## Ids
 
 A row's generation has 14 bits, and must also encode the purse's partition, so one use can take up to 256 generations. Free rows are

@@ -241,6 +241,11 @@ impl Channels {
         self.find_sender(peer).map_or(0, |sender| sender.outbox.acknowledged_sequence())
     }
 
+    /// Returns whether every message that this shard has sent is acknowledged.
+    pub fn is_drained(&self) -> bool {
+        self.iterate_sent_sequences().all(|(peer, sequence)| self.get_acknowledged_sequence(peer) >= sequence)
+    }
+
     /// Returns the sequence numbers of the last message that `shard` has accepted from itself, and of the last that it has sent.
     #[inline]
     pub fn get_loopback_sequences(&self, shard: ShardId) -> (u64, u64) {

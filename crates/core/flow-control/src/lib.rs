@@ -177,6 +177,14 @@ impl FlowControl {
         }
     }
 
+    /// Returns whether a message waits for a receiver that is neither a contract nor a session. It visits every queue.
+    pub fn has_waiting_system_message(&self) -> bool {
+        self.queues
+            .list_queues()
+            .iter()
+            .any(|&(pair, _)| kenvat_shard_state::is_trusted(pair.1) && self.queues.get_length(pair) > 0)
+    }
+
     /// Returns whether a queue has sent the last of its large replies since the previous call.
     pub fn take_freed_reply_space(&mut self) -> bool {
         std::mem::take(&mut self.queues.has_freed_reply_space)

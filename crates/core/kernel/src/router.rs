@@ -7,7 +7,7 @@ use kenvat_protocol::abi::is_required_reply;
 use kenvat_protocol::message::{Message, MessageKind, ReplyTarget};
 use kenvat_protocol::{AccountId, OverloadCause, Role, ShardId, Status, VatId};
 use kenvat_shard_state::{
-    Admission, Flow, MAX_SMALL_REPLY_BYTES, MessageSink, Refusal, Value, get_content_bytes, is_service_vat,
+    Admission, Flow, MAX_SMALL_REPLY_BYTES, MessageSink, Refusal, Value, get_content_bytes, is_service_vat, is_trusted,
     refuse_message,
 };
 
@@ -20,11 +20,20 @@ pub struct Router {
     pub ledger: Option<Box<LedgerService>>,
     /// Whether the running ledger service handles a message from another shard, which has therefore committed.
     pub is_ledger_input_committed: bool,
+    /// Whether the Wasm ledgers finish their messages for a conversion. Contracts are paused then, so nothing may wait for them.
+    pub is_draining_ledgers: bool,
 }
 
 impl Router {
     pub fn new(flow_control: FlowControl, transport: Transport, ledger: Option<Box<LedgerService>>) -> Self {
-        Self { flow_control, transport, is_ledger_native: ledger.is_some(), ledger, is_ledger_input_committed: false }
+        Self {
+            flow_control,
+            transport,
+            is_ledger_native: ledger.is_some(),
+            ledger,
+            is_ledger_input_committed: false,
+            is_draining_ledgers: false,
+        }
     }
 
     /// Returns whether calls to `target` go to this shard's ledger service, wherever their objects are. That service is the
@@ -76,12 +85,18 @@ impl Router {
 impl Admission for Router {
     #[inline]
     fn admit_call(&mut self, sender: VatId, flow: Flow, is_urgent: bool) -> Result<(), OverloadCause> {
+        if self.is_draining_ledgers {
+            return Ok(());
+        }
         self.admit_ledger_call(flow, is_urgent).map_err(|cause| self.flow_control.count_refusal(cause))?;
         self.flow_control.admit_call(sender, self.resolve_flow(flow), is_urgent, &self.transport.channels)
     }
 
     #[inline]
     fn admit_turn(&mut self, call: &Message, account: AccountId, target: ReplyTarget) -> Result<(), OverloadCause> {
+        if self.is_draining_ledgers {
+            return Ok(());
+        }
         self.flow_control.admit_turn(call.receiver(), account, target, call.is_urgent())
     }
 
@@ -91,11 +106,11 @@ impl Admission for Router {
             return self.admit_ledger_call(flow, false).is_ok()
                 && !self.flow_control.is_stopped(self.resolve_flow(flow));
         }
-        self.flow_control.has_call_space(sender, flow)
+        self.is_draining_ledgers || self.flow_control.has_call_space(sender, flow)
     }
 
     fn has_reply_space(&self, vat: VatId, account: AccountId, target: ReplyTarget) -> bool {
-        self.flow_control.has_reply_space(vat, account, target)
+        self.is_draining_ledgers || self.flow_control.has_reply_space(vat, account, target)
     }
 
     #[inline]
@@ -147,6 +162,12 @@ impl MessageSink for Router {
             MessageKind::Call { ref target, .. } if self.is_for_ledger_entry(target.vat) => {
                 self.transport.immediate_messages.push_back(message);
             }
+            // The operation keeps waiting, and the ledger service asks the policy after the conversion.
+            MessageKind::Call { ref target, reply: Some(reply), .. }
+                if self.is_draining_ledgers
+                    && reply.vat == message.sender
+                    && reply.vat.role() == Some(Role::Ledger)
+                    && !is_trusted(target.vat) => {}
             // Nothing can stop a reply to a system contract, and a ledger needs only the status of its policy's answer.
             MessageKind::Reply { target, status }
                 if target.vat.role().is_some_and(Role::is_system_contract)

@@ -32,9 +32,9 @@ pub struct KernelOptions {
     pub max_resident_sessions: usize,
     /// The open offers that each shard's escrow keeps in memory. The others are on disk only.
     pub max_resident_offer_count: usize,
-    /// Whether a new cluster gets the native ledger service instead of Wasm ledgers. A swap then takes three commits instead of
-    /// five. It is off, unless `KENVAT_NATIVE_LEDGER` is 1, until stored Wasm ledgers can be converted. Set it on all nodes or on
-    /// none. See `journal/native-ledger-wiring.md`.
+    /// Whether the cluster gets the native ledger service instead of Wasm ledgers, which it then converts for good. A swap takes
+    /// three commits instead of five. It is off unless `KENVAT_NATIVE_LEDGER` is 1. Set it on all nodes or on
+    /// none. See `journal/ledger-conversion.md`.
     pub is_ledger_native: bool,
     /// The memory for the pages of purses that one worker's shards cache. Each shard also caches items in an eighth of that.
     pub purse_cache_bytes: usize,
@@ -116,6 +116,11 @@ impl Runtime {
             busy_fraction: 1.0,
             vats,
         }
+    }
+
+    /// Sets [`KernelOptions::is_ledger_native`] for the shards that open from now on.
+    pub fn select_native_ledger(&mut self) {
+        self.options.is_ledger_native = true;
     }
 
     /// The root shard adopts `token` before its next session request, unless it has adopted a later generation.

@@ -29,7 +29,7 @@ use crate::delivery_queue::DeliveryQueue;
 use crate::flow_receiver::FlowReceiver;
 use crate::input_queue::InputQueue;
 use crate::ledger_dispatcher::LedgerDispatcher;
-use crate::migrations::{EscrowConversion, ReplyWindowMigration, select_native_ledger};
+use crate::migrations::{EscrowConversion, LedgerKind, ReplyWindowMigration, is_conversion_packet};
 use crate::router::Router;
 use crate::services::Services;
 use crate::sessions::{Sessions, get_request_bytes, send_saved_events};
@@ -71,6 +71,7 @@ pub struct Shard {
     catch_up_period: CatchUpPeriod,
     escrow_conversion: Option<EscrowConversion>,
     reply_window_migration: Option<ReplyWindowMigration>,
+    ledger_kind: LedgerKind,
     received_messages: Vec<Message>,
     /// Each with its size, and the time at which it was taken.
     uncommitted_batches: VecDeque<(BatchId, usize, Timestamp)>,
@@ -94,8 +95,9 @@ impl Shard {
         // A hand-over leaves no backlog, and short slices would give a busy shard one.
         let is_hand_over = standby.as_ref().is_some_and(|standby| standby.role == StandbyRole::Successor);
         let mut overlay = StateOverlay::default();
-        let is_ledger_native = select_native_ledger(id, &mut overlay, context)?;
-        let mut services = Services::open(id, standby, overlay, is_ledger_native, context)?;
+        let ledger_kind = LedgerKind::open(id, &mut overlay, context)?;
+        let mut services = Services::open(id, standby, overlay, ledger_kind.has_service(), context)?;
+        ledger_kind.prepare_services(&mut services);
         let escrow_conversion = EscrowConversion::open(&services);
         let reply_window_migration = ReplyWindowMigration::open(context.state)?;
         services.router.flow_control.is_migrating = reply_window_migration.is_some();
@@ -117,6 +119,7 @@ impl Shard {
             catch_up_period,
             escrow_conversion,
             reply_window_migration,
+            ledger_kind,
             received_messages: Vec::new(),
             uncommitted_batches: VecDeque::new(),
             uncommitted_bytes: 0,
@@ -143,7 +146,10 @@ impl Shard {
     /// Handles a packet that shard `from` passed to [`Output::send_packet`].
     pub fn handle_packet(&mut self, from: ShardId, packet: Bytes, context: &mut Context<'_>) -> Result<(), StateError> {
         // Feedback does not wait, because it is what shortens the queue.
-        if is_feedback(&packet) || (!self.has_queued_input() && self.can_take_input()) {
+        if is_feedback(&packet)
+            || is_conversion_packet(&packet)
+            || (!self.has_queued_input() && self.can_take_input() && self.ledger_kind.is_connected())
+        {
             return self.process_packet(from, &packet, PacketPart::Whole, context);
         }
         // Behind the input, acknowledgments would close the windows of the shard's output, which would then need saving too.
@@ -163,7 +169,7 @@ impl Shard {
         request: SessionRequest,
         context: &mut Context<'_>,
     ) -> Result<(), StateError> {
-        if !self.has_queued_input() && self.can_take_input() {
+        if !self.has_queued_input() && self.can_take_input() && !self.services.vats.is_paused() {
             return self.process_request(from, request, RequestWait::default(), context);
         }
         let (account, session) = self.sessions.identify_sender(&request, &mut self.services, context)?;
@@ -253,7 +259,10 @@ impl Shard {
         self.resume_deliveries(context)?;
         self.process_queued_input(context)?;
         self.update_input_state(now);
-        if self.can_run_turns() {
+        if self.can_run_turns() && !self.ledger_kind.is_connected() {
+            self.services.vats.run_turns(&mut context.as_vat_context(), &mut self.services.router)?;
+            self.deliver_immediate_messages(context)?;
+        } else if self.can_run_turns() {
             let remaining_input_count = self.remaining_input_count;
             self.run_turns(context)?;
             BuiltInObjects { services: &mut self.services, sessions: &mut self.sessions, context }
@@ -263,7 +272,9 @@ impl Shard {
             // What turns send to sessions is no input, or timers could keep the count negative.
             self.remaining_input_count = remaining_input_count;
             self.renew_input_count(context.runtime, now);
-            self.sessions.run_maintenance(&mut self.services, context)?;
+            if !self.services.vats.is_paused() {
+                self.sessions.run_maintenance(&mut self.services, context)?;
+            }
             let is_congested = !self.queued_packets.is_empty()
                 || MAX_SLICE_INPUT_COUNT - remaining_input_count > LONG_SLICE_INPUT_COUNT as i64;
             FlowReceiver { services: &mut self.services, sessions: &mut self.sessions, context }
@@ -272,10 +283,23 @@ impl Shard {
                 self.services.gate.push_output(GatedOutput::Feedback(peer, packet));
             }
         }
+        if self.ledger_kind.conversion.is_some() && self.can_run_turns() {
+            self.convert_ledgers(context)?;
+        }
         let Router { flow_control, transport, .. } = &mut self.services.router;
         flow_control.report_pressures(&mut context.runtime.load_shedder, &transport.channels);
         self.mean_pressure = context.runtime.load_shedder.get_mean_pressure();
         Ok(())
+    }
+
+    #[cold]
+    fn convert_ledgers(&mut self, context: &mut Context<'_>) -> Result<(), StateError> {
+        let has_input =
+            self.has_queued_input() || !self.undelivered.is_empty() || self.reply_window_migration.is_some();
+        if self.ledger_kind.run_step(has_input, &mut self.services, context)? && !self.services.vats.is_empty() {
+            self.catch_up_period = CatchUpPeriod::from_failover(true, false, context.clock.now);
+        }
+        self.deliver_immediate_messages(context)
     }
 
     /// The native services go first, so that agents hear of the escrow's refunds in this slice.
@@ -334,15 +358,20 @@ impl Shard {
             && self.uncommitted_bytes < self.max_uncommitted_bytes
     }
 
+    /// Input that must wait for the conversion of the ledgers does not count.
     fn has_queued_input(&self) -> bool {
-        !self.queued_packets.is_empty() || !self.queued_requests.is_empty()
+        (!self.queued_packets.is_empty() && self.ledger_kind.is_connected()) || self.has_queued_requests()
+    }
+
+    fn has_queued_requests(&self) -> bool {
+        !self.queued_requests.is_empty() && !self.services.vats.is_paused()
     }
 
     /// Each packet is followed by requests of at least its size, so that neither queue starves.
     fn process_queued_input(&mut self, context: &mut Context<'_>) -> Result<(), StateError> {
         let now = context.clock.now;
         while self.has_queued_input() && self.can_take_input() {
-            let is_packet_next = self.packet_lead_bytes == 0 || self.queued_requests.is_empty();
+            let is_packet_next = self.packet_lead_bytes == 0 || !self.has_queued_requests();
             if is_packet_next && let Some((size_bytes, (from, packet, part))) = self.queued_packets.poll_input() {
                 self.packet_lead_bytes = size_bytes;
                 self.process_packet(from, &packet, part, context)?;
@@ -383,6 +412,11 @@ impl Shard {
         part: PacketPart,
         context: &mut Context<'_>,
     ) -> Result<(), StateError> {
+        if is_conversion_packet(packet) {
+            let result = self.ledger_kind.handle_packet(from, packet, &mut self.services, context);
+            self.malformed_packet_count += u64::from(result.is_err());
+            return Ok(());
+        }
         let (Router { flow_control, transport, .. }, now) = (&mut self.services.router, context.clock.now);
         flow_control.now = now;
         if is_feedback(packet) {
@@ -571,7 +605,10 @@ impl Shard {
         while let Some(gated_output) = gate.poll_output() {
             match gated_output {
                 GatedOutput::Response(to, response) => output.send_response(to, response),
-                GatedOutput::Feedback(to, packet) if to == *shard => local_feedback.push(packet),
+                GatedOutput::Feedback(to, packet) | GatedOutput::Migration { to, packet, .. } if to == *shard => {
+                    local_feedback.push(packet)
+                }
+                GatedOutput::Migration { to, is_retry, packet } => output.send_packet(to, is_retry, &packet),
                 GatedOutput::Feedback(to, packet) => output.send_packet(to, false, &packet),
                 GatedOutput::SavedEvents { to, session, indexes } => {
                     send_saved_events(session, indexes, context.state, |response| output.send_response(to, response))?;
@@ -602,12 +639,16 @@ impl Shard {
         }
         let write_deadline =
             Some(router.transport.channels.next_write_deadline()).filter(|_| self.uncommitted_batches.is_empty());
-        let work_deadline = vats
-            .next_deadline()
-            .min(escrow.next_deadline(vats))
-            .min(self.services.get_ledger_deadline())
-            .min(self.sessions.next_deadline())
-            .min(router.flow_control.next_deadline());
+        let mut work_deadline = vats.next_deadline().min(match &self.ledger_kind.conversion {
+            Some(conversion) => conversion.next_deadline(&self.services),
+            None => self.sessions.next_deadline(),
+        });
+        if self.ledger_kind.is_connected() {
+            work_deadline = work_deadline
+                .min(escrow.next_deadline(vats))
+                .min(self.services.get_ledger_deadline())
+                .min(router.flow_control.next_deadline());
+        }
         output_deadline.min(work_deadline).min(write_deadline.unwrap_or(Timestamp::MAX))
     }
 
@@ -629,6 +670,7 @@ impl Shard {
         self.services.vats.collect_status(&mut status);
         self.services.escrow.collect_status(&mut status);
         self.services.collect_ledger_status(&mut status);
+        self.ledger_kind.collect_status(&mut status);
         self.services.router.flow_control.collect_status(&mut status);
         self.services.router.transport.channels.collect_status(&mut status);
         for (metric, value) in [

@@ -11,6 +11,7 @@
 
 mod audit;
 mod call;
+pub mod conversion;
 mod decoding;
 mod encoding;
 mod entry;

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::audit::AuditMessage;
 use crate::call::Call;
+use crate::conversion::ConversionMessage;
 use crate::encoding::{EncodedRefusal, encode_peer_payload};
 use crate::ids::{Epoch, LedgerObject, PurseKey, PurseObject, get_service_vat};
 use crate::journal::JournalMessage;
@@ -74,6 +75,7 @@ pub enum PeerMessage {
 
     Journal(JournalMessage),
     Query(QueryMessage),
+    Conversion(ConversionMessage),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -127,6 +127,9 @@ impl<'a> Operation<'a> {
     pub fn dispatch_message(&mut self, origin: ShardId, token: u64, message: Message) -> Result<(), StateError> {
         self.fuel_used += MESSAGE_FUEL + message.payload.len() as u64 * BYTE_FUEL;
         match message.kind {
+            MessageKind::Reply { target, status } if target.vat.index() != 0 => {
+                self.handle_converted_reply(target, status, message)
+            }
             MessageKind::Reply { target, status } if self.service.queries.is_pending(target.call_id) => {
                 self.handle_query_reply(target.call_id, status, &message)
             }
@@ -174,6 +177,7 @@ impl<'a> Operation<'a> {
             PeerMessage::Audit(message) => self.handle_audit_message(origin, message)?,
             PeerMessage::Revoked(revocation) => self.handle_revoked_destination(revocation),
             PeerMessage::Registration(message) => self.handle_registration_message(origin, account, message)?,
+            PeerMessage::Conversion(message) => self.handle_conversion_message(message)?,
             PeerMessage::Journal(message) => self.handle_journal_message(message)?,
             PeerMessage::Query(message) => self.handle_query_message(origin, account, message)?,
             PeerMessage::Repair(message) => self.handle_repair_message(origin, account, message)?,

@@ -13,6 +13,8 @@ pub enum Defect {
     RejoinOfTwoEmptyDisks,
     /// A message that crosses an audit's cut counts only if it adds units.
     UnsignedCut,
+    /// The import of a Wasm ledger omits its holds.
+    DroppedImportedHold,
     /// Both defects. Storage notices most skipped syncs, and the wait for two lost disks then turns the loss into a stall.
     SkippedSyncAndRejoinOfTwoEmptyDisks,
 }

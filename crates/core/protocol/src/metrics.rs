@@ -124,6 +124,9 @@ define_metrics! {
     LedgerSteps = "ledger_steps", "Calls that wait, or have reserved an amount, at the shard's purses";
     LedgerMessagesTotal = "ledger_messages_total", "Calls and messages that the ledger service has handled";
     LedgerFuelTotal = "ledger_fuel_total", "Fuel that was charged for the ledger service's work";
+    ConvertingShards = "converting_shards", "1 while the shard waits for the conversion of Wasm ledgers";
+    LedgerConversionMs = "ledger_conversion_ms", "How long the conversion of the cluster's Wasm ledgers took, on shard 1";
+    UnbalancedConvertedLedgers = "unbalanced_converted_ledgers", "Wasm ledgers whose purses and holds did not add up to their supply, on shard 1";
     DiscardedPayouts = "discarded_payouts", "Payouts that were discarded after a loss of committed state";
 
     // Shard: batches and sessions

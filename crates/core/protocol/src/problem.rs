@@ -23,6 +23,7 @@ pub enum ProblemKind {
     RepeatedElections,
     RemovedNode,
     JoinTokenRotation,
+    LedgerConversion,
 
     // The host and its process.
     CrashLoop,

@@ -139,6 +139,12 @@ define_tables! {
     JOURNAL_HEADS = 148;
     /// `[steady time, partition's vat]`: nothing, for the time at which a journal's oldest entry is due to be erased.
     JOURNAL_EXPIRIES = 149;
+    /// `[vat]`: the totals that a Wasm ledger has exported.
+    WASM_LEDGER_TOTALS = 150;
+    /// `[vat, number]`: a message that the import of a Wasm ledger sends once all shards have verified their records.
+    STAGED_MESSAGES = 151;
+    /// `[vat, call id]`: the right to reply to a deposit that a Wasm ledger had passed to another partition.
+    CONVERTED_DEPOSITS = 152;
 
     // The ledger service's calls and settings
     /// `[ledger]`: the settings of a ledger for which this shard is registered.

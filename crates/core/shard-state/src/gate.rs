@@ -17,6 +17,12 @@ pub enum GatedOutput {
     },
     /// A packet of flow control.
     Feedback(ShardId, Vec<u8>),
+    /// A packet of a migration. `is_retry` means that the leader that this shard knows for `to` may be stale.
+    Migration {
+        to: ShardId,
+        is_retry: bool,
+        packet: Vec<u8>,
+    },
 }
 
 /// Holds output until the batch that was open when it was produced has committed. Output without a write still needs

@@ -39,6 +39,7 @@ use self::state::logs;
 pub use self::state::logs::LogEntry;
 use self::state::vat::{Vat, VatState, Wait};
 pub use self::status::ThreadTimer;
+pub use self::wasm_ledger::conversion::{LedgerChunk, LedgerSearch};
 pub use self::wasm_ledger::orphaned_payouts::write_accepted_losses;
 
 /// The vats of one shard, on its leader.
@@ -168,6 +169,9 @@ impl Vats {
         let shared = &self.shared;
         if shared.jobs.has_outcome() || shared.module_loads.has_validations() {
             return Timestamp::ZERO;
+        }
+        if shared.pause.is_some() {
+            return shared.scheduling.next_paused_deadline().min(shared.resident_set.next_deadline());
         }
         shared
             .scheduling

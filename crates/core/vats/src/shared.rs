@@ -22,6 +22,7 @@ use super::state::open_batch::OpenBatch;
 use super::state::vat::{Vat, Wait};
 use super::state::vat_counter::VatCounter;
 use super::status::Counters;
+use super::wasm_ledger::conversion::Pause;
 use super::wasm_ledger::orphaned_payouts::OrphanedPayouts;
 
 pub struct Shared {
@@ -49,6 +50,8 @@ pub struct Shared {
     pub counters: Counters,
     /// `Some` while no `Start` turn may run, with the vats that wait for that.
     pub held_starts: Option<BTreeSet<VatId>>,
+    /// `Some` during the conversion of Wasm ledgers.
+    pub pause: Option<Box<Pause>>,
 }
 
 impl Shared {
@@ -76,6 +79,7 @@ impl Shared {
             orphaned_payouts: OrphanedPayouts::open(state)?,
             counters: Counters::default(),
             held_starts: None,
+            pause: None,
         })
     }
 

@@ -20,6 +20,8 @@ mod idempotency;
 mod large_upgrade;
 mod ledger;
 #[cfg(not(native_ledger))]
+mod ledger_conversion;
+#[cfg(not(native_ledger))]
 mod ledger_routing;
 mod ledgers;
 mod lost_state;

@@ -162,6 +162,13 @@ impl Cluster {
         self.start_shard(shard);
     }
 
+    /// Stops all shards, and starts them with the ledger service, to which they convert their Wasm ledgers.
+    pub fn restart_with_native_ledger(&mut self) {
+        self.shard_ids().for_each(|shard| self.stop_shard(shard));
+        self.hosts.iter_mut().for_each(|host| host.runtime.select_native_ledger());
+        self.shard_ids().for_each(|shard| self.start_shard(shard));
+    }
+
     /// Makes the next start of `shard` adopt its resident vats from a standby, as after a hand-over.
     pub fn prepare_standby(&mut self, shard: ShardId) {
         let clock = self.clock();
@@ -223,7 +230,9 @@ impl Cluster {
             |host: &ShardHost| host.next_commit_time() == Timestamp::MAX && host.next_deadline() > self.now;
         self.network.next_deadline() == Timestamp::MAX
             && self.hosts.iter().all(is_host_idle)
-            && self.sum_metric("outbox_messages") + self.sum_metric("runnable_messages") == 0
+            && ["outbox_messages", "runnable_messages", "converting_shards"]
+                .iter()
+                .all(|name| self.sum_metric(name) == 0)
     }
 
     /// Advances the clock to the next event, but not beyond `time_limit`, and runs every shard once.

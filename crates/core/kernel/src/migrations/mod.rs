@@ -2,9 +2,9 @@
 //! its progress with each step, so a new leader continues it.
 
 mod escrow;
-mod ledger_kind;
+mod ledgers;
 mod reply_windows;
 
 pub use self::escrow::EscrowConversion;
-pub use self::ledger_kind::select_native_ledger;
+pub use self::ledgers::{LedgerKind, is_conversion_packet};
 pub use self::reply_windows::ReplyWindowMigration;

@@ -47,7 +47,7 @@ impl EscrowRunner {
 
     /// Returns when [`Services::run_escrow`] next has work.
     pub fn next_deadline(&self, vats: &Vats) -> Timestamp {
-        match self.escrow.next_deadline_us() {
+        match self.escrow.next_deadline_us().filter(|_| !vats.is_paused()) {
             _ if vats.has_wasm_escrow() => Timestamp::MAX,
             _ if self.has_backlog => Timestamp::ZERO,
             deadline_us => {
@@ -140,6 +140,9 @@ impl Services {
                 Some(message) => self.run_escrow_message(message, context)?,
                 None => self.escrow.has_backlog = false,
             }
+        }
+        if self.vats.is_paused() {
+            return Ok(());
         }
         self.call_escrow(context, |escrow, host| escrow.run_step(slice_fuel, host))
     }

@@ -48,6 +48,15 @@ impl LedgerSchedule {
 }
 
 impl Services {
+    /// Starts or discards the ledger service of an open shard. All of its records must have committed before a start.
+    pub fn select_ledger(&mut self, is_native: bool, context: &mut Context<'_>) -> Result<(), StateError> {
+        let options = context.runtime.store_options.clone();
+        self.router.ledger =
+            is_native.then(|| LedgerService::open(self.shard, options, context.state).map(Box::new)).transpose()?;
+        (self.router.is_ledger_native, self.escrow.escrow.is_ledger_native) = (is_native, is_native);
+        Ok(())
+    }
+
     /// Runs `operation` on the ledger service, which must exist.
     #[inline]
     pub fn call_ledger<T>(

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Progress;
 use crate::call::{Call, Key, Method, Placement, TransferKind, Withdrawal};
+use crate::conversion::UNKNOWN_KEY_EPOCH;
 use crate::ids::{Facet, LedgerObject, PurseKey, PurseObject};
 use crate::messages::{PeerMessage, StepResult};
 use crate::operation::{Answer, Operation, create_first_reference, create_handle};
@@ -217,7 +218,7 @@ impl Operation<'_> {
         match record.state {
             KeyState::Finished(result) => {
                 if let LedgerObject::Purse(PurseObject { epoch, facet: Facet::Full, .. }) = call.target
-                    && u64::from(epoch) != record.epoch
+                    && ![u64::from(epoch), UNKNOWN_KEY_EPOCH].contains(&record.epoch)
                 {
                     check_foreign_result(&result)?;
                 }

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
 use kenvat_protocol::Status;
-use kenvat_protocol::abi::REQUIRED_REPLY_FLAG;
+
 use kenvat_protocol::codec::decode_value;
 use kenvat_protocol::message::ReplyTarget;
 use kenvat_protocol::state::{StateError, StateKey, StateReader};
@@ -20,7 +20,9 @@ use crate::ids::{LedgerObject, PurseKey, PurseObject};
 use crate::operation::{Operation, create_reply};
 use crate::steps::{Viewer, Wait};
 use crate::store::records::{put_record, scan_committed};
-use crate::store::{KeyId, KeyRecord, KeyState, KeyWaiter, KeyedResult, StoredReceipt, create_revoked_refusal};
+use crate::store::{
+    KeyId, KeyRecord, KeyState, KeyWaiter, KeyedResult, StoredReceipt, create_revoked_refusal, encode_own_call_id,
+};
 
 /// The waiters that one operation answers.
 const MAX_ANSWER_COUNT: usize = 64;
@@ -34,7 +36,7 @@ fn get_answered_key(id: KeyId) -> StateKey {
 
 /// Returns the right to reply that stands for the key `id`.
 pub fn create_key_reply(call: &Call, id: KeyId) -> ReplyTarget {
-    ReplyTarget { vat: id.vat, call_id: REQUIRED_REPLY_FLAG | id.record_id, account: call.owner.account }
+    ReplyTarget { vat: id.vat, call_id: encode_own_call_id(id.record_id), account: call.owner.account }
 }
 
 impl AnsweredKeys {
@@ -86,7 +88,7 @@ impl Operation<'_> {
         Err(Failure::new_invalid_argument(format!("idempotency key {text:?} is unused or has expired")))
     }
 
-    fn find_replying_key(&mut self, reply: ReplyTarget) -> Result<Option<(KeyId, KeyRecord)>, StateError> {
+    pub fn find_replying_key(&mut self, reply: ReplyTarget) -> Result<Option<(KeyId, KeyRecord)>, StateError> {
         let Some(id) = self.service.store.find_pending_key(reply.vat, reply.call_id, self.host)? else {
             return Ok(None);
         };
@@ -128,7 +130,7 @@ impl Operation<'_> {
     }
 
     /// Answers some of the waiters that `record` lets end. It is absent if the key has expired before they were all answered.
-    fn answer_waiters(&mut self, id: KeyId, record: Option<KeyRecord>) -> Result<(), StateError> {
+    pub fn answer_waiters(&mut self, id: KeyId, record: Option<KeyRecord>) -> Result<(), StateError> {
         let expiry_error = || KeyedResult::Error(Status::InvalidArgument, "the idempotency key has expired".into());
         let (epoch, state) =
             record.map_or_else(|| (0, KeyState::Finished(expiry_error())), |record| (record.epoch, record.state));

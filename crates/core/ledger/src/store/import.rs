@@ -50,17 +50,23 @@ impl Store {
         self.import_row(key, Row { kind, value, parent: account.0, epoch, ..Row::default() }, account, host)
     }
 
-    /// Imports the spending facet `key` of `account`. Its purse is in the same partition, and may be closed.
+    /// Makes the empty purse `key`, which was just imported, a spending facet. Its purse is in the same partition, and may be closed.
     pub fn import_spending_facet(
         &mut self,
         key: PurseKey,
-        SpendingFacet { purse, epoch, remaining_count }: SpendingFacet,
-        account: AccountId,
+        facet: SpendingFacet,
         host: &mut dyn Host,
     ) -> Result<(), StateError> {
-        let row =
-            Row { kind: RowKind::SpendingFacet, value: remaining_count, parent: purse.id, epoch, ..Row::default() };
-        self.import_row(key, row, account, host)
+        let (SpendingFacet { purse, epoch, remaining_count }, old_row) = (facet, self.get_purse_row(key, host)?);
+        self.remove_owned_row(key, &old_row, host)?;
+        let row = Row { kind: RowKind::SpendingFacet, value: remaining_count, parent: purse.id, epoch, ..old_row };
+        self.insert_owned_row(key, &row, old_row.account().into(), host)
+    }
+
+    /// Sets the epoch of `purse`, if it is open.
+    pub fn import_epoch(&mut self, purse: PurseKey, epoch: Epoch, host: &mut dyn Host) -> Result<(), StateError> {
+        let row = self.find_purse_row(purse, host)?;
+        row.map_or(Ok(()), |row| self.write_row(purse.into(), &Row { epoch, ..row }, host))
     }
 
     /// Adds the ascending `ranges` to `purse`. Unlike a credit, it does not change the count of issued items.

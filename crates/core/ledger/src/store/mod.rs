@@ -45,6 +45,7 @@ pub use self::indexes::OwnedPurse;
 use self::keys::Keys;
 pub use self::keys::{
     KeyId, KeyLookup, KeyRecord, KeyState, KeyWaiter, KeyedCall, KeyedResult, MINT_SCOPE, PurseIdentity, StoredReceipt,
+    decode_record_id, encode_own_call_id,
 };
 pub use self::pages::PageBudget;
 use self::pages::PageCache;

@@ -146,7 +146,7 @@ impl Store {
     }
 
     /// Undoes [`Self::insert_owned_row`].
-    fn remove_owned_row(&mut self, key: PurseKey, row: &Row, host: &mut dyn Host) -> Result<(), StateError> {
+    pub(super) fn remove_owned_row(&mut self, key: PurseKey, row: &Row, host: &mut dyn Host) -> Result<(), StateError> {
         let mut account = row.account();
         if row.kind == RowKind::SpendingFacet {
             let account_key = key.get_record_key(FACET_ACCOUNTS, 0);

@@ -11,6 +11,8 @@ use kenvat_protocol::tables::{ARCHIVED_HOLDS, ITEM_CHUNKS, PURSE_PAGES};
 use kenvat_protocol::{HashMap, VatId};
 use kenvat_shard_state::Host;
 
+use serde::{Deserialize, Serialize};
+
 use super::Store;
 use super::holds::Hold;
 use super::items::{count_items, decode_ranges};
@@ -25,7 +27,7 @@ const _: () = assert!(PURSE_PAGES < ITEM_CHUNKS && ITEM_CHUNKS < ARCHIVED_HOLDS)
 const PAGE_RECORD_COUNT: usize = 16;
 
 /// What one shard stores of one ledger, in units or items.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Totals {
     /// Includes the treasury.
     pub purse_total: u128,
@@ -34,6 +36,15 @@ pub struct Totals {
     pub purse_count: u64,
     /// Without released holds.
     pub hold_count: u64,
+}
+
+impl Totals {
+    pub fn add_totals(&mut self, other: &Self) {
+        self.purse_total += other.purse_total;
+        self.hold_total += other.hold_total;
+        self.purse_count += other.purse_count;
+        self.hold_count += other.hold_count;
+    }
 }
 
 pub struct TotalsScan {

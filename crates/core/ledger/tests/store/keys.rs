@@ -82,8 +82,14 @@ fn keys_equal_a_model_and_leave_nothing_after_their_retention() {
                 match (fixture.store.find_key(*id, &mut fixture.host).unwrap(), model.get(id)) {
                     (Some(record), Some((expected_record, end_us))) => {
                         assert!(record == *expected_record && time_us < end_us.saturating_add(10 * SECOND_US));
-                        let pending_id =
-                            fixture.store.find_pending_key(LEDGER, id.record_id | 1, &mut fixture.host).unwrap();
+                        let pending_id = fixture
+                            .store
+                            .find_pending_key(
+                                LEDGER,
+                                kenvat_ledger::store::encode_own_call_id(id.record_id | 1),
+                                &mut fixture.host,
+                            )
+                            .unwrap();
                         assert_eq!(pending_id, (record.state == PENDING).then_some(*id));
                     }
                     (None, _) => {

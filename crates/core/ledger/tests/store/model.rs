@@ -124,7 +124,10 @@ impl Run {
         let (facet_key, purse) =
             (PurseKey::new(SECOND_PARTITION, 1 << 25 | 1), PurseKey::new(SECOND_PARTITION, 1 << 25));
         let facet = SpendingFacet { purse, epoch: 2, remaining_count: 50 };
-        store.import_spending_facet(facet_key, facet, ACCOUNT, host).unwrap();
+        store
+            .import_purse(FixedPurse { key: facet_key, account: ACCOUNT, epoch: 0, unit_balance: Some(0) }, host)
+            .unwrap();
+        store.import_spending_facet(facet_key, facet, host).unwrap();
         model.facets.insert(facet_key, (facet, ACCOUNT));
         Self { fixture, model, rng: ChaCha8Rng::seed_from_u64(seed), expected_totals: None, audit_count: 0 }
     }

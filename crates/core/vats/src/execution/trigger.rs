@@ -127,6 +127,7 @@ impl Dispatcher<'_, '_> {
             Trigger::Timer(..) => {}
             Trigger::TrialExport => self.finish_trial(result)?,
             Trigger::Export { .. } if self.vat.id.role() == Some(Role::Escrow) => self.finish_native_export(result)?,
+            Trigger::Export { .. } if self.shared.pause.is_some() => self.finish_frozen_export(result),
             Trigger::Export { chunk_index } => self.finish_export(*chunk_index, result)?,
             Trigger::Import { chunk_index, is_last, .. } => self.finish_import(*chunk_index, *is_last, result)?,
         }

@@ -231,7 +231,11 @@ impl Dispatcher<'_, '_> {
         instance.last_change = self.shared.batches.get_current();
         let extends_chain = outcome.result.is_ok() && self.context.runtime.effects.continuation == Some(false);
         self.vat.chain_fuel = if extends_chain { self.vat.chain_fuel + outcome.fuel_used } else { 0 };
-        if outcome.result.is_ok() {
+        if self.vat.get_instance().is_frozen {
+            let chunk = self.context.runtime.effects.state_chunk.take();
+            self.undo_effects();
+            self.context.runtime.effects.state_chunk = chunk;
+        } else if outcome.result.is_ok() {
             // A patch can have a header for every changed word.
             let effect_bytes = self.context.runtime.effects.estimate_batch_bytes();
             self.shared.open_batch.unwritten_bytes += 2 * outcome.written_bytes + effect_bytes;

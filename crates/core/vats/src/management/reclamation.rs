@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use kenvat_protocol::message::Message;
 use kenvat_protocol::state::{StateError, StateKey, StateReader};
-use kenvat_protocol::{ShardId, Timestamp, VatId, tables};
+use kenvat_protocol::{Role, ShardId, Timestamp, VatId, tables};
 use kenvat_shard_state::keys::scan_keys;
 use kenvat_shard_state::{MessageSink, SYSTEM_ACCOUNT, StateOverlay};
 
@@ -102,13 +102,15 @@ impl Reclamation {
         sink: &mut dyn MessageSink,
     ) -> Result<(), StateError> {
         let mut job = self.jobs.pop_front().expect("a job is runnable");
+        let vat = decode_vat(shard, job.key.parts[1]);
         let (mut key_count, mut value_bytes, mut next_key, mut reply_targets) = (0, 0, None, None);
         state.scan_range(job.remaining_range.clone(), &mut |key, value| {
             if key_count >= STEP_KEY_COUNT || value_bytes >= STEP_VALUE_BYTES || reply_targets.is_some() {
                 next_key = Some(key);
                 return ControlFlow::Break(());
             }
-            if key.table == tables::VAT_DATA && key.parts[1] == SECTION_CLIST {
+            // The ledger service has taken over the rights to reply of a Wasm ledger.
+            if key.table == tables::VAT_DATA && key.parts[1] == SECTION_CLIST && vat.role() != Some(Role::Ledger) {
                 reply_targets = Some(find_reply_targets(value));
             }
             overlay.delete(key);
@@ -116,7 +118,7 @@ impl Reclamation {
             value_bytes += value.len();
             ControlFlow::Continue(())
         })?;
-        let vat = decode_vat(shard, job.key.parts[1]);
+
         let reply_targets = reply_targets.transpose()?.unwrap_or_default();
         self.paused_until = now + Duration::from_millis((reply_targets.len() / REPLIES_PER_MS) as u64);
         for target in reply_targets {

@@ -264,7 +264,7 @@ impl Vats {
                 let is_retained = instance.retention.is_some() && !resident_set.is_exhausted();
                 !is_recently_used
                     && !is_retained
-                    && instance.transfer.is_none()
+                    && !instance.is_pinned()
                     && (instance.load_cursor.is_none()
                         || instance.needs_mapping()
                         || !vat.is_scheduled && vat.wait.is_none())
@@ -300,7 +300,7 @@ impl Dispatcher<'_, '_> {
             // A load must be worth its cost, and an upgrade ends itself.
             if instance.load_cursor.is_some()
                 || self.context.clock.now < instance.min_residency_end
-                || instance.transfer.is_some()
+                || instance.is_pinned()
             {
                 return false;
             }

@@ -31,6 +31,8 @@ pub struct Instance {
     pub timers: Option<Box<Timers>>,
     /// While it exists, the fields above hold changes that are saved only if the upgrade succeeds.
     pub transfer: Option<Box<Transfer>>,
+    /// Whether the fields above hold changes of an export, which are never saved.
+    pub is_frozen: bool,
     /// `Some` until the fields above are completely loaded.
     pub load_cursor: Option<Box<LoadCursor>>,
     pub last_change: BatchNumber,
@@ -54,6 +56,7 @@ impl Instance {
             transfer,
             load_cursor,
             last_change,
+            is_frozen: false,
             is_recently_used: true,
             min_residency_end: Timestamp::ZERO,
             retention: None,
@@ -70,6 +73,11 @@ impl Instance {
             _ => &mut self.heap,
         };
         (heap, &mut self.clist, self.timers.as_deref())
+    }
+
+    /// Returns whether an eviction would lose the progress of an upgrade or an export.
+    pub fn is_pinned(&self) -> bool {
+        self.transfer.is_some() || self.is_frozen
     }
 
     pub fn unblock_timers(&mut self) {
@@ -158,7 +166,7 @@ impl Shared {
     /// Adds what the turns of `vat` changed since the last batch to `batch`.
     pub fn write_instance(&mut self, vat: &mut Vat, batch: &mut WriteBatch, executor: &mut Executor) {
         let owner = vat.get_memory_owner();
-        let Some(instance) = &mut vat.instance else { return };
+        let Some(instance) = vat.instance.as_mut().filter(|instance| !instance.is_frozen) else { return };
         if vat.record.state == VatState::Deleted {
             // Reclamation answers the rights to reply that it finds in the stored c-list.
             if instance.transfer.is_none() {

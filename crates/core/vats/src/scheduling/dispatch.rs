@@ -54,7 +54,9 @@ impl Vats {
         let Shared { scheduling, accounts, .. } = &mut self.shared;
         scheduling.system_load.update_rates(now, |account, rate| accounts.exceeds_fuel_rate(account, rate));
         accounts.save_due_counters(now);
-        self.wake_vats(context)?;
+        if self.shared.pause.is_none() {
+            self.wake_vats(context)?;
+        }
         self.wake_draining_vats(context)?;
         if sink.take_freed_reply_space() {
             self.shared.scheduling.blocked_inputs.advance_retry(now);
@@ -100,8 +102,8 @@ impl Vats {
                 self.table.remove(&id);
             }
         }
-        let Shared { reclamation, batches, overlay, shard, .. } = &mut self.shared;
-        if reclamation.next_deadline(batches) <= now {
+        let Shared { reclamation, batches, overlay, shard, pause, .. } = &mut self.shared;
+        if reclamation.next_deadline(batches) <= now && pause.is_none() {
             reclamation.run_step(*shard, now, context.state, overlay, sink)?;
         }
         self.evict_vats(now, self.shared.counters.load_count - initial_load_count);
@@ -162,6 +164,9 @@ pub struct Dispatcher<'a, 'context> {
 
 impl Dispatcher<'_, '_> {
     fn run_quantum(&mut self) -> Result<(), StateError> {
+        if self.park_contract() {
+            return Ok(());
+        }
         if self.context.runtime.options.crash_suspects.contains_vat(self.vat.id, &self.vat.record, self.context.clock) {
             self.stop_suspect()?;
         }
@@ -204,8 +209,12 @@ impl Dispatcher<'_, '_> {
         if self.vat.record.state == VatState::Starting {
             return self.start_vat();
         }
+
         if self.vat.is_awaiting_module() && self.refresh_drain().is_none() {
             self.shared.end_module_wait(self.vat);
+        }
+        if self.shared.pause.is_some() {
+            return self.run_paused_step();
         }
         if self.vat.upgrade.is_some() && !self.is_waiting_for_tasks() {
             return self.run_upgrade_step();
@@ -254,7 +263,7 @@ impl Dispatcher<'_, '_> {
         Ok(true)
     }
 
-    fn run_next_message(&mut self) -> Result<bool, StateError> {
+    pub fn run_next_message(&mut self) -> Result<bool, StateError> {
         let Some((message, source)) = self.shared.find_next_message(self.vat, self.context.state)? else {
             return Ok(false);
         };

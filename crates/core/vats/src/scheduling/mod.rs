@@ -65,10 +65,12 @@ impl Scheduling {
     pub fn next_deadline(&self, clock: &ShardClock) -> Timestamp {
         let wakeup_us = self.wakeups.get_next_deadline_us();
         let wakeup = wakeup_us.map_or(Timestamp::MAX, |deadline_us| clock.estimate_timestamp(deadline_us));
-        wakeup
-            .min(self.get_checkpoint_deadline(clock))
-            .min(self.scheduler.next_deadline())
-            .min(self.blocked_inputs.next_deadline())
-            .min(self.drain_deadlines.first().map_or(Timestamp::MAX, |&(deadline, _)| deadline))
+        wakeup.min(self.get_checkpoint_deadline(clock)).min(self.next_paused_deadline())
+    }
+
+    /// Like [`Self::next_deadline`], without timers.
+    pub fn next_paused_deadline(&self) -> Timestamp {
+        let drain_deadline = self.drain_deadlines.first().map_or(Timestamp::MAX, |&(deadline, _)| deadline);
+        self.scheduler.next_deadline().min(self.blocked_inputs.next_deadline()).min(drain_deadline)
     }
 }

@@ -167,7 +167,10 @@ impl Dispatcher<'_, '_> {
             cause: cause.clone(),
         };
         let (payouts, overlay) = (&mut self.shared.orphaned_payouts, &mut self.shared.overlay);
-        if overlay.read_bytes(self.context.state, get_loss_key(message.sender.shard()))?.is_none() {
+        // A conversion would wait for the payout forever.
+        if self.shared.pause.is_none()
+            && overlay.read_bytes(self.context.state, get_loss_key(message.sender.shard()))?.is_none()
+        {
             payouts.blocked.insert((payout.ledger, payout.sender), payout);
             return Ok(false);
         }

@@ -10,6 +10,7 @@ mod waiters;
 
 use kenvat_interface::PurseId;
 use kenvat_interface::limits::MAX_KEY_RETENTION_US;
+use kenvat_protocol::abi::REQUIRED_REPLY_FLAG;
 use kenvat_protocol::codec::{DecodeError, Reader, write_varint};
 use kenvat_protocol::state::{StateError, StateKey, StateReader};
 use kenvat_protocol::tables::KEY_RECORDS;
@@ -88,6 +89,16 @@ pub struct Keys {
     last_unused_id: Option<KeyId>,
     /// See [`waiters`].
     waiter_positions: HashMap<StateKey, u64>,
+}
+
+/// Returns the call id of a ledger's right to reply with `number`, as a Wasm ledger has encoded it. Escrows may still hold those.
+pub fn encode_own_call_id(number: u64) -> u64 {
+    REQUIRED_REPLY_FLAG | number << 2 | 2
+}
+
+/// Returns the [`KeyId::record_id`] whose [`encode_own_call_id`] is `call_id`.
+pub fn decode_record_id(call_id: u64) -> u64 {
+    call_id >> 2 & RECORD_ID_MASK
 }
 
 impl KeyId {
@@ -206,14 +217,10 @@ impl Store {
         Ok(KeyLookup::Used(record))
     }
 
-    /// Returns the pending key that a call id with `record_id` in its low bits stands for.
-    pub fn find_pending_key(
-        &self,
-        vat: VatId,
-        record_id: u64,
-        host: &mut dyn Host,
-    ) -> Result<Option<KeyId>, StateError> {
-        let range = StateKey::get_prefix_range(KEY_RECORDS, &[vat.0, record_id & RECORD_ID_MASK]);
+    /// Returns the pending key that `call_id` stands for.
+    pub fn find_pending_key(&self, vat: VatId, call_id: u64, host: &mut dyn Host) -> Result<Option<KeyId>, StateError> {
+        let record_id = decode_record_id(call_id);
+        let range = StateKey::get_prefix_range(KEY_RECORDS, &[vat.0, record_id]);
         for (key, value) in host.scan_values(range, usize::MAX)? {
             if matches!(KeyRecord::decode(&value)?.state, KeyState::Pending { .. }) {
                 return Ok(Some(KeyId::new(vat, record_id, key.parts[2])));

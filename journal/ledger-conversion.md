@@ -1,0 +1,41 @@
+# Converting Wasm ledgers
+
+Versions 0.1.0 to 0.3.0 have stored each ledger as a vat. The ledger service must take over their purses, holds, keys and waiting
+calls with the same ids. The code is in `kernel/src/migrations/ledgers/`, `ledger/src/conversion/` and `vats/src/wasm_ledger/`.
+
+## The whole cluster stops
+
+| Option | Cost |
+|---|---|
+| Convert each ledger while the others run | The service would speak three versions of the protocol between partitions, and a contract's calls would have two orders. |
+| **Drain the old protocol everywhere, then convert** | One outage, which a new wire version causes anyway |
+
+The stored modules finish their own messages in flight, so nothing translates those. Contracts, sessions and timers are paused meanwhile.
+Flow control admits everything, because a receipt that waits for room at a paused contract would wait forever.
+
+The root detects the end by freezing: an idle shard whose messages are all acknowledged saves that, and takes no input. If all freeze in
+one wave, no message is left. Otherwise the root starts a new wave. Comparing counters between two waves was rejected, because a message
+that flow control releases later could start new work after the second. The root's packets wait for a commit like all output, so a
+backup taken during the conversion is consistent, and continues it.
+
+A new shard cannot tell a new cluster from an old one, so it asks the root once before it takes input.
+
+## The old state stays until all totals are equal
+
+A module's own export is the source, because the layout of a heap depends on the compiler. The escrow's conversion saves each export turn.
+This one saves none, so a failure leaves the heap as it was. The export is deterministic: a new leader repeats it, and skips the actions
+that have committed. Each shard then scans what it has stored, and compares the units, items, purses and holds with the export's. After a
+difference it deletes the new records, raises an alarm and retries. No shard resumes or deletes a heap before all have passed.
+
+A ledger that was unbalanced before converts as it is. Refusing would keep the whole cluster down for something that no retry changes.
+`unbalanced_converted_ledgers` counts them, and `kenvat audit` names them. For the same reason, a payout without a hold is discarded and
+recorded instead of blocking the drain.
+
+## Waiting calls are made again
+
+An operation that waits for a verdict has had no effect. Refusing it would lose a one-way call, and would turn the conversion into an error
+of the application. Each becomes a call again, with its right to reply, and enters at its caller's shard before anything resumes. The
+policy may therefore see a request twice. Only its second verdict counts. The state of 0.1.0 and 0.2.0 does not name the sender of a one-way
+call, which then keeps its order with the first known caller of its account.
+
+Charges are recomputed: a heap's growth was charged to whoever caused it, and never returned.
