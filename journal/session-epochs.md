@@ -22,6 +22,9 @@ reply, and needs no logic for either.
 | A superseded client's confirmations | Refuse them, or apply them to the events before the claim | Apply them. A dropped Rust session confirms in the background, and its successor would otherwise see replies that were awaited. |
 | The gateway's cache | One state with an epoch for each command, or one state for each kind of request | One for requests with an epoch and one for those without, on separate connections. A newer epoch replaces the first, with its pending commands and confirmations. |
 
+A Rust client that has made no ordinary call continues without an epoch, because two processes may share numbered commands. At first it also kept confirming
+events, so a superseded listener ended the epoch of its successor. It now confirms nothing until it uses a numbered command.
+
 The first draft let the reserved number skip at any time. After 4,194,304 numbered commands it would have overtaken a lost one, so it skips only as the epoch's first command.
 
 ## Costs and limits

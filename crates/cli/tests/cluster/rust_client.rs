@@ -328,6 +328,10 @@ async fn resume_excludes_other_clients_although_this_one_still_has_the_session()
     assert_eq!(session.close().await, Err(ClientError::SessionTakenOver));
     assert_eq!(call_method(&other_session.root(), "add", json!([1])).await?, 1);
 
+    let listener = connect_client(&fixture.cluster)?.resume_session(&session.save()).await?;
+    let other_session = connect_client(&fixture.cluster)?.resume_session(&session.save()).await?;
+    assert_eq!(with_timeout(listener.wait_for_events(u64::MAX, 1)).await?, Err(ClientError::SessionTakenOver));
+
     // Concurrent handlers of one client share one claim.
     let saved = session.save();
     let resume_and_add =

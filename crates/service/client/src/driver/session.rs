@@ -332,8 +332,11 @@ impl Session {
 
     /// As [`Self::list_events`], but waits until there is an event.
     pub async fn wait_for_events(&self, after_index: u64, max_count: usize) -> Result<Vec<Event>, ClientError> {
-        self.wait_until(|state| Some(list_events(state, after_index, max_count)).filter(|events| !events.is_empty()))
-            .await
+        let find_events = |state: &SessionState<ReplySender>| {
+            let events = Some(list_events(state, after_index, max_count)).filter(|events| !events.is_empty());
+            if state.is_superseded() { Some(Err(ClientError::SessionTakenOver)) } else { events.map(Ok) }
+        };
+        self.wait_until(find_events).await?
     }
 
     /// Lets the cluster discard the events through `last_index`. The confirmation travels with the next request.

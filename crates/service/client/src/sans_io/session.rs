@@ -85,6 +85,8 @@ struct Probes {
 pub struct SessionState<T> {
     credential: SessionCredential,
     access: Access,
+    /// Whether the application has attached without a claim or has used numbered commands, and so expects other clients.
+    pub(super) allows_sharing: bool,
     /// `None` until the shard has accepted `credential`.
     position: Option<SessionPosition>,
     replyless: ReplylessSequences,
@@ -112,6 +114,7 @@ impl<T> SessionState<T> {
         Self {
             credential,
             access,
+            allows_sharing: false,
             position,
             replyless: ReplylessSequences::default(),
             party: Party::ANONYMOUS,
@@ -153,6 +156,12 @@ impl<T> SessionState<T> {
     /// Returns the epoch without which this client must not close the session.
     pub(super) fn exclusive_epoch(&self) -> Option<u64> {
         if let Access::Owner { epoch, is_exclusive: true } = self.access { Some(epoch) } else { None }
+    }
+
+    /// Returns whether this client has lost its epoch before it made any call. It leaves the events to its successor, whose epoch a
+    /// confirmation would end, until it uses a numbered command.
+    pub fn is_superseded(&self) -> bool {
+        self.access == Access::Shared && !self.allows_sharing
     }
 
     /// Returns [`ClientError::SessionEnded`] or [`ClientError::SessionTakenOver`] once this client sends nothing more.
@@ -292,7 +301,10 @@ impl<T> SessionState<T> {
     pub(super) fn begin_claim(&mut self, context: &SessionContext<T>) {
         match self.access {
             Access::Owner { .. } => self.probes.verification_id = context.last_request_id + 1,
-            Access::Shared => self.expect_epoch(0, context),
+            Access::Shared => {
+                self.is_listening = true;
+                self.expect_epoch(0, context);
+            }
             Access::Ended(ClientError::SessionTakenOver) => {
                 let (access, timer) = (Access::Claiming { expected_epoch: 0 }, std::mem::take(&mut self.timer));
                 *self = Self { timer, ..Self::new(self.credential, access, None, context) };
@@ -305,10 +317,16 @@ impl<T> SessionState<T> {
     pub(super) fn cancel_claim(&mut self, context: &mut SessionContext<T>) {
         self.probes.verification_id = 0;
         match self.access {
-            Access::Claiming { .. } if self.position.is_some() => self.access = Access::Shared,
+            Access::Claiming { .. } if self.position.is_some() => self.drop_epoch(context),
             Access::Claiming { .. } => self.handle_end(ClientError::SessionTakenOver, context),
             _ => {}
         }
+    }
+
+    fn drop_epoch(&mut self, context: &mut SessionContext<T>) {
+        self.access = Access::Shared;
+        self.is_listening &= self.allows_sharing;
+        self.report_change(context);
     }
 
     fn expect_epoch(&mut self, expected_epoch: u64, context: &SessionContext<T>) {
@@ -342,7 +360,7 @@ impl<T> SessionState<T> {
         if self.exclusive_epoch().is_some() {
             self.handle_end(ClientError::SessionTakenOver, context);
         } else {
-            self.access = Access::Shared;
+            self.drop_epoch(context);
         }
         if std::mem::take(&mut self.probes.verification_id) > self.probes.answered_id {
             self.begin_claim(context);
@@ -395,9 +413,18 @@ impl<T> SessionState<T> {
         self.await_sent_probe();
     }
 
+    pub(super) fn confirm_events(&mut self, last_index: u64) {
+        if !self.is_superseded() {
+            self.inbox.confirm_events(last_index);
+        }
+    }
+
     /// Confirms those of `indexes` that are replies in the inbox. The shard judges those that it has reported and that have
     /// not arrived.
     pub(super) fn confirm_replies(&mut self, indexes: &BTreeSet<u64>, context: &mut SessionContext<T>) {
+        if self.is_superseded() {
+            return;
+        }
         let missing_range = self.inbox.received_event + 1..=self.position.unwrap_or_default().last_event;
         let removed_indexes = self.inbox.remove_replies(indexes);
         self.inbox.consumed_replies.extend(removed_indexes);

@@ -211,7 +211,7 @@ impl<T> SessionTable<T> {
     pub fn attach_session(&mut self, credential: SessionCredential, epoch: Option<u64>, now: Timestamp) {
         let access = epoch.map_or(Access::Shared, |epoch| Access::Owner { epoch, is_exclusive: true });
         let create_state = || Box::new(SessionState::new(credential, access, None, &self.context));
-        self.sessions.entry(credential.session).or_insert_with(create_state);
+        self.sessions.entry(credential.session).or_insert_with(create_state).allows_sharing = true;
         self.resume_session(credential.session, now);
     }
 
@@ -291,7 +291,10 @@ impl<T> SessionTable<T> {
             let message = format!("sequence {sequence} is outside 1..={max_sequence}");
             return Err(ClientError::Rejected { status: Status::InvalidArgument, message });
         }
-        self.update_session(session, now, |state, context| state.submit_command(sequence, command, None, context));
+        self.update_session(session, now, |state, context| {
+            state.allows_sharing = true;
+            state.submit_command(sequence, command, None, context);
+        });
         self.expect_response(session.shard(), now);
         Ok(())
     }
@@ -303,6 +306,7 @@ impl<T> SessionTable<T> {
     /// Asks once whether a reply to command `sequence` can still come. A repeat may use the same `query_id`.
     pub fn query_call(&mut self, session: VatId, sequence: u64, query_id: u64, now: Timestamp) {
         self.update_session(session, now, |state, context| {
+            state.allows_sharing = true;
             state.set_listening(true);
             let (credential, epoch) = (state.credential(), state.epoch());
             state.send_request(SessionRequest::QueryCall { credential, epoch, query_id, sequence }, context);
@@ -321,7 +325,7 @@ impl<T> SessionTable<T> {
 
     /// Removes the events through `last_index` from the inbox, and lets the shard discard them.
     pub fn confirm_events(&mut self, session: VatId, last_index: u64, now: Timestamp) {
-        self.update_session(session, now, |state, _| state.inbox.confirm_events(last_index));
+        self.update_session(session, now, |state, _| state.confirm_events(last_index));
     }
 
     /// Confirms the replies with the event `indexes`, and leaves the events before them unconfirmed.

@@ -66,12 +66,7 @@ impl RandomRun {
                 scenario.drop_handle(index);
             }
             12 => _ = client.awaited_calls.pop_first(),
-            // A client that shares the session would rightly supersede its owner by confirming.
-            13 | 14
-                if client.has_handle && client.table.get_session(session).and_then(SessionState::epoch).is_some() =>
-            {
-                client.table.confirm_events(session, u64::MAX, now);
-            }
+            13 | 14 if client.has_handle => client.table.confirm_events(session, u64::MAX, now),
             15 => scenario.shard.set_low_event_quota(scenario.random.random_bool(0.6)),
             16 => scenario.reconnect_client(index),
             17 => {
@@ -395,6 +390,25 @@ fn reader_without_epochs_and_a_late_confirmation_of_inherited_events_end_no_epoc
     scenario.assert_executed_calls(&[1, 2])?;
     assert!(!scenario.calls[&2].is_abandoned);
     Ok(())
+}
+
+#[test]
+fn superseded_listener_leaves_the_events_to_its_successor() -> Result {
+    let mut scenario = Scenario::new(0, 3);
+    let session = scenario.session();
+    scenario.complete_resume(1)?;
+    scenario.complete_resume(2)?;
+    scenario.try_call(2, create_deferred_call).unwrap();
+    scenario.run_for_ms(10)?;
+    scenario.delay_requests(2, 10_000);
+    scenario.shard.answer_deferred_call();
+    for _ in 0..2 {
+        scenario.clients[1].table.resume_session(session, scenario.now);
+        scenario.run_for_ms(10)?;
+        scenario.clients[1].table.confirm_events(session, u64::MAX, scenario.now);
+    }
+    scenario.submit_call(2);
+    scenario.assert_executed_calls(&[1, 2])
 }
 
 #[test]
