@@ -55,9 +55,9 @@ impl Router {
 
     /// Fails if `flow` goes to the entry, and too many calls of its account wait there.
     #[inline]
-    fn admit_ledger_call(&self, flow: Flow, is_urgent: bool) -> Result<(), OverloadCause> {
+    fn admit_ledger_call(&self, sender: VatId, flow: Flow, is_urgent: bool) -> Result<(), OverloadCause> {
         let ledger = self.ledger.as_ref().filter(|_| self.is_for_ledger_entry(flow.target));
-        ledger.map_or(Ok(()), |ledger| ledger.admit_call(flow.account, is_urgent))
+        ledger.map_or(Ok(()), |ledger| ledger.admit_call(sender, flow.account, is_urgent))
     }
 
     /// Answers every right to reply that `message` carries with an error.
@@ -88,7 +88,7 @@ impl Admission for Router {
         if self.is_draining_ledgers {
             return Ok(());
         }
-        self.admit_ledger_call(flow, is_urgent).map_err(|cause| self.flow_control.count_refusal(cause))?;
+        self.admit_ledger_call(sender, flow, is_urgent).map_err(|cause| self.flow_control.count_refusal(cause))?;
         self.flow_control.admit_call(sender, self.resolve_flow(flow), is_urgent, &self.transport.channels)
     }
 
@@ -103,7 +103,7 @@ impl Admission for Router {
     fn has_call_space(&mut self, sender: VatId, flow: Flow) -> bool {
         if self.is_for_ledger_entry(flow.target) {
             // Such a call never waits in flow control.
-            return self.admit_ledger_call(flow, false).is_ok()
+            return self.admit_ledger_call(sender, flow, false).is_ok()
                 && !self.flow_control.is_stopped(self.resolve_flow(flow));
         }
         self.is_draining_ledgers || self.flow_control.has_call_space(sender, flow)

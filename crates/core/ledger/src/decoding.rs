@@ -25,11 +25,18 @@ type PurseRef = Handle;
 type PolicyRef = Handle;
 type DepositListenerRef = Handle;
 
+macro_rules! declare_parameters {
+    () => { "" };
+    ($first_name:ident: $first_type:ty $(, $name:ident: $type:ty)*) => {
+        concat!(stringify!($first_name), ": ", stringify!($first_type) $(, ", ", stringify!($name), ": ", stringify!($type))*)
+    };
+}
+
 /// Declares the named variables with the arguments of a call, or returns an error that names the parameter.
 macro_rules! decode_arguments {
     ($this:expr, $method:literal $(, $name:ident: $type:ty)*) => {
         const SCHEMA: &Schema = &Schema {
-            declaration: concat!($method, "(", stringify!($($name: $type),*), ")"),
+            declaration: concat!($method, "(", declare_parameters!($($name: $type),*), ")"),
             names: &[$(stringify!($name)),*],
             is_extensible: false,
         };

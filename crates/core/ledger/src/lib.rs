@@ -130,10 +130,10 @@ impl LedgerService {
         Ok(operation.finish().map(drop)?)
     }
 
-    /// Decides whether a vat or session of this shard may send a new call of `account` to a ledger.
+    /// Decides whether `sender`, which is on this shard, may send a new call of `account` to a ledger.
     #[inline]
-    pub fn admit_call(&self, account: AccountId, is_urgent: bool) -> Result<(), OverloadCause> {
-        if is_urgent { Ok(()) } else { self.entry.admit_call(account) }
+    pub fn admit_call(&self, sender: VatId, account: AccountId, is_urgent: bool) -> Result<(), OverloadCause> {
+        if is_urgent { Ok(()) } else { self.entry.admit_call(sender, account) }
     }
 
     /// Handles a call of a ledger's object from this shard, or a message for the [service's vat](ids::get_service_vat) from

@@ -483,7 +483,6 @@ fn ledger_of_the_first_release_upgrades_with_its_holds_and_pending_operations() 
 }
 
 #[test]
-#[cfg(not(native_ledger))]
 fn reset_releases_what_waits_for_a_partition_that_never_answers() -> Result {
     let mut market = Market::default();
     let (ledger, administration) = (open_ledger(&mut market), market.administration());
@@ -499,6 +498,14 @@ fn reset_releases_what_waits_for_a_partition_that_never_answers() -> Result {
     market.advance_time(Duration::from_secs(1));
     assert!(market.poll_reply::<u64>(balance).is_none() && market.poll_reply::<Audit>(audit).is_none());
     let reset = market.start_call(administration, "reset_partitions", &(partitions[0].0,));
+    // A native ledger gives a transfer up only when its destination's shard has said that it has no result.
+    if IS_NATIVE {
+        market.advance_time(Duration::from_secs(5));
+        assert_eq!(market.poll_reply::<u64>(balance), None);
+        market.cluster().start_shard(partitions[remote_partition].shard());
+        market.advance_time(Duration::from_secs(2));
+        market.cluster().stop_shard(partitions[remote_partition].shard());
+    }
     assert_eq!(market.wait_for_reply::<u64>(balance), Ok(6));
     assert_eq!(market.wait_for_reply::<Audit>(audit)?.report, None);
 

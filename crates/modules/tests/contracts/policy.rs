@@ -185,7 +185,6 @@ fn issuer_replaces_only_a_deleted_policy() -> Result {
 }
 
 #[test]
-#[cfg(not(native_ledger))]
 fn revocation_of_the_mint_fails_its_waiting_replacements_of_the_policy() -> Result {
     for (partition_count, is_released_code) in [(1, false), (2, false), (1, true)] {
         let mut market = if is_released_code { open_released_market() } else { Market::default() };

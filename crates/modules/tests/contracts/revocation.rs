@@ -286,7 +286,6 @@ fn control_reference_ends_with_a_rotation() {
 }
 
 #[test]
-#[cfg(not(native_ledger))]
 fn mint_can_be_revoked_after_the_last_revocation_of_the_treasury() -> Result {
     let mut market = Market::default();
     let (ledger, home) = (market.open_partitioned_ledger(2, None), market.home);
@@ -314,7 +313,6 @@ fn mint_can_be_revoked_after_the_last_revocation_of_the_treasury() -> Result {
 }
 
 #[test]
-#[cfg(not(native_ledger))]
 fn revoked_mint_loses_its_waiting_redemption_after_the_last_revocation_of_the_treasury() -> Result {
     let mut market = Market::default();
     let (policy, home) = (market.spawn_fixture().root, market.home);

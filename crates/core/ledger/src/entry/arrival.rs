@@ -176,7 +176,7 @@ impl Operation<'_> {
         let account_usage = get_usage(Owner::from_account(account));
         if account_usage + token_usage > limit + u64::from(call.can_overtake()) * RESERVE_WEIGHT {
             let reason = format!(
-                "the account's calls that wait in ledgers would exceed a quarter of its quota max_pending_calls of {quota}"
+                "the account's waiting calls of ledgers would exceed a quarter of its quota max_pending_calls of {quota}"
             );
             return Err(Failure::new_refusal(Status::QuotaExceeded, reason));
         }

@@ -11,7 +11,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use kenvat_protocol::state::{StateError, StateReader, WriteBatch};
-use kenvat_protocol::{AccountId, HashMap, HashSet, OverloadCause, ShardId, Status, VatId, tables};
+use kenvat_protocol::{AccountId, HashMap, HashSet, OverloadCause, Role, ShardId, Status, VatId, tables};
 use kenvat_shard_state::{Flow, Refusal};
 use serde::{Deserialize, Serialize};
 
@@ -233,12 +233,18 @@ impl Entry {
         self.calls.len()
     }
 
-    /// Refuses new calls to their senders well before the account's quota does, which a one-way call's sender could not notice.
+    /// A contract is refused well before the account's quota applies, which the sender of a one-way call could not notice. A session
+    /// is not, so that its freeze can use the reserve beyond that quota. Nothing refuses a revocation.
     #[inline]
-    pub fn admit_call(&self, account: AccountId) -> Result<(), OverloadCause> {
-        match self.usages.get(&Owner::from_account(account)) {
-            Some(usage) if usage.limit > 0 && usage.weight > usage.limit / 4 * 3 => Err(OverloadCause::QueueSize),
-            Some(_) if self.overloaded_accounts.contains(&account) => Err(OverloadCause::FlowQueue),
+    pub fn admit_call(&self, sender: VatId, account: AccountId) -> Result<(), OverloadCause> {
+        let Some(usage) = self.usages.get(&Owner::from_account(account)) else { return Ok(()) };
+        match sender.role() {
+            Some(Role::Contract) if usage.limit > 0 && usage.weight > usage.limit / 4 * 3 => {
+                Err(OverloadCause::QueueSize)
+            }
+            Some(Role::Contract | Role::Session) if self.overloaded_accounts.contains(&account) => {
+                Err(OverloadCause::FlowQueue)
+            }
             _ => Ok(()),
         }
     }

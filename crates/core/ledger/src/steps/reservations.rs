@@ -4,7 +4,7 @@ use kenvat_protocol::VatId;
 use kenvat_protocol::state::StateError;
 
 use super::{Lane, State, Step, StepId, Wait};
-use crate::call::{Call, Order};
+use crate::call::{Call, Method, Order};
 use crate::lanes::Slot;
 use crate::messages::{CreditResult, Debit, PeerMessage, StepResult};
 use crate::operation::Operation;
@@ -79,11 +79,12 @@ impl Operation<'_> {
         }
     }
 
-    /// Removes a step without an answer. Returns false for a change of settings, which the reset's confirmations answer.
+    /// Removes a step without an answer. Returns false for one that has started and moves no units, which ends by itself.
     pub fn abandon_step(&mut self, id: StepId, may_be_credited: bool) -> Result<bool, StateError> {
         let Some(&slot) = self.service.steps.slots_by_id.get(&id) else { return Ok(true) };
         let Step { call, state, .. } = self.service.steps.get_step(slot);
-        if matches!(state, State::Unconfirmed(..)) {
+        let may_reserve = call.get_debit_amount().is_some() || matches!(call.method, Method::CreatePurse(_));
+        if !may_reserve && !matches!(state, State::Parked) {
             return Ok(false);
         }
         self.finish_reservation(slot, &CreditResult::from_abandoned_call(call, may_be_credited)).map(|()| true)

@@ -236,11 +236,11 @@ fn call_waits_without_effect_while_its_flow_exceeds_its_window() {
     let reads = [&first, &third].map(|purse| cluster.start_call(CALLER, purse, "get_balance", &NoArguments, &[]));
     assert_eq!(cluster.get_balance(&first), 10);
     assert_eq!(reads.map(|call| cluster.get_status(call)), [None, Some(Status::Ok)]);
-    assert_eq!(cluster.shards[0].service.admit_call(ACCOUNT, false), Ok(()));
+    assert_eq!(cluster.shards[0].service.admit_call(CALLER, ACCOUNT, false), Ok(()));
     cluster.advance_time(1_001_000);
-    assert_eq!(cluster.shards[0].service.admit_call(ACCOUNT, false), Err(OverloadCause::FlowQueue));
+    assert_eq!(cluster.shards[0].service.admit_call(CALLER, ACCOUNT, false), Err(OverloadCause::FlowQueue));
     cluster.shards[0].host.congested_flows.clear();
     cluster.advance_time(1_000);
     assert_eq!((cluster.get_status(transfer), cluster.replies[&reads[0]].decode::<u64>()), (Some(Status::Ok), 7));
-    assert_eq!(cluster.shards[0].service.admit_call(ACCOUNT, false), Ok(()));
+    assert_eq!(cluster.shards[0].service.admit_call(CALLER, ACCOUNT, false), Ok(()));
 }

@@ -134,7 +134,6 @@ const FAILING_POLICY: &str = r#"(module
                 (drop (call $syscall (i32.const 3) (i32.const 0)))))))"#;
 
 #[test]
-#[cfg(not(native_ledger))]
 fn revocation_ends_the_wait_for_a_silent_policy_and_leaves_the_key_unused() -> Result {
     let mut market = Market::default();
     let ((ledger, policy), home) = (open_governed_ledger(&mut market), market.home);

@@ -5,7 +5,10 @@ use std::time::Duration;
 use kenvat_interface::{Handle, LedgerInfo, Result, Status};
 use kenvat_modules::{CURRENCY_ISSUER, LEDGER};
 use kenvat_protocol::ShardId;
-use kenvat_protocol::tables::{ACCOUNT_USAGE, MODULE_CODE, MODULE_COUNTS, TIMERS, VAT_DATA, VAT_RECORDS, WAKEUPS};
+use kenvat_protocol::tables::{
+    ACCOUNT_USAGE, LEDGER_CALLS, LEDGER_SERVICE_VALUES, LEDGER_SETTINGS, LEDGER_STEPS, MODULE_CODE, MODULE_COUNTS,
+    TIMERS, VAT_DATA, VAT_RECORDS, WAKEUPS,
+};
 
 use super::{find_stoppable_partition, open_purse};
 use crate::escrow::stranded_holds::open_released_market;
@@ -15,10 +18,11 @@ use crate::partitions::list_partitions;
 use crate::policy::answer_request;
 use crate::upgrade::upgrade_system_contract;
 
-/// Makes `shard` lose the changes of `run_turns` to its vats, including their code.
+/// Makes `shard` lose the changes of `run_turns` to its vats, including their code, and to its ledger service's calls and settings.
 fn lose_turns<T>(market: &mut Market, shard: ShardId, run_turns: impl FnOnce(&mut Market) -> T) -> T {
     let lost_tables = [VAT_DATA, VAT_RECORDS, TIMERS, WAKEUPS, MODULE_CODE, MODULE_COUNTS, ACCOUNT_USAGE];
-    lose_changes(market, (shard, &lost_tables), 0, run_turns)
+    let native_tables = [LEDGER_SETTINGS, LEDGER_CALLS, LEDGER_STEPS, LEDGER_SERVICE_VALUES];
+    lose_changes(market, (shard, &[&lost_tables[..], &native_tables].concat()), 0, run_turns)
 }
 
 fn reset_partitions(market: &mut Market, ledger: Ledger) -> Result {
@@ -59,7 +63,6 @@ fn result_of_a_lost_deposit_answers_no_new_one() {
 }
 
 #[test]
-#[cfg(not(native_ledger))]
 fn reset_gives_every_partition_the_freeze_of_the_first() -> Result {
     for (lost_partition, is_frozen) in [(0, false), (0, true), (2, false), (2, true)] {
         let mut market = Market::default();
@@ -77,7 +80,6 @@ fn reset_gives_every_partition_the_freeze_of_the_first() -> Result {
 }
 
 #[test]
-#[cfg(not(native_ledger))]
 fn reset_gives_every_partition_the_policy_of_the_first() -> Result {
     let mut market = Market::default();
     let [old_policy, new_policy] = [(); 2].map(|()| market.spawn_example(CURRENCY_ISSUER));
@@ -121,7 +123,6 @@ fn freeze_reaches_every_partition_after_one_has_lost_its_upgrade() -> Result {
 }
 
 #[test]
-#[cfg(not(native_ledger))]
 fn reset_keeps_a_policy_that_has_expired_or_is_deleted() -> Result {
     for (partition_count, is_deleted) in [(1, false), (4, true), (48, false)] {
         let mut market = Market::default();

@@ -7,15 +7,28 @@ use kenvat_interface::{
     Allocation, Audit, Data, Fee, Handle, IdempotencyKey, LedgerInfo, NoArguments, Receipt, Result, Statement, Status,
 };
 use kenvat_modules::{CURRENCY_ISSUER, LEDGER};
-use kenvat_protocol::ShardId;
+use kenvat_protocol::{ShardId, VatId};
 use proptest::prelude::RngExt;
 use proptest::test_runner::{RngAlgorithm, TestRng};
 
 use super::quotas::open_token_session;
 use super::{NO_MEMO, find_stoppable_partition, open_purse};
 use crate::clock_steps::{jump_ahead, reset_time};
-use crate::market::{Market, TEST_AGENT, assert_error, create_payout_receipt, create_refund_receipt, create_terms};
+use crate::market::{
+    IS_NATIVE, Market, TEST_AGENT, assert_error, create_payout_receipt, create_refund_receipt, create_terms,
+};
 use crate::upgrade::upgrade_system_contract;
+
+/// Makes the partition `vat` rebuild its state from what it has stored: a Wasm one by an upgrade, and a native one by a failover.
+fn reload_partition(market: &mut Market, vat: VatId) -> Result {
+    if IS_NATIVE {
+        market.cluster().stop_shard(vat.shard());
+        market.cluster().start_shard(vat.shard());
+        return Ok(());
+    }
+    let (administration, code) = (market.administration(), kenvat_interface::ByteString(LEDGER.into()));
+    market.call(administration, "upgrade_system_contract", &(vat.0, std::collections::BTreeMap::from([("code", code)])))
+}
 
 /// Returns a policy on the shard of the test's sessions, which also gets the first partition.
 fn spawn_available_policy(market: &mut Market) -> Handle {
@@ -25,11 +38,11 @@ fn spawn_available_policy(market: &mut Market) -> Handle {
 }
 
 #[test]
-#[cfg(not(native_ledger))]
 fn freeze_reaches_the_available_partitions_and_is_reported_once_it_is_complete() -> Result {
     let mut market = Market::default();
     let ledger = market.open_partitioned_ledger(4, None);
-    let (purse, (_, shard)) = (open_purse(&mut market, ledger, 10, 3), find_stoppable_partition(&mut market));
+    let (partition, shard) = find_stoppable_partition(&mut market);
+    let [purse, _] = [3, partition].map(|partition| open_purse(&mut market, ledger, 10, partition));
     let is_frozen = |market: &mut Market| market.query::<LedgerInfo>(ledger.public_facet, "get_info").is_frozen;
     for expected_freeze in [true, false] {
         market.cluster().stop_shard(shard);
@@ -87,22 +100,20 @@ fn waiting_payment_does_not_delay_the_other_callers_of_its_destination() -> Resu
 }
 
 #[test]
-#[cfg(not(native_ledger))]
 fn waiting_calls_keep_their_order_through_an_upgrade() -> Result {
     let mut market = Market::default();
-    let (ledger, administration) = (market.open_partitioned_ledger(4, None), market.administration());
+    let ledger = market.open_partitioned_ledger(4, None);
     let (partition, shard) = find_stoppable_partition(&mut market);
     let [purse, payer] = [3, partition].map(|partition| open_purse(&mut market, ledger, 10, partition));
     let restricted_payer = market.attenuate(payer, Some(&["deposit"]), None)?;
-    let vat = crate::partitions::list_partitions(&mut market)[3].0;
+    let vat = crate::partitions::list_partitions(&mut market)[3];
     market.cluster().stop_shard(shard);
     let deposit = market.start_call(purse, "deposit", &(payer, 5));
     let offer = market.make_offer(purse, TEST_AGENT, payer, create_terms(12, 1));
     let transfer = market.start_call(purse, "transfer", &(restricted_payer, 2, "rent", "key"));
     let balance = market.start_call(purse, "get_balance", &NoArguments);
     market.advance_time(Duration::from_secs(1));
-    let code = std::collections::BTreeMap::from([("code", kenvat_interface::ByteString(LEDGER.into()))]);
-    market.call::<()>(administration, "upgrade_system_contract", &(vat, code))?;
+    reload_partition(&mut market, vat)?;
     market.cluster().start_shard(shard);
     [deposit, transfer].into_iter().try_for_each(|call| market.wait_for_reply::<()>(call))?;
     assert_eq!(market.wait_for_reply(balance), Ok(1));
@@ -144,7 +155,6 @@ fn receipts_follow_the_fees_of_their_settlement() -> Result {
 }
 
 #[test]
-#[cfg(not(native_ledger))]
 fn results_of_an_abandoned_audit_do_not_count_for_the_next() -> Result {
     for seed in 0..40 {
         let mut market = Market::new(HarnessOptions { seed, ..HarnessOptions::default() });
@@ -177,7 +187,6 @@ fn block_purse(market: &mut Market, purse: Handle, payee: Handle) {
 }
 
 #[test]
-#[cfg(not(native_ledger))]
 fn waiting_repeat_gets_its_outcome_although_its_destination_is_revoked() -> Result {
     let mut market = Market::default();
     let (ledger, home) = (market.open_partitioned_ledger(4, None), market.home);
@@ -190,6 +199,11 @@ fn waiting_repeat_gets_its_outcome_although_its_destination_is_revoked() -> Resu
     block_purse(&mut market, purse, payee);
     let repeat = market.start_call(facet, "transfer", &arguments);
     market.advance_time(Duration::from_secs(1));
+    if IS_NATIVE {
+        assert_eq!(market.poll_reply(repeat), Some(Ok(())), "the repeat waits for nothing");
+        market.call::<Handle>(home, "revoke_purse", &(shop,))?;
+        return market.call(facet, "transfer", &arguments);
+    }
     assert_eq!(market.poll_reply::<()>(repeat), None);
     market.call::<Handle>(home, "revoke_purse", &(shop,))?;
     market.advance_time(Duration::from_millis(500));
@@ -197,7 +211,6 @@ fn waiting_repeat_gets_its_outcome_although_its_destination_is_revoked() -> Resu
 }
 
 #[test]
-#[cfg(not(native_ledger))]
 fn waiting_repeats_get_their_outcomes_although_the_treasury_is_revoked() -> Result {
     let mut market = Market::default();
     let (ledger, home) = (market.open_partitioned_ledger(4, None), market.home);
@@ -213,13 +226,22 @@ fn waiting_repeats_get_their_outcomes_although_the_treasury_is_revoked() -> Resu
         [market.start_call(facet, "transfer", &payment), market.start_call(ledger.mint, "redeem", &redemption)];
     let first_calls = ["issue", "redeem"].map(|method| market.start_call(ledger.mint, method, &(purse, 0)));
     market.advance_time(Duration::from_secs(1));
-    assert_eq!(repeats.map(|repeat| market.poll_reply(repeat)), [None, Some(Ok(()))]);
+    assert_eq!(repeats.map(|repeat| market.poll_reply(repeat)), [IS_NATIVE.then_some(Ok(())), Some(Ok(()))]);
     market.call::<Handle>(home, "revoke_purse", &(ledger.treasury,))?;
     market.advance_time(Duration::from_millis(500));
+    // In a native ledger, only the revocation of the mint ends the mint's calls.
+    if IS_NATIVE {
+        first_calls.into_iter().for_each(|call| assert_eq!(market.poll_reply::<()>(call), None));
+        market.call::<Handle>(home, "revoke_mint", &(ledger.mint,))?;
+    }
     for call in first_calls {
         assert_error(market.poll_reply::<()>(call).expect("the call still waits"), Status::Retired, "revoked");
     }
-    market.poll_reply(repeats[0]).expect("the repeat waits for the cancel")
+    if IS_NATIVE {
+        market.call(facet, "transfer", &payment)
+    } else {
+        market.poll_reply(repeats[0]).expect("the repeat waits for the cancel")
+    }
 }
 
 #[test]
@@ -261,7 +283,6 @@ fn cancel_ends_only_an_earlier_waiting_offer_that_its_facet_may_cancel() -> Resu
 }
 
 #[test]
-#[cfg(not(native_ledger))]
 fn cancel_does_not_wait_for_a_deposit_from_an_unavailable_partition() -> Result {
     let mut market = Market::default();
     let ledger = market.open_partitioned_ledger(4, None);
@@ -271,7 +292,8 @@ fn cancel_does_not_wait_for_a_deposit_from_an_unavailable_partition() -> Result 
     market.cluster().stop_shard(shard);
     market.start_call(purse, "deposit", &(payer, 5));
     market.start_urgent_call(purse, "cancel_offer", &(offer.key,));
-    market.advance_time(Duration::from_secs(1));
+    // A native ledger's cancel follows each of its caller's calls of the purse for 3 s.
+    market.advance_time(Duration::from_secs(if IS_NATIVE { 4 } else { 1 }));
     assert_eq!(market.poll_reply(offer.call), Some(Ok(create_refund_receipt(1, "cancelled"))));
     Ok(())
 }
@@ -416,7 +438,6 @@ fn reset_of_the_time_does_not_delay_a_waiting_cancel() -> Result {
 }
 
 #[test]
-#[cfg(not(native_ledger))]
 fn revocation_ends_the_deposits_from_an_unavailable_partition() -> Result {
     for (has_policy, method) in [(false, "deposit"), (true, "deposit"), (false, "redeem")] {
         let mut market = Market::default();
@@ -428,14 +449,25 @@ fn revocation_ends_the_deposits_from_an_unavailable_partition() -> Result {
         market.cluster().stop_shard(shard);
         let deposits = Vec::from_iter((0..100).map(|_| market.start_call(target, method, &(payer, 1))));
         market.advance_time(Duration::from_secs(1));
-        let treasury = market.call(home, "revoke_purse", &(ledger.treasury,))?;
+        let treasury = if IS_NATIVE && method == "redeem" {
+            let mint = market.call(home, "revoke_mint", &(ledger.mint,))?;
+            market.query(mint, "get_treasury")
+        } else {
+            market.call(home, "revoke_purse", &(ledger.treasury,))?
+        };
         let balance = market.start_call(treasury, "get_balance", &NoArguments);
         let later_deposit = market.start_call(treasury, "deposit", &(payer, 7));
         market.advance_time(Duration::from_millis(500));
+        assert_eq!(market.poll_reply(balance), Some(Ok(500)));
+        // A native ledger's deposits delay nothing any more, but only the shard of their source answers them.
+        if IS_NATIVE {
+            market.cluster().start_shard(shard);
+            market.advance_time(Duration::from_secs(2));
+            market.cluster().stop_shard(shard);
+        }
         for call in deposits {
             assert_error(market.poll_reply::<()>(call).expect("a deposit still waits"), Status::Retired, "revoked");
         }
-        assert_eq!(market.poll_reply(balance), Some(Ok(500)));
         market.cluster().start_shard(shard);
         market.wait_for_reply::<()>(later_deposit)?;
         [(payer, 493), (treasury, 507)].into_iter().for_each(|(purse, amount)| market.assert_balance(purse, amount));
@@ -504,13 +536,11 @@ fn close_of_a_spending_facet_does_not_depend_on_an_unavailable_partition() -> Re
 }
 
 #[test]
-#[cfg(not(native_ledger))]
 fn freeze_at_the_limit_of_waiting_calls_follows_its_callers_unfreeze() -> Result {
     freeze_at_the_limit(0)
 }
 
 #[test]
-#[cfg(not(native_ledger))]
 fn waiting_calls_of_other_accounts_do_not_get_a_freeze_refused() -> Result {
     freeze_at_the_limit(2)
 }
@@ -523,15 +553,35 @@ fn share_with_new_account(
     stoppable_shard: ShardId,
 ) -> Result<Handle> {
     let homes = (0..).map(|attempt| {
-        let home = market.create_account(&format!("other-{index}-{attempt}"));
+        let name = format!("other-{index}-{attempt}");
+        let home = market.create_account(&name);
+        limit_waiting_calls(market, &name);
         (home, market.get_vat_id(home).shard())
     });
     let (home, _) = homes.take(16).find(|&(_, shard)| shard != stoppable_shard).expect("no shard is available");
     market.share_reference(purse, home)
 }
 
+/// Lets 4,096 calls of `account` wait in a native ledger, and twice as many freezes.
+fn limit_waiting_calls(market: &mut Market, account: &str) {
+    if IS_NATIVE {
+        market.set_quota(account, "max_pending_calls", 16_384);
+    }
+}
+
 /// Makes ever smaller calls, one every `interval_ms`, until even the smallest cannot wait.
 fn fill_waiting_calls(market: &mut Market, target: Handle, method: &str, interval_ms: u64) {
+    if IS_NATIVE {
+        let result = (0..200).find_map(|_| {
+            let calls = [(); 100].map(|()| match method {
+                "set_frozen" => market.start_call(target, method, &(false,)),
+                _ => market.start_call(target, method, &NoArguments),
+            });
+            market.advance_time(Duration::from_millis(interval_ms));
+            market.poll_reply::<u64>(calls[99])
+        });
+        return assert_error(result.expect("the limit is not reached"), Status::QuotaExceeded, "waiting calls");
+    }
     // The arguments of a waiting call are not checked yet, and add to its weight.
     for padding_bytes in [100_000, 10_000, 1000, 100, 0] {
         let result = (0..200).find_map(|_| {
@@ -544,12 +594,12 @@ fn fill_waiting_calls(market: &mut Market, target: Handle, method: &str, interva
 }
 
 #[test]
-#[cfg(not(native_ledger))]
 fn waiting_freezes_do_not_get_the_calls_of_other_accounts_refused() -> Result {
     let mut market = Market::default();
     let ledger = market.open_partitioned_ledger(4, None);
     let (partition, shard) = find_stoppable_partition(&mut market);
     let [purse, payee] = [0, partition].map(|partition| open_purse(&mut market, ledger, 10, partition));
+    limit_waiting_calls(&mut market, "alice");
     let other_purse = share_with_new_account(&mut market, purse, 0, shard)?;
     market.cluster().stop_shard(shard);
     market.start_call(purse, "transfer", &(payee, 1));
@@ -567,6 +617,7 @@ fn freeze_at_the_limit(other_account_count: usize) -> Result {
     let ledger = market.open_partitioned_ledger(4, None);
     let (partition, shard) = find_stoppable_partition(&mut market);
     let [purse, payee] = [0, partition].map(|partition| open_purse(&mut market, ledger, 10, partition));
+    limit_waiting_calls(&mut market, "alice");
     let mut handles = vec![purse];
     for index in 0..other_account_count {
         handles.push(share_with_new_account(&mut market, purse, index, shard)?);
@@ -587,7 +638,6 @@ fn freeze_at_the_limit(other_account_count: usize) -> Result {
 const SHORT_KEY: IdempotencyKey<'static> = IdempotencyKey { text: "order", retention_us: 60_000_000 };
 
 #[test]
-#[cfg(not(native_ledger))]
 fn repeat_of_a_waiting_call_has_no_effect_after_a_long_outage() -> Result {
     for method in ["transfer", "withdraw", "issue", "redeem"] {
         let mut market = Market::default();
@@ -620,7 +670,6 @@ fn repeat_of_a_waiting_call_has_no_effect_after_a_long_outage() -> Result {
 }
 
 #[test]
-#[cfg(not(native_ledger))]
 fn repeats_through_a_spending_facet_are_answered_once_their_callers_cancel_has_ended() -> Result {
     let mut market = Market::default();
     let ledger = market.open_partitioned_ledger(4, None);
@@ -639,6 +688,7 @@ fn repeats_through_a_spending_facet_are_answered_once_their_callers_cancel_has_e
     Ok(())
 }
 
+/// In a native ledger, no repeat waits for a cancel.
 #[test]
 #[cfg(not(native_ledger))]
 fn key_outlasts_a_repeat_that_waits() -> Result {
@@ -670,7 +720,6 @@ fn key_outlasts_a_repeat_that_waits() -> Result {
 }
 
 #[test]
-#[cfg(not(native_ledger))]
 fn receipt_of_a_waiting_offer_reaches_another_session() -> Result {
     let mut market = Market::default();
     let ledger = market.open_partitioned_ledger(4, None);
@@ -682,11 +731,13 @@ fn receipt_of_a_waiting_offer_reaches_another_session() -> Result {
     market.start_call(purse, "submit_offer", &("order", TEST_AGENT, purse, create_terms(15, 1)));
     market.advance_time(Duration::from_secs(1));
     let receipt = market.start_call(waiter, "wait_for_receipt", &("order",));
-    let conflict = market.start_call(repeater, "withdraw", &(1, 0, "order"));
+    // In a native ledger, a call that waits has not taken its key, so another caller's would get it first.
+    let early_conflict = (!IS_NATIVE).then(|| market.start_call(repeater, "withdraw", &(1, 0, "order")));
     market.advance_time(Duration::from_secs(1));
     market.assert_balance(reader, 10);
     market.cluster().start_shard(shard);
     assert_eq!(market.wait_for_reply(receipt), Ok(create_refund_receipt(15, "expired")));
+    let conflict = early_conflict.unwrap_or_else(|| market.start_call(repeater, "withdraw", &(1, 0, "order")));
     assert_error(market.wait_for_reply::<Handle>(conflict), Status::Conflict, "first used");
     Ok(())
 }
@@ -719,15 +770,14 @@ fn cancel_ends_any_number_of_waiting_duplicates_of_its_offer() -> Result {
 
 /// Each cancel ends the earlier duplicates that its facet may cancel, also if the ledger is upgraded before all have ended.
 #[test]
-#[cfg(not(native_ledger))]
 fn overlapping_cancels_end_only_their_own_waiting_duplicates() -> Result {
     for (upgrade_delay_ms, has_full_cancel) in [0, 2, 5, 1000].into_iter().flat_map(|ms| [(ms, false), (ms, true)]) {
         let mut market = Market::default();
-        let (ledger, administration) = (market.open_partitioned_ledger(4, None), market.administration());
+        let ledger = market.open_partitioned_ledger(4, None);
         let (partition, shard) = find_stoppable_partition(&mut market);
         let [purse, payee] = [3, partition].map(|partition| open_purse(&mut market, ledger, 10, partition));
         let facet = market.call(purse, "create_spending_facet", &(10,))?;
-        let vat = crate::partitions::list_partitions(&mut market)[3].0;
+        let vat = crate::partitions::list_partitions(&mut market)[3];
         let start_offer = |market: &mut Market, target| {
             market.start_call(target, "make_offer", &(7, TEST_AGENT, purse, create_terms(1, 1)))
         };
@@ -749,8 +799,7 @@ fn overlapping_cancels_end_only_their_own_waiting_duplicates() -> Result {
         remaining_offers.push(start_offer(&mut market, facet));
         market.wait_for_reply::<()>(cancel)?;
         market.advance_time(Duration::from_millis(upgrade_delay_ms));
-        let code = std::collections::BTreeMap::from([("code", kenvat_interface::ByteString(LEDGER.into()))]);
-        market.call::<()>(administration, "upgrade_system_contract", &(vat, code))?;
+        reload_partition(&mut market, vat)?;
         market.advance_time(Duration::from_secs(5));
         for offer in cancelled_offers {
             assert_eq!(market.poll_reply(offer), Some(Ok(create_refund_receipt(1, "cancelled"))));
