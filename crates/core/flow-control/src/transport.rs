@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use kenvat_channels::Channels;
+use kenvat_protocol::defect::{Defect, is_injected};
 use kenvat_protocol::message::{Message, MessageKind};
 use kenvat_protocol::{HashMap, Role, ShardId};
 use kenvat_shard_state::is_service_vat;
@@ -85,5 +86,6 @@ pub fn is_immediate(message: &Message, shard: ShardId) -> bool {
             )
             || (message.sender.role() == Some(Role::Escrow) && message.sender != receiver && is_service_vat(receiver))
             || (receiver.role() == Some(Role::Kernel) && (is_reply || message.sender == receiver))
+            || (is_injected(Defect::ImmediateBalance) && is_reply && message.sender.role() == Some(Role::Ledger))
             || message.sender.role() == Some(Role::Session))
 }

@@ -15,6 +15,8 @@ pub enum Defect {
     UnsignedCut,
     /// The import of a Wasm ledger omits its holds.
     DroppedImportedHold,
+    /// A contract gets every answer of its shard's ledger service in the same batch.
+    ImmediateBalance,
     /// Both defects. Storage notices most skipped syncs, and the wait for two lost disks then turns the loss into a stall.
     SkippedSyncAndRejoinOfTwoEmptyDisks,
 }

@@ -16,7 +16,7 @@ use kenvat_simulator::{Report, RunOptions, Simulator};
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const DEFECTS: [(&str, Defect); 9] = [
+const DEFECTS: [(&str, Defect); 11] = [
     ("skipped-sync", Defect::SkippedSync),
     ("skipped-sync-and-rejoin", Defect::SkippedSyncAndRejoinOfTwoEmptyDisks),
     ("output-before-commit", Defect::OutputBeforeCommit),
@@ -24,6 +24,8 @@ const DEFECTS: [(&str, Defect); 9] = [
     ("vote-from-rolled-back-disk", Defect::VoteFromRolledBackDisk),
     ("dropped-payout", Defect::DroppedPayout),
     ("repeated-payout", Defect::RepeatedPayout),
+    ("unsigned-cut", Defect::UnsignedCut),
+    ("immediate-balance", Defect::ImmediateBalance),
     ("fencing-disabled", Defect::FencingDisabled),
     ("rejoin-of-two-empty-disks", Defect::RejoinOfTwoEmptyDisks),
 ];

@@ -46,7 +46,7 @@ fn keeps_the_promises_with_the_native_ledger() {
         assert_eq!(report.violation, None, "seed {seed}");
         report.coverage.iter().for_each(|(name, &count)| coverage.add_by_name(name, count));
     }
-    for name in ["swap Paid", "swap Refunded", "keyed repeats", "ledger_messages_total"] {
+    for name in ["swap Paid", "swap Refunded", "keyed repeats", "ledger_messages_total", "audits under load"] {
         assert!(coverage.get(name) > Some(&0), "no seed reached {name}");
     }
 }
@@ -54,13 +54,25 @@ fn keeps_the_promises_with_the_native_ledger() {
 #[test]
 fn catches_a_dropped_or_repeated_payout_to_the_native_ledger() {
     for (defect, expected_check) in
-        [(Defect::DroppedPayout, Check::EscrowOutcome), (Defect::RepeatedPayout, Check::NoUnexpectedError)]
+        [(Defect::DroppedPayout, Check::EscrowOutcome), (Defect::RepeatedPayout, Check::Conservation)]
     {
         assert_caught_with_options(
             RunOptions { defect: Some(defect), is_ledger_native: true, node_count: None },
             expected_check,
         );
     }
+}
+
+#[test]
+fn catches_an_unsigned_cut() {
+    let options = RunOptions { defect: Some(Defect::UnsignedCut), is_ledger_native: true, node_count: None };
+    assert_caught_with_options(options, Check::Conservation);
+}
+
+#[test]
+fn catches_an_immediate_balance() {
+    let options = RunOptions { defect: Some(Defect::ImmediateBalance), is_ledger_native: true, node_count: None };
+    assert_caught_with_options(options, Check::Durability);
 }
 
 #[test]

@@ -78,6 +78,10 @@ impl Simulation {
 }
 
 impl<'a> Session<'a> {
+    pub fn shard(&self) -> kenvat_protocol::ShardId {
+        self.id.shard()
+    }
+
     /// Returns the object for a handle from one of this session's replies.
     pub fn get_object(self, handle: Handle) -> Object<'a> {
         Object { session: self, slot: handle.value, vat: VatId(handle.kind) }

@@ -33,7 +33,7 @@ impl Workload<'_> {
         let trader = simulation.random().choose_value(&market.traders[1..])[0].vat;
         let choice = simulation.random().random_range(0..8);
         let (name, result) = match choice {
-            0 if !simulation.configuration.worker_options.kernel.is_ledger_native => {
+            0 if !self.is_ledger_native() => {
                 ("ledger upgrades", self.upgrade_system_contract(ledger, kenvat_modules::LEDGER).await)
             }
             0 | 1 => ("operator's refunds", self.refund_first_offer(agent).await),

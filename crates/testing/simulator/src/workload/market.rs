@@ -3,12 +3,14 @@
 use std::cell::{Cell, RefCell};
 
 use futures::future::{try_join, try_join_all, try_join3};
-use kenvat_interface::{Amount, Audit, LedgerOptions, NoArguments};
+use kenvat_interface::{Amount, Audit, Data, LedgerOptions, NoArguments};
 use kenvat_modules::{SWAP_AGENT, TRADER};
+use kenvat_protocol::status::Metric;
 use kenvat_test_market::{LedgerPlan, MarketClient};
 use rand::Rng;
 
 use super::account::Account;
+use super::{GATE_CHECK_DURATION, stall_quorums};
 use crate::client::Object;
 use crate::configuration::RandomChoices;
 use crate::simulation::{Simulation, run_concurrently};
@@ -168,6 +170,38 @@ impl<'a> Market<'a> {
             Ok(report.hold_count)
         }));
         Ok(hold_counts.await?.into_iter().sum())
+    }
+
+    /// Has the traders read their balances while nothing can commit. No client can see an answer then, but a trader on the shard
+    /// of its session and its purses could, and would need a turn for each.
+    pub async fn check_balance_gate(&self) -> Result {
+        const CALL_COUNT: usize = 20;
+        let count_turns = || {
+            let cluster = self.simulation.cluster.borrow();
+            let shards = cluster.iter_workers().flat_map(|(_, worker)| worker.get_status().shards);
+            shards.map(|shard| shard.metrics.get_value(Metric::TurnsTotal)).sum::<u64>()
+        };
+        let traders = self.traders.iter().map(|trader| trader[0]);
+        let traders = Vec::from_iter(traders.filter(|trader| trader.vat.shard() == trader.session.shard()));
+        let read_balances = async |trader: &Object<'_>| {
+            let arguments = (None::<u64>, LEDGER_COUNT);
+            Ok(trader.call_until_admitted::<Data>("get_balances", &arguments).await.map(drop)?)
+        };
+        let (call_count, initial_count) = (traders.len() * CALL_COUNT, count_turns());
+        stall_quorums(self.simulation);
+        let mut reads = std::pin::pin!(run_concurrently(traders.iter().cycle().take(call_count).map(read_balances)));
+        if let Some(result) = self.simulation.run_with_timeout(GATE_CHECK_DURATION, &mut reads).await {
+            ensure!(call_count == 0, Durability, "a balance was read while only one disk could write");
+            return result;
+        }
+        // The excess covers the timers of other vats.
+        let turn_count = count_turns().saturating_sub(initial_count) as usize;
+        ensure!(
+            turn_count < call_count + CALL_COUNT,
+            Durability,
+            "{call_count} reads took {turn_count} turns before a commit"
+        );
+        reads.await
     }
 
     /// Call this after every offer has its receipt.

@@ -21,6 +21,17 @@ use crate::client::Object;
 use crate::simulation::{Simulation, run_concurrently};
 use crate::violation::Result;
 
+const GATE_CHECK_DURATION: Duration = Duration::from_millis(200);
+
+/// Stalls the disks of all nodes but one for [`GATE_CHECK_DURATION`].
+fn stall_quorums(simulation: &Simulation) {
+    let cluster = &mut *simulation.cluster.borrow_mut();
+    let working_index = cluster.random.random_range(0..cluster.nodes.len());
+    for (_, node) in cluster.nodes.iter_mut().enumerate().filter(|(index, _)| *index != working_index) {
+        node.disk_stalled_until = cluster.now + GATE_CHECK_DURATION;
+    }
+}
+
 /// Two accounts that trade with each other, and a set of message streams.
 pub struct Workload<'a> {
     simulation: &'a Simulation,
@@ -60,13 +71,29 @@ impl<'a> Workload<'a> {
             ),
             self.repeat_at_random_times(30, async || self.streams.send_burst().await),
             self.repeat_at_random_times(2, async || self.intervene().await),
-            self.repeat_at_random_times(3, async || self.market.audit_ledgers().await.map(drop)),
+            self.run_audits(),
             self.repeat_at_random_times(4, async || {
                 authority::attempt_call(&self.market, self.unprivileged_home).await
             }),
         )
         .await
         .map(drop)
+    }
+
+    fn is_ledger_native(&self) -> bool {
+        self.simulation.configuration.worker_options.kernel.is_ledger_native
+    }
+
+    /// The native ledger's audit is exact only if every message that crosses its cut counts, so it runs all the time.
+    async fn run_audits(&self) -> Result {
+        if !self.is_ledger_native() {
+            return self.repeat_at_random_times(3, async || self.market.audit_ledgers().await.map(drop)).await;
+        }
+        while self.simulation.now() < self.simulation.load_end.get() {
+            self.market.audit_ledgers().await?;
+            self.simulation.record_coverage("audits under load", 1);
+        }
+        Ok(())
     }
 
     async fn repeat_at_random_times(&self, count: usize, operation: impl AsyncFn() -> Result) -> Result {
@@ -95,6 +122,7 @@ impl<'a> Workload<'a> {
     }
 
     pub async fn check_output_gate(&self) -> Result {
-        self.streams.check_output_gate().await
+        self.streams.check_output_gate().await?;
+        if self.is_ledger_native() { self.market.check_balance_gate().await } else { Ok(()) }
     }
 }

@@ -8,6 +8,7 @@ use kenvat_interface::Decode;
 use rand::Rng;
 
 use super::account::Account;
+use super::{GATE_CHECK_DURATION, stall_quorums};
 use crate::client::Object;
 use crate::configuration::RandomChoices;
 use crate::simulation::{Simulation, run_concurrently};
@@ -17,7 +18,6 @@ const CHECKER_COUNT: usize = 3;
 /// Stream `n` goes from checker `n / CHECKER_COUNT` to checker `n % CHECKER_COUNT`.
 const STREAM_COUNT: usize = CHECKER_COUNT * CHECKER_COUNT;
 const DELIVERY_TIMEOUT: Duration = Duration::from_secs(60);
-const GATE_CHECK_DURATION: Duration = Duration::from_millis(200);
 
 #[derive(Debug, Decode)]
 #[value(crate = kenvat_interface, extensible)]
@@ -80,15 +80,9 @@ impl<'a> Streams<'a> {
         }
     }
 
-    /// Stalls the disks of all nodes but one, so that no new turn can reach two disks, and requires silence.
+    /// Requires silence while no new turn can reach two disks.
     pub async fn check_output_gate(&self) -> Result {
-        {
-            let cluster = &mut *self.simulation.cluster.borrow_mut();
-            let working_index = cluster.random.random_range(0..cluster.nodes.len());
-            for (_, node) in cluster.nodes.iter_mut().enumerate().filter(|(index, _)| *index != working_index) {
-                node.disk_stalled_until = cluster.now + GATE_CHECK_DURATION;
-            }
-        }
+        stall_quorums(self.simulation);
         let mut burst = std::pin::pin!(self.send_burst());
         let early_result = self.simulation.run_with_timeout(GATE_CHECK_DURATION, &mut burst).await;
         ensure!(early_result.is_none(), Durability, "a call was answered while only one disk could write");

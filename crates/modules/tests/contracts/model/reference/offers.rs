@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use kenvat_interface::EntryKind;
 
-use super::{KeyOutcome, Model, can_receive, create_entry};
+use super::{KeyOutcome, Model, Rules, can_receive, create_entry};
 use crate::model::program::*;
 use crate::model::search::{Mismatch, Outputs};
 
@@ -109,9 +109,15 @@ pub fn explain_by_waiting_offer(id: CallId, call: &LedgerCall, phase: &Phase) ->
 }
 
 impl Offer {
-    fn create_answer(&self, kind: WaiterKind, receipt: Receipt) -> Answer {
-        match kind {
-            WaiterKind::SubmitOffer => Answer::Submitted { offer_key: self.offer_key, receipt: Some(receipt) },
+    /// The native ledger gives the purse in a key's receipt to no reference from after a revocation, because a thief may have it.
+    fn create_answer(&self, (target, kind): (Reference, WaiterKind), receipt: Receipt, rules: Rules) -> Answer {
+        match (kind, receipt) {
+            (_, Receipt::Paid { payee: Payee::NewPurse(_), .. })
+                if rules.is_native && target.epoch != self.source.epoch =>
+            {
+                Answer::Failed(Failure::Conflict)
+            }
+            (WaiterKind::SubmitOffer, _) => Answer::Submitted { offer_key: self.offer_key, receipt: Some(receipt) },
             _ => Answer::Receipt(receipt),
         }
     }
@@ -171,14 +177,14 @@ impl Model {
         tag: OfferTag,
         observed: Option<&Answer>,
     ) -> Option<Answer> {
-        let offer = self.get_offer(tag);
+        let (rules, offer) = (self.rules, self.get_offer(tag));
         let kind = match call.method {
             Method::MakeOffer { .. } => WaiterKind::MakeOffer,
             Method::SubmitOffer(_) => WaiterKind::SubmitOffer,
             _ => WaiterKind::WaitForReceipt,
         };
         if let Some(receipt) = offer.receipt.filter(|_| offer.is_receipt_sent) {
-            return Some(offer.create_answer(kind, receipt));
+            return Some(offer.create_answer((call.target, kind), receipt, rules));
         }
         // An offer can end before the escrow has confirmed it.
         if kind == WaiterKind::SubmitOffer && !matches!(observed, Some(Answer::Submitted { receipt: Some(_), .. })) {
@@ -461,7 +467,7 @@ impl Model {
         for (call, target, kind) in std::mem::take(&mut offer.waiters) {
             let has_purse = matches!(receipt, Receipt::Paid { payee: Payee::NewPurse(_), .. });
             let is_withheld = has_purse && kind != WaiterKind::MakeOffer && self.is_revoked(target);
-            let answer = self.offers[&tag].create_answer(kind, receipt);
+            let answer = self.offers[&tag].create_answer((target, kind), receipt, self.rules);
             outputs.emit_answer(call, if is_withheld { Answer::Failed(Failure::Retired) } else { answer })?;
         }
         Ok(())
