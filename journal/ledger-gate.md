@@ -35,6 +35,19 @@ hold, limit and audit total.
   agent's `handle_offer_closed` is now an output. The race of an offer with the revocation of its destination shows only in
   the payout, so the model leaves that open until then.
 
+## What the gate has found
+
+The contract tests run on both ledgers: `crates/testing/native-ledger-tests` builds the same sources with `cfg(native_ledger)`. An
+environment variable would have saved that build, but cannot turn an expected failure into an ordinary test.
+
+| Defect of the native ledger | Found by |
+|---|---|
+| A statement included its caller's later calls after a failover, and failed after a later `close`. | The model |
+| A keyed call that waited through an outage ran again after its repeat's key had expired. | The tests of outages |
+| A revocation left the waiting transfers into the purse, and the mint's waiting calls. | The tests of revocations |
+| A token could fill its account's ledger bytes with transferred items. | The tests of quotas |
+| After the conversion, an open offer paid a destination that had been revoked before that offer. | The model, with a conversion at a random call |
+
 ## Where the Wasm ledger differs from the model
 
 The generator avoids the first three for the Wasm ledger, and the model accepts the others from it alone.

@@ -6,10 +6,11 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use kenvat_client::audit::{Completeness, audit_facet, audit_ledger_with_timeout};
 use kenvat_client::interface::{Audit, ItemRange, LedgerOptions, NoArguments, Supply};
+use kenvat_local_cluster::LocalClusterOptions;
 use kenvat_protocol::VatId;
 use serde_json::{Value, json};
 
-use crate::fixture::{Fixture, RunCommand, wait_until};
+use crate::fixture::{Fixture, RunCommand, ShardNodes, wait_until};
 use crate::http::api::Api;
 
 async fn create_ledgers(fixture: &Fixture, ledger_count: usize, supply: Supply) -> Result<Vec<u64>> {
@@ -65,13 +66,8 @@ async fn commands_for_ledgers_refuse_a_contract_that_answers_like_one() -> Resul
     Ok(())
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
-async fn audit_reports_the_available_shards_and_names_the_others() -> Result<()> {
-    let fixture = Fixture::start(5).await?;
-    let shards = fixture.wait_until_healthy()?;
-    let vats = create_ledgers(&fixture, shards.len() - 1, Supply::Units(7)).await?;
-    assert_eq!(fixture.build_admin_command("audit").get_json()?["result"], "balanced");
-
+/// Kills two nodes, and returns the shards that have lost their quorum. Shard 1 is not among them.
+async fn stop_shards(fixture: &Fixture, shards: &[ShardNodes]) -> Result<BTreeSet<usize>> {
     let find_lost_shards = |nodes: [usize; 2]| {
         let is_lost = |&shard: &usize| nodes.iter().all(|node| shards[shard].list_nodes().contains(node));
         BTreeSet::from_iter((1..shards.len()).filter(is_lost))
@@ -86,7 +82,46 @@ async fn audit_reports_the_available_shards_and_names_the_others() -> Result<()>
         Ok(shards.filter(|(shard, _)| !lost_shards.contains(shard)).all(|(_, health)| health.leader.is_some()))
     };
     wait_until(has_expected_leaders).await?;
+    Ok(lost_shards)
+}
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn native_audit_names_the_unavailable_shards_and_can_sum_the_others() -> Result<()> {
+    let options = LocalClusterOptions { is_ledger_native: true, ..Fixture::create_options(5, 1) };
+    let fixture = Fixture::start_with_options(options).await?;
+    let shards = fixture.wait_until_healthy()?;
+    let vats = create_ledgers(&fixture, shards.len() - 1, Supply::Units(7)).await?;
+    assert_eq!(fixture.build_admin_command("audit --partial").get_json()?["balanced_count"], vats.len());
+
+    let lost_shards = stop_shards(&fixture, &shards).await?;
+    for is_partial in [false, true] {
+        let output = fixture.build_admin_command("audit --json").args(is_partial.then_some("--partial")).output()?;
+        let audit: Value = serde_json::from_slice(&output.stdout)?;
+        assert!(!output.status.success() && String::from_utf8(output.stderr)?.contains("the audit is incomplete"));
+        assert_eq!(
+            (&audit["unchecked_count"], &audit["unavailable_shards"]),
+            (&json!(vats.len()), &json!(lost_shards))
+        );
+        for (index, &vat) in vats.iter().enumerate() {
+            let ledger = &audit["ledgers"][index];
+            if is_partial && !lost_shards.contains(&(VatId(vat).shard().0 as usize)) {
+                assert_eq!((&ledger["result"], &ledger["purse_total"]), (&json!("partial"), &json!(7)), "{audit}");
+            } else {
+                assert!(ledger["result"].as_str().is_some_and(|text| text.ends_with("is unavailable")), "{audit}");
+            }
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn audit_reports_the_available_shards_and_names_the_others() -> Result<()> {
+    let fixture = Fixture::start(5).await?;
+    let shards = fixture.wait_until_healthy()?;
+    let vats = create_ledgers(&fixture, shards.len() - 1, Supply::Units(7)).await?;
+    assert_eq!(fixture.build_admin_command("audit").get_json()?["result"], "balanced");
+
+    let lost_shards = stop_shards(&fixture, &shards).await?;
     let output = fixture.build_admin_command("ledger upgrade --json").output()?;
     let upgrade: Value = serde_json::from_slice(&output.stdout)?;
     assert!(!output.status.success());

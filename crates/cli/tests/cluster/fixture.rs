@@ -55,13 +55,16 @@ impl Fixture {
     }
 
     pub async fn start_with_workers(node_count: usize, worker_count: u8) -> Result<Self> {
-        Self::start_with_options(LocalClusterOptions {
+        Self::start_with_options(Self::create_options(node_count, worker_count)).await
+    }
+
+    pub fn create_options(node_count: usize, worker_count: u8) -> LocalClusterOptions {
+        LocalClusterOptions {
             workers_per_node: Some(worker_count),
             shards_per_worker: Some(2),
             timeout: TEST_TIMEOUT,
             ..LocalClusterOptions::new(BINARY, node_count)
-        })
-        .await
+        }
     }
 
     pub async fn start_with_options(options: LocalClusterOptions) -> Result<Self> {

@@ -94,8 +94,7 @@ impl Generator {
     pub fn new(profile: Profile, seed: u64) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let main_caller = rng.random_range(0..CALLER_ACCOUNTS.len());
-        let has_wasm_partitions = profile.placement == Placement::Partitions && !profile.is_native;
-        let ordered_purses = has_wasm_partitions.then(|| BTreeSet::from([UNIT_LEDGER]));
+        let ordered_purses = (profile.placement == Placement::Partitions).then(|| BTreeSet::from([UNIT_LEDGER]));
         let (next_call_id, phase_start_id, keyed_calls, new_offers, phase_keys, permanent_purses) = Default::default();
         Self {
             rng,
@@ -146,8 +145,9 @@ impl Generator {
     pub fn generate_phase(&mut self, model: &Model) -> Vec<Call> {
         self.phase_start_id = self.next_call_id;
         self.new_offers.clear();
+        self.ordered_purses.take_if(|_| !model.rules.may_be_wasm());
         self.phase_keys.clear();
-        let methods = match (model.rules.has_policy, self.rng.random_ratio(2, 3), self.profile.is_native) {
+        let methods = match (model.rules.has_policy, self.rng.random_ratio(2, 3), !model.rules.may_be_wasm()) {
             (false, ..) => [BALANCE_METHODS, DEPENDENT_METHODS, IMMEDIATE_METHODS].concat(),
             (true, true, true) => [BALANCE_METHODS, DEPENDENT_METHODS].concat(),
             (true, true, false) => BALANCE_METHODS.into(),
@@ -338,7 +338,7 @@ impl Generator {
     /// A Wasm ledger refuses a conflicting key while the first call is in progress, even if that will not use it.
     fn can_reuse_key(&self, model: &Model, key: u64) -> bool {
         let has_waiting_calls = model.rules.has_policy || self.ordered_purses.is_some();
-        self.profile.is_native || !has_waiting_calls || !self.phase_keys.contains(&key)
+        !model.rules.may_be_wasm() || !has_waiting_calls || !self.phase_keys.contains(&key)
     }
 
     fn choose_key(&mut self, model: &Model, target: Reference) -> u64 {

@@ -9,6 +9,7 @@ mod program;
 mod reference;
 mod search;
 
+use std::cmp::Ordering;
 use std::collections::BTreeSet;
 use std::ops::Range;
 
@@ -17,12 +18,13 @@ use kenvat_harness::Faults;
 use self::driver::Driver;
 use self::generator::Generator;
 use self::program::*;
-use self::reference::{Model, Rules};
+use self::reference::{Implementation, Model, Rules};
 use self::search::check_phase;
 use crate::market::IS_NATIVE;
 use crate::seeds::run_seeds;
 
 const DEFAULT_SEEDS: Range<u64> = 0..32;
+const IMPLEMENTATION: Implementation = if IS_NATIVE { Implementation::Native } else { Implementation::Wasm };
 const PHASE_COUNT: usize = 16;
 
 /// Where new purses go.
@@ -39,7 +41,8 @@ enum Placement {
 
 #[derive(Clone, Copy, Debug)]
 struct Profile {
-    is_native: bool,
+    /// With [`Implementation::Both`], a random phase converts the Wasm ledgers.
+    implementation: Implementation,
     placement: Placement,
     has_several_callers: bool,
 }
@@ -56,16 +59,23 @@ impl Profile {
 
 /// Runs the program of `seed`, and passes each phase to `inspect_phase` with the state before it.
 fn run_program(profile: Profile, seed: u64, mut inspect_phase: impl FnMut(&Model, &mut Phase)) {
-    let rules = Rules { has_policy: seed & 1 != 0, has_journal: seed & 2 != 0, is_native: profile.is_native };
+    let conversion_index = 4 + (seed >> 3) as usize % 8;
+    let get_implementation = |phase_index: usize| match (profile.implementation, phase_index.cmp(&conversion_index)) {
+        (Implementation::Both, Ordering::Less) => Implementation::Wasm,
+        (Implementation::Both, Ordering::Greater) => Implementation::Native,
+        (implementation, _) => implementation,
+    };
+    let rules = Rules { has_policy: seed & 1 != 0, has_journal: seed & 2 != 0, implementation: get_implementation(0) };
     let faults = if seed & 4 != 0 { Faults::FREQUENT } else { Faults::default() };
     let (mut model, mut generator) = (Model::new(rules), Generator::new(profile, seed));
     let mut driver = Driver::new(profile, rules, faults, seed);
     for index in 0..PHASE_COUNT {
+        model.rules.implementation = get_implementation(index);
         let first_id = generator.next_call_id;
         let calls = if index == 0 { generator.generate_first_phase(&model) } else { generator.generate_phase(&model) };
         let mut phase = driver.run_phase(&model, first_id, calls);
         let next_model = check_phase(&model, &phase, !profile.has_several_callers)
-            .unwrap_or_else(|report| panic!("seed {seed}, phase {index}, {rules:?}: {report}"));
+            .unwrap_or_else(|report| panic!("seed {seed}, phase {index}, {:?}: {report}", model.rules));
         generator.record_phase(&model, &phase);
         inspect_phase(&model, &mut phase);
         model = next_model;
@@ -90,8 +100,8 @@ fn list_result_kinds(phase: &Phase) -> impl Iterator<Item = String> {
     })
 }
 
-fn check_programs(placement: Placement, has_several_callers: bool) {
-    let (profile, mut kinds) = (Profile { is_native: IS_NATIVE, placement, has_several_callers }, BTreeSet::new());
+fn check_programs(implementation: Implementation, placement: Placement, has_several_callers: bool) {
+    let (profile, mut kinds) = (Profile { implementation, placement, has_several_callers }, BTreeSet::new());
     run_seeds(DEFAULT_SEEDS, |seed| run_program(profile, seed, |_, phase| kinds.extend(list_result_kinds(phase))));
     let expected_kinds = "InsufficientFunds,Veto,Frozen,Retired,Forbidden,InvalidArgument,Conflict,Cancelled,Expired,\
         Rejected,Destination,NewPurse,Hold,Release,Refund,Change,Payout,Payout without an offer,Notification";
@@ -101,40 +111,59 @@ fn check_programs(placement: Placement, has_several_callers: bool) {
 
 #[test]
 fn one_caller_gets_the_answers_of_its_call_order() {
-    check_programs(Placement::Local, false);
+    check_programs(IMPLEMENTATION, Placement::Local, false);
 }
 
 #[test]
 fn one_caller_gets_the_answers_of_its_call_order_from_partitions() {
-    check_programs(Placement::Partitions, false);
+    check_programs(IMPLEMENTATION, Placement::Partitions, false);
 }
 
 #[test]
 fn several_callers_get_the_answers_of_a_serial_order() {
-    check_programs(Placement::Local, true);
+    check_programs(IMPLEMENTATION, Placement::Local, true);
 }
 
 #[test]
 #[cfg(native_ledger)]
 fn one_caller_gets_the_answers_of_its_call_order_from_spread_purses() {
-    check_programs(Placement::Spread, false);
+    check_programs(IMPLEMENTATION, Placement::Spread, false);
 }
 
 #[test]
 #[cfg(native_ledger)]
 fn several_callers_get_the_answers_of_a_serial_order_from_partitions() {
-    check_programs(Placement::Partitions, true);
+    check_programs(IMPLEMENTATION, Placement::Partitions, true);
 }
 
 #[test]
 #[cfg(native_ledger)]
 fn several_callers_get_the_answers_of_a_serial_order_from_spread_purses() {
-    check_programs(Placement::Spread, true);
+    check_programs(IMPLEMENTATION, Placement::Spread, true);
+}
+
+#[test]
+#[cfg(not(native_ledger))]
+#[should_panic(expected = "left: [18]")]
+fn known_issue_conversion_at_any_call_keeps_the_answers_of_one_caller() {
+    check_programs(Implementation::Both, Placement::Local, false);
+}
+
+#[test]
+#[cfg(not(native_ledger))]
+fn conversion_at_any_call_keeps_the_answers_of_partitions() {
+    check_programs(Implementation::Both, Placement::Partitions, false);
+}
+
+#[test]
+#[cfg(not(native_ledger))]
+fn conversion_at_any_call_keeps_the_answers_of_several_callers() {
+    check_programs(Implementation::Both, Placement::Local, true);
 }
 
 #[test]
 fn search_rejects_a_phase_with_a_missing_or_repeated_output() {
-    let profile = Profile { is_native: IS_NATIVE, placement: Placement::Local, has_several_callers: true };
+    let profile = Profile { implementation: IMPLEMENTATION, placement: Placement::Local, has_several_callers: true };
     run_program(profile, 2, |model, phase| {
         // Without a notification, the order of a `set_listener` could be another.
         phase.outputs.sort_by_key(|output| !matches!(output, Output::Notification { .. }));
@@ -147,7 +176,7 @@ fn search_rejects_a_phase_with_a_missing_or_repeated_output() {
 
 #[test]
 fn search_rejects_answers_that_only_another_call_order_gives() {
-    let model = Model::new(Rules { has_policy: false, has_journal: false, is_native: true });
+    let model = Model::new(Rules { has_policy: false, has_journal: false, implementation: IMPLEMENTATION });
     let treasury = Reference { purse: UNIT_LEDGER, epoch: 0, facet: Facet::Full };
     let calls = [Method::Withdraw { amount: 5, position: 0 }, Method::GetBalance];
     let mut snapshot = model.create_snapshot();

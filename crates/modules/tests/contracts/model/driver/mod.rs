@@ -15,7 +15,7 @@ use rand_chacha::ChaCha8Rng;
 
 use self::answers::RawAnswer;
 use super::program::*;
-use super::reference::{Model, Rules};
+use super::reference::{Implementation, Model, Rules};
 use super::{Placement, Profile};
 use crate::market::{FIXTURE, Market};
 use crate::relay::build_relay;
@@ -82,7 +82,7 @@ pub struct Driver {
 impl Driver {
     pub fn new(profile: Profile, rules: Rules, faults: Faults, seed: u64) -> Self {
         let mut options = HarnessOptions { seed, shard_count: SHARD_COUNT, ..HarnessOptions::default() };
-        options.kernel.is_ledger_native = profile.is_native;
+        options.kernel.is_ledger_native = rules.may_be_native();
         options.system_modules.ledger = include_bytes!("../../../released/ledger-0.3.0.wasm").as_slice().into();
         let (mut market, mut rng) = (Market::new(options), ChaCha8Rng::seed_from_u64(seed));
         let homes = [market.home, market.create_account("customer"), market.create_account("agent")];
@@ -307,11 +307,19 @@ impl Driver {
         !self.pending_audits.is_empty() || self.pending_calls.iter().any(|(_, call, _)| !awaits_receipt(call))
     }
 
+    fn convert_ledgers(&mut self) {
+        let duration = Duration::from_micros(self.rng.random_range(0..8000));
+        self.advance_time(duration);
+        self.market.cluster().restart_with_native_ledger();
+    }
+
     /// Runs `calls`, whose ids start at `first_id`. `model` has the state before them.
     pub fn run_phase(&mut self, model: &Model, first_id: CallId, calls: Vec<Call>) -> Phase {
         let commands = Vec::from_iter(calls.iter().map(|call| self.create_command(model, call)));
         let (audit_index, mut recorded_calls) = (self.rng.random_range(0..calls.len().max(1)), Vec::new());
         self.market.cluster().set_faults(self.faults);
+        let is_converted = model.rules.implementation == Implementation::Both;
+        let conversion_index = is_converted.then(|| self.rng.random_range(0..calls.len().max(1)));
         for (index, (call, (session, command))) in calls.into_iter().zip(commands).enumerate() {
             if index == audit_index {
                 (0..LEDGER_COUNT).for_each(|ledger| self.start_audit(ledger));
@@ -324,6 +332,12 @@ impl Driver {
             let (id, answered_calls) = (first_id + index as u64, self.answers.iter().map(|answer| answer.0).collect());
             self.pending_calls.push((id, call.clone(), self.market.submit_command(session, command)));
             recorded_calls.push(RecordedCall { id, call, answered_calls });
+            if conversion_index == Some(index) {
+                self.convert_ledgers();
+            }
+        }
+        if is_converted && recorded_calls.is_empty() {
+            self.convert_ledgers();
         }
         let deadline_us = self.market.get_time_us() + ANSWER_TIMEOUT.as_micros() as u64;
         while (self.answer_policy_requests() || self.is_answer_due()) && self.market.get_time_us() < deadline_us {

@@ -20,8 +20,32 @@ pub use self::offers::{Event, Offer, PurseSet};
 pub struct Rules {
     pub has_policy: bool,
     pub has_journal: bool,
-    /// Selects the differences that `journal/ledger-gate.md` lists.
-    pub is_native: bool,
+    pub implementation: Implementation,
+}
+
+/// Selects the differences that `journal/ledger-gate.md` lists.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Implementation {
+    Wasm,
+    /// The phase includes the conversion, so either may serve a call.
+    Both,
+    Native,
+}
+
+impl Rules {
+    pub fn may_be_wasm(self) -> bool {
+        self.implementation != Implementation::Native
+    }
+
+    pub fn may_be_native(self) -> bool {
+        self.implementation != Implementation::Wasm
+    }
+
+    /// Returns whether the repeat of a key whose result has a purse is refused, given that the purse which was called has been
+    /// revoked since. A thief may have the purse in the result. A converted key does not know its epoch.
+    fn is_result_withheld(self, is_converted: bool, observed: Option<&Answer>) -> bool {
+        self.may_be_native() && (!is_converted || observed == Some(&Answer::Failed(Failure::Conflict)))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -31,6 +55,8 @@ pub struct Purse {
     pub is_closed: bool,
     /// The epoch of the reference whose call has created it.
     source_epoch: u32,
+    /// Whether a Wasm ledger may have created it.
+    is_converted: bool,
     has_listener: bool,
     newest_entry_amount: Option<Quantity>,
     /// By offer key, whether the newest offer that has ended was paid.
@@ -134,7 +160,16 @@ impl Model {
         let (epoch, is_closed, source_epoch, has_listener, newest_entry_amount, outcomes) = Default::default();
         self.purses.insert(
             index,
-            Purse { state, epoch, is_closed, source_epoch, has_listener, newest_entry_amount, outcomes },
+            Purse {
+                state,
+                epoch,
+                is_closed,
+                source_epoch,
+                is_converted: self.rules.may_be_wasm(),
+                has_listener,
+                newest_entry_amount,
+                outcomes,
+            },
         );
     }
 
@@ -221,9 +256,11 @@ impl Model {
             (Some((Method::SubmitOffer(_), outcome)), Method::WaitForReceipt) => {
                 return Ok(self.report_outcome(id, call, outcome, outputs));
             }
-            // A thief may have created that purse, and kept the reference.
             (Some((Method::Withdraw { .. }, KeyOutcome::Answer(Answer::Purse(purse)))), _)
-                if self.rules.is_native && self.purses[&purse].source_epoch != target.epoch =>
+                if self.purses[&purse].source_epoch != target.epoch
+                    && self
+                        .rules
+                        .is_result_withheld(self.purses[&purse].is_converted, outputs.phase.find_answer(id)) =>
             {
                 return Ok(Some(Answer::Failed(Failure::Conflict)));
             }
@@ -261,7 +298,7 @@ impl Model {
     ) -> Option<Answer> {
         match outcome {
             KeyOutcome::Answer(answer) => Some(answer),
-            KeyOutcome::Offer(tag) => self.report_offer(id, call, tag, outputs.phase.find_answer(id)),
+            KeyOutcome::Offer(tag) => self.report_offer(id, call, tag, outputs.phase),
         }
     }
 
@@ -303,7 +340,7 @@ impl Model {
             if let Some(destination) = destination {
                 fail_if(!can_receive(destination.facet), Failure::Forbidden);
                 // In the native ledger a source's error comes first, unless another caller's revocation ends the call.
-                let is_hidden = self.rules.is_native && lacks_funds && is_order_exact;
+                let is_hidden = !self.rules.may_be_wasm() && lacks_funds && is_order_exact;
                 fail_if(self.is_retired(destination) && !is_hidden, Failure::Retired);
             }
         }

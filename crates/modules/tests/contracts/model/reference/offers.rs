@@ -16,14 +16,19 @@ pub struct Offer {
     /// Whether the escrow has yet to decide.
     pub is_open: bool,
     is_held: bool,
+    /// Whether a Wasm ledger may have opened it.
+    is_converted: bool,
     account: usize,
     /// Whether the destination could receive, and was not revoked, when the offer was made. `None` if both were
     /// concurrent, so that only the payout shows their order.
     has_valid_destination: Option<bool>,
     receipt: Option<Receipt>,
     is_receipt_sent: bool,
-    waiters: Vec<(CallId, Reference, WaiterKind)>,
+    waiters: Vec<Waiter>,
 }
+
+/// A call, and the reference that it has used.
+type Waiter = (CallId, Reference, WaiterKind);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum WaiterKind {
@@ -109,11 +114,11 @@ pub fn explain_by_waiting_offer(id: CallId, call: &LedgerCall, phase: &Phase) ->
 }
 
 impl Offer {
-    /// The native ledger gives the purse in a key's receipt to no reference from after a revocation, because a thief may have it.
-    fn create_answer(&self, (target, kind): (Reference, WaiterKind), receipt: Receipt, rules: Rules) -> Answer {
+    fn create_answer(&self, (id, target, kind): Waiter, receipt: Receipt, rules: Rules, phase: &Phase) -> Answer {
         match (kind, receipt) {
             (_, Receipt::Paid { payee: Payee::NewPurse(_), .. })
-                if rules.is_native && target.epoch != self.source.epoch =>
+                if target.epoch != self.source.epoch
+                    && rules.is_result_withheld(self.is_converted, phase.find_answer(id)) =>
             {
                 Answer::Failed(Failure::Conflict)
             }
@@ -155,6 +160,7 @@ impl Model {
             offer_key,
             is_open: true,
             is_held: true,
+            is_converted: self.rules.may_be_wasm(),
             account: call.get_account(),
             has_valid_destination,
             receipt: None,
@@ -175,8 +181,9 @@ impl Model {
         id: CallId,
         call: &LedgerCall,
         tag: OfferTag,
-        observed: Option<&Answer>,
+        phase: &Phase,
     ) -> Option<Answer> {
+        let observed = phase.find_answer(id);
         let (rules, offer) = (self.rules, self.get_offer(tag));
         let kind = match call.method {
             Method::MakeOffer { .. } => WaiterKind::MakeOffer,
@@ -184,7 +191,7 @@ impl Model {
             _ => WaiterKind::WaitForReceipt,
         };
         if let Some(receipt) = offer.receipt.filter(|_| offer.is_receipt_sent) {
-            return Some(offer.create_answer((call.target, kind), receipt, rules));
+            return Some(offer.create_answer((id, call.target, kind), receipt, rules, phase));
         }
         // An offer can end before the escrow has confirmed it.
         if kind == WaiterKind::SubmitOffer && !matches!(observed, Some(Answer::Submitted { receipt: Some(_), .. })) {
@@ -348,7 +355,7 @@ impl Model {
             }
             Event::Release { tag, change } => {
                 let amount = self.end_hold(tag, change);
-                if self.rules.is_native {
+                if self.rules.may_be_native() {
                     self.events.insert(Event::Unlist(tag));
                 } else {
                     self.unlist_hold(tag, true);
@@ -370,7 +377,7 @@ impl Model {
                 self.get_offer(tag).receipt = Some(Receipt::Paid { amount, change, payee });
                 if let Some((purse, offer_key)) = payer.filter(|_| self.rules.has_journal) {
                     // A Wasm partition names a remote destination before it knows whether that is usable.
-                    let named_purse = (!self.rules.is_native).then_some(terms.destination.purse);
+                    let named_purse = self.rules.may_be_wasm().then_some(terms.destination.purse);
                     let mut emit_release =
                         |counterparty| outputs.emit_output(Output::Release { purse, offer_key, counterparty });
                     if named_purse.is_none_or(|named_purse| emit_release(named_purse).is_err()) {
@@ -428,12 +435,12 @@ impl Model {
         let ledger = self.get_ledger(destination);
         let is_usable = is_valid.unwrap_or(new_purse.is_none()) && !self.purses[&destination.purse].is_closed;
         let needs_purse = !is_usable && entry.amount > 0;
-        let is_vetoed = self.rules.is_native && self.rules.has_policy && account == CUSTOMER_ACCOUNT;
+        let is_vetoed = self.rules.may_be_native() && self.rules.has_policy && account == CUSTOMER_ACCOUNT;
         let (payee, purse) = match new_purse {
             None if entry.amount == 0 => {
                 // A Wasm ledger without a hold in the settlement learns neither the offer's key nor its time.
                 let entries = [entry, Entry { offer_key: None, ..entry }];
-                let entries = &entries[..if self.rules.is_native { usize::from(is_usable) } else { 2 }];
+                let entries = &entries[..if self.rules.may_be_wasm() { 2 } else { usize::from(is_usable) }];
                 let is_recorded =
                     entries.iter().any(|&entry| self.record_entry(destination.purse, entry, outputs).is_ok());
                 if is_usable && is_valid.is_some() && !is_recorded {
@@ -450,7 +457,7 @@ impl Model {
                     .transpose()?;
                 return Ok((Payee::UnapprovedPurse, Some(UNAPPROVED_PURSE)));
             }
-            Some(purse) if needs_purse && !is_vetoed && purse != UNAPPROVED_PURSE => {
+            Some(purse) if needs_purse && (!is_vetoed || self.rules.may_be_wasm()) && purse != UNAPPROVED_PURSE => {
                 self.insert_purse(purse, ledger, account);
                 (Payee::NewPurse(purse), purse)
             }
@@ -467,7 +474,7 @@ impl Model {
         for (call, target, kind) in std::mem::take(&mut offer.waiters) {
             let has_purse = matches!(receipt, Receipt::Paid { payee: Payee::NewPurse(_), .. });
             let is_withheld = has_purse && kind != WaiterKind::MakeOffer && self.is_revoked(target);
-            let answer = self.offers[&tag].create_answer((target, kind), receipt, self.rules);
+            let answer = self.offers[&tag].create_answer((call, target, kind), receipt, self.rules, outputs.phase);
             outputs.emit_answer(call, if is_withheld { Answer::Failed(Failure::Retired) } else { answer })?;
         }
         Ok(())
