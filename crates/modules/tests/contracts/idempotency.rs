@@ -5,8 +5,8 @@ use std::time::{Duration, Instant};
 use kenvat_harness::{Faults, HarnessOptions, PendingCall, create_own_handle};
 use kenvat_interface::limits::KEY_CAPACITY;
 use kenvat_interface::{
-    AccountUsage, Allocation, Amount, Data, Fee, Handle, IdempotencyKey, NoArguments, OfferView, Operation, Outcome,
-    PolicyRequest, Receipt, Result, Status, SubmittedOffer,
+    AccountUsage, Allocation, Amount, Data, Encode, Encoder, Fee, Handle, IdempotencyKey, NoArguments, OfferView,
+    Operation, Outcome, PolicyRequest, Receipt, Result, Status, SubmittedOffer,
 };
 use kenvat_modules::{LEDGER, SWAP_AGENT};
 
@@ -330,6 +330,36 @@ fn submitted_offer_is_open_or_has_its_receipt() -> Result {
     assert_eq!(late.receipt, Some(create_refund_receipt(1, "expired")));
     market.assert_balance(wallet, 75);
     market.assert_no_turn_failed();
+    Ok(())
+}
+
+#[test]
+fn repeated_offer_may_order_the_maps_in_its_data_differently() -> Result {
+    struct Entries<T>(Vec<(u64, T)>);
+
+    impl<T: Encode> Encode for Entries<T> {
+        fn encode(&self, encoder: &mut Encoder<'_>) {
+            encoder.begin_map(self.0.len());
+            for (key, value) in &self.0 {
+                key.encode(encoder);
+                value.encode(encoder);
+            }
+        }
+    }
+
+    let mut market = Market::default();
+    let [money, tickets] = [UNITS, ITEMS].map(|supply| market.open_ledger(supply));
+    let mut submit = |prices: [(u64, u64); 2], seats: [u64; 2]| {
+        let terms = create_terms(30, [1]).with_data(&(Entries(vec![(1, Entries(prices.into()))]), seats));
+        market.call::<SubmittedOffer>(money.treasury, "submit_offer", &("order", TEST_AGENT, tickets.treasury, terms))
+    };
+    let offer = submit([(14, 30), (9, 25)], [14, 9])?;
+    assert_eq!(submit([(14, 30), (9, 25)], [14, 9]), Ok(offer.clone()));
+    assert_error(submit([(14, 25), (9, 30)], [14, 9]), Status::Conflict, "");
+    assert_error(submit([(14, 30), (9, 25)], [9, 14]), Status::Conflict, "");
+    // The Wasm ledger compares the bytes.
+    let expected = if IS_NATIVE { Ok(offer) } else { Err(Status::Conflict) };
+    assert_eq!(submit([(9, 25), (14, 30)], [14, 9]).map_err(|error| error.status()), expected);
     Ok(())
 }
 

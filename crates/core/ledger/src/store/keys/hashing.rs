@@ -2,7 +2,7 @@
 
 use std::hash::Hasher;
 
-use kenvat_interface::{Amount, Encode, Encoder, PurseId, Terms};
+use kenvat_interface::{Amount, Data, Decoder, Encode, Encoder, PurseId, Terms};
 use kenvat_protocol::VatId;
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::tables::{KEY_SECRETS, create_key};
@@ -12,6 +12,9 @@ use serde::{Deserialize, Serialize};
 use super::Keys;
 use crate::store::Store;
 use crate::store::records::{put_record, read_record};
+
+/// RFC 8949, section 3.1.
+const ARRAY_MAJOR_TYPE: u8 = 4;
 
 /// The key of the hash function for one vat on one shard. Nobody can find colliding keys or arguments without it.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -78,17 +81,18 @@ impl KeyedCall<'_> {
         self.hash_variant(0, secret)
     }
 
-    /// An empty amount has two encodings, and version 0.2.0 hashed the one that the first call had used.
+    /// An empty amount has two encodings, and version 0.2.0 hashed the one that the first call had used. The Wasm ledger also
+    /// hashed an offer's `data` as it arrived.
     pub(super) fn has_fingerprint(&self, fingerprint: u64, secret: Secret) -> bool {
-        let variant_count = if matches!(self, Self::Offer { .. }) { 4 } else { 2 };
-        (0..variant_count).any(|array_bits| self.hash_variant(array_bits, secret) == fingerprint)
+        let variant_count = if matches!(self, Self::Offer { .. }) { 8 } else { 2 };
+        (0..variant_count).any(|variant_bits| self.hash_variant(variant_bits, secret) == fingerprint)
     }
 
-    /// Returns the fingerprint in which an empty amount is an array if its bit in `array_bits` is set, and otherwise 0.
-    fn hash_variant(&self, array_bits: u8, secret: Secret) -> u64 {
+    /// Bits 0 and 1 of `variant_bits` encode an empty amount as an array instead of 0, and bit 2 leaves the maps in `data` unsorted.
+    fn hash_variant(&self, variant_bits: u8, secret: Secret) -> u64 {
         let empty_amounts = [Amount::Units(0), Amount::Items(Vec::new())];
         let normalize = |amount, index: u8| -> &Amount {
-            if Amount::is_empty(amount) { &empty_amounts[usize::from(array_bits >> index & 1)] } else { amount }
+            if Amount::is_empty(amount) { &empty_amounts[usize::from(variant_bits >> index & 1)] } else { amount }
         };
         let hash = |arguments: &dyn Encode| secret.hash_value(arguments)[0] << 1;
         match *self {
@@ -104,7 +108,8 @@ impl KeyedCall<'_> {
             Self::Offer { agent, destination, terms } => {
                 let (give, want) = (normalize(&terms.give, 0).clone(), normalize(&terms.want, 1).clone());
                 let is_cancellable = Some(terms.is_cancellable != Some(false));
-                let terms = Terms { give, want, data: terms.data.clone(), is_cancellable, ..*terms };
+                let data = if variant_bits & 4 == 0 { Data::new(&SortedData(&terms.data)) } else { terms.data.clone() };
+                let terms = Terms { give, want, data, is_cancellable, ..*terms };
                 hash(&("submit_offer", agent, destination, terms)) | 1
             }
             Self::Issue { destination, amount, metadata, memo: None } => {
@@ -116,6 +121,37 @@ impl KeyedCall<'_> {
             Self::Redeem { source, amount, memo: None } => hash(&("redeem", source, normalize(amount, 0))),
             Self::Redeem { source, amount, memo } => hash(&("redeem", source, normalize(amount, 0), memo)),
         }
+    }
+}
+
+/// Encodes an offer's `data` with the entries of every map in the order of their encoded keys.
+struct SortedData<'a>(&'a Data);
+
+impl Encode for SortedData<'_> {
+    fn encode(&self, encoder: &mut Encoder<'_>) {
+        let result = copy_sorted_value(&mut Decoder::new(self.0.as_bytes(), &mut []), encoder);
+        debug_assert!(result.is_ok(), "a decoded `Data` is one complete value without references");
+    }
+}
+
+/// `MAX_DATA_BYTES` bounds the depth of the recursion.
+fn copy_sorted_value(decoder: &mut Decoder<'_>, encoder: &mut Encoder<'_>) -> kenvat_interface::Result {
+    if decoder.remaining_bytes().first().is_some_and(|initial_byte| initial_byte >> 5 == ARRAY_MAJOR_TYPE) {
+        let element_count = decoder.begin_array()?;
+        encoder.begin_array(element_count);
+        (0..element_count).try_for_each(|_| copy_sorted_value(decoder, encoder))
+    } else if decoder.is_at_map() {
+        let entries = (0..decoder.begin_map()?).map(|_| Ok([decoder.read_encoded()?, decoder.read_encoded()?]));
+        let mut entries = entries.collect::<kenvat_interface::Result<Vec<_>>>()?;
+        // The sort is stable, because the order of entries with equal keys may have a meaning.
+        entries.sort_by_key(|&[key, _]| key);
+        encoder.begin_map(entries.len());
+        entries
+            .as_flattened()
+            .iter()
+            .try_for_each(|bytes| copy_sorted_value(&mut Decoder::new(bytes, &mut []), encoder))
+    } else {
+        decoder.read_encoded().map(|bytes| encoder.write_encoded(bytes))
     }
 }
 
