@@ -45,6 +45,17 @@ so none runs a turn first. What needs running ledgers, such as the audit and the
 
 **A shard whose channel stops, stops.** It used to serve its old state to every other shard, which widened the loss with each turn.
 
+## Measurements
+
+Six nodes with two workers each ran `kenvat bench swap --scale 0.1 --rate 4000` and were killed under that load. These are single runs of a development build,
+on six cores that other programs shared. Each collection took 2 to 4 s per node, each salvage of about 500 MiB 3 to 6 s, and each restore was to four nodes.
+
+| Fault | Ledgers | Result | Restore, s |
+|---|---|---|---|
+| One disk erased | Wasm | All shards agreed. All 1,000 ledgers balanced, and every hold ended. | 7 |
+| Five disks rolled back by about 6 s | Wasm | 12 of 24 shards were damaged. All ledgers balanced, and discarded the payouts without a hold. | 16 |
+| The same | Native | 12 of 24 shards were damaged. 13 ledgers balanced, and the others were frozen, one at a time. | 37 |
+
 ## Tokens
 
 A backup cannot know of later revocations, so `kenvat restore` has no default. `--revoke-tokens` deletes the tokens and their lists. A serial number below which tokens are

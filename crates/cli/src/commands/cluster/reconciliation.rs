@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, ensure};
 use futures_util::StreamExt;
-use kenvat_client::audit::{ANSWER_TIMEOUT, Completeness, audit_ledgers, list_ledgers, list_stale_shards};
+use kenvat_client::audit::{ANSWER_TIMEOUT, Completeness, LedgerAudit, audit_ledgers, list_ledgers, list_stale_shards};
 use kenvat_client::objects::{Administration, LedgerEntry};
 use kenvat_client::{Reference, Status, retry_while_overloaded};
 use kenvat_protocol::VatId;
@@ -17,7 +17,7 @@ use crate::commands::ledger_registration::{format_lost_ledgers, list_ledger_ids,
 use crate::connection::{Authority, ConnectionArguments};
 use crate::output::{Output, join_ids};
 
-const CONCURRENT_RESET_COUNT: usize = 16;
+const CONCURRENT_LEDGER_COUNT: usize = 16;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -80,7 +80,7 @@ impl LedgerRepairs {
             (retry_while_overloaded(|| administration.reset_partitions(ledger.vat)).await, ledger)
         };
         let ledgers = futures_util::stream::iter(list_ledgers(administration).await?);
-        let mut results = ledgers.map(reset_ledger).buffer_unordered(CONCURRENT_RESET_COUNT);
+        let mut results = ledgers.map(reset_ledger).buffer_unordered(CONCURRENT_LEDGER_COUNT);
         while let Some((result, ledger)) = results.next().await {
             match result.as_ref().err().and_then(|error| error.status()) {
                 Some(Status::VatDeleted) => _ = self.incomplete_ledgers.insert(VatId(ledger.vat)),
@@ -97,12 +97,17 @@ impl LedgerRepairs {
             audit_ledgers(administration, list_ledgers(administration).await?, Completeness::Required).collect().await;
         let (balanced_audits, other_audits): (Vec<_>, Vec<_>) =
             audits.iter().partition(|audit| audit.result.as_ref().is_ok_and(|(_, report)| report.is_balanced));
-        for audit in other_audits {
+        let freeze_ledger = async |audit: &LedgerAudit| {
             let (ledger, shards) = (audit.vat, join_ids(&audit.unavailable_shards));
             ensure!(shards.is_empty(), "ledger {ledger} is on the unavailable shards {shards}");
             let freeze = retry_while_overloaded(|| administration.set_ledger_frozen(ledger.0, true));
             let result = tokio::time::timeout(ANSWER_TIMEOUT, freeze).await;
-            match result.with_context(|| format!("ledger {ledger} was not frozen within {ANSWER_TIMEOUT:?}"))? {
+            Ok((ledger, result.with_context(|| format!("ledger {ledger} was not frozen within {ANSWER_TIMEOUT:?}"))?))
+        };
+        let mut results =
+            futures_util::stream::iter(other_audits).map(&freeze_ledger).buffer_unordered(CONCURRENT_LEDGER_COUNT);
+        while let Some((ledger, result)) = results.next().await.transpose()? {
+            match result {
                 Err(error) if error.status() == Some(Status::VatDeleted) => self.incomplete_ledgers.insert(ledger),
                 result => result.map(|()| self.frozen_ledgers.insert(ledger))?,
             };

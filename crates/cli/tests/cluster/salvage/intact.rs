@@ -68,6 +68,7 @@ async fn third_replica_is_salvaged_after_the_other_two_were_declared_lost_and_re
         .build_admin_command("cluster declare-lost 3 --yes --join-token-file credentials/join-token")
         .assert_fails_with("kenvat backup salvage");
     restart_all_nodes(&fixture)?;
+    fixture.wait_for_status_text("2 of 3 nodes are reachable").await?;
     fixture.wait_for_status_text("`kenvat backup salvage`").await?;
     kill_all_nodes(&fixture)?;
     // Node 3 has joined again with an empty directory, which proves nothing.
