@@ -16,7 +16,7 @@ The same programs run on the released `ledger-0.3.0.wasm`, which checks the mode
 
 A program has 16 phases. Each pipelines up to 32 calls of two sessions and two contracts on a ledger of units and one of items,
 with an agent's decisions, revocations, verdicts in random order and an audit. Half of the seeds crash shards and lose, repeat
-and reorder packets. The search must explain every answer, journal entry and notification of the phase, and then every balance,
+and reorder packets, and stop a shard for up to 1 s in half of their phases. The search must explain every answer, journal entry and notification of the phase, and then every balance,
 hold, limit and audit total.
 
 ## The search
@@ -25,6 +25,8 @@ hold, limit and audit total.
 - The order keeps one caller's calls that share a purse, and a call that was sent after an answer follows that answer.
 - Steps on different purses commute, so only those that can affect the oldest step are tried. Without that, a correct phase of 16
   calls and one settlement exceeded 200,000 states.
+- A read or a failure that has its observed answer is taken at once, since it has no effect. Without that, 2 of 1,200 correct
+  programs with outages exceeded the same bound.
 - Where several errors apply, the manual ranks none, so the model accepts any of them.
 
 **Wrong guesses.**

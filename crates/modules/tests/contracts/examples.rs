@@ -23,9 +23,24 @@ struct Counts {
 
 #[test]
 fn traders_swap_through_the_agent_despite_faults() -> Result {
+    swap_through_agent(SWAP_AGENT, TRADER, None)
+}
+
+#[test]
+fn contracts_of_the_first_release_swap_without_a_rebuild() -> Result {
+    swap_through_agent(
+        include_bytes!("../released/swap-agent-0.1.0.wasm"),
+        include_bytes!("../released/trader-0.1.0.wasm"),
+        Some(include_bytes!("../released/currency-issuer-0.1.0.wasm")),
+    )
+}
+
+fn swap_through_agent(agent_module: &[u8], trader_module: &[u8], policy_module: Option<&[u8]>) -> Result {
     let mut market = Market::default();
-    let [money, tickets] = [UNITS, ITEMS].map(|supply| market.open_ledger(supply).treasury);
-    let [agent, buyer, seller] = [SWAP_AGENT, TRADER, TRADER].map(|module| market.spawn_example(module).root);
+    let policy = policy_module.map(|module| market.spawn_example(module).root);
+    let [money, tickets] = [UNITS, ITEMS].map(|supply| market.open_ledger_with_policy(supply, policy).treasury);
+    let [agent, buyer, seller] =
+        [agent_module, trader_module, trader_module].map(|module| market.spawn_example(module).root);
     for (trader, funds, seats) in [(buyer, 500, vec![]), (seller, 0, vec![7, 8])] {
         let entries = [(MONEY_KEY, money, Amount::Units(funds)), (TICKET_KEY, tickets, seats.into())];
         assert_eq!(market.call::<Vec<Failure>>(trader, "open_purses", &(entries,))?, []);

@@ -688,9 +688,7 @@ fn repeats_through_a_spending_facet_are_answered_once_their_callers_cancel_has_e
     Ok(())
 }
 
-/// In a native ledger, no repeat waits for a cancel.
 #[test]
-#[cfg(not(native_ledger))]
 fn key_outlasts_a_repeat_that_waits() -> Result {
     let mut market = Market::default();
     let ledger = market.open_partitioned_ledger(4, None);
@@ -703,6 +701,18 @@ fn key_outlasts_a_repeat_that_waits() -> Result {
     market.start_call(purse, "transfer", &(payee, 0));
     market.start_call(purse, "get_balance", &NoArguments);
     // Each repeat waits for a cancel, and the next arrives meanwhile, so one is waiting when the key would expire.
+    if IS_NATIVE {
+        // No repeat waits there, so each finds the key until that expires.
+        for _ in 0..25 {
+            market.start_call(purse, "cancel_offer", &(1,));
+            let repeat = market.start_call(facet, "transfer", &arguments);
+            market.advance_time(Duration::from_secs(2));
+            assert_eq!(market.poll_reply(repeat), Some(Ok(())));
+        }
+        market.cluster().start_shard(shard);
+        market.assert_balance(purse, 80);
+        return Ok(());
+    }
     let repeats = [(); 100].map(|()| {
         market.start_call(purse, "cancel_offer", &(1,));
         let repeat = market.start_call(facet, "transfer", &arguments);

@@ -220,7 +220,11 @@ impl<'a> Search<'a> {
         let payout_purses = new_purses
             .filter(|&purse| !model.purses.contains_key(&purse) && !is_returned(purse))
             .chain([UNAPPROVED_PURSE]);
-        for step in self.select_steps(model, outputs, applied_mask) {
+        let mut steps = self.select_steps(model, outputs, applied_mask);
+        if let Some(step) = steps.iter().find(|&&step| self.is_step_without_effect(step, model, outputs)) {
+            steps = vec![*step];
+        }
+        for step in steps {
             let is_payout = matches!(step, Step::Event(Event::Payout { .. } | Event::Fee { .. }));
             for payout_purse in [None].into_iter().chain(payout_purses.clone().filter(|_| is_payout).map(Some)) {
                 let (mut model, mut outputs, mut applied_mask) = (model.clone(), outputs.clone(), applied_mask);
@@ -239,6 +243,18 @@ impl<'a> Search<'a> {
             }
         }
         None
+    }
+
+    /// Returns whether `step` is a read or a failure that has its observed answer now. No order gains by delaying it.
+    fn is_step_without_effect(&self, step: Step, model: &Model, outputs: &Outputs<'a>) -> bool {
+        let Step::Call(index) = step else { return false };
+        let RecordedCall { id, ref call, .. } = self.phase.calls[index];
+        let may_be_reversed = matches!(call, Call::Ledger(call) if call.get_movement().is_some())
+            && outputs.list_remaining().any(|(_, output)| matches!(output, Output::Reversal(..)));
+        matches!(self.phase.find_answer(id), Some(Answer::Failed(_) | Answer::Number(_))) && !may_be_reversed && {
+            let mut next_model = model.clone();
+            next_model.apply_call(id, call, &mut outputs.clone()).is_ok() && next_model == *model
+        }
     }
 
     /// Returns steps of which one comes next in some valid order, if any order is valid. Steps that use different purses

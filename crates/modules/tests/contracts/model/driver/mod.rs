@@ -320,12 +320,19 @@ impl Driver {
         self.market.cluster().set_faults(self.faults);
         let is_converted = model.rules.implementation == Implementation::Both;
         let conversion_index = is_converted.then(|| self.rng.random_range(0..calls.len().max(1)));
+        let has_outage = self.faults.crash_probability > 0.0 && !is_converted && self.rng.random();
+        let outage = has_outage
+            .then(|| (self.rng.random_range(0..=audit_index), ShardId(self.rng.random_range(1..=SHARD_COUNT))));
         for (index, (call, (session, command))) in calls.into_iter().zip(commands).enumerate() {
             if index == audit_index {
                 (0..LEDGER_COUNT).for_each(|ledger| self.start_audit(ledger));
             }
+            outage.filter(|outage| outage.0 == index).inspect(|outage| self.market.cluster().stop_shard(outage.1));
             if self.rng.random_ratio(1, 6) {
-                self.answer_policy_requests();
+                // The test awaits the policy's list of requests.
+                if outage.is_none_or(|outage| index < outage.0) {
+                    self.answer_policy_requests();
+                }
                 let duration = Duration::from_micros(self.rng.random_range(500..6000));
                 self.advance_time(duration);
             }
@@ -335,6 +342,12 @@ impl Driver {
             if conversion_index == Some(index) {
                 self.convert_ledgers();
             }
+        }
+        if let Some((_, shard)) = outage {
+            // It stays below the 3 s after which a cancel or a freeze overtakes its caller's calls.
+            let duration = Duration::from_millis(self.rng.random_range(20..1000));
+            self.advance_time(duration);
+            self.market.cluster().start_shard(shard);
         }
         if is_converted && recorded_calls.is_empty() {
             self.convert_ledgers();

@@ -268,7 +268,18 @@ impl Model {
                 return Ok(self.report_outcome(id, call, outcome, outputs));
             }
             (Some(_), _) => return Ok(Some(Answer::Failed(Failure::Conflict))),
-            (None, Method::WaitForReceipt) if can_use_key => return Ok(Some(Answer::Failed(Failure::InvalidArgument))),
+            // It does not wait for a transfer that has reserved the key, and then fails and leaves the key unused.
+            (None, Method::WaitForReceipt) if can_use_key => {
+                let is_reserved = outputs.phase.calls.iter().any(|other| {
+                    matches!(other.call, Call::Ledger(transfer) if (transfer.target, transfer.key) == (target, call.key)
+                        && transfer.get_movement().is_some_and(|movement| movement.destination.is_some()))
+                }) && outputs.phase.find_answer(id) == Some(&Answer::Failed(Failure::Conflict));
+                return Ok(Some(Answer::Failed(if is_reserved {
+                    Failure::Conflict
+                } else {
+                    Failure::InvalidArgument
+                })));
+            }
             (None, _) => {}
         }
         let outcome = match self.choose_failure(call, outputs.phase.find_answer(id), outputs.is_order_exact) {
@@ -304,7 +315,7 @@ impl Model {
 
     /// The manual does not rank the causes of a failure, so any that applies is correct.
     fn choose_failure(&self, call: &LedgerCall, observed: Option<&Answer>, is_order_exact: bool) -> Option<Failure> {
-        let failures = self.list_failures(call, is_order_exact);
+        let failures = self.list_failures(call, observed, is_order_exact);
         let ledger = self.get_ledger(call.target);
         let is_changing = self.events.iter().any(|event| matches!(*event, Event::Freeze(index, ..) if index == ledger));
         match observed {
@@ -316,7 +327,7 @@ impl Model {
     }
 
     /// Returns every cause for which `call` must fail, except a freeze.
-    fn list_failures(&self, call: &LedgerCall, is_order_exact: bool) -> Vec<Failure> {
+    fn list_failures(&self, call: &LedgerCall, observed: Option<&Answer>, is_order_exact: bool) -> Vec<Failure> {
         let LedgerCall { target, method, .. } = *call;
         let (purse, mut failures) = (&self.purses[&target.purse], Vec::new());
         let mut fail_if = |condition: bool, failure| failures.extend(condition.then_some(failure));
@@ -353,7 +364,10 @@ impl Model {
                 let is_refused = |offer: &Offer| {
                     !offer.terms.is_cancellable || target.facet != Facet::Full && target.facet != offer.source.facet
                 };
-                fail_if(self.find_held_offer(target.purse, offer_key).is_some_and(is_refused), Failure::Forbidden);
+                // The cancel of a decided offer has no effect, and may succeed before the hold's `release` entry.
+                let offer = self.find_held_offer(target.purse, offer_key);
+                let offer = offer.filter(|offer| offer.is_open || observed != Some(&Answer::Done));
+                fail_if(offer.is_some_and(is_refused), Failure::Forbidden);
             }
             Method::GetStatement | Method::FindOutcome(_) => fail_if(!self.rules.has_journal, Failure::Forbidden),
             Method::Close => {
