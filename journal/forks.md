@@ -58,10 +58,14 @@ replica instead asks its group before it erases itself.
 
 | Model | Elections, batches, membership changes | States |
 |---|---|---|
-| All disks, and one directory returns | 2, 2, 0 | 1,028,143 |
+| All disks, and one directory returns | 3, 2, 0 | 7,719,954 |
 | The same | 1, 1, 2 | 1,737,082 |
-| Two voters, from before a promotion | 1, 1, 2 | 177,299 |
-| One disk, which must be no fork | 2, 1, 1 | 589,007 |
+| The same, with four voters | 1, 0, 1 | 434,436 |
+| Two voters, from before a promotion | 2, 1, 2 | 1,233,456 |
+| One disk, which must be no fork | 3, 1, 1 | 4,028,954 |
+| The same, during a move | 1, 0, 2 | 993,897 |
+
+Four replicas with a batch and two changes did not end within four minutes.
 
 With membership changes, a leader can lack a batch that was confirmed after the rollback: the abandoned membership may leave out the only replica that has it.
 That replica keeps the batch, and stops the shard when it is reachable. The random fault tests of replication and the simulator fail on any fork.

@@ -115,7 +115,7 @@ Each note records how a bug was found, its cause, its fix and its test. The open
 | [frozen-partition-still-debits](frozen-partition-still-debits.md) | A ledger reported `is_frozen` while later partitions still debited |
 | [fuel-debt-outlasts-quota](fuel-debt-outlasts-quota.md) | Raising `fuel_per_second` did not unblock an account |
 | [full-disk-drops-relayed-results](full-disk-drops-relayed-results.md) | A nearly full disk discarded the results of relayed calls |
-| [full-disk-keeps-replicas](full-disk-keeps-replicas.md) | A replica waits on a disk that is too full for its snapshot (open) |
+| [full-disk-keeps-replicas](full-disk-keeps-replicas.md) | A replica waits on a disk that is too full for its snapshot |
 | [full-disk-refuses-deletion-session](full-disk-refuses-deletion-session.md) | A nearly full disk refused the session that a deletion needs |
 | [full-disk-stops-logs](full-disk-stops-logs.md) | A nearly full disk stopped the logs of an account with a few vats |
 | [gateway-backlog-exceeds-cache](gateway-backlog-exceeds-cache.md) | A session's backlog could exceed a node's HTTP cache |

@@ -1,6 +1,6 @@
 # A node with an unreadable `identity` file exits at every start
 
-**Found by** an independent test of the limits. Open; version 0.2.0 has it too.
+**Found by** an independent test of the limits. Version 0.2.0 has it too.
 
 **Symptom.** Each read of `identity` returned `EIO`, and each start ended with that error, which named no remedy. A file with a wrong checksum makes the node join again.
 No data is lost.

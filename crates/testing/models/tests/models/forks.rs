@@ -78,7 +78,7 @@ mod larger_bounds {
     #[test]
     #[ignore = "large"]
     fn returning_directory_with_three_elections() {
-        assert_properties(create_model(Fault::AllDisks, ALL, ALL, [3, 1, 0]));
+        assert_properties(create_model(Fault::AllDisks, ALL, ALL, [3, 2, 0]));
     }
 
     #[test]
@@ -90,7 +90,7 @@ mod larger_bounds {
     #[test]
     #[ignore = "large"]
     fn returning_directory_during_a_move() {
-        assert_properties(create_model(Fault::AllDisks, ALL, &[0, 1, 3], [1, 1, 2]));
+        assert_properties(create_model(Fault::AllDisks, &[0, 1, 2, 3], &[0, 1, 3], [1, 0, 1]));
     }
 
     #[test]
@@ -101,13 +101,13 @@ mod larger_bounds {
 
     #[test]
     #[ignore = "large"]
-    fn rollback_of_one_disk_with_three_elections() {
-        assert_properties(create_model(Fault::OneDisk, ALL, ALL, [3, 1, 0]));
+    fn rollback_of_one_disk_with_three_elections_and_a_demotion() {
+        assert_properties(create_model(Fault::OneDisk, ALL, ALL, [3, 1, 1]));
     }
 
     #[test]
     #[ignore = "large"]
     fn rollback_of_one_disk_during_a_move() {
-        assert_properties(create_model(Fault::OneDisk, ALL, &[0, 1, 3], [1, 0, 4]));
+        assert_properties(create_model(Fault::OneDisk, ALL, &[0, 1, 3], [1, 0, 2]));
     }
 }

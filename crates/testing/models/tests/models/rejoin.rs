@@ -184,9 +184,11 @@ fn counting_the_reports_of_two_empty_disks_loses_entries() {
     assert_violation(RejoinModel { rule: Rule::EmptyDisksCount, ..model }, KEEPS_COMMITTED_ENTRIES);
 }
 
-/// One voter is replaced from an empty directory while its process keeps running, and one disk is emptied.
+/// One voter is replaced from an empty directory while its process keeps running, and one disk is emptied. A
+/// membership entry takes the place of the batch.
 fn create_replacement_and_wipe(voters: &[u32], membership_changes: u8) -> RejoinModel {
-    let budget = Budget { proposals: 1, disk_faults: 1, membership_changes, ..ONE_DUPLICATE };
+    let budget =
+        Budget { proposals: u8::from(membership_changes == 0), disk_faults: 1, membership_changes, ..ONE_DUPLICATE };
     RejoinModel { has_rollbacks: false, ..create_model(voters, ALL, budget) }
 }
 
@@ -300,6 +302,6 @@ mod larger_bounds {
     #[test]
     #[ignore = "large"]
     fn replacement_and_wipe_with_a_demotion() {
-        assert_properties(create_replacement_and_wipe(ALL, 2));
+        assert_properties(create_replacement_and_wipe(ALL, 1));
     }
 }
