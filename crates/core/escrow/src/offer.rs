@@ -124,6 +124,7 @@ impl Offer {
             has_journal: self.has_journal,
             give: &self.give,
             destination: &self.destination,
+            funding_time_us: self.origin.map(|origin| origin.time_us),
             reply: self.receipt,
         }
     }

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 
 use kenvat_interface::{Allocation, Amount, Encode, Handle, OfferId, Receipt};
+use kenvat_ledger::conversion::report_unknown_holds;
 use kenvat_protocol::abi::is_delegated_session_id;
 use kenvat_protocol::message::{Message, ObjectReference, Reference};
 use kenvat_protocol::{AccountId, VatId};
@@ -15,7 +16,7 @@ use smallvec::SmallVec;
 
 use crate::arguments::{decode_arguments, resolve_object};
 use crate::lifecycle::RESTRICTION_REASON;
-use crate::offer::{HoldKey, Offer, PayoutOrigin};
+use crate::offer::{HoldKey, Offer, PayoutOrigin, create_hold_id};
 use crate::operation::{MethodResult, Operation, get_reply_target};
 use crate::settlement::Settlement;
 
@@ -178,7 +179,14 @@ impl Operation<'_> {
                 Some(_) => {}
             }
         }
-        if !unknown_holds.is_empty() {
+        if unknown_holds.is_empty() {
+            return Ok(());
+        }
+        if self.escrow.is_ledger_native {
+            let holds = unknown_holds.into_iter().map(|(id, hold)| create_hold_id(message.sender, hold, id)).collect();
+            let escrow = (self.escrow.id, self.escrow.cut_number);
+            self.send_message(report_unknown_holds(holds, escrow, message.account, message.sender.shard()));
+        } else {
             self.send_call(message.account, Call::to_peer(message.sender, "refund_unknown_holds", &(unknown_holds,)));
         }
         Ok(())

@@ -82,6 +82,13 @@ impl Router {
     }
 }
 
+/// Version 0.2.0 could create a ledger that lists itself as each of its partitions. It passes these calls to itself without end.
+fn is_endless_chain(sender: VatId, target: VatId, method: &[u8]) -> bool {
+    sender == target
+        && sender.role() == Some(Role::Ledger)
+        && matches!(method, b"enable_journal" | b"reset" | b"set_frozen" | b"set_policy" | b"sum_usage")
+}
+
 impl Admission for Router {
     #[inline]
     fn admit_call(&mut self, sender: VatId, flow: Flow, is_urgent: bool) -> Result<(), OverloadCause> {
@@ -161,6 +168,14 @@ impl MessageSink for Router {
         match message.kind {
             MessageKind::Call { ref target, .. } if self.is_for_ledger_entry(target.vat) => {
                 self.transport.immediate_messages.push_back(message);
+            }
+            MessageKind::Call { ref target, ref method, .. }
+                if self.is_draining_ledgers && is_endless_chain(message.sender, target.vat, method) =>
+            {
+                self.refuse_message(
+                    message,
+                    &Refusal::new(Status::Abandoned, "the ledger was converted; the call may have taken effect"),
+                );
             }
             // The operation keeps waiting, and the ledger service asks the policy after the conversion.
             MessageKind::Call { ref target, reply: Some(reply), .. }

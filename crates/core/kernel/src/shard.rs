@@ -296,8 +296,10 @@ impl Shard {
     fn convert_ledgers(&mut self, context: &mut Context<'_>) -> Result<(), StateError> {
         let has_input =
             self.has_queued_input() || !self.undelivered.is_empty() || self.reply_window_migration.is_some();
-        if self.ledger_kind.run_step(has_input, &mut self.services, context)? && !self.services.vats.is_empty() {
-            self.catch_up_period = CatchUpPeriod::from_failover(true, false, context.clock.now);
+        let has_vats = !self.services.vats.is_empty();
+        // What has waited for the conversion is no sign of overload.
+        if self.ledger_kind.run_step(has_input, &mut self.services, context)? && (has_vats || self.has_queued_input()) {
+            self.catch_up_period = CatchUpPeriod::from_failover(has_vats, false, context.clock.now);
         }
         self.deliver_immediate_messages(context)
     }

@@ -126,6 +126,8 @@ pub enum StepResult {
     Credited(CreditResult),
     /// With the answer to the call, if its key has an outcome or its mint is revoked.
     KeyChecked(Option<Result<(), EncodedRefusal>>),
+    /// The call repeats a converted one that has not ended, and the key's shard will answer it.
+    KeyAwaited,
 }
 
 /// The epochs of a purse after a revocation.

@@ -9,7 +9,8 @@ use kenvat_protocol::{Role, ShardId, Status, VatId};
 use kenvat_shard_state::Refusal;
 use serde::Serialize;
 
-use crate::ids::{Facet, HoldKey, Owner, PurseKey, PurseObject};
+use crate::conversion::read_revocation_time;
+use crate::ids::{Epoch, Facet, HoldKey, Owner, PurseKey, PurseObject};
 use crate::journal::Details;
 use crate::operation::{Operation, create_reply};
 use crate::receipts::{Notice, PaidOffer, PayoutResult};
@@ -197,7 +198,7 @@ impl Operation<'_> {
         if let Some(PurseObject { key, epoch, facet: Facet::Full | Facet::Deposit }) = object
             && destination.permits(b"deposit", self.host.get_time())
             && let Some(purse) = self.service.store.find_purse(key, self.host)?
-            && (purse.epoch == epoch || matches!(purpose, CreditPurpose::Payout(_)))
+            && (purse.epoch == epoch || self.precedes_revocation(purpose, key, epoch)?)
         {
             return Ok(Some(Payee::Named(key)));
         }
@@ -209,6 +210,23 @@ impl Operation<'_> {
             credit,
             NewPurse { is_approved: settings.policy.is_none(), ..settings.describe_new_purse(partition) },
         )
+    }
+
+    /// Returns whether a credit pays an offer that was open when `epoch` of `purse` ended. This service checks the destination of
+    /// an offer before it opens.
+    #[cold]
+    fn precedes_revocation(
+        &mut self,
+        purpose: &CreditPurpose,
+        purse: PurseKey,
+        epoch: Epoch,
+    ) -> Result<bool, StateError> {
+        let CreditPurpose::Payout(payout) = purpose else { return Ok(false) };
+        let end_time_us = read_revocation_time(purse, epoch, self.host)?;
+        Ok(payout
+            .funding_time_us
+            .zip(end_time_us)
+            .is_none_or(|(funding_time_us, end_time_us)| funding_time_us <= end_time_us))
     }
 
     #[cold]

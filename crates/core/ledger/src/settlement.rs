@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::encoding::AmountEncoding;
-use crate::ids::{HoldKey, locate_object};
+use crate::ids::{HoldKey, is_local_purse, locate_object};
 use crate::messages::{Envelope, PeerMessage};
 
 /// An offer as its escrow has recorded it.
@@ -24,6 +24,8 @@ pub struct DecidedOffer<'a> {
     pub has_journal: bool,
     pub give: &'a Amount,
     pub destination: &'a ObjectReference,
+    /// When the hold was created, by its shard. A ledger up to 0.2.0 has not said so.
+    pub funding_time_us: Option<u64>,
     /// The right to reply that came with `add`.
     pub reply: Option<ReplyTarget>,
 }
@@ -131,6 +133,8 @@ pub struct Payout {
     /// The other offer's hold, if that has `awaits_payee`.
     pub awaiting_payer: Option<Box<HoldId>>,
     pub receipt: ReceiptRoute,
+    /// Present if a Wasm ledger may have funded the offer. That did not check the destination until the payout.
+    pub funding_time_us: Option<u64>,
 }
 
 /// Where the result of a payout goes.
@@ -273,6 +277,7 @@ fn add_share(
         payer: payer.map(|payer| payer.hold.purse.id),
         awaiting_payer: payer.filter(|payer| payer.has_journal).map(|payer| Box::new(payer.get_hold_id())),
         receipt: if is_direct { ReceiptRoute::Direct(offer.reply) } else { ReceiptRoute::Hold(hold) },
+        funding_time_us: offer.funding_time_us.filter(|_| !is_local_purse(offer.hold.purse.id)),
     });
     let (destination, account, is_delegated) = (offer.destination.clone(), offer.account, offer.is_delegated);
     let credit = Credit { destination, account, is_delegated, amount: payout.clone(), purpose };

@@ -145,6 +145,8 @@ define_tables! {
     STAGED_MESSAGES = 151;
     /// `[vat, call id]`: the right to reply to a deposit that a Wasm ledger had passed to another partition.
     CONVERTED_DEPOSITS = 152;
+    /// `[vat, purse]`: when each epoch ended that a Wasm ledger has revoked.
+    CONVERTED_REVOCATIONS = 153;
 
     // The ledger service's calls and settings
     /// `[ledger]`: the settings of a ledger for which this shard is registered.

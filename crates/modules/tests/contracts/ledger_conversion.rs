@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use kenvat_harness::{Faults, HarnessOptions, PendingCall, ShardId, SpawnOptions};
 use kenvat_interface::{
-    Amount, Data, Handle, JournalPage, LedgerInfo, NoArguments, Outcome, PolicyRequest, Receipt, Result, Statement,
-    Status, SubmittedOffer, encode_payload,
+    Allocation, Amount, Data, Encode, Handle, JournalPage, LedgerInfo, NoArguments, Outcome, PolicyRequest, Receipt,
+    Result, Statement, Status, SubmittedOffer, encode_payload,
 };
 use kenvat_modules::{CURRENCY_ISSUER, SWAP_AGENT};
 use kenvat_protocol::defect::{Defect, inject_defect};
@@ -15,11 +15,16 @@ use kenvat_protocol::problem::ProblemKind;
 use kenvat_protocol::session::{ClientHandle, Command};
 use kenvat_protocol::state::{StateKey, StateReader};
 use kenvat_protocol::tables;
+use kenvat_test_market::run_audit;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::market::{ITEMS, Ledger, Market, TEST_AGENT, UNITS, assert_error, create_payout_receipt, create_terms};
-use crate::partitions::list_partitions;
+use crate::escrow::stranded_holds::{lose_transfer_answer, remove_records};
+use crate::ledgers::mixed_versions::open_ledger_with_duplicate_partitions;
+use crate::market::{
+    ITEMS, Ledger, Market, OpenOffer, TEST_AGENT, UNITS, assert_error, create_payout_receipt, create_terms,
+};
+use crate::partitions::{find_stoppable_partition, list_partitions};
 use crate::policy::{answer_request, open_governed_ledger};
 use crate::relay::build_relay;
 use crate::seeds::run_seeds;
@@ -257,6 +262,130 @@ fn no_shard_resumes_before_all_have_equal_totals() -> Result {
     purses.into_iter().zip([99, 100, 100, 101]).for_each(|(purse, balance)| market.assert_balance(purse, balance));
     market.audit_ledger(ledger);
     assert_eq!(list_alarms(&mut market), [""; 0]);
+    Ok(())
+}
+
+#[test]
+fn offer_reaches_a_revoked_destination_only_if_it_was_open_at_the_revocation() -> Result {
+    let mut market = open_market(3, 0);
+    let (ledger, home) = (market.open_ledger(UNITS), market.home);
+    let destination = market.open_purse(ledger, 0);
+    let earlier_offer = market.open_offer(ledger.treasury, destination, create_terms(1, 1));
+    let purse: Handle = market.call(home, "revoke_purse", &(destination,))?;
+    let later_offer = market.open_offer(ledger.treasury, destination, create_terms(2, 2));
+    let last_offer = market.open_offer(ledger.treasury, purse, create_terms(4, 4));
+    convert_ledgers(&mut market);
+    let purse: Handle = market.call(home, "revoke_purse", &(purse,))?;
+    for offer in [earlier_offer, later_offer, last_offer] {
+        pay_offer_to_itself(&mut market, offer)?;
+    }
+    market.assert_balance(purse, 5);
+    Ok(())
+}
+
+fn pay_offer_to_itself(market: &mut Market, offer: OpenOffer) -> Result<Receipt> {
+    let allocation = Allocation { offer_id: offer.view.id, payout: offer.view.give, change: None };
+    market.call::<()>(offer.escrow, "settle", &([allocation], NoArguments))?;
+    market.wait_for_receipt(offer.made)
+}
+
+/// Only the code of 0.2.0 accepts these offers.
+#[test]
+fn payout_to_an_object_that_is_no_purse_becomes_a_new_purse() -> Result {
+    for partition_count in [1, 2] {
+        let mut market = open_market(2, 0);
+        let ledger = market.open_partitioned_ledger(partition_count, None);
+        let offers = [ledger.mint, ledger.public_facet, market.query(ledger.mint, "get_auditor")]
+            .map(|destination| market.open_offer(ledger.treasury, destination, create_terms(5, 5)));
+        convert_ledgers(&mut market);
+        for offer in offers {
+            let purse = pay_offer_to_itself(&mut market, offer)?.purse.expect("the receipt has the new purse");
+            market.assert_balance(purse, 5);
+        }
+        assert_eq!(market.audit_ledger(ledger).hold_count, 0);
+    }
+    Ok(())
+}
+
+#[test]
+fn holds_without_an_offer_or_an_agent_are_refunded() -> Result {
+    let mut market = open_market(2, 0);
+    let (ledger, home, shop) = (market.open_partitioned_ledger(2, None), market.home, market.create_account("shop"));
+    let purses = [0, 1].map(|partition| market.call::<Handle>(ledger.treasury, "withdraw", &(400, partition)).unwrap());
+    let facet = market.call(purses[1], "create_spending_facet", &(300,))?;
+    for purse in [purses[0], facet] {
+        (0..300).for_each(|_| _ = market.make_offer(purse, TEST_AGENT, purse, create_terms(1, 1).forbid_cancel()));
+    }
+    let shard = market.get_vat_id(home).shard();
+    remove_records(&mut market, shard, tables::RESIDENT_OFFERS, |_| true);
+    purses.into_iter().for_each(|purse| _ = market.make_offer(purse, TEST_AGENT, purse, create_terms(7, 1)));
+    let path: String = market.call(shop, "publish", &("agent", TEST_AGENT))?;
+    let agent = market.call(home, "lookup", &(path,))?;
+    market.make_offer(ledger.treasury, agent, ledger.treasury, create_terms(100, 1).forbid_cancel());
+    let session = market.get_vat_id(agent);
+    remove_records(&mut market, session.shard(), tables::SESSIONS, |[index, ..]| index == session.index());
+
+    convert_ledgers(&mut market);
+    market.advance_time(Duration::from_secs(1));
+    purses.into_iter().for_each(|purse| market.assert_balance(purse, 393));
+    assert_eq!(market.query::<u64>(facet, "get_spending_limit"), 300);
+    assert_eq!(market.audit_ledger(ledger).hold_count, 2);
+    assert_eq!(list_alarms(&mut market), [""; 0]);
+    Ok(())
+}
+
+#[test]
+fn purse_whose_transfer_was_never_answered_continues() -> Result {
+    let mut market = open_market(2, 0);
+    let (ledger, partitions) = (market.open_partitioned_ledger(4, None), list_partitions(&mut market));
+    let payee_partition = find_stoppable_partition(&market, &partitions);
+    let [source, destination] = [3, payee_partition].map(|partition| {
+        (market.call(ledger.treasury, "withdraw", &(10, partition as u32)).unwrap(), partitions[partition].shard())
+    });
+    lose_transfer_answer(&mut market, source, destination);
+    let balance = market.start_call(source.0, "get_balance", &NoArguments);
+    market.advance_time(Duration::from_secs(5));
+    assert_eq!(market.poll_reply::<u64>(balance), None);
+    convert_ledgers(&mut market);
+    assert_eq!(market.wait_for_reply(balance), Ok(9));
+    market.transfer(source.0, destination.0, 9)
+}
+
+#[test]
+fn unbalanced_ledger_converts_as_it_is_and_is_counted() -> Result {
+    let mut market = open_market(3, 0);
+    let (ledger, partitions) = (market.open_partitioned_ledger(2, None), list_partitions(&mut market));
+    market.call::<Handle>(ledger.treasury, "withdraw", &(100, 1))?;
+    remove_records(&mut market, partitions[1].shard(), tables::VAT_RECORDS, |[vat, ..]| {
+        vat >> 2 == partitions[1].index()
+    });
+    convert_ledgers(&mut market);
+    market.assert_balance(ledger.treasury, 900);
+    assert_eq!(market.cluster().sum_metric("unbalanced_converted_ledgers"), 1);
+    assert_eq!(run_audit(&mut market, ledger)?.purse_total, 900);
+    Ok(())
+}
+
+#[test]
+fn ledger_that_calls_itself_without_end_does_not_stop_the_conversion() -> Result {
+    let mut market = open_market(2, 0);
+    let ledger = open_ledger_with_duplicate_partitions(&mut market)?;
+    let purses: [Handle; 2] =
+        [0, 1].map(|partition| market.call(ledger.treasury, "withdraw", &(100, partition)).unwrap());
+    let auditor = market.query(ledger.mint, "get_auditor");
+    let calls = [
+        (ledger.mint, "set_frozen", &(false,) as &dyn Encode),
+        (ledger.mint, "enable_journal", &(10,)),
+        (auditor, "get_usage", &(2,)),
+        (auditor, "audit", &NoArguments),
+    ];
+    let calls = calls.map(|(target, method, arguments)| market.start_call(target, method, arguments));
+    market.advance_time(Duration::from_millis(100));
+    convert_ledgers(&mut market);
+    calls.into_iter().for_each(|call| _ = market.wait_for_reply::<Data>(call));
+    market.transfer(purses[0], purses[1], 30)?;
+    market.assert_balance(purses[1], 130);
+    assert_eq!(market.audit_ledger(ledger).purse_total, 1000);
     Ok(())
 }
 

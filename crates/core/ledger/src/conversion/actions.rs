@@ -7,7 +7,7 @@ use kenvat_protocol::defect::{Defect, is_injected};
 use kenvat_protocol::message::{ObjectReference, ReplyTarget};
 use kenvat_protocol::state::{StateError, StateKey};
 use kenvat_protocol::tables::{
-    CONVERTED_DEPOSITS, LEDGER_ORPHANED_PAYOUTS, STAGED_MESSAGES, WASM_LEDGER_TOTALS, create_key,
+    CONVERTED_DEPOSITS, CONVERTED_REVOCATIONS, LEDGER_ORPHANED_PAYOUTS, STAGED_MESSAGES, WASM_LEDGER_TOTALS, create_key,
 };
 use kenvat_protocol::{AccountId, ShardId, VatId};
 
@@ -17,8 +17,9 @@ use crate::journal::{JournalPosition, JournalSize};
 use crate::messages::PeerMessage;
 use crate::operation::Operation;
 use crate::settings::Settings;
-use crate::store::records::put_record;
+use crate::store::records::{put_record, read_record};
 use crate::store::{FixedPurse, Hold, KeyId, KeyRecord, KeyWaiter, SpendingFacet};
+use kenvat_shard_state::Host;
 
 /// Each purse is in the exporting vat. The export has a spending facet as a purse first.
 pub enum Action {
@@ -31,6 +32,8 @@ pub enum Action {
     SpendingFacet(PurseId, SpendingFacet),
     Listener(PurseId, ObjectReference),
     Epoch(PurseId, Epoch),
+    /// When each earlier epoch of the purse ended.
+    RevocationTimes(PurseId, Vec<u64>),
     /// With the issuer.
     Journal(AccountId, JournalSize, JournalPosition),
     JournalHead(PurseId, u64),
@@ -49,6 +52,16 @@ pub enum Action {
 
 pub fn get_deposit_key(vat: VatId, call_id: u64) -> StateKey {
     StateKey::new(CONVERTED_DEPOSITS, [vat.0, call_id, 0])
+}
+
+fn get_revocation_key(purse: PurseKey) -> StateKey {
+    StateKey::new(CONVERTED_REVOCATIONS, [purse.vat.0, purse.id, 0])
+}
+
+/// Returns when a Wasm ledger ended `epoch` of `purse`. Up to 0.2.0, it did not record that.
+pub fn read_revocation_time(purse: PurseKey, epoch: Epoch, host: &mut dyn Host) -> Result<Option<u64>, StateError> {
+    let times_us: Option<Vec<u64>> = read_record(get_revocation_key(purse), host)?;
+    Ok(times_us.and_then(|times_us| times_us.get(epoch as usize).copied()))
 }
 
 impl Operation<'_> {
@@ -70,6 +83,7 @@ impl Operation<'_> {
                 }
             }
             Action::Epoch(id, epoch) => store.import_epoch(get_key(id), epoch, host)?,
+            Action::RevocationTimes(id, times_us) => put_record(get_revocation_key(get_key(id)), &times_us, host),
             Action::Journal(issuer, size, position) => {
                 self.service.journals.import_journal(vat, issuer, size, position, host)?
             }

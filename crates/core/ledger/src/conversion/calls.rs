@@ -198,7 +198,7 @@ fn create_cancelled_receipt(DeferredCall { call, is_cancelled, .. }: &DeferredCa
 
 impl ExportDecoder {
     pub(super) fn stage_reply(&mut self, reply: ReplyTarget, result: Result<Answer, Refusal>) {
-        let message = ConversionMessage::from_reply(&create_reply(self.settings.ledger, reply.account, reply, result));
+        let message = ConversionMessage::from_output(&create_reply(self.settings.ledger, reply.account, reply, result));
         self.stage_message(self.vat.shard(), reply.account, PeerMessage::Conversion(message));
     }
 

@@ -13,6 +13,7 @@ use kenvat_interface::{
 
 use kenvat_protocol::message::{ObjectReference, Reference, ReplyTarget};
 use kenvat_protocol::{AccountId, OverloadCause, Role, ShardId, Status, VatId};
+use kenvat_shard_state::outgoing::Call;
 use kenvat_shard_state::{Refusal, create_overload_refusal};
 
 use super::actions::Action;
@@ -32,6 +33,8 @@ const SDK_VERSION: u64 = 1;
 const LAST_STATE_VERSION: u64 = 5;
 const KEY_BUCKET_US: u64 = 10_000_000;
 const MAX_ACTION_RANGE_COUNT: usize = 256;
+const HOLDS_PER_CHECK: usize = 64;
+const EPOCH_COUNT: Epoch = 1 << 14;
 /// The low bits of the call id of a partition's request to another.
 const REMOTE_CALL_SHIFT: u32 = 7;
 
@@ -67,6 +70,7 @@ enum Section {
     },
     SharedAuditor,
     Numbering,
+    RevocationTimes,
     RemoteCalls,
 }
 
@@ -78,9 +82,12 @@ const SECTIONS_BY_VERSION: [&[Section]; LAST_STATE_VERSION as usize] = {
         &[SkippedRecord, SkippedElements, Settlements, Mint, Revocations],
         &[Journal, JournalHeads],
         &[KeySecret, KeyBuckets, Keys],
-        &[SkippedRecord, SharedAuditor, Numbering, SkippedElements, RemoteCalls],
+        &[SkippedRecord, SharedAuditor, Numbering, RevocationTimes, RemoteCalls],
     ]
 };
+
+/// A hold as `check_holds` names it, by its offer's id, its purse and its offer key.
+type CheckedHold = (OfferId, (PurseId, u64));
 
 /// Any value. Its handles stay in their table.
 pub struct Skipped;
@@ -190,6 +197,10 @@ pub struct ExportDecoder {
     pub(super) settings: Settings,
     /// By purse, its epoch and the id of the last operation that was requested before that epoch.
     pub(super) revocations: BTreeMap<PurseId, (Epoch, u64)>,
+    /// By purse and epoch, when that ended.
+    revocation_times: BTreeMap<PurseId, Vec<u64>>,
+    /// By escrow, the holds that are in no request for a check yet.
+    unchecked_holds: BTreeMap<VatId, Vec<CheckedHold>>,
     totals: ExportedTotals,
     issued_count: u32,
     purse_count: u32,
@@ -237,6 +248,8 @@ impl ExportDecoder {
                 .into(),
             settings,
             revocations: BTreeMap::new(),
+            revocation_times: BTreeMap::new(),
+            unchecked_holds: BTreeMap::new(),
             totals: ExportedTotals::default(),
             issued_count: 0,
             purse_count: 0,
@@ -314,7 +327,14 @@ impl ExportDecoder {
             }
             Section::KeySecret => self.actions.extend(record.decode::<Option<_>>()?.map(Action::KeySecret)),
             Section::KeyProgress => self.decode_key_progress(record)?,
-            Section::SharedAuditor => (_, self.settings.has_shared_auditor) = record.decode::<(Skipped, bool)>()?,
+            Section::SharedAuditor => {
+                let ((first_time_us, _), has_shared_auditor) = record.decode::<((u64, u64), bool)>()?;
+                self.settings.has_shared_auditor = has_shared_auditor;
+                // The epochs without a time of their own ended before this one.
+                let create_times = |epoch: Epoch| vec![first_time_us; epoch.min(EPOCH_COUNT) as usize];
+                self.revocation_times =
+                    self.revocations.iter().map(|(&purse, &(epoch, _))| (purse, create_times(epoch))).collect();
+            }
             Section::Numbering => {
                 let (_, _, (id_epoch, jumps)) = record.decode::<(u32, u32, _)>()?;
                 self.journal_position.numbering = Numbering { id_epoch, jumps };
@@ -383,6 +403,16 @@ impl ExportDecoder {
             Section::Keys => self.decode_key(record).map(|()| None)?,
             Section::Waiters { awaits_receipt } => self.decode_waiter(record, awaits_receipt)?,
             Section::RemoteCalls => self.decode_remote_call(record)?,
+            Section::RevocationTimes => {
+                let (key, (time_us, _)) = record.decode_element::<(u64, (u64, u64))>()?;
+                let (purse, epoch) = (key / u64::from(EPOCH_COUNT), key % u64::from(EPOCH_COUNT));
+                let times_us = self.revocation_times.get_mut(&purse);
+                times_us
+                    .and_then(|times_us| times_us.get_mut(epoch as usize))
+                    .into_iter()
+                    .for_each(|entry| *entry = time_us);
+                None
+            }
             _ => None,
         };
         self.actions.extend(action);
@@ -449,6 +479,11 @@ impl ExportDecoder {
             hold;
         self.totals.totals.hold_total += u128::from(amount.count());
         self.totals.totals.hold_count += 1;
+        let holds = self.unchecked_holds.entry(VatId(escrow)).or_default();
+        holds.push((offer_id, (purse, offer_key)));
+        if holds.len() == HOLDS_PER_CHECK {
+            self.stage_hold_check(VatId(escrow));
+        }
         Ok(Some(Action::Hold(Hold {
             key: HoldKey { purse: PurseKey::new(self.vat, purse), offer_key },
             amount,
@@ -461,6 +496,13 @@ impl ExportDecoder {
             is_released: false,
             extension: Vec::new(),
         })))
+    }
+
+    /// Version 0.2.0 could keep a hold whose offer the escrow had refused, and only an upgrade of the ledger released it.
+    fn stage_hold_check(&mut self, escrow: VatId) {
+        let (holds, issuer) = (self.unchecked_holds.remove(&escrow).unwrap_or_default(), self.settings.issuer);
+        let call = Call::to_peer(escrow, "check_holds", &(holds,)).into_message(self.vat, issuer);
+        self.stage_message(self.vat.shard(), issuer, PeerMessage::Conversion(ConversionMessage::from_output(&call)));
     }
 
     fn close_ranges(&mut self) {
@@ -572,6 +614,12 @@ impl ExportDecoder {
         for (account, message) in std::mem::take(&mut self.key_messages) {
             self.stage_message(self.vat.shard(), account, message);
         }
+        while let Some(&escrow) = self.unchecked_holds.keys().next() {
+            self.stage_hold_check(escrow);
+        }
+        let revocation_times = std::mem::take(&mut self.revocation_times);
+        self.actions
+            .extend(revocation_times.into_iter().map(|(purse, times_us)| Action::RevocationTimes(purse, times_us)));
         self.stage_waiting_calls();
         self.actions.push_back(Action::Totals(self.totals));
         Ok(())

@@ -1,16 +1,19 @@
 //! The staged messages of an import, and the replies to the rights to reply that a Wasm ledger had created for itself.
 
 use kenvat_interface::{Handle, Receipt, decode_payload};
-use kenvat_protocol::Status;
+
 use kenvat_protocol::abi::{REQUIRED_REPLY_FLAG, is_delegated_session_id};
 use kenvat_protocol::message::{Message, MessageKind, Reference, ReplyTarget};
 use kenvat_protocol::state::StateError;
+use kenvat_protocol::{AccountId, ShardId, Status, VatId};
 use kenvat_shard_state::refuse_message;
 use serde::{Deserialize, Serialize};
 
 use super::actions::get_deposit_key;
 use crate::ids::{Epoch, LedgerObject, Owner, PurseKey};
+use crate::messages::{Envelope, PeerMessage};
 use crate::operation::Operation;
+use crate::settlement::{HoldId, build_refund};
 use crate::store::records::read_record;
 use crate::store::{KeyId, KeyRecord, KeyState, KeyedResult, StoredReceipt, create_revoked_refusal};
 
@@ -22,9 +25,11 @@ pub enum ConversionMessage {
     /// To the shard of its sender. With an epoch, it calls the current mint, if the treasury still has that epoch.
     Call(Vec<u8>, Option<Epoch>),
     /// To the importing shard, which sends it.
-    Reply(Vec<u8>),
+    Output(Vec<u8>),
     /// To the importing shard, with the stored result of a key in progress.
     KeyResult(KeyId, Vec<u8>),
+    /// From an escrow, behind its decisions, with the holds for which it has no offer.
+    UnknownHolds(Vec<HoldId>),
 }
 
 fn encode_message(message: &Message) -> Vec<u8> {
@@ -38,9 +43,20 @@ impl ConversionMessage {
         Self::Call(encode_message(call), treasury_epoch)
     }
 
-    pub(super) fn from_reply(reply: &Message) -> Self {
-        Self::Reply(encode_message(reply))
+    pub(super) fn from_output(message: &Message) -> Self {
+        Self::Output(encode_message(message))
     }
+}
+
+/// Returns the answer of `escrow` to the `check_holds` of a ledger that was imported on `shard`.
+pub fn report_unknown_holds(
+    holds: Vec<HoldId>,
+    (escrow, cut_number): (VatId, u32),
+    account: AccountId,
+    shard: ShardId,
+) -> Message {
+    let message = PeerMessage::Conversion(ConversionMessage::UnknownHolds(holds));
+    Envelope { cut_number, message }.to_message(escrow, account, shard)
 }
 
 /// Returns what a key in progress stores for `reply`. An offer gets one only if it ends without a hold.
@@ -59,19 +75,34 @@ fn convert_reply(state: &KeyState, status: Status, reply: &Message) -> KeyedResu
 }
 
 impl Operation<'_> {
-    pub fn handle_conversion_message(&mut self, message: ConversionMessage) -> Result<(), StateError> {
+    pub fn handle_conversion_message(&mut self, origin: ShardId, message: ConversionMessage) -> Result<(), StateError> {
         match message {
             ConversionMessage::Call(bytes, treasury_epoch) => {
                 self.enter_converted_call(Message::decode(&bytes.into())?, treasury_epoch)
             }
-            ConversionMessage::Reply(bytes) => {
-                Message::decode(&bytes.into()).map(|reply| self.send_message(reply)).map_err(Into::into)
+            ConversionMessage::Output(bytes) => {
+                Message::decode(&bytes.into()).map(|message| self.send_message(message)).map_err(Into::into)
+            }
+            ConversionMessage::UnknownHolds(holds) => {
+                holds.into_iter().try_for_each(|id| self.refund_unknown_hold(origin, id))
             }
             ConversionMessage::KeyResult(id, bytes) => match self.service.store.find_key(id, self.host)? {
                 Some(record) => self.finish_converted_key(id, record, KeyedResult::decode_stored(&bytes)?),
                 None => Ok(()),
             },
         }
+    }
+
+    /// Does nothing if the hold has been released since its import.
+    fn refund_unknown_hold(&mut self, escrow: ShardId, id: HoldId) -> Result<(), StateError> {
+        let hold = self.service.store.find_hold(id.key, self.host)?;
+        let Some(hold) =
+            hold.filter(|hold| (hold.escrow, hold.offer_id, hold.is_released) == (escrow, id.offer_id, false))
+        else {
+            return Ok(());
+        };
+        let (_, refund) = build_refund(id, hold.owner.account, None, "declined: the escrow has no record of the offer");
+        self.apply_decision(escrow, refund)
     }
 
     fn enter_converted_call(&mut self, mut call: Message, treasury_epoch: Option<Epoch>) -> Result<(), StateError> {

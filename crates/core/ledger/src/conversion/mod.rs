@@ -24,7 +24,9 @@ use serde::{Deserialize, Serialize};
 
 #[cfg(doc)]
 use self::actions::Action;
+pub(crate) use self::actions::read_revocation_time;
 use self::export::ExportDecoder;
+pub use self::messages::report_unknown_holds;
 pub(crate) use self::messages::{ConversionMessage, UNKNOWN_KEY_EPOCH};
 use crate::LedgerService;
 use crate::messages::PeerMessage;

@@ -174,6 +174,10 @@ impl Operation<'_> {
             StepResult::KeyChecked(Some(answer)) => {
                 return self.finish_call(slot, CreditResult { credited: None, answer: answer.map(|()| None) });
             }
+            StepResult::KeyAwaited => {
+                self.send_step_request(slot, StepRequest::Finish(CreditResult { credited: None, answer: Ok(None) }));
+                return self.service.entry.remove_call(slot, self.host.get_steady_time_us());
+            }
             StepResult::KeyChecked(None) => entry.modify_call(slot, |record| record.key_check = KeyCheck::Passed),
             StepResult::Waiting { is_blocked, awaits_verdict } => self.record_wait(slot, is_blocked, awaits_verdict),
             StepResult::Joined => {

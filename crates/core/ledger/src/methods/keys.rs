@@ -202,14 +202,24 @@ impl Operation<'_> {
 
     /// Tells the entry of a keyed redemption whether it already has an answer.
     pub fn check_remote_key(&mut self, id: StepId, call: &Call) -> Result<(), StateError> {
-        let answer = match self.load_settings(call.ledger).and_then(|settings| self.look_up_remote_key(call, &settings))
-        {
-            Ok(lookup) => lookup.err(),
-            Err(failure) => Some(Err(failure.into_refusal()?)),
+        let result = match self.load_settings(call.ledger).and_then(|settings| self.read_remote_key(call, &settings)) {
+            Ok(result) => result,
+            Err(failure) => StepResult::KeyChecked(Some(Err(failure.into_refusal()?.into()))),
         };
-        let result = StepResult::KeyChecked(answer.map(|answer| answer.map_err(Into::into)));
         self.send_peer(id.entry, call.owner.account, PeerMessage::Result(id.number, result));
         Ok(())
+    }
+
+    fn read_remote_key(&mut self, call: &Call, settings: &Settings) -> Result<StepResult, Failure> {
+        // Only a redemption that was waiting in a Wasm ledger has a pending key.
+        if let Some(key) = call.get_key()
+            && let KeyStatus::Stored(id, KeyRecord { state: KeyState::Pending { .. }, .. }) =
+                self.read_key_status(call, key, settings)?
+        {
+            return self.add_waiter(call, id).map(|()| StepResult::KeyAwaited);
+        }
+        let answer = self.look_up_remote_key(call, settings)?.err();
+        Ok(StepResult::KeyChecked(answer.map(|answer| answer.map_err(Into::into))))
     }
 
     /// Answers a repeat or a `wait_for_receipt` from the record of its key, or adds it to the waiters of an open offer.

@@ -77,7 +77,17 @@ pub struct OpenOffer {
 impl OpenOffer {
     pub fn to_decided_offer(&self) -> DecidedOffer<'_> {
         let Self { id, hold, ref give, ref destination, reply } = *self;
-        DecidedOffer { id, hold, account: ACCOUNT, is_delegated: false, has_journal: false, give, destination, reply }
+        DecidedOffer {
+            id,
+            hold,
+            account: ACCOUNT,
+            is_delegated: false,
+            has_journal: false,
+            give,
+            destination,
+            funding_time_us: None,
+            reply,
+        }
     }
 }
 

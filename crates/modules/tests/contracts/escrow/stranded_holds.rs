@@ -95,7 +95,7 @@ fn right_to_reply_is_refused_as_listener_and_as_policy() -> Result {
 }
 
 /// Removes the records of `table` for which `is_selected` holds from the state of `shard`.
-fn remove_records(market: &mut Market, shard: ShardId, table: u8, is_selected: impl Fn([u64; 3]) -> bool) {
+pub fn remove_records(market: &mut Market, shard: ShardId, table: u8, is_selected: impl Fn([u64; 3]) -> bool) {
     market.run_until_idle();
     market.cluster().stop_shard(shard);
     let values = &mut market.cluster().get_state(shard).values;
@@ -213,7 +213,7 @@ fn transfer_to_a_partition_that_does_not_exist_returns() -> Result {
 }
 
 /// Leaves `purse` with a transfer of one unit that is never answered, as if the kernel of 0.2.0 had discarded it.
-fn lose_transfer_answer(
+pub fn lose_transfer_answer(
     market: &mut Market,
     (purse, shard): (Handle, ShardId),
     (payee, payee_shard): (Handle, ShardId),

@@ -197,7 +197,7 @@ fn new_deposit_does_not_end_the_wait_for_one_of_the_old_code() -> Result {
 
 /// Returns a ledger of 0.2.0 that lists itself as both of its partitions. A home no longer passes on such a list, so this
 /// rewrites the start arguments while they wait for the ledger's shard.
-fn open_ledger_with_duplicate_partitions(market: &mut Market) -> Result<Ledger> {
+pub fn open_ledger_with_duplicate_partitions(market: &mut Market) -> Result<Ledger> {
     let (home, home_shard) = (market.home, market.get_vat_id(market.home).shard());
     let shard = market.cluster().shard_ids().find(|shard| ![home_shard, ShardId::ROOT].contains(shard)).unwrap();
     let spawn_options = SpawnOptions { shard: Some(shard), ..SpawnOptions::default() };

@@ -4,7 +4,7 @@ mod call_order;
 mod keys;
 mod lost_turns;
 #[cfg(not(native_ledger))]
-mod mixed_versions;
+pub mod mixed_versions;
 mod outages;
 mod payees;
 pub mod quotas;

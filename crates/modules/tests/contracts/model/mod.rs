@@ -144,8 +144,7 @@ fn several_callers_get_the_answers_of_a_serial_order_from_spread_purses() {
 
 #[test]
 #[cfg(not(native_ledger))]
-#[should_panic(expected = "left: [18]")]
-fn known_issue_conversion_at_any_call_keeps_the_answers_of_one_caller() {
+fn conversion_at_any_call_keeps_the_answers_of_one_caller() {
     check_programs(Implementation::Both, Placement::Local, false);
 }
 
