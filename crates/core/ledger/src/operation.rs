@@ -4,13 +4,16 @@ use kenvat_interface::{Encode, Error, Handle};
 use kenvat_protocol::codec::decode_value;
 use kenvat_protocol::message::{Message, MessageKind, ObjectReference, Payload, Reference, ReplyTarget};
 use kenvat_protocol::state::StateError;
-use kenvat_protocol::{AccountId, Role, ShardId, Status, VatId};
+use kenvat_protocol::{AccountId, OverloadCause, Role, ShardId, Status, VatId};
 use kenvat_shard_state::outgoing::{NEXT_REFERENCE, encode_payload};
-use kenvat_shard_state::{Host, Refusal, create_report_target, format_report};
+use kenvat_shard_state::{
+    Host, MAX_SMALL_REPLY_BYTES, Refusal, create_overload_refusal, create_report_target, format_report,
+    get_content_bytes,
+};
 use smallvec::SmallVec;
 
 use crate::LedgerService;
-use crate::call::Call;
+use crate::call::{Call, Method, Offer, OfferName};
 use crate::ids::{Facet, PurseKey, PurseObject, get_service_vat};
 use crate::messages::{CreditResult, Envelope, PeerMessage};
 use crate::steps::StepId;
@@ -208,7 +211,13 @@ impl<'a> Operation<'a> {
     pub fn send_answer(&mut self, call: &Call, result: Result<Answer, Refusal>) {
         let (ledger, account) = (call.ledger, call.owner.account);
         match (call.reply, result) {
-            (Some(target), result) => self.send_message(create_reply(ledger, account, target, result)),
+            // The receipt of a cancelled `make_offer` is no larger than its call, and a retry would undo the cancel.
+            (Some(target), result)
+                if matches!(call.method, Method::Offer(Offer { name: OfferName::OfferKey(_), .. })) =>
+            {
+                self.send_message(create_reply(ledger, account, target, result))
+            }
+            (Some(target), result) => self.send_repeatable_reply(create_reply(ledger, account, target, result)),
             (None, Err(error)) if call.caller.role() == Some(Role::Contract) => {
                 let report =
                     Refusal::new(error.status, format_report(ledger, Some(call.get_method_name().as_bytes()), &error));
@@ -221,6 +230,24 @@ impl<'a> Operation<'a> {
             }
             (None, _) => {}
         }
+    }
+
+    /// Sends `reply`, or `Overloaded` if it is large and its receiver's replies fill their space on this shard. A large answer is
+    /// that of a read or of a stored key, so a retry gets it.
+    ///
+    /// The entry's admission cannot bound these replies: they leave from other shards, or after their calls have waited.
+    #[inline]
+    pub fn send_repeatable_reply(&mut self, mut reply: Message) {
+        if let MessageKind::Reply { target, status: Status::Ok } = reply.kind
+            && get_content_bytes(&reply) > MAX_SMALL_REPLY_BYTES
+            && !self.host.get_admission().has_reply_space(reply.sender, reply.account, target)
+        {
+            self.fuel_used += reply.payload.len() as u64 * BYTE_FUEL;
+            self.host.get_admission().count_refusal(OverloadCause::UnconsumedReplies);
+            let refusal = create_overload_refusal(OverloadCause::UnconsumedReplies);
+            reply = create_reply(reply.sender, reply.account, target, Err(refusal));
+        }
+        self.send_message(reply);
     }
 
     /// Returns the fuel that the operation has used.

@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
-use kenvat_protocol::message::{ExpiryOrigin, Message, ShardTime};
+use kenvat_protocol::message::{ExpiryOrigin, Message, ReplyTarget, ShardTime};
 use kenvat_protocol::state::{MemoryState, StateError, StateKey, StateReader, WriteBatch};
 use kenvat_protocol::{AccountId, BatchId, HashMap, OverloadCause, ShardId, Timestamp, VatId};
 
@@ -23,6 +23,8 @@ pub struct MemoryHost {
     pub vat_statuses: HashMap<VatId, VatStatus>,
     /// The flows that exceed their windows.
     pub congested_flows: Vec<Flow>,
+    /// Whether large replies can be saved, for all receivers.
+    pub has_reply_space: bool,
     quotas: Quotas,
     accounts: Accounts,
     overlay: StateOverlay,
@@ -43,6 +45,7 @@ impl MemoryHost {
             messages: Vec::new(),
             vat_statuses: HashMap::default(),
             congested_flows: Vec::new(),
+            has_reply_space: true,
             quotas,
             accounts: Accounts::new(quotas),
             overlay: StateOverlay::default(),
@@ -74,6 +77,10 @@ impl MemoryHost {
 impl Admission for MemoryHost {
     fn admit_call(&mut self, _: VatId, _: Flow, _: bool) -> Result<(), OverloadCause> {
         Ok(())
+    }
+
+    fn has_reply_space(&self, _: VatId, _: AccountId, _: ReplyTarget) -> bool {
+        self.has_reply_space
     }
 
     fn exceeds_window(&self, flow: Flow) -> bool {

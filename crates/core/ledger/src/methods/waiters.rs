@@ -148,7 +148,8 @@ impl Operation<'_> {
                 },
                 KeyState::Finished(result) => create_keyed_answer(result, awaits_receipt),
             };
-            self.send_message(create_reply(id.vat.get_ledger_vat(), owner.account, reply, result));
+            let reply = create_reply(id.vat.get_ledger_vat(), owner.account, reply, result);
+            if awaits_receipt { self.send_repeatable_reply(reply) } else { self.send_message(reply) }
         }
         Ok(())
     }

@@ -7,7 +7,6 @@ use kenvat_protocol::tables::{ISSUED_ITEM_COUNTS, create_key};
 use kenvat_shard_state::{Failure, Host};
 
 use super::Store;
-use super::chunk_cache::ChunkCache;
 use super::failures::{FinalFailure, create_closed_refusal, require};
 use super::ids::Access;
 use super::items::{CHUNK_BYTES, ChunkChange, plan_insertion, plan_removal, read_ranges};
@@ -61,23 +60,13 @@ pub(super) fn count_issued_items(
     Owner::from(row.account()).charge_bytes(difference * ISSUED_ITEM_BYTES as i64, host)
 }
 
+/// Succeeds if `item_count` more items can leave `treasury`, whose row is `row`.
 #[inline(never)]
-fn plan_item_debit(
-    purse: PurseKey,
-    row: &Row,
-    items: &[u64],
-    cache: &mut ChunkCache,
-    host: &mut dyn Host,
-) -> Result<Vec<ChunkChange>, Failure> {
-    let chunk_changes = plan_removal((purse, row.value), items, cache, host)?
-        .map_err(|item| FinalFailure::InsufficientFunds.create_refusal(format_args!("item {item} is absent")))?;
-    if purse.id == TREASURY {
-        let issued_count = read_record(get_issued_count_key(purse), host)?.unwrap_or(0) + items.len() as u64;
-        let capacity = u64::from(ISSUED_ITEM_CAPACITY);
-        require!(issued_count <= capacity, LimitExceeded, "at most {capacity} items can be outside the treasury");
-        Owner::from(row.account()).check_bytes(items.len() as u64 * ISSUED_ITEM_BYTES, host)?;
-    }
-    Ok(chunk_changes)
+fn check_issued_items((treasury, row): (PurseKey, &Row), item_count: u64, host: &mut dyn Host) -> Result<(), Failure> {
+    let issued_count = read_record(get_issued_count_key(treasury), host)?.unwrap_or(0) + item_count;
+    let capacity = u64::from(ISSUED_ITEM_CAPACITY);
+    require!(issued_count <= capacity, LimitExceeded, "at most {capacity} items can be outside the treasury");
+    Owner::from(row.account()).check_bytes(item_count * ISSUED_ITEM_BYTES, host)
 }
 
 impl Store {
@@ -98,19 +87,30 @@ impl Store {
                 return Err(create_shortfall(count, "balance", plan.facet.is_none().then_some(row.value)));
             }
             Amount::Items(items) if count > 0 => {
-                plan.chunk_changes = plan_item_debit(source.purse, &row, items, &mut self.chunks, host)?
+                let result = plan_removal((source.purse, row.value), items, &mut self.chunks, host)?;
+                plan.chunk_changes = result.map_err(|item| {
+                    FinalFailure::InsufficientFunds.create_refusal(format_args!("item {item} is absent"))
+                })?;
             }
             _ => {}
         }
         Ok(plan)
     }
 
-    /// Succeeds if [`Self::debit`] would.
+    /// Succeeds if [`Self::debit`] would, and the issuer's limits permit it.
     pub fn check_debit(&mut self, source: Access, amount: &Amount, host: &mut dyn Host) -> Result<(), Failure> {
-        self.plan_debit(source, amount, host).map(drop)
+        let DebitPlan { row, .. } = self.plan_debit(source, amount, host)?;
+        match amount.items().len() as u64 {
+            item_count @ 1.. if source.purse.id == TREASURY => {
+                check_issued_items((source.purse, &row), item_count, host)
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Takes `amount` from an open purse, and from the limit of the spending facet. The caller must credit, hold or reserve it.
+    ///
+    /// It checks no quota, because the call may have been charged for a key or a purse since [`Self::check_debit`].
     #[inline]
     pub fn debit(&mut self, source: Access, amount: &Amount, host: &mut dyn Host) -> Result<(), Failure> {
         let DebitPlan { row, facet, chunk_changes } = self.plan_debit(source, amount, host)?;

@@ -8,7 +8,7 @@ use kenvat_interface::{
 };
 use kenvat_ledger::LedgerService;
 use kenvat_ledger::ids::{HoldKey, LedgerObject, PurseKey};
-use kenvat_ledger::settlement::{DecidedOffer, create_opening_notice};
+use kenvat_ledger::settlement::{DecidedOffer, HoldId, build_refund, create_opening_notice};
 use kenvat_ledger::store::StoreOptions;
 use kenvat_protocol::message::{Message, MessageKind, ObjectReference, Reference, ReplyTarget};
 use kenvat_protocol::tables::{ACCEPTED_LOSSES, create_key};
@@ -114,8 +114,12 @@ pub struct Cluster {
 
 impl Cluster {
     pub fn new() -> Self {
+        Self::with_quotas(Quotas::default())
+    }
+
+    pub fn with_quotas(quotas: Quotas) -> Self {
         let open_shard = |shard| {
-            let mut host = MemoryHost::new(ShardId(shard), SHARD_COUNT, Quotas::default());
+            let mut host = MemoryHost::new(ShardId(shard), SHARD_COUNT, quotas);
             Shard {
                 service: LedgerService::open(ShardId(shard), StoreOptions::default(), &mut host.state).unwrap(),
                 host,
@@ -126,11 +130,14 @@ impl Cluster {
 
     /// Returns the mint of a new ledger of units, whose home is shard 1.
     pub fn create_ledger(&mut self, has_policy: bool) -> ObjectReference {
+        self.create_ledger_with_supply(Supply::Units(SUPPLY), has_policy)
+    }
+
+    pub fn create_ledger_with_supply(&mut self, supply: Supply, has_policy: bool) -> ObjectReference {
         self.ledger_count += 1;
         let (ledger, Shard { service, host }) =
             (VatId::new(ShardId(1), Role::Ledger, self.ledger_count), &mut self.shards[0]);
-        let options =
-            LedgerOptions { policy: has_policy.then_some(POLICY), ..LedgerOptions::new("coin", Supply::Units(SUPPLY)) };
+        let options = LedgerOptions { policy: has_policy.then_some(POLICY), ..LedgerOptions::new("coin", supply) };
         assert!(service.create_ledger(ledger, ACCOUNT, options, vec![ledger], host).is_ok());
         LedgerObject::Mint(0).to_reference(ledger)
     }
@@ -215,6 +222,13 @@ impl Cluster {
             POLICY.vat.shard(),
             Message::new_reply(POLICY.vat, ACCOUNT, target, status, "blocked".into()),
         );
+    }
+
+    pub fn refund_offer(&mut self, index: usize) {
+        let OpenOffer { id: offer_id, hold: key, reply, .. } = self.offers.remove(index);
+        let (shard, apply) = build_refund(HoldId { key, offer_id }, ACCOUNT, reply, "expired");
+        self.send_message(ESCROW.shard(), apply.into_message(ESCROW, shard, 0));
+        self.run_until_idle();
     }
 
     pub fn send_message(&mut self, origin: ShardId, message: Message) {

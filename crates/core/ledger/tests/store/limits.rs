@@ -185,7 +185,7 @@ fn issuer_prepays_items_and_a_transfer_of_items_needs_the_bytes_of_its_payee() {
     let mut fixture = Fixture::with_ledger(ALL_ITEMS, Quotas { max_shard_ledger_bytes: 70_000, ..Quotas::default() });
     let (Fixture { store, host, .. }, payee) = (&mut fixture, Owner::from_account(kenvat_protocol::AccountId(99)));
     let purse = into_refusal(store.create_purse(NEW_ITEM_PURSE, payee, host)).unwrap();
-    let result = store.debit(TREASURY.into(), &Amount::from_items(0..1100), host);
+    let result = store.check_debit(TREASURY.into(), &Amount::from_items(0..1100), host);
     assert_refused(result, Status::QuotaExceeded, "max_shard_ledger_bytes");
 
     let items = Amount::from_items((0..100).map(|index| 2 * index));
