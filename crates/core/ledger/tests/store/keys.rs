@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use kenvat_interface::{Amount, Outcome, Supply, Terms};
+use kenvat_interface::limits::MAX_DATA_BYTES;
+use kenvat_interface::{Amount, Outcome, Supply, Terms, decode_payload};
 use kenvat_ledger::ids::{Owner, PurseKey};
 use kenvat_ledger::store::{KeyId, KeyLookup, KeyRecord, KeyState, KeyWaiter, KeyedCall, KeyedResult, StoredReceipt};
 use kenvat_protocol::message::ReplyTarget;
@@ -137,6 +138,15 @@ fn repeat_must_have_the_same_method_and_the_same_meaning() {
     let (no_items, terms) = (&Amount::Items(Vec::new()), Terms::new(0, [5]));
     let equal_terms = Terms { is_cancellable: Some(true), ..Terms::new([], [5]) };
     let other_terms = terms.clone().forbid_cancel();
+    // The first two are `[1000({14: {1: 2, 3: 4}, 9: "a"}), 5]`. The third has two values exchanged.
+    let [map_terms, reordered_terms, exchanged_terms] = [
+        b"\x82\xd9\x03\xe8\xa2\x0e\xa2\x01\x02\x03\x04\x09\x61a\x05",
+        b"\x82\xd9\x03\xe8\xa2\x09\x61a\x0e\xa2\x03\x04\x01\x02\x05",
+        b"\x82\xd9\x03\xe8\xa2\x0e\xa2\x01\x04\x03\x02\x09\x61a\x05",
+    ]
+    .map(|bytes| Terms { data: decode_payload(bytes, &mut []).unwrap(), ..terms.clone() });
+    let deepest_data = decode_payload(&[[0x81; MAX_DATA_BYTES - 1].as_slice(), &[0]].concat(), &mut []).unwrap();
+    let deepest_terms = Terms { data: deepest_data, ..terms.clone() };
     let create_offer = |terms| KeyedCall::Offer { agent: (1, 2), destination: purse, terms };
     let equal_calls = [
         [zero, no_items].map(|amount| KeyedCall::Transfer { destination: purse, amount, memo: None }),
@@ -148,6 +158,9 @@ fn repeat_must_have_the_same_method_and_the_same_meaning() {
         [KeyedCall::Withdraw { amount: zero, partition: None, placement: Some((0, 0)) }; 2],
         [create_offer(&terms), create_offer(&equal_terms)],
         [create_offer(&other_terms); 2],
+        [create_offer(&map_terms), create_offer(&reordered_terms)],
+        [create_offer(&exchanged_terms); 2],
+        [create_offer(&deepest_terms); 2],
         [KeyedCall::Issue { destination: purse, amount: one, metadata: None, memo: None }; 2],
         [KeyedCall::Issue { destination: purse, amount: one, metadata: Some("x"), memo: None }; 2],
         [KeyedCall::Issue { destination: purse, amount: one, metadata: None, memo: Some("x") }; 2],

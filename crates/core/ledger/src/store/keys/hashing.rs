@@ -15,6 +15,7 @@ use crate::store::records::{put_record, read_record};
 
 /// RFC 8949, section 3.1.
 const ARRAY_MAJOR_TYPE: u8 = 4;
+const TAG_MAJOR_TYPE: u8 = 6;
 
 /// The key of the hash function for one vat on one shard. Nobody can find colliding keys or arguments without it.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -136,7 +137,13 @@ impl Encode for SortedData<'_> {
 
 /// `MAX_DATA_BYTES` bounds the depth of the recursion.
 fn copy_sorted_value(decoder: &mut Decoder<'_>, encoder: &mut Encoder<'_>) -> kenvat_interface::Result {
-    if decoder.remaining_bytes().first().is_some_and(|initial_byte| initial_byte >> 5 == ARRAY_MAJOR_TYPE) {
+    let initial_byte = decoder.remaining_bytes().first().copied().unwrap_or_default();
+    if initial_byte >> 5 == TAG_MAJOR_TYPE {
+        let head_bytes = 1 + (initial_byte & 31).checked_sub(24).map_or(0, |exponent| 1 << exponent);
+        let (head, content) = decoder.read_encoded()?.split_at(head_bytes);
+        encoder.write_encoded(head);
+        copy_sorted_value(&mut Decoder::new(content, &mut []), encoder)
+    } else if initial_byte >> 5 == ARRAY_MAJOR_TYPE {
         let element_count = decoder.begin_array()?;
         encoder.begin_array(element_count);
         (0..element_count).try_for_each(|_| copy_sorted_value(decoder, encoder))
