@@ -61,6 +61,10 @@ counts the chunks. A purse without items needs no read, and one with a single ch
 account can have today. A resident hold is counted in memory only and is charged no bytes, because that would write the account's
 record with each swap. The slots bound what that leaves uncharged.
 
+The rows of a shard are a shared capacity after all. With four ledgers, one account could take all of them within its default quotas,
+and then those of the other shards. An account now leaves as many free rows as it has, and the last million are for accounts with fewer
+than 256, so filling a shard takes about 4,000 accounts. That costs one more record for each purse that is created or closed.
+
 A delegated token could use "the first half" of its account's quotas, so one token could take it all from the others. Half of what
 the others leave, as for sessions, would let a few tokens leave the owner nothing. A token now gets half of the quota less two thirds of
 what the rest of the account uses. Of 1,000 purses, successive tokens get 500, 166, 56, 18, 6, 2 and 1, and the owner keeps 251. No

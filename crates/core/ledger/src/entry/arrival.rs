@@ -87,7 +87,7 @@ impl Operation<'_> {
         }
         if let Method::CreatePurse(placement) | Method::Withdraw(Withdrawal { placement, .. }) = &mut method
             && *placement == Placement::CallerShard
-            && !self.service.store.has_free_row(self.host)
+            && !self.service.store.has_free_row(message.account, self.host)?
         {
             // All accounts share the rows. The choice rotates, so that a retry avoids another full shard.
             let offset = self.service.allocate_number() % u64::from(self.host.get_shard_count() - 1).max(1);

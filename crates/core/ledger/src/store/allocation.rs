@@ -5,6 +5,7 @@
 
 use kenvat_interface::limits::MAX_PARTITION_COUNT;
 use kenvat_interface::{OfferId, PurseId};
+use kenvat_protocol::AccountId;
 use kenvat_protocol::codec::decode_value;
 use kenvat_protocol::state::{StateError, StateKey, StateReader};
 use kenvat_protocol::tables::{LEDGER_STORE_VALUES, create_key};
@@ -14,13 +15,18 @@ use serde::{Deserialize, Serialize};
 use super::Store;
 use super::ids::{GENERATION_SHIFT, LIST_START_GENERATION, ROW_COUNT};
 use super::pages::RowAddress;
-use super::records::put_record;
+use super::records::{modify_record, put_record, read_record};
 use super::rows::Row;
-use crate::ids::create_local_id;
+use crate::ids::{create_local_id, is_local_purse};
 
 const ROW_STATE_KEY: StateKey = create_key(LEDGER_STORE_VALUES, 0);
 /// The last rows are only for the payouts that have no destination, which cannot be refused.
 const RESERVED_ROW_COUNT: u32 = 1 << 20;
+/// The last unreserved rows are only for the accounts that have fewer than [`MIN_ACCOUNT_ROW_COUNT`].
+const SMALL_ACCOUNT_ROW_COUNT: u32 = 1 << 20;
+const MIN_ACCOUNT_ROW_COUNT: u64 = 256;
+/// An account has one share of the rows for each such part of its `max_purses`, and at least one.
+const PURSES_PER_SHARE: u64 = 1 << 22;
 /// Free rows wait until there are this many, so that repeated closing advances each row's generation slowly. Lost turns then
 /// use fewer generations than a restore skips.
 const MIN_FREE_ROW_COUNT: u32 = 1024;
@@ -57,6 +63,23 @@ impl Allocator {
     }
 }
 
+fn get_row_count_key(account: AccountId) -> StateKey {
+    StateKey::new(LEDGER_STORE_VALUES, [3, account.0, 0])
+}
+
+/// Adds `difference` to the number of rows of `account`, unless the purse `id` is a fixed one.
+pub(super) fn count_account_rows(
+    account: AccountId,
+    id: PurseId,
+    difference: i64,
+    host: &mut dyn Host,
+) -> Result<(), StateError> {
+    if !is_local_purse(id) {
+        return Ok(());
+    }
+    modify_record(get_row_count_key(account), |count: &mut u64| *count = count.saturating_add_signed(difference), host)
+}
+
 impl RowState {
     fn adopt_id_epoch(&mut self, host: &mut dyn Host) {
         if self.id_epoch != host.get_id_epoch() {
@@ -82,10 +105,21 @@ impl Store {
         *last_id
     }
 
-    /// Returns whether [`Self::allocate_row`] has a row without using the reserved ones.
-    pub fn has_free_row(&mut self, host: &mut dyn Host) -> bool {
-        self.allocator.rows.adopt_id_epoch(host);
-        self.allocator.rows.free_count > 0 || self.allocator.rows.has_unreserved_row()
+    /// Returns whether [`Self::allocate_row`] has a row for `account` without using the reserved ones.
+    ///
+    /// All accounts share the rows, and `max_purses` limits only one ledger. So an account has at most as many rows as it leaves to
+    /// the others, or a multiple of that if the operator has raised its quota.
+    pub fn has_free_row(&mut self, account: AccountId, host: &mut dyn Host) -> Result<bool, StateError> {
+        let rows = &mut self.allocator.rows;
+        rows.adopt_id_epoch(host);
+        let remaining_count = (ROW_COUNT - RESERVED_ROW_COUNT).saturating_sub(rows.next_unused_index) + rows.free_count;
+        let factor = (host.get_quotas(account)?.max_purses / PURSES_PER_SHARE).max(1);
+        let shared_count = u64::from(remaining_count.saturating_sub(SMALL_ACCOUNT_ROW_COUNT));
+        let limit = shared_count.saturating_mul(factor).max(MIN_ACCOUNT_ROW_COUNT);
+        // No account has more rows than have been used.
+        let has_share = u64::from(rows.next_unused_index) < limit
+            || read_record(get_row_count_key(account), host)?.unwrap_or(0_u64) < limit;
+        Ok(remaining_count > 0 && has_share)
     }
 
     /// Returns a new id in `partition`, and a row that has only its generation and `id_epoch_count`. The caller must write it.

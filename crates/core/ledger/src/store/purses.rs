@@ -9,6 +9,7 @@ use kenvat_protocol::{AccountId, VatId};
 use kenvat_shard_state::{Failure, Host};
 
 use super::Store;
+use super::allocation::count_account_rows;
 use super::failures::{create_closed_refusal, create_revoked_refusal, require};
 use super::ids::Access;
 use super::import::FixedPurse;
@@ -105,7 +106,8 @@ impl Store {
         owner.check_ledger_quota((ledger, "purses"), (1, quotas.max_purses), |scope| {
             Ok(scope.read_usage(ledger, host)?.purse_count)
         })?;
-        require!(self.has_free_row(host), QuotaExceeded, "shard {} has no row left for a purse", self.shard);
+        let (has_row, account) = (self.has_free_row(owner.account, host)?, owner.account);
+        require!(has_row, QuotaExceeded, "shard {} has no row left for a purse of account {account}", self.shard);
         Ok(())
     }
 
@@ -141,6 +143,7 @@ impl Store {
             put_record(key.get_record_key(FACET_ACCOUNTS, 0), &owner.account, host);
         }
         self.insert_index_entries(key, row, owner, host)?;
+        count_account_rows(owner.account, key.id, 1, host)?;
         self.write_row(key.into(), row, host)?;
         owner.charge_usage(key.ledger(), |usage| &mut usage.purse_count, (1, get_row_bytes(row.kind)), host)
     }
@@ -155,6 +158,7 @@ impl Store {
             host.delete_value(account_key);
         }
         self.free_row(key.into(), row, host)?;
+        count_account_rows(account, key.id, -1, host)?;
         let owner = self.remove_index_entries(key, row, account, host)?;
         owner.charge_usage(key.ledger(), |usage| &mut usage.purse_count, (-1, get_row_bytes(row.kind)), host)
     }

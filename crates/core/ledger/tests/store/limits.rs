@@ -6,7 +6,7 @@ use kenvat_interface::{Amount, ItemRange, Supply};
 use kenvat_ledger::ids::{MAX_FIXED_EPOCH, MAX_LOCAL_EPOCH, Owner, PurseKey, split_local_id};
 use kenvat_ledger::store::{FixedPurse, NewPurse, PageBudget, StoreOptions};
 use kenvat_protocol::codec::encode_value;
-use kenvat_protocol::{Status, tables};
+use kenvat_protocol::{AccountId, Role, Status, VatId, tables};
 use kenvat_shard_state::{Host, Quotas};
 
 use crate::{ACCOUNT, Fixture, LEDGER, NEW_PURSE, OWNER, SHARD, TREASURY, assert_refused, create_hold, into_refusal};
@@ -83,9 +83,35 @@ fn payouts_can_use_the_last_rows_and_other_purses_only_freed_ones() {
     let overflow_purse = store.open_overflow_purse(NEW_PURSE, ACCOUNT, host).unwrap();
     assert!(overflow_purse.is_some());
     assert_eq!(store.open_overflow_purse(NEW_PURSE, ACCOUNT, host).unwrap(), overflow_purse);
-    assert_eq!(store.open_overflow_purse(NEW_PURSE, kenvat_protocol::AccountId(99), host).unwrap(), None);
+    assert_eq!(store.open_overflow_purse(NEW_PURSE, AccountId(99), host).unwrap(), None);
     into_refusal(store.close_purse(purse, host)).unwrap();
     assert_ne!(fixture.create_purse(OWNER).unwrap(), purse);
+}
+
+/// `max_purses` applies to each ledger, so it does not limit an account that creates several.
+#[test]
+fn account_leaves_rows_to_the_others_in_any_number_of_ledgers() {
+    for (max_purses, expected_counts) in [(5_000_000, [1_000, 500, 256, 256]), (13_000_000, [1_500, 375, 256, 256])] {
+        let mut fixture = Fixture::new(StoreOptions::default(), Quotas { max_purses, ..Quotas::default() });
+        let row_state = encode_value(&[(14_u32 << 20) - 2_000, 0, 0, 0, 0, 0]);
+        fixture.host.put_value(tables::create_key(tables::LEDGER_STORE_VALUES, 0), row_state.into());
+        fixture.reopen_store();
+        let Fixture { store, host, .. } = &mut fixture;
+        let mut fill_rows = |account| {
+            let create_purse = |index: u64| {
+                let ledger = VatId::new(LEDGER.shard(), Role::Ledger, 1 + index % 7);
+                store.create_purse(NewPurse { ledger, ..NEW_PURSE }, AccountId(account).into(), host).ok()
+            };
+            Vec::from_iter((0..3_000).map_while(create_purse))
+        };
+        let purses = [91, 92, 93, 94].map(&mut fill_rows);
+        assert_eq!(purses.each_ref().map(Vec::len), expected_counts);
+
+        let owner = AccountId(94).into();
+        assert_refused(store.create_purse(NEW_PURSE, owner, host), Status::QuotaExceeded, "no row left");
+        into_refusal(store.close_purse(purses[3][0], host)).unwrap();
+        into_refusal(store.create_purse(NEW_PURSE, owner, host)).unwrap();
+    }
 }
 
 #[test]
@@ -183,7 +209,7 @@ fn account_at_its_ledger_bytes_can_store_nothing_new_until_it_frees_some() {
 #[test]
 fn issuer_prepays_items_and_a_transfer_of_items_needs_the_bytes_of_its_payee() {
     let mut fixture = Fixture::with_ledger(ALL_ITEMS, Quotas { max_shard_ledger_bytes: 70_000, ..Quotas::default() });
-    let (Fixture { store, host, .. }, payee) = (&mut fixture, Owner::from_account(kenvat_protocol::AccountId(99)));
+    let (Fixture { store, host, .. }, payee) = (&mut fixture, Owner::from_account(AccountId(99)));
     let purse = into_refusal(store.create_purse(NEW_ITEM_PURSE, payee, host)).unwrap();
     let result = store.check_debit(TREASURY.into(), &Amount::from_items(0..1100), host);
     assert_refused(result, Status::QuotaExceeded, "max_shard_ledger_bytes");
@@ -191,11 +217,7 @@ fn issuer_prepays_items_and_a_transfer_of_items_needs_the_bytes_of_its_payee() {
     let items = Amount::from_items((0..100).map(|index| 2 * index));
     into_refusal(store.debit(TREASURY.into(), &items, host)).unwrap();
     payee.charge_bytes(69_500, host).unwrap();
-    assert_refused(
-        store.check_credit(purse, &items, kenvat_protocol::AccountId(0).into(), host),
-        Status::QuotaExceeded,
-        "account 99",
-    );
+    assert_refused(store.check_credit(purse, &items, AccountId(0).into(), host), Status::QuotaExceeded, "account 99");
     store.credit(purse, &items, host).unwrap();
     assert_eq!(into_refusal(store.read_balance(purse, host)), Ok(items));
 }
