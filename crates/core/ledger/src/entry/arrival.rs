@@ -189,7 +189,8 @@ impl Operation<'_> {
     fn must_postpone(&mut self, call: &Call, route: &Route, slot: Option<Slot>) -> bool {
         let Some(flow) = get_flow(call, route, self.shard()) else { return false };
         let entry = &self.service.entry;
-        let first_slot = entry.postponed_flows.first().and_then(|_| entry.lanes.get_first(Lane::Postponed(flow)));
+        let first_slot =
+            entry.postponed_flows.first_key_value().and_then(|_| entry.lanes.get_first(Lane::Postponed(flow)));
         first_slot.is_some_and(|first_slot| Some(first_slot) != slot) || self.host.get_admission().exceeds_window(flow)
     }
 
@@ -216,7 +217,7 @@ impl Operation<'_> {
             Some(flow) if self.must_postpone(&call, &route, Some(slot)) => {
                 let entry = &mut self.service.entry;
                 entry.lanes.push(Lane::Postponed(flow), slot);
-                entry.postponed_flows.insert(flow);
+                entry.postponed_flows.entry(flow).or_insert(self.host.get_steady_time_us());
             }
             _ => {
                 let (entry, now_us) = (&mut self.service.entry, self.host.get_steady_time_us());
@@ -297,9 +298,11 @@ impl Operation<'_> {
         if entry.poll_time_us <= now_us {
             entry.poll_time_us = now_us + POLL_INTERVAL_US;
             entry.overloaded_accounts.clear();
-            entry.postponed_flows.retain(|&flow| {
+            entry.postponed_flows.retain(|&flow, &mut start_time_us| {
                 let Some(slot) = entry.lanes.get_first(Lane::Postponed(flow)) else { return false };
-                if entry.calls.get(slot).is_some_and(|record| record.arrival_time_us + MAX_POSTPONEMENT_US < now_us) {
+                // A call may have waited for an outage before, which is no overload.
+                let arrival_time_us = entry.calls.get(slot).map_or(now_us, |record| record.arrival_time_us);
+                if arrival_time_us.max(start_time_us) + MAX_POSTPONEMENT_US < now_us {
                     entry.overloaded_accounts.insert(flow.account);
                 }
                 entry.ready_slots.push_back(slot);

@@ -7,7 +7,7 @@
 mod arrival;
 mod order;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use kenvat_protocol::state::{StateError, StateReader, WriteBatch};
@@ -139,7 +139,8 @@ pub struct Entry {
     deadlines: BTreeSet<(u64, Slot)>,
     /// The purses of other shards' spending facets, which never change.
     facet_purses: HashMap<PurseKey, PurseKey>,
-    postponed_flows: BTreeSet<Flow>,
+    /// With the steady time since which each has had a postponed call.
+    postponed_flows: BTreeMap<Flow, u64>,
     /// The steady time at which the windows of `postponed_flows` are checked again.
     poll_time_us: u64,
     /// The accounts with a call that has waited too long for its flow.
@@ -211,7 +212,7 @@ impl Entry {
             ready_slots: VecDeque::new(),
             deadlines: BTreeSet::new(),
             facet_purses: HashMap::default(),
-            postponed_flows: BTreeSet::new(),
+            postponed_flows: BTreeMap::new(),
             poll_time_us: 0,
             overloaded_accounts: HashSet::default(),
         };
