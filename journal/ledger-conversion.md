@@ -34,8 +34,9 @@ recorded instead of blocking the drain.
 ## Waiting calls are made again
 
 An operation that waits for a verdict has had no effect. Refusing it would lose a one-way call, and would turn the conversion into an error
-of the application. Each becomes a call again, with its right to reply, and enters at its caller's shard before anything resumes. The
-policy may therefore see a request twice. Only its second verdict counts. The state of 0.1.0 and 0.2.0 does not name the sender of a one-way
+of the application. Each becomes a call again, with its right to reply, and enters at its caller's shard before anything resumes. A
+deposit from another partition waits at its source, so it first returns to the partition that was called, whose later calls must follow it.
+The policy may see a request twice. Only its second verdict counts. The state of 0.1.0 and 0.2.0 does not name the sender of a one-way
 call, which then keeps its order with the first known caller of its account.
 
 Charges are recomputed: a heap's growth was charged to whoever caused it, and never returned.

@@ -141,9 +141,9 @@ define_tables! {
     JOURNAL_EXPIRIES = 149;
     /// `[vat]`: the totals that a Wasm ledger has exported.
     WASM_LEDGER_TOTALS = 150;
-    /// `[vat, number]`: a message that the import of a Wasm ledger sends once all shards have verified their records.
+    /// `[round, vat, number]`: a message that the import of a Wasm ledger sends once all shards have verified their records.
     STAGED_MESSAGES = 151;
-    /// `[vat, call id]`: the right to reply to a deposit that a Wasm ledger had passed to another partition.
+    /// `[vat, call id]`: a deposit that a Wasm ledger had passed to another partition, once that has returned it.
     CONVERTED_DEPOSITS = 152;
     /// `[vat, purse]`: when each epoch ended that a Wasm ledger has revoked.
     CONVERTED_REVOCATIONS = 153;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use kenvat_interface::{ItemRange, PurseId};
 use kenvat_protocol::defect::{Defect, is_injected};
-use kenvat_protocol::message::{ObjectReference, ReplyTarget};
+use kenvat_protocol::message::ObjectReference;
 use kenvat_protocol::state::{StateError, StateKey};
 use kenvat_protocol::tables::{
     CONVERTED_DEPOSITS, CONVERTED_REVOCATIONS, LEDGER_ORPHANED_PAYOUTS, STAGED_MESSAGES, WASM_LEDGER_TOTALS, create_key,
@@ -12,6 +12,7 @@ use kenvat_protocol::tables::{
 use kenvat_protocol::{AccountId, ShardId, VatId};
 
 use super::ExportedTotals;
+use super::messages::{ConversionMessage, EncodedMessage};
 use crate::ids::{Epoch, PurseKey};
 use crate::journal::{JournalPosition, JournalSize};
 use crate::messages::PeerMessage;
@@ -41,8 +42,8 @@ pub enum Action {
     /// With the steady time at which a finished key expires, if that is known.
     Key(KeyId, KeyRecord, Option<u64>),
     KeyWaiter(KeyId, KeyWaiter),
-    /// The call id of a deposit that another partition has yet to answer, and its caller's right to reply.
-    Deposit(u64, ReplyTarget),
+    /// The call id of a deposit that another partition has yet to answer.
+    Deposit(u64),
     /// A record with units that wait for a lost message.
     Orphan(u64, Vec<u8>),
     Settings(Box<Settings>),
@@ -99,14 +100,19 @@ impl Operation<'_> {
                 store.import_key(id, &record, expiry_us, host)?;
             }
             Action::KeyWaiter(id, waiter) => store.insert_key_waiter(id, waiter, host)?,
-            Action::Deposit(call_id, reply) => put_record(get_deposit_key(vat, call_id), &reply, host),
+            Action::Deposit(call_id) => put_record(get_deposit_key(vat, call_id), &None::<EncodedMessage>, host),
             Action::Orphan(id, record) => {
                 host.put_value(StateKey::new(LEDGER_ORPHANED_PAYOUTS, [0, vat.0, id]), record.into());
                 self.service.counters.orphaned_payout_count += 1;
             }
             Action::Settings(settings) => self.import_settings(vat, *settings)?,
             Action::StagedMessage(shard, account, message) => {
-                put_record(StateKey::new(STAGED_MESSAGES, [vat.0, number, 0]), &(shard, account, message), host);
+                let round = !matches!(*message, PeerMessage::Conversion(ConversionMessage::ReturnedDeposit(..)));
+                put_record(
+                    StateKey::new(STAGED_MESSAGES, [round.into(), vat.0, number]),
+                    &(shard, account, message),
+                    host,
+                );
             }
             Action::Totals(totals) => put_record(create_key(WASM_LEDGER_TOTALS, vat.0), &totals, host),
         }

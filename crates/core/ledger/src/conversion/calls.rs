@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use kenvat_interface::{
     Amount, ByteString, Decode, Encode, Handle, NoArguments, Outcome, PurseId, Receipt, Result, Terms, decode_payload,
 };
+use kenvat_protocol::abi::is_required_reply;
 use kenvat_protocol::message::{Message, MessageKind, ObjectReference, Reference, ReplyTarget};
 use kenvat_protocol::{AccountId, Role, VatId};
 use kenvat_shard_state::Refusal;
@@ -15,7 +16,7 @@ use kenvat_shard_state::object_ids::get_kernel_vat;
 use kenvat_shard_state::outgoing::{NEXT_REFERENCE, encode_payload};
 
 use super::export::{ExportDecoder, Skipped};
-use super::messages::ConversionMessage;
+use super::messages::{ConversionMessage, EncodedMessage};
 use crate::ids::{Epoch, Facet, LedgerObject, PurseKey, PurseObject, TREASURY};
 use crate::messages::PeerMessage;
 use crate::operation::{Answer, create_reply};
@@ -125,7 +126,7 @@ impl PendingOperation {
     }
 }
 
-fn is_caller(vat: VatId) -> bool {
+pub fn is_caller(vat: VatId) -> bool {
     matches!(vat.role(), Some(Role::Contract | Role::Session)) && vat.shard().0 > 0
 }
 
@@ -198,8 +199,17 @@ fn create_cancelled_receipt(DeferredCall { call, is_cancelled, .. }: &DeferredCa
 
 impl ExportDecoder {
     pub(super) fn stage_reply(&mut self, reply: ReplyTarget, result: Result<Answer, Refusal>) {
-        let message = ConversionMessage::from_output(&create_reply(self.settings.ledger, reply.account, reply, result));
-        self.stage_message(self.vat.shard(), reply.account, PeerMessage::Conversion(message));
+        let message = EncodedMessage::new(&create_reply(self.settings.ledger, reply.account, reply, result), None);
+        let (shard, message) = match self.is_from_partition(reply) {
+            true => (reply.vat.shard(), ConversionMessage::ReturnedDeposit(reply, message)),
+            false => (self.vat.shard(), ConversionMessage::Output(message)),
+        };
+        self.stage_message(shard, reply.account, PeerMessage::Conversion(message));
+    }
+
+    /// Returns whether another partition waits for `reply`.
+    fn is_from_partition(&self, reply: ReplyTarget) -> bool {
+        reply.vat != self.vat && is_required_reply(reply.vat.0, reply.call_id)
     }
 
     pub(super) fn stage_waiting_calls(&mut self) {
@@ -234,9 +244,12 @@ impl ExportDecoder {
         let kind = MessageKind::Call { target, method: method.into(), reply, is_pre_admitted: true, is_urgent: false };
         let (account, references) =
             (pending.get_account(), purse.map(Reference::Object).into_iter().chain(references).collect());
-        let message =
-            ConversionMessage::from_call(&Message { sender, account, kind, references, payload }, treasury_epoch);
-        self.stage_message(sender.shard(), account, PeerMessage::Conversion(message));
+        let call = EncodedMessage::new(&Message { sender, account, kind, references, payload }, treasury_epoch);
+        let (shard, message) = match reply.filter(|&reply| self.is_from_partition(reply)) {
+            Some(request) => (request.vat.shard(), ConversionMessage::ReturnedDeposit(request, call)),
+            None => (sender.shard(), ConversionMessage::Call(call)),
+        };
+        self.stage_message(shard, account, PeerMessage::Conversion(message));
     }
 
     fn create_reference(&self, id: PurseId, epoch: Epoch, facet: Facet) -> ObjectReference {

@@ -12,13 +12,14 @@ use kenvat_interface::{
 };
 
 use kenvat_protocol::message::{ObjectReference, Reference, ReplyTarget};
-use kenvat_protocol::{AccountId, OverloadCause, Role, ShardId, Status, VatId};
+use kenvat_protocol::{AccountId, OverloadCause, Role, ShardId, VatId};
+use kenvat_shard_state::create_overload_refusal;
+use kenvat_shard_state::object_ids::get_kernel_vat;
 use kenvat_shard_state::outgoing::Call;
-use kenvat_shard_state::{Refusal, create_overload_refusal};
 
 use super::actions::Action;
-use super::calls::{PendingOperation, WaitingCall};
-use super::messages::{ConversionMessage, UNKNOWN_KEY_EPOCH};
+use super::calls::{PendingOperation, WaitingCall, is_caller};
+use super::messages::{AwaitedDeposit, ConversionMessage, EncodedMessage, UNKNOWN_KEY_EPOCH, create_lost_refusal};
 use super::{ExportedTotals, SlotReader};
 use crate::ids::{Epoch, HoldKey, PurseKey, ROW_BITS};
 use crate::journal::{JournalPosition, JournalSettings, JournalSize, Numbering};
@@ -88,6 +89,9 @@ const SECTIONS_BY_VERSION: [&[Section]; LAST_STATE_VERSION as usize] = {
 
 /// A hold as `check_holds` names it, by its offer's id, its purse and its offer key.
 type CheckedHold = (OfferId, (PurseId, u64));
+
+/// The stage, the purse and the caller of a lane, and whether the lock is exclusive.
+type Lock = ((Skipped, PurseId, u64), bool);
 
 /// Any value. Its handles stay in their table.
 pub struct Skipped;
@@ -211,6 +215,8 @@ pub struct ExportDecoder {
     /// The ranges of one purse that are in no action yet.
     open_ranges: (PurseId, Vec<ItemRange>),
     pub(super) waiting_calls: Vec<WaitingCall>,
+    /// By the id of the remote call.
+    awaited_deposits: BTreeMap<u64, AwaitedDeposit>,
     journal_position: JournalPosition,
     /// The first key of each expiry bucket.
     key_buckets: BTreeMap<u64, u64>,
@@ -257,6 +263,7 @@ impl ExportDecoder {
             accounts: BTreeSet::new(),
             open_ranges: Default::default(),
             waiting_calls: Vec::new(),
+            awaited_deposits: BTreeMap::new(),
             journal_position: JournalPosition::default(),
             key_buckets: BTreeMap::new(),
             finished_keys: BTreeMap::new(),
@@ -502,7 +509,11 @@ impl ExportDecoder {
     fn stage_hold_check(&mut self, escrow: VatId) {
         let (holds, issuer) = (self.unchecked_holds.remove(&escrow).unwrap_or_default(), self.settings.issuer);
         let call = Call::to_peer(escrow, "check_holds", &(holds,)).into_message(self.vat, issuer);
-        self.stage_message(self.vat.shard(), issuer, PeerMessage::Conversion(ConversionMessage::from_output(&call)));
+        self.stage_message(
+            self.vat.shard(),
+            issuer,
+            PeerMessage::Conversion(ConversionMessage::Output(EncodedMessage::new(&call, None))),
+        );
     }
 
     fn close_ranges(&mut self) {
@@ -564,14 +575,22 @@ impl ExportDecoder {
     /// After the drain, only a deposit can wait for an answer that will come.
     fn decode_remote_call(&mut self, record: &mut Record<'_, '_>) -> Result<Option<Action>> {
         let handles = record.handles.clone();
-        let (id, (account, purpose, _, _, reply)) =
-            record.decode_element::<(u64, (u64, _, u32, Skipped, Option<Handle>))>()?;
+        let (id, (account, purpose, _, locks, reply)) =
+            record.decode_element::<(u64, (u64, _, u32, Vec<Lock>, Option<Handle>))>()?;
         if !matches!(purpose, RemotePurpose::Deposit(_)) {
             record.handles = handles;
             return Ok(None);
         }
-        let reply = record.resolve_reply(reply, AccountId(account));
-        Ok(reply.map(|reply| Action::Deposit(encode_own_call_id(id << REMOTE_CALL_SHIFT), reply)))
+        let request = ReplyTarget {
+            vat: self.vat,
+            call_id: encode_own_call_id(id << REMOTE_CALL_SHIFT),
+            account: AccountId(account),
+        };
+        let caller = locks.first().map(|&((.., sender), _)| VatId(sender)).filter(|&vat| is_caller(vat));
+        let (caller, reply) =
+            (caller.unwrap_or(get_kernel_vat(self.vat.shard())), record.resolve_reply(reply, request.account));
+        self.awaited_deposits.insert(id, AwaitedDeposit { request, caller, reply });
+        Ok(Some(Action::Deposit(request.call_id)))
     }
 
     /// Answers the rights to reply that `record` has, and that no action has taken. An audit waits in a skipped record.
@@ -580,7 +599,7 @@ impl ExportDecoder {
             if let Some(reply) = record.resolve_reply(Some(handle), self.settings.issuer) {
                 let refusal = match section {
                     Section::SkippedRecord => create_overload_refusal(OverloadCause::VatBusy),
-                    _ => Refusal::new(Status::Abandoned, "the call has waited for a message that a shard has lost"),
+                    _ => create_lost_refusal(),
                 };
                 self.stage_reply(reply, Err(refusal));
             }
@@ -620,6 +639,11 @@ impl ExportDecoder {
         let revocation_times = std::mem::take(&mut self.revocation_times);
         self.actions
             .extend(revocation_times.into_iter().map(|(purse, times_us)| Action::RevocationTimes(purse, times_us)));
+        // A deposit has started only after the calls that it must follow.
+        for deposit in std::mem::take(&mut self.awaited_deposits).into_values() {
+            let message = PeerMessage::Conversion(ConversionMessage::AwaitedDeposit(deposit));
+            self.stage_message(self.vat.shard(), deposit.request.account, message);
+        }
         self.stage_waiting_calls();
         self.actions.push_back(Action::Totals(self.totals));
         Ok(())

@@ -36,6 +36,8 @@ use crate::store::records::get_range_from;
 
 /// All tables that an import writes. The rings of journals are not among them, and stay as they are.
 pub const IMPORTED_TABLES: RangeInclusive<u8> = LEDGER_STORE_VALUES..=175;
+/// The first round returns each deposit to the partition that was called. The second has all other staged messages.
+pub const ROUND_COUNT: u8 = 2;
 /// What an action costs, apart from the reads that it needs.
 const ACTION_FUEL: u64 = 10_000;
 const STAGED_MESSAGES_PER_STEP: usize = 64;
@@ -154,21 +156,28 @@ impl LedgerService {
         Ok(Some(extra_ledger.map_or(Ok(parts), |ledger| Err(format!("ledger {ledger} has records but no export")))))
     }
 
-    /// Sends and deletes some staged messages from `position` on. Returns the next position, unless none is left.
+    /// Sends and deletes some staged messages of `round` from `position` on. Returns the next position, unless none is left. All
+    /// shards' messages of the earlier rounds must have arrived.
     pub fn send_staged_messages(
         &mut self,
+        round: u8,
         position: [u64; 2],
         host: &mut dyn Host,
     ) -> Result<Option<[u64; 2]>, StateError> {
-        let range = get_range_from(StateKey::new(STAGED_MESSAGES, [position[0], position[1], 0]), 0);
+        let range = get_range_from(StateKey::new(STAGED_MESSAGES, [round.into(), position[0], position[1]]), 1);
         let mut entries = host.scan_values(range, STAGED_MESSAGES_PER_STEP + 1)?.into_iter();
         let mut operation = Operation::new(self, host);
         for (key, value) in entries.by_ref().take(STAGED_MESSAGES_PER_STEP) {
             let (shard, account, message): (ShardId, AccountId, PeerMessage) = decode_value(&value)?;
             operation.host.delete_value(key);
-            operation.send_peer(shard, account, message);
+            match message {
+                PeerMessage::Conversion(ConversionMessage::AwaitedDeposit(deposit)) => {
+                    operation.send_awaited_deposit(deposit)?
+                }
+                message => operation.send_peer(shard, account, message),
+            }
         }
         operation.finish()?;
-        Ok(entries.next().map(|(key, _)| [key.parts[0], key.parts[1]]))
+        Ok(entries.next().map(|(key, _)| [key.parts[1], key.parts[2]]))
     }
 }

@@ -8,7 +8,7 @@ use kenvat_protocol::tables::SHARD_VALUES;
 use kenvat_protocol::{ShardId, VatId};
 use serde::{Deserialize, Serialize};
 
-use super::packets::{Command, Packet, Report, Stage};
+use super::packets::{Command, LAST_ROUND, Packet, Report, Stage};
 use crate::services::Services;
 
 /// It stays after the conversion.
@@ -43,7 +43,7 @@ fn has_finished(command: Command, report: &Report) -> bool {
         Command::Drain { is_freezing: false, .. } => report.is_idle,
         Command::Drain { wave, is_freezing: true } => report.stage == Stage::Frozen(wave),
         Command::Import => matches!(report.stage, Stage::Verified(_)),
-        Command::Forward => report.stage == Stage::Forwarded,
+        Command::Forward(round) => report.stage == Stage::Forwarded(round),
         Command::Resume => false,
     }
 }
@@ -66,7 +66,7 @@ impl Coordinator {
         let Some(command) = self.record_report(from, report) else {
             return Packet::Command(self.progress.command).send(from, is_retry, &mut services.gate);
         };
-        if command == Command::Forward {
+        if command == Command::Forward(0) {
             self.progress.unbalanced_ledger_count = self.count_unbalanced_ledgers();
         }
         self.reports.clear();
@@ -92,8 +92,9 @@ impl Coordinator {
         (has_all_reports && self.list_unfinished_shards().next().is_none()).then_some(match command {
             Command::Drain { wave, is_freezing: false } => Command::Drain { wave, is_freezing: true },
             Command::Drain { is_freezing: true, .. } => Command::Import,
-            Command::Import => Command::Forward,
-            Command::Forward | Command::Resume => Command::Resume,
+            Command::Import => Command::Forward(0),
+            Command::Forward(round) if round < LAST_ROUND => Command::Forward(round + 1),
+            Command::Forward(_) | Command::Resume => Command::Resume,
         })
     }
 
@@ -123,7 +124,7 @@ impl Coordinator {
                 let record_count: u64 = self.reports.values().map(|report| report.record_count).sum();
                 format!("step 2 of 3 has imported {record_count} records")
             }
-            Command::Forward | Command::Resume => "step 3 of 3 hands over the calls that were waiting".into(),
+            Command::Forward(_) | Command::Resume => "step 3 of 3 hands over the calls that were waiting".into(),
         };
         format!("{step}, and waits for shards {}", format_ids(self.list_unfinished_shards()))
     }

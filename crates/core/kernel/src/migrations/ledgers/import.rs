@@ -130,10 +130,13 @@ impl Importer<'_, '_> {
         }))
     }
 
-    pub fn send_staged_messages(&mut self, position: [u64; 2]) -> Result<Outcome, StateError> {
-        let position =
-            self.services.call_ledger(self.context, |ledger, host| ledger.send_staged_messages(position, host))?;
-        Ok(Outcome::Progress(position.map_or(Stage::Retiring(get_first_vat(self.services)), Stage::Forwarding)))
+    pub fn send_staged_messages(&mut self, round: u8, position: [u64; 2]) -> Result<Outcome, StateError> {
+        let position = self
+            .services
+            .call_ledger(self.context, |ledger, host| ledger.send_staged_messages(round, position, host))?;
+        Ok(Outcome::Progress(position.map_or(Stage::Retiring(round, get_first_vat(self.services)), |position| {
+            Stage::Forwarding(round, position)
+        })))
     }
 
     /// Returns `None` once no Wasm ledger is left.

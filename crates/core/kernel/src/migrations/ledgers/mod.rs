@@ -7,6 +7,7 @@
 //! 2. **Import.** Each shard exports its ledgers without changing them, imports the records, and compares the totals. After a
 //!    failure it deletes the imported records, and starts again.
 //! 3. **Forward.** Each shard sends the calls that were waiting in its ledgers to their callers' shards, and retires the modules.
+//!    That takes two rounds, because a deposit has waited at its source, but has its position among the calls of its destination.
 //! 4. **Resume.** No new call can overtake those any more.
 
 mod coordinator;
@@ -29,7 +30,7 @@ use serde::{Deserialize, Serialize};
 use self::coordinator::{Coordinator, PROGRESS_KEY, Progress};
 use self::import::{Importer, Outcome, Task};
 pub use self::packets::is_conversion_packet;
-use self::packets::{Command, Packet, Report, Stage};
+use self::packets::{Command, LAST_ROUND, Packet, Report, Stage};
 use crate::Context;
 use crate::services::Services;
 
@@ -121,7 +122,7 @@ impl LedgerKind {
         self.conversion.as_ref().is_none_or(|conversion| {
             matches!(
                 conversion.record.stage,
-                Stage::Draining | Stage::Forwarding(_) | Stage::Retiring(_) | Stage::Forwarded
+                Stage::Draining | Stage::Forwarding(..) | Stage::Retiring(..) | Stage::Forwarded(_)
             )
         })
     }
@@ -159,7 +160,7 @@ impl LedgerKind {
     ) -> Result<bool, StateError> {
         let Some(conversion) = &mut self.conversion else { return Ok(false) };
         if conversion.command != Some(Command::Resume)
-            || !matches!(conversion.record.stage, Stage::Undecided | Stage::Forwarded)
+            || !matches!(conversion.record.stage, Stage::Undecided | Stage::Forwarded(LAST_ROUND))
         {
             return conversion.run_step(has_input, services, context).map(|()| false);
         }
@@ -224,7 +225,10 @@ impl LedgerConversion {
     }
 
     fn has_imported(&self) -> bool {
-        matches!(self.record.stage, Stage::Verified(_) | Stage::Forwarding(_) | Stage::Retiring(_) | Stage::Forwarded)
+        matches!(
+            self.record.stage,
+            Stage::Verified(_) | Stage::Forwarding(..) | Stage::Retiring(..) | Stage::Forwarded(_)
+        )
     }
 
     fn record_command(&mut self, command: Command, now: Timestamp) {
@@ -279,19 +283,22 @@ impl LedgerConversion {
             (Stage::Undecided, Some(Command::Drain { .. })) => Stage::Draining,
             (Stage::Draining, Some(Command::Drain { wave, is_freezing: true })) if is_idle => Stage::Frozen(wave),
             (&Stage::Frozen(frozen_wave), Some(Command::Drain { wave, .. })) if wave > frozen_wave => Stage::Draining,
-            (Stage::Undecided | Stage::Frozen(_), Some(Command::Import | Command::Forward)) => {
+            (Stage::Undecided | Stage::Frozen(_), Some(Command::Import | Command::Forward(_))) => {
                 return Ok(Outcome::ProgressAfterCommit(Stage::Clearing(*IMPORTED_TABLES.start())));
             }
             (&Stage::Clearing(table), _) => return importer.clear_table(table),
             (&Stage::Resetting(account), _) => return importer.reset_accounts(account),
             (&Stage::Importing(vat, applied_count), _) => return importer.import_ledgers(vat, applied_count),
-            (Stage::Verified(_), Some(Command::Forward | Command::Resume)) => Stage::Forwarding([0; 2]),
-            (&Stage::Forwarding(position), _) => return importer.send_staged_messages(position),
-            (&Stage::Retiring(start), _) => match importer.retire_ledger(start)? {
-                Some(vat) => Stage::Retiring(vat),
-                None if is_idle => Stage::Forwarded,
+            (Stage::Verified(_), Some(Command::Forward(_) | Command::Resume)) => Stage::Forwarding(0, [0; 2]),
+            (&Stage::Forwarding(round, position), _) => return importer.send_staged_messages(round, position),
+            (&Stage::Retiring(round, start), _) => match importer.retire_ledger(start)? {
+                Some(vat) => Stage::Retiring(round, vat),
+                None if is_idle => Stage::Forwarded(round),
                 None => return Ok(Outcome::Unchanged),
             },
+            (&Stage::Forwarded(round), Some(command)) if round < LAST_ROUND && command > Command::Forward(round) => {
+                Stage::Forwarding(round + 1, [0; 2])
+            }
             _ => return Ok(Outcome::Unchanged),
         };
         Ok(Outcome::Progress(next_stage))

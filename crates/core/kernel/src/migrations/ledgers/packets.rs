@@ -3,7 +3,7 @@
 //! These packets bypass the channels, which must become empty. They leave only after a commit, and may be lost, duplicated and
 //! reordered: each report is repeated, and the root answers it with its current command.
 
-use kenvat_ledger::conversion::LedgerPart;
+use kenvat_ledger::conversion::{LedgerPart, ROUND_COUNT};
 use kenvat_protocol::codec::{DecodeError, decode_value, write_value};
 use kenvat_protocol::{AccountId, ShardId, VatId};
 use kenvat_shard_state::{GatedOutput, OutputGate};
@@ -11,6 +11,8 @@ use serde::{Deserialize, Serialize};
 
 /// The first byte of such a packet. No packet of a channel or of flow control starts with it.
 const MARKER: u8 = 0x81;
+
+pub const LAST_ROUND: u8 = ROUND_COUNT - 1;
 
 /// The root gives them in ascending order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -21,7 +23,9 @@ pub enum Command {
         is_freezing: bool,
     },
     Import,
-    Forward,
+    /// With the round of the staged messages.
+    Forward(u8),
+
     Resume,
 }
 
@@ -40,12 +44,12 @@ pub enum Stage {
     /// It has imported the ledgers before this vat, and this many actions of that one.
     Importing(VatId, u64),
     Verified(Vec<LedgerPart>),
-    /// It sends the staged messages from this position on.
-    Forwarding([u64; 2]),
-    /// It retires the Wasm ledgers from this vat on.
-    Retiring(VatId),
-    /// Its staged messages have been accepted.
-    Forwarded,
+    /// It sends the staged messages of this round, from this position on.
+    Forwarding(u8, [u64; 2]),
+    /// It has sent those of this round, and retires the Wasm ledgers from this vat on.
+    Retiring(u8, VatId),
+    /// Its staged messages of this round have been accepted.
+    Forwarded(u8),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
