@@ -3,7 +3,7 @@
 //! Requests and responses may be lost, duplicated or reordered. Commands are numbered by the client and events by the
 //! session, both from 1. The client repeats `Resume` while it waits, and resends the commands that were not admitted.
 //!
-//! A session has at most one owner, which holds its current *epoch*: the opener has epoch 0, and each granted `Claim` the next.
+//! A session has at most one owner, which holds an *epoch*: the opener has epoch 0, and each granted `Claim` the next unused one.
 //! A request with any other epoch gets `Superseded`. A request without an epoch is always served, and ends the owner's epoch if
 //! it admits a command or deletes an event of that epoch. While its requests are served, an owner therefore gets each of its
 //! commands admitted under the number that it chose, and each reply stays saved until it has confirmed that itself.
@@ -166,6 +166,8 @@ pub enum SessionRequest {
         probe_id: u64,
         confirmed_event: u64,
         received_event: u64,
+        /// Makes the owner's request use up an epoch, so that every `Claim` that is on its way is refused.
+        is_renewal: bool,
     },
     /// Is answered by `Ended`.
     Close { credential: SessionCredential, epoch: Option<u64> },
@@ -178,7 +180,7 @@ pub enum SessionRequest {
     /// Asks which of the replies with the ascending event `indexes` are confirmed, and directs events to this connection.
     /// Is answered by `RepliesReported`.
     QueryReplies { credential: SessionCredential, epoch: Option<u64>, query_id: u64, indexes: Vec<u64> },
-    /// Starts the next epoch if the current one is `expected_epoch`, also in a full session. That condition keeps the delayed
+    /// Starts the next epoch if the last used one is `expected_epoch`, also in a full session. That condition keeps the delayed
     /// claim of a crashed process from superseding its successor. Is answered by `ClaimAnswered`.
     Claim { credential: SessionCredential, request_id: u64, expected_epoch: u64, mode: ClaimMode },
 }

@@ -91,6 +91,7 @@ impl Session {
             probe_id: 1,
             confirmed_event: received_event,
             received_event,
+            is_renewal: false,
         };
         cluster.send_request(credential.session.shard(), request);
     }

@@ -17,6 +17,8 @@ const MAX_SCANNED_SKIP_COUNT: usize = 256;
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Ownership {
     epoch: u64,
+    /// The epochs after `epoch` that its owner has used up with renewals.
+    renewal_count: u64,
     /// Whether a request without an epoch has started `epoch`, so that nobody holds it.
     is_vacant: bool,
     /// The last command that was admitted before the newest claim.
@@ -28,6 +30,11 @@ pub struct Ownership {
 }
 
 impl Ownership {
+    /// Returns the epoch that a claim must expect.
+    fn get_last_epoch(&self) -> u64 {
+        self.epoch + self.renewal_count
+    }
+
     #[inline]
     pub fn is_owner(&self, epoch: u64) -> bool {
         epoch == self.epoch && !self.is_vacant
@@ -51,7 +58,16 @@ impl ActiveSession<'_, '_> {
     #[cold]
     pub fn end_epoch(&mut self) {
         let (last_inherited_event, ownership) = (self.session.last_event(), &mut self.session.ownership);
-        *ownership = Ownership { epoch: ownership.epoch + 1, is_vacant: true, last_inherited_event, ..*ownership };
+        let epoch = ownership.get_last_epoch() + 1;
+        *ownership = Ownership { epoch, renewal_count: 0, is_vacant: true, last_inherited_event, ..*ownership };
+        self.session.is_numbering_dirty = true;
+        self.mark_dirty();
+    }
+
+    /// Invalidates the claims that are on their way, as a new epoch would, but keeps the owner's epoch and commands.
+    #[cold]
+    pub fn renew_epoch(&mut self) {
+        self.session.ownership.renewal_count += 1;
         self.session.is_numbering_dirty = true;
         self.mark_dirty();
     }
@@ -63,8 +79,9 @@ impl ActiveSession<'_, '_> {
         mode: ClaimMode,
     ) -> Result<ClaimAnswer, StateError> {
         let Ownership { epoch, first_sequence, .. } = self.session.ownership;
-        if epoch != expected_epoch {
-            return Ok(ClaimAnswer::Refused { epoch });
+        let last_epoch = self.session.ownership.get_last_epoch();
+        if last_epoch != expected_epoch {
+            return Ok(ClaimAnswer::Refused { epoch: last_epoch });
         }
         self.charge_work(MESSAGE_COST);
         if let Some(previous_address) = self.session.address.replace(from) {
@@ -81,7 +98,7 @@ impl ActiveSession<'_, '_> {
             ClaimMode::Skip { oldest_sequence } => self.skip_and_remember(first_sequence - 1, oldest_sequence)?,
         };
         let admitted_sequence = self.session.progress.admitted_sequence;
-        Ok(ClaimAnswer::Granted(Grant { epoch: epoch + 1, admitted_sequence, first_sequence, replyless_runs }))
+        Ok(ClaimAnswer::Granted(Grant { epoch: last_epoch + 1, admitted_sequence, first_sequence, replyless_runs }))
     }
 
     /// Forgets the skips before `oldest_sequence`, and returns [`Grant::replyless_runs`]. Each remembered skip counts as a slot.

@@ -45,7 +45,10 @@ impl ActiveSession<'_, '_> {
                 self.confirm_events(sender, confirmed_event)?;
                 self.submit_with_successors(sender, sequence, command, early_commands)?;
             }
-            SessionRequest::Resume { probe_id, confirmed_event, received_event, .. } => {
+            SessionRequest::Resume { probe_id, confirmed_event, received_event, is_renewal, .. } => {
+                if is_renewal && sender.epoch.is_some() {
+                    self.renew_epoch();
+                }
                 self.confirm_events(sender, confirmed_event)?;
                 self.resend_events(from, probe_id, received_event);
             }

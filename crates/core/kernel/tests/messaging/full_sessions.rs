@@ -75,6 +75,7 @@ fn confirm_calls(harness: &mut Harness, home: Handle, credential: SessionCredent
             probe_id: 1,
             confirmed_event,
             received_event: u64::MAX,
+            is_renewal: false,
         };
         let last_event = exchange_request(harness, home, request).into_iter().find_map(|response| match response {
             SessionResponse::Resumed { session, last_event, .. } if session == credential.session => Some(last_event),

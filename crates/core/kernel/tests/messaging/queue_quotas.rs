@@ -156,6 +156,7 @@ fn assert_every_admitted_call_is_answered(harness: &mut Harness, credential: Ses
             probe_id: 1,
             confirmed_event: received_event,
             received_event,
+            is_renewal: false,
         };
         harness.cluster().send_request(credential.session.shard(), request);
         for response in collect_responses(harness, Duration::from_millis(200)) {
@@ -335,6 +336,7 @@ fn events_that_are_older_than_the_leader_are_confirmed_in_steps() {
             probe_id: 1,
             confirmed_event: 200,
             received_event: 200,
+            is_renewal: false,
         };
         harness.cluster().send_request(token.shard, request);
         harness.advance_time(Duration::from_secs(1));

@@ -89,6 +89,7 @@ impl Client {
             probe_id: 9,
             confirmed_event,
             received_event: 0,
+            is_renewal: false,
         })
     }
 

@@ -100,8 +100,14 @@ fn discarded_requests_count_towards_the_slice() {
     let shard = credential.session.shard();
     // A slice takes 2,048 requests, and an iteration lasts 0.5 ms.
     (0..40_000).for_each(|_| harness.cluster().send_request(shard, create_add_request(credential, 1, 0)));
-    let probe =
-        SessionRequest::Resume { credential, epoch: Some(0), probe_id: 1, confirmed_event: 1, received_event: 1 };
+    let probe = SessionRequest::Resume {
+        credential,
+        epoch: Some(0),
+        probe_id: 1,
+        confirmed_event: 1,
+        received_event: 1,
+        is_renewal: false,
+    };
     harness.cluster().send_request(shard, probe);
     assert_eq!(collect_responses(&mut harness, 8 * MILLISECOND), []);
     assert!(matches!(collect_responses(&mut harness, 8 * MILLISECOND)[..], [SessionResponse::Resumed { .. }]));
@@ -145,6 +151,7 @@ fn separately_reordered_resends_run_once_and_in_order() {
                 probe_id: 1,
                 confirmed_event: 0,
                 received_event: 0,
+                is_renewal: false,
             };
             harness.cluster().send_request(shard, probe);
             for response in collect_responses(&mut harness, 20 * MILLISECOND) {

@@ -485,8 +485,8 @@ impl Session {
         confirm_events.await.or_else(|error| if error == ClientError::SessionTakenOver { Ok(()) } else { Err(error) })
     }
 
-    /// Ends the session for good and frees its references. Unanswered calls get an unknown outcome. A client whose ordinary
-    /// calls another has superseded cannot close the session.
+    /// Ends the session for good and frees its references. Unanswered calls get an unknown outcome. A client that another has
+    /// superseded cannot close the session, unless it uses only numbered commands.
     pub async fn close(&self) -> Result<(), ClientError> {
         self.update_table(|table, now| table.close_session(self.id(), now));
         self.wait_for_shard(|state| matches!(state.end_error(), Some(ClientError::SessionEnded { .. }))).await

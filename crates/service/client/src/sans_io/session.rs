@@ -77,8 +77,8 @@ struct Probes {
     answered_id: u64,
     /// The newest probe whose answer a caller awaits. Even an idle session repeats it.
     awaited_id: u64,
-    /// The probe with which an owner checks that it needs no new claim.
-    verification_id: u64,
+    /// The first probe with which an owner renews its epoch instead of a new claim. Later ones do so until one is answered.
+    renewal_id: u64,
 }
 
 /// The client's side of a session. `T` tags a command so that its reply finds the caller.
@@ -153,9 +153,21 @@ impl<T> SessionState<T> {
         if let Access::Owner { epoch, .. } = self.access { Some(epoch) } else { None }
     }
 
-    /// Returns the epoch without which this client must not close the session.
-    pub(super) fn exclusive_epoch(&self) -> Option<u64> {
+    fn exclusive_epoch(&self) -> Option<u64> {
         if let Access::Owner { epoch, is_exclusive: true } = self.access { Some(epoch) } else { None }
+    }
+
+    /// Returns the request that closes the session. A client that does not expect others needs its epoch for that, since
+    /// it would otherwise delete the replies of its successor.
+    pub(super) fn begin_close(&mut self, context: &mut SessionContext<T>) -> Option<SessionRequest> {
+        if self.is_superseded() {
+            self.handle_end(ClientError::SessionTakenOver, context);
+            return None;
+        }
+        if let Access::Owner { is_exclusive, .. } = &mut self.access {
+            *is_exclusive |= !self.allows_sharing;
+        }
+        Some(SessionRequest::Close { credential: self.credential, epoch: self.exclusive_epoch() })
     }
 
     /// Returns whether this client has lost its epoch before it made any call. It leaves the events to its successor, whose epoch a
@@ -300,7 +312,7 @@ impl<T> SessionState<T> {
     /// Prepares the next probe to make this client the owner. One that still is the owner keeps its epoch and its commands.
     pub(super) fn begin_claim(&mut self, context: &SessionContext<T>) {
         match self.access {
-            Access::Owner { .. } => self.probes.verification_id = context.last_request_id + 1,
+            Access::Owner { .. } => self.probes.renewal_id = context.last_request_id + 1,
             Access::Shared => {
                 self.is_listening = true;
                 self.expect_epoch(0, context);
@@ -315,7 +327,7 @@ impl<T> SessionState<T> {
 
     /// A claim that no caller awaits would supersede a client that has resumed the session later.
     pub(super) fn cancel_claim(&mut self, context: &mut SessionContext<T>) {
-        self.probes.verification_id = 0;
+        self.probes.renewal_id = 0;
         match self.access {
             Access::Claiming { .. } if self.position.is_some() => self.drop_epoch(context),
             Access::Claiming { .. } => self.handle_end(ClientError::SessionTakenOver, context),
@@ -362,7 +374,7 @@ impl<T> SessionState<T> {
         } else {
             self.drop_epoch(context);
         }
-        if std::mem::take(&mut self.probes.verification_id) > self.probes.answered_id {
+        if std::mem::take(&mut self.probes.renewal_id) > self.probes.answered_id {
             self.begin_claim(context);
         }
         if self.is_waiting() {
@@ -490,6 +502,7 @@ impl<T> SessionState<T> {
             probe_id: id,
             confirmed_event: self.inbox.take_confirmation(),
             received_event: if needs_events && !self.is_inbox_full() { self.inbox.received_event } else { u64::MAX },
+            is_renewal: self.probes.renewal_id > self.probes.answered_id,
         };
         self.send_request(request, context);
     }

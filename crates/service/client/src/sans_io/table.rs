@@ -341,8 +341,9 @@ impl<T> SessionTable<T> {
 
     /// Asks the shard to end the session, which then gets a [`SessionState::end_error`].
     pub fn close_session(&mut self, session: VatId, now: Timestamp) {
-        let Some(state) = self.get_session(session).filter(|state| state.end_error().is_none()) else { return };
-        let request = SessionRequest::Close { credential: state.credential(), epoch: state.exclusive_epoch() };
+        let mut request = None;
+        self.update_session(session, now, |state, context| request = state.begin_close(context));
+        let Some(request) = request else { return };
         self.shards.entry(session.shard()).or_default().closes.insert(session, request.clone());
         self.context.requests.push_back((session.shard(), request));
         self.expect_response(session.shard(), now);

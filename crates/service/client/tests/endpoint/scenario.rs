@@ -79,6 +79,8 @@ pub struct Scenario {
     packet_count: u64,
     /// The probability of each of loss, duplication and a long delay.
     pub fault_probability: f64,
+    /// Whether positions list no numbers without a reply, as after many later drops.
+    pub forgets_replyless_runs: bool,
     pub random: SmallRng,
     pub is_verbose: bool,
 }
@@ -103,6 +105,7 @@ impl Scenario {
             packets: BTreeMap::new(),
             packet_count: 0,
             fault_probability: 0.0,
+            forgets_replyless_runs: false,
             random: SmallRng::seed_from_u64(seed),
             is_verbose: false,
         }
@@ -232,9 +235,14 @@ impl Scenario {
 
     /// Sends the output of the shard and the clients, and checks the replies to awaited calls.
     pub fn drain_output(&mut self) -> Result {
-        while let Some((index, response)) = self.shard.poll_response() {
+        while let Some((index, mut response)) = self.shard.poll_response() {
             if index >= self.clients.len() {
                 continue;
+            }
+            if let SessionResponse::Resumed { replyless, .. } = &mut response
+                && self.forgets_replyless_runs
+            {
+                *replyless = Default::default();
             }
             // A ledger of another shard would have caused this response.
             if let SessionResponse::Event { session, ref event } = response

@@ -11,7 +11,7 @@ use rand::Rng;
 use crate::scenario::{Result, Scenario};
 use crate::shard::{LARGE_PAYLOAD_BYTES, create_call, create_deferred_call, create_listener_call, create_padded_call};
 
-const SEED_COUNT: u64 = 2_000;
+const SEED_COUNT: u64 = 10_000;
 const STEP_COUNT: usize = 40;
 /// The connection of a client without epochs, such as curl, and the number of its calls.
 const FOREIGN_CONNECTION: usize = 9;
@@ -29,7 +29,14 @@ fn submit_without_epoch(scenario: &mut Scenario, sequence: u64, command: Command
 
 fn confirm_without_epoch(scenario: &mut Scenario, confirmed_event: u64) {
     let (credential, received_event) = (scenario.credential, u64::MAX);
-    let request = SessionRequest::Resume { credential, epoch: None, probe_id: 1, confirmed_event, received_event };
+    let request = SessionRequest::Resume {
+        credential,
+        epoch: None,
+        probe_id: 1,
+        confirmed_event,
+        received_event,
+        is_renewal: false,
+    };
     scenario.send_request(FOREIGN_CONNECTION, request);
 }
 
@@ -41,9 +48,6 @@ struct RandomRun {
     protected_client: Option<usize>,
     /// Its calls from this number on must all run.
     first_protected_call: u64,
-    /// Whether the claim of a crashed or cancelled resume may be in the network. It fails against a later claim, but not against an owner
-    /// that has only verified its epoch.
-    has_orphaned_claim: bool,
 }
 
 impl RandomRun {
@@ -61,7 +65,6 @@ impl RandomRun {
             }
             0..7 | 10..12 => self.resume_session(index),
             7..10 => {
-                self.has_orphaned_claim |= is_resuming;
                 self.protected_client.take_if(|&mut protected| protected == index && is_resuming);
                 scenario.drop_handle(index);
             }
@@ -74,7 +77,6 @@ impl RandomRun {
                 client.delivery_times[scenario.random.random_range(0..2)] = now + delay;
             }
             18 if index > 0 && scenario.random.random_bool(0.3) => {
-                self.has_orphaned_claim |= is_resuming;
                 self.protected_client.take_if(|&mut protected| protected == index);
                 scenario.crash_client(index);
             }
@@ -100,8 +102,7 @@ impl RandomRun {
         let scenario = &mut self.scenario;
         if self.protected_client != Some(index) {
             let is_concurrent = scenario.clients.iter().any(|client| client.resume_probe_id.is_some());
-            let may_keep_epoch = scenario.get_state(index).and_then(SessionState::epoch).is_some();
-            self.protected_client = (!(is_concurrent || (may_keep_epoch && self.has_orphaned_claim))).then_some(index);
+            self.protected_client = (!is_concurrent).then_some(index);
             self.first_protected_call = scenario.calls.len() as u64 + 1;
         }
         scenario.resume_session(index);
@@ -165,13 +166,8 @@ fn run_random_steps(client_count: usize, has_foreign_client: bool) {
     for seed in printed_seed.map_or(0..SEED_COUNT, |seed| seed..seed + 1) {
         let mut scenario = Scenario::new(seed, client_count);
         scenario.is_verbose = printed_seed.is_some();
-        let mut run = RandomRun {
-            scenario,
-            has_foreign_client,
-            protected_client: Some(0),
-            first_protected_call: 1,
-            has_orphaned_claim: false,
-        };
+        scenario.forgets_replyless_runs = seed % 2 == 1;
+        let mut run = RandomRun { scenario, has_foreign_client, protected_client: Some(0), first_protected_call: 1 };
         assert_eq!(run.run_and_check(), Ok(()), "seed {seed}");
     }
 }
@@ -320,6 +316,41 @@ fn delayed_claim_of_a_crashed_client_does_not_supersede_its_successor() -> Resul
 }
 
 #[test]
+fn delayed_claim_of_a_crashed_client_does_not_supersede_an_owner_that_has_resumed_again() -> Result {
+    let mut scenario = Scenario::new(0, 3);
+    scenario.delay_requests(1, 100);
+    scenario.resume_session(1);
+    scenario.drain_output()?;
+    scenario.crash_client(1);
+    scenario.complete_resume(0)?;
+    scenario.shard.replace_leader();
+    scenario.run_for_ms(200)?;
+    scenario.submit_call(0);
+    scenario.assert_executed_calls(&[1])?;
+    scenario.complete_resume(2)?;
+    assert_eq!(scenario.try_call(0, create_call), Err(ClientError::SessionTakenOver));
+    Ok(())
+}
+
+#[test]
+fn superseded_client_without_calls_cannot_close_the_session() -> Result {
+    for is_notified in [true, false] {
+        let mut scenario = Scenario::new(0, 2);
+        let session = scenario.session();
+        if !is_notified {
+            scenario.clients[0].delivery_times[1] = scenario.now + Duration::from_millis(100);
+        }
+        scenario.complete_resume(1)?;
+        scenario.clients[0].table.close_session(session, scenario.now);
+        scenario.run_for_ms(200)?;
+        assert_eq!(scenario.get_state(0).unwrap().end_error(), Some(&ClientError::SessionTakenOver));
+        scenario.submit_call(1);
+        scenario.assert_executed_calls(&[1])?;
+    }
+    Ok(())
+}
+
+#[test]
 fn predecessor_confirms_its_own_replies_and_none_of_its_successors() -> Result {
     let mut scenario = Scenario::new(0, 2);
     scenario.submit_call(0);
@@ -333,7 +364,14 @@ fn predecessor_confirms_its_own_replies_and_none_of_its_successors() -> Result {
     assert_eq!(scenario.shard.count_saved_events(scenario.session()), 1);
     let (credential, epoch) = (scenario.credential, Some(0));
     for request in [
-        SessionRequest::Resume { credential, epoch, probe_id: 1, confirmed_event: 2, received_event: 0 },
+        SessionRequest::Resume {
+            credential,
+            epoch,
+            probe_id: 1,
+            confirmed_event: 2,
+            received_event: 0,
+            is_renewal: false,
+        },
         SessionRequest::ConfirmReplies { credential, epoch, indexes: vec![2] },
         SessionRequest::Close { credential, epoch },
     ] {
