@@ -9,31 +9,40 @@ shopt -s inherit_errexit
 agent_module=$1
 urls=("${@:2}")
 secret=$KENVAT_TOKEN
+# The key makes a repeat of the request that opens the session return the same session.
+idempotency_key=$(head --bytes 24 /dev/urandom | base64)
 
-# Usage: send_request METHOD PATH [BODY]. Repeats the request through each node in turn until one gives a final answer.
+# Usage: send_request METHOD PATH CONDITION [BODY]. Repeats the request through each node in turn, until an answer meets the jq
+# CONDITION or is a final error. A proxy can answer with any status and body, so only the fields identify an answer of the API.
 send_request() {
-  local attempt response
+  local attempt answer
   for ((attempt = 0; attempt < 30; attempt++)); do
     # The secret goes through a pipe, because other users can read a command line.
-    response=$(curl --silent --show-error --max-time 40 --write-out '\n%{http_code}' --request "$1" \
-      --header @<(echo "Authorization: Bearer $secret") --data-binary @- \
-      "${urls[attempt % ${#urls[@]}]}$2" <<<"${3:-}") || continue
-    case ${response##*$'\n'} in
-      2??) echo "${response%$'\n'*}" && return 0 ;;
-      4??) echo "$response" >&2 && return 1 ;;
-    esac
+    answer=$(curl --silent --show-error --max-time 40 --request "$1" --data-binary @- \
+      --header @<(printf 'Authorization: Bearer %s\nIdempotency-Key: %s\n' "$secret" "$idempotency_key") \
+      "${urls[attempt % ${#urls[@]}]}$2" <<<"${4:-}") || continue
+    meets_condition "$answer" "$3" && echo "$answer" && return 0
+    meets_condition "$answer" '.error | .outcome and .code != "Unavailable"' && echo "$answer" >&2 && return 1
   done
   echo "no node answered $1 $2, so its outcome is unknown" >&2
   return 1
 }
 
-# Usage: call_method SEQUENCE TARGET METHOD ARGUMENTS [WAIT_MS]. Prints the result.
-call_method() {
-  send_request PUT "$session/calls/$1?wait_ms=${5:-30000}" "{\"target\": $2, \"method\": \"$3\", \"arguments\": [$4]}" |
-    jq --compact-output .result
+meets_condition() { [[ $(jq "$2" <<<"${1:-null}" 2>/dev/null) == true ]]; }
+
+# Usage: send_call WAIT_MS CONDITION SEQUENCE TARGET METHOD ARGUMENTS
+send_call() {
+  send_request PUT "$session/calls/$3?wait_ms=$1" ".sequence == $3 and $2" \
+    "{\"target\": $4, \"method\": \"$5\", \"arguments\": [$6]}"
 }
 
-opened=$(send_request POST /v1/sessions)
+# Usage: call_method SEQUENCE TARGET METHOD ARGUMENTS. Prints the result.
+call_method() { send_call 30000 'has("result")' "$@" | jq --compact-output .result; }
+
+# As call_method, but returns once the call is admitted.
+start_call() { send_call 0 '.error == null' "$@" >/dev/null; }
+
+opened=$(send_request POST /v1/sessions '.secret | startswith("kvs1_")')
 session=/v1/sessions/$(jq --raw-output .id <<<"$opened")
 secret=$(jq --raw-output .secret <<<"$opened")
 
@@ -45,9 +54,9 @@ bob_silver=$(call_method 5 "$silver_mint" get_treasury '')
 alice_silver=$(call_method 6 "$bob_silver" withdraw 0)
 bob_gold=$(call_method 7 "$alice_gold" withdraw 0)
 
-# The agent pairs the two offers that carry the same `data`. With a wait of 0, the request ends before the offer does.
+# The agent pairs the two offers that carry the same `data`. This request ends before the offer does.
 alice_offer="1, $agent, $alice_silver, {\"give\": 9007199254740993, \"want\": 30, \"data\": 7, \"timeout_us\": 600000000}"
-call_method 8 "$alice_gold" make_offer "$alice_offer" 0 >/dev/null
+start_call 8 "$alice_gold" make_offer "$alice_offer"
 echo "Alice has made her offer. Kill any node now, then press Enter."
 read -r || true
 
@@ -57,4 +66,12 @@ echo "Bob's receipt: $(call_method 9 "$bob_silver" make_offer "$bob_offer")"
 echo "Alice's receipt: $(call_method 8 "$alice_gold" make_offer "$alice_offer")"
 echo "Alice: $(call_method 10 "$alice_gold" get_balance '') gold, $(call_method 11 "$alice_silver" get_balance '') silver"
 echo "Bob: $(call_method 12 "$bob_gold" get_balance '') gold, $(call_method 13 "$bob_silver" get_balance '') silver"
-send_request DELETE "$session" >/dev/null
+
+# The answer to DELETE is empty, so a GET must confirm that the session has ended.
+is_ended='.error.code == "SessionEnded"'
+for _ in {1..30}; do
+  send_request DELETE "$session" true >/dev/null
+  meets_condition "$(send_request GET "$session" "$is_ended or .last_event != null")" "$is_ended" && exit
+done
+echo "the session is still open" >&2
+exit 1

@@ -102,6 +102,7 @@ export class Pipeline {
   #confirmationTimeMs = 0;
   #isScheduled = false;
   #isStopped = false;
+  #stopError?: KenvatError;
   #flush?: { restartTimer(): void; finish(error?: KenvatError): void };
 
   constructor(owner: PipelineOwner, nodes: NodePool, admittedSequence: number) {
@@ -145,9 +146,10 @@ export class Pipeline {
     });
   }
 
-  /** `error` fails a flush that has not finished. */
+  /** `error` fails a flush of the commands that are not known to be admitted, also a later one. */
   stop(error?: KenvatError): void {
     this.#isStopped = true;
+    this.#stopError ??= error;
     this.#abortRequests();
     this.#flush?.finish(error);
   }
@@ -171,6 +173,7 @@ export class Pipeline {
       };
       this.#flush = { restartTimer, finish };
       if (this.#commands.size === 0) return this.stop();
+      if (this.#isStopped) return finish(this.#stopError);
       restartTimer();
       // The requests in progress may be waiting for events.
       this.#abortRequests();

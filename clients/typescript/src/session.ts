@@ -42,6 +42,7 @@ const MAX_CONFIRMED_REPLY_COUNT = 256;
 const MIN_CONFIRMED_REPLY_COUNT = 16;
 /** The failure may have had another cause, so the lists regain their length after at most this many successes. */
 const MAX_SHORT_CONFIRMATION_COUNT = 1024;
+const CLOSE_RETRY_DELAY_MS = 100;
 
 /** An ordered, exactly-once stream of calls, with the references that they returned. */
 export class Session {
@@ -223,7 +224,7 @@ export class Session {
   async detach(): Promise<void> {
     const [replies, { confirmableIndex }] = [this.#consumedReplies, this.#pipeline];
     const indexes = [...replies.sentLists, replies.indexes].flat().filter((index) => index > confirmableIndex);
-    if (!this.#endError) this.#flush = this.#pipeline.flushCommands(this.#options.timeoutMs);
+    this.#flush ??= this.#pipeline.flushCommands(this.#options.timeoutMs);
     this.#rejectWaiters(createStopError("detach"));
     // A successor handles the events that remain.
     const confirmation = this.#sendLastConfirmations(indexes).catch(ignoreErrorCode("SessionTakenOver"));
@@ -256,7 +257,19 @@ export class Session {
   /** Ends the session for good and frees its references. Unanswered calls get the outcome `unknown`. */
   async close(): Promise<void> {
     this.#handleEnd(createStopError("close"));
-    await this.#sendRequest("DELETE", isEmptyAnswer).catch(ignoreErrorCode("SessionEnded"));
+    await this.#deleteSession().catch(ignoreErrorCode("SessionEnded"));
+  }
+
+  /** A proxy can make up an empty answer, so only `SessionEnded` proves that the request has reached a node. */
+  async #deleteSession(): Promise<never> {
+    const deadlineMs = performance.now() + this.#options.timeoutMs;
+    for (;;) {
+      await this.#sendRequest("DELETE", isEmptyAnswer, deadlineMs - performance.now());
+      await this.#sendRequest("GET", isPosition, deadlineMs - performance.now());
+      const message = `a proxy answers each DELETE of session ${this.id}`;
+      if (performance.now() >= deadlineMs) throw new KenvatError({ outcome: "unknown", code: "Unavailable", message });
+      await new Promise((resolve) => setTimeout(resolve, CLOSE_RETRY_DELAY_MS));
+    }
   }
 
   /**
@@ -427,9 +440,9 @@ export class Session {
     this.#wakeInboxWaiters();
   }
 
-  #sendRequest<Body>(method: string, isAnswer: AnswerCheck<Body>): Promise<Body> {
+  #sendRequest<Body>(method: string, isAnswer: AnswerCheck<Body>, timeoutMs = this.#options.timeoutMs): Promise<Body> {
     const path = this.#getPath("", `confirm=${this.#pipeline.confirmableIndex}`);
-    return this.#nodes.sendWithRetries({ method, path, secret: this.#secret, isAnswer }, this.#options.timeoutMs);
+    return this.#nodes.sendWithRetries({ method, path, secret: this.#secret, isAnswer }, timeoutMs);
   }
 }
 

@@ -57,9 +57,13 @@ test("a resume ends its predecessor, through the same node or another", TEST_OPT
       oldCounter.session.exposeSecret(),
     );
     const counter = session.restoreReference(oldCounter.toJSON());
-    await assert.rejects(oldCounter.call("add", 100), { code: "SessionTakenOver" });
+    const lateCall = oldCounter.call("add", 100);
+    await assert.rejects(lateCall, { code: "SessionTakenOver" });
     await openCall;
-    await oldCounter.session.detach();
+    // The call has a number unless the client had already noticed the takeover.
+    const isNumbered = await lateCall.catch((error: KenvatError) => error.outcome === "unknown");
+    const detachment = oldCounter.session.detach();
+    await (isNumbered ? assert.rejects(detachment, { code: "SessionTakenOver" }) : detachment);
     await assert.rejects(oldCounter.session.close(), { code: "SessionTakenOver" });
     assert.equal(await counter.call("add", 2), 3);
     await session.close();
