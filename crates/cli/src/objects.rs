@@ -153,6 +153,14 @@ pub async fn call_control(
     }
 }
 
+/// Calls the control reference that `kenvat deploy` has saved for the vat `name`.
+pub async fn call_named_control(root: &Reference, name: &str, method: &str, arguments: &Value) -> Result<Value> {
+    let control = resolve_name(root, &get_control_name(name)).await?;
+    let result = call_control(root, name, &control, method, arguments).await?;
+    control.release()?;
+    Ok(result.to_json()?)
+}
+
 /// A vat as its owner names it, or as an administrator does.
 #[derive(Clone)]
 pub enum VatSelector {
@@ -173,12 +181,7 @@ impl VatSelector {
 
     pub async fn call_method(&self, root: &Reference, method: &VatMethod, mut arguments: Vec<Value>) -> Result<Value> {
         match self {
-            Self::Name(name) => {
-                let control = resolve_name(root, &get_control_name(name)).await?;
-                let result = call_control(root, name, &control, method.by_owner, &arguments.into()).await?;
-                control.release()?;
-                Ok(result.to_json()?)
-            }
+            Self::Name(name) => call_named_control(root, name, method.by_owner, &arguments.into()).await,
             Self::Id(vat) => {
                 arguments.insert(0, json!(vat));
                 call_method(root, method.by_administrator, arguments.into()).await

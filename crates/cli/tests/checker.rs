@@ -14,26 +14,19 @@ const FAULTS_PER_KIND: usize = 4;
 #[test]
 fn history_under_faults_has_no_violation() -> anyhow::Result<()> {
     use FaultKind::*;
-    assert_no_violation(3, false, vec![KillAll, Pause, Partition, Rollback, FlipBits, DuplicateNode])
+    assert_no_violation(3, vec![KillAll, Pause, Partition, Rollback, FlipBits, DuplicateNode])
 }
 
 #[test]
 fn history_under_membership_changes_has_no_violation() -> anyhow::Result<()> {
     use FaultKind::*;
-    assert_no_violation(4, false, vec![Kill, ClockSkew, AddShard, ReplaceNode, JoinToken])
+    assert_no_violation(4, vec![Kill, ClockSkew, AddShard, ReplaceNode, JoinToken])
 }
 
-#[test]
-fn history_of_the_native_ledger_has_no_violation() -> anyhow::Result<()> {
-    use FaultKind::*;
-    assert_no_violation(4, true, vec![KillAll, Partition, AddShard])
-}
-
-fn assert_no_violation(node_count: usize, is_ledger_native: bool, kinds: Vec<FaultKind>) -> anyhow::Result<()> {
+fn assert_no_violation(node_count: usize, kinds: Vec<FaultKind>) -> anyhow::Result<()> {
     let cluster = Arc::new(LocalCluster::start(LocalClusterOptions {
         workers_per_node: Some(1),
         shards_per_worker: Some(2),
-        is_ledger_native,
         ..LocalClusterOptions::new(env!("CARGO_BIN_EXE_kenvat"), node_count)
     })?);
     let history_path = cluster.directory().join("history.jsonl");

@@ -73,7 +73,7 @@ async fn run_audits(
 ) -> Result<Vec<LedgerAudit>> {
     if let Some(VatSelector::Name(name)) = ledger {
         let reference = resolve_ledger_object(root, name).await?;
-        // A kernel answers also for a ledger that is blocked or being upgraded.
+        // A kernel answers also for a ledger that is blocked.
         let probe = tokio::time::timeout(ANSWER_TIMEOUT, Home(root.clone()).describe(&reference));
         let auditor = Auditor(reference.clone());
         let (mut audit, probe_result) = tokio::join!(audit_facet(&auditor, completeness), probe);

@@ -1,4 +1,4 @@
-//! `kenvat ledger`: upgrades ledgers, and recovers from a leaked or lost reference to a mint or a purse.
+//! `kenvat ledger`: freezes ledgers, and recovers from a leaked or lost reference to a mint or a purse.
 
 use anyhow::{Context, Result, bail, ensure};
 use kenvat_client::json::convert_integer;
@@ -7,7 +7,6 @@ use kenvat_client::{Reference, Status, retry_while_overloaded};
 use kenvat_protocol::Role;
 use serde_json::{Value, json};
 
-use super::ledger_upgrade::upgrade_ledgers;
 use crate::connection::{Authority, ConnectionArguments};
 use crate::objects::{VatSelector, call_method, check_name_is_free, describe_partial_failure, resolve_name};
 use crate::output::Output;
@@ -22,19 +21,6 @@ pub struct Arguments {
 
 #[derive(clap::Subcommand)]
 enum Command {
-    /// Give every ledger the code that is built into this executable (administrators)
-    ///
-    /// Purses and open offers are kept. A ledger that has this code already is skipped, so the command can be repeated.
-    Upgrade {
-        /// Upgrade only the ledger with this vat id
-        ledger: Option<u64>,
-    },
-    #[command(flatten)]
-    Recovery(RecoveryCommand),
-}
-
-#[derive(clap::Subcommand)]
-enum RecoveryCommand {
     /// Refuse all new debits of a ledger. Open offers still end as usual
     Freeze(FreezeArguments),
     /// Lift your own freeze
@@ -60,25 +46,21 @@ struct FreezeArguments {
 }
 
 pub async fn run(Arguments { command, connection }: Arguments, output: Output) -> Result<()> {
-    let command = match command {
-        Command::Upgrade { ledger } => return upgrade_ledgers(ledger, &connection, output).await,
-        Command::Recovery(command) => command,
-    };
     let authority = match &command {
-        RecoveryCommand::Freeze(arguments) | RecoveryCommand::Unfreeze(arguments) => arguments.ledger.authority(),
+        Command::Freeze(arguments) | Command::Unfreeze(arguments) => arguments.ledger.authority(),
         _ => Authority::Account,
     };
     let run_command = async |root: &Reference| match &command {
-        RecoveryCommand::Freeze(arguments) => set_frozen(root, &arguments.ledger, true).await,
-        RecoveryCommand::Unfreeze(arguments) => set_frozen(root, &arguments.ledger, false).await,
-        RecoveryCommand::RevokeMint { name } => {
+        Command::Freeze(arguments) => set_frozen(root, &arguments.ledger, true).await,
+        Command::Unfreeze(arguments) => set_frozen(root, &arguments.ledger, false).await,
+        Command::RevokeMint { name } => {
             check_is_mint(&resolve_name(root, name).await?, name).await?;
             save_result(root, "revoke_mint", &VatSelector::Name(name.clone()), name).await
         }
-        RecoveryCommand::RevokePurse { name } => {
+        Command::RevokePurse { name } => {
             save_result(root, "revoke_purse", &VatSelector::Name(name.clone()), name).await
         }
-        RecoveryCommand::RecoverMint { ledger, save } => {
+        Command::RecoverMint { ledger, save } => {
             check_name_is_free(&Home(root.clone()), save).await?;
             save_result(root, "recover_mint", ledger, save).await
         }

@@ -13,8 +13,6 @@ mod describe;
 mod dev;
 mod history;
 mod ledger;
-mod ledger_registration;
-mod ledger_upgrade;
 mod logs;
 mod new;
 mod node;
@@ -58,7 +56,7 @@ pub enum Command {
     Top(top::Arguments),
     /// Check each issuer's total against its purses and holds
     Audit(audit::Arguments),
-    /// Upgrade or freeze ledgers, or revoke or recover a mint or a purse
+    /// Freeze ledgers, or revoke or recover a mint or a purse
     Ledger(ledger::Arguments),
     /// Print the history of a purse as CSV or JSON Lines
     Statement(history::StatementArguments),

@@ -14,15 +14,14 @@ use serde_json::{Value, json};
 use super::build::load_module;
 use crate::connection::{Authority, ConnectionArguments};
 use crate::objects::{
-    VatMethod, VatSelector, call_control, call_method, describe_partial_failure, find_account, get_control_name,
-    list_items, resolve_name,
+    VatMethod, VatSelector, call_control, call_method, call_named_control, describe_partial_failure, find_account,
+    get_control_name, list_items, resolve_name,
 };
 use crate::output::{Output, format_records};
 use crate::vat_listing::list_available_vats;
 
 const CONCURRENT_CALL_COUNT: usize = 256;
 const DELETE: VatMethod = VatMethod { by_owner: "delete", by_administrator: "delete_vat" };
-const UPGRADE: VatMethod = VatMethod { by_owner: "upgrade", by_administrator: "upgrade_system_contract" };
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -48,8 +47,8 @@ enum Command {
     /// The upgrade first waits for the contract's tasks in progress, while new calls are queued. If some remain after
     /// the timeout, it fails, names what they wait for, and changes nothing.
     Upgrade {
-        /// A deployed name, or for administrators the id of a ledger
-        vat: VatSelector,
+        /// A deployed name
+        vat: String,
         /// A project directory to build, or a .wasm file
         #[arg(default_value = ".")]
         source: PathBuf,
@@ -103,10 +102,10 @@ pub async fn run(Arguments { command, connection }: Arguments, output: Output) -
             let _progress = output.start_progress("Upgrading", None);
             let upgrade = async |root: &Reference| {
                 let options = json!({ "code": code, "drain_timeout_ms": drain_timeout_ms, "drop_tasks": drop_tasks });
-                vat.call_method(root, &UPGRADE, vec![options]).await
+                call_named_control(root, &vat, "upgrade", &json!([options])).await
             };
-            connection.run_in_session(vat.authority(), upgrade).await?;
-            (vat, "upgraded")
+            connection.run_in_session(Authority::Account, upgrade).await?;
+            (VatSelector::Name(vat), "upgraded")
         }
         Command::Delete { vat } => {
             connection.run_in_session(vat.authority(), async |root| delete_vat(root, &vat).await).await?;

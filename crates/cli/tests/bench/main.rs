@@ -288,7 +288,8 @@ fn every_other_operation_gives_its_expected_result() {
     );
     assert!(report["open_offer_count"] == 3_000 && report["checked_purse_count"] == 5_000, "{report}");
     assert!(
-        report["upgrade_large_ledger_s"].is_number() && report["restart_and_call_all_cold_vats_s"].is_number(),
+        report["restart_large_ledger_and_escrow_s"].is_number()
+            && report["restart_and_call_all_cold_vats_s"].is_number(),
         "{report}"
     );
 }

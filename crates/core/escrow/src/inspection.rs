@@ -51,7 +51,7 @@ impl Operation<'_> {
                 let offer_weight = self.escrow.offers.get_usage(AccountId(account)).try_into().unwrap_or(u32::MAX);
                 self.send_result(message, &AccountUsage { offer_weight, ..AccountUsage::default() });
             }
-            b"read_settlements" if self.escrow.is_ledger_native => self.read_settlements(message)?,
+            b"read_settlements" => self.read_settlements(message)?,
             _ => {
                 return Err(create_method_error(
                     method,

@@ -9,7 +9,7 @@ use kenvat_protocol::cluster::AdminToken;
 use kenvat_protocol::state::StateReader;
 use kenvat_protocol::{Clock, TokenHash};
 use kenvat_sandbox::Engine;
-use kenvat_vats::{JobQueues, SystemModules, VatContext, VatOptions, VatRuntime};
+use kenvat_vats::{JobQueues, VatContext, VatOptions, VatRuntime};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 
@@ -32,10 +32,6 @@ pub struct KernelOptions {
     pub max_resident_sessions: usize,
     /// The open offers that each shard's escrow keeps in memory. The others are on disk only.
     pub max_resident_offer_count: usize,
-    /// Whether the cluster gets the native ledger service instead of Wasm ledgers, which it then converts for good. A swap takes
-    /// three commits instead of five. It is off unless `KENVAT_NATIVE_LEDGER` is 1. Set it on all nodes or on
-    /// none. See `journal/ledger-conversion.md`.
-    pub is_ledger_native: bool,
     /// The memory for the pages of purses that one worker's shards cache. Each shard also caches items in an eighth of that.
     pub purse_cache_bytes: usize,
     /// The holds that each shard keeps in memory. The others are on disk only.
@@ -55,7 +51,6 @@ impl Default for KernelOptions {
             max_waiting_bytes,
             max_resident_sessions: 100_000,
             max_resident_offer_count: kenvat_escrow::DEFAULT_RESIDENT_OFFER_COUNT,
-            is_ledger_native: std::env::var_os("KENVAT_NATIVE_LEDGER").is_some_and(|value| value == "1"),
             purse_cache_bytes: 256 << 20,
             max_resident_hold_count: StoreOptions::default().max_resident_hold_count,
             vats: VatOptions::default(),
@@ -90,15 +85,9 @@ pub struct Runtime {
 
 impl Runtime {
     /// `seed` must be secret and differ on every start, because contracts draw random bytes from it.
-    pub fn new(
-        engine: Engine,
-        options: KernelOptions,
-        system_modules: SystemModules,
-        admin_token_hash: TokenHash,
-        seed: [u8; 32],
-    ) -> Self {
+    pub fn new(engine: Engine, options: KernelOptions, admin_token_hash: TokenHash, seed: [u8; 32]) -> Self {
         let mut rng = ChaCha12Rng::from_seed(seed);
-        let vats = VatRuntime::new(engine, options.vats.clone(), system_modules, rng.random());
+        let vats = VatRuntime::new(engine, options.vats.clone(), rng.random());
         let (credit, load_shedder) = (CreditBudget::new(options.receive_credit_bytes), LoadShedder::default());
         let admin_token = AdminToken { generation: 0, hash: admin_token_hash };
         Self {
@@ -118,9 +107,9 @@ impl Runtime {
         }
     }
 
-    /// Sets [`KernelOptions::is_ledger_native`] for the shards that open from now on.
-    pub fn select_native_ledger(&mut self) {
-        self.options.is_ledger_native = true;
+    /// See [`VatRuntime::remove_legacy_ledger_module`].
+    pub fn remove_legacy_ledger_module(&mut self) {
+        self.vats.remove_legacy_ledger_module();
     }
 
     /// The root shard adopts `token` before its next session request, unless it has adopted a later generation.

@@ -260,7 +260,7 @@ define_tables! {
     UPLOAD_COPIES = 62;
     /// `[0]`: the serial number of the last partitioned ledger whose first partition is on this shard.
     /// `[account, 2]`: the number of partitions in the account's such ledgers that are starting. On the root shard,
-    /// also `[ledger]`: where its partitions are, and `[ledger, 1]`: when its running upgrade began.
+    /// also `[ledger]`: where its partitions are, and `[ledger, 1]`: when the upgrade of a Wasm ledger began.
     LEDGER_PARTITIONS = 63;
     /// `[vat]`: an unanswered upgrade whose module comes from a home on another shard.
     UPGRADE_REQUESTS = 64;

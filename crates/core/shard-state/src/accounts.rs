@@ -10,7 +10,6 @@ use kenvat_protocol::{AccountId, HashMap, Timestamp, tables};
 use serde::{Deserialize, Serialize};
 
 use crate::keys::GRANTED_BYTES_KEY;
-use crate::object_ids::OPERATOR_ACCOUNT;
 use crate::storage_allowance::get_granted_bytes;
 use crate::{AccountQuotas, NamedValues, QUEUED_MESSAGE_BYTES, QuotaOverrides, Quotas, StateOverlay, StorageAllowance};
 
@@ -162,13 +161,7 @@ impl Accounts {
         state: &mut dyn StateReader,
     ) -> Result<AccountQuotas, StateError> {
         self.load_overrides(account, state)?;
-        let (configured, mut lowered) = (*self.get_configured_quotas(account), self.get_quotas(account));
-        // An upgrade of the ledgers needs their old and their new module, which together exceed the lowest allowance.
-        if account == OPERATOR_ACCOUNT {
-            (lowered.max_uploaded_bytes, lowered.max_shard_module_bytes) =
-                (configured.max_uploaded_bytes, configured.max_shard_module_bytes);
-        }
-        Ok(AccountQuotas { configured, lowered })
+        Ok(AccountQuotas { configured: *self.get_configured_quotas(account), lowered: self.get_quotas(account) })
     }
 
     pub fn get_overrides(

@@ -32,7 +32,7 @@ pub use self::management::lifecycle::{SpawnRequest, VatCode, VatDescription};
 pub use self::management::lost_ids::{is_suspension_key, write_suspensions};
 pub use self::residency::standby::Standby;
 pub use self::residency::working_set::{StandbyRole, WorkingSet};
-pub use self::runtime::{SystemModules, VatContext, VatOptions, VatRuntime};
+pub use self::runtime::{VatContext, VatOptions, VatRuntime};
 pub use self::scheduling::job_queues::{Job, JobLane, JobQueues};
 use self::shared::Shared;
 use self::state::logs;

@@ -52,6 +52,9 @@ pub struct VatOptions {
     pub interrupted_activities: Vec<Activity>,
     /// Is told of each failed turn, such as a contract's panic. The test harness sets it.
     pub report_failure: Option<fn(kenvat_protocol::VatId, &str)>,
+    /// The `ledger.wasm` of a release up to 0.3.0, for tests of the conversion. With it, shards keep their Wasm ledgers and
+    /// create new ones from it. A node never sets it. See `journal/ledger-conversion.md`.
+    pub legacy_ledger_module: Option<Bytes>,
 }
 
 impl Default for VatOptions {
@@ -71,14 +74,9 @@ impl Default for VatOptions {
             crash_suspects: CrashSuspects::default(),
             interrupted_activities: Vec::new(),
             report_failure: None,
+            legacy_ledger_module: None,
         }
     }
-}
-
-/// The code with which new ledgers start.
-#[derive(Clone, Debug)]
-pub struct SystemModules {
-    pub ledger: Bytes,
 }
 
 /// A module with its hash.
@@ -98,7 +96,7 @@ impl HashedCode {
 pub struct VatRuntime {
     pub(super) executor: Executor,
     pub(super) options: VatOptions,
-    pub(super) ledger_code: HashedCode,
+    pub(super) legacy_ledger_code: Option<HashedCode>,
     pub(super) rng: ChaCha12Rng,
     pub(super) memory_budget: Arc<MemoryBudget>,
     pub(super) standby_budget: Arc<MemoryBudget>,
@@ -113,10 +111,10 @@ pub struct VatRuntime {
 
 impl VatRuntime {
     /// `seed` must be secret and used for nothing else, because contracts draw random bytes from it.
-    pub fn new(engine: Engine, options: VatOptions, system_modules: SystemModules, seed: [u8; 32]) -> Self {
+    pub fn new(engine: Engine, options: VatOptions, seed: [u8; 32]) -> Self {
         Self {
             executor: Executor::new(engine),
-            ledger_code: HashedCode::new(system_modules.ledger),
+            legacy_ledger_code: options.legacy_ledger_module.clone().map(HashedCode::new),
             rng: ChaCha12Rng::from_seed(seed),
             memory_budget: Arc::new(MemoryBudget::new(options.memory_budget_bytes)),
             standby_budget: Arc::new(MemoryBudget::new(options.standby_budget_bytes)),
@@ -128,6 +126,16 @@ impl VatRuntime {
             effects: TurnEffects::default(),
             options,
         }
+    }
+
+    /// Returns whether [`VatOptions::legacy_ledger_module`] is set.
+    pub fn has_legacy_ledger_module(&self) -> bool {
+        self.legacy_ledger_code.is_some()
+    }
+
+    /// Makes the shards that open from now on convert their Wasm ledgers.
+    pub fn remove_legacy_ledger_module(&mut self) {
+        self.legacy_ledger_code = None;
     }
 
     /// Frees `value` on another thread, because freeing thousands of vats takes tens of milliseconds.

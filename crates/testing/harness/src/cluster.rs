@@ -42,7 +42,7 @@ pub struct Cluster {
 
 impl Cluster {
     pub fn new(options: HarnessOptions) -> Self {
-        let HarnessOptions { shard_count, seed, faults, is_compiled, mut kernel, system_modules } = options;
+        let HarnessOptions { shard_count, seed, faults, is_compiled, mut kernel } = options;
         // A job would make the timing depend on what other tests have left in the engine's cache.
         kernel.vats.max_inline_module_bytes = usize::MAX;
         kernel.vats.report_failure.get_or_insert(print_failure);
@@ -53,7 +53,6 @@ impl Cluster {
             let runtime = Runtime::new(
                 if is_compiled { COMPILING_ENGINE.clone() } else { ENGINE.clone() },
                 kernel.clone(),
-                system_modules.clone(),
                 admin_token.to_hash(),
                 rng.random(),
             );
@@ -162,10 +161,10 @@ impl Cluster {
         self.start_shard(shard);
     }
 
-    /// Stops all shards, and starts them with the ledger service, to which they convert their Wasm ledgers.
+    /// Stops all shards, and starts them without `legacy_ledger_module`, so that they convert their Wasm ledgers.
     pub fn restart_with_native_ledger(&mut self) {
         self.shard_ids().for_each(|shard| self.stop_shard(shard));
-        self.hosts.iter_mut().for_each(|host| host.runtime.select_native_ledger());
+        self.hosts.iter_mut().for_each(|host| host.runtime.remove_legacy_ledger_module());
         self.shard_ids().for_each(|shard| self.start_shard(shard));
     }
 

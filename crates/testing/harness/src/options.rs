@@ -2,8 +2,7 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
-use kenvat_kernel::{KernelOptions, SystemModules};
+use kenvat_kernel::KernelOptions;
 
 /// Random faults. The default injects none.
 #[derive(Clone, Copy, Debug, Default)]
@@ -73,7 +72,6 @@ pub struct HarnessOptions {
     /// adds about a second per module, and needs the feature `compiler`. See `journal/engine-tiers.md`.
     pub is_compiled: bool,
     pub kernel: KernelOptions,
-    pub system_modules: SystemModules,
 }
 
 impl Default for HarnessOptions {
@@ -84,7 +82,6 @@ impl Default for HarnessOptions {
             faults: Faults::default(),
             is_compiled: false,
             kernel: KernelOptions::default(),
-            system_modules: SystemModules { ledger: Bytes::from_static(kenvat_modules::LEDGER) },
         }
     }
 }

@@ -44,8 +44,6 @@ pub struct LocalClusterOptions {
     pub restore_location: Option<String>,
     /// The text of every node's TOML configuration file.
     pub node_configuration: String,
-    /// Sets `KENVAT_NATIVE_LEDGER=1` for every node. They also inherit that variable.
-    pub is_ledger_native: bool,
     /// Is added to every node's wall clock.
     pub clock_offset_us: i64,
     /// How long nodes may take to become ready, or to shut down.
@@ -64,7 +62,6 @@ impl LocalClusterOptions {
             shards_per_worker: None,
             restore_location: None,
             node_configuration: String::new(),
-            is_ledger_native: false,
             clock_offset_us: 0,
             timeout: Duration::from_secs(120),
         }
@@ -339,7 +336,6 @@ fn create_cluster(options: &LocalClusterOptions, layout: &Layout) -> Result<()> 
 fn build_command(subcommand: &[&str], options: &LocalClusterOptions, layout: &Layout, node_index: usize) -> Command {
     let mut command = Command::new(&options.binary);
     command.args(subcommand).env_remove("KENVAT_JOIN_TOKEN");
-    command.envs(options.is_ledger_native.then_some(("KENVAT_NATIVE_LEDGER", "1")));
     command.arg("--address").arg(layout.addresses[node_index].to_string());
     command.arg("--machine").arg(format!("local-{node_index}"));
     for seed in layout.addresses.iter().take(SEED_COUNT) {

@@ -20,8 +20,6 @@ pub struct RunOptions {
     /// `None` draws 3 to 6 nodes with very small limits. A given count runs with the product's default timeouts.
     pub node_count: Option<usize>,
     pub defect: Option<Defect>,
-    /// Selects the ledger service, as `KENVAT_NATIVE_LEDGER=1` does.
-    pub is_ledger_native: bool,
 }
 
 pub struct Configuration {
@@ -65,7 +63,6 @@ impl Configuration {
         let is_small = options.node_count.is_none();
         let node_count = options.node_count.unwrap_or_else(|| random.choose_value(&[3, 3, 3, 4, 4, 5, 6]));
         let mut worker_options = WorkerOptions { storage: StorageOptions::for_simulation(), ..Default::default() };
-        worker_options.kernel.is_ledger_native |= options.is_ledger_native;
         if is_small {
             reduce_limits(&mut worker_options, random);
         }

@@ -24,7 +24,8 @@ fn keeps_the_promises_and_reaches_the_recovery_paths() {
         "channel_timeouts_total",
         "outbox_spilled_bytes",
         "waiting_bytes",
-        "ledger upgrades",
+        "ledger_messages_total",
+        "audits under load",
         "availability checks",
         "superseded processes",
         "fault TwoUnmountedDisks",
@@ -39,40 +40,18 @@ fn keeps_the_promises_and_reaches_the_recovery_paths() {
 }
 
 #[test]
-fn keeps_the_promises_with_the_native_ledger() {
-    let (simulator, mut coverage) = (Simulator::default(), Metrics::new());
-    for seed in 0..50 {
-        let report = simulator.run_seed(seed, &RunOptions { is_ledger_native: true, ..RunOptions::default() });
-        assert_eq!(report.violation, None, "seed {seed}");
-        report.coverage.iter().for_each(|(name, &count)| coverage.add_by_name(name, count));
-    }
-    for name in ["swap Paid", "swap Refunded", "keyed repeats", "ledger_messages_total", "audits under load"] {
-        assert!(coverage.get(name) > Some(&0), "no seed reached {name}");
-    }
-}
-
-#[test]
-fn catches_a_dropped_or_repeated_payout_to_the_native_ledger() {
-    for (defect, expected_check) in
-        [(Defect::DroppedPayout, Check::EscrowOutcome), (Defect::RepeatedPayout, Check::Conservation)]
-    {
-        assert_caught_with_options(
-            RunOptions { defect: Some(defect), is_ledger_native: true, node_count: None },
-            expected_check,
-        );
-    }
+fn catches_a_repeated_payout() {
+    assert_caught(Defect::RepeatedPayout, Check::Conservation);
 }
 
 #[test]
 fn catches_an_unsigned_cut() {
-    let options = RunOptions { defect: Some(Defect::UnsignedCut), is_ledger_native: true, node_count: None };
-    assert_caught_with_options(options, Check::Conservation);
+    assert_caught(Defect::UnsignedCut, Check::Conservation);
 }
 
 #[test]
 fn catches_an_immediate_balance() {
-    let options = RunOptions { defect: Some(Defect::ImmediateBalance), is_ledger_native: true, node_count: None };
-    assert_caught_with_options(options, Check::Durability);
+    assert_caught(Defect::ImmediateBalance, Check::Durability);
 }
 
 #[test]
@@ -92,11 +71,7 @@ fn reproduces_a_seed_whatever_ran_before_it() {
 }
 
 fn assert_caught(defect: Defect, expected_check: Check) {
-    assert_caught_with_options(RunOptions { defect: Some(defect), ..RunOptions::default() }, expected_check);
-}
-
-fn assert_caught_with_options(options: RunOptions, expected_check: Check) {
-    let (simulator, defect) = (Simulator::default(), options.defect);
+    let (simulator, options) = (Simulator::default(), RunOptions { defect: Some(defect), ..RunOptions::default() });
     let mut violations = (0..MAX_DEFECT_SEED_COUNT).filter_map(|seed| simulator.run_seed(seed, &options).violation);
     assert!(violations.any(|violation| violation.check == expected_check), "{expected_check:?} missed {defect:?}");
 }

@@ -1,6 +1,7 @@
 //! `kenvat cluster`: creation, membership, credentials and repair.
 
 mod formation_record;
+mod ledger_registration;
 mod lost_node;
 mod orphaned_payouts;
 pub(super) mod reconciliation;

@@ -12,8 +12,8 @@ use kenvat_protocol::VatId;
 use kenvat_protocol::operator::PayoutRequest;
 use serde::Serialize;
 
+use super::ledger_registration::{format_lost_ledgers, list_ledger_ids, register_unlisted_ledgers};
 use super::orphaned_payouts::{Leaders, PayoutList};
-use crate::commands::ledger_registration::{format_lost_ledgers, list_ledger_ids, register_unlisted_ledgers};
 use crate::connection::{Authority, ConnectionArguments};
 use crate::output::{Output, join_ids};
 

@@ -23,8 +23,6 @@ pub const METHODS: &[Method] = &[
     ("reset_partitions", "ledger", ledger_recovery::reset_partitions),
     ("set_ledger_frozen", "ledger, is_frozen", ledger_recovery::set_ledger_frozen),
     ("get_escrow", "shard", system_contracts::get_escrow),
-    ("upgrade_system_contract", "vat, {code}", system_contracts::upgrade_system_contract),
-    ("upload", "module", code::upload_module),
     ("remove_upload", "code_hash", code::remove_upload),
     ("export_token", "reference, token_hash, label?", exported_tokens::export_token),
     ("revoke_token", "token_hash", exported_tokens::revoke_token),

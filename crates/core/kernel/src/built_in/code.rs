@@ -147,17 +147,6 @@ impl BuiltInObjects<'_, '_> {
         code_use: CodeUse,
     ) -> MethodResult {
         self.admit_request(call, shard)?;
-        self.send_admitted_code(call, account, source, shard, code_use)
-    }
-
-    pub(super) fn send_admitted_code(
-        &mut self,
-        call: &Call<'_>,
-        account: AccountId,
-        source: CodeSource,
-        shard: ShardId,
-        code_use: CodeUse,
-    ) -> MethodResult {
         let transfer = match source {
             CodeSource::Inline(code) => {
                 check_size("size of the module", code.len(), MAX_MODULE_BYTES)?;

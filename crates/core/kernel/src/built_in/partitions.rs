@@ -1,4 +1,4 @@
-//! Creates and upgrades the partitions of a ledger. Everything else between them is the ledger's own protocol.
+//! Creates a ledger with a `partition_count`, which has a vat id on several shards.
 //!
 //! The home reserves the vats. The first partition's shard chooses their ids, and registers the ledger once all have
 //! started. Only the first partition can be called by its id, and it starts last, so no message of the ledger can reach a
@@ -11,14 +11,12 @@ use kenvat_protocol::message::{Message, ObjectReference, Reference, ReplyTarget}
 use kenvat_protocol::state::{StateError, StateKey};
 use kenvat_protocol::tables::{LEDGER_PARTITIONS, create_key};
 use kenvat_protocol::{AccountId, ShardId, Status, VatId};
-use kenvat_shard_state::object_ids::{ADMINISTRATION, OPERATOR_ACCOUNT};
-use kenvat_shard_state::{Failure, References, Refusal, Value};
+use kenvat_shard_state::{Failure, References, Value};
 use kenvat_vats::{SpawnRequest, VatCode};
 use serde::{Deserialize, Serialize};
 
-use super::code::{CodeSource, CodeUse};
+use super::code::CodeSource;
 use super::peer::{Caller, Continuation, PendingCall};
-use super::upgrade_requests::{UPGRADE_LOCK_TIMEOUT_US, create_busy_error};
 use super::{BuiltInObjects, Call, MethodResult, Outcome, PeerRequest, REPLY_NULL};
 use crate::work_budget::CALL_COST;
 
@@ -91,7 +89,7 @@ pub enum PartitionTask {
         layout: PartitionLayout,
         missing_reply_count: u32,
     },
-    /// One partition is upgraded at a time, so the others keep serving, and no batch holds many copies of the module.
+    /// Only releases up to 0.3.0 have stored it, during the upgrade of a Wasm ledger.
     Upgrade {
         layout: PartitionLayout,
         partition: u32,
@@ -263,48 +261,6 @@ impl BuiltInObjects<'_, '_> {
         Ok(())
     }
 
-    /// Refuses a second upgrade before it has any effect. It would otherwise follow the first from partition to
-    /// partition, and fail where it catches up.
-    pub(super) fn upgrade_partitioned_ledger(
-        &mut self,
-        call: &Call<'_>,
-        layout: PartitionLayout,
-        code: CodeSource,
-    ) -> MethodResult {
-        let (key, now_us) = (layout.get_upgrade_lock_key(), self.context.clock.unix_time_us);
-        if self.read_record::<u64>(key)?.is_some_and(|start_us| now_us.abs_diff(start_us) < UPGRADE_LOCK_TIMEOUT_US) {
-            return Err(create_busy_error("ledger", layout.get_vat(0)));
-        }
-        // The later partitions continue admitted work, with one message in flight.
-        self.admit_request(call, layout.first_shard)?;
-        let outcome = self.upgrade_partitions(call.caller, (layout, 0), code)?;
-        self.services.overlay.put_record(key, &now_us);
-        Ok(outcome)
-    }
-
-    /// Upgrades `partition`, and then the following ones.
-    fn upgrade_partitions(
-        &mut self,
-        caller: Caller,
-        (layout, partition): (PartitionLayout, u32),
-        code: CodeSource,
-    ) -> MethodResult {
-        let (vat, reply) = (layout.get_vat(partition), self.allocate_reply_target());
-        let call = Call {
-            target: &ADMINISTRATION,
-            caller,
-            payload: &Bytes::new(),
-            references: &References::new(),
-            signature: ("", ""),
-            shard_count: self.context.shard_count,
-        };
-        let upgrade_call = Call { caller: Caller { reply: Some(reply), ..caller }, ..call };
-        self.send_admitted_code(&upgrade_call, OPERATOR_ACCOUNT, code.clone(), vat.shard(), CodeUse::Upgrade(vat))?;
-        let task = PartitionTask::Upgrade { layout, partition, code };
-        self.save_pending_call(reply.call_id, &PendingCall::new(&call, Continuation::Partitions(task)));
-        Ok(Outcome::Deferred)
-    }
-
     /// Handles the `reply` of one partition, and returns whether `task` waits for more replies with the same call id.
     pub(super) fn continue_partition_task(
         &mut self,
@@ -312,7 +268,6 @@ impl BuiltInObjects<'_, '_> {
         caller: Caller,
         (target, status, reply): (ReplyTarget, Status, &Message),
     ) -> Result<bool, StateError> {
-        let create_refusal = || Refusal::new(status, String::from_utf8_lossy(&reply.payload));
         match *task {
             PartitionTask::Start { account, layout, missing_reply_count }
             | PartitionTask::StartOthers {
@@ -354,35 +309,12 @@ impl BuiltInObjects<'_, '_> {
                 let request = PeerRequest::Partition(PartitionRequest::Register(account, layout));
                 self.send_request(caller.account, ShardId::ROOT, &request, caller.reply);
             }
-            PartitionTask::Upgrade { layout, partition, .. } if status != Status::Ok => {
-                self.fail_upgrade(caller, partition, layout, create_refusal(), reply);
-            }
-            PartitionTask::Upgrade { layout, partition, .. } if partition + 1 == layout.partition_count => {
+            PartitionTask::Upgrade { layout, .. } => {
                 self.services.overlay.delete(layout.get_upgrade_lock_key());
-                self.answer_caller(caller, &Value::Null);
-            }
-            PartitionTask::Upgrade { layout, partition, ref code } => {
-                if let Err(failure) = self.upgrade_partitions(caller, (layout, partition + 1), code.clone()) {
-                    self.fail_upgrade(caller, partition + 1, layout, failure.into_refusal()?, reply);
-                }
+                let payload = "the ledger was converted during its upgrade, and needs none".into();
+                self.forward_error(caller, Status::Application, &Message { payload, ..reply.clone() });
             }
         }
         Ok(false)
-    }
-
-    fn fail_upgrade(
-        &mut self,
-        caller: Caller,
-        partition: u32,
-        layout: PartitionLayout,
-        cause: Refusal,
-        reply: &Message,
-    ) {
-        self.services.overlay.delete(layout.get_upgrade_lock_key());
-        let (Refusal { status, reason }, count) = (cause, layout.partition_count);
-        let text = format!("{partition} of {count} partitions were upgraded, and the next was not: {reason}");
-        // The other statuses promise that the call had no effect.
-        let status = if partition > 0 { Status::Application } else { status };
-        self.forward_error(caller, status, &Message { payload: text.into(), ..reply.clone() });
     }
 }

@@ -1,14 +1,12 @@
-//! The kernel's part in ledgers and escrows: their registry, their privileged facets and their upgrade.
+//! The kernel's part in ledgers and escrows: their registry and their privileged facets.
 
 use kenvat_protocol::abi::ROOT_OBJECT;
 use kenvat_protocol::message::ObjectReference;
 use kenvat_protocol::state::{StateError, StateKey};
 use kenvat_protocol::tables::LEDGERS;
 use kenvat_protocol::{AccountId, Role, VatId};
-use kenvat_shard_state::Failure;
 use kenvat_shard_state::object_ids::{get_inspection_object, get_listed_auditor_facet};
 
-use super::code::{CodeUse, UpgradeOptions};
 use super::paging::create_page_reply;
 use super::partitions::PartitionLayout;
 use super::{BuiltInObjects, Call, MethodResult, Outcome, data_map};
@@ -63,21 +61,4 @@ pub fn get_escrow(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> Meth
     let vat = VatId::new(shard, Role::Escrow, 0);
     let object_id = get_inspection_object(objects.read_admin_token_generation()?);
     Ok(Outcome::Reply(data_map!(vat: vat.0; inspection: ObjectReference::new(vat, object_id))))
-}
-
-pub fn upgrade_system_contract(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> MethodResult {
-    let (vat, UpgradeOptions { code, .. }): (VatId, _) = call.decode_arguments()?;
-    if vat.role() != Some(Role::Ledger) {
-        let hint = if vat.role() == Some(Role::Escrow) { "; an escrow is upgraded with its nodes" } else { "" };
-        return Err(Failure::new_invalid_argument(format!("vat {vat} is not a ledger{hint}")));
-    }
-    if objects.services.router.is_ledger_native {
-        return Err(Failure::new_invalid_argument(format!(
-            "ledger {vat} is part of the runtime, and is upgraded with its nodes"
-        )));
-    }
-    if let Some(layout) = objects.read_layout(vat)? {
-        return objects.upgrade_partitioned_ledger(call, layout, code);
-    }
-    objects.send_code(call, call.owner_account(), code, vat.shard(), CodeUse::Upgrade(vat))
 }

@@ -12,7 +12,7 @@ use super::peer::{Caller, Continuation, PendingCall};
 use super::{BuiltInObjects, Call, MethodResult, Outcome, PeerRequest};
 
 /// An upgrade stops excluding others after this long, because a shard that lost committed state may never reply.
-pub const UPGRADE_LOCK_TIMEOUT_US: u64 = 3_600_000_000;
+const UPGRADE_LOCK_TIMEOUT_US: u64 = 3_600_000_000;
 
 #[derive(Serialize, Deserialize)]
 struct UpgradeRequest {
@@ -25,17 +25,13 @@ fn create_request_key(vat: VatId) -> StateKey {
     create_key(UPGRADE_REQUESTS, vat.0)
 }
 
-pub fn create_busy_error(kind: &str, vat: VatId) -> Failure {
-    let reason = format!("{}: {kind} {vat} is already being upgraded", OverloadCause::VatBusy);
-    Failure::new_refusal(Status::Overloaded, reason)
-}
-
 impl BuiltInObjects<'_, '_> {
     /// Fails while an earlier request to upgrade `vat` is unanswered, and replaces one that has timed out.
     pub(super) fn admit_upgrade(&mut self, vat: VatId) -> Result<(), Failure> {
         let Some(request) = self.read_record::<UpgradeRequest>(create_request_key(vat))? else { return Ok(()) };
         if self.context.clock.unix_time_us.abs_diff(request.start_us) < UPGRADE_LOCK_TIMEOUT_US {
-            return Err(create_busy_error("vat", vat));
+            let reason = format!("{}: vat {vat} is already being upgraded", OverloadCause::VatBusy);
+            return Err(Failure::new_refusal(Status::Overloaded, reason));
         }
         self.services.overlay.delete(create_request_key(vat));
         Ok(())

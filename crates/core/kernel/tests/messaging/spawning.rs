@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use kenvat_harness::interface::{Amount, Audit, ByteString, Decode, LedgerOptions, OfferInfo, Page, Supply};
 use kenvat_harness::{Faults, Handle, Harness, HarnessOptions, NoArguments, SpawnOptions, SpawnedVat, Status};
-use kenvat_modules::{LEDGER, REGISTRY, SEQUENCE_CHECKER};
+use kenvat_modules::{REGISTRY, SEQUENCE_CHECKER};
 use kenvat_protocol::CodeHash;
 
 use crate::support::{
@@ -136,23 +136,19 @@ fn operator_suspends_resumes_and_deletes_a_vat() {
 }
 
 #[test]
-fn operator_audits_and_upgrades_every_ledger_and_inspects_escrows() {
-    let mut options = kenvat_harness::HarnessOptions::default();
-    options.kernel.is_ledger_native = false;
-    let mut harness = Harness::new(options);
+fn operator_audits_every_ledger_and_inspects_escrows() {
+    let mut harness = Harness::default();
     let (home, administration) = (harness.create_account("alice"), harness.administration());
     let options = LedgerOptions::<Handle>::new("coin", Supply::Units(500));
     (0..3).for_each(|_| _ = harness.create_ledger(home, &options).unwrap());
-    assert_error(harness.create_ledger(home, &"not options"), Status::TurnFailed, "");
+    assert_error(harness.create_ledger(home, &"not options"), Status::InvalidArgument, "`options`");
 
     let ledgers: Vec<SystemContract> = list_items(&mut harness, administration, "list_ledgers");
     assert_eq!(ledgers.len(), 3);
-    let hash: String = harness.call(administration, "upload", &(create_variant(LEDGER),)).unwrap();
     for SystemContract { vat, audit, .. } in ledgers {
         assert_error(harness.call::<()>(administration, "delete_vat", &(vat,)), Status::Forbidden, "system contract");
-        harness.call::<()>(administration, "upgrade_system_contract", &(vat, create_map([("code", &hash)]))).unwrap();
         let description: Description = harness.call(administration, "describe_vat", &(vat,)).unwrap();
-        assert_eq!((description.role.as_str(), description.code_hash.as_ref()), ("ledger", Some(&hash)));
+        assert_eq!((description.role.as_str(), description.code_hash.as_ref()), ("ledger", None));
         let audit: Audit = harness.call(audit.unwrap(), "audit", &NoArguments).unwrap();
         assert_eq!(audit.report.unwrap().purse_total, 500);
     }

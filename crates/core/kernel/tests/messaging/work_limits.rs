@@ -263,9 +263,8 @@ fn raised_rate_ends_the_refusals_that_the_lower_one_has_caused() {
             (harness.start_call(flooder, "get_balance", &NoArguments), harness.advance_time(100 * MILLISECOND)).0
         });
         let result = harness.poll_reply::<u64>(calls[1]).map(|result| result.map_err(|error| error.overload_cause()));
-        // A native ledger keeps the call on its caller's shard until the other shard lifts the stop.
-        let is_postponed = !is_local && kenvat_kernel::KernelOptions::default().is_ledger_native;
-        assert_eq!(result, (!is_postponed).then_some(Err(Some(OverloadCause::WorkRate))));
+        // The ledger service keeps the call on its caller's shard until the other shard lifts the stop.
+        assert_eq!(result, is_local.then_some(Err(Some(OverloadCause::WorkRate))));
         set_quota(&mut harness, "fuel_per_second", 1_000_000_000);
         harness.advance_time(Duration::from_secs(2));
         assert_eq!(harness.call(flooder, "get_balance", &NoArguments), Ok(1u64), "is_local {is_local}");

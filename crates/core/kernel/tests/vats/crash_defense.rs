@@ -2,7 +2,7 @@
 
 use std::cell::RefCell;
 
-use kenvat_kernel::vats::{Activity, CrashSuspects, SystemModules, VatOptions, VatRuntime};
+use kenvat_kernel::vats::{Activity, CrashSuspects, VatOptions, VatRuntime};
 use kenvat_protocol::problem::ProblemKind;
 use kenvat_protocol::{Status, VatId};
 use kenvat_sandbox::{Engine, EngineOptions};
@@ -28,10 +28,10 @@ fn restart_with_evidence(
         record_activity: Some(|activity| ACTIVITIES.with_borrow_mut(|activities| activities.push(activity))),
         crash_suspects,
         interrupted_activities,
+        legacy_ledger_module: Some(build_module(&[])),
         ..VatOptions::default()
     };
-    let modules = SystemModules { ledger: build_module(&[]) };
-    harness.runtime = VatRuntime::new(Engine::new(EngineOptions::default()), options, modules, [1; 32]);
+    harness.runtime = VatRuntime::new(Engine::new(EngineOptions::default()), options, [1; 32]);
     harness.fail_over();
     let mut activities = ACTIVITIES.take();
     activities.retain(|&activity| activity != Activity::default());

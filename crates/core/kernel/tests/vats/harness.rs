@@ -4,9 +4,7 @@ use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
-use kenvat_kernel::vats::{
-    SpawnRequest, Standby, StandbyRole, SystemModules, VatCode, VatContext, VatOptions, VatRuntime, Vats,
-};
+use kenvat_kernel::vats::{SpawnRequest, Standby, StandbyRole, VatCode, VatContext, VatOptions, VatRuntime, Vats};
 use kenvat_protocol::abi::InputKind;
 use kenvat_protocol::message::{Message, MessageKind, ObjectReference, Reference, ReplyTarget};
 use kenvat_protocol::state::{MemoryState, ScanVisitor, StateError, StateKey, StateReader, WriteBatch};
@@ -105,7 +103,7 @@ impl Harness {
 
     pub fn with_engine(engine: Engine, options: VatOptions, system_handlers: Handlers) -> Self {
         let code = build_module(system_handlers);
-        let mut runtime = VatRuntime::new(engine, options, SystemModules { ledger: code }, [1; 32]);
+        let mut runtime = VatRuntime::new(engine, VatOptions { legacy_ledger_module: Some(code), ..options }, [1; 32]);
         let clock = Clock { now: Timestamp(SECOND_US), unix_time_us: START_TIME_US };
         let mut state = CountingState::default();
         let vats = Vats::open(

@@ -1,6 +1,6 @@
 //! A standby holds exactly the committed state, whenever it is loaded and adopted.
 
-use kenvat_kernel::vats::{Standby, StandbyRole, SystemModules, VatContext, VatOptions, VatRuntime};
+use kenvat_kernel::vats::{Standby, StandbyRole, VatContext, VatOptions, VatRuntime};
 use kenvat_protocol::abi::{InputKind, Syscall};
 use kenvat_protocol::message::{Message, ObjectReference, Reference};
 use kenvat_protocol::state::MemoryState;
@@ -157,8 +157,8 @@ fn adopted_vats_can_be_evicted_before_their_first_turn() {
 fn follower_loads_and_compiles_a_busy_module_on_other_threads() {
     let (mut harness, _) = create_large_vat(VatOptions::default());
     let (engine, code) = (Engine::new(EngineOptions::default()), build_module(&[]));
-    let system_modules = SystemModules { ledger: code.clone() };
-    let mut runtime = VatRuntime::new(engine.clone(), VatOptions::default(), system_modules, [2; 32]);
+    let options = VatOptions { legacy_ledger_module: Some(code.clone()), ..VatOptions::default() };
+    let mut runtime = VatRuntime::new(engine.clone(), options, [2; 32]);
     let mut standby = Standby::new(SHARD, &runtime);
     standby.set_working_set(harness.vats.describe_working_set(StandbyRole::Follower, &runtime), &runtime);
     let context =

@@ -23,10 +23,8 @@ use std::time::Duration;
 
 use authorization::TokenLease;
 use backup::Backups;
-pub use backup::read_stored_map;
-use bytes::Bytes;
 use disk_space::DiskReports;
-use kenvat_kernel::{JobQueues, Runtime, SystemModules};
+use kenvat_kernel::{JobQueues, Runtime};
 use kenvat_protocol::client::GRID_CLIENT_FRAME_INTERVAL;
 use kenvat_protocol::cluster::{ClusterMap, ClusterSettings};
 use kenvat_protocol::codec::DecodeError;
@@ -50,6 +48,7 @@ use crate::control_leader::ControlLeader;
 use crate::elections::ElectionHistory;
 use crate::routing::PeerRouter;
 use crate::{FrameSink, Round, WorkerOptions};
+pub use backup::read_stored_map;
 
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
 /// A worker that no other node has answered for this long is cut off. It probes all its neighbors after half of it.
@@ -167,7 +166,6 @@ impl Worker {
     ) -> Result<Self, WorkerError> {
         let WorkerConfig { id, settings, join_token_hashes, initial_map, seed, incarnation, options } = config;
         let mut rng = ChaCha12Rng::from_seed(seed);
-        let system_modules = SystemModules { ledger: Bytes::from_static(kenvat_modules::LEDGER) };
         let mut storage = Storage::open(file_system, options.storage.clone())?;
         storage.assign_disk_id(DiskId(rng.random()))?;
         let (membership, fencing_record) = membership::read_worker_record(&storage)?;
@@ -181,13 +179,7 @@ impl Worker {
             replicator: Replicator::new(id, incarnation, fencing_record, options.replication.clone(), clock.now),
             router: PeerRouter::new(id, options.routing.clone()),
             clients: Clients::default(),
-            runtime: Runtime::new(
-                engine,
-                options.kernel.clone(),
-                system_modules,
-                initial_map.admin_token.hash,
-                rng.random(),
-            ),
+            runtime: Runtime::new(engine, options.kernel.clone(), initial_map.admin_token.hash, rng.random()),
             led_shards: BTreeMap::new(),
             stopped_shards: BTreeMap::new(),
             deferred_leaderships: BTreeMap::new(),

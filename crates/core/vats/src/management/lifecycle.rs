@@ -31,6 +31,7 @@ const STARTING_PARTITION_BYTES: u64 = 192 << 10;
 pub enum VatCode {
     /// A module that is stored on the shard.
     Contract(CodeHash),
+    /// [`VatOptions::legacy_ledger_module`](crate::VatOptions::legacy_ledger_module).
     Ledger,
     /// The partition of a ledger with this id. It cannot be refused, so [`Vats::check_ledger_quotas`] must precede it.
     Partition(VatId),
@@ -53,7 +54,7 @@ pub struct SpawnRequest {
 pub struct VatDescription {
     pub account: AccountId,
     pub code_hash: CodeHash,
-    /// Whether the owner can upgrade the vat. The operator can always upgrade a system contract.
+    /// Whether the owner can upgrade the vat.
     pub is_upgradable: bool,
     /// `starting`, `running`, `suspended` or `upgrading`.
     pub state: &'static str,
@@ -105,7 +106,9 @@ impl Vats {
         let shared = &mut self.shared;
         let code_hash = match code {
             VatCode::Ledger | VatCode::Partition(_) => {
-                shared.insert_module(context.runtime.ledger_code.clone(), context)?
+                let code =
+                    context.runtime.legacy_ledger_code.clone().expect("a Wasm ledger needs `legacy_ledger_module`");
+                shared.insert_module(code, context)?
             }
             VatCode::Contract(hash) => match shared.retain_module(hash, context)? {
                 Ok(()) => hash,

@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 
 use futures_util::TryFutureExt;
-use kenvat_interface::{ByteString, Decode};
+use kenvat_interface::Decode;
 use kenvat_protocol::{ShardId, Token, VatId};
 
 use super::home::draw_secret;
-use super::{AccountUsage, Auditor, Cursor, EscrowInspector, ListPage, LogEntry, UpgradeOptions, VatDescription};
+use super::{AccountUsage, Auditor, Cursor, EscrowInspector, ListPage, LogEntry, VatDescription};
 use crate::{ClientError, define_object};
 
 #[derive(Clone, Debug, PartialEq, Eq, Decode)]
@@ -78,9 +78,6 @@ define_object! {
         /// Stops or resumes all new debits of a ledger, whatever its issuer does.
         fn set_ledger_frozen(ledger: u64, is_frozen: bool) -> ();
         fn get_escrow(shard: u32) -> EscrowEntry;
-        /// Returns the module's hash.
-        fn upload(module: &ByteString) -> String;
-        fn upgrade_system_contract(vat: u64, options: UpgradeOptions<'_>) -> ();
     }
 }
 

@@ -451,25 +451,17 @@ fn apply_outcome(
         || (balances.apply_change(debit.0, debit.1, -1) && balances.apply_change(credit.0, credit.1, 1))
 }
 
-/// Returns the shards of the vats that take part in `operation`.
+/// Returns the shards of the vats that take part in `operation`. A purse is on the shard of its trader.
 fn list_shards(market: &Market, share: &MarketShare, operation: &Operation) -> SmallVec<[ShardId; 8]> {
-    let mut shards = SmallVec::new();
-    let mut add_party = |trader: u32, issuer: u32| {
-        shards.extend([market.traders[trader as usize].vat().shard(), market.get_purse_shard(trader, issuer)]);
-    };
+    let get_shard = |trader: u32| market.traders[trader as usize].vat().shard();
     match *operation {
         Operation::Swap(ref swap) => {
-            swap.sides.iter().for_each(|side| add_party(side.trader, side.issuer));
-            let [left, right] = &swap.sides;
-            shards.extend(
-                [(left, right), (right, left)].map(|(payee, payer)| market.get_purse_shard(payee.trader, payer.issuer)),
-            );
-            shards.push(share.get_agent(swap.sides[LEFT].trader, swap.agent).vat().shard());
+            let agent = share.get_agent(swap.sides[LEFT].trader, swap.agent);
+            swap.sides.iter().map(|side| get_shard(side.trader)).chain([agent.vat().shard()]).collect()
         }
-        Operation::Transfer { issuer, source: PurseName { trader, .. }, .. }
-        | Operation::Balance { trader, issuer } => {
-            add_party(trader, issuer);
+        Operation::Transfer { source, destination, .. } => {
+            [source, destination].map(|purse| get_shard(purse.trader)).into_iter().collect()
         }
+        Operation::Balance { trader, .. } => SmallVec::from_iter([get_shard(trader)]),
     }
-    shards
 }

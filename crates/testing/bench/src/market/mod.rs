@@ -20,7 +20,7 @@ pub use history::History;
 pub use operation::{JsonAmount, Operation, PurseName, Side, Swap};
 pub use setup::{
     DEFAULT_TRADERS_PER_ACCOUNT, InitialPurse, IssuerKind, IssuerPlan, Market, MarketLayout, MarketShare, Population,
-    create_issuer, is_native_ledger,
+    create_issuer,
 };
 
 use crate::generator::Generator;

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail};
 use kenvat_client::objects::{Home, Purse};
 use kenvat_client::{Reference, Status};
 use kenvat_interface::limits::MAX_ITEM_COUNT;
-use kenvat_interface::{Amount, ItemRange, LedgerOptions, Supply, choose_partition};
+use kenvat_interface::{Amount, ItemRange, LedgerOptions, Supply};
 use kenvat_protocol::{HashMap, ShardId};
 use serde::Deserialize;
 
@@ -72,9 +72,6 @@ pub struct MarketLayout {
 /// All vats of a market, in a generator's main session.
 pub struct Market {
     pub(super) treasuries: Vec<Purse>,
-    partition_counts: Vec<u32>,
-    shard_count: u32,
-    is_ledger_native: bool,
     pub agents: Vec<Reference>,
     pub traders: Vec<Reference>,
 }
@@ -114,15 +111,7 @@ impl Market {
     pub async fn deploy(generator: &Generator, population: &impl Population) -> Result<Self> {
         let treasuries = deploy_issuers(generator, population).await?;
         let market = Self {
-            is_ledger_native: match treasuries.first() {
-                Some(treasury) => is_native_ledger(&generator.store.home, treasury).await?,
-                None => false,
-            },
             treasuries,
-            partition_counts: (0..population.issuer_count())
-                .map(|issuer| population.get_issuer(issuer).partition_count)
-                .collect(),
-            shard_count: generator.run.shard_count,
             agents: deploy_agents(generator, population.agent_count()).await?,
             traders: deploy_traders(generator, population).await?,
         };
@@ -150,15 +139,6 @@ impl Market {
 
     pub fn get_ledger_shard(&self, issuer: u32) -> ShardId {
         self.get_treasury(issuer).0.vat().shard()
-    }
-
-    /// Returns the shard on which `trader` has opened its purses of `issuer`.
-    pub(super) fn get_purse_shard(&self, trader: u32, issuer: u32) -> ShardId {
-        if self.is_ledger_native {
-            return self.traders[trader as usize].vat().shard();
-        }
-        let partition = choose_partition(self.traders[trader as usize].vat().0, self.partition_counts[issuer as usize]);
-        ShardId((self.get_ledger_shard(issuer).0 - 1 + partition) % self.shard_count + 1)
     }
 
     pub(super) fn get_purse_issuer(&self, key: u32) -> u32 {
@@ -248,11 +228,6 @@ impl Market {
         }
         Ok(())
     }
-}
-
-/// Returns whether the ledger of `purse` is part of the runtime, and not a Wasm vat.
-pub async fn is_native_ledger(home: &Home, purse: &Purse) -> Result<bool> {
-    Ok(retry_overloaded(|| home.describe(&purse.0)).await?.code_hash.is_none())
 }
 
 /// Submits the entries again that an overloaded ledger refused.

@@ -64,10 +64,6 @@ impl AuthorityProbes {
         })
     }
 
-    pub fn get_ledger(&self) -> VatId {
-        self.treasury.vat()
-    }
-
     pub async fn run_until_stopped(&self, context: &Context) -> Result<()> {
         let mut probes = Probes::new();
         for round_index in 0.. {

@@ -88,7 +88,7 @@ impl ChecksummedHeap {
 
     async fn repeat_upgrades(&self, context: &Context) -> Result<()> {
         while self.wait_for_interruption(context, ROUNDS_PER_UPGRADE).await {
-            upgrade_vat(context, self.vat.vat(), Some(&self.control), kenvat_modules::HEAP_CHECKER).await?;
+            upgrade_vat(context, self.vat.vat(), &self.control, kenvat_modules::HEAP_CHECKER).await?;
         }
         Ok(())
     }

@@ -136,16 +136,12 @@ impl Market {
         Ok(Self { ledgers, pairs, ring, repeats })
     }
 
-    pub fn list_ledgers(&self) -> impl Iterator<Item = VatId> {
-        self.ledgers.iter().map(|ledger| ledger.auditor.vat())
-    }
-
     /// Returns a purse of the fungible ledger without a policy.
     pub async fn create_empty_purse(&self, context: &Context, home: &Reference) -> Result<Purse> {
         self.ledgers[0].withdraw_purse(context, home, home.vat(), Amount::Units(0)).await
     }
 
-    /// Adds empty purses to one ledger, until its loads, audits and upgrades take many steps.
+    /// Adds empty purses to one ledger, until its audits take many steps.
     async fn grow_ledger(&self, context: &Context) -> Result<()> {
         let home = context.create_home().await?;
         let source = encode_reference(&self.create_empty_purse(context, &home).await?.reference);

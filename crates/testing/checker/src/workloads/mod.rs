@@ -106,8 +106,6 @@ impl Workloads {
     }
 
     pub async fn run_until_stopped(&self, context: &Context) -> Result<()> {
-        let ledgers =
-            Vec::from_iter(self.market.list_ledgers().chain(self.probes.iter().map(AuthorityProbes::get_ledger)));
         tokio::try_join!(
             try_join_all(self.counters.iter().map(|counter| counter.run_until_stopped(context))),
             try_join_all(self.crashing_clients.iter().map(|client| client.run_until_stopped(context))),
@@ -118,7 +116,6 @@ impl Workloads {
             self.market.run_until_stopped(context),
             self.contended_purses.run_until_stopped(context),
             self.hostile_account.run_until_stopped(context),
-            upgrades::upgrade_system_contracts(context, &ledgers),
             added_shards::run_until_stopped(context),
             self.large_replies.run_until_stopped(context),
             coverage::record_node_metrics(context).map(Ok),

@@ -1,35 +1,19 @@
 //! Upgrades of vats that other workloads use meanwhile. Those workloads' checks find any state that an upgrade loses.
 
-use anyhow::{Context as _, Result};
+use anyhow::Result;
 use kenvat_client::Reference;
 use kenvat_client::json::{convert_bytes, convert_integer};
 use kenvat_client::protocol::{CodeHash, VatId};
-use rand::seq::IndexedRandom;
 use serde_json::json;
 
 use super::context::Context;
 use crate::history::Operation;
 
 const VARIANT_COUNT: u8 = 4;
-const ROUNDS_PER_SYSTEM_UPGRADE: u32 = 6;
 const UPGRADES_PER_DEFECTIVE_UPGRADE: u32 = 4;
 
-/// Upgrades `ledgers`, one at a time.
-pub async fn upgrade_system_contracts(context: &Context, ledgers: &[VatId]) -> Result<()> {
-    let (operation, vat) =
-        (Operation::Prepare { method: "describe_vat".into() }, ledgers.first().context("`ledgers` is empty")?);
-    let description = context.call_administration(operation, "describe_vat", json!([convert_integer(vat.0)])).await?;
-    // A native ledger has no code.
-    while !description.to_json()?["code_hash"].is_null() && context.wait_for_rounds(ROUNDS_PER_SYSTEM_UPGRADE).await {
-        let ledger = *ledgers.choose(&mut rand::rng()).context("`ledgers` is empty")?;
-        upgrade_vat(context, ledger, None, kenvat_modules::LEDGER).await?;
-    }
-    Ok(())
-}
-
 /// Upgrades `vat` to a variant of its `module`, or to code that cannot import its state, and reads its code hash.
-/// A system contract has no `control`.
-pub async fn upgrade_vat(context: &Context, vat: VatId, control: Option<&Reference>, module: &[u8]) -> Result<()> {
+pub async fn upgrade_vat(context: &Context, vat: VatId, control: &Reference, module: &[u8]) -> Result<()> {
     let is_defective = rand::random_ratio(1, UPGRADES_PER_DEFECTIVE_UPGRADE);
     // A custom section, with the name "v" and one byte of content, changes only the code hash.
     let custom_section = [0, 3, 1, b'v', rand::random_range(0..VARIANT_COUNT)];
@@ -37,9 +21,6 @@ pub async fn upgrade_vat(context: &Context, vat: VatId, control: Option<&Referen
     let (code_hash, drops_tasks) = (CodeHash::from_code(&code).to_string(), rand::random());
     let operation = Operation::Upgrade { vat: vat.0, code_hash, is_defective, drops_tasks };
     let (vat_id, options) = (convert_integer(vat.0), json!({"code": convert_bytes(&code), "drop_tasks": drops_tasks}));
-    match control {
-        Some(control) => _ = context.recorder.send_call(operation, control, "upgrade", &json!([options])).await,
-        None => _ = context.call_administration(operation, "upgrade_system_contract", json!([vat_id, options])).await,
-    }
+    _ = context.recorder.send_call(operation, control, "upgrade", &json!([options])).await;
     context.call_administration(Operation::ReadCodeHash { vat: vat.0 }, "describe_vat", json!([vat_id])).await.map(drop)
 }

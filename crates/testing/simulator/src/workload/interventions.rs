@@ -1,7 +1,6 @@
 //! Upgrades, refunds, suspensions, deletions and failed turns under load. None may change a balance or lose a message.
 
-use kenvat_client::objects::Code;
-use kenvat_interface::{Decode, Encode, Handle, NoArguments, OfferInfo, Page};
+use kenvat_interface::{Decode, Handle, NoArguments, OfferInfo, Page};
 use kenvat_protocol::{Status, VatId};
 use rand::Rng;
 
@@ -11,12 +10,6 @@ use crate::configuration::RandomChoices;
 use crate::violation::{Result, ensure};
 
 const UNUSED_PURSE_KEY: u64 = 99;
-
-#[derive(Encode)]
-#[value(crate = kenvat_interface)]
-struct UpgradeOptions<'a> {
-    code: Code<'a>,
-}
 
 #[derive(Decode)]
 #[value(crate = kenvat_interface, extensible)]
@@ -28,14 +21,10 @@ impl Workload<'_> {
     pub(super) async fn intervene(&self) -> Result {
         let (simulation, market) = (self.simulation, &self.market);
         let agent = simulation.random().choose_value(&market.agents)[0].vat;
-        let ledger = simulation.random().choose_value(&market.auditors).vat;
         // The first trader stays available for the checks that expect a particular error.
         let trader = simulation.random().choose_value(&market.traders[1..])[0].vat;
         let choice = simulation.random().random_range(0..8);
         let (name, result) = match choice {
-            0 if !self.is_ledger_native() => {
-                ("ledger upgrades", self.upgrade_system_contract(ledger, kenvat_modules::LEDGER).await)
-            }
             0 | 1 => ("operator's refunds", self.refund_first_offer(agent).await),
             2 => ("agent deletions", self.administration.call("delete_vat", &(agent.0,)).await),
             3 | 4 => ("suspensions", self.suspend_briefly(trader).await),
@@ -48,12 +37,6 @@ impl Workload<'_> {
             Err(error) => return Err(error.into()),
         }
         Ok(())
-    }
-
-    async fn upgrade_system_contract(&self, vat: VatId, module: &[u8]) -> std::result::Result<(), CallError> {
-        self.administration
-            .call("upgrade_system_contract", &(vat.0, UpgradeOptions { code: Code::Inline(module) }))
-            .await
     }
 
     /// The refund races the decision of the offer's agent.

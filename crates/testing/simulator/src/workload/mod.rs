@@ -80,15 +80,8 @@ impl<'a> Workload<'a> {
         .map(drop)
     }
 
-    fn is_ledger_native(&self) -> bool {
-        self.simulation.configuration.worker_options.kernel.is_ledger_native
-    }
-
-    /// The native ledger's audit is exact only if every message that crosses its cut counts, so it runs all the time.
+    /// An audit is exact only if every message that crosses its cut counts, so it runs all the time.
     async fn run_audits(&self) -> Result {
-        if !self.is_ledger_native() {
-            return self.repeat_at_random_times(3, async || self.market.audit_ledgers().await.map(drop)).await;
-        }
         while self.simulation.now() < self.simulation.load_end.get() {
             self.market.audit_ledgers().await?;
             self.simulation.record_coverage("audits under load", 1);
@@ -123,6 +116,6 @@ impl<'a> Workload<'a> {
 
     pub async fn check_output_gate(&self) -> Result {
         self.streams.check_output_gate().await?;
-        if self.is_ledger_native() { self.market.check_balance_gate().await } else { Ok(()) }
+        self.market.check_balance_gate().await
     }
 }

@@ -81,12 +81,12 @@ pub struct LedgerConversion {
 }
 
 impl LedgerKind {
-    /// A shard with Wasm ledgers starts to convert if the worker's options select the ledger service.
+    /// Starts the conversion of a shard that an earlier release has stored.
     pub fn open(shard: ShardId, overlay: &mut StateOverlay, context: &mut Context<'_>) -> Result<Self, StateError> {
         let mut is_native = context.state.read_value(NATIVE_LEDGER_KEY)?.is_some();
         let mut record: Option<Record> = overlay.read_record(context.state, CONVERSION_KEY)?;
         let mut progress = overlay.read_record(context.state, PROGRESS_KEY)?;
-        if !is_native && record.is_none() && context.runtime.options.is_ledger_native {
+        if !is_native && record.is_none() && !context.runtime.vats().has_legacy_ledger_module() {
             let is_new = context.state.read_value(TIME_LIMIT_KEY)?.is_none();
             is_native = is_new && shard == ShardId::ROOT;
             if is_native {

@@ -9,7 +9,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use anyhow::{Result, bail, ensure};
 use futures_util::FutureExt;
 use futures_util::future::LocalBoxFuture;
-use kenvat_client::objects::{Administration, Code, Purse, UpgradeOptions};
+use kenvat_client::objects::{Administration, Purse};
 use kenvat_client::{ClientError, Reference, Status};
 use kenvat_interface::{Amount, Receipt, Terms};
 
@@ -18,7 +18,7 @@ use super::offers::{OPEN_OFFER_TIMEOUT, OfferDesk, check_receipt};
 use super::rights::{check_balance, create_treasury, run_audit, time_fungible_ledger};
 use crate::deployment::retry_overloaded;
 use crate::generator::{map_concurrently, spawn_vats};
-use crate::market::{IssuerKind, is_native_ledger};
+use crate::market::IssuerKind;
 
 const BULK_CALL_COUNT: usize = 4_096;
 /// They share one shard, and so one escrow. One agent would exceed its heap quota.
@@ -202,18 +202,13 @@ impl LargeMarket<'_> {
     }
 
     /// Does nothing on a cluster that others use.
-    async fn upgrade_and_restart(&self) -> Result<()> {
+    async fn restart_nodes(&self) -> Result<()> {
         let (suite, generator) = (self.suite, self.suite.generator);
         if generator.run.get_local_cluster().is_err() {
             return Ok(());
         }
         let administration = self.open_administration().await?;
         let escrow = administration.get_escrow(self.agents[0].vat().shard().0).await?;
-        let (vat, module) = (self.purses[0].0.vat().0, kenvat_modules::LEDGER);
-        let upgrade = || administration.upgrade_system_contract(vat, UpgradeOptions { code: Code::Inline(module) });
-        if !is_native_ledger(suite.home, &self.purses[0]).await? {
-            suite.time_once("upgrade_large_ledger", retry_overloaded(upgrade)).await?;
-        }
         let restart_and_call = async {
             suite.restart_nodes()?;
             Ok(tokio::try_join!(self.purses[0].get_id(), escrow.inspection.get_usage(0))?)
@@ -311,7 +306,7 @@ pub(super) async fn time_large_ledger(suite: &Suite<'_>) -> Result<()> {
     market.check_hold_count(offer_count).await?;
     desk.time_offers(suite, "_among_many_offers").await?;
 
-    market.upgrade_and_restart().await?;
+    market.restart_nodes().await?;
     market.end_offers(open_offers).await?;
     suite.time_once("check_all_purses", market.check_purses()).await?;
     for (name, count) in [("open_offer_count", offer_count), ("checked_purse_count", purse_count)] {
