@@ -1,10 +1,9 @@
-//! `kenvat ledger upgrade` must also reach the ledgers that shard 1 does not list.
+//! The conversion must list the ledgers that shard 1 does not list.
 
 use std::process::Command;
 
 use anyhow::Result;
 use kenvat_local_cluster::{LocalCluster, LocalClusterOptions};
-use serde_json::json;
 
 use crate::fixture::{BINARY, RunCommand, TEST_TIMEOUT, build_command};
 
@@ -13,7 +12,7 @@ const ARCHIVE_PATH: &str = "tests/damaged-backups/unlisted-ledgers-0.2.0.tar.xz"
 const LEDGER_COUNT: usize = 4;
 
 #[test]
-fn upgrade_registers_the_ledgers_that_an_earlier_release_did_not_list() -> Result<()> {
+fn conversion_registers_the_ledgers_that_an_earlier_release_did_not_list() -> Result<()> {
     let (directory, mut tar) = (tempfile::tempdir()?, Command::new("tar"));
     tar.args(["--extract", "--file", ARCHIVE_PATH, "--directory"]).arg(directory.path()).capture_output(true)?;
     let cluster = LocalCluster::start(LocalClusterOptions {
@@ -30,10 +29,6 @@ fn upgrade_registers_the_ledgers_that_an_earlier_release_did_not_list() -> Resul
     build_admin_command("restore backup --keep-tokens").assert_prints("Restored backup");
     build_admin_command("status --wait").capture_output(true)?;
 
-    for (upgraded_count, current_count) in [(LEDGER_COUNT, 0), (0, LEDGER_COUNT)] {
-        let expected = json!({ "upgraded_count": upgraded_count, "current_count": current_count, "failures": [] });
-        assert_eq!(build_admin_command("ledger upgrade").get_json()?, expected);
-        assert_eq!(build_admin_command("audit").get_json()?["balanced_count"], LEDGER_COUNT);
-    }
+    assert_eq!(build_admin_command("audit").get_json()?["balanced_count"], LEDGER_COUNT);
     cluster.check_processes()
 }

@@ -19,7 +19,7 @@ use hyper_util::client::legacy::Client as HttpClient;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioExecutor;
 use kenvat_client::json::{decode_json_text, encode_json};
-use kenvat_client::{Arguments, ClientError, OverloadCause, Reference, Reply, Session, Status};
+use kenvat_client::{Arguments, Client, ClientError, OverloadCause, Reference, Reply, Session, Status};
 use kenvat_protocol::client::HTTP_PORT_OFFSET;
 use kenvat_protocol::session::{AdmissionWindow, ClientHandle, ReceivedReference};
 use kenvat_protocol::throttle::ADVICE_LIFETIME;
@@ -73,7 +73,8 @@ struct Nodes {
 
 pub struct HttpTransport {
     sessions: HashMap<VatId, (Session, mpsc::UnboundedSender<QueuedCall>)>,
-    _runtime: BackgroundRuntime,
+    client: Client,
+    runtime: BackgroundRuntime,
 }
 
 impl HttpTransport {
@@ -95,7 +96,7 @@ impl HttpTransport {
         };
         let sessions =
             map_concurrently(sessions.into_iter().enumerate(), CONCURRENT_SESSION_COUNT, start_pipeline).await?;
-        Ok(Self { sessions: sessions.into_iter().collect(), _runtime: runtime })
+        Ok(Self { sessions: sessions.into_iter().collect(), client: generator.client.clone(), runtime })
     }
 
     pub fn submit_call(
@@ -122,10 +123,12 @@ impl HttpTransport {
     /// Stops sending, and lets the Rust client continue the sessions.
     pub async fn stop(self) -> Result<()> {
         let sessions = Vec::from_iter(self.sessions.into_values().map(|(session, _)| session));
-        drop(self._runtime);
-        let synchronize =
-            async |session: Session| Ok(session.synchronize().await.map(|()| session.confirm_events(u64::MAX))?);
-        map_concurrently(sessions, CONCURRENT_SESSION_COUNT, synchronize).await.map(drop)
+        drop(self.runtime);
+        let resume = async |session: Session| {
+            self.client.resume_session(&session.save()).await?.confirm_events(u64::MAX);
+            Ok(())
+        };
+        map_concurrently(sessions, CONCURRENT_SESSION_COUNT, resume).await.map(drop)
     }
 }
 

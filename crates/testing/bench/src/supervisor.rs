@@ -111,7 +111,6 @@ impl Supervisor {
             admin_token,
             local_cluster: local_cluster.as_ref().map(Arc::downgrade).unwrap_or_default(),
             worker_count: observer.view().list_workers().len(),
-            shard_count: observer.view().map.shard_count(),
             thread_count,
             shared_home: (options.process_count > 1).then(|| store.home.clone()),
             shared_groups: Mutex::default(),

@@ -1,5 +1,5 @@
 //! Makes shard 1's lists of ledgers, accounts and published paths agree with the other shards. They differ after a forced
-//! salvage, and version 0.2.0 could start a ledger without listing it.
+//! salvage.
 
 use std::collections::BTreeSet;
 

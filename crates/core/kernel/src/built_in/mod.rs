@@ -44,7 +44,7 @@ use serde::de::DeserializeOwned;
 
 use self::arguments::{Argument, ArgumentReader};
 use self::peer::{Caller, PeerRequest};
-pub use self::registry::create_stale_shard_key;
+pub use self::registry::{create_stale_shard_key, register_converted_ledger};
 pub use self::restored_tokens::write_token_revocations;
 use crate::Context;
 use crate::home_record::{create_retired_home_refusal, is_home};

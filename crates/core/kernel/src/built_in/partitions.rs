@@ -4,6 +4,7 @@
 //! started. Only the first partition can be called by its id, and it starts last, so no message of the ledger can reach a
 //! partition that does not exist yet.
 
+use super::peer::create_request_message;
 use bytes::Bytes;
 use kenvat_interface::{Handle, LedgerOptions, decode_payload, encode_payload};
 use kenvat_protocol::abi::{MAX_PARTITIONED_LEDGERS_PER_SHARD, MAX_PARTITIONS_PER_SHARD, create_partition_vat_id};
@@ -238,7 +239,8 @@ impl BuiltInObjects<'_, '_> {
         partition: u32,
     ) {
         let request = PeerRequest::Partition(PartitionRequest::Start(parameters.clone(), partition));
-        let message = self.create_request_message(caller, parameters.layout.get_vat(partition).shard(), &request);
+        let message =
+            create_request_message(self.services.shard, caller, parameters.layout.get_vat(partition).shard(), &request);
         let references = references.iter().cloned().map(Reference::Object).collect();
         self.send_request_message(Message { references, ..message });
     }

@@ -140,24 +140,29 @@ impl PendingCall {
     }
 }
 
-impl BuiltInObjects<'_, '_> {
-    pub(super) fn create_request_message(&self, caller: Caller, shard: ShardId, request: &PeerRequest) -> Message {
-        let target = ObjectReference::new(get_kernel_vat(shard), KERNEL_PEER_OBJECT);
-        Message {
-            sender: get_kernel_vat(self.services.shard),
-            account: caller.account,
-            kind: MessageKind::Call {
-                target,
-                method: Default::default(),
-                reply: caller.reply,
-                is_pre_admitted: true,
-                is_urgent: false,
-            },
-            references: References::new(),
-            payload: encode_value(request).into(),
-        }
+pub(super) fn create_request_message(
+    sender: ShardId,
+    caller: Caller,
+    shard: ShardId,
+    request: &PeerRequest,
+) -> Message {
+    let target = ObjectReference::new(get_kernel_vat(shard), KERNEL_PEER_OBJECT);
+    Message {
+        sender: get_kernel_vat(sender),
+        account: caller.account,
+        kind: MessageKind::Call {
+            target,
+            method: Default::default(),
+            reply: caller.reply,
+            is_pre_admitted: true,
+            is_urgent: false,
+        },
+        references: References::new(),
+        payload: encode_value(request).into(),
     }
+}
 
+impl BuiltInObjects<'_, '_> {
     pub(super) fn send_request_message(&mut self, message: Message) {
         if message.receiver() == message.sender {
             self.services.own_requests.push_back(message);
@@ -173,7 +178,12 @@ impl BuiltInObjects<'_, '_> {
         request: &PeerRequest,
         reply: Option<ReplyTarget>,
     ) {
-        self.send_request_message(self.create_request_message(Caller { account, reply }, shard, request));
+        self.send_request_message(create_request_message(
+            self.services.shard,
+            Caller { account, reply },
+            shard,
+            request,
+        ));
     }
 
     /// Sends `request` with the references of `call` and its right to reply.
@@ -181,7 +191,7 @@ impl BuiltInObjects<'_, '_> {
         if creates_vat_or_account(request) {
             self.offer_quota_copy(shard)?;
         }
-        let message = self.create_request_message(call.caller, shard, request);
+        let message = create_request_message(self.services.shard, call.caller, shard, request);
         self.send_request_message(Message { references: call.references.clone(), ..message });
         Ok(Outcome::Deferred)
     }

@@ -6,6 +6,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::peer::{Caller, create_request_message};
+use crate::services::Services;
 use kenvat_protocol::codec::{decode_value, encode_value};
 use kenvat_protocol::state::{StateError, StateKey};
 use kenvat_protocol::tables::{
@@ -13,7 +15,7 @@ use kenvat_protocol::tables::{
 };
 use kenvat_protocol::{AccountId, Role, ShardId, VatId};
 use kenvat_shard_state::object_ids::OPERATOR_ACCOUNT;
-use kenvat_shard_state::{Failure, Value};
+use kenvat_shard_state::{Failure, MessageSink, Value};
 use minicbor::decode::Error;
 use serde::{Deserialize, Serialize};
 
@@ -246,9 +248,20 @@ impl BuiltInObjects<'_, '_> {
         Ok(())
     }
 
+    fn complete_ledger_index(&mut self) -> Result<(), StateError> {
+        let mut position = Some(Position::from_stage(Stage::ListedLedgers));
+        while let Some(start) = position
+            && !self.has_record(COMPLETE_INDEX_KEY)?
+        {
+            position = self.read_entries(start)?.1;
+        }
+        Ok(())
+    }
+
     fn insert_entry(&mut self, entry: Entry) -> Result<(), Failure> {
         match entry {
             Entry::Ledger(vat, account) => {
+                self.complete_ledger_index()?;
                 self.include_partition(vat)?;
                 if vat == vat.get_ledger_vat() {
                     self.register_ledger(vat, account)?;
@@ -262,6 +275,14 @@ impl BuiltInObjects<'_, '_> {
         }
         Ok(())
     }
+}
+
+/// Makes the root shard list `vat`, which version 0.2.0 may have started without doing so.
+pub fn register_converted_ledger(services: &mut Services, vat: VatId, account: AccountId) {
+    let (shard, next) = (services.shard, Some(Position::from_stage(Stage::Vats)));
+    let request = PeerRequest::Registry(RegistryRequest::Insert(shard, vec![Entry::Ledger(vat, account)], next));
+    let caller = Caller { account: OPERATOR_ACCOUNT, reply: None };
+    services.router.send(create_request_message(shard, caller, ShardId::ROOT, &request));
 }
 
 fn create_cursor_reply(next: Option<Position>) -> Outcome {

@@ -1,6 +1,6 @@
 //! Creating, describing and controlling vats through built-in objects.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use kenvat_harness::interface::{Amount, Audit, ByteString, Decode, LedgerOptions, OfferInfo, Page, Supply};
@@ -155,6 +155,21 @@ fn operator_audits_every_ledger_and_inspects_escrows() {
     let escrow: SystemContract = harness.call(administration, "get_escrow", &(2,)).unwrap();
     let offers: Page<OfferInfo> = harness.call(escrow.inspection.unwrap(), "list_offers", &NoArguments).unwrap();
     assert!(offers.entries.is_empty());
+}
+
+#[test]
+fn description_of_a_ledger_facet_has_exactly_its_methods() {
+    let mut harness = Harness::default();
+    let home = harness.create_account("alice");
+    let mint = harness.create_ledger(home, &LedgerOptions::<Handle>::new("coin", Supply::Units(500))).unwrap();
+    let facets = ["get_treasury", "get_ledger", "get_auditor"].map(|method| harness.call(mint, method, &NoArguments));
+    for facet in facets.into_iter().map(Result::unwrap).chain([mint]) {
+        let error = harness.call::<()>(facet, "unknown", &NoArguments).unwrap_err();
+        let expected_names = BTreeSet::from_iter(error.message().split_once("one of: ").unwrap().1.split(", "));
+        let interface = harness.call::<Description>(home, "describe", &(facet,)).unwrap().interface.unwrap();
+        let names = interface.split(r#""method":""#).skip(1).map(|text| text.split_once('"').unwrap().0);
+        assert_eq!(BTreeSet::from_iter(names), expected_names);
+    }
 }
 
 #[test]

@@ -8,6 +8,7 @@ use kenvat_vats::{LedgerChunk, LedgerSearch};
 
 use super::packets::Stage;
 use crate::Context;
+use crate::built_in::register_converted_ledger;
 use crate::services::Services;
 
 const DELETED_KEYS_PER_STEP: usize = 512;
@@ -143,7 +144,11 @@ impl Importer<'_, '_> {
     pub fn retire_ledger(&mut self, start: VatId) -> Result<Option<VatId>, StateError> {
         let (vats, context) = (&mut self.services.vats, &mut self.context.as_vat_context());
         match vats.find_wasm_ledger(start, context)? {
-            LedgerSearch::Found(vat, _) => vats.retire_wasm_ledger(vat, context).map(|()| Some(vat)),
+            LedgerSearch::Found(vat, account) => {
+                vats.retire_wasm_ledger(vat, context)?;
+                register_converted_ledger(self.services, vat, account);
+                Ok(Some(vat))
+            }
             LedgerSearch::Incomplete(vat) => Ok(Some(vat)),
             LedgerSearch::Finished => Ok(None),
         }
