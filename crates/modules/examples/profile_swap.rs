@@ -1,4 +1,5 @@
 //! Measures each turn of a swap in the sandbox alone, with a minimal stand-in for the kernel and the escrow.
+//! The module of 0.3.0 stands in for the ledger.
 //!
 //! `cargo run --release -p kenvat-modules --example profile_swap [MARKET_COUNT] [MODULE_DIRECTORY] [TRADER_METHOD]`
 //!
@@ -193,7 +194,10 @@ impl Profiler {
 
     fn spawn_vat(&mut self, name: &'static str, role: Role, arguments: &dyn Encode) -> Handle {
         let directory = std::env::args().nth(2).unwrap_or(concat!(env!("CARGO_MANIFEST_DIR"), "/wasm").into());
-        let mut code = std::fs::read(format!("{directory}/{name}.wasm")).expect("MODULE_DIRECTORY has the module");
+        let mut code = match role {
+            Role::Ledger => include_bytes!("../tests/released/ledger-0.3.0.wasm").to_vec(),
+            _ => std::fs::read(format!("{directory}/{name}.wasm")).expect("MODULE_DIRECTORY has the module"),
+        };
         if name == "swap-agent" {
             // A custom section without a name makes the module distinct.
             code.extend([0, 9, 0].into_iter().chain((self.vats.len() as u64).to_le_bytes()));

@@ -1,9 +1,6 @@
-//! The built system and example contracts, so that building kenvat needs no Wasm toolchain.
+//! The built example and test contracts, so that building kenvat needs no Wasm toolchain.
 //!
 //! `cargo xtask build-modules` writes the files, and `cargo xtask check-modules` fails if they are stale.
-
-/// The system contract that holds one issuer's purses and holds.
-pub const LEDGER: &[u8] = include_bytes!("../wasm/ledger.wasm");
 
 /// Holds purses and makes offers for its owner.
 pub const TRADER: &[u8] = include_bytes!("../wasm/trader.wasm");

@@ -86,9 +86,8 @@ async fn stop_shards(fixture: &Fixture, shards: &[ShardNodes]) -> Result<BTreeSe
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
-async fn native_audit_names_the_unavailable_shards_and_can_sum_the_others() -> Result<()> {
-    let options = LocalClusterOptions { is_ledger_native: true, ..Fixture::create_options(5, 1) };
-    let fixture = Fixture::start_with_options(options).await?;
+async fn audit_names_the_unavailable_shards_and_can_sum_the_others() -> Result<()> {
+    let fixture = Fixture::start(5).await?;
     let shards = fixture.wait_until_healthy()?;
     let vats = create_ledgers(&fixture, shards.len() - 1, Supply::Units(7)).await?;
     assert_eq!(fixture.build_admin_command("audit --partial").get_json()?["balanced_count"], vats.len());
@@ -110,36 +109,6 @@ async fn native_audit_names_the_unavailable_shards_and_can_sum_the_others() -> R
                 assert!(ledger["result"].as_str().is_some_and(|text| text.ends_with("is unavailable")), "{audit}");
             }
         }
-    }
-    Ok(())
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
-async fn audit_reports_the_available_shards_and_names_the_others() -> Result<()> {
-    let fixture = Fixture::start(5).await?;
-    let shards = fixture.wait_until_healthy()?;
-    let vats = create_ledgers(&fixture, shards.len() - 1, Supply::Units(7)).await?;
-    assert_eq!(fixture.build_admin_command("audit").get_json()?["result"], "balanced");
-
-    let lost_shards = stop_shards(&fixture, &shards).await?;
-    let output = fixture.build_admin_command("ledger upgrade --json").output()?;
-    let upgrade: Value = serde_json::from_slice(&output.stdout)?;
-    assert!(!output.status.success());
-    assert_eq!(upgrade["current_count"], vats.len() - lost_shards.len(), "{upgrade}");
-
-    let output = fixture.build_admin_command("audit --json").output()?;
-    let audit: Value = serde_json::from_slice(&output.stdout)?;
-    assert!(!output.status.success() && String::from_utf8(output.stderr)?.contains("the audit is incomplete"));
-    assert_eq!((&audit["result"], &audit["unavailable_shards"]), (&json!("incomplete"), &json!(lost_shards)));
-    assert_eq!(audit["unchecked_count"], lost_shards.len());
-    for (index, vat) in vats.into_iter().enumerate() {
-        let shard = VatId(vat).shard().0 as usize;
-        let expected_result = if lost_shards.contains(&shard) {
-            format!("error: shard {shard} is unavailable")
-        } else {
-            "balanced".into()
-        };
-        assert_eq!(audit["ledgers"][index]["result"], expected_result);
     }
     Ok(())
 }

@@ -14,7 +14,7 @@ use kenvat_client::interface::{Amount, ItemRange, LedgerOptions, Outcome, Receip
 use kenvat_client::objects::{Home, Purse};
 use kenvat_client::{Profile, Reply};
 use kenvat_local_cluster::{LocalCluster, LocalClusterOptions};
-use kenvat_modules::{COUNTER, LEDGER, SWAP_AGENT, TRADER};
+use kenvat_modules::{COUNTER, SWAP_AGENT, TRADER};
 use serde_json::json;
 use tempfile::TempDir;
 
@@ -114,9 +114,8 @@ fn extract_archive(archive_path: &Path) -> Result<TempDir> {
 }
 
 /// Starts the cluster in `directory` a day after its creation, and resumes the account's session.
-async fn resume_cluster(directory: &Path, is_ledger_native: bool) -> Result<Fixture> {
-    let options = LocalClusterOptions { is_ledger_native, ..build_options(directory, CREATION_TIME + DAY)? };
-    let cluster = LocalCluster::start(options)?;
+async fn resume_cluster(directory: &Path) -> Result<Fixture> {
+    let cluster = LocalCluster::start(build_options(directory, CREATION_TIME + DAY)?)?;
     let client = connect_client(&cluster)?;
     let saved_session = fs::read_to_string(directory.join(SESSION_FILE))?.parse().map_err(anyhow::Error::msg)?;
     let home = Home(client.resume_session(&saved_session).await?.root());
@@ -148,32 +147,22 @@ async fn assert_open_offer_settles(home: &Home, is_resumed: bool) -> Result<()> 
     Ok(())
 }
 
-/// The current ledger must import the state that the archived one exports.
-async fn upgrade_ledger(fixture: &Fixture) -> Result<()> {
-    // The ledger of the seats keeps its code, so that old and new contracts settle together.
-    let vat = fixture.home.get_reference("money").await?.vat();
-    fixture.build_admin_command(&format!("ledger upgrade {vat}")).capture_output(true)?;
-    let description = fixture.build_admin_command(&format!("describe {vat}")).get_json()?;
-    assert_eq!(description["code_hash"], kenvat_protocol::CodeHash::from_code(LEDGER).to_string());
-    Ok(())
-}
-
 async fn check_archive(archive_path: &Path) -> Result<()> {
     let directory = extract_archive(archive_path)?;
-    check_cluster(resume_cluster(directory.path(), false).await?, true, false).await
+    check_cluster(resume_cluster(directory.path()).await?, true).await
 }
 
 /// Archives a backup of the cluster in `data_path`, and its account's profile.
 async fn create_backup_archive(data_path: &Path, backup_path: &Path) -> Result<()> {
     let directory = extract_archive(data_path)?;
-    let fixture = resume_cluster(directory.path(), false).await?;
+    let fixture = resume_cluster(directory.path()).await?;
     fixture.wait_until_healthy()?;
     fixture.build_admin_command("backup create backup").capture_output(true)?;
     write_archive(backup_path, directory.path(), &["backup", "tester.toml"])
 }
 
 async fn check_backup_archive(archive_path: &Path) -> Result<()> {
-    check_backup(&extract_archive(archive_path)?, false).await
+    check_backup(&extract_archive(archive_path)?).await
 }
 
 /// Checks a salvage of the archived directories, which no node of this version has opened.
@@ -182,36 +171,28 @@ async fn check_salvage(archive_path: &Path) -> Result<()> {
     build_command(directory.path(), "backup collect collection node-0 node-1 node-2").capture_output(true)?;
     let report = build_command(directory.path(), "backup salvage backup --from collection").get_json()?;
     assert_eq!([&report["faults"], &report["unproven_shards"]], [&json!([]); 2]);
-    check_backup(&directory, false).await
+    check_backup(&directory).await
 }
 
-async fn check_backup(directory: &TempDir, is_ledger_native: bool) -> Result<()> {
+async fn check_backup(directory: &TempDir) -> Result<()> {
     let (location, profile_path) = (directory.path().join("backup"), directory.path().join("tester.toml"));
     let token = Profile::load(&profile_path)?.token.context("no token")?;
     build_command(directory.path(), "backup verify backup").capture_output(true)?;
     let restore_location = Some(location.display().to_string());
     let options = build_options(&directory.path().join("cluster"), CREATION_TIME + 2 * DAY)?;
-    let cluster = LocalCluster::start(LocalClusterOptions {
-        restore_location,
-        shards_per_worker: None,
-        is_ledger_native,
-        ..options
-    })?;
+    let cluster = LocalCluster::start(LocalClusterOptions { restore_location, shards_per_worker: None, ..options })?;
     let mut restore = build_command(directory.path(), "restore backup --keep-tokens");
     restore.env("KENVAT_PROFILE", cluster.admin_profile_path()).assert_prints("Restored backup");
     cluster.admin_profile().with_token(token).save(&cluster.directory().join("tester.toml"))?;
     let client = connect_client(&cluster)?;
     let home = Home(with_timeout(client.open_session(&token)).await??.root());
-    check_cluster(Fixture { cluster, client, home, token }, false, is_ledger_native).await
+    check_cluster(Fixture { cluster, client, home, token }, false).await
 }
 
-async fn check_cluster(fixture: Fixture, is_resumed: bool, is_ledger_native: bool) -> Result<()> {
+async fn check_cluster(fixture: Fixture, is_resumed: bool) -> Result<()> {
     // A node would also recover by discarding an unreadable replica, but it would then report an alarm.
     fixture.wait_until_healthy()?;
     fixture.build_account_command("call counter add 1").assert_prints("6");
-    if !is_ledger_native {
-        with_timeout(upgrade_ledger(&fixture)).await??;
-    }
     with_timeout(assert_open_offer_settles(&fixture.home, is_resumed)).await??;
     assert_eq!(fixture.build_admin_command("audit").get_json()?["balanced_count"], 2);
     fixture.cluster.check_processes()
@@ -232,19 +213,6 @@ async fn opens_the_data_directories_of_this_and_every_released_version() -> Resu
     check_backup_archive(&backup_path).await?;
     for entry in fs::read_dir(BACKUP_DIRECTORY)? {
         check_backup_archive(&entry?.path()).await?;
-    }
-    Ok(())
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
-async fn converts_the_ledgers_of_every_released_version() -> Result<()> {
-    let _lock = lock_addresses().await?;
-    for entry in fs::read_dir(ARCHIVE_DIRECTORY)? {
-        let directory = extract_archive(&entry?.path())?;
-        check_cluster(resume_cluster(directory.path(), true).await?, true, true).await?;
-    }
-    for entry in fs::read_dir(BACKUP_DIRECTORY)? {
-        check_backup(&extract_archive(&entry?.path())?, true).await?;
     }
     Ok(())
 }

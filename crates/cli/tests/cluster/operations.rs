@@ -12,7 +12,7 @@ use futures_util::future::try_join_all;
 use kenvat_client::audit::list_ledgers;
 use kenvat_client::interface::Outcome;
 use kenvat_client::objects::LedgerEntry;
-use kenvat_modules::{COUNTER, LEDGER};
+use kenvat_modules::COUNTER;
 use kenvat_protocol::{CodeHash, NodeId};
 use rustix::fs::{OFlags, fcntl_setfl};
 use rustix::process::{Pid, Signal, kill_process};
@@ -42,71 +42,6 @@ async fn status_names_the_command_that_ends_an_outage() -> Result<()> {
         .assert_prints("Node 3 is fenced");
     assert_eq!(call_method(&counter, "add", json!([1])).await?, 6);
     Ok(())
-}
-
-/// An empty custom section named "2", which changes a module's hash and nothing else.
-const CUSTOM_SECTION: &[u8] = &[0, 2, 1, b'2'];
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
-async fn one_command_gives_every_ledger_and_partition_the_built_in_code() -> Result<()> {
-    let fixture = Fixture::start(3).await?;
-    let build = |arguments: &str| fixture.build_admin_command(arguments);
-    for (name, partition_count) in [("old", 1), ("current", 1), ("partitioned", 3)] {
-        let options = json!({ "name": name, "supply": { "units": 9 }, "partition_count": partition_count });
-        call_method(&fixture.home.0, "create_ledger", json!([options])).await?;
-    }
-    let administration = open_administration(&fixture.cluster, &fixture.client).await?;
-    let ledgers = list_ledgers(&administration).await?;
-    let vats = Vec::from_iter(ledgers.iter().flat_map(LedgerEntry::list_vats));
-    assert_eq!(vats.len(), 5);
-    std::fs::write(fixture.cluster.directory().join("old.wasm"), [LEDGER, CUSTOM_SECTION].concat())?;
-    // Only the last partition is outdated, as after an interrupted upgrade.
-    for vat in [vats[0], vats[4]] {
-        build(&format!("vat upgrade {vat} old.wasm")).assert_prints("upgraded");
-    }
-
-    fixture.build_account_command("ledger upgrade").assert_fails_with("needs the administrator token");
-    build("ledger upgrade 7").assert_fails_with("vat 7 is not a ledger");
-    build("ledger upgrade").assert_prints("Upgraded 2 ledgers; 1 had this code already");
-    for vat in vats {
-        assert_eq!(administration.describe_vat(vat.0).await?.code_hash, Some(CodeHash::from_code(LEDGER).to_string()));
-    }
-    assert_eq!(build("ledger upgrade").get_json()?, json!({ "upgraded_count": 0, "current_count": 3, "failures": [] }));
-    assert_eq!(build("audit").get_json()?["balanced_count"], 3);
-    Ok(())
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
-async fn upgrades_ledgers_under_load() -> Result<()> {
-    let fixture = Fixture::start(3).await?;
-    let market = Market::create(&fixture).await?;
-    let administration = open_administration(&fixture.cluster, &fixture.client).await?;
-    let ledgers = [0, 1].map(|side| market.treasuries[side].0.vat().0);
-    for (name, module) in [("ledger.wasm", LEDGER), ("counter.wasm", COUNTER)] {
-        std::fs::write(fixture.cluster.directory().join(name), [module, CUSTOM_SECTION].concat())?;
-    }
-    let swap_id = market.allocate_swap_id();
-    let open_offer = market.make_offer(0, swap_id, LONG_OFFER_TIMEOUT);
-
-    let upgrade_each_contract = async {
-        for vat in ledgers {
-            let old_code_hash = administration.describe_vat(vat).await?.code_hash;
-            let arguments = format!("vat upgrade {vat} ledger.wasm");
-            fixture.build_account_command(&arguments).assert_fails_with("needs the administrator token");
-            fixture.build_admin_command(&format!("vat upgrade {vat} counter.wasm")).capture_output(false)?;
-            assert_eq!(administration.describe_vat(vat).await?.code_hash, old_code_hash);
-            fixture.build_admin_command(&arguments).assert_prints("upgraded");
-            assert_ne!(administration.describe_vat(vat).await?.code_hash, old_code_hash);
-            market.assert_swap_is_paid().await?;
-        }
-        Ok(())
-    };
-    market.run_swaps_during(&fixture, upgrade_each_contract).await?;
-
-    let outcomes = tokio::try_join!(open_offer, market.make_offer(1, swap_id, LONG_OFFER_TIMEOUT))?;
-    assert_eq!(outcomes, (Outcome::Paid, Outcome::Paid), "an offer stays open through the upgrades");
-    assert_eq!(fixture.build_admin_command("audit").get_json()?["balanced_count"], 2);
-    market.assert_balances_match_receipts().await
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]

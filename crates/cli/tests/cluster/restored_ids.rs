@@ -8,7 +8,7 @@ use kenvat_client::interface::{Amount, LedgerOptions, Supply, Terms};
 use kenvat_client::objects::{Home, Mint, hash_secret};
 use kenvat_client::{Operator, Profile, Token};
 use kenvat_local_cluster::{LocalCluster, LocalClusterOptions};
-use kenvat_modules::{COUNTER, LEDGER, SDK_FIXTURE};
+use kenvat_modules::{COUNTER, SDK_FIXTURE};
 use kenvat_protocol::{ShardId, VatId};
 use serde_json::{Value, json};
 
@@ -194,15 +194,8 @@ async fn restored_ledger_gives_other_ids_to_purses_offers_and_journal_entries() 
             assert_eq!(follow_journal(&mint, cursor).await?.0, [0u64; 0]);
         }
         call_method(&fixture.home.get_reference("purse").await?, "close", json!([])).await?;
-        for purse_index in 0..4 {
+        for _ in 0..4 {
             ids.push(("purse", treasury.withdraw(&Amount::Units(1)).await?.get_id().await?));
-            if purse_index == 0 {
-                // An empty custom section changes the module's hash.
-                std::fs::write(fixture.cluster.directory().join("new.wasm"), [LEDGER, &[0, 2, 1, b'2']].concat())?;
-                fixture
-                    .build_admin_command(&format!("vat upgrade {} new.wasm", mint.0.vat()))
-                    .assert_prints("upgraded");
-            }
         }
         let (agent, terms) =
             (fixture.spawn_vat(SDK_FIXTURE, None).await?, Terms::new(1, 1).with_timeout(Duration::from_secs(600)));

@@ -9,8 +9,7 @@ use kenvat_interface::{ByteString, Encode, Handle, NoArguments, Result, Status, 
 use kenvat_modules::{REGISTRY, SWAP_AGENT, TRADER};
 
 use crate::market::{
-    IS_NATIVE, ITEMS, Market, OFFER_TIMEOUT, UNITS, assert_error, create_payout_receipt, create_refund_receipt,
-    create_terms,
+    ITEMS, Market, OFFER_TIMEOUT, UNITS, assert_error, create_payout_receipt, create_refund_receipt, create_terms,
 };
 
 const SHARD: ShardId = ShardId(1);
@@ -193,7 +192,7 @@ fn every_deposit_reaches_a_listener_whose_session_is_full() -> Result {
         market.advance_time(Duration::from_secs(2));
     }
     // The quota covers about 250 notifications. Those on their way exceed it, and then the ledger refuses deposits.
-    let min_count = if IS_NATIVE { 250 } else { 400 };
+    let min_count = 250;
     assert!((min_count..1_000).contains(&deposit_counts[0]), "{deposit_counts:?} deposits have succeeded");
     Ok(())
 }

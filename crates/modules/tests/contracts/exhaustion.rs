@@ -5,7 +5,7 @@ use kenvat_interface::{Amount, Handle, LedgerOptions, Receipt, Result, Status, S
 use kenvat_modules::SWAP_AGENT;
 
 use crate::market::{
-    IS_NATIVE, ITEMS, MadeOffer, Market, OFFER_TIMEOUT, TEST_AGENT, UNITS, assert_error, create_payout_receipt,
+    ITEMS, MadeOffer, Market, OFFER_TIMEOUT, TEST_AGENT, UNITS, assert_error, create_payout_receipt,
     create_refund_receipt, create_terms,
 };
 
@@ -85,10 +85,8 @@ fn colluding_accounts_cannot_exhaust_a_ledger_or_an_escrow() -> Result {
     let (mut open_offers, mut next_item) = (Vec::new(), 1000);
     for index in 0..COLLUDING_ACCOUNT_COUNT {
         let references = create_attacker(&mut market, index, ledger.treasury, agent)?;
-        if IS_NATIVE {
-            // Only quotas limit these accounts, and the default ones would let them take all items that the treasury can issue.
-            market.set_quota(&format!("mallory-{index}"), "max_open_offers", 1 << 16);
-        }
+        // Only quotas limit these accounts, and the default ones would let them take all items that the treasury can issue.
+        market.set_quota(&format!("mallory-{index}"), "max_open_offers", 1 << 16);
         open_offers.extend(fill_allowance(&mut market, references, |weight| {
             next_item += weight;
             Terms::new(Amount::from_items(next_item - weight..next_item), 0)

@@ -8,10 +8,9 @@ use kenvat_interface::{
     Allocation, Amount, EntryKind, Fee, Handle, JournalEntry, JournalPage, NoArguments, Outcome, OutcomeSearch, Page,
     PurseInfo, Result, Statement, Status,
 };
-use kenvat_modules::{LEDGER, SWAP_AGENT};
+use kenvat_modules::SWAP_AGENT;
 
-use crate::market::{IS_NATIVE, ITEMS, Ledger, Market, UNITS, assert_error, create_terms};
-use crate::upgrade::upgrade_system_contract;
+use crate::market::{ITEMS, Ledger, Market, UNITS, assert_error, create_terms};
 
 /// Returns the entries of `purse`, oldest first, and whether older ones are missing.
 fn read_statement(market: &mut Market, purse: Handle) -> (Vec<JournalEntry>, bool) {
@@ -79,8 +78,7 @@ fn release_names_the_new_purse_that_replaces_a_closed_destination() -> Result {
 }
 
 #[test]
-#[cfg_attr(not(native_ledger), should_panic(expected = "the release names a purse that was not paid"))]
-fn known_issue_release_names_a_closed_destination_of_another_partition() {
+fn release_names_the_paid_purse_if_a_destination_of_another_partition_is_closed() {
     let (counterparty, paid_purse) = swap_to_closed_purse(2).unwrap();
     assert!(counterparty.is_none_or(|purse| purse == paid_purse), "the release names a purse that was not paid");
 }
@@ -97,7 +95,7 @@ fn statement_lists_every_kind_of_change_and_the_end_of_each_offer() -> Result {
         assert!(market.call::<OutcomeSearch>(purse, "find_outcome", &(cancelled.key,))?.is_open);
         market.cancel_offer(cancelled)?;
         market.wait_for_receipt(cancelled)?;
-        upgrade_system_contract(&mut market, ledger.mint, LEDGER)?;
+        market.crash_all_shards();
         let offers = [purse, ledger.treasury].map(|purse| market.open_offer(purse, purse, create_terms(20, 1)));
         let allocations =
             Vec::from_iter(offers.iter().zip([(7, Some(3)), (29, None)]).map(|(offer, (payout, change))| Allocation {
@@ -225,7 +223,7 @@ fn full_quota_blocks_no_refund_and_a_failed_turn_leaves_no_entry() -> Result {
     while market.call::<()>(ledger.mint, "issue", &(ledger.treasury, [issued_count], "m".repeat(1000))).is_ok() {
         issued_count += 1;
     }
-    assert_eq!(market.cluster().sum_metric("failed_turns_total"), u64::from(!IS_NATIVE));
+    assert_eq!(market.cluster().sum_metric("failed_turns_total"), 0);
     market.call::<()>(offer.escrow, "reject", &(offer.view.id, "r".repeat(300)))?;
     let receipt = market.wait_for_receipt(offer.made)?;
     market.crash_all_shards();
@@ -280,7 +278,7 @@ fn entries_are_erased_at_their_maximum_age() -> Result {
         transfer_repeatedly(&mut market, 400, "first memo")?;
         market.advance_time(HOUR / 2);
         transfer_repeatedly(&mut market, 10, "second memo")?;
-        upgrade_system_contract(&mut market, ledger.mint, LEDGER)?;
+        market.crash_all_shards();
         market.advance_time(HOUR / 2 - Duration::from_secs(60));
         assert_eq!((read_statement(&mut market, purse).0.len(), is_stored(&mut market, "first memo")), (700, true));
 

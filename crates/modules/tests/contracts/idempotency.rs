@@ -8,14 +8,13 @@ use kenvat_interface::{
     AccountUsage, Allocation, Amount, Data, Encode, Encoder, Fee, Handle, IdempotencyKey, NoArguments, OfferView,
     Operation, Outcome, PolicyRequest, Receipt, Result, Status, SubmittedOffer,
 };
-use kenvat_modules::{LEDGER, SWAP_AGENT};
+use kenvat_modules::SWAP_AGENT;
 
+use crate::ledger_conversion::{convert_ledgers, open_released_market};
 use crate::market::{
-    IS_NATIVE, ITEMS, Ledger, Market, TEST_AGENT, UNITS, assert_error, create_payout_receipt, create_refund_receipt,
-    create_terms,
+    ITEMS, Ledger, Market, TEST_AGENT, UNITS, assert_error, create_payout_receipt, create_refund_receipt, create_terms,
 };
 use crate::policy::open_governed_ledger;
-use crate::upgrade::upgrade_system_contract;
 
 const NO_MEMO: Option<&str> = None;
 const NO_PARTITION: Option<u32> = None;
@@ -206,7 +205,7 @@ fn closing_does_not_give_the_keys_back_to_a_revoked_reference() -> Result {
         let purse: Handle = market.call(home, "revoke_purse", &(leaked_purse,))?;
         withdraw_once(&mut market, purse, 8)?;
         market.call::<()>(purse, "close", &NoArguments)?;
-        upgrade_system_contract(&mut market, ledger.mint, LEDGER)?;
+        market.crash_all_shards();
         market.advance_time(DAY / 2);
         for (source, amount) in [(leaked_purse, 8), (leaked_facet, 1)] {
             assert_error(withdraw_once(&mut market, source, amount), Status::Retired, "revoked");
@@ -243,7 +242,7 @@ fn payment_that_meets_a_freeze_or_a_revocation_runs_when_it_is_repeated() -> Res
 }
 
 #[test]
-fn repeats_wait_for_the_first_call_also_through_an_upgrade() -> Result {
+fn repeats_wait_for_the_first_call_also_through_a_restart() -> Result {
     let mut market = Market::default();
     let ((ledger, policy), home) = (open_governed_ledger(&mut market), market.home);
     let treasury = ledger.treasury;
@@ -260,13 +259,13 @@ fn repeats_wait_for_the_first_call_also_through_an_upgrade() -> Result {
     market.call::<()>(policy_mint, "issue", &(treasury, 1, NO_MEMO, "ended"))?;
     let issues = [(); 2].map(|()| market.start_call(ledger.mint, "issue", &(treasury, 1, NO_MEMO, "waiting")));
     let weight = get_key_weight(&mut market, ledger, home);
-    upgrade_system_contract(&mut market, ledger.mint, LEDGER)?;
+    market.crash_all_shards();
     assert_eq!(get_key_weight(&mut market, ledger, home), weight);
     assert!(market.poll_reply::<SubmittedOffer>(offers[1]).is_none());
 
-    // The native ledger also asks for each repeat that arrives before the outcome.
+    // The ledger also asks for each repeat that arrives before the outcome.
     let requests: Vec<PolicyRequest> = market.query(policy, "list_policy_requests");
-    assert_eq!(requests.len(), if IS_NATIVE { 704 } else { 3 });
+    assert_eq!(requests.len(), 704);
     for (index, request) in requests.iter().enumerate() {
         let veto_reason = (request.operation == Operation::Transfer).then_some("no");
         market.call::<()>(policy, "answer_policy_request", &(index, veto_reason))?;
@@ -274,7 +273,7 @@ fn repeats_wait_for_the_first_call_also_through_an_upgrade() -> Result {
     let purses = withdrawals.into_iter().map(|call| market.wait_for_reply(call)).collect::<Result<Vec<Handle>>>()?;
     let mut purse_ids = Vec::from_iter(purses.into_iter().map(|purse| market.query::<u64>(purse, "get_id")));
     purse_ids.dedup();
-    assert!(purse_ids == [1] || IS_NATIVE && purse_ids.len() == 1, "{purse_ids:?}");
+    assert_eq!(purse_ids.len(), 1);
     for call in vetoed {
         assert_error(market.wait_for_reply::<()>(call), Status::Forbidden, "policy refused: no");
     }
@@ -357,8 +356,7 @@ fn repeated_offer_may_order_the_maps_in_its_data_differently() -> Result {
     assert_eq!(submit([(14, 30), (9, 25)], [14, 9]), Ok(offer.clone()));
     assert_error(submit([(14, 25), (9, 30)], [14, 9]), Status::Conflict, "");
     assert_error(submit([(14, 30), (9, 25)], [9, 14]), Status::Conflict, "");
-    // The Wasm ledger compares the bytes.
-    let expected = if IS_NATIVE { Ok(offer) } else { Err(Status::Conflict) };
+    let expected = Ok(offer);
     assert_eq!(submit([(9, 25), (14, 30)], [14, 9]).map_err(|error| error.status()), expected);
     Ok(())
 }
@@ -427,7 +425,7 @@ fn keys_count_towards_the_quota_of_the_account_that_chose_them() -> Result {
     let mut market = Market::default();
     let (ledger, bob) = (market.open_ledger(UNITS), market.create_account("bob"));
     let purse = market.share_reference(ledger.treasury, bob)?;
-    market.set_quota("bob", "max_shard_ledger_bytes", if IS_NATIVE { 20_000 } else { 0 });
+    market.set_quota("bob", "max_shard_ledger_bytes", 20_000);
     let key_count =
         (0..5000).position(|index| transfer_once(&mut market, purse, purse, 1, &index.to_string()).is_err());
     assert!(key_count.is_some_and(|count| count > 0));
@@ -479,11 +477,8 @@ fn concurrent_repeats_have_one_effect_while_leaders_fail() -> Result {
 }
 
 #[test]
-#[cfg(not(native_ledger))]
-fn ledger_of_0_1_0_refuses_keys_but_pays_keyed_offers_and_can_be_upgraded() -> Result {
-    let mut options = HarnessOptions::default();
-    options.system_modules.ledger = include_bytes!("../released/ledger-0.1.0.wasm").as_slice().into();
-    let mut market = Market::new(options);
+fn ledger_of_0_1_0_takes_keys_after_its_conversion() -> Result {
+    let mut market = open_released_market(1);
     let [old, new] = [(); 2].map(|()| market.open_ledger(UNITS));
     let purse = market.open_purse(new, 10);
     assert_error(
@@ -491,7 +486,7 @@ fn ledger_of_0_1_0_refuses_keys_but_pays_keyed_offers_and_can_be_upgraded() -> R
         Status::InvalidArgument,
         "4 values exceed",
     );
-    upgrade_system_contract(&mut market, new.mint, LEDGER)?;
+    convert_ledgers(&mut market);
     (0..2).try_for_each(|_| transfer_once(&mut market, purse, new.treasury, 1, "rent"))?;
     market.call::<SubmittedOffer>(purse, "submit_offer", &("bid", TEST_AGENT, old.treasury, create_terms(2, 3)))?;
     let (escrow, offer_id) = receive_offer(&mut market);
@@ -527,9 +522,7 @@ fn full_allowance_refuses_new_keys_but_not_repeats_or_other_accounts() -> Result
     market.call::<SubmittedOffer>(money.treasury, "submit_offer", &("order", TEST_AGENT, seats, create_terms(1, 0)))?;
     let (escrow, offer_id) = receive_offer(&mut market);
     let sale = market.open_offer(tickets.treasury, money.treasury, create_terms(Amount::from_items(0..4096), 1));
-    if IS_NATIVE {
-        market.set_quota("alice", "max_shard_ledger_bytes", 100_000);
-    }
+    market.set_quota("alice", "max_shard_ledger_bytes", 100_000);
     // Each of these reserves space for 4,096 items. The agent ignores them.
     let agent = market.spawn_fixture().root;
     let terms = create_terms(0, Amount::from_items(0..4096)).with_timeout(DAY);
@@ -537,14 +530,7 @@ fn full_allowance_refuses_new_keys_but_not_repeats_or_other_accounts() -> Result
         market.call::<SubmittedOffer>(money.treasury, "submit_offer", &(key.to_string(), agent, seats, &terms))
     };
     let refusal = (0..7000).find_map(|key| submit_offer(&mut market, key).err()).unwrap();
-    assert_error::<()>(
-        Err(refusal),
-        Status::QuotaExceeded,
-        if IS_NATIVE { "max_shard_ledger_bytes" } else { "idempotency keys" },
-    );
-    assert!(
-        IS_NATIVE || (KEY_CAPACITY / 2 - 1000..=KEY_CAPACITY / 2).contains(&get_key_weight(&mut market, money, home))
-    );
+    assert_error::<()>(Err(refusal), Status::QuotaExceeded, "max_shard_ledger_bytes");
     assert!(
         (0..1000)
             .any(|index| transfer_once(&mut market, money.treasury, money.treasury, 0, &format!("t{index}")).is_err())
@@ -596,7 +582,7 @@ fn measure_key_cost() -> Result {
             }
         });
         let start = Instant::now();
-        upgrade_system_contract(&mut market, ledger.mint, LEDGER)?;
+        market.crash_all_shards();
         let upgrade_duration = start.elapsed();
         market.advance_time(DAY + EXPIRY_DELAY);
         let home = market.home;

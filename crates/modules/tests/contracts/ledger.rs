@@ -7,8 +7,7 @@ use kenvat_interface::{
 use proptest::prelude::RngExt;
 use proptest::test_runner::{RngAlgorithm, TestRng};
 
-use crate::market::{IS_NATIVE, ITEMS, Market, TEST_AGENT, UNITS, assert_error, create_refund_receipt, create_terms};
-use crate::upgrade::upgrade_system_contract;
+use crate::market::{ITEMS, Market, TEST_AGENT, UNITS, assert_error, create_refund_receipt, create_terms};
 
 #[test]
 fn transfers_move_exactly_the_amount_or_nothing() -> Result {
@@ -187,8 +186,8 @@ fn quota_and_recovery_apply_per_account() -> Result {
     while let Some(cursor) = pages[pages.len() - 1].next {
         pages.push(market.call(bob, "recover_purses", &(public_facet, cursor))?);
     }
-    // The native ledger's first page is that of its home.
-    assert_eq!(pages.len(), 2 + usize::from(IS_NATIVE));
+    // The ledger's first page is that of its home.
+    assert_eq!(pages.len(), 3);
     let mut get_ids = |purses: Vec<Handle>| {
         std::collections::BTreeSet::<PurseId>::from_iter(purses.into_iter().map(|purse| market.query(purse, "get_id")))
     };
@@ -218,7 +217,7 @@ fn bundles_of_items_move_as_in_a_model_of_sets() -> Result {
         items.iter().for_each(|item| _ = models[source].remove(item));
         models[destination].extend(items);
         if step % 100 == 50 {
-            upgrade_system_contract(&mut market, ledger.mint, kenvat_modules::LEDGER)?;
+            market.crash_all_shards();
         }
         for index in [source, destination] {
             let expected_items = Vec::from_iter(models[index].iter().copied());
@@ -245,9 +244,8 @@ fn audit_is_exact_while_balances_move_across_its_cursor() -> Result {
         let mut offers = Vec::from_iter((9000..9800).map(|index| create_offer(&mut market, ledger.treasury, index)));
         let (mut call, mut step) = (market.start_call(ledger.public_facet, "audit", &NoArguments), 0);
         let report = loop {
-            // The native ledger scans while the call waits, and a Wasm ledger once in each call.
-            let audit: Option<Audit> =
-                if IS_NATIVE { market.poll_reply(call) } else { Some(market.wait_for_reply(call)) }.transpose()?;
+            // The ledger scans while the call waits.
+            let audit: Option<Audit> = market.poll_reply(call).transpose()?;
             if let Some(report) = audit.as_ref().and_then(|audit| audit.report) {
                 break report;
             }
@@ -256,20 +254,17 @@ fn audit_is_exact_while_balances_move_across_its_cursor() -> Result {
                 market.transfer(purses[source], purses[destination], get_amount(source))?;
             }
             offers.extend([100 + step, 8000 + step].map(|index| create_offer(&mut market, purses[index], index)));
-            for offer in offers.drain(..if IS_NATIVE { 1 } else { 20 }) {
+            for offer in offers.drain(..1) {
                 market.cancel_offer(offer).and_then(|()| market.wait_for_receipt(offer))?;
             }
             if let Some(audit) = audit {
                 call = market.start_call(ledger.public_facet, "audit", &(audit.run,));
             }
         };
-        assert!(step >= if IS_NATIVE { 2 } else { 3 }, "the audit took only {step} further calls");
+        assert!(step >= 2, "the audit took only {step} further calls");
         let expected_report = market.audit_ledger(ledger);
-        // The native ledger's report is of the start of its scan.
-        assert!(
-            report == expected_report || IS_NATIVE && report.is_balanced && report.purse_count == 9001,
-            "{report:?}"
-        );
+        // The report is of the start of its scan.
+        assert!(report == expected_report || report.is_balanced && report.purse_count == 9001, "{report:?}");
         assert_eq!([expected_report.hold_count.into(), expected_report.hold_total], [offers.len() as u128; 2]);
         assert_eq!(
             [expected_report.purse_total + expected_report.hold_total, expected_report.supply_total],

@@ -31,7 +31,7 @@ use crate::seeds::run_seeds;
 
 /// The minor versions of the releases.
 const RELEASES: RangeInclusive<usize> = 1..=3;
-const RELEASED_LEDGERS: [&[u8]; 3] = [
+pub const RELEASED_LEDGERS: [&[u8]; 3] = [
     include_bytes!("../released/ledger-0.1.0.wasm"),
     include_bytes!("../released/ledger-0.2.0.wasm"),
     include_bytes!("../released/ledger-0.3.0.wasm"),
@@ -41,7 +41,14 @@ const NO_MEMO: Option<&str> = None;
 
 fn open_market(release: usize, seed: u64) -> Market {
     let mut options = HarnessOptions { seed, shard_count: 4, ..HarnessOptions::default() };
-    (options.kernel.is_ledger_native, options.system_modules.ledger) = (false, RELEASED_LEDGERS[release - 1].into());
+    options.kernel.vats.legacy_ledger_module = Some(RELEASED_LEDGERS[release - 1].into());
+    Market::new(options)
+}
+
+/// Returns a market whose ledgers run the module of the minor version `release`.
+pub fn open_released_market(release: usize) -> Market {
+    let mut options = HarnessOptions::default();
+    options.kernel.vats.legacy_ledger_module = Some(RELEASED_LEDGERS[release - 1].into());
     Market::new(options)
 }
 
@@ -51,7 +58,7 @@ fn wait_for_conversion(market: &mut Market) {
     });
 }
 
-fn convert_ledgers(market: &mut Market) {
+pub fn convert_ledgers(market: &mut Market) {
     market.cluster().restart_with_native_ledger();
     wait_for_conversion(market);
 }

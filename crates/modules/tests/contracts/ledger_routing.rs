@@ -20,9 +20,7 @@ struct Description {
 }
 
 fn create_options() -> HarnessOptions {
-    let mut options = HarnessOptions { shard_count: 6, ..HarnessOptions::default() };
-    options.kernel.is_ledger_native = true;
-    options
+    HarnessOptions { shard_count: 6, ..HarnessOptions::default() }
 }
 
 /// Returns the shards that have neither the account's home nor that of one of `ledgers`.
@@ -150,7 +148,7 @@ fn token_of_a_purse_opens_sessions_on_the_purses_shard_until_it_is_revoked() -> 
 }
 
 #[test]
-fn ledger_is_described_by_facet_and_cannot_be_upgraded() -> Result {
+fn ledger_is_described_by_facet() -> Result {
     let mut market = Market::new(create_options());
     let (ledger, home, administration) =
         (market.open_partitioned_ledger(3, None), market.home, market.administration());
@@ -164,9 +162,6 @@ fn ledger_is_described_by_facet_and_cannot_be_upgraded() -> Result {
         assert_eq!((description.vat, &*description.role), (vat, "ledger"));
     }
     assert_eq!(market.call::<Description>(administration, "describe_vat", &(vat,))?.role, "ledger");
-    let options = std::collections::BTreeMap::from([("code", kenvat_interface::ByteString(TRADER.to_vec()))]);
-    let result = market.call::<()>(administration, "upgrade_system_contract", &(vat, options));
-    assert_error(result, Status::InvalidArgument, "is upgraded with its nodes");
     Ok(())
 }
 

@@ -1,13 +1,9 @@
-//! Tests of the SDK, the system contracts and the examples, on the real kernel and sandbox.
-//!
-//! `kenvat-native-ledger-tests` builds them again with `cfg(native_ledger)`, without those that need a Wasm ledger's module.
-#![cfg_attr(native_ledger, allow(dead_code, unused_imports))]
+//! Tests of the SDK, the ledger, the escrow and the examples, on the real kernel and sandbox.
 
 mod approval_charges;
 mod clock_steps;
 mod disk_space;
 mod escrow;
-#[cfg(not(native_ledger))]
 mod escrow_conversion;
 mod escrow_runtime;
 mod examples;
@@ -16,12 +12,9 @@ mod exhaustion;
 mod history;
 mod hostile;
 mod idempotency;
-#[cfg(not(native_ledger))]
-mod large_upgrade;
+mod large_conversion;
 mod ledger;
-#[cfg(not(native_ledger))]
 mod ledger_conversion;
-#[cfg(not(native_ledger))]
 mod ledger_routing;
 mod ledgers;
 mod lost_state;
@@ -38,7 +31,6 @@ mod relay;
 mod revocation;
 mod scale;
 mod sdk;
-#[cfg(not(native_ledger))]
 mod sdk_edge_cases;
 mod seeds;
 mod settlement;

@@ -12,8 +12,6 @@ use kenvat_interface::{
 };
 use kenvat_test_market::{HarnessClient, run_audit};
 
-/// Whether this is the build of `kenvat-native-ledger-tests`, whose clusters have the native ledger.
-pub const IS_NATIVE: bool = cfg!(native_ledger);
 pub const FIXTURE: &[u8] = kenvat_modules::SDK_FIXTURE;
 /// The test itself as an agent.
 pub const TEST_AGENT: Handle = create_own_handle(1);
@@ -89,8 +87,7 @@ impl Default for Market {
 }
 
 impl Market {
-    pub fn new(mut options: HarnessOptions) -> Self {
-        options.kernel.is_ledger_native |= IS_NATIVE;
+    pub fn new(options: HarnessOptions) -> Self {
         let mut harness = Harness::new(options);
         Self { home: harness.create_account("alice"), harness, last_offer_key: 0 }
     }
@@ -231,19 +228,19 @@ impl Market {
         report
     }
 
-    fn sum_native_metric(&mut self, name: &str) -> u64 {
+    fn sum_optional_metric(&mut self, name: &str) -> u64 {
         self.cluster().get_statuses().filter_map(|status| status.metrics.get(name).copied()).sum()
     }
 
-    /// Returns the fuel of all turns and of the native ledger.
+    /// Returns the fuel of all turns and of the ledger.
     pub fn sum_fuel(&mut self) -> u64 {
-        self.cluster().sum_metric("fuel_total") + self.sum_native_metric("ledger_fuel_total")
+        self.cluster().sum_metric("fuel_total") + self.sum_optional_metric("ledger_fuel_total")
     }
 
     #[track_caller]
     pub fn assert_no_turn_failed(&mut self) {
-        assert!(self.cluster().sum_metric("turns_total") + self.sum_native_metric("ledger_messages_total") > 0);
-        assert!(self.cluster().get_statuses().all(|status| !IS_NATIVE || status.alarms.is_empty()));
+        assert!(self.cluster().sum_metric("turns_total") + self.sum_optional_metric("ledger_messages_total") > 0);
+        assert!(self.cluster().get_statuses().all(|status| status.alarms.is_empty()));
         assert_eq!(self.cluster().sum_metric("failed_turns_total"), 0);
     }
 }

@@ -8,17 +8,16 @@ use kenvat_interface::{
     AccountUsage, Allocation, Amount, Audit, Data, Decode, Deposit, Fee, Handle, HoldInfo, LedgerInfo, LedgerOptions,
     NoArguments, OfferInfo, Page, PolicyRequest, PurseId, Receipt, Result, Status,
 };
-use kenvat_modules::{COUNTER, LEDGER, SWAP_AGENT};
+use kenvat_modules::{COUNTER, SWAP_AGENT};
 use kenvat_protocol::{ShardId, VatId};
 use proptest::prelude::RngExt;
 use proptest::test_runner::{RngAlgorithm, TestRng};
 
+use crate::ledger_conversion::{convert_ledgers, open_released_market};
 use crate::market::{
-    IS_NATIVE, ITEMS, Ledger, Market, TEST_AGENT, UNITS, assert_error, create_payout_receipt, create_refund_receipt,
-    create_terms,
+    ITEMS, Ledger, Market, TEST_AGENT, UNITS, assert_error, create_payout_receipt, create_refund_receipt, create_terms,
 };
 use crate::policy::{answer_request, open_governed_ledger};
-use crate::upgrade::upgrade_system_contract;
 
 const RELEASED_FIXTURE: &[u8] = include_bytes!("../released/sdk-fixture-0.1.0.wasm");
 /// One more than the harness has shards, so the first and the last share one.
@@ -361,7 +360,7 @@ fn settlement_pools_the_holds_of_several_partitions() -> Result {
 }
 
 #[test]
-fn audit_is_exact_while_units_are_in_transit_and_partitions_are_upgraded() -> Result {
+fn audit_is_exact_while_units_are_in_transit_and_shards_crash() -> Result {
     let mut random = TestRng::from_seed(RngAlgorithm::ChaCha, &[1; 32]);
     let mut market = Market::default();
     let ledger = open_ledger(&mut market);
@@ -369,15 +368,11 @@ fn audit_is_exact_while_units_are_in_transit_and_partitions_are_upgraded() -> Re
     market.open_purses(ledger, (0..4500).map(|_| Amount::Units(0)));
     let purses = Vec::from_iter((0..8).map(|index| open_purse(&mut market, ledger, 100, index % PARTITION_COUNT)));
     market.cluster().set_faults(Faults { crash_probability: 0.002, ..Faults::FREQUENT });
-    let (administration, vat) = (market.administration(), market.get_vat_id(ledger.mint).0);
-    let code = std::collections::BTreeMap::from([("code", kenvat_interface::ByteString(LEDGER.into()))]);
     let (mut reports, mut calls, mut balances) = (Vec::new(), Vec::new(), [100; 8]);
     let mut audit_call = market.start_call(ledger.public_facet, "audit", &NoArguments);
     for round in 0.. {
         if reports.len() >= 12 && round > 200 {
             break;
-        } else if round == 20 && !IS_NATIVE {
-            calls.push(market.start_call(administration, "upgrade_system_contract", &(vat, &code)));
         }
         // The higher balance pays, because a random walk of this many rounds can empty a purse.
         let mut indexes = [(); 2].map(|()| random.random_range(0..purses.len()));
@@ -401,74 +396,15 @@ fn audit_is_exact_while_units_are_in_transit_and_partitions_are_upgraded() -> Re
 }
 
 #[test]
-#[cfg(not(native_ledger))]
-fn upgrade_of_a_ledger_reaches_every_partition() -> Result {
-    let mut market = Market::default();
-    let (ledger, administration) = (open_ledger(&mut market), market.administration());
-    let [source, destination] = [1, 3].map(|partition| open_purse(&mut market, ledger, 10, partition));
-    let offer = market.open_offer(source, destination, create_terms(4, 1)).made;
-    let partitions = list_partitions(&mut market);
-    let list_code_hashes = |market: &mut Market| {
-        let describe = |vat: &VatId| market.call::<Description>(administration, "describe_vat", &(vat.0,)).unwrap();
-        BTreeSet::from_iter(partitions.iter().map(describe).map(|description| description.code_hash))
-    };
-    let old_hashes = list_code_hashes(&mut market);
-    assert!(upgrade_system_contract(&mut market, ledger.mint, COUNTER).unwrap_err().message().starts_with("0 of 4"));
-    upgrade_system_contract(&mut market, ledger.mint, &[LEDGER, &[0, 2, 1, b'2']].concat())?;
-    let new_hashes = list_code_hashes(&mut market);
-    assert!(new_hashes.len() == 1 && new_hashes != old_hashes);
-
-    market.cancel_offer(offer)?;
-    assert_eq!(market.wait_for_receipt(offer)?, create_refund_receipt(4, "cancelled"));
-    market.transfer(source, destination, 10)?;
-    let old_id: PurseId = market.query(source, "get_id");
-    market.query::<()>(source, "close");
-    let new_purse = open_purse(&mut market, ledger, 1, 1);
-    assert_ne!(market.query::<PurseId>(new_purse, "get_id"), old_id);
-    market.transfer(destination, new_purse, 20)?;
-    assert_error(market.transfer(new_purse, source, 1), Status::Retired, "`destination`");
-    assert_eq!(market.audit_ledger(ledger).purse_total, 1000);
-    Ok(())
-}
-
-#[test]
-#[cfg(not(native_ledger))]
-fn concurrent_upgrade_of_a_ledger_is_refused_without_effect() -> Result {
-    let mut market = Market::default();
-    let (ledger, administration) = (open_ledger(&mut market), market.administration());
-    let (partitions, vat) = (list_partitions(&mut market), market.get_vat_id(ledger.mint).0);
-    let start_upgrade = |market: &mut Market, version: u8| {
-        let module = kenvat_interface::ByteString([LEDGER, &[0, 2, 1, version]].concat());
-        let options = std::collections::BTreeMap::from([("code", module)]);
-        market.start_call(administration, "upgrade_system_contract", &(vat, options))
-    };
-    let get_code_hash = |market: &mut Market, partition: usize| {
-        market.call::<Description>(administration, "describe_vat", &(partitions[partition].0,)).unwrap().code_hash
-    };
-    let old_hash = get_code_hash(&mut market, 0);
-    let first_call = start_upgrade(&mut market, b'2');
-    while get_code_hash(&mut market, 0) == old_hash {}
-    let second_call = start_upgrade(&mut market, b'3');
-    assert_error(market.wait_for_reply::<()>(second_call), Status::Overloaded, "vat_busy");
-    market.wait_for_reply::<()>(first_call)?;
-    assert_eq!(BTreeSet::from_iter((0..partitions.len()).map(|index| get_code_hash(&mut market, index))).len(), 1);
-    upgrade_system_contract(&mut market, ledger.mint, LEDGER)?;
-    assert_eq!(get_code_hash(&mut market, partitions.len() - 1), old_hash);
-    Ok(())
-}
-
-#[test]
-fn ledger_of_the_first_release_upgrades_with_its_holds_and_pending_operations() -> Result {
-    let mut options = HarnessOptions::default();
-    options.system_modules.ledger = include_bytes!("../released/ledger-0.1.0.wasm").as_slice().into();
-    let mut market = Market::new(options);
+fn ledger_of_the_first_release_is_converted_with_its_holds_and_pending_operations() -> Result {
+    let mut market = open_released_market(1);
     let (ledger, policy) = open_governed_ledger(&mut market);
     let agent = market.spawn_fixture().root;
     let offer = market.make_offer(ledger.treasury, agent, ledger.treasury, create_terms(10, [1, 2, 3]));
     answer_request(&mut market, policy, 0, None);
     let withdrawal = market.start_call(ledger.treasury, "withdraw", &(7,));
     market.run_until_idle();
-    upgrade_system_contract(&mut market, ledger.mint, LEDGER)?;
+    convert_ledgers(&mut market);
     answer_request(&mut market, policy, 1, None);
     let purse = market.wait_for_reply(withdrawal)?;
     market.assert_balance(purse, 7);
@@ -498,14 +434,12 @@ fn reset_releases_what_waits_for_a_partition_that_never_answers() -> Result {
     market.advance_time(Duration::from_secs(1));
     assert!(market.poll_reply::<u64>(balance).is_none() && market.poll_reply::<Audit>(audit).is_none());
     let reset = market.start_call(administration, "reset_partitions", &(partitions[0].0,));
-    // A native ledger gives a transfer up only when its destination's shard has said that it has no result.
-    if IS_NATIVE {
-        market.advance_time(Duration::from_secs(5));
-        assert_eq!(market.poll_reply::<u64>(balance), None);
-        market.cluster().start_shard(partitions[remote_partition].shard());
-        market.advance_time(Duration::from_secs(2));
-        market.cluster().stop_shard(partitions[remote_partition].shard());
-    }
+    // The ledger gives a transfer up only when its destination's shard has said that it has no result.
+    market.advance_time(Duration::from_secs(5));
+    assert_eq!(market.poll_reply::<u64>(balance), None);
+    market.cluster().start_shard(partitions[remote_partition].shard());
+    market.advance_time(Duration::from_secs(2));
+    market.cluster().stop_shard(partitions[remote_partition].shard());
     assert_eq!(market.wait_for_reply::<u64>(balance), Ok(6));
     assert_eq!(market.wait_for_reply::<Audit>(audit)?.report, None);
 

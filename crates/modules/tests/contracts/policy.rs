@@ -5,14 +5,13 @@ use kenvat_harness::{PendingCall, SpawnOptions};
 use kenvat_interface::{
     AccountUsage, Data, Handle, NoArguments, OfferInfo, OfferState, Operation, PolicyRequest, Result, Statement, Status,
 };
-use kenvat_modules::{CURRENCY_ISSUER, LEDGER, SWAP_AGENT};
+use kenvat_modules::{CURRENCY_ISSUER, SWAP_AGENT};
 use kenvat_protocol::ShardId;
 use proptest::prelude::RngExt;
 use proptest::test_runner::{RngAlgorithm, TestRng};
 
-use crate::escrow::stranded_holds::open_released_market;
-use crate::market::{IS_NATIVE, Ledger, Market, TEST_AGENT, UNITS, assert_error, create_refund_receipt, create_terms};
-use crate::upgrade::upgrade_system_contract;
+use crate::ledger_conversion::{convert_ledgers, open_released_market};
+use crate::market::{Ledger, Market, TEST_AGENT, UNITS, assert_error, create_refund_receipt, create_terms};
 
 /// Returns a ledger and its policy, which answers only through [`answer_request`].
 pub fn open_governed_ledger(market: &mut Market) -> (Ledger, Handle) {
@@ -127,26 +126,6 @@ fn destination_that_closes_during_the_wait_receives_nothing() -> Result {
 }
 
 #[test]
-#[cfg(not(native_ledger))]
-fn work_after_the_approval_is_charged_to_the_offering_account() -> Result {
-    let mut market = Market::default();
-    let (policy, agent) = (market.spawn_example(kenvat_modules::CURRENCY_ISSUER).root, market.spawn_fixture().root);
-    let mut turn_counts = Vec::new();
-    for (account_name, policy) in [("bob", None), ("carol", Some(policy))] {
-        let (treasury, home) =
-            (market.open_ledger_with_policy(UNITS, policy).treasury, market.create_account(account_name));
-        let (purse, agent) = (market.share_reference(treasury, home)?, market.share_reference(agent, home)?);
-        let offer = market.make_offer(purse, agent, purse, create_terms(1, 1));
-        assert_eq!(market.wait_for_receipt(offer)?, create_refund_receipt(1, "expired"));
-        let report: BTreeMap<String, BTreeMap<String, u64>> = market.query(home, "get_usage");
-        turn_counts.push(report["usage"]["turn_count"]);
-    }
-    // The offer, its approval and its refund at the ledger.
-    assert_eq!(turn_counts, [2, 3]);
-    Ok(())
-}
-
-#[test]
 fn issuer_replaces_only_a_deleted_policy() -> Result {
     let mut market = Market::default();
     let [old_policy, new_policy, other_policy] =
@@ -169,11 +148,7 @@ fn issuer_replaces_only_a_deleted_policy() -> Result {
     let calls =
         [new_policy, other_policy].map(|policy| market.start_call(ledger.mint, "replace_policy", &(policy.root,)));
     market.wait_for_reply::<()>(calls[0])?;
-    assert_error(
-        market.wait_for_reply::<()>(calls[1]),
-        Status::Forbidden,
-        if IS_NATIVE { "still exists" } else { "meanwhile" },
-    );
+    assert_error(market.wait_for_reply::<()>(calls[1]), Status::Forbidden, "still exists");
     let info: kenvat_interface::LedgerInfo = market.query(ledger.public_facet, "get_info");
     assert_eq!(info.policy, Some(market.get_vat_id(new_policy.root).0));
     market.open_purse(ledger, 1);
@@ -187,7 +162,7 @@ fn issuer_replaces_only_a_deleted_policy() -> Result {
 #[test]
 fn revocation_of_the_mint_fails_its_waiting_replacements_of_the_policy() -> Result {
     for (partition_count, is_released_code) in [(1, false), (2, false), (1, true)] {
-        let mut market = if is_released_code { open_released_market() } else { Market::default() };
+        let mut market = if is_released_code { open_released_market(2) } else { Market::default() };
         let (home, home_shard) = (market.home, market.get_vat_id(market.home).shard());
         let shard = market.cluster().shard_ids().find(|&shard| ![home_shard, ShardId::ROOT].contains(&shard)).unwrap();
         let [first_policy, old_policy] = [home_shard, shard].map(|shard| {
@@ -205,7 +180,7 @@ fn revocation_of_the_mint_fails_its_waiting_replacements_of_the_policy() -> Resu
         market.advance_time(Duration::from_secs(1));
         let mint: Handle = market.call(home, "revoke_mint", &(ledger.mint,))?;
         if is_released_code {
-            upgrade_system_contract(&mut market, mint, LEDGER)?;
+            convert_ledgers(&mut market);
         }
         let replacement = market.start_call(mint, "replace_policy", &(new_policy,));
         market.advance_time(Duration::from_secs(1));
@@ -235,11 +210,9 @@ fn open_governed_purses<const COUNT: usize>(
     (ledger, policy, purses)
 }
 
-/// The native ledger keeps the order of the policy's calls, so `approve` can await one behind its own payment only with this setting.
+/// The ledger keeps the order of the policy's calls, so `approve` can await one behind its own payment only with this setting.
 fn exempt_policy(market: &mut Market, ledger: Ledger) {
-    if IS_NATIVE {
-        market.call::<()>(ledger.mint, "set_policy_exempt", &(true,)).unwrap();
-    }
+    market.call::<()>(ledger.mint, "set_policy_exempt", &(true,)).unwrap();
 }
 
 fn create_forwarder(market: &mut Market, policy: Handle, target: Handle) -> Handle {
@@ -276,33 +249,9 @@ fn covered_debit_of_the_policy_waits_only_until_its_earlier_debit_ends() -> Resu
     });
     answer_request(&mut market, policy, 1, None);
     market.run_until_idle();
-    if IS_NATIVE {
-        market.assert_balance(purse, 1);
-        answer_request(&mut market, policy, 2, None);
-    } else {
-        market.assert_balance(purse, 0);
-    }
-    redemptions.into_iter().try_for_each(|call| market.wait_for_reply(call))
-}
-
-#[test]
-#[cfg(not(native_ledger))]
-fn finished_debits_of_the_policy_do_not_delay_its_covered_ones() -> Result {
-    let mut market = Market::default();
-    let (ledger, policy, [purse]) = open_governed_purses(&mut market, [(500, 0)]);
-    let [mint, treasury, wallet] =
-        [ledger.mint, ledger.treasury, purse].map(|target| create_forwarder(&mut market, policy, target));
-    market.start_call(wallet, "transfer", &(ledger.treasury, 10));
-    let issue = market.start_call(mint, "issue", &(purse, 505));
-    answer_request(&mut market, policy, 1, None);
-    market.wait_for_reply::<()>(issue)?;
-
-    let payment = market.start_call(treasury, "transfer", &(purse, 2));
-    market.start_call(wallet, "withdraw", &(997, 0));
-    answer_request(&mut market, policy, 3, Some("blocked"));
-    ["issue", "redeem"].into_iter().try_for_each(|method| market.call::<()>(mint, method, &(purse, 1)))?;
+    market.assert_balance(purse, 1);
     answer_request(&mut market, policy, 2, None);
-    market.wait_for_reply(payment)
+    redemptions.into_iter().try_for_each(|call| market.wait_for_reply(call))
 }
 
 #[test]
@@ -367,7 +316,7 @@ fn remote_redemption_that_awaits_a_verdict_delays_only_debits_and_reads() -> Res
         start_transfer_in_new_session(&mut market, wallet, payee, 3);
         market.run_until_idle();
         if is_upgraded {
-            upgrade_system_contract(&mut market, ledger.mint, LEDGER)?;
+            market.crash_all_shards();
         }
         let redemptions = [(); 2].map(|()| market.start_call(ledger.mint, "redeem", &(wallet, 1)));
         let holds = market.start_call(ledger.treasury, "list_holds", &NoArguments);
@@ -378,8 +327,8 @@ fn remote_redemption_that_awaits_a_verdict_delays_only_debits_and_reads() -> Res
         market.poll_reply::<Data>(holds).expect("`list_holds` waits for the policy")?;
         answer_request(&mut market, policy, 3, None);
         redemptions.into_iter().try_for_each(|call| market.wait_for_reply::<()>(call))?;
-        // The native ledger's redemptions wait for no other caller's verdict, so the read precedes the refund.
-        assert_eq!(market.wait_for_reply(balance), Ok(if IS_NATIVE { 987 } else { 992 }));
+        // The redemptions wait for no other caller's verdict, so the read precedes the refund.
+        assert_eq!(market.wait_for_reply(balance), Ok(987));
         market.assert_balance(ledger.treasury, 992);
         market.assert_no_turn_failed();
     }
@@ -403,8 +352,7 @@ fn statement_follows_a_remote_redemption_that_awaits_no_verdict() -> Result {
 }
 
 #[test]
-#[cfg_attr(not(native_ledger), should_panic(expected = "the issue has overtaken the transfer"))]
-fn known_issue_issue_of_the_policy_overtakes_its_transfer_from_the_treasury() {
+fn issue_of_the_policy_follows_its_transfer_from_the_treasury() {
     let mut market = Market::default();
     let (ledger, policy, [purse]) = open_governed_purses(&mut market, [(0, 0)]);
     let [mint, treasury] = [ledger.mint, ledger.treasury].map(|target| create_forwarder(&mut market, policy, target));
@@ -446,23 +394,6 @@ fn covered_issue_of_the_policy_waits_for_none_of_its_calls_behind_another_caller
     }
 }
 
-#[test]
-#[cfg(not(native_ledger))]
-fn verdict_can_await_an_issue_that_follows_a_read_or_an_unfunded_debit_of_the_treasury() -> Result {
-    let mut market = Market::default();
-    let (ledger, policy, [payer, payee]) = open_governed_purses(&mut market, [(997, 0), (0, 0)]);
-    let [mint, treasury, wallet] =
-        [ledger.mint, ledger.treasury, payer].map(|target| create_forwarder(&mut market, policy, target));
-    let refill = market.start_call(wallet, "transfer", &(ledger.treasury, 100));
-    let payment = market.start_call(treasury, "transfer", &(payee, 50));
-    market.call::<()>(mint, "issue", &(payee, 1))?;
-    answer_request(&mut market, policy, 2, None);
-    market.start_call(treasury, "get_balance", &NoArguments);
-    market.call::<()>(mint, "issue", &(payee, 1))?;
-    answer_request(&mut market, policy, 3, None);
-    [refill, payment].into_iter().try_for_each(|call| market.wait_for_reply(call))
-}
-
 fn start_transfer_in_new_session(market: &mut Market, source: Handle, destination: Handle, amount: u64) -> PendingCall {
     let home = market.home;
     let token = market.export_token(home, home).unwrap();
@@ -498,7 +429,7 @@ fn run_payment_cycle<const COUNT: usize>(partitions: [u32; COUNT], own_count: us
             && let Some(balance) = market.poll_reply(reads[index])
         {
             balances[index] = balance.ok();
-            if let Some(index) = index.checked_sub(if IS_NATIVE { own_count } else { 0 }) {
+            if let Some(index) = index.checked_sub(own_count) {
                 answer_request(&mut market, policy, COUNT + index, None);
             }
         }
@@ -507,8 +438,7 @@ fn run_payment_cycle<const COUNT: usize>(partitions: [u32; COUNT], own_count: us
 }
 
 #[test]
-#[cfg_attr(not(native_ledger), should_panic(expected = "policy_timeout_us"))]
-fn known_issue_policy_cannot_read_the_destinations_of_payments_in_a_cycle() {
+fn policy_can_read_the_destinations_of_payments_in_a_cycle() {
     run_payment_cycle([0; 2], 0);
 }
 
@@ -525,7 +455,7 @@ fn reads_of_the_policy_follow_the_payments_of_a_cycle() {
     });
     market.advance_time(Duration::from_secs(25));
     answer_request(&mut market, policy, 3, None);
-    assert_eq!(market.wait_for_reply(reads[1]), Ok(if IS_NATIVE { 10 } else { 1 }));
+    assert_eq!(market.wait_for_reply(reads[1]), Ok(10));
 }
 
 #[test]
@@ -540,11 +470,11 @@ fn slow_verdict_keeps_the_order_of_two_callers_debits() -> Result {
         (4..8).for_each(|index| answer_request(&mut market, policy, index, None));
         market.advance_time(Duration::from_secs(10));
         if is_upgraded {
-            upgrade_system_contract(&mut market, ledger.mint, LEDGER)?;
+            market.crash_all_shards();
         }
         answer_request(&mut market, policy, 3, None);
-        // In the native ledger, the first caller's slow verdict delays no other caller.
-        let (paid_debits, refused_debits) = if IS_NATIVE { (later_debits, debits) } else { (debits, later_debits) };
+        // The first caller's slow verdict delays no other caller.
+        let (paid_debits, refused_debits) = (later_debits, debits);
         paid_debits.into_iter().try_for_each(|call| market.wait_for_reply::<()>(call))?;
         for call in refused_debits {
             assert_error(market.wait_for_reply::<()>(call), Status::InvalidArgument, "insufficient funds");
@@ -569,7 +499,7 @@ fn read_behind_another_callers_pipeline_depends_on_the_verdict() -> Result {
         let read = market.start_call(forwarder, "get_balance", &NoArguments);
         market.advance_time(Duration::from_secs(25));
         answer_request(&mut market, policy, 3, veto_reason);
-        assert_eq!(market.wait_for_reply(read), Ok(if IS_NATIVE { 10 } else { expected_balance }));
+        assert_eq!(market.wait_for_reply(read), Ok(10));
     }
     Ok(())
 }
@@ -591,8 +521,7 @@ fn read_that_has_waited_for_its_callers_payment_leaves_no_timer() {
 }
 
 #[test]
-#[cfg_attr(not(native_ledger), should_panic(expected = "policy_timeout_us"))]
-fn known_issue_policy_cannot_read_the_destinations_of_a_cycle_of_its_own_payments() {
+fn exempt_policy_can_read_the_destinations_of_a_cycle_of_its_own_payments() {
     run_payment_cycle([0; 2], 2);
 }
 
@@ -609,7 +538,7 @@ fn read_of_the_policy_waits_for_a_slow_verdict_outside_a_cycle() {
     });
     market.advance_time(Duration::from_secs(25));
     [2, 3].into_iter().for_each(|index| answer_request(&mut market, policy, index, None));
-    assert_eq!(reads.map(|read| market.wait_for_reply(read)), [(); 2].map(|()| Ok(if IS_NATIVE { 10 } else { 9 })));
+    assert_eq!(reads.map(|read| market.wait_for_reply(read)), [(); 2].map(|()| Ok(10)));
 }
 
 /// The policy's verdict awaits the read of another vat, such as the target of a `Forwarder`.
@@ -639,29 +568,8 @@ fn other_vat_can_read_a_purse_whose_calls_wait_for_the_verdict_on_a_payment_into
 }
 
 #[test]
-#[cfg_attr(not(native_ledger), should_panic(expected = "policy_timeout_us"))]
-fn known_issue_verdict_of_an_ordinary_ledger_cannot_await_another_vats_read_behind_a_pipeline() {
+fn verdict_of_an_ordinary_ledger_can_await_another_vats_read_behind_a_pipeline() {
     read_purse_from_other_vat(1).unwrap();
-}
-
-/// The verdict on the first payment awaits a read of its destination.
-#[test]
-#[cfg(not(native_ledger))]
-fn conflicting_key_among_the_payments_of_the_policy_does_not_block_its_read() -> Result {
-    let mut market = Market::default();
-    let (_, policy, [payer, local_payee, remote_payee]) = open_governed_purses(&mut market, [(100, 0), (0, 0), (0, 1)]);
-    let [wallet, reader] = [payer, local_payee].map(|purse| create_forwarder(&mut market, policy, purse));
-    let [first, second, conflicting, last] =
-        [(local_payee, 1, "a"), (remote_payee, 5, "b"), (remote_payee, 7, "b"), (local_payee, 2, "c")]
-            .map(|(payee, amount, key)| market.start_call(wallet, "transfer", &(payee, amount, "memo", key)));
-    let read = market.start_call(reader, "get_balance", &NoArguments);
-    market.advance_time(Duration::from_secs(1));
-    assert_eq!(market.poll_reply::<u64>(read), Some(Ok(0)), "the read waits for a verdict");
-    assert_error(market.poll_reply::<()>(conflicting).expect("the conflict waits"), Status::Conflict, "first used");
-    (3..6).for_each(|index| answer_request(&mut market, policy, index, None));
-    [first, second, last].into_iter().try_for_each(|call| market.wait_for_reply::<()>(call))?;
-    market.assert_balance(payer, 92);
-    Ok(())
 }
 
 /// No verdict awaits a call here, so none may time out, however late the verdicts are.
@@ -699,7 +607,7 @@ fn random_calls_of_the_policy_and_of_others_are_all_answered_after_slow_verdicts
             }
             market.advance_time(Duration::from_secs(random.random_range(1..5)));
             if round == seed % 12 {
-                upgrade_system_contract(&mut market, ledger.mint, LEDGER)?;
+                market.crash_all_shards();
             }
             let previous_count = request_count;
             request_count = market.query::<Vec<PolicyRequest>>(policy, "list_policy_requests").len();
@@ -728,8 +636,7 @@ fn random_calls_of_the_policy_and_of_others_are_all_answered_after_slow_verdicts
 
 /// An `approve` that tops up the source sends the same calls, and needs this result.
 #[test]
-#[cfg_attr(not(native_ledger), should_panic(expected = "the payment has overtaken the debit"))]
-fn known_issue_payment_of_the_policy_overtakes_its_own_debit() {
+fn payment_of_the_policy_follows_its_own_debit() {
     let mut market = Market::default();
     let (ledger, policy, [purse]) = open_governed_purses(&mut market, [(0, 0)]);
     let [mint, wallet] = [ledger.mint, purse].map(|target| create_forwarder(&mut market, policy, target));
@@ -763,8 +670,7 @@ fn object_that_is_no_purse_is_refused_as_the_destination_of_an_offer_or_a_fee() 
 }
 
 #[test]
-#[cfg_attr(not(native_ledger), should_panic(expected = "the blocked account has got a purse"))]
-fn known_issue_payout_creates_a_purse_that_the_policy_would_refuse() {
+fn payout_creates_no_usable_purse_that_the_policy_would_refuse() {
     let mut market = Market::default();
     let (policy, bob) = (market.spawn_example(CURRENCY_ISSUER).root, market.create_account("bob"));
     let (cash, ledger) = (market.open_ledger(UNITS), market.open_ledger_with_policy(UNITS, Some(policy)));
@@ -783,7 +689,6 @@ fn known_issue_payout_creates_a_purse_that_the_policy_would_refuse() {
 }
 
 #[test]
-#[cfg(native_ledger)]
 fn calls_of_the_policy_keep_their_order_and_need_no_verdict_if_it_is_exempt() -> Result {
     for is_exempt in [false, true] {
         let mut market = Market::default();

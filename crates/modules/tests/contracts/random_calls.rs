@@ -12,7 +12,7 @@ use kenvat_interface::{
     Allocation, Audit, ByteString, Data, Decode, DecodeOwned, Encode, Fee, Handle, LedgerOptions, NoArguments,
     OfferView, Page, Result, Status, encode_payload,
 };
-use kenvat_modules::{COUNTER, CURRENCY_ISSUER, LEDGER, REGISTRY, SWAP_AGENT};
+use kenvat_modules::{COUNTER, CURRENCY_ISSUER, REGISTRY, SWAP_AGENT};
 use kenvat_protocol::abi::create_partition_vat_id;
 use kenvat_protocol::session::{ClientHandle, Command};
 use kenvat_protocol::{CodeHash, Role};
@@ -22,7 +22,7 @@ use rand_chacha::ChaCha8Rng;
 
 use self::Kind::*;
 use self::Parameter::*;
-use crate::market::{IS_NATIVE, ITEMS, UNITS};
+use crate::market::{ITEMS, UNITS};
 use crate::relay::build_relay;
 use crate::seeds::run_seeds;
 
@@ -74,7 +74,6 @@ enum Parameter {
     PredictedId(Role),
     SpawnOptions,
     UpgradeOptions,
-    LedgerCode,
     CreationOptions,
     Terms,
     /// Mostly that of an offer to the calling session.
@@ -135,7 +134,6 @@ const METHODS: &[Method] = &[
     (Mint, "set_frozen", &[Flag], None),
     (Mint, "enable_journal", &[Number], None),
     (Mint, "replace_policy", &[Reference(Contract)], None),
-    #[cfg(native_ledger)]
     (Mint, "set_policy_exempt", &[Flag], None),
     (Ledger, "get_info", &[], None),
     (Ledger, "create_purse", &[OptionalNumber], Some(Purse)),
@@ -198,22 +196,14 @@ const METHODS: &[Method] = &[
     (Administration, "resume_vat", &[PredictedId(Role::Contract)], None),
     (Administration, "delete_vat", &[PredictedId(Role::Contract)], None),
     (Administration, "set_ledger_frozen", &[PredictedId(Role::Ledger), Flag], None),
-    (Administration, "upgrade_system_contract", &[PredictedId(Role::Ledger), LedgerCode], None),
 ];
 
 /// `set_quotas` is called separately, so that its results can be checked. `reset_partitions` gives up transfers in progress.
 const UNLISTED_METHODS: [&str; 2] = ["set_quotas", "reset_partitions"];
 
 /// Most calls would fail if these were as frequent as the others.
-const RARE_METHODS: [&str; 7] = [
-    "revoke_mint",
-    "delete",
-    "delete_vat",
-    "suspend_vat",
-    "set_frozen",
-    "set_ledger_frozen",
-    "upgrade_system_contract",
-];
+const RARE_METHODS: [&str; 6] =
+    ["revoke_mint", "delete", "delete_vat", "suspend_vat", "set_frozen", "set_ledger_frozen"];
 
 type Value = Box<dyn Encode>;
 
@@ -313,7 +303,6 @@ fn create_map(fields: Vec<(&'static str, Value)>) -> Value {
 impl Run {
     fn new(seed: u64) -> Self {
         let mut options = HarnessOptions { seed, shard_count: SHARD_COUNT, ..HarnessOptions::default() };
-        options.kernel.is_ledger_native |= IS_NATIVE;
         if seed % 2 == 1 {
             options.kernel.max_batch_bytes = 2 << 10;
             options.kernel.vats.slice_fuel = 50_000;
@@ -396,7 +385,6 @@ impl Run {
                 ("upgradable", Box::new(module == REGISTRY || is_present)),
             ]),
             UpgradeOptions => create_map(vec![("code", self.create_code(client, vat))]),
-            LedgerCode => create_map(vec![("code", Box::new(ByteString(LEDGER.into())))]),
             CreationOptions => {
                 let policy = is_present.then(|| self.choose_reference(client, Contract, None));
                 let options =

@@ -8,16 +8,14 @@ use kenvat_interface::{
     Data, Decode, Handle, JournalPage, LedgerInfo, NoArguments, OverloadCause, Page, PurseInfo, Receipt, Result,
     Status, SubmittedOffer,
 };
-use kenvat_modules::{COUNTER, CURRENCY_ISSUER, LEDGER, SWAP_AGENT};
+use kenvat_modules::{COUNTER, CURRENCY_ISSUER, SWAP_AGENT};
 
-use crate::escrow::stranded_holds::open_released_market;
+use crate::ledger_conversion::{convert_ledgers, open_released_market};
 use crate::market::{
-    IS_NATIVE, Ledger, Market, TEST_AGENT, UNITS, assert_error, create_payout_receipt, create_refund_receipt,
-    create_terms,
+    Ledger, Market, TEST_AGENT, UNITS, assert_error, create_payout_receipt, create_refund_receipt, create_terms,
 };
 use crate::partitions::{find_stoppable_partition, list_partitions};
 use crate::policy::{answer_request, open_governed_ledger};
-use crate::upgrade::upgrade_system_contract;
 
 #[test]
 fn only_the_creator_recovers_and_revokes_a_mint() -> Result {
@@ -34,7 +32,7 @@ fn only_the_creator_recovers_and_revokes_a_mint() -> Result {
         for _ in 0..2 {
             market.call::<()>(old_mint, "issue", &(purse, 5))?;
             let mint: Handle = market.call(home, "revoke_mint", &(purse,))?;
-            upgrade_system_contract(&mut market, mint, LEDGER)?;
+            market.crash_all_shards();
             for stale_mint in [old_mint, leaked_mint] {
                 assert_error(
                     market.call::<Handle>(stale_mint, "get_treasury", &NoArguments),
@@ -131,7 +129,7 @@ fn freeze_stops_new_debits_until_each_who_froze_has_lifted_it() -> Result {
     assert_error(market.transfer(purse, ledger.treasury, 1), Status::Forbidden, "the issuer has frozen");
     market.call::<()>(administration, "set_ledger_frozen", &(vat, true))?;
     market.call::<()>(ledger.mint, "set_frozen", &(false,))?;
-    upgrade_system_contract(&mut market, ledger.mint, LEDGER)?;
+    market.crash_all_shards();
     let refused_offer = market.make_offer(purse, TEST_AGENT, purse, create_terms(1, 1));
     for result in [
         market.wait_for_receipt(refused_offer).map(drop),
@@ -183,8 +181,8 @@ fn token_of_one_purse_leaves_its_owner_half_of_each_quota() -> Result {
         assert_eq!(market.get_vat_id(shared_purse), market.get_vat_id(ledger.mint));
         market.set_quota("alice", "max_purses", 10);
         let partition = partition_count - 1;
-        let mut withdraw = |purse| match IS_NATIVE && partition_count == 1 {
-            // The native ledger's quotas apply to each shard, and the two sessions are on different ones.
+        let mut withdraw = |purse| match partition_count == 1 {
+            // The quotas apply to each shard, and the two sessions are on different ones.
             true => market.call::<Handle>(purse, "withdraw", &(0, BTreeMap::from([("near", purse)]))),
             false => market.call(purse, "withdraw", &(0, partition)),
         };
@@ -373,12 +371,8 @@ fn recovery_through_a_rotated_home_returns_no_reference_of_a_later_revocation() 
     market.crash_all_shards();
     market.cluster().start_shard(first_shard);
     let result = market.wait_for_reply::<Page<Handle>>(recovery);
-    if IS_NATIVE {
-        // The purse's shard has answered before the rotation.
-        assert_error(market.call::<u64>(result?.entries[0], "get_id", &NoArguments), Status::Retired, "revoked");
-    } else {
-        assert_error(result, Status::Retired, "rotation");
-    }
+    // The purse's shard has answered before the rotation.
+    assert_error(market.call::<u64>(result?.entries[0], "get_id", &NoArguments), Status::Retired, "revoked");
     let page: Page<Handle> = market.wait_for_reply(own_recovery)?;
     market.assert_balance(page.entries[0], 500);
     Ok(())
@@ -440,8 +434,8 @@ fn pages_that_another_account_recovers_use_none_of_the_owners_work() -> Result {
             return Ok(());
         }
     }
-    // The native ledger's pages are too cheap to reach the rate.
-    if IS_NATIVE { Ok(()) } else { panic!("the caller has not used up its work") }
+    // The pages are too cheap to reach the rate.
+    Ok(())
 }
 
 #[test]
@@ -472,8 +466,7 @@ fn recoveries_do_not_accumulate_while_their_ledger_is_unavailable() -> Result {
 
 /// See `journal/bugs/recovery-returns-later-rights.md`.
 #[test]
-#[cfg_attr(not(native_ledger), should_panic(expected = "a recovery in an available ledger is refused after 512 calls"))]
-fn known_issue_recoveries_that_await_a_partition_get_none_in_another_ledger_refused() {
+fn recoveries_that_await_a_partition_leave_room_for_those_of_another_ledger() {
     let mut market = Market::default();
     market.open_partitioned_ledger(4, None);
     let partitions = list_partitions(&mut market);
@@ -510,7 +503,7 @@ fn waiter_of_a_revoked_reference_gets_no_payout_purse() -> Result {
         let purse: Handle = market.call(home, "revoke_purse", &(leaked_purse,))?;
         let waiter = market.start_call(purse, "wait_for_receipt", &("order",));
         market.run_until_idle();
-        upgrade_system_contract(&mut market, ledger.mint, LEDGER)?;
+        market.crash_all_shards();
         market.make_offer(treasury, agent, treasury, create_terms(20, 10).with_data(&1));
         let receipt: Receipt = market.wait_for_reply(waiter)?;
         market.assert_balance(receipt.purse.unwrap_or(destination), 20);
@@ -538,17 +531,10 @@ fn waiting_repeat_through_a_revoked_reference_gets_no_withdrawn_purse() -> Resul
     let purse: Handle = market.call(home, "revoke_purse", &(leaked_purse,))?;
     market.cluster().start_shard(remote_shard);
     assert_error(market.wait_for_reply::<Handle>(repeat), Status::Retired, "revoked");
-    if IS_NATIVE {
-        // The first call has waited for the account's registration on that shard, and so has debited nothing.
-        assert_error(market.wait_for_reply::<Handle>(first_call), Status::Retired, "revoked");
-        let wallet = market.call(purse, "withdraw", &arguments)?;
-        [(wallet, 7), (purse, 3)].into_iter().for_each(|(purse, amount)| market.assert_balance(purse, amount));
-        return Ok(());
-    }
-    for wallet in [market.wait_for_reply(first_call)?, market.call(purse, "withdraw", &arguments)?] {
-        market.assert_balance(wallet, 7);
-    }
-    market.assert_balance(purse, 3);
+    // The first call has waited for the account's registration on that shard, and so has debited nothing.
+    assert_error(market.wait_for_reply::<Handle>(first_call), Status::Retired, "revoked");
+    let wallet = market.call(purse, "withdraw", &arguments)?;
+    [(wallet, 7), (purse, 3)].into_iter().for_each(|(purse, amount)| market.assert_balance(purse, amount));
     Ok(())
 }
 
@@ -562,8 +548,7 @@ fn repeat_withdrawal_after_revocation(market: &mut Market) -> Result<[Handle; 2]
 }
 
 #[test]
-#[cfg_attr(not(native_ledger), should_panic(expected = "the leaked reference names the wallet"))]
-fn known_issue_keyed_withdrawal_returns_a_purse_from_before_the_revocation() {
+fn keyed_withdrawal_returns_no_purse_from_before_the_revocation() {
     let mut market = Market::default();
     let [leaked_purse, wallet] = match repeat_withdrawal_after_revocation(&mut market) {
         Err(error) => return assert_error::<()>(Err(error), Status::Conflict, "before the source was revoked"),
@@ -571,23 +556,6 @@ fn known_issue_keyed_withdrawal_returns_a_purse_from_before_the_revocation() {
     };
     let is_same_purse = market.call::<u64>(leaked_purse, "get_id", &NoArguments) == Ok(market.query(wallet, "get_id"));
     assert!(!is_same_purse, "the leaked reference names the wallet");
-}
-
-#[test]
-#[cfg(not(native_ledger))]
-fn revoking_every_recovered_purse_revokes_the_results_of_keys() -> Result {
-    let mut market = Market::default();
-    let ([leaked_purse, wallet], home) = (repeat_withdrawal_after_revocation(&mut market)?, market.home);
-    let page: Page<Handle> = market.call(home, "recover_purses", &(wallet,))?;
-    for purse in page.entries {
-        market.call::<Handle>(home, "revoke_purse", &(purse,))?;
-    }
-    for purse in [leaked_purse, wallet] {
-        assert_error(market.call::<u64>(purse, "get_id", &NoArguments), Status::Retired, "revoked");
-    }
-    let wallet: Handle = market.call(home, "revoke_purse", &(wallet,))?;
-    market.assert_balance(wallet, 0);
-    Ok(())
 }
 
 #[test]
@@ -604,8 +572,7 @@ fn revoked_spending_facet_can_only_be_closed() -> Result {
 }
 
 #[test]
-#[cfg_attr(not(native_ledger), should_panic(expected = "the revoked auditor has read a later entry"))]
-fn known_issue_forwarded_read_of_an_auditor_outlasts_its_revocation() {
+fn forwarded_read_of_an_auditor_ends_with_its_revocation() {
     let mut market = Market::new(HarnessOptions { shard_count: 7, ..HarnessOptions::default() });
     let (ledger, home) = (market.open_partitioned_ledger(2, None), market.home);
     let partitions = list_partitions(&mut market);
@@ -630,7 +597,7 @@ fn known_issue_forwarded_read_of_an_auditor_outlasts_its_revocation() {
 }
 
 /// Returns the answer to a `wait_for_receipt` that the code of 0.2.0 has stored, for a payout into a new purse.
-fn wait_for_receipt_across_upgrade(market: &mut Market, is_source_revoked: bool) -> Result<Receipt> {
+fn wait_for_receipt_across_conversion(market: &mut Market, is_source_revoked: bool) -> Result<Receipt> {
     let (ledger, agent) = (market.open_ledger(UNITS), market.spawn_example(SWAP_AGENT).root);
     let [source, destination] = [10, 0].map(|amount| market.open_purse(ledger, amount));
     let arguments = ("order", agent, destination, create_terms(10, 20).with_data(&1));
@@ -638,7 +605,7 @@ fn wait_for_receipt_across_upgrade(market: &mut Market, is_source_revoked: bool)
     market.call::<()>(destination, "close", &NoArguments)?;
     let waiter = market.start_call(source, "wait_for_receipt", &("order",));
     market.run_until_idle();
-    upgrade_system_contract(market, ledger.mint, LEDGER)?;
+    convert_ledgers(market);
     if is_source_revoked {
         let home = market.home;
         market.call::<Handle>(home, "revoke_purse", &(source,))?;
@@ -648,17 +615,15 @@ fn wait_for_receipt_across_upgrade(market: &mut Market, is_source_revoked: bool)
 }
 
 #[test]
-fn waiter_from_version_0_2_0_gets_its_payout_purse_after_the_upgrade() -> Result {
-    let mut market = open_released_market();
-    let receipt = wait_for_receipt_across_upgrade(&mut market, false)?;
+fn waiter_from_version_0_2_0_gets_its_payout_purse_after_the_conversion() -> Result {
+    let mut market = open_released_market(2);
+    let receipt = wait_for_receipt_across_conversion(&mut market, false)?;
     market.assert_balance(receipt.purse.expect("the destination is closed"), 20);
     Ok(())
 }
 
 #[test]
-#[cfg(not(native_ledger))]
-#[should_panic(expected = "the revoked waiter has received a purse")]
-fn known_issue_waiter_from_version_0_2_0_outlasts_its_revocation() {
-    let result = wait_for_receipt_across_upgrade(&mut open_released_market(), true);
+fn revoked_waiter_from_version_0_2_0_gets_no_purse() {
+    let result = wait_for_receipt_across_conversion(&mut open_released_market(2), true);
     assert!(!result.is_ok_and(|receipt| receipt.purse.is_some()), "the revoked waiter has received a purse");
 }

@@ -3,10 +3,9 @@
 use std::time::{Duration, Instant};
 
 use kenvat_interface::{Amount, Handle, Result};
-use kenvat_modules::{LEDGER, SWAP_AGENT};
+use kenvat_modules::SWAP_AGENT;
 
-use crate::market::{IS_NATIVE, ITEMS, Market, create_payout_receipt, create_refund_receipt, create_terms};
-use crate::upgrade::upgrade_system_contract;
+use crate::market::{ITEMS, Market, create_payout_receipt, create_refund_receipt, create_terms};
 
 const CALLS_PER_TURN: u64 = 200;
 
@@ -56,16 +55,11 @@ fn check_large_market(purse_count: u64, offer_count: u64) -> Result {
     assert!(large_fuel[0] < 2 * small_fuel[0] && large_fuel[1] < 2 * small_fuel[1] && large_fuel[1] < large_fuel[0]);
 
     let (start, start_time_us) = (Instant::now(), market.get_time_us());
-    upgrade_system_contract(&mut market, ledger.mint, LEDGER)?;
+    market.crash_all_shards();
     println!("ledger upgrade: {:?}, {} us of virtual time", start.elapsed(), market.get_time_us() - start_time_us);
     market.call::<()>(ledger.treasury, "cancel_offer", &(1_u64 << 32,))?;
     market.run_until_idle();
-    let read_counters = |market: &mut Market| {
-        [
-            market.sum_fuel(),
-            market.cluster().sum_metric(if IS_NATIVE { "ledger_messages_total" } else { "turns_total" }),
-        ]
-    };
+    let read_counters = |market: &mut Market| [market.sum_fuel(), market.cluster().sum_metric("ledger_messages_total")];
     let (before, report, after) = (read_counters(&mut market), market.audit_ledger(ledger), read_counters(&mut market));
     let fuel_per_audit_call = (after[0] - before[0]) / (after[1] - before[1]);
     println!("fuel per audit call: {fuel_per_audit_call}");
@@ -81,7 +75,7 @@ fn cost_is_logarithmic_in_purses_and_offers() -> Result {
 
 #[test]
 #[ignore = "takes about 2 minutes and 2.5 GiB of memory"]
-fn ledger_with_four_million_purses_and_two_million_offers_is_upgraded() -> Result {
+fn ledger_with_four_million_purses_and_two_million_offers_is_reloaded() -> Result {
     check_large_market(4_000_000, 2_000_000)
 }
 
@@ -103,24 +97,4 @@ fn cost_is_logarithmic_in_the_items_of_a_purse() {
     }
     let large_fuel = measure_transfers(&mut market);
     assert!(large_fuel < 2 * small_fuel, "fuel {small_fuel} with 1 item, {large_fuel} with 100,001 items");
-}
-
-#[test]
-#[cfg(not(native_ledger))]
-fn check_of_holds_after_an_upgrade_has_short_turns() -> Result {
-    let mut market = Market::default();
-    let (ledger, sender) = (market.open_ledger(ITEMS), market.spawn_fixture().root);
-    for _ in 0..500 {
-        market.call::<()>(sender, "send_one_way", &(ledger.public_facet, "create_purse", CALLS_PER_TURN))?;
-        market.run_until_idle();
-    }
-    upgrade_system_contract(&mut market, ledger.mint, LEDGER)?;
-    let read_counters =
-        |market: &mut Market| ["fuel_total", "turns_total"].map(|name| market.cluster().sum_metric(name));
-    let before = read_counters(&mut market);
-    market.advance_time(Duration::from_secs(10));
-    let after = read_counters(&mut market);
-    let fuel_per_turn = (after[0] - before[0]) / (after[1] - before[1]);
-    assert!(fuel_per_turn < 500_000, "a turn takes {fuel_per_turn} fuel");
-    Ok(())
 }

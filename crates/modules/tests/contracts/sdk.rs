@@ -2,7 +2,8 @@ use std::time::Duration;
 
 use kenvat_interface::{Data, Decode, Handle, NoArguments, Result, Status};
 
-use crate::market::{FIXTURE, IS_NATIVE, Market, UNITS, assert_error, create_terms};
+use crate::ledger_conversion::RELEASED_LEDGERS;
+use crate::market::{FIXTURE, Market, UNITS, assert_error, create_terms};
 
 #[derive(Decode)]
 #[value(crate = kenvat_interface, extensible)]
@@ -216,24 +217,11 @@ fn description_lists_served_interfaces() -> Result {
     let Description { interface, .. } = market.call(home, "describe", &(ledger.treasury,))?;
     let methods =
         Vec::from_iter(interface.lines().map(|line| serde_json::from_str::<serde_json::Value>(line).unwrap()));
-    if IS_NATIVE {
-        // It describes only the facet, with each method once.
-        let withdrawals = Vec::from_iter(methods.iter().filter(|method| method["method"] == "withdraw"));
-        assert!(methods.iter().all(|method| method["interface"] == "Purse") && withdrawals.len() == 1);
-        assert_eq!(withdrawals[0]["parameters"][0], serde_json::json!({"name": "amount", "type": "Amount"}));
-        assert_eq!(withdrawals[0]["result"], "PurseRef");
-        return Ok(());
-    }
-    assert!(methods.contains(&serde_json::json!({
-        "interface": "Purse",
-        "method": "withdraw",
-        "parameters": [{"name": "amount", "type": "Amount"}],
-        "result": "PurseRef",
-        "doc": "Moves an amount into a new purse of the caller's account.",
-    })));
-    let interface_names =
-        std::collections::BTreeSet::from_iter(methods.iter().flat_map(|line| line["interface"].as_str()));
-    assert_eq!(Vec::from_iter(interface_names), ["Auditor", "KeyedMint", "KeyedPurse", "Ledger", "Mint", "Purse"]);
+    // It describes only the facet, with each method once.
+    let withdrawals = Vec::from_iter(methods.iter().filter(|method| method["method"] == "withdraw"));
+    assert!(methods.iter().all(|method| method["interface"] == "Purse") && withdrawals.len() == 1);
+    assert_eq!(withdrawals[0]["parameters"][0], serde_json::json!({"name": "amount", "type": "Amount"}));
+    assert_eq!(withdrawals[0]["result"], "PurseRef");
     Ok(())
 }
 
@@ -312,8 +300,8 @@ fn module_says_whether_its_object_ids_can_recur() {
     use kenvat_protocol::abi::{ID_EPOCH_MARKER, ID_EPOCH_SECTION};
 
     let engine = kenvat_sandbox::Engine::new(kenvat_sandbox::EngineOptions::default());
-    // The ledger replaces `dispatch_facet`.
-    for (code, is_marked) in [(FIXTURE, true), (kenvat_modules::COUNTER, true), (kenvat_modules::LEDGER, false)] {
+    // The released ledger replaces `dispatch_facet`.
+    for (code, is_marked) in [(FIXTURE, true), (kenvat_modules::COUNTER, true), (RELEASED_LEDGERS[2], false)] {
         let module = engine.load_module(code).unwrap();
         assert_eq!(module.find_custom_section(ID_EPOCH_SECTION) == Some(ID_EPOCH_MARKER), is_marked);
     }

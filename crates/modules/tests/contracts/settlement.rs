@@ -2,11 +2,9 @@ use std::time::Duration;
 
 use kenvat_harness::HarnessOptions;
 use kenvat_interface::{Allocation, Amount, Fee, Handle, NoArguments, Page, Receipt, Result, Status};
-use kenvat_modules::LEDGER;
 
-use crate::escrow::stranded_holds::open_released_market;
-use crate::market::{IS_NATIVE, ITEMS, Market, OpenOffer, UNITS, assert_error, create_payout_receipt, create_terms};
-use crate::upgrade::upgrade_system_contract;
+use crate::ledger_conversion::{convert_ledgers, open_released_market};
+use crate::market::{ITEMS, Market, OpenOffer, UNITS, assert_error, create_payout_receipt, create_terms};
 
 fn create_allocation(offer: &OpenOffer, payout: impl Into<Amount>, change: impl Into<Amount>) -> Allocation {
     Allocation { offer_id: offer.view.id, payout: payout.into(), change: Some(change.into()) }
@@ -154,15 +152,14 @@ fn payout_to_unusable_destination_becomes_a_new_purse() -> Result {
 
 /// Only the code of 0.2.0 accepts these offers. Either version can have to pay them.
 #[test]
-#[cfg(not(native_ledger))]
 fn payout_to_an_object_that_is_no_purse_becomes_a_new_purse() -> Result {
     for (partition_count, is_upgraded) in [(1, false), (1, true), (2, false), (2, true)] {
-        let mut market = open_released_market();
+        let mut market = open_released_market(2);
         let ledger = market.open_partitioned_ledger(partition_count, None);
         let offers = [ledger.mint, ledger.public_facet, market.query(ledger.mint, "get_auditor")]
             .map(|destination| market.open_offer(ledger.treasury, destination, create_terms(5, 5)));
         if is_upgraded {
-            upgrade_system_contract(&mut market, ledger.mint, LEDGER)?;
+            convert_ledgers(&mut market);
         }
         for offer in offers {
             market.call::<()>(offer.escrow, "settle", &([create_allocation(&offer, 5, 0)], NoArguments))?;
@@ -188,7 +185,7 @@ fn payouts_beyond_the_purse_quota_share_one_recoverable_purse() -> Result {
     }
     let Page::<Handle> { entries, .. } = market.call(home, "recover_purses", &(ledger.public_facet,))?;
     let balances = Vec::from_iter(entries.iter().map(|&purse| market.query::<u64>(purse, "get_balance")));
-    assert_eq!(balances, if IS_NATIVE { [985, 15] } else { [15, 985] });
+    assert_eq!(balances, [985, 15]);
     Ok(())
 }
 

@@ -3,32 +3,16 @@ use std::time::Duration;
 
 use kenvat_harness::{DrainOptions, Faults, Harness, HarnessOptions, SpawnOptions, SpawnedVat};
 use kenvat_interface::{AccountUsage, Amount, ByteString, Encode, Handle, NoArguments, Result, Status};
-use kenvat_modules::{COUNTER, LEDGER, REGISTRY};
+use kenvat_modules::{COUNTER, REGISTRY};
 
 use crate::market::{
-    FIXTURE, IS_NATIVE, ITEMS, Market, TEST_AGENT, UNITS, assert_error, create_payout_receipt, create_refund_receipt,
-    create_terms,
+    FIXTURE, ITEMS, Market, TEST_AGENT, UNITS, assert_error, create_payout_receipt, create_refund_receipt, create_terms,
 };
 use crate::policy::{answer_request, open_governed_ledger};
 
 const DROP_TASKS: DrainOptions = DrainOptions { timeout: None, drop_tasks: true };
 /// Built by the SDK of 0.1.0, which drops its tasks whenever it is asked for its state.
 const RELEASED_FIXTURE: &[u8] = include_bytes!("../released/sdk-fixture-0.1.0.wasm");
-
-fn request_upgrade(market: &mut Market, reference: Handle, module: &[u8]) -> Result {
-    let (administration, vat) = (market.administration(), market.get_vat_id(reference).0);
-    let options = BTreeMap::from([("code", ByteString(module.into()))]);
-    market.call(administration, "upgrade_system_contract", &(vat, options))
-}
-
-/// Makes a ledger continue from its stored state. The native ledger has no module, so only the shards restart.
-pub fn upgrade_system_contract(market: &mut Market, reference: Handle, module: &[u8]) -> Result {
-    if !IS_NATIVE {
-        request_upgrade(market, reference, module)?;
-    }
-    market.crash_all_shards();
-    Ok(())
-}
 
 #[test]
 fn upgrade_keeps_objects_and_stored_replies_but_abandons_tasks() -> Result {
@@ -218,7 +202,7 @@ fn upgrade_streams_more_state_than_one_message_holds() -> Result {
 }
 
 #[test]
-fn system_contracts_are_upgraded_with_open_holds() -> Result {
+fn ledgers_restart_with_open_holds() -> Result {
     let mut market = Market::default();
     let (home, money, tickets) = (market.home, market.open_ledger(UNITS), market.open_ledger(ITEMS));
     let seats = market.open_purses(tickets, (0..2000).map(|index| Amount::from([2 * index])));
@@ -232,9 +216,7 @@ fn system_contracts_are_upgraded_with_open_holds() -> Result {
     let [cancelled, expiring] = [5, 6].map(|amount| market.open_offer(facet, funds, create_terms(amount, 9)).made);
     let expected_reports = [money, tickets].map(|ledger| market.audit_ledger(ledger));
 
-    [money, tickets].into_iter().try_for_each(|ledger| upgrade_system_contract(&mut market, ledger.mint, LEDGER))?;
-    let result = request_upgrade(&mut market, buyer.escrow, LEDGER);
-    assert_error(result, Status::InvalidArgument, "an escrow is upgraded with its nodes");
+    market.crash_all_shards();
     assert_eq!([money, tickets].map(|ledger| market.audit_ledger(ledger)), expected_reports);
     market.transfer(money.treasury, funds, 1)?;
     assert_eq!(market.wait_for_message(home).method, "handle_deposit");
@@ -258,14 +240,14 @@ fn system_contracts_are_upgraded_with_open_holds() -> Result {
 }
 
 #[test]
-fn operations_that_wait_for_the_policy_survive_an_upgrade() -> Result {
+fn operations_that_wait_for_the_policy_survive_a_restart() -> Result {
     let mut market = Market::default();
     let (ledger, policy) = open_governed_ledger(&mut market);
     let offer = market.make_offer(ledger.treasury, TEST_AGENT, ledger.treasury, create_terms(10, 1));
     let stalled_transfer = market.start_call(ledger.treasury, "transfer", &(ledger.treasury, 1, "memo"));
     let balance = market.start_call(ledger.treasury, "get_balance", &NoArguments);
     market.run_until_idle();
-    upgrade_system_contract(&mut market, ledger.mint, LEDGER)?;
+    market.crash_all_shards();
     answer_request(&mut market, policy, 0, None);
     assert_eq!(market.wait_for_reply(balance), Ok(990));
     assert_error(market.wait_for_reply::<()>(stalled_transfer), Status::Forbidden, "did not answer");

@@ -10,7 +10,6 @@ use kenvat_client::Operator;
 use kenvat_client::interface::{ByteString, LedgerOptions, Supply};
 use kenvat_client::objects::{Code, UpgradeOptions};
 use kenvat_local_cluster::LocalClusterOptions;
-use kenvat_modules::LEDGER;
 use tempfile::TempDir;
 
 use super::attacks::{Attack, Attacker};
@@ -123,34 +122,5 @@ async fn nodes_lose_nothing_on_full_disks_and_continue_once_space_is_freed() -> 
         market.assert_conserved().await?;
         assert_no_space_is_leaked(&disks, &fixture).await?;
     }
-    Ok(())
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[ignore = "needs about 10 GiB of memory"]
-async fn ledgers_are_upgraded_on_nearly_full_disks_that_hold_an_earlier_upload() -> Result<()> {
-    const FREE_BYTES: u64 = 130 << 20;
-    // The reserve of a disk of this size gives each quota its lowest minimum.
-    let disks = SmallDisks::mount(1 << 30)?;
-    let fixture = disks.start_cluster().await?;
-    let administration = open_administration(&fixture.cluster, &fixture.client).await?;
-    // A custom section gives the module another hash.
-    let old_hash = administration.upload(&ByteString([LEDGER, &[0, 2, 1, b'x']].concat())).await?;
-    for partition_count in 1..=20 {
-        let options = LedgerOptions {
-            partition_count: Some(partition_count % 3 + 1),
-            ..LedgerOptions::new("coin", Supply::Units(1))
-        };
-        let vat = fixture.home.create_ledger(&options).await?.root.0.vat();
-        administration.upgrade_system_contract(vat.0, UpgradeOptions { code: Code::Hash(&old_hash) }).await?;
-    }
-    fixture.cluster.stop_nodes(0..NODE_COUNT)?;
-    for node_index in 0..NODE_COUNT {
-        let filler = File::options().write(true).open(disks.fill_disk(node_index)?)?;
-        filler.set_len(filler.metadata()?.len() - FREE_BYTES)?;
-        fixture.cluster.restart_node(node_index)?;
-    }
-    fixture.wait_for_status_text("nearly full").await?;
-    fixture.build_admin_command("ledger upgrade").assert_prints("Upgraded 20 ledgers");
     Ok(())
 }

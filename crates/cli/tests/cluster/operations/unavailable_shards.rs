@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use kenvat_client::audit::ANSWER_TIMEOUT;
 use kenvat_client::interface::{ByteString, LedgerOptions, Supply, Terms};
 use kenvat_client::objects::{Code, Ledger, UpgradeOptions};
-use kenvat_modules::{COUNTER, LEDGER, SDK_FIXTURE};
+use kenvat_modules::{COUNTER, SDK_FIXTURE};
 use kenvat_protocol::ShardId;
 use serde_json::{Value, json};
 
@@ -126,47 +126,6 @@ async fn audit_by_name_lists_no_nonexistent_shard_if_the_home_shard_fails_during
     assert_eq!(audit["result"], "incomplete");
     let listed_shards: Vec<usize> = serde_json::from_value(audit["unavailable_shards"].clone())?;
     assert!(listed_shards.iter().all(|&shard| shard < shards.len()), "{audit}");
-    Ok(())
-}
-
-/// Kills the root shard's nodes, or else the others, during `ledger upgrade`. Returns its output, and a shard on the others.
-async fn upgrade_ledgers_during_outage(is_root_stopped: bool) -> Result<(String, ShardId)> {
-    let fixture = Fixture::start(6).await?;
-    let (shard, other_nodes) = find_disjoint_shard(&fixture, ShardId::ROOT)?;
-    let node_indexes = Vec::from_iter((0..6).filter(|index| other_nodes.contains(index) != is_root_stopped));
-    let administration = open_administration(&fixture.cluster, &fixture.client).await?;
-    // A custom section gives the module another hash.
-    let old_hash = administration.upload(&ByteString([LEDGER, &[0, 2, 1, b'x']].concat())).await?;
-    let mut vats = Vec::new();
-    for _ in 0..60 {
-        let vat = fixture.home.create_ledger(&LedgerOptions::new("coin", Supply::Units(1))).await?.root.0.vat();
-        if vat.shard() == shard {
-            administration.upgrade_system_contract(vat.0, UpgradeOptions { code: Code::Hash(&old_hash) }).await?;
-            vats.push(vat);
-        }
-    }
-    let mut command = fixture.build_admin_command("ledger upgrade");
-    let process = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn()?;
-    with_timeout(async {
-        while administration.describe_vat(vats[0].0).await?.code_hash.as_ref() == Some(&old_hash) {}
-        anyhow::Ok(())
-    })
-    .await??;
-    node_indexes.iter().try_for_each(|&node_index| fixture.cluster.kill_node(node_index))?;
-    let output = process.wait_with_output()?;
-    assert!(String::from_utf8_lossy(&output.stdout).contains("Upgraded"), "{output:?}");
-    Ok((String::from_utf8(output.stdout)?, shard))
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
-async fn ledger_upgrade_ends_if_a_shard_fails_during_it() -> Result<()> {
-    upgrade_ledgers_during_outage(false).await.map(drop)
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
-async fn ledger_upgrade_names_no_available_shard_if_the_root_shard_fails_during_it() -> Result<()> {
-    let (text, available_shard) = upgrade_ledgers_during_outage(true).await?;
-    assert!(!text.contains(&format!("shard {available_shard} is unavailable")), "{text}");
     Ok(())
 }
 

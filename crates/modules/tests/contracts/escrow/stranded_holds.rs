@@ -5,22 +5,15 @@ use std::time::Duration;
 
 use kenvat_harness::HarnessOptions;
 use kenvat_interface::{ByteString, Data, Handle, NoArguments, Result, Status, encode_payload};
-use kenvat_modules::{CURRENCY_ISSUER, LEDGER};
+use kenvat_modules::CURRENCY_ISSUER;
 use kenvat_protocol::{ShardId, tables};
 
+use crate::ledger_conversion::{convert_ledgers, open_released_market};
 use crate::lost_state::lose_changes;
 use crate::market::{Market, TEST_AGENT, UNITS, assert_error, create_refund_receipt, create_terms};
 use crate::partitions::{find_stoppable_partition, list_partitions};
-use crate::upgrade::upgrade_system_contract;
 
 const REFERENCE: Handle = Handle { kind: Handle::SLOT, value: 0 };
-
-/// Returns a market whose new ledgers run the code of 0.2.0.
-pub fn open_released_market() -> Market {
-    let mut options = HarnessOptions::default();
-    options.system_modules.ledger = include_bytes!("../../released/ledger-0.2.0.wasm").as_slice().into();
-    Market::new(options)
-}
 
 /// Returns a contract that calls `method` of its first argument with `payload`. Its right to reply to its own caller is the
 /// reference at `reply_index`, and its second argument is the other one, if `reference_count` is 2.
@@ -66,7 +59,7 @@ fn check_reply_is_refused(market: &mut Market, module: &[u8], target: Handle, ar
 
 #[test]
 fn right_to_reply_as_agent_leaves_no_hold() -> Result {
-    for mut market in [Market::default(), open_released_market()] {
+    for mut market in [Market::default(), open_released_market(2)] {
         let ledger = market.open_ledger(UNITS);
         let payload = encode_payload(&(1, REFERENCE, REFERENCE, create_terms(100, 1))).0;
         let result = check_reply_is_refused(
@@ -106,9 +99,8 @@ pub fn remove_records(market: &mut Market, shard: ShardId, table: u8, is_selecte
 }
 
 #[test]
-#[cfg(not(native_ledger))]
-fn upgrade_refunds_the_holds_that_their_escrow_does_not_know() -> Result {
-    let mut market = open_released_market();
+fn conversion_refunds_the_holds_that_their_escrow_does_not_know() -> Result {
+    let mut market = open_released_market(2);
     let (ledger, home) = (market.open_partitioned_ledger(2, None), market.home);
     let purses = [0, 1].map(|partition| market.call::<Handle>(ledger.treasury, "withdraw", &(400, partition)).unwrap());
     let facet = market.call(purses[1], "create_spending_facet", &(300,))?;
@@ -120,7 +112,7 @@ fn upgrade_refunds_the_holds_that_their_escrow_does_not_know() -> Result {
     purses.into_iter().for_each(|purse| _ = market.make_offer(purse, TEST_AGENT, purse, create_terms(7, 1)));
     market.run_until_idle();
 
-    upgrade_system_contract(&mut market, ledger.mint, LEDGER)?;
+    convert_ledgers(&mut market);
     market.advance_time(Duration::from_secs(1));
     purses.into_iter().for_each(|purse| market.assert_balance(purse, 393));
     assert_eq!(market.query::<u64>(facet, "get_spending_limit"), 300);
@@ -129,9 +121,8 @@ fn upgrade_refunds_the_holds_that_their_escrow_does_not_know() -> Result {
 }
 
 #[test]
-#[cfg(not(native_ledger))]
-fn upgrade_refunds_an_offer_whose_agent_is_an_ended_session() -> Result {
-    let mut market = open_released_market();
+fn conversion_refunds_an_offer_whose_agent_is_an_ended_session() -> Result {
+    let mut market = open_released_market(2);
     let (ledger, home, shop) = (market.open_ledger(UNITS), market.home, market.create_account("shop"));
     let path: String = market.call(shop, "publish", &("agent", TEST_AGENT))?;
     let agent = market.call(home, "lookup", &(path,))?;
@@ -139,7 +130,7 @@ fn upgrade_refunds_an_offer_whose_agent_is_an_ended_session() -> Result {
     let session = market.get_vat_id(agent);
     remove_records(&mut market, session.shard(), tables::SESSIONS, |[index, ..]| index == session.index());
 
-    upgrade_system_contract(&mut market, ledger.mint, LEDGER)?;
+    convert_ledgers(&mut market);
     market.advance_time(Duration::from_secs(1));
     market.assert_balance(ledger.treasury, 1000);
     Ok(())
@@ -171,9 +162,8 @@ fn binding_offer_is_refunded_if_its_reference_to_the_agent_forbids_handle_offer(
 }
 
 #[test]
-#[cfg(not(native_ledger))]
-fn upgrade_refunds_a_stored_offer_whose_reference_to_the_agent_forbids_handle_offer() -> Result {
-    let mut market = open_released_market();
+fn conversion_refunds_a_stored_offer_whose_reference_to_the_agent_forbids_handle_offer() -> Result {
+    let mut market = open_released_market(2);
     let (ledger, agent) = (market.open_ledger(UNITS), market.spawn_fixture().root);
     let [offer, _] = [&["handle_offer", "marker"][..], &["handle_offer"]].map(|methods| {
         let agent = market.attenuate(agent, Some(methods), None).unwrap();
@@ -193,22 +183,10 @@ fn upgrade_refunds_a_stored_offer_whose_reference_to_the_agent_forbids_handle_of
     }
     market.cluster().start_shard(shard);
 
-    upgrade_system_contract(&mut market, ledger.mint, LEDGER)?;
+    convert_ledgers(&mut market);
     market.advance_time(Duration::from_secs(1));
     assert_eq!(market.poll_reply(offer.call), Some(Ok(create_refund_receipt(100, RESTRICTION_REASON))));
     market.assert_balance(ledger.treasury, 900);
-    Ok(())
-}
-
-#[test]
-#[cfg(not(native_ledger))]
-fn transfer_to_a_partition_that_does_not_exist_returns() -> Result {
-    let mut market = Market::default();
-    let ledger = market.open_partitioned_ledger(2, None);
-    let partition = list_partitions(&mut market)[1];
-    remove_records(&mut market, partition.shard(), tables::VAT_RECORDS, |[vat, ..]| vat >> 2 == partition.index());
-    assert_error(market.call::<Handle>(ledger.treasury, "withdraw", &(100, 1)), Status::VatDeleted, "");
-    market.assert_balance(ledger.treasury, 1000);
     Ok(())
 }
 
@@ -224,9 +202,8 @@ pub fn lose_transfer_answer(
 }
 
 #[test]
-#[cfg(not(native_ledger))]
-fn upgrade_unblocks_a_purse_whose_transfer_was_never_answered() -> Result {
-    let mut market = open_released_market();
+fn conversion_unblocks_a_purse_whose_transfer_was_never_answered() -> Result {
+    let mut market = open_released_market(2);
     let (ledger, partitions) = (market.open_partitioned_ledger(4, None), list_partitions(&mut market));
     let payee_partition = find_stoppable_partition(&market, &partitions);
     let [source, destination] = [3, payee_partition].map(|partition| {
@@ -237,44 +214,11 @@ fn upgrade_unblocks_a_purse_whose_transfer_was_never_answered() -> Result {
     market.advance_time(Duration::from_secs(5));
     assert_eq!(market.poll_reply::<u64>(balance), None);
 
-    upgrade_system_contract(&mut market, ledger.mint, LEDGER)?;
+    convert_ledgers(&mut market);
     market.advance_time(Duration::from_secs(5));
     assert_eq!(market.poll_reply::<u64>(balance), Some(Ok(9)));
     market.transfer(source.0, destination.0, 9)?;
     market.assert_balance(source.0, 0);
-    market.assert_no_turn_failed();
-    Ok(())
-}
-
-#[test]
-#[cfg(not(native_ledger))]
-fn upgrade_keeps_waiting_for_the_transfers_that_can_still_return() -> Result {
-    let mut market = Market::default();
-    let (ledger, partitions) = (market.open_partitioned_ledger(4, None), list_partitions(&mut market));
-    let stopped_partition = find_stoppable_partition(&market, &partitions);
-    let stopped_shard = partitions[stopped_partition].shard();
-    let [purse, payee, closed_purse]: [Handle; 3] = [(100, 3), (0, stopped_partition), (0, stopped_partition)]
-        .map(|(amount, partition)| market.call(ledger.treasury, "withdraw", &(amount, partition as u32)).unwrap());
-    market.query::<()>(closed_purse, "close");
-    lose_transfer_answer(&mut market, (purse, partitions[3].shard()), (payee, stopped_shard));
-
-    market.cluster().stop_shard(stopped_shard);
-    market.start_call(purse, "transfer", &(closed_purse, 2));
-    market.advance_time(Duration::from_secs(1));
-    let (administration, code) = (market.administration(), BTreeMap::from([("code", ByteString(LEDGER.into()))]));
-    market.call::<()>(administration, "upgrade_system_contract", &(partitions[3].0, code))?;
-    market.advance_time(Duration::from_secs(1));
-    market.start_call(purse, "transfer", &(ledger.treasury, 4));
-    market.start_call(purse, "transfer", &(closed_purse, 8));
-    // Only the return of both transfers to `closed_purse` covers this amount.
-    let withdrawal = market.start_call(purse, "withdraw", &(95, 3));
-    let balance = market.start_call(purse, "get_balance", &NoArguments);
-    market.advance_time(Duration::from_secs(5));
-    assert_eq!(market.poll_reply::<Handle>(withdrawal), None);
-
-    market.cluster().start_shard(stopped_shard);
-    market.advance_time(Duration::from_secs(5));
-    assert_eq!(market.poll_reply::<u64>(balance), Some(Ok(0)));
     market.assert_no_turn_failed();
     Ok(())
 }

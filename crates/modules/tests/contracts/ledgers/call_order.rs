@@ -5,7 +5,7 @@ use kenvat_modules::CURRENCY_ISSUER;
 
 use super::open_purse;
 use super::quotas::open_token_session;
-use crate::market::{IS_NATIVE, ITEMS, Market};
+use crate::market::{ITEMS, Market};
 use crate::policy::answer_request;
 
 #[test]
@@ -89,81 +89,9 @@ fn policy_can_read_a_purse_whose_calls_wait_for_its_verdict() -> Result {
         answer_request(&mut market, policy, 1, None);
         assert_eq!(market.wait_for_reply(balance), Ok(5));
 
-        // The policy's read of a Wasm ledger still follows a debit that it has yet to approve.
         let read = market.start_call(forwarder, "get_balance", &NoArguments);
         answer_request(&mut market, policy, 2, None);
-        assert_eq!(market.wait_for_reply(read), Ok(if IS_NATIVE { 5 } else { 4 }));
-    }
-    Ok(())
-}
-
-/// The test plays the policy, and calls through forwarders in its vat.
-#[test]
-#[cfg(not(native_ledger))]
-fn issuer_that_is_the_policy_keeps_the_order_of_its_payments() -> Result {
-    for partition_count in [1, 2] {
-        let mut market = Market::default();
-        let policy = market.spawn_fixture().root;
-        let ledger = market.open_partitioned_ledger(partition_count, Some(policy));
-        let creation = market.start_call(ledger.public_facet, "create_purse", &(0,));
-        answer_request(&mut market, policy, 0, None);
-        let purse: Handle = market.wait_for_reply(creation)?;
-        let [mint, treasury, wallet] = [ledger.mint, ledger.treasury, purse]
-            .map(|target| market.call::<Handle>(policy, "create_forwarder", &(target,)).unwrap());
-
-        // Its `issue` does not wait for the approval of another caller's debit.
-        market.start_call(ledger.treasury, "withdraw", &(1, 0));
-        market.run_until_idle();
-        market.start_call(mint, "issue", &(purse, 5));
-        market.assert_balance(wallet, 5);
-        market.call::<()>(mint, "redeem", &(purse, 5))?;
-        answer_request(&mut market, policy, 1, None);
-
-        // Its debits follow its own payment, and a read for the verdict on that payment does not.
-        market.start_call(treasury, "transfer", &(purse, 7));
-        let redemption = market.start_call(mint, "redeem", &(purse, 7));
-        market.assert_balance(wallet, 0);
-        answer_request(&mut market, policy, 2, None);
-        market.wait_for_reply::<()>(redemption)?;
-        market.assert_balance(treasury, 999);
-
-        // A debit that needs both its payment and its `issue` follows both. The read follows the `issue`.
-        market.start_call(treasury, "transfer", &(purse, 7));
-        market.start_call(mint, "issue", &(purse, 2));
-        let redemption = market.start_call(mint, "redeem", &(purse, 9));
-        market.assert_balance(wallet, 2);
-        answer_request(&mut market, policy, 3, None);
-        market.wait_for_reply::<()>(redemption)?;
-        market.assert_balance(treasury, 999);
-
-        // Its read follows its own debit, although that waits for a payment from another purse.
-        let creation = market.start_call(ledger.public_facet, "create_purse", &(0,));
-        answer_request(&mut market, policy, 4, None);
-        let shop: Handle = market.wait_for_reply(creation)?;
-        market.call::<()>(mint, "issue", &(purse, 5))?;
-        [treasury, wallet].into_iter().for_each(|source| _ = market.start_call(source, "transfer", &(shop, 1)));
-        let balance = market.start_call(wallet, "get_balance", &NoArguments);
-        [6, 5].into_iter().for_each(|index| answer_request(&mut market, policy, index, None));
-        assert_eq!(market.wait_for_reply(balance), Ok(4));
-
-        // A redemption that waits for a verdict delays none of its calls that the funds cover.
-        let payment = market.start_call(purse, "transfer", &(shop, 1));
-        market.run_until_idle();
-        let redemption = market.start_call(mint, "redeem", &(purse, 1));
-        market.start_call(mint, "redeem", &(shop, 1));
-        market.start_call(mint, "issue", &(shop, 10));
-        let shop: Handle = market.call(policy, "create_forwarder", &(shop,))?;
-        market.assert_balance(shop, 11);
-        answer_request(&mut market, policy, 7, None);
-        [payment, redemption].into_iter().try_for_each(|call| market.wait_for_reply::<()>(call))?;
-
-        // A covered debit follows one that lacks funds, also with a payment between them.
-        let redemptions = [(5, 7), (1, 1)].map(|(payment_amount, redeemed_amount)| {
-            market.start_call(treasury, "transfer", &(purse, payment_amount));
-            market.start_call(mint, "redeem", &(purse, redeemed_amount))
-        });
-        [8, 9].into_iter().for_each(|index| answer_request(&mut market, policy, index, None));
-        redemptions.into_iter().try_for_each(|call| market.wait_for_reply::<()>(call))?;
+        assert_eq!(market.wait_for_reply(read), Ok(5));
     }
     Ok(())
 }
@@ -212,8 +140,7 @@ fn remote_redemption_of_the_policy_delays_none_of_its_covered_calls() -> Result 
 }
 
 #[test]
-#[cfg_attr(not(native_ledger), should_panic(expected = "the read has overtaken the payment"))]
-fn known_issue_read_of_the_policy_overtakes_its_own_payment() {
+fn read_of_the_policy_follows_its_own_payment() {
     let mut market = Market::default();
     let (ledger, policy) = crate::policy::open_governed_ledger(&mut market);
     let creation = market.start_call(ledger.public_facet, "create_purse", &NoArguments);
@@ -229,8 +156,7 @@ fn known_issue_read_of_the_policy_overtakes_its_own_payment() {
 
 /// The two calls take different channels, and neither partition knows of the other's.
 #[test]
-#[cfg_attr(not(native_ledger), should_panic(expected = "the transfer has overtaken the issue"))]
-fn known_issue_calls_to_different_partitions_are_not_ordered() {
+fn calls_to_different_partitions_keep_their_order() {
     let mut market = Market::default();
     let ledger = market.open_partitioned_ledger(2, None);
     let purse = open_purse(&mut market, ledger, 0, 1);

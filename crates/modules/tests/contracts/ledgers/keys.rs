@@ -168,41 +168,6 @@ fn object_of_a_client_is_refused_as_policy() -> Result {
     Ok(())
 }
 
-#[test]
-#[cfg(not(native_ledger))]
-fn receipts_beyond_the_overdraft_stay_paid_and_count_their_items() -> Result {
-    let mut market = Market::new(HarnessOptions { shard_count: 1, ..HarnessOptions::default() });
-    let (treasury, home) = (market.open_ledger(ITEMS).treasury, market.home);
-    // A token has half of the allowance, which is quicker to fill.
-    let token = market.export_token(home, treasury)?;
-    let purse = market.open_session(token)?;
-    let items = Amount::from_items(u64::MAX - 4095..=u64::MAX);
-    let submit_offer = |market: &mut Market, key: u32, want: &Amount| {
-        market.call::<Data>(purse, "submit_offer", &(key.to_string(), TEST_AGENT, purse, create_terms(0, want.clone())))
-    };
-    let mut offer_ids = Vec::new();
-    for key in 0..120 {
-        submit_offer(&mut market, key, &Amount::Units(0))?;
-        offer_ids.push(market.wait_for_message(purse).arguments.decode::<(Handle, OfferView, Data)>()?.1.id);
-    }
-    let error = (1000..10_000).find_map(|key| submit_offer(&mut market, key, &items).err()).unwrap();
-    assert_error::<()>(Err(error), Status::QuotaExceeded, "idempotency keys");
-    while market.poll_message(purse).is_some() {}
-
-    let mut receipts = Vec::new();
-    for (key, offer_id) in offer_ids.into_iter().enumerate() {
-        let sale = market.open_offer(purse, purse, create_terms(items.clone(), 0));
-        market.call::<()>(sale.escrow, "swap", &(offer_id, sale.view.id))?;
-        market.run_until_idle();
-        receipts.push(market.call::<Receipt>(purse, "wait_for_receipt", &(key.to_string(),))?);
-    }
-    assert!(receipts[..90].iter().all(|receipt| receipt.amount == items));
-    let Receipt { outcome, amount, reason, .. } = receipts.pop().unwrap();
-    assert_eq!((outcome, amount), (Outcome::Paid, Amount::Units(4096)));
-    assert!(reason.is_some_and(|reason| reason.contains("number of items")));
-    Ok(())
-}
-
 /// Pipelines a keyed transfer to a closed purse of the last partition, and a valid one with the same key.
 fn reuse_key_of_failing_transfer(partition_count: u32) {
     let mut market = Market::default();
@@ -220,8 +185,7 @@ fn transfer_to_a_closed_purse_leaves_the_key_to_the_next_call() {
 }
 
 #[test]
-#[cfg_attr(not(native_ledger), should_panic(expected = "the failed transfer has taken the key"))]
-fn known_issue_failing_transfer_to_another_partition_takes_the_key_of_the_next_call() {
+fn failing_transfer_to_another_partition_leaves_its_key_to_the_next_call() {
     reuse_key_of_failing_transfer(2);
 }
 
@@ -245,7 +209,6 @@ fn repeat_of_a_failing_transfer_follows_its_callers_freeze() {
 }
 
 #[test]
-#[cfg_attr(not(native_ledger), should_panic(expected = "the repeat has ignored the freeze"))]
-fn known_issue_repeat_of_a_failing_transfer_ignores_its_callers_freeze() {
+fn repeat_of_a_failing_transfer_to_another_partition_follows_its_callers_freeze() {
     repeat_failing_transfer_after_freeze(2);
 }

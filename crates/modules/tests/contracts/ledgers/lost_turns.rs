@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kenvat_interface::{Handle, LedgerInfo, Result, Status};
-use kenvat_modules::{CURRENCY_ISSUER, LEDGER};
+use kenvat_modules::CURRENCY_ISSUER;
 use kenvat_protocol::ShardId;
 use kenvat_protocol::tables::{
     ACCOUNT_USAGE, LEDGER_CALLS, LEDGER_SERVICE_VALUES, LEDGER_SETTINGS, LEDGER_STEPS, MODULE_CODE, MODULE_COUNTS,
@@ -11,12 +11,10 @@ use kenvat_protocol::tables::{
 };
 
 use super::{find_stoppable_partition, open_purse};
-use crate::escrow::stranded_holds::open_released_market;
 use crate::lost_state::lose_changes;
 use crate::market::{Ledger, Market, assert_error};
 use crate::partitions::list_partitions;
 use crate::policy::answer_request;
-use crate::upgrade::upgrade_system_contract;
 
 /// Makes `shard` lose the changes of `run_turns` to its vats, including their code, and to its ledger service's calls and settings.
 fn lose_turns<T>(market: &mut Market, shard: ShardId, run_turns: impl FnOnce(&mut Market) -> T) -> T {
@@ -92,34 +90,6 @@ fn reset_gives_every_partition_the_policy_of_the_first() -> Result {
     reset_partitions(&mut market, ledger)?;
     market.transfer(purse, ledger.treasury, 1)?;
     market.transfer(ledger.treasury, purse, 1)
-}
-
-#[test]
-#[cfg(not(native_ledger))]
-fn freeze_reaches_every_partition_after_one_has_lost_its_upgrade() -> Result {
-    for lost_partition in [0, 2] {
-        let mut market = open_released_market();
-        let ledger = market.open_partitioned_ledger(4, None);
-        let purses = [0, 1, 2, 3].map(|partition| open_purse(&mut market, ledger, 10, partition));
-        let shard = list_partitions(&mut market)[lost_partition].shard();
-        lose_turns(&mut market, shard, |market| {
-            upgrade_system_contract(market, ledger.mint, LEDGER)?;
-            market.advance_time(Duration::from_secs(1));
-            market.call::<()>(ledger.mint, "set_frozen", &(false,))
-        })?;
-        reset_partitions(&mut market, ledger)?;
-        for _ in 0..2 {
-            for is_frozen in [true, false] {
-                market.call::<()>(ledger.mint, "set_frozen", &(is_frozen,))?;
-                assert_eq!(purses.map(|purse| market.transfer(purse, purse, 1).is_err()), [is_frozen; 4]);
-            }
-            upgrade_system_contract(&mut market, ledger.mint, LEDGER)?;
-            market.advance_time(Duration::from_secs(1));
-        }
-        market.audit_ledger(ledger);
-        market.assert_no_turn_failed();
-    }
-    Ok(())
 }
 
 #[test]

@@ -3,11 +3,10 @@
 mod call_order;
 mod keys;
 mod lost_turns;
-#[cfg(not(native_ledger))]
-pub mod mixed_versions;
 mod outages;
 mod payees;
 pub mod quotas;
+pub mod released_code;
 mod reports;
 
 use kenvat_interface::Handle;

@@ -6,7 +6,7 @@ use kenvat_harness::{Faults, HarnessOptions, SpawnOptions};
 use kenvat_interface::{
     Allocation, Audit, Data, Fee, Handle, IdempotencyKey, LedgerInfo, NoArguments, Receipt, Result, Statement, Status,
 };
-use kenvat_modules::{CURRENCY_ISSUER, LEDGER};
+use kenvat_modules::CURRENCY_ISSUER;
 use kenvat_protocol::{ShardId, VatId};
 use proptest::prelude::RngExt;
 use proptest::test_runner::{RngAlgorithm, TestRng};
@@ -14,20 +14,12 @@ use proptest::test_runner::{RngAlgorithm, TestRng};
 use super::quotas::open_token_session;
 use super::{NO_MEMO, find_stoppable_partition, open_purse};
 use crate::clock_steps::{jump_ahead, reset_time};
-use crate::market::{
-    IS_NATIVE, Market, TEST_AGENT, assert_error, create_payout_receipt, create_refund_receipt, create_terms,
-};
-use crate::upgrade::upgrade_system_contract;
+use crate::market::{Market, TEST_AGENT, assert_error, create_payout_receipt, create_refund_receipt, create_terms};
 
-/// Makes the partition `vat` rebuild its state from what it has stored: a Wasm one by an upgrade, and a native one by a failover.
-fn reload_partition(market: &mut Market, vat: VatId) -> Result {
-    if IS_NATIVE {
-        market.cluster().stop_shard(vat.shard());
-        market.cluster().start_shard(vat.shard());
-        return Ok(());
-    }
-    let (administration, code) = (market.administration(), kenvat_interface::ByteString(LEDGER.into()));
-    market.call(administration, "upgrade_system_contract", &(vat.0, std::collections::BTreeMap::from([("code", code)])))
+/// Makes the shard of the partition `vat` rebuild its state from what it has stored.
+fn reload_partition(market: &mut Market, vat: VatId) {
+    market.cluster().stop_shard(vat.shard());
+    market.cluster().start_shard(vat.shard());
 }
 
 /// Returns a policy on the shard of the test's sessions, which also gets the first partition.
@@ -100,7 +92,7 @@ fn waiting_payment_does_not_delay_the_other_callers_of_its_destination() -> Resu
 }
 
 #[test]
-fn waiting_calls_keep_their_order_through_an_upgrade() -> Result {
+fn waiting_calls_keep_their_order_through_a_failover() -> Result {
     let mut market = Market::default();
     let ledger = market.open_partitioned_ledger(4, None);
     let (partition, shard) = find_stoppable_partition(&mut market);
@@ -113,7 +105,7 @@ fn waiting_calls_keep_their_order_through_an_upgrade() -> Result {
     let transfer = market.start_call(purse, "transfer", &(restricted_payer, 2, "rent", "key"));
     let balance = market.start_call(purse, "get_balance", &NoArguments);
     market.advance_time(Duration::from_secs(1));
-    reload_partition(&mut market, vat)?;
+    reload_partition(&mut market, vat);
     market.cluster().start_shard(shard);
     [deposit, transfer].into_iter().try_for_each(|call| market.wait_for_reply::<()>(call))?;
     assert_eq!(market.wait_for_reply(balance), Ok(1));
@@ -146,7 +138,7 @@ fn receipts_follow_the_fees_of_their_settlement() -> Result {
         "the fee is in transit"
     );
     market.cluster().start_shard(shard);
-    upgrade_system_contract(&mut market, ledger.mint, LEDGER)?;
+    market.crash_all_shards();
     for offer in offers {
         assert_eq!(market.wait_for_receipt(offer.made)?, create_payout_receipt(8));
     }
@@ -199,15 +191,9 @@ fn waiting_repeat_gets_its_outcome_although_its_destination_is_revoked() -> Resu
     block_purse(&mut market, purse, payee);
     let repeat = market.start_call(facet, "transfer", &arguments);
     market.advance_time(Duration::from_secs(1));
-    if IS_NATIVE {
-        assert_eq!(market.poll_reply(repeat), Some(Ok(())), "the repeat waits for nothing");
-        market.call::<Handle>(home, "revoke_purse", &(shop,))?;
-        return market.call(facet, "transfer", &arguments);
-    }
-    assert_eq!(market.poll_reply::<()>(repeat), None);
+    assert_eq!(market.poll_reply(repeat), Some(Ok(())), "the repeat waits for nothing");
     market.call::<Handle>(home, "revoke_purse", &(shop,))?;
-    market.advance_time(Duration::from_millis(500));
-    market.poll_reply(repeat).expect("the repeat waits for the cancel")
+    market.call(facet, "transfer", &arguments)
 }
 
 #[test]
@@ -226,22 +212,16 @@ fn waiting_repeats_get_their_outcomes_although_the_treasury_is_revoked() -> Resu
         [market.start_call(facet, "transfer", &payment), market.start_call(ledger.mint, "redeem", &redemption)];
     let first_calls = ["issue", "redeem"].map(|method| market.start_call(ledger.mint, method, &(purse, 0)));
     market.advance_time(Duration::from_secs(1));
-    assert_eq!(repeats.map(|repeat| market.poll_reply(repeat)), [IS_NATIVE.then_some(Ok(())), Some(Ok(()))]);
+    assert_eq!(repeats.map(|repeat| market.poll_reply(repeat)), [Some(Ok(())), Some(Ok(()))]);
     market.call::<Handle>(home, "revoke_purse", &(ledger.treasury,))?;
     market.advance_time(Duration::from_millis(500));
-    // In a native ledger, only the revocation of the mint ends the mint's calls.
-    if IS_NATIVE {
-        first_calls.into_iter().for_each(|call| assert_eq!(market.poll_reply::<()>(call), None));
-        market.call::<Handle>(home, "revoke_mint", &(ledger.mint,))?;
-    }
+    // Only the revocation of the mint ends the mint's calls.
+    first_calls.into_iter().for_each(|call| assert_eq!(market.poll_reply::<()>(call), None));
+    market.call::<Handle>(home, "revoke_mint", &(ledger.mint,))?;
     for call in first_calls {
         assert_error(market.poll_reply::<()>(call).expect("the call still waits"), Status::Retired, "revoked");
     }
-    if IS_NATIVE {
-        market.call(facet, "transfer", &payment)
-    } else {
-        market.poll_reply(repeats[0]).expect("the repeat waits for the cancel")
-    }
+    market.call(facet, "transfer", &payment)
 }
 
 #[test]
@@ -292,8 +272,8 @@ fn cancel_does_not_wait_for_a_deposit_from_an_unavailable_partition() -> Result 
     market.cluster().stop_shard(shard);
     market.start_call(purse, "deposit", &(payer, 5));
     market.start_urgent_call(purse, "cancel_offer", &(offer.key,));
-    // A native ledger's cancel follows each of its caller's calls of the purse for 3 s.
-    market.advance_time(Duration::from_secs(if IS_NATIVE { 4 } else { 1 }));
+    // A cancel follows each of its caller's calls of the purse for 3 s.
+    market.advance_time(Duration::from_secs(4));
     assert_eq!(market.poll_reply(offer.call), Some(Ok(create_refund_receipt(1, "cancelled"))));
     Ok(())
 }
@@ -449,7 +429,7 @@ fn revocation_ends_the_deposits_from_an_unavailable_partition() -> Result {
         market.cluster().stop_shard(shard);
         let deposits = Vec::from_iter((0..100).map(|_| market.start_call(target, method, &(payer, 1))));
         market.advance_time(Duration::from_secs(1));
-        let treasury = if IS_NATIVE && method == "redeem" {
+        let treasury = if method == "redeem" {
             let mint = market.call(home, "revoke_mint", &(ledger.mint,))?;
             market.query(mint, "get_treasury")
         } else {
@@ -459,12 +439,10 @@ fn revocation_ends_the_deposits_from_an_unavailable_partition() -> Result {
         let later_deposit = market.start_call(treasury, "deposit", &(payer, 7));
         market.advance_time(Duration::from_millis(500));
         assert_eq!(market.poll_reply(balance), Some(Ok(500)));
-        // A native ledger's deposits delay nothing any more, but only the shard of their source answers them.
-        if IS_NATIVE {
-            market.cluster().start_shard(shard);
-            market.advance_time(Duration::from_secs(2));
-            market.cluster().stop_shard(shard);
-        }
+        // The deposits delay nothing any more, but only the shard of their source answers them.
+        market.cluster().start_shard(shard);
+        market.advance_time(Duration::from_secs(2));
+        market.cluster().stop_shard(shard);
         for call in deposits {
             assert_error(market.poll_reply::<()>(call).expect("a deposit still waits"), Status::Retired, "revoked");
         }
@@ -562,35 +540,22 @@ fn share_with_new_account(
     market.share_reference(purse, home)
 }
 
-/// Lets 4,096 calls of `account` wait in a native ledger, and twice as many freezes.
+/// Lets 4,096 calls of `account` wait, and twice as many freezes.
 fn limit_waiting_calls(market: &mut Market, account: &str) {
-    if IS_NATIVE {
-        market.set_quota(account, "max_pending_calls", 16_384);
-    }
+    market.set_quota(account, "max_pending_calls", 16_384);
 }
 
-/// Makes ever smaller calls, one every `interval_ms`, until even the smallest cannot wait.
+/// Makes 100 calls every `interval_ms`, until no more can wait.
 fn fill_waiting_calls(market: &mut Market, target: Handle, method: &str, interval_ms: u64) {
-    if IS_NATIVE {
-        let result = (0..200).find_map(|_| {
-            let calls = [(); 100].map(|()| match method {
-                "set_frozen" => market.start_call(target, method, &(false,)),
-                _ => market.start_call(target, method, &NoArguments),
-            });
-            market.advance_time(Duration::from_millis(interval_ms));
-            market.poll_reply::<u64>(calls[99])
+    let result = (0..200).find_map(|_| {
+        let calls = [(); 100].map(|()| match method {
+            "set_frozen" => market.start_call(target, method, &(false,)),
+            _ => market.start_call(target, method, &NoArguments),
         });
-        return assert_error(result.expect("the limit is not reached"), Status::QuotaExceeded, "waiting calls");
-    }
-    // The arguments of a waiting call are not checked yet, and add to its weight.
-    for padding_bytes in [100_000, 10_000, 1000, 100, 0] {
-        let result = (0..200).find_map(|_| {
-            let call = market.start_call(target, method, &("x".repeat(padding_bytes),));
-            market.advance_time(Duration::from_millis(interval_ms));
-            market.poll_reply::<u64>(call)
-        });
-        assert_error(result.expect("the limit is not reached"), Status::QuotaExceeded, "waiting calls");
-    }
+        market.advance_time(Duration::from_millis(interval_ms));
+        market.poll_reply::<u64>(calls[99])
+    });
+    assert_error(result.expect("the limit is not reached"), Status::QuotaExceeded, "waiting calls");
 }
 
 #[test]
@@ -689,7 +654,7 @@ fn repeats_through_a_spending_facet_are_answered_once_their_callers_cancel_has_e
 }
 
 #[test]
-fn key_outlasts_a_repeat_that_waits() -> Result {
+fn repeat_behind_a_waiting_cancel_finds_its_key() -> Result {
     let mut market = Market::default();
     let ledger = market.open_partitioned_ledger(4, None);
     let (partition, shard) = find_stoppable_partition(&mut market);
@@ -700,32 +665,15 @@ fn key_outlasts_a_repeat_that_waits() -> Result {
     market.cluster().stop_shard(shard);
     market.start_call(purse, "transfer", &(payee, 0));
     market.start_call(purse, "get_balance", &NoArguments);
-    // Each repeat waits for a cancel, and the next arrives meanwhile, so one is waiting when the key would expire.
-    if IS_NATIVE {
-        // No repeat waits there, so each finds the key until that expires.
-        for _ in 0..25 {
-            market.start_call(purse, "cancel_offer", &(1,));
-            let repeat = market.start_call(facet, "transfer", &arguments);
-            market.advance_time(Duration::from_secs(2));
-            assert_eq!(market.poll_reply(repeat), Some(Ok(())));
-        }
-        market.cluster().start_shard(shard);
-        market.assert_balance(purse, 80);
-        return Ok(());
-    }
-    let repeats = [(); 100].map(|()| {
+    // No repeat waits for the cancel, so each finds the key until that expires.
+    for _ in 0..25 {
         market.start_call(purse, "cancel_offer", &(1,));
         let repeat = market.start_call(facet, "transfer", &arguments);
         market.advance_time(Duration::from_secs(2));
-        assert_eq!(market.poll_reply::<()>(repeat), None);
-        repeat
-    });
+        assert_eq!(market.poll_reply(repeat), Some(Ok(())));
+    }
     market.cluster().start_shard(shard);
-    repeats.into_iter().try_for_each(|repeat| market.wait_for_reply::<()>(repeat))?;
     market.assert_balance(purse, 80);
-    market.advance_time(Duration::from_secs(11));
-    market.call::<()>(facet, "transfer", &arguments)?;
-    market.assert_balance(purse, 60);
     Ok(())
 }
 
@@ -741,13 +689,12 @@ fn receipt_of_a_waiting_offer_reaches_another_session() -> Result {
     market.start_call(purse, "submit_offer", &("order", TEST_AGENT, purse, create_terms(15, 1)));
     market.advance_time(Duration::from_secs(1));
     let receipt = market.start_call(waiter, "wait_for_receipt", &("order",));
-    // In a native ledger, a call that waits has not taken its key, so another caller's would get it first.
-    let early_conflict = (!IS_NATIVE).then(|| market.start_call(repeater, "withdraw", &(1, 0, "order")));
     market.advance_time(Duration::from_secs(1));
     market.assert_balance(reader, 10);
     market.cluster().start_shard(shard);
     assert_eq!(market.wait_for_reply(receipt), Ok(create_refund_receipt(15, "expired")));
-    let conflict = early_conflict.unwrap_or_else(|| market.start_call(repeater, "withdraw", &(1, 0, "order")));
+    // A call that waits has not taken its key, so another caller's would have got it first.
+    let conflict = market.start_call(repeater, "withdraw", &(1, 0, "order"));
     assert_error(market.wait_for_reply::<Handle>(conflict), Status::Conflict, "first used");
     Ok(())
 }
@@ -809,7 +756,7 @@ fn overlapping_cancels_end_only_their_own_waiting_duplicates() -> Result {
         remaining_offers.push(start_offer(&mut market, facet));
         market.wait_for_reply::<()>(cancel)?;
         market.advance_time(Duration::from_millis(upgrade_delay_ms));
-        reload_partition(&mut market, vat)?;
+        reload_partition(&mut market, vat);
         market.advance_time(Duration::from_secs(5));
         for offer in cancelled_offers {
             assert_eq!(market.poll_reply(offer), Some(Ok(create_refund_receipt(1, "cancelled"))));

@@ -3,13 +3,11 @@
 use std::time::Duration;
 
 use kenvat_interface::{Allocation, Fee, Handle, Result};
-use kenvat_modules::LEDGER;
 use kenvat_protocol::ShardId;
 
 use super::{find_stoppable_partition, open_purse};
 use crate::clock_steps::{jump_ahead, reset_time};
 use crate::market::{Market, OpenOffer, TEST_AGENT, create_terms};
-use crate::upgrade::upgrade_system_contract;
 
 #[test]
 fn revoked_reference_receives_only_the_offers_that_were_open_before() -> Result {
@@ -22,7 +20,7 @@ fn revoked_reference_receives_only_the_offers_that_were_open_before() -> Result 
         market.call::<Handle>(home, "revoke_purse", &(leaked_purse,))?;
         let late_offer = market.open_offer(money.treasury, leaked_purse, create_terms(1, 5));
         let purse: Handle = market.call(home, "revoke_purse", &(leaked_purse,))?;
-        upgrade_system_contract(&mut market, tokens.mint, LEDGER)?;
+        market.crash_all_shards();
 
         for (offer, expects_new_purse) in [(early_offer, false), (late_offer, true)] {
             let sale = market.open_offer(tokens.treasury, money.treasury, create_terms(if is_swap { 5 } else { 7 }, 1));
@@ -49,7 +47,7 @@ fn open_lasting_offer(market: &mut Market, source: Handle, destination: Handle) 
     market.open_offer(source, destination, create_terms(1, 1).with_timeout(Duration::from_secs(7 * 86_400)))
 }
 
-/// Makes an offer while the clocks are ahead and `shard` of its destination is stopped. The native ledger opens it only once that
+/// Makes an offer while the clocks are ahead and `shard` of its destination is stopped. The ledger opens it only once that
 /// shard has checked the destination.
 fn open_offer_during_outage(market: &mut Market, source: Handle, destination: Handle, shard: ShardId) -> OpenOffer {
     let (terms, mut made) = (create_terms(1, 1).with_timeout(Duration::from_secs(7 * 86_400)), None);
@@ -89,7 +87,7 @@ fn reset_keeps_the_order_of_offers_and_revocations() -> Result {
         jump_ahead(&mut market, false, |market| run_steps(market, ahead_index..reset_index));
         reset_time(&mut market);
         run_steps(&mut market, reset_index..3);
-        upgrade_system_contract(&mut market, ledger.mint, LEDGER)?;
+        market.crash_all_shards();
         market.crash_all_shards();
         for (offer, is_early) in offers {
             assert_eq!(pay_offer(&mut market, offer, ledger.treasury)?, is_early, "{ahead_index}, {reset_index}");
@@ -100,8 +98,7 @@ fn reset_keeps_the_order_of_offers_and_revocations() -> Result {
 
 /// The payout's delay makes the offer seem more recent than the revocation.
 #[test]
-#[cfg_attr(not(native_ledger), should_panic(expected = "the payout went to a new purse"))]
-fn known_issue_delayed_payout_from_a_shard_that_is_ahead_reaches_a_purse_that_was_revoked_later() {
+fn delayed_payout_from_a_shard_that_is_ahead_reaches_no_purse_that_was_revoked_later() {
     let mut market = Market::default();
     let (ledger, home) = (market.open_partitioned_ledger(4, None), market.home);
     let (partition, shard) = find_stoppable_partition(&mut market);

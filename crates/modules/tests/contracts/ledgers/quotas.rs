@@ -9,7 +9,7 @@ use kenvat_modules::CURRENCY_ISSUER;
 
 use super::{NO_MEMO, open_purse};
 use crate::approval_charges::get_ledger_bytes;
-use crate::market::{IS_NATIVE, ITEMS, Market, TEST_AGENT, UNITS, assert_error, create_refund_receipt, create_terms};
+use crate::market::{ITEMS, Market, TEST_AGENT, UNITS, assert_error, create_refund_receipt, create_terms};
 
 #[derive(Decode)]
 #[value(crate = kenvat_interface, extensible)]
@@ -29,43 +29,6 @@ fn fill_ledger_bytes(market: &mut Market, purse: Handle, prefix: &str) -> Result
         let calls = Vec::from_iter(keys.map(|key| market.start_call(purse, "transfer", &(purse, 0, NO_MEMO, key))));
         Vec::from_iter(calls.into_iter().map(|call| market.wait_for_reply::<()>(call))).into_iter().collect()
     })
-}
-
-#[test]
-#[cfg(not(native_ledger))]
-fn ledger_that_exceeds_the_ledger_bytes_is_refused_with_that_quota() {
-    let mut market = Market::default();
-    let (home, options) = (market.home, LedgerOptions::<Handle>::new("test", UNITS));
-    market.set_quota("alice", "max_vats", 1);
-    for limit_bytes in [0, 1, 100_000] {
-        market.set_quota("alice", "max_shard_ledger_bytes", limit_bytes);
-        assert_error(market.create_ledger(home, &options), Status::QuotaExceeded, "max_shard_ledger_bytes");
-    }
-    market.set_quota("alice", "max_shard_ledger_bytes", 1 << 20);
-    market.create_ledger(home, &options).unwrap();
-}
-
-#[test]
-#[cfg(not(native_ledger))]
-fn pipelined_partitioned_ledgers_stay_within_the_ledger_bytes() {
-    const QUOTA_BYTES: u64 = 1 << 20;
-    for partition_count in [2, 3, 7] {
-        let mut market = Market::default();
-        let (home, options) = (market.home, LedgerOptions::<Handle>::new("test", UNITS));
-        let options = options.with_partition_count(partition_count);
-        market.set_quota("alice", "max_shard_ledger_bytes", QUOTA_BYTES);
-        let calls = [(); 60].map(|()| market.start_call(home, "create_ledger", &(&options,)));
-        let results = calls.map(|call| market.wait_for_reply::<CreatedLedger>(call).map(drop));
-        assert!(results[0].is_ok(), "{results:?}");
-        let ledger_bytes = get_ledger_bytes(&mut market, home);
-        assert!(ledger_bytes < 3 * 2 * QUOTA_BYTES, "{ledger_bytes} bytes on 3 shards");
-        for result in results.into_iter().filter(Result::is_err) {
-            assert_error(result, Status::QuotaExceeded, "max_shard_ledger_bytes");
-        }
-        // The finished creations reserve nothing.
-        let result = (0..60).try_for_each(|_| market.create_ledger(home, &options).map(drop));
-        assert_error(result, Status::QuotaExceeded, "has used up max_shard_ledger_bytes");
-    }
 }
 
 #[test]
@@ -164,8 +127,8 @@ fn items_that_a_policy_delays_leave_the_owner_half_of_the_ledger_bytes() {
     assert_token_leaves_ledger_bytes::<()>(&mut market, |market, index| {
         market.start_call(customer, "transfer", &(purse, Amount::from([index << 32])))
     });
-    // The tokens of the native ledger leave a quarter.
-    (0..if IS_NATIVE { 1000 } else { 2000 }).for_each(|_| _ = market.open_purse(ledger, 0));
+    // The tokens leave a quarter.
+    (0..1000).for_each(|_| _ = market.open_purse(ledger, 0));
 }
 
 #[test]
@@ -194,8 +157,7 @@ fn account_without_ledger_bytes_can_read_repeat_cancel_and_revoke() -> Result {
 }
 
 #[test]
-#[cfg_attr(not(native_ledger), should_panic(expected = "the first token has left nothing"))]
-fn known_issue_one_token_takes_the_purses_of_the_others() {
+fn one_token_leaves_purses_for_the_others() {
     let mut market = Market::default();
     let ledger = market.open_ledger(UNITS);
     let tokens = [(); 2].map(|()| open_token_session(&mut market, ledger.treasury).unwrap());
@@ -236,13 +198,11 @@ fn new_key_on_a_nearly_full_disk_is_refused_and_blocks_no_cancel() -> Result {
 
 #[test]
 fn refusal_of_a_purse_or_an_offer_names_a_nearly_full_disk() {
-    let mut market =
-        Market::new(HarnessOptions { shard_count: if IS_NATIVE { 1 } else { 3 }, ..HarnessOptions::default() });
+    let mut market = Market::new(HarnessOptions { shard_count: 1, ..HarnessOptions::default() });
     let ledger = market.open_ledger(UNITS);
     let purse = ledger.treasury;
     // The keys take more ledger bytes than the smallest allowance.
-    (0..if IS_NATIVE { 40_000 } else { 20_000 })
-        .for_each(|key| market.call(purse, "transfer", &(purse, 0, NO_MEMO, key.to_string())).unwrap());
+    (0..40_000).for_each(|key| market.call(purse, "transfer", &(purse, 0, NO_MEMO, key.to_string())).unwrap());
     market.cluster().set_storage_allowance(StorageAllowance { spare_bytes: Some(0), shard_reserve_bytes: 0 });
     assert_error(
         market.call::<Handle>(ledger.public_facet, "create_purse", &NoArguments),

@@ -20,11 +20,9 @@ use self::generator::Generator;
 use self::program::*;
 use self::reference::{Implementation, Model, Rules};
 use self::search::check_phase;
-use crate::market::IS_NATIVE;
 use crate::seeds::run_seeds;
 
 const DEFAULT_SEEDS: Range<u64> = 0..32;
-const IMPLEMENTATION: Implementation = if IS_NATIVE { Implementation::Native } else { Implementation::Wasm };
 const PHASE_COUNT: usize = 16;
 
 /// Where new purses go.
@@ -35,7 +33,6 @@ enum Placement {
     /// The ledger of units has several partitions, and an argument names one.
     Partitions,
     /// An argument names a shard, which only the native ledger permits.
-    #[cfg_attr(not(native_ledger), expect(dead_code))]
     Spread,
 }
 
@@ -111,58 +108,62 @@ fn check_programs(implementation: Implementation, placement: Placement, has_seve
 
 #[test]
 fn one_caller_gets_the_answers_of_its_call_order() {
-    check_programs(IMPLEMENTATION, Placement::Local, false);
+    check_programs(Implementation::Native, Placement::Local, false);
 }
 
 #[test]
 fn one_caller_gets_the_answers_of_its_call_order_from_partitions() {
-    check_programs(IMPLEMENTATION, Placement::Partitions, false);
+    check_programs(Implementation::Native, Placement::Partitions, false);
 }
 
 #[test]
 fn several_callers_get_the_answers_of_a_serial_order() {
-    check_programs(IMPLEMENTATION, Placement::Local, true);
+    check_programs(Implementation::Native, Placement::Local, true);
 }
 
 #[test]
-#[cfg(native_ledger)]
 fn one_caller_gets_the_answers_of_its_call_order_from_spread_purses() {
-    check_programs(IMPLEMENTATION, Placement::Spread, false);
+    check_programs(Implementation::Native, Placement::Spread, false);
 }
 
 #[test]
-#[cfg(native_ledger)]
 fn several_callers_get_the_answers_of_a_serial_order_from_partitions() {
-    check_programs(IMPLEMENTATION, Placement::Partitions, true);
+    check_programs(Implementation::Native, Placement::Partitions, true);
 }
 
 #[test]
-#[cfg(native_ledger)]
 fn several_callers_get_the_answers_of_a_serial_order_from_spread_purses() {
-    check_programs(IMPLEMENTATION, Placement::Spread, true);
+    check_programs(Implementation::Native, Placement::Spread, true);
 }
 
 #[test]
-#[cfg(not(native_ledger))]
 fn conversion_at_any_call_keeps_the_answers_of_one_caller() {
     check_programs(Implementation::Both, Placement::Local, false);
 }
 
 #[test]
-#[cfg(not(native_ledger))]
+fn released_ledger_conforms_to_the_model() {
+    for (placement, has_several_callers) in
+        [(Placement::Local, false), (Placement::Partitions, false), (Placement::Local, true)]
+    {
+        check_programs(Implementation::Wasm, placement, has_several_callers);
+    }
+}
+
+#[test]
 fn conversion_at_any_call_keeps_the_answers_of_partitions() {
     check_programs(Implementation::Both, Placement::Partitions, false);
 }
 
 #[test]
-#[cfg(not(native_ledger))]
 fn conversion_at_any_call_keeps_the_answers_of_several_callers() {
     check_programs(Implementation::Both, Placement::Local, true);
 }
 
 #[test]
 fn search_rejects_a_phase_with_a_missing_or_repeated_output() {
-    let profile = Profile { implementation: IMPLEMENTATION, placement: Placement::Local, has_several_callers: true };
+    let profile =
+        Profile { implementation: Implementation::Native, placement: Placement::Local, has_several_callers: true };
     run_program(profile, 2, |model, phase| {
         // Without a notification, the order of a `set_listener` could be another.
         phase.outputs.sort_by_key(|output| !matches!(output, Output::Notification { .. }));
@@ -175,7 +176,7 @@ fn search_rejects_a_phase_with_a_missing_or_repeated_output() {
 
 #[test]
 fn search_rejects_answers_that_only_another_call_order_gives() {
-    let model = Model::new(Rules { has_policy: false, has_journal: false, implementation: IMPLEMENTATION });
+    let model = Model::new(Rules { has_policy: false, has_journal: false, implementation: Implementation::Native });
     let treasury = Reference { purse: UNIT_LEDGER, epoch: 0, facet: Facet::Full };
     let calls = [Method::Withdraw { amount: 5, position: 0 }, Method::GetBalance];
     let mut snapshot = model.create_snapshot();

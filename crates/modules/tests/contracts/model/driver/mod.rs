@@ -17,6 +17,8 @@ use self::answers::RawAnswer;
 use super::program::*;
 use super::reference::{Implementation, Model, Rules};
 use super::{Placement, Profile};
+use crate::ledger_conversion::RELEASED_LEDGERS;
+use crate::ledger_conversion::convert_ledgers;
 use crate::market::{FIXTURE, Market};
 use crate::relay::build_relay;
 
@@ -82,8 +84,7 @@ pub struct Driver {
 impl Driver {
     pub fn new(profile: Profile, rules: Rules, faults: Faults, seed: u64) -> Self {
         let mut options = HarnessOptions { seed, shard_count: SHARD_COUNT, ..HarnessOptions::default() };
-        options.kernel.is_ledger_native = rules.may_be_native();
-        options.system_modules.ledger = include_bytes!("../../../released/ledger-0.3.0.wasm").as_slice().into();
+        options.kernel.vats.legacy_ledger_module = (!rules.may_be_native()).then(|| RELEASED_LEDGERS[2].into());
         let (mut market, mut rng) = (Market::new(options), ChaCha8Rng::seed_from_u64(seed));
         let homes = [market.home, market.create_account("customer"), market.create_account("agent")];
         let mut spawn_contract = |market: &mut Market, home, module: &[u8], arguments: &dyn Encode| {

@@ -1,4 +1,4 @@
-//! Ledgers of earlier releases, while and after they are upgraded.
+//! Ledgers of earlier releases, with the calls and the defects that a conversion finds in them.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -8,7 +8,7 @@ use kenvat_interface::{
     Allocation, ByteString, Data, Decode, Fee, Handle, LedgerInfo, LedgerOptions, NoArguments, Result, Status,
     encode_payload,
 };
-use kenvat_modules::{CURRENCY_ISSUER, LEDGER};
+use kenvat_modules::CURRENCY_ISSUER;
 use kenvat_protocol::cluster::AdminToken;
 use kenvat_protocol::codec::{decode_value, encode_value};
 use kenvat_protocol::message::ObjectReference;
@@ -16,11 +16,10 @@ use kenvat_protocol::state::StateKey;
 use kenvat_protocol::{Role, ShardId, Token, VatId, tables};
 
 use super::{NO_MEMO, find_stoppable_partition, open_purse};
-use crate::escrow::stranded_holds::open_released_market;
+use crate::ledger_conversion::{convert_ledgers, open_released_market};
 use crate::market::{Ledger, Market, UNITS, assert_error, create_payout_receipt, create_terms};
 use crate::partitions::list_partitions;
 use crate::policy::{answer_request, open_governed_ledger};
-use crate::upgrade::upgrade_system_contract;
 
 #[derive(Decode)]
 #[value(crate = kenvat_interface, extensible)]
@@ -34,60 +33,12 @@ struct LedgerPage {
     items: Vec<LedgerEntry>,
 }
 
-fn start_upgrade(market: &mut Market, vat: u64) -> kenvat_harness::PendingCall {
-    let (administration, code) = (market.administration(), BTreeMap::from([("code", ByteString(LEDGER.into()))]));
-    market.start_call(administration, "upgrade_system_contract", &(vat, code))
-}
-
-#[test]
-fn old_and_new_partitions_serve_each_other() -> Result {
-    for has_policy in [false, true] {
-        let mut market = open_released_market();
-        let policy = has_policy.then(|| market.spawn_example(CURRENCY_ISSUER).root);
-        let ledger = market.open_partitioned_ledger(3, policy);
-        market.call::<()>(ledger.mint, "enable_journal", &(1000,))?;
-        let purses = [0, 1, 2].map(|partition| open_purse(&mut market, ledger, 100, partition));
-        let partitions = list_partitions(&mut market);
-        // The id of the first partition stands for all of them.
-        for upgraded_partition in [1, 0, 0] {
-            let upgrade = start_upgrade(&mut market, partitions[upgraded_partition].0);
-            market.cluster().set_faults(Faults { crash_probability: 0.0, ..Faults::FREQUENT });
-            for index in [0, 1, 2].repeat(2) {
-                let [purse, next_purse, fee_purse] = [0, 1, 2].map(|offset| purses[(index + offset) % 3]);
-                let calls = [("deposit", 3), ("transfer", 3)]
-                    .map(|(method, amount)| market.start_call(purse, method, &(next_purse, amount)));
-                calls.into_iter().try_for_each(|call| market.wait_for_reply::<()>(call))?;
-                assert_error(market.transfer(purse, next_purse, 500), Status::InvalidArgument, "insufficient funds");
-                let offer = market.open_offer(purse, next_purse, create_terms(5, 4));
-                let allocation = Allocation { offer_id: offer.view.id, payout: 4.into(), change: None };
-                market.call::<()>(
-                    offer.escrow,
-                    "settle",
-                    &([allocation], [Fee { destination: fee_purse, amount: 1.into() }]),
-                )?;
-                assert_eq!(market.wait_for_receipt(offer.made)?, create_payout_receipt(4));
-                market.call::<()>(ledger.mint, "set_frozen", &(true,))?;
-                assert_eq!(market.query::<LedgerInfo>(ledger.public_facet, "get_info").is_frozen, Some(true));
-                assert_error(market.transfer(purse, next_purse, 1), Status::Forbidden, "frozen");
-                market.call::<()>(ledger.mint, "set_frozen", &(false,))?;
-            }
-            market.wait_for_reply::<()>(upgrade)?;
-        }
-        market.run_until_idle();
-        purses.into_iter().for_each(|purse| market.assert_balance(purse, 100));
-        market.audit_ledger(ledger);
-        market.assert_no_turn_failed();
-    }
-    Ok(())
-}
-
 #[test]
 fn operations_that_waited_in_the_old_code_end_in_their_order() -> Result {
-    let mut market = open_released_market();
+    let mut market = open_released_market(2);
     let ledger = market.open_partitioned_ledger(4, None);
     let (partition, shard) = find_stoppable_partition(&mut market);
     let [purse, payer] = [3, partition].map(|partition| open_purse(&mut market, ledger, 10, partition));
-    let vat = list_partitions(&mut market)[3].0;
     market.cluster().stop_shard(shard);
     market.start_call(purse, "deposit", &(payer, 5));
     let balance = market.start_call(purse, "get_balance", &NoArguments);
@@ -97,8 +48,7 @@ fn operations_that_waited_in_the_old_code_end_in_their_order() -> Result {
         market.start_call(purse, "get_balance", &NoArguments),
     ];
     market.advance_time(Duration::from_secs(1));
-    let upgrade = start_upgrade(&mut market, vat);
-    market.wait_for_reply::<()>(upgrade)?;
+    market.cluster().restart_with_native_ledger();
     market.cluster().start_shard(shard);
     assert_eq!(market.wait_for_reply(balance), Ok(15));
     let statuses =
@@ -110,7 +60,7 @@ fn operations_that_waited_in_the_old_code_end_in_their_order() -> Result {
 
 #[test]
 fn keys_of_the_old_code_keep_their_outcomes_unless_a_freeze_consumed_them() -> Result {
-    let mut market = open_released_market();
+    let mut market = open_released_market(2);
     let (ledger, policy) = open_governed_ledger(&mut market);
     let (treasury, empty_amount) = (ledger.treasury, Vec::<u64>::new());
     let arguments = (7, None::<u32>, "frozen");
@@ -119,7 +69,7 @@ fn keys_of_the_old_code_keep_their_outcomes_unless_a_freeze_consumed_them() -> R
     market.call::<()>(ledger.mint, "set_frozen", &(true,))?;
     answer_request(&mut market, policy, 0, None);
     assert_error(market.wait_for_reply::<Handle>(call), Status::Forbidden, "frozen");
-    upgrade_system_contract(&mut market, ledger.mint, LEDGER)?;
+    convert_ledgers(&mut market);
 
     // The ledger is still frozen, so only a repeat succeeds.
     market.call::<()>(ledger.mint, "issue", &(treasury, &empty_amount, NO_MEMO, "empty"))?;
@@ -139,15 +89,13 @@ fn keys_of_the_old_code_keep_their_outcomes_unless_a_freeze_consumed_them() -> R
 
 #[test]
 fn revocation_of_the_mint_ends_an_auditor_facet_of_the_first_release() -> Result {
-    let mut options = HarnessOptions::default();
-    options.system_modules.ledger = include_bytes!("../../released/ledger-0.1.0.wasm").as_slice().into();
-    let mut market = Market::new(options);
+    let mut market = open_released_market(1);
     let (ledger, home, administration) = (market.open_ledger(UNITS), market.home, market.administration());
     let leaked_auditor = market.query(ledger.mint, "get_auditor");
-    upgrade_system_contract(&mut market, ledger.mint, LEDGER)?;
+    convert_ledgers(&mut market);
     market.call::<Data>(leaked_auditor, "list_purses", &(0,))?;
     market.call::<Handle>(home, "revoke_mint", &(ledger.mint,))?;
-    upgrade_system_contract(&mut market, ledger.mint, LEDGER)?;
+    convert_ledgers(&mut market);
     assert_error(market.call::<Data>(leaked_auditor, "list_purses", &(0,)), Status::Retired, "revoked");
     let operators_auditor = market.query::<LedgerPage>(administration, "list_ledgers").items[0].audit;
     market.call::<Data>(operators_auditor, "list_purses", &(0,)).map(drop)
@@ -155,19 +103,17 @@ fn revocation_of_the_mint_ends_an_auditor_facet_of_the_first_release() -> Result
 
 #[test]
 fn deposit_that_waited_in_the_old_code_keeps_its_position() -> Result {
-    let mut market = open_released_market();
+    let mut market = open_released_market(2);
     let ledger = market.open_partitioned_ledger(4, None);
     let (partition, shard) = find_stoppable_partition(&mut market);
     let [purse, payee, payer] = [3, partition, 0].map(|partition| open_purse(&mut market, ledger, 10, partition));
-    let vat = list_partitions(&mut market)[3].0;
     market.cluster().stop_shard(shard);
     let balances = [("transfer", payee, 1), ("deposit", payer, 5)].map(|(method, other_purse, amount)| {
         market.start_call(purse, method, &(other_purse, amount));
         market.start_call(purse, "get_balance", &NoArguments)
     });
     market.advance_time(Duration::from_secs(1));
-    let upgrade = start_upgrade(&mut market, vat);
-    market.wait_for_reply::<()>(upgrade)?;
+    market.cluster().restart_with_native_ledger();
     market.advance_time(Duration::from_secs(1));
     market.cluster().start_shard(shard);
     assert_eq!(balances.map(|call| market.wait_for_reply(call)), [Ok(9), Ok(14)]);
@@ -176,18 +122,16 @@ fn deposit_that_waited_in_the_old_code_keeps_its_position() -> Result {
 
 #[test]
 fn new_deposit_does_not_end_the_wait_for_one_of_the_old_code() -> Result {
-    let mut market = open_released_market();
+    let mut market = open_released_market(2);
     let ledger = market.open_partitioned_ledger(4, None);
     let (partition, shard) = find_stoppable_partition(&mut market);
     let [purse, old_payer, new_payer] =
         [3, partition, 0].map(|partition| open_purse(&mut market, ledger, 10, partition));
-    let vat = list_partitions(&mut market)[3].0;
     market.cluster().stop_shard(shard);
     market.start_call(purse, "deposit", &(old_payer, 5));
     let balance = market.start_call(purse, "get_balance", &NoArguments);
     market.advance_time(Duration::from_secs(1));
-    let upgrade = start_upgrade(&mut market, vat);
-    market.wait_for_reply::<()>(upgrade)?;
+    market.cluster().restart_with_native_ledger();
     let deposit = market.start_call(purse, "deposit", &(new_payer, 1));
     market.advance_time(Duration::from_secs(1));
     market.cluster().start_shard(shard);
@@ -227,8 +171,8 @@ pub fn open_ledger_with_duplicate_partitions(market: &mut Market) -> Result<Ledg
 }
 
 #[test]
-fn upgrade_repairs_a_ledger_with_duplicate_partitions() -> Result {
-    let mut market = open_released_market();
+fn conversion_repairs_a_ledger_with_duplicate_partitions() -> Result {
+    let mut market = open_released_market(2);
     let ledger = open_ledger_with_duplicate_partitions(&mut market)?;
     let get_info = |market: &mut Market| market.query::<LedgerInfo>(ledger.public_facet, "get_info");
     assert_eq!(get_info(&mut market).partition_count, Some(2));
@@ -237,7 +181,7 @@ fn upgrade_repairs_a_ledger_with_duplicate_partitions() -> Result {
     market.advance_time(Duration::from_secs(1));
     assert_eq!(market.poll_reply::<()>(freeze), None, "the old code passes the freeze to itself without end");
 
-    upgrade_system_contract(&mut market, ledger.mint, LEDGER)?;
+    convert_ledgers(&mut market);
     market.wait_for_reply::<()>(freeze)?;
     assert_eq!(get_info(&mut market).partition_count, None);
     market.call::<()>(ledger.mint, "set_frozen", &(false,))?;
@@ -251,12 +195,12 @@ fn upgrade_repairs_a_ledger_with_duplicate_partitions() -> Result {
 
 #[test]
 fn deposit_from_a_spending_facet_of_the_old_code_keeps_its_order() -> Result {
-    let mut market = open_released_market();
+    let mut market = open_released_market(2);
     let ledger = market.open_partitioned_ledger(3, None);
     let [payer, till, wallet, shop] =
         [(10, 0), (0, 0), (0, 1), (0, 2)].map(|(amount, partition)| open_purse(&mut market, ledger, amount, partition));
     let old_facet: Handle = market.call(wallet, "create_spending_facet", &(9,))?;
-    upgrade_system_contract(&mut market, ledger.mint, LEDGER)?;
+    convert_ledgers(&mut market);
     let new_facet: Handle = market.call(wallet, "create_spending_facet", &(9,))?;
     market.start_call(payer, "transfer", &(shop, 1));
     market.start_call(payer, "get_balance", &NoArguments);
@@ -269,67 +213,20 @@ fn deposit_from_a_spending_facet_of_the_old_code_keeps_its_order() -> Result {
 
 #[test]
 fn new_deposit_follows_the_calls_that_waited_in_the_old_code() -> Result {
-    let mut market = open_released_market();
+    let mut market = open_released_market(2);
     let ledger = market.open_partitioned_ledger(4, None);
     let (partition, shard) = find_stoppable_partition(&mut market);
     let [purse, payee, payer] = [3, partition, 0].map(|partition| open_purse(&mut market, ledger, 10, partition));
-    let vat = list_partitions(&mut market)[3].0;
     market.cluster().stop_shard(shard);
     market.start_call(purse, "transfer", &(payee, 1));
     let balance = market.start_call(purse, "get_balance", &NoArguments);
     let unfunded_transfer = market.start_call(purse, "transfer", &(payee, 15));
     market.advance_time(Duration::from_secs(1));
-    for _ in 0..2 {
-        let upgrade = start_upgrade(&mut market, vat);
-        market.wait_for_reply::<()>(upgrade)?;
-    }
+    market.cluster().restart_with_native_ledger();
     let deposit = market.start_call(purse, "deposit", &(payer, 10));
     market.advance_time(Duration::from_secs(1));
     market.cluster().start_shard(shard);
     assert_eq!(market.wait_for_reply(balance), Ok(9));
     assert_error(market.wait_for_reply::<()>(unfunded_transfer), Status::InvalidArgument, "insufficient funds");
     market.wait_for_reply(deposit)
-}
-
-/// The operator cannot publish, so this copies the target of a token for `reference` into the names of the market's home.
-fn copy_to_home(market: &mut Market, administration: Handle, reference: Handle) -> Result<Handle> {
-    let (token, home) = (market.export_token(administration, reference)?, market.home);
-    let token_key = StateKey::new(tables::TOKENS, tables::truncate_hash(&token.to_hash().0));
-    let (_, _, target): (u64, u64, ObjectReference) =
-        decode_value(&market.cluster().get_state(token.shard).values[&token_key]).unwrap();
-    let home_vat = market.get_vat_id(home);
-    market.cluster().stop_shard(home_vat.shard());
-    let key = tables::create_name_key(tables::NAMED_REFERENCES, home_vat.0, "copy");
-    market.cluster().get_state(home_vat.shard()).values.insert(key, encode_value(&("copy", target)));
-    market.cluster().start_shard(home_vat.shard());
-    market.call(home, "get_reference", &("copy",))
-}
-
-#[test]
-fn released_code_serves_a_listed_auditor_facet_until_a_rotation_and_takes_it_for_no_purse() -> Result {
-    let modules: [&[u8]; 2] =
-        [include_bytes!("../../released/ledger-0.1.0.wasm"), include_bytes!("../../released/ledger-0.2.0.wasm")];
-    for module in modules {
-        let mut options = HarnessOptions::default();
-        options.system_modules.ledger = module.into();
-        let mut market = Market::new(options);
-        let (ledger, mut administration) = (market.open_ledger(UNITS), market.administration());
-        let issuer_auditor = market.query(ledger.mint, "get_auditor");
-        let purses = [(); 4].map(|()| market.open_purse(ledger, 10));
-        for generation in 1..=8 {
-            let listed_auditor = market.query::<LedgerPage>(administration, "list_ledgers").items[0].audit;
-            let auditor = copy_to_home(&mut market, administration, listed_auditor)?;
-            market.call::<Data>(auditor, "audit", &NoArguments)?;
-            market.transfer(ledger.treasury, auditor, 1).expect_err("the facet is no destination");
-            market.call::<()>(ledger.treasury, "deposit", &(auditor, 1)).expect_err("the facet is no source");
-            let token = Token { secret: [generation; 32], ..market.cluster().admin_token() };
-            market.cluster().set_admin_token(AdminToken { generation: generation.into(), hash: token.to_hash() });
-            assert_error(market.call::<Data>(auditor, "audit", &NoArguments), Status::Retired, "list_ledgers");
-            market.call::<Data>(issuer_auditor, "audit", &NoArguments)?;
-            administration = market.open_session(token)?;
-        }
-        purses.into_iter().for_each(|purse| market.assert_balance(purse, 10));
-        market.assert_no_turn_failed();
-    }
-    Ok(())
 }

@@ -1,12 +1,13 @@
-//! Run with `cargo test --release -p kenvat-modules large_upgrade -- --ignored --nocapture`.
+//! Run with `cargo test --release -p kenvat-modules large_conversion -- --ignored --nocapture`.
 
 use std::collections::BTreeMap;
 use std::time::Instant;
 
 use kenvat_interface::{ByteString, Result, Supply};
-use kenvat_modules::{LEDGER, TRADER};
+use kenvat_modules::TRADER;
 
-use crate::market::{Market, create_refund_receipt, create_terms};
+use crate::ledger_conversion::{convert_ledgers, open_released_market};
+use crate::market::{create_refund_receipt, create_terms};
 
 const TRADER_COUNT: u64 = 80;
 const PURSES_PER_TRADER: u64 = 50_000;
@@ -15,8 +16,8 @@ const OFFER_COUNT: u64 = 1000;
 
 #[test]
 #[ignore = "creates 4 million purses, which takes about a minute"]
-fn ledger_with_four_million_purses_and_open_holds_is_upgraded() -> Result {
-    let mut market = Market::default();
+fn ledger_with_four_million_purses_and_open_holds_is_converted() -> Result {
+    let mut market = open_released_market(3);
     let ledger = market.open_ledger(Supply::Units(1 << 40));
     let traders = Vec::from_iter((0..TRADER_COUNT).map(|_| market.spawn_example(TRADER).root));
     let entries = Vec::from_iter((0..PURSES_PER_TRADER).map(|key| (key, ledger.treasury, key + 1)));
@@ -29,10 +30,9 @@ fn ledger_with_four_million_purses_and_open_holds_is_upgraded() -> Result {
     let offers = Vec::from_iter((0..OFFER_COUNT).map(|_| market.open_offer(funds, funds, create_terms(1, 2)).made));
     let expected_report = market.audit_ledger(ledger);
 
-    let arguments = (market.get_vat_id(ledger.mint).0, BTreeMap::from([("code", ByteString(LEDGER.into()))]));
-    let (administration, start) = (market.administration(), Instant::now());
-    market.call::<()>(administration, "upgrade_system_contract", &arguments)?;
-    println!("upgraded in {:?}: {expected_report:?}", start.elapsed());
+    let start = Instant::now();
+    convert_ledgers(&mut market);
+    println!("converted in {:?}: {expected_report:?}", start.elapsed());
 
     market.crash_all_shards();
     assert_eq!(market.audit_ledger(ledger), expected_report);
