@@ -39,8 +39,9 @@ hold, limit and audit total.
 
 ## What the gate has found
 
-The contract tests run on both ledgers: `crates/testing/native-ledger-tests` builds the same sources with `cfg(native_ledger)`. An
-environment variable would have saved that build, but cannot turn an expected failure into an ordinary test.
+Until the native ledger was the default, a second package built the contract tests with a `cfg` for it. An environment variable
+would have saved that build, but cannot turn an expected failure into an ordinary test. The tests that upgraded a damaged or busy
+ledger of an earlier release now convert it.
 
 | Defect of the native ledger | Found by |
 |---|---|

@@ -1,4 +1,4 @@
-//! The race between offer, policy, cancel, deadline and settlement, as `contracts/ledger` and `crates/core/escrow` run it.
+//! The race between offer, policy, cancel, deadline and settlement, between the ledgers and `crates/core/escrow`.
 //!
 //! Two traders each offer one unit of their own ledger for one of the other's. Each action is one turn, and channels
 //! deliver once and in order. Traders, policies and the agent are untrusted, so they may act at any time or never.

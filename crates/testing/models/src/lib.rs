@@ -3,5 +3,4 @@
 pub mod escrow;
 pub mod escrow_batches;
 pub mod forks;
-pub mod partitions;
 pub mod rejoin;

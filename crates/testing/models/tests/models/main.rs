@@ -2,7 +2,6 @@
 
 mod escrow;
 mod forks;
-mod partitions;
 mod rejoin;
 
 use std::collections::BTreeSet;
