@@ -6,7 +6,6 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use kenvat_client::audit::{Completeness, audit_facet, audit_ledger_with_timeout};
 use kenvat_client::interface::{Audit, ItemRange, LedgerOptions, NoArguments, Supply};
-use kenvat_local_cluster::LocalClusterOptions;
 use kenvat_protocol::VatId;
 use serde_json::{Value, json};
 

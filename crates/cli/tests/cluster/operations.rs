@@ -9,16 +9,14 @@ use std::process::Stdio;
 
 use anyhow::Result;
 use futures_util::future::try_join_all;
-use kenvat_client::audit::list_ledgers;
 use kenvat_client::interface::Outcome;
-use kenvat_client::objects::LedgerEntry;
 use kenvat_modules::COUNTER;
-use kenvat_protocol::{CodeHash, NodeId};
+use kenvat_protocol::NodeId;
 use rustix::fs::{OFlags, fcntl_setfl};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 
-use crate::fixture::{Fixture, ProcessGuard, RunCommand, build_command, call_method, open_administration, wait_until};
+use crate::fixture::{Fixture, ProcessGuard, RunCommand, build_command, call_method, wait_until};
 use crate::swaps::{LONG_OFFER_TIMEOUT, Market};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]

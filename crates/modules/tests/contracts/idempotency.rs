@@ -3,7 +3,6 @@
 use std::time::{Duration, Instant};
 
 use kenvat_harness::{Faults, HarnessOptions, PendingCall, create_own_handle};
-use kenvat_interface::limits::KEY_CAPACITY;
 use kenvat_interface::{
     AccountUsage, Allocation, Amount, Data, Encode, Encoder, Fee, Handle, IdempotencyKey, NoArguments, OfferView,
     Operation, Outcome, PolicyRequest, Receipt, Result, Status, SubmittedOffer,
@@ -517,7 +516,7 @@ fn contract_repeats_its_calls_whoever_calls_it() -> Result {
 #[test]
 fn full_allowance_refuses_new_keys_but_not_repeats_or_other_accounts() -> Result {
     let mut market = Market::default();
-    let ([money, tickets], home) = ([UNITS, ITEMS].map(|supply| market.open_ledger(supply)), market.home);
+    let [money, tickets] = [UNITS, ITEMS].map(|supply| market.open_ledger(supply));
     let seats = market.open_purse(tickets, 0);
     market.call::<SubmittedOffer>(money.treasury, "submit_offer", &("order", TEST_AGENT, seats, create_terms(1, 0)))?;
     let (escrow, offer_id) = receive_offer(&mut market);

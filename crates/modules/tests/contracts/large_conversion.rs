@@ -1,9 +1,8 @@
 //! Run with `cargo test --release -p kenvat-modules large_conversion -- --ignored --nocapture`.
 
-use std::collections::BTreeMap;
 use std::time::Instant;
 
-use kenvat_interface::{ByteString, Result, Supply};
+use kenvat_interface::{Result, Supply};
 use kenvat_modules::TRADER;
 
 use crate::ledger_conversion::{convert_ledgers, open_released_market};

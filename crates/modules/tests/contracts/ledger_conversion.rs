@@ -20,7 +20,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::escrow::stranded_holds::{lose_transfer_answer, remove_records};
-use crate::ledgers::mixed_versions::open_ledger_with_duplicate_partitions;
+use crate::ledgers::released_code::open_ledger_with_duplicate_partitions;
 use crate::market::{
     ITEMS, Ledger, Market, OpenOffer, TEST_AGENT, UNITS, assert_error, create_payout_receipt, create_terms,
 };

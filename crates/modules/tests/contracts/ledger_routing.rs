@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use kenvat_harness::{HarnessOptions, SpawnOptions, Timing};
-use kenvat_interface::{Amount, Decode, Handle, NoArguments, Receipt, Result, SettlementPage, Status};
+use kenvat_interface::{Amount, Decode, Handle, NoArguments, Receipt, Result, SettlementPage};
 use kenvat_modules::{SWAP_AGENT, TRADER};
 use kenvat_protocol::ShardId;
 
-use crate::market::{ITEMS, Ledger, Market, UNITS, assert_error, create_payout_receipt, create_terms};
+use crate::market::{ITEMS, Ledger, Market, UNITS, create_payout_receipt, create_terms};
 
 const COMMIT_LATENCY: Duration = Duration::from_millis(100);
 

@@ -8,7 +8,7 @@ use kenvat_interface::{
     AccountUsage, Allocation, Amount, Audit, Data, Decode, Deposit, Fee, Handle, HoldInfo, LedgerInfo, LedgerOptions,
     NoArguments, OfferInfo, Page, PolicyRequest, PurseId, Receipt, Result, Status,
 };
-use kenvat_modules::{COUNTER, SWAP_AGENT};
+use kenvat_modules::SWAP_AGENT;
 use kenvat_protocol::{ShardId, VatId};
 use proptest::prelude::RngExt;
 use proptest::test_runner::{RngAlgorithm, TestRng};
@@ -39,7 +39,6 @@ struct LedgerEntry {
 #[value(crate = kenvat_interface, extensible)]
 struct Description {
     vat: u64,
-    code_hash: Option<String>,
 }
 
 fn open_ledger(market: &mut Market) -> Ledger {
@@ -405,7 +404,8 @@ fn ledger_of_the_first_release_is_converted_with_its_holds_and_pending_operation
     let withdrawal = market.start_call(ledger.treasury, "withdraw", &(7,));
     market.run_until_idle();
     convert_ledgers(&mut market);
-    answer_request(&mut market, policy, 1, None);
+    // The conversion repeats the request.
+    answer_request(&mut market, policy, 2, None);
     let purse = market.wait_for_reply(withdrawal)?;
     market.assert_balance(purse, 7);
     market.cancel_offer(offer)?;

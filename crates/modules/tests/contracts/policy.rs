@@ -1,4 +1,3 @@
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use kenvat_harness::{PendingCall, SpawnOptions};
@@ -305,7 +304,7 @@ fn policy_can_freeze_before_the_verdict_that_its_remote_redemption_awaits() -> R
 
 #[test]
 fn remote_redemption_that_awaits_a_verdict_delays_only_debits_and_reads() -> Result {
-    for (has_journal, is_upgraded) in [(false, false), (true, false), (true, true)] {
+    for (has_journal, is_restarted) in [(false, false), (true, false), (true, true)] {
         let mut market = Market::default();
         let (ledger, policy, [wallet, payee]) = open_governed_purses(&mut market, [(10, 1), (0, 1)]);
         if has_journal {
@@ -315,7 +314,7 @@ fn remote_redemption_that_awaits_a_verdict_delays_only_debits_and_reads() -> Res
         answer_request(&mut market, policy, 2, None);
         start_transfer_in_new_session(&mut market, wallet, payee, 3);
         market.run_until_idle();
-        if is_upgraded {
+        if is_restarted {
             market.crash_all_shards();
         }
         let redemptions = [(); 2].map(|()| market.start_call(ledger.mint, "redeem", &(wallet, 1)));
@@ -459,24 +458,22 @@ fn reads_of_the_policy_follow_the_payments_of_a_cycle() {
 }
 
 #[test]
-fn slow_verdict_keeps_the_order_of_two_callers_debits() -> Result {
-    for is_upgraded in [false, true] {
+fn slow_verdict_delays_no_debit_of_another_caller() -> Result {
+    for is_restarted in [false, true] {
         let mut market = Market::default();
-        let (ledger, policy, [payer, purse, payee]) = open_ordinary_purses(&mut market);
+        let (_, policy, [payer, purse, payee]) = open_ordinary_purses(&mut market);
         market.start_call(payer, "transfer", &(purse, 1));
         let debits = [4, 4].map(|amount| market.start_call(purse, "transfer", &(payee, amount)));
         market.run_until_idle();
         let later_debits = [(); 2].map(|()| start_transfer_in_new_session(&mut market, purse, payee, 4));
         (4..8).for_each(|index| answer_request(&mut market, policy, index, None));
         market.advance_time(Duration::from_secs(10));
-        if is_upgraded {
+        if is_restarted {
             market.crash_all_shards();
         }
         answer_request(&mut market, policy, 3, None);
-        // The first caller's slow verdict delays no other caller.
-        let (paid_debits, refused_debits) = (later_debits, debits);
-        paid_debits.into_iter().try_for_each(|call| market.wait_for_reply::<()>(call))?;
-        for call in refused_debits {
+        later_debits.into_iter().try_for_each(|call| market.wait_for_reply::<()>(call))?;
+        for call in debits {
             assert_error(market.wait_for_reply::<()>(call), Status::InvalidArgument, "insufficient funds");
         }
         market.assert_no_turn_failed();
@@ -484,17 +481,15 @@ fn slow_verdict_keeps_the_order_of_two_callers_debits() -> Result {
     Ok(())
 }
 
-/// The ledger has the same inputs in both runs until the verdict, so it has no correct answer to the other vat's read before it.
 #[test]
-fn read_behind_another_callers_pipeline_depends_on_the_verdict() -> Result {
-    for (veto_reason, expected_balance) in [(None, 3), (Some("blocked"), 10)] {
+fn read_behind_another_callers_pipeline_does_not_depend_on_the_verdict() -> Result {
+    for veto_reason in [None, Some("blocked")] {
         let mut market = Market::default();
         let (_, policy, [payer, purse, payee]) = open_ordinary_purses(&mut market);
         let reader = market.spawn_fixture().root;
         let forwarder = create_forwarder(&mut market, reader, purse);
         market.start_call(payer, "transfer", &(purse, 5));
         market.start_call(purse, "transfer", &(payee, 12));
-        // The policy has seen the debit, so the read is known to be the later call.
         answer_request(&mut market, policy, 4, None);
         let read = market.start_call(forwarder, "get_balance", &NoArguments);
         market.advance_time(Duration::from_secs(25));

@@ -186,7 +186,6 @@ const METHODS: &[Method] = &[
     (Administration, "list_stale_shards", &[], None),
     (Administration, "reconcile_registry", &[Shard], None),
     (Administration, "get_escrow", &[Shard], Some(Inspection)),
-    (Administration, "upload", &[Module], None),
     (Administration, "remove_upload", &[ModuleHash], None),
     (Administration, "export_token", &[Reference(Inspection), TokenHash], None),
     (Administration, "revoke_token", &[TokenHash], None),

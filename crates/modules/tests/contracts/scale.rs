@@ -1,6 +1,6 @@
 //! Large ledgers and escrows. Cost is compared in fuel, which does not depend on the machine.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use kenvat_interface::{Amount, Handle, Result};
 use kenvat_modules::SWAP_AGENT;

@@ -153,12 +153,12 @@ fn payout_to_unusable_destination_becomes_a_new_purse() -> Result {
 /// Only the code of 0.2.0 accepts these offers. Either version can have to pay them.
 #[test]
 fn payout_to_an_object_that_is_no_purse_becomes_a_new_purse() -> Result {
-    for (partition_count, is_upgraded) in [(1, false), (1, true), (2, false), (2, true)] {
+    for (partition_count, is_converted) in [(1, false), (1, true), (2, false), (2, true)] {
         let mut market = open_released_market(2);
         let ledger = market.open_partitioned_ledger(partition_count, None);
         let offers = [ledger.mint, ledger.public_facet, market.query(ledger.mint, "get_auditor")]
             .map(|destination| market.open_offer(ledger.treasury, destination, create_terms(5, 5)));
-        if is_upgraded {
+        if is_converted {
             convert_ledgers(&mut market);
         }
         for offer in offers {

@@ -7,14 +7,12 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use kenvat_client::Operator;
-use kenvat_client::interface::{ByteString, LedgerOptions, Supply};
-use kenvat_client::objects::{Code, UpgradeOptions};
 use kenvat_local_cluster::LocalClusterOptions;
 use tempfile::TempDir;
 
 use super::attacks::{Attack, Attacker};
 use super::{NODE_COUNT, assert_bounded_during, create_cluster_options, list_attack_groups};
-use crate::fixture::{Fixture, RunCommand, open_administration, wait_until};
+use crate::fixture::{Fixture, RunCommand, wait_until};
 use crate::swaps::Market;
 
 const DISK_BYTES: u64 = 2 << 30;

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use kenvat_client::audit::ANSWER_TIMEOUT;
-use kenvat_client::interface::{ByteString, LedgerOptions, Supply, Terms};
-use kenvat_client::objects::{Code, Ledger, UpgradeOptions};
+use kenvat_client::interface::{LedgerOptions, Supply, Terms};
+use kenvat_client::objects::Ledger;
 use kenvat_modules::{COUNTER, SDK_FIXTURE};
 use kenvat_protocol::ShardId;
 use serde_json::{Value, json};

@@ -1,10 +1,8 @@
 //! Units must not stay in a hold, or in transit, that nothing will end.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
-use kenvat_harness::HarnessOptions;
-use kenvat_interface::{ByteString, Data, Handle, NoArguments, Result, Status, encode_payload};
+use kenvat_interface::{Data, Handle, NoArguments, Result, Status, encode_payload};
 use kenvat_modules::CURRENCY_ISSUER;
 use kenvat_protocol::{ShardId, tables};
 

@@ -2,8 +2,7 @@
 
 use std::time::Duration;
 
-use kenvat_harness::HarnessOptions;
-use kenvat_interface::{Amount, Data, Handle, NoArguments, OfferView, Outcome, Receipt, Result, Status};
+use kenvat_interface::{Amount, Data, Handle, NoArguments, Result, Status};
 use kenvat_modules::CURRENCY_ISSUER;
 
 use super::{NO_MEMO, open_purse};

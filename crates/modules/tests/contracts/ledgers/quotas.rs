@@ -2,18 +2,13 @@
 
 use kenvat_harness::{HarnessOptions, PendingCall, StorageAllowance};
 use kenvat_interface::{
-    Allocation, Amount, Data, Decode, DecodeOwned, Fee, Handle, HoldInfo, LedgerOptions, NoArguments, Page, Result,
-    Status, SubmittedOffer,
+    Allocation, Amount, Data, Decode, DecodeOwned, Fee, Handle, HoldInfo, NoArguments, Page, Result, Status,
+    SubmittedOffer,
 };
 use kenvat_modules::CURRENCY_ISSUER;
 
 use super::{NO_MEMO, open_purse};
-use crate::approval_charges::get_ledger_bytes;
 use crate::market::{ITEMS, Market, TEST_AGENT, UNITS, assert_error, create_refund_receipt, create_terms};
-
-#[derive(Decode)]
-#[value(crate = kenvat_interface, extensible)]
-struct CreatedLedger {}
 
 /// Returns `purse` as the session of a new token for it holds it.
 pub fn open_token_session(market: &mut Market, purse: Handle) -> Result<Handle> {

@@ -1,24 +1,15 @@
 //! Ledgers of earlier releases, with the calls and the defects that a conversion finds in them.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
-use kenvat_harness::{Faults, HarnessOptions, SpawnOptions};
-use kenvat_interface::{
-    Allocation, ByteString, Data, Decode, Fee, Handle, LedgerInfo, LedgerOptions, NoArguments, Result, Status,
-    encode_payload,
-};
+use kenvat_harness::SpawnOptions;
+use kenvat_interface::{Data, Decode, Handle, LedgerInfo, LedgerOptions, NoArguments, Result, Status, encode_payload};
 use kenvat_modules::CURRENCY_ISSUER;
-use kenvat_protocol::cluster::AdminToken;
-use kenvat_protocol::codec::{decode_value, encode_value};
-use kenvat_protocol::message::ObjectReference;
-use kenvat_protocol::state::StateKey;
-use kenvat_protocol::{Role, ShardId, Token, VatId, tables};
+use kenvat_protocol::{Role, ShardId, VatId};
 
 use super::{NO_MEMO, find_stoppable_partition, open_purse};
 use crate::ledger_conversion::{convert_ledgers, open_released_market};
-use crate::market::{Ledger, Market, UNITS, assert_error, create_payout_receipt, create_terms};
-use crate::partitions::list_partitions;
+use crate::market::{Ledger, Market, UNITS, assert_error};
 use crate::policy::{answer_request, open_governed_ledger};
 
 #[derive(Decode)]
@@ -35,7 +26,7 @@ struct LedgerPage {
 
 #[test]
 fn operations_that_waited_in_the_old_code_end_in_their_order() -> Result {
-    let mut market = open_released_market(2);
+    let mut market = open_released_market(3);
     let ledger = market.open_partitioned_ledger(4, None);
     let (partition, shard) = find_stoppable_partition(&mut market);
     let [purse, payer] = [3, partition].map(|partition| open_purse(&mut market, ledger, 10, partition));

@@ -18,7 +18,6 @@ use super::program::*;
 use super::reference::{Implementation, Model, Rules};
 use super::{Placement, Profile};
 use crate::ledger_conversion::RELEASED_LEDGERS;
-use crate::ledger_conversion::convert_ledgers;
 use crate::market::{FIXTURE, Market};
 use crate::relay::build_relay;
 
