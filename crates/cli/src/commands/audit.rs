@@ -3,10 +3,9 @@
 use anyhow::{Context, Result, bail};
 use futures_util::StreamExt;
 use kenvat_client::audit::{
-    ANSWER_TIMEOUT, AuditResult, AuditSummary, Completeness, LedgerAudit, audit_facet, audit_ledgers, list_ledgers,
-    list_stale_shards,
+    AuditResult, AuditSummary, Completeness, LedgerAudit, audit_facet, audit_ledgers, list_ledgers, list_stale_shards,
 };
-use kenvat_client::objects::{Administration, Auditor, Home, Purse};
+use kenvat_client::objects::{Administration, Auditor, Purse};
 use kenvat_client::{ClientError, Reference, Status};
 use serde_json::json;
 
@@ -73,23 +72,15 @@ async fn run_audits(
 ) -> Result<Vec<LedgerAudit>> {
     if let Some(VatSelector::Name(name)) = ledger {
         let reference = resolve_ledger_object(root, name).await?;
-        // A kernel answers also for a ledger that is blocked.
-        let probe = tokio::time::timeout(ANSWER_TIMEOUT, Home(root.clone()).describe(&reference));
-        let auditor = Auditor(reference.clone());
-        let (mut audit, probe_result) = tokio::join!(audit_facet(&auditor, completeness), probe);
-        // The id of a partitioned ledger does not tell which shard the probe has reached.
-        if probe_result.is_err() && audit.result.is_err() && !audit.vat.is_partition() {
-            audit.unavailable_shards.push(reference.vat().shard());
-        }
+        let mut audit = audit_facet(&Auditor(reference.clone()), completeness).await;
         // A mint or a purse cannot audit, but gives the facet that can.
         if audit.result.as_ref().is_err_and(|error| error.status() == Some(Status::UnknownMethod))
             && let Ok(ledger) = Purse(reference).get_ledger().await
         {
             audit = audit_facet(&Auditor(ledger.0), completeness).await;
         }
-        // An account cannot learn the shards of the other partitions, so it probes all. Its token may not permit that.
-        if audit.vat.is_partition()
-            && audit.unavailable_shards.is_empty()
+        // A reference does not tell its shard, and an audit needs all shards, so this probes all. The token may not permit that.
+        if audit.unavailable_shards.is_empty()
             && matches!(audit.result, Err(ClientError::Unavailable { .. }))
             && let Ok((_, unavailable_shards)) = list_available_vats(root, None, 1).await
         {

@@ -132,7 +132,9 @@ async fn audit_times_out_during_an_outage_while_the_ledger_has_no_room_for_its_c
     assert_eq!(ledger.call_typed::<Audit>("audit", &NoArguments).await?.report, None);
     let audit = audit_ledger_with_timeout(&ledger, Duration::from_secs(3));
     let result = tokio::time::timeout(Duration::from_secs(60), audit).await.context("the audit does not end")?;
-    assert!(result.is_err_and(|error| error.to_string().contains("made no progress")));
+    let is_lost = |shard: &usize| nodes.iter().all(|node| shards[*shard].list_nodes().contains(node));
+    let expected_text = format!("shard {} is unavailable", (1..shards.len()).find(is_lost).context("no lost shard")?);
+    assert!(result.as_ref().is_err_and(|error| error.to_string().contains(&expected_text)), "{result:?}");
     Ok(())
 }
 

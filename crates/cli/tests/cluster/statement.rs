@@ -1,11 +1,13 @@
 //! The history of a purse and of a ledger, through the command line.
 
+use std::collections::BTreeMap;
 use std::io::{BufRead, BufReader};
 use std::process::Stdio;
 
 use anyhow::{Context, Result};
 use futures_util::future::try_join_all;
 use kenvat_client::interface::{Amount, LedgerOptions, Supply};
+use kenvat_client::objects::Purse;
 use serde_json::{Value, json};
 
 use crate::fixture::{Fixture, ProcessGuard, RunCommand};
@@ -18,7 +20,8 @@ async fn statement_survives_a_failover_and_keeps_memos_as_text() -> Result<()> {
     let mint = fixture.home.create_ledger(&LedgerOptions::new("coin", Supply::Units(1000))).await?.root;
     mint.enable_journal(400, None).await?;
     let treasury = mint.get_treasury().await?;
-    let purse = treasury.withdraw(&Amount::Units(5)).await?;
+    // Retention and the order of entries are per shard, so both purses are on one.
+    let purse = Purse(treasury.0.call_typed("withdraw", &(5, BTreeMap::from([("near", &treasury)]))).await?);
     fixture.home.0.call_typed::<()>("set_reference", &("wallet", &purse.0)).await?;
     let amount = Amount::Units(1);
     let transfers = Vec::from_iter((0..250).map(|_| treasury.transfer(&purse, &amount, Some(MEMO))));

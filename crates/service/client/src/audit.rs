@@ -2,7 +2,7 @@
 //!
 //! A ledger that cannot be checked gets a report that says why, so one unavailable shard hides no other result.
 
-use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::collections::{BTreeSet, HashMap};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -20,7 +20,6 @@ use crate::objects::{Administration, Auditor, LedgerEntry};
 use crate::{ClientError, Reference};
 
 const CONCURRENT_AUDIT_COUNT: usize = 64;
-const MAX_CONCURRENT_AUDIT_STEP_COUNT: usize = 64;
 /// How long a shard or a ledger may leave one call unanswered. A failover takes about a second.
 pub const ANSWER_TIMEOUT: Duration = Duration::from_secs(8);
 const STALLED_AUDIT_POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -31,7 +30,7 @@ const STALLED_AUDIT_POLL_INTERVAL: Duration = Duration::from_millis(20);
 struct AuditAnswer {
     run: u64,
     report: Option<AuditReport>,
-    /// It changes while the audit advances. Without it, each answer is progress.
+    /// It changes while the audit advances.
     step_count: Option<u64>,
     missing_shards: Option<Vec<u32>>,
     partial_report: Option<PartialReport>,
@@ -201,44 +200,29 @@ async fn run_audit(
         true => ledger.call_typed::<AuditAnswer>("audit", &(run, true)),
         false => ledger.call_typed::<AuditAnswer>("audit", &(run,)),
     };
-    let mut steps = VecDeque::from([start_step(None, false)]);
+    let mut step = start_step(None, false);
     let (mut progress_time, mut last_step_count, mut allows_partial) = (Instant::now(), None, false);
-    let mut report = loop {
-        let get_remaining_time = || step_timeout.saturating_sub(progress_time.elapsed());
-        let step = steps.pop_front().expect("each unfinished step starts another");
+    loop {
+        let remaining_time = step_timeout.saturating_sub(progress_time.elapsed());
         let AuditAnswer { run, report, step_count, missing_shards, partial_report } =
-            match (timeout(get_remaining_time(), step).await, outage.shards.first()) {
+            match (timeout(remaining_time, step).await, outage.shards.first()) {
                 (Err(_), Some(&shard)) => return Err(create_outage_error(shard)),
                 (answer, _) => answer.map_err(create_error)??,
             };
         *outage = Outage { shards: missing_shards.into_iter().flatten().map(ShardId).collect(), partial_report };
         if let Some(report) = report {
-            break report;
+            return Ok(report);
         }
         if let Some(&shard) = outage.shards.first().filter(|_| partial_report.is_some()) {
             return Err(create_outage_error(shard));
         }
         allows_partial |= completeness == Completeness::Optional && !outage.shards.is_empty();
-        if step_count.is_none() || step_count != last_step_count {
-            (progress_time, last_step_count) = (Instant::now(), step_count);
+        if last_step_count.replace(step_count) != Some(step_count) {
+            progress_time = Instant::now();
         }
-        if step_count.is_none() {
-            // Any call advances the scan, so the window doubles in each round trip.
-            steps.extend((steps.len()..MAX_CONCURRENT_AUDIT_STEP_COUNT).take(2).map(|_| start_step(Some(run), false)));
-        } else if steps.is_empty() {
-            sleep(STALLED_AUDIT_POLL_INTERVAL).await;
-            steps.push_back(start_step(Some(run), allows_partial));
-        }
-    };
-    // A ledger that still runs the code of 0.1.0 clamps its totals at this value, but computes `is_balanced` exactly.
-    if report.supply_total == u64::MAX.into() {
-        let info = timeout(step_timeout, Auditor(ledger.clone()).get_info()).await.map_err(create_error)??;
-        report.supply_total = info.supply.count();
-        if report.is_balanced {
-            report.purse_total = report.supply_total.saturating_sub(report.hold_total);
-        }
+        sleep(STALLED_AUDIT_POLL_INTERVAL).await;
+        step = start_step(Some(run), allows_partial);
     }
-    Ok(report)
 }
 
 /// Fails unless `reference` points into a genuine ledger. Any contract can imitate a ledger's answers.
@@ -255,8 +239,7 @@ pub async fn audit_facet(auditor: &Auditor, completeness: Completeness) -> Ledge
     let (vat, mut outage) = (auditor.0.vat(), Outage::default());
     let get_info = async {
         check_ledger_role(&auditor.0)?;
-        let location = if vat.is_partition() { String::new() } else { format!(", on shard {},", vat.shard()) };
-        let reason = format!("the ledger{location} gave no answer within {ANSWER_TIMEOUT:?}");
+        let reason = format!("the ledger gave no answer within {ANSWER_TIMEOUT:?}");
         timeout(ANSWER_TIMEOUT, auditor.get_info()).await.map_err(|_| ClientError::Unavailable { reason })?
     };
     let get_report = async { Ok(run_audit(&auditor.0, ANSWER_TIMEOUT, completeness, &mut outage).await) };
@@ -284,7 +267,7 @@ pub fn audit_ledgers(
     stream::iter(ledgers).map(audit_entry).buffered(CONCURRENT_AUDIT_COUNT)
 }
 
-/// Remembers whether each shard's kernel answers, which it does also for a ledger that is blocked or being upgraded.
+/// Remembers whether each shard's kernel answers.
 struct ShardProbes {
     administration: Administration,
     results: Mutex<HashMap<ShardId, Shared<BoxFuture<'static, bool>>>>,

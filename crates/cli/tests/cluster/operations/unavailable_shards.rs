@@ -64,10 +64,11 @@ async fn create_ledger_on_shard(fixture: &Fixture, shard: ShardId, partition_cou
     }
 }
 
-/// Audits a ledger by its name during an outage of its first partition, or else of another one. Returns the shards that the
-/// command names, and a shard of the ledger that is unavailable.
-async fn audit_name_during_outage(is_first_partition_stopped: bool) -> Result<(Vec<Value>, Value)> {
+/// Audits a ledger by its name during an outage of its first partition, or else of another one. The command must name
+/// exactly the shards without a majority.
+async fn audit_name_during_outage(is_first_partition_stopped: bool) -> Result<()> {
     let fixture = Fixture::start(6).await?;
+    let shards = fixture.wait_until_healthy()?;
     let home_shard = fixture.home.0.vat().shard();
     let (shard, node_indexes) = find_disjoint_shard(&fixture, home_shard)?;
     let partition_count = (!is_first_partition_stopped).then_some(13);
@@ -77,20 +78,20 @@ async fn audit_name_during_outage(is_first_partition_stopped: bool) -> Result<(V
     node_indexes.iter().try_for_each(|&node_index| fixture.cluster.kill_node(node_index))?;
     let audit: Value = serde_json::from_slice(&fixture.build_account_command("audit coin --json").output()?.stdout)?;
     assert_eq!(audit["result"], "incomplete");
-    Ok((audit["unavailable_shards"].as_array().context("no list")?.clone(), json!(shard)))
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
-async fn audit_by_name_lists_the_unavailable_shard_of_the_ledger() -> Result<()> {
-    let (shards, expected_shard) = audit_name_during_outage(true).await?;
-    assert_eq!(shards, [expected_shard]);
+    let is_lost =
+        |&shard: &usize| shards[shard].list_nodes().iter().filter(|node| node_indexes.contains(node)).count() > 1;
+    assert_eq!(audit["unavailable_shards"], json!(Vec::from_iter((1..shards.len()).filter(is_lost))));
     Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
-async fn audit_by_name_lists_the_unavailable_shard_of_another_partition() {
-    let (shards, expected_shard) = audit_name_during_outage(false).await.unwrap();
-    assert!(shards.contains(&expected_shard), "the audit omits the shard");
+async fn audit_by_name_lists_the_unavailable_shard_of_the_ledger() -> Result<()> {
+    audit_name_during_outage(true).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn audit_by_name_lists_the_unavailable_shard_of_another_partition() -> Result<()> {
+    audit_name_during_outage(false).await
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]

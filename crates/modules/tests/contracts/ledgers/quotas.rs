@@ -2,8 +2,7 @@
 
 use kenvat_harness::{HarnessOptions, PendingCall, StorageAllowance};
 use kenvat_interface::{
-    Allocation, Amount, Data, Decode, DecodeOwned, Fee, Handle, HoldInfo, NoArguments, Page, Result, Status,
-    SubmittedOffer,
+    Allocation, Amount, Data, DecodeOwned, Fee, Handle, HoldInfo, NoArguments, Page, Result, Status, SubmittedOffer,
 };
 use kenvat_modules::CURRENCY_ISSUER;
 
