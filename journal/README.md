@@ -24,6 +24,8 @@ current figures.
 | [idempotency-keys](idempotency-keys.md) | How a ledger learns and keeps the outcome of a keyed operation, and whose key it is |
 | [native-escrow](native-escrow.md) | Why the escrow is native code, and how it stores offers |
 | [native-ledger](native-ledger.md) | How the native ledger orders calls, and what it does with a revoked destination |
+| [native-ledger-wiring](native-ledger-wiring.md) | How the kernel routes, admits and answers the calls of the ledger service |
+| [settlement-feed](settlement-feed.md) | How an escrow keeps its settlements for the operator without delaying a swap |
 | [ledger-storage](ledger-storage.md) | How the native ledger stores purses, holds, keys and journals |
 | [ledger-audit](ledger-audit.md) | How the native ledger is summed at one cut of the whole cluster |
 | [ledger-conversion](ledger-conversion.md) | How stored Wasm ledgers become native ones, and why the whole cluster stops for it |

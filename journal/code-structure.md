@@ -17,9 +17,15 @@ locations hold the SDK's path.
 and maps became `OpenBatch`, `Delivery`, `Scheduling`, `BlockedInputs` and `VatCounter`. Passing each function only the parts that it
 uses was rejected: a turn needs most of them, and the functions on its path would take six to ten more parameters.
 
-Nothing but `shard.rs` imports `built_in`, so it is in no cycle. Cycles remain between `flow_control` and the modules whose queues it
-judges (`channels`, `sessions`, `vats`), and between `services` and `sessions`. The first is the price of keeping every decision to
-wait in one module.
+## The kernel's crates
+
+Directories did not prevent cycles: `flow_control` imported the modules whose queues it judges, and the escrow lived inside `Vats`.
+The kernel is now a stack of crates, so the compiler does: `shard-state`, `channels`, `flow-control`, `vats`, `ledger`, `escrow` and `kernel`.
+A service reaches its shard through the trait `Host`, and asks for room through `Admission`. Both are generic parameters, and the
+release build has link-time optimization, so the calls between crates are still inlined. Stored formats are unchanged.
+
+`Vats` still owns the shard's clock, overlay and accounts, and implements `Host`. Moving them out would add parameters to every function of a
+turn. Several counters still share the table `LAST_SERIAL`, because a table for each needs a migration.
 
 ## Registries
 
