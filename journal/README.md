@@ -106,6 +106,7 @@ current figures.
 | [client-failure-detection](client-failure-detection.md) | How a client notices a failover |
 | [http-gateway](http-gateway.md) | Exactly-once calls over HTTP, and its shared pools |
 | [session-epochs](session-epochs.md) | The shard orders the takeovers of a session |
+| [python-client](python-client.md) | One Python client for asyncio and blocking code |
 | [session-placement](session-placement.md) | The short path for an ordinary account |
 
 ## Speed

@@ -1,10 +1,11 @@
-// Times the same calls through the Rust client, curl and this client, in turn, on a local cluster with TLS.
+// Times the same calls through the Rust client, curl, this client and the Python client, in turn, on a local cluster with TLS.
 
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { randomBytes } from "node:crypto";
 import { writeFileSync } from "node:fs";
 import path from "node:path";
+import { fileURLToPath } from "node:url";
 
 import { type Reference, type Value } from "../src/node.js";
 import { encodeValue } from "../src/values.js";
@@ -49,13 +50,21 @@ function timeRustClient(
   return Number(execFileSync(program, programArguments, { input: encodeValue(callArguments, target.session) }));
 }
 
+/** `python3` must have the Python client installed. */
+function timePython(target: Reference, { name, method, callArguments, callCount, inFlightCount }: Workload): number {
+  const program = fileURLToPath(new URL("../../../python/bench/time_calls.py", import.meta.url));
+  const programArguments = [program, cluster.options.urls[0], cluster.caPath, name, method, callCount, inFlightCount];
+  const [input, env] = [encodeValue(callArguments, target.session), { ...process.env, KENVAT_TOKEN: cluster.token }];
+  return Number(execFileSync("python3", programArguments.map(String), { input, env }));
+}
+
 /** Sends one `PUT` for each call, from one curl process. The time includes its start and its TLS handshake. */
 function timeCurl({ session, slot }: Reference, { method, callArguments, callCount, inFlightCount }: Workload): number {
   const bodyPath = path.join(path.dirname(cluster.profile), "body.json");
   writeFileSync(bodyPath, encodeValue({ target: slot, method, arguments: callArguments }, session));
   const lines = Array.from({ length: callCount }, (_, index) => {
     const confirmedIndex = Math.max(0, index - 8 * inFlightCount);
-    return `url = ${cluster.options.urls[0]}/v1/sessions/${session.id}/calls/${session.nextSequence + index}?confirm=${confirmedIndex}`;
+    return `url = ${cluster.options.urls[0]}/v1/sessions/${session.id}/calls/${session.nextSequence + index}?epoch=0&confirm=${confirmedIndex}`;
   });
   const input = [`oauth2-bearer = ${session.exposeSecret()}`, ...lines].join("\n");
   const flags = `--no-progress-meter --noproxy * --request PUT --parallel --parallel-max ${inFlightCount} --config -`;
@@ -94,6 +103,7 @@ try {
         Rust: timeRustClient,
         curl: timeCurl,
         TypeScript: timeTypeScript,
+        Python: timePython,
       })) {
         const target = await (
           await cluster.openHome({ urls: cluster.options.urls.slice(0, 1) })

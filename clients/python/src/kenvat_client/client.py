@@ -1,0 +1,147 @@
+"""The entry point: opens and resumes sessions, and requests backups."""
+
+import asyncio
+import re
+import secrets
+import weakref
+from collections.abc import Callable, Iterable, Sequence
+from typing import Self, cast
+from urllib.parse import quote
+
+from .answers import Answer, is_backup_state, is_opened_session
+from .errors import KenvatError, refuse_argument
+from .futures import Future, get_io_thread
+from .nodes import NodePool, Request, Requester
+from .records import BackupSummary
+from .session import Session
+
+TOKEN_PATTERN = re.compile(r"kv1_\d+_[0-9a-f]{64}", re.IGNORECASE | re.ASCII)
+BACKUP_POLL_INTERVAL_S = 0.2
+#: Only one node knows a running backup, and a load balancer chooses any. After this many misses in a row, it starts again.
+MAX_BACKUP_MISS_COUNT = 50
+
+
+class Client:
+    """The nodes of one cluster. It connects only when a session has something to send or to wait for.
+
+    Args:
+        urls: The base URLs of some nodes, or of a load balancer.
+        ca_certificate: The text of the cluster's `ca.pem`. It replaces the system's certificate authorities.
+        timeout_s: How long opening, resuming, detaching and closing a session try to reach its shard.
+    """
+
+    def __init__(self, urls: Sequence[str], *, ca_certificate: str | None = None, timeout_s: float = 30) -> None:
+        self._nodes = NodePool(urls, ca_certificate)
+        self._timeout_s = timeout_s
+        self._thread = get_io_thread()
+        #: A session with work in progress is held by its tasks.
+        self._sessions: weakref.WeakSet[Session] = weakref.WeakSet()
+
+    def open_session(self, token: str, *, retains_replies: bool = False) -> Future[Session]:
+        """Opens a session whose root is the token's target.
+
+        With `retains_replies`, the cluster keeps each reply until `Session.confirm_reply`, so that a crash cannot lose
+        one that was being handled.
+        """
+
+        async def open_session() -> Session:
+            request = Request("POST", "/v1/sessions", is_opened_session, idempotency_key=secrets.token_hex(24))
+            answer = await self._create_requester(token).send_with_retries(request)
+            return self._create_session(answer["secret"], retains_replies)
+
+        return self._thread.start_operation(open_session)
+
+    def resume_session(
+        self, secret: str, *, sequences: Iterable[int] = (), retains_replies: bool = False
+    ) -> Future[Session]:
+        """Takes over the session of `Session.expose_secret`. No further call of an earlier process is admitted.
+
+        `Session.get_reply` returns the outcomes of the calls with the numbers `sequences`. Other replies arrive as events.
+        """
+        listed_sequences = list(sequences)
+
+        async def resume_session() -> Session:
+            session = self._create_session(secret.strip(), retains_replies)
+            await session._take_over(listed_sequences)
+            return session
+
+        return self._thread.start_operation(resume_session)
+
+    def create_backup(
+        self, admin_token: str, name: str, on_progress: Callable[[int, int], None] | None = None
+    ) -> Future[BackupSummary]:
+        """Makes a node write the backup `name` under its `http.backup_location`, unless it is there, and waits for it.
+
+        `on_progress` gets the copied and the total bytes, on the client's thread.
+        """
+        return self._thread.start_operation(lambda: _run_backup(self._create_requester(admin_token), name, on_progress))
+
+    def close(self) -> Future[None]:
+        """Detaches the sessions that are still in use, and closes the connections."""
+
+        async def close_client() -> None:
+            detachments = [session.detach() for session in self._sessions if not session._end_error]
+            results = await asyncio.gather(*detachments, return_exceptions=True)
+            # The callers that have started these get their errors.
+            endings = [ending for session in self._sessions for ending in session._endings]
+            await asyncio.gather(*endings, return_exceptions=True)
+            await self._nodes.close()
+            for result in results:
+                if result is not None:
+                    raise result
+
+        return self._thread.start_operation(close_client)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close().result()
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
+
+    def _create_requester(self, token: str) -> Requester:
+        if not TOKEN_PATTERN.fullmatch(token.strip()):
+            refuse_argument("a token has the form kv1_<shard>_<64 hexadecimal digits>")
+        return Requester(self._nodes, token.strip(), self._timeout_s)
+
+    def _create_session(self, secret: str, retains_replies: bool) -> Session:
+        session = Session(secret, self._nodes, self._thread, self._timeout_s, retains_replies)
+        self._sessions.add(session)
+        return session
+
+
+async def _run_backup(requester: Requester, name: str, on_progress: Callable[[int, int], None] | None) -> BackupSummary:
+    async def send_request(method: str, ignored_code: str | None = None) -> Answer:
+        """Returns an empty answer for an error with `ignored_code`."""
+        try:
+            return await requester.send_with_retries(Request(method, f"/v1/backups/{quote(name, '')}", is_backup_state))
+        except KenvatError as error:
+            if error.code != ignored_code:
+                raise
+            return {}
+
+    state, miss_count = await send_request("PUT"), 0
+    job_id = state.get("job_id")
+    while state["state"] == "running":
+        if on_progress:
+            on_progress(state["copied_bytes"], state["total_bytes"])
+        await asyncio.sleep(BACKUP_POLL_INTERVAL_S)
+        next_state = await send_request("GET", "NotFound")
+        # Another node may remember the failure of an earlier job with this name.
+        if next_state.get("state") == "failed" and next_state.get("job_id") != job_id:
+            next_state = {}
+        miss_count += 1
+        # The backup's node has restarted or failed. Another may still be making another backup.
+        if not next_state and miss_count >= MAX_BACKUP_MISS_COUNT:
+            next_state = await send_request("PUT", "Conflict")
+            job_id = next_state.get("job_id", job_id)
+        if next_state:
+            state, miss_count = next_state, 0
+    if state["state"] == "failed":
+        raise KenvatError("failed", "BackupFailed", state["message"])
+    return cast(BackupSummary, state["backup"])

@@ -1,0 +1,229 @@
+"""The types of the results of built-in objects and ledgers. At run time each is a `dict`."""
+
+from typing import Generic, Literal, NotRequired, TypedDict, TypeVar
+
+from .reference import Reference
+
+#: Units of a fungible right, or item ids.
+Amount = int | list[int]
+AmountT = TypeVar("AmountT", bound=Amount)
+WantT = TypeVar("WantT", bound=Amount)
+
+
+class ItemRange(TypedDict):
+    """An inclusive range of item ids."""
+
+    first: int
+    last: int
+
+
+class Supply(TypedDict, total=False):
+    """It has exactly one field."""
+
+    units: int
+    items: ItemRange
+
+
+class RetainedKey(TypedDict):
+    key: str
+    retention_us: int
+
+
+class PaidReceipt(TypedDict, Generic[AmountT, WantT]):
+    outcome: Literal["paid"]
+    amount: WantT
+    change: NotRequired[AmountT]
+    reason: NotRequired[str]
+    #: Holds the payout if the destination was unusable.
+    purse: NotRequired[Reference]
+
+
+class RefundReceipt(TypedDict, Generic[AmountT]):
+    outcome: Literal["refunded"]
+    amount: AmountT
+    reason: str
+
+
+Receipt = PaidReceipt[AmountT, WantT] | RefundReceipt[AmountT]
+
+
+class SubmittedOffer(TypedDict, Generic[AmountT, WantT]):
+    """An offer that is open at its agent, or has a `receipt`."""
+
+    offer_key: int
+    receipt: NotRequired[Receipt[AmountT, WantT]]
+
+
+class OfferInfo(TypedDict):
+    state: Literal["awaiting_policy", "open", "awaiting_payout"]
+    #: The vat that acts next.
+    waiting_for: int
+    give_ledger: int
+    purse: int
+    offer_key: int
+    give: Amount
+    id: NotRequired[int]
+    want_ledger: NotRequired[int]
+    want: NotRequired[Amount]
+    deadline_us: NotRequired[int]
+    account: NotRequired[int]
+    is_agent_suspended: NotRequired[bool]
+
+
+class Hold(TypedDict, Generic[AmountT]):
+    offer_key: int
+    amount: AmountT
+    escrow: NotRequired[int]
+
+
+class LedgerInfo(TypedDict):
+    name: str
+    supply: Supply
+    policy: NotRequired[int]
+    partition_count: NotRequired[int]
+    is_frozen: NotRequired[bool]
+
+
+class AuditReport(TypedDict):
+    is_balanced: bool
+    supply_total: int
+    purse_total: int
+    hold_total: int
+    purse_count: int
+    hold_count: int
+
+
+class PurseSummary(TypedDict):
+    purse: int
+    account: int
+    balance: NotRequired[int]
+
+
+class Deposit(TypedDict, Generic[AmountT]):
+    """The argument of a listener's `handle_deposit`."""
+
+    source: int
+    destination: int
+    amount: AmountT
+    memo: NotRequired[str]
+
+
+class JournalEntry(TypedDict, Generic[AmountT]):
+    """One change of a purse's balance or holds. `docs/history.md` describes the fields."""
+
+    number: int
+    time_us: int
+    kind: Literal["debit", "credit", "reversal", "hold", "release", "refund", "change", "payout"]
+    purse: int
+    amount: AmountT
+    balance: NotRequired[int]
+    counterparty: NotRequired[int]
+    offer_key: NotRequired[int]
+    memo: NotRequired[str]
+    #: The agent's shard and the number in its feed.
+    settlement: NotRequired[list[int]]
+    key: NotRequired[str]
+
+
+class Statement(TypedDict, Generic[AmountT]):
+    """Newest first. `is_truncated` is set on the last page if older entries are no longer retained."""
+
+    entries: list[JournalEntry[AmountT]]
+    next: NotRequired[int]
+    is_truncated: bool
+
+
+class JournalPage(TypedDict, Generic[AmountT]):
+    """Oldest first. `missed_count` entries after the cursor are no longer retained."""
+
+    entries: list[JournalEntry[AmountT]]
+    next: int
+    missed_count: int
+    #: The shards that have not confirmed in time that all their entries have arrived. Later pages will have those.
+    missing_shards: NotRequired[list[int]]
+
+
+class OutcomeSearch(TypedDict, Generic[AmountT]):
+    outcome: NotRequired[Literal["paid", "refunded"]]
+    #: The release or the refund, whose `memo` is the reason.
+    entry: NotRequired[JournalEntry[AmountT]]
+    is_open: bool
+    #: Whether the offer may have ended in an entry that is no longer retained.
+    is_truncated: bool
+
+
+class AccountSummary(TypedDict):
+    account: int
+    name: str
+    shard: int
+
+
+class AccountInfo(AccountSummary):
+    shard_count: int
+
+
+class Usage(TypedDict):
+    usage: dict[str, int]
+    quotas: dict[str, int]
+
+
+class NamedReference(TypedDict):
+    name: str
+    vat: int
+
+
+class Upload(TypedDict):
+    code_hash: str
+    size_bytes: int
+
+
+class TokenSummary(TypedDict):
+    token_hash: str
+    label: str
+    vat: int
+
+
+class DirectoryEntry(TypedDict):
+    path: str
+    vat: int
+
+
+class VatSummary(TypedDict):
+    vat: int
+    role: str
+    state: str
+    heap_bytes: int
+    inbox_message_count: int
+
+
+class VatDescription(TypedDict):
+    vat: int
+    role: Literal["kernel", "account", "session", "contract", "ledger", "escrow"]
+    upgradable: bool
+    code_hash: NotRequired[str | None]
+    interface: NotRequired[str | None]
+    methods: NotRequired[list[str] | None]
+    expiry_us: NotRequired[int | None]
+    details: NotRequired[dict[str, int | str]]
+
+
+class LogEntry(TypedDict):
+    index: int
+    time_us: int
+    level: int
+    text: str
+
+
+class LedgerSummary(TypedDict):
+    vat: int
+    account: int
+    partitions: NotRequired[list[int]]
+    #: The argument of `Auditor`.
+    audit: Reference
+
+
+class BackupSummary(TypedDict):
+    id: str
+    unix_time_s: int
+    shard_count: int
+    size_bytes: int

@@ -1,0 +1,311 @@
+"""Typed wrappers for ledgers, purses and offers. `docs/rights.md` describes the methods."""
+
+from __future__ import annotations
+
+import asyncio
+import re
+import secrets
+from collections.abc import AsyncIterator
+from dataclasses import dataclass
+from functools import partial
+from typing import Any, Generic, cast
+
+from .errors import KenvatError
+from .futures import Future, Stream, get_io_thread, retry_while_overloaded
+from .records import (
+    AmountT,
+    AuditReport,
+    Hold,
+    ItemRange,
+    JournalEntry,
+    JournalPage,
+    LedgerInfo,
+    OfferInfo,
+    OutcomeSearch,
+    PurseSummary,
+    Receipt,
+    RetainedKey,
+    Statement,
+    SubmittedOffer,
+    WantT,
+)
+from .reference import Reference, RemoteObject, omit_absent_fields
+from .values import OwnObject, Tagged
+
+#: Your name for one operation, such as an order number. A repeat with the same key, from any session, has no effect and
+#: gets the first outcome. That is retained for 24 hours after the operation has ended, or for `retention_us`.
+IdempotencyKey = str | RetainedKey
+Target = Reference | RemoteObject
+
+MAX_AUDIT_CALL_COUNT = 64
+
+
+def _require_key(key: IdempotencyKey | None) -> IdempotencyKey:
+    """A ledger reads null as no key, and would then run every repeat. It refuses an empty key."""
+    return "" if key is None else key
+
+
+class _LedgerFacet(RemoteObject):
+    def get_info(self) -> Future[LedgerInfo]:
+        return self._call_method("get_info")
+
+    def audit(self) -> Future[AuditReport]:
+        """Sums the actual purses and holds, in as many calls as that takes."""
+
+        async def run_audit() -> AuditReport:
+            progress: dict[str, Any] = {}
+            call_count = 1
+            while progress.get("report") is None:
+                # Concurrent calls share the scan.
+                call = partial(self._call_method, "audit", progress.get("run"))
+                *_, progress = await asyncio.gather(*(retry_while_overloaded(call) for _ in range(call_count)))
+                call_count = min(2 * call_count, MAX_AUDIT_CALL_COUNT)
+            # A total of 2**64 is a CBOR bignum.
+            totals = progress["report"].items()
+            report = {
+                name: int.from_bytes(total.value) if isinstance(total, Tagged) else total for name, total in totals
+            }
+            return cast(AuditReport, report)
+
+        return get_io_thread().start_operation(run_audit)
+
+
+class Ledger(_LedgerFacet, Generic[AmountT]):
+    """The public facet of a ledger."""
+
+    def create_purse(self, *, partition: int | None = None) -> Future[Purse[AmountT]]:
+        """By default, all purses that one session creates in a partitioned ledger share a `partition`."""
+        return self._call_method("create_purse", partition, convert=Purse)
+
+    def get_item_metadata(self, item: int) -> Future[str | None]:
+        return self._call_method("get_item_metadata", item)
+
+
+class Auditor(_LedgerFacet, Generic[AmountT]):
+    """The read-only facet of a whole ledger. An ordinary ledger has only partition 0."""
+
+    def list_purses(self, partition: int) -> Stream[PurseSummary]:
+        return self._list_items("list_purses", partition)
+
+    def read_journal(self, partition: int, cursor: int | None = None) -> Future[JournalPage[AmountT]]:
+        """Returns no entries once the reader has caught up. Pass `next` as the `cursor` of the next call."""
+        return self._call_method("read_journal", partition, cursor)
+
+    def get_journal_end(self, partition: int) -> Future[int]:
+        """Returns the number that the next entry gets. An export that stops there ends although the ledger is in use."""
+        reply = self.read_journal(partition, 2**63 - 1)
+
+        async def parse_refusal() -> int:
+            try:
+                await reply
+            except KenvatError as error:
+                if match := re.search(r"exceeds the next entry number (\d+)$", error.message):
+                    return int(match[1])
+                raise
+            raise KenvatError("failed", "UnexpectedReply", "read_journal accepted a cursor beyond its end")
+
+        return get_io_thread().start_operation(parse_refusal)
+
+
+class Mint(RemoteObject, Generic[AmountT]):
+    """The issuer's facet of a ledger."""
+
+    def get_ledger(self) -> Future[Ledger[AmountT]]:
+        return self._call_method("get_ledger", convert=Ledger)
+
+    def get_treasury(self) -> Future[Purse[AmountT]]:
+        return self._call_method("get_treasury", convert=Purse)
+
+    def get_auditor(self) -> Future[Auditor[AmountT]]:
+        return self._call_method("get_auditor", convert=Auditor)
+
+    def issue(self, destination: Purse[AmountT], amount: AmountT, metadata: str | None = None) -> Future[None]:
+        return self._call_method("issue", destination, amount, metadata)
+
+    def issue_once(
+        self, key: IdempotencyKey, destination: Purse[AmountT], amount: AmountT, metadata: str | None = None
+    ) -> Future[None]:
+        return self._call_method("issue", destination, amount, metadata, _require_key(key))
+
+    def redeem(self, source: Purse[AmountT], amount: AmountT) -> Future[None]:
+        return self._call_method("redeem", source, amount)
+
+    def redeem_once(self, key: IdempotencyKey, source: Purse[AmountT], amount: AmountT) -> Future[None]:
+        return self._call_method("redeem", source, amount, _require_key(key))
+
+    def set_frozen(self, is_frozen: bool) -> Future[None]:
+        """Stops or resumes all new debits. Open offers still end as usual."""
+        return self._call_method("set_frozen", is_frozen)
+
+    def replace_policy(self, policy: Target) -> Future[None]:
+        """Fails unless the ledger has a policy whose vat is deleted."""
+        return self._call_method("replace_policy", policy)
+
+    def enable_journal(self, entry_count: int, max_age_us: int | None = None) -> Future[None]:
+        """Starts a journal that retains the newest `entry_count` entries of each partition, up to an age of `max_age_us`."""
+        return self._call_method("enable_journal", entry_count, max_age_us)
+
+
+class Purse(RemoteObject, Generic[AmountT]):
+    """Any facet of a purse. `Purse[int]` holds units, and `Purse[list[int]]` items. An error reply means no change."""
+
+    def get_id(self) -> Future[int]:
+        return self._call_method("get_id")
+
+    def get_ledger(self) -> Future[Ledger[AmountT]]:
+        return self._call_method("get_ledger", convert=Ledger)
+
+    def get_balance(self) -> Future[AmountT]:
+        return self._call_method("get_balance")
+
+    def list_items(self) -> Stream[ItemRange]:
+        return self._list_items("list_items")
+
+    def list_holds(self) -> Stream[Hold[AmountT]]:
+        return self._list_items("list_holds")
+
+    def transfer(self, destination: Purse[AmountT], amount: AmountT, memo: str | None = None) -> Future[None]:
+        return self._call_method("transfer", destination, amount, memo)
+
+    def transfer_once(
+        self, key: IdempotencyKey, destination: Purse[AmountT], amount: AmountT, memo: str | None = None
+    ) -> Future[None]:
+        return self._call_method("transfer", destination, amount, memo, _require_key(key))
+
+    def deposit(self, source: Purse[AmountT], amount: AmountT, memo: str | None = None) -> Future[None]:
+        return self._call_method("deposit", source, amount, memo)
+
+    def withdraw(self, amount: AmountT, *, partition: int | None = None) -> Future[Purse[AmountT]]:
+        """`partition` is that of the new purse."""
+        return self._call_method("withdraw", amount, partition, convert=Purse)
+
+    def withdraw_once(
+        self, key: IdempotencyKey, amount: AmountT, *, partition: int | None = None
+    ) -> Future[Purse[AmountT]]:
+        """A repeat returns the same purse."""
+        return self._call_method("withdraw", amount, partition, _require_key(key), convert=Purse)
+
+    def make_offer(
+        self,
+        agent: Target,
+        destination: Purse[WantT],
+        *,
+        give: AmountT,
+        want: WantT,
+        data: object = None,
+        timeout_us: int | None = None,
+        deadline_us: int | None = None,
+        is_cancellable: bool | None = None,
+        offer_key: int | None = None,
+    ) -> Offer[AmountT, WantT]:
+        """Offers `give` to `agent`. It needs `timeout_us`, `deadline_us` (Unix time) or both.
+
+        `offer_key` must differ from that of every other open offer of this purse, and is random by default.
+        """
+        offer_key = secrets.randbits(64) if offer_key is None else offer_key
+        terms = _create_terms(give, want, data, timeout_us, deadline_us, is_cancellable)
+        return Offer(self, offer_key, self._call_method("make_offer", offer_key, agent, destination, terms))
+
+    def submit_offer(
+        self,
+        key: IdempotencyKey,
+        agent: Target,
+        destination: Purse[WantT],
+        *,
+        give: AmountT,
+        want: WantT,
+        data: object = None,
+        timeout_us: int | None = None,
+        deadline_us: int | None = None,
+        is_cancellable: bool | None = None,
+    ) -> Future[SubmittedOffer[AmountT, WantT]]:
+        """Makes an offer once for each `key`, and returns as soon as it is open at `agent` or has ended."""
+        terms = _create_terms(give, want, data, timeout_us, deadline_us, is_cancellable)
+        return self._call_method("submit_offer", _require_key(key), agent, destination, terms)
+
+    def wait_for_receipt(self, key: IdempotencyKey) -> Future[Receipt[AmountT, Any]]:
+        """Returns when the offer that was submitted under `key` has ended."""
+        return self._call_method("wait_for_receipt", key)
+
+    def cancel_offer(self, offer_key: int) -> Future[None]:
+        """Succeeds also if the offer has ended. The receipt tells the outcome."""
+        return self.reference.call("cancel_offer", offer_key, is_urgent=True)
+
+    def inspect_offer(self, offer_key: int) -> Future[OfferInfo | None]:
+        """Returns `None` if the offer has ended."""
+        return self._call_method("inspect_offer", offer_key)
+
+    def get_statement(self, cursor: int | None = None) -> Future[Statement[AmountT]]:
+        """Returns one page. While it has a `next`, pass that as `cursor`."""
+        return self._call_method("get_statement", cursor)
+
+    def list_entries(self) -> StatementStream[AmountT]:
+        """Reads the statement, newest first, as far as the caller iterates."""
+        return StatementStream(self._read_pages("get_statement", lambda cursor: [cursor]))
+
+    def find_outcome(self, offer_key: int) -> Future[OutcomeSearch[AmountT]]:
+        """Searches the statement for the end of the newest offer with `offer_key`, in as many calls as that takes."""
+
+        async def read_last_page() -> Any:
+            return [page async for page in self._read_pages("find_outcome", lambda cursor: [offer_key, cursor])][-1]
+
+        return get_io_thread().start_operation(read_last_page)
+
+    def get_deposit_facet(self) -> Future[Purse[AmountT]]:
+        return self._call_method("get_deposit_facet", convert=Purse)
+
+    def get_read_only_facet(self) -> Future[Purse[AmountT]]:
+        return self._call_method("get_read_only_facet", convert=Purse)
+
+    def create_spending_facet(self, limit: int) -> Future[Purse[AmountT]]:
+        return self._call_method("create_spending_facet", limit, convert=Purse)
+
+    def get_spending_limit(self) -> Future[int]:
+        return self._call_method("get_spending_limit")
+
+    def set_listener(self, listener: Target | OwnObject | None) -> Future[None]:
+        """`listener` gets `handle_deposit` for each transfer or issue into this purse."""
+        return self._call_method("set_listener", listener)
+
+    def close(self) -> Future[None]:
+        return self._call_method("close")
+
+
+def _create_terms(
+    give: object,
+    want: object,
+    data: object,
+    timeout_us: int | None,
+    deadline_us: int | None,
+    is_cancellable: bool | None,
+) -> dict[str, object]:
+    return omit_absent_fields(
+        give=give, want=want, data=data, timeout_us=timeout_us, deadline_us=deadline_us, is_cancellable=is_cancellable
+    )
+
+
+@dataclass(frozen=True)
+class Offer(Generic[AmountT, WantT]):
+    purse: Purse[AmountT]
+    offer_key: int
+    #: Has its result when the offer ends, after its purses were credited. A resumed session finds it by its `sequence`.
+    receipt: Future[Receipt[AmountT, WantT]]
+
+    def cancel(self) -> Future[None]:
+        return self.purse.cancel_offer(self.offer_key)
+
+    def inspect(self) -> Future[OfferInfo | None]:
+        return self.purse.inspect_offer(self.offer_key)
+
+
+class StatementStream(Stream[JournalEntry[AmountT]]):
+    #: Once the stream has ended, whether the purse had older entries that are no longer retained.
+    is_truncated = False
+
+    def __init__(self, pages: AsyncIterator[Statement[AmountT]]) -> None:
+        async def read_entries() -> AsyncIterator[list[JournalEntry[AmountT]]]:
+            async for page in pages:
+                self.is_truncated = page["is_truncated"]
+                yield page["entries"]
+
+        super().__init__(read_entries())

@@ -1,0 +1,201 @@
+"""The HTTP clients behind a load balancer that loses, replaces and refuses requests."""
+
+import asyncio
+import itertools
+import json
+
+import pytest
+from proxies import refuse_first_attempts, refuse_matches
+
+from .drivers import HTTP_CLIENTS, get_error
+
+pytestmark = pytest.mark.parametrize("name", HTTP_CLIENTS)
+
+NOTICES = [
+    (200, b'{"state":"failed","events":"paused","secret":"none","epoch":"x"}'),
+    (200, b"<h1>Maintenance \xff</h1>"),
+    (202, b"[]"),
+    (204, b""),
+    (307, b""),
+    (401, b'{"error":{"code":"login","message":"sign in"}}'),
+    (409, b'{"error":"conflict"}'),
+    (410, b"null"),
+    (599, b""),
+]
+
+
+@pytest.mark.parametrize("notice", NOTICES, ids=lambda notice: str(notice[0]))
+async def test_each_request_is_repeated_after_an_answer_of_a_proxy(
+    name, notice, counter_token, start_driver, start_behind_http_proxy
+):
+    old, new = [await start_behind_http_proxy(name, refuse_first_attempts(notice)) for _ in range(2)]
+    secret = await old.send_operation("open", token=counter_token, retains_replies=True)
+    assert await asyncio.gather(old.call_method("add", 1), old.call_method("add", 2)) == [1, 3]
+    await old.send_operation("confirm_reply", sequence=2)
+    await old.send_operation("detach")
+
+    await new.send_operation("resume", secret=secret, sequences=[1, 2, 3])
+    assert await new.send_operation("get_reply", sequence=1) == 1
+    assert (await get_error(new.send_operation("get_reply", sequence=2))).code == "ReplyConfirmed"
+    assert (await get_error(new.send_operation("get_reply", sequence=3))).code == "NeverArrived"
+    await new.send_operation("close")
+    assert (await get_error(old.send_operation("resume", secret=secret))).code == "SessionEnded"
+
+
+async def test_close_fails_while_a_proxy_answers_it(name, counter_token, start_behind_http_proxy):
+    rule = refuse_matches(lambda exchange: exchange.method == "DELETE", (204, b""))
+    driver = await start_behind_http_proxy(name, rule, timeout_ms=8000)
+    await driver.send_operation("open", token=counter_token)
+    assert (await get_error(driver.send_operation("close"))).code == "Unavailable"
+
+
+async def test_calls_run_once_although_answers_are_lost(name, counter_token, start_behind_http_proxy):
+    request_numbers = itertools.count()
+
+    async def lose_answers(exchange):
+        number, answer = next(request_numbers), await exchange.forward()
+        return (502, b"<html>Bad Gateway</html>") if number % 5 == 0 else answer
+
+    driver = await start_behind_http_proxy(name, lose_answers)
+    await driver.send_operation("open", token=counter_token)
+    counts = []
+    for _ in range(30):
+        counts += await asyncio.gather(*(driver.call_method("add", 1) for _ in range(10)))
+    assert counts == list(range(1, 301))
+
+
+@pytest.mark.parametrize("refusal", [(403, b"<h1>Forbidden</h1>"), (200, b"Request rejected"), None], ids=str)
+async def test_only_the_calls_that_a_firewall_refuses_fail(name, refusal, counter_token, start_behind_http_proxy):
+    driver = await start_behind_http_proxy(name, refuse_matches(lambda exchange: b"<iframe" in exchange.body, refusal))
+    await driver.send_operation("open", token=counter_token)
+    replies = [driver.call_method("add", "<iframe>" if index in (1, 150) else 1) for index in range(300)]
+    for index in (150, 1):
+        error = await get_error(replies.pop(index))
+        assert (error.outcome, error.code) == ("not_submitted", "ProxyRefused")
+    assert await asyncio.gather(*replies) == list(range(1, 299))
+
+
+@pytest.mark.parametrize("refusal", [(413, b"<html>Too large</html>"), None], ids=str)
+async def test_body_limit_splits_batches_and_fails_only_larger_calls(
+    name, refusal, counter_token, start_behind_http_proxy
+):
+    driver = await start_behind_http_proxy(name, refuse_matches(lambda exchange: len(exchange.body) > 20_000, refusal))
+    await driver.send_operation("open", token=counter_token)
+    replies = [driver.call_method("add", "€" * 10_000 if index == 2000 else 1) for index in range(2002)]
+    error = await get_error(replies.pop(2000))
+    assert (error.outcome, error.code) == ("not_submitted", "LimitExceeded")
+    assert await asyncio.gather(*replies) == list(range(1, 2002))
+
+
+async def test_call_that_has_run_gets_its_reply_although_its_repeat_is_refused(
+    name, counter_token, start_behind_http_proxy
+):
+    attempt_numbers = itertools.count()
+
+    async def refuse_repeats(exchange):
+        if b'"add"' not in exchange.body:
+            return await exchange.forward()
+        if next(attempt_numbers) > 0:
+            return 413, b""
+        await exchange.forward(exchange.url.replace("pipelined=true", "pipelined=false"))
+        return 502, b""
+
+    driver = await start_behind_http_proxy(name, refuse_repeats)
+    await driver.send_operation("open", token=counter_token)
+    assert await driver.call_method("add", 7) == 7
+    assert next(attempt_numbers) == 2
+
+
+async def test_rate_limit_fails_no_call(name, counter_token, start_behind_http_proxy):
+    attempt_numbers = itertools.count()
+    rule = refuse_matches(lambda exchange: b'"add"' in exchange.body and next(attempt_numbers) < 10, (429, b""))
+    driver = await start_behind_http_proxy(name, rule)
+    await driver.send_operation("open", token=counter_token)
+    assert await driver.call_method("add", 7) == 7
+
+
+async def test_command_that_a_node_has_lost_is_sent_again(name, counter_token, start_behind_http_proxy):
+    attempt_numbers = itertools.count()
+
+    async def lose_command(exchange):
+        if b'"add"' in exchange.body and next(attempt_numbers) > 0:
+            return await exchange.forward()
+        if "/calls" not in exchange.url:
+            return await exchange.forward()
+        await asyncio.sleep(0.05)
+        return 200, b'{"events":[],"admitted_sequence":0}'
+
+    driver = await start_behind_http_proxy(name, lose_command)
+    await driver.send_operation("open", token=counter_token)
+    assert await driver.call_method("add", 7) == 7
+
+
+async def test_session_ends_if_its_shard_has_lost_admitted_commands(name, counter_token, start_behind_http_proxy):
+    has_lost_data = False
+
+    async def report_loss(exchange):
+        return (
+            (200, b'{"events":[],"admitted_sequence":0,"last_event":0}') if has_lost_data else await exchange.forward()
+        )
+
+    driver = await start_behind_http_proxy(name, report_loss)
+    await driver.send_operation("open", token=counter_token)
+    await driver.call_method("add", 1)
+    has_lost_data = True
+    error = await get_error(driver.call_method("add", 1))
+    assert (error.outcome, error.code) == ("unknown", "SessionEnded")
+
+
+async def test_replies_behind_a_retained_one_are_confirmed_despite_a_url_limit(
+    name, client, counter_token, start_behind_http_proxy
+):
+    driver = await start_behind_http_proxy(name, refuse_matches(lambda exchange: len(exchange.url) > 400, (414, b"")))
+    secret = await driver.send_operation("open", token=counter_token, retains_replies=True)
+    await asyncio.gather(*(driver.call_method("add", 1) for _ in range(600)))
+    await asyncio.gather(*(driver.send_operation("confirm_reply", sequence=sequence) for sequence in range(2, 600)))
+    await driver.send_operation("detach")
+    events = (await client.resume_session(secret)).receive_events()
+    assert [(await anext(events)).sequence for _ in range(2)] == [1, 600]
+
+
+async def test_resume_succeeds_although_its_grants_are_lost(name, client, counter_token, start_behind_http_proxy):
+    grant_numbers = itertools.count()
+
+    async def lose_grants(exchange):
+        status, body = await exchange.forward()
+        return None if b'"is_granted":true' in body and next(grant_numbers) < 2 else (status, body)
+
+    driver = await start_behind_http_proxy(name, lose_grants)
+    await driver.send_operation(
+        "resume", secret=(await client.open_session(counter_token)).expose_secret(), sequences=[1]
+    )
+    assert (await get_error(driver.send_operation("get_reply", sequence=1))).code == "NeverArrived"
+    assert await driver.call_method("add", 7) == 7
+
+
+async def test_unsent_call_never_arrives_for_as_long_as_each_resume_lists_it(name, counter_token, start_driver):
+    driver = await start_driver(name)
+    secret, sequences = await driver.send_operation("open", token=counter_token), []
+    # The session's own list has only the last 64 runs of numbers without a reply.
+    for _ in range(70):
+        sequences.append(await driver.send_operation("get_next_sequence"))
+        await driver.send_operation("resume", secret=secret, sequences=sequences)
+        await driver.call_method("get_count")
+    for sequence in sequences:
+        assert (await get_error(driver.send_operation("get_reply", sequence=sequence))).code == "NeverArrived"
+
+
+async def test_calls_outside_the_advised_window_are_refused_without_a_number(
+    name, counter_token, start_behind_http_proxy
+):
+    async def add_advice(exchange):
+        status, body = await exchange.forward()
+        window = {"open_us": 0, "period_us": 50_000, "lifetime_ms": 600_000}
+        return status, json.dumps(json.loads(body) | {"admission_window": window}).encode()
+
+    driver = await start_behind_http_proxy(name, add_advice)
+    await driver.send_operation("open", token=counter_token)
+    await driver.call_method("add", 1)
+    error = await get_error(driver.call_method("add", 1))
+    assert (error.outcome, error.code) == ("rejected", "Overloaded")
+    assert await driver.send_operation("get_next_sequence") == 2

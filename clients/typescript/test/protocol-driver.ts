@@ -1,0 +1,63 @@
+// Runs the operations of the protocol tests in `clients/python/tests/protocol`, whose `drivers.py` describes them.
+
+import { createInterface } from "node:readline";
+
+import { Client, type KenvatError, type Session, type SessionEvent, type Value } from "../src/node.js";
+import { decodeValue, encodeValue } from "../src/values.js";
+
+interface Operation {
+  operation: string;
+  token: string;
+  secret: string;
+  retains_replies?: boolean;
+  sequences?: number[];
+  sequence: number;
+  target: number;
+  method: string;
+  arguments: unknown[];
+}
+
+const options = JSON.parse(process.argv[2]!) as { urls: string[]; ca_certificate: string; timeout_ms: number };
+const client = new Client({ urls: options.urls, caCertificate: options.ca_certificate, timeoutMs: options.timeout_ms });
+let session: Session;
+let events: AsyncGenerator<SessionEvent, void>;
+
+const bindSlot = (slot: number) => session.restoreReference({ $ref: slot, vat: "0" });
+
+function useSession(newSession: Session): string {
+  [session, events] = [newSession, newSession.receiveEvents()];
+  return session.exposeSecret();
+}
+
+const handlers: Record<string, (operation: Operation) => Value | Promise<Value | void>> = {
+  open: ({ token, retains_replies }) => client.openSession(token, { retainsReplies: retains_replies }).then(useSession),
+  resume: ({ secret, sequences, retains_replies }) =>
+    client.resumeSession(secret, { sequences, retainsReplies: retains_replies }).then(useSession),
+  call: (call) => bindSlot(call.target).call(call.method, ...(decodeValue(call.arguments, session) as Value[])),
+  release: ({ target }) => void bindSlot(target).release(),
+  receive_event: async () => {
+    const event = (await events.next()).value!;
+    if (event.error) throw event.error;
+    return event.kind === "reply" ? { result: event.result } : { arguments: event.arguments };
+  },
+  get_next_sequence: () => session.nextSequence,
+  get_reply: ({ sequence }) => session.getReply(sequence),
+  confirm_reply: ({ sequence }) => void session.confirmReply(sequence),
+  detach: () => session.detach(),
+  close: () => session.close(),
+};
+
+async function runOperation(id: number, operation: Operation): Promise<void> {
+  try {
+    const result = (await handlers[operation.operation]!(operation)) as Value;
+    console.log(encodeValue({ id, result: result ?? null }, session));
+  } catch (error) {
+    const { outcome, code, message } = error as KenvatError;
+    console.log(JSON.stringify({ id, error: { outcome, code, message } }));
+  }
+}
+
+let operationCount = 0;
+for await (const line of createInterface(process.stdin))
+  void runOperation(operationCount++, JSON.parse(line) as Operation);
+process.exit();
