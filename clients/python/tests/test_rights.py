@@ -110,7 +110,7 @@ async def test_facets_permit_only_their_methods(market):
 async def test_partitioned_ledger_is_frozen_revoked_and_recovered(home):
     leaked_mint = await home.create_ledger("coin", units=100, partition_count=4)
     ledger, treasury = await leaked_mint.get_ledger(), await leaked_mint.get_treasury()
-    payer, payee = await treasury.withdraw(30, partition=1), await ledger.create_purse(partition=3)
+    payer, payee = await treasury.withdraw(30, placement=1), await ledger.create_purse(placement=3)
     await leaked_mint.set_frozen(True)
     with pytest.raises(KenvatError, match="frozen"):
         await payer.transfer(payee, 12)
@@ -130,7 +130,32 @@ async def test_deleted_policy_is_replaced(home):
     mint = await home.create_ledger("coin", units=100, policy=old_policy.root, policy_timeout_us=60_000_000)
     await old_policy.control.delete()
     await mint.replace_policy(new_policy.root)
-    assert (await (await mint.get_ledger()).get_info())["policy"] == new_policy.root.vat
+    await mint.set_policy_exempt(True)
+    info = await (await mint.get_ledger()).get_info()
+    assert (info["policy"], info["is_policy_exempt"]) == (new_policy.root.vat, True)
+
+
+async def test_issues_and_redemptions_of_placed_purses_have_memos(market):
+    await market.mint.enable_journal(100)
+    for index, placement in enumerate([{"near": market.agent}, {"spread": 2}]):
+        purse = await market.gold.create_purse(placement=placement)
+        await market.mint.issue(purse, 5, memo="first")
+        await market.mint.issue_once(f"issue-{index}", purse, 5, memo="second")
+        await market.mint.redeem(purse, 1, "third")
+        await market.mint.redeem_once(f"redeem-{index}", purse, 1, "fourth")
+        assert [entry["memo"] async for entry in purse.list_entries()] == ["fourth", "third", "second", "first"]
+
+
+async def test_operator_follows_the_settlements(administration, market):
+    escrow, page = await administration.get_agent_escrow(market.agent.vat), {"entries": [None], "next": None}
+    while page["entries"]:
+        page = await escrow.read_settlements(page["next"])
+    next_page = escrow.read_settlements(page["next"], wait_ms=60_000)
+    market.alice_gold.make_offer(market.agent, market.alice_tickets, give=MAX_AMOUNT, want=[3], **SHARED_TERMS)
+    market.bob_tickets.make_offer(market.agent, market.bob_gold, give=[3], want=1, **SHARED_TERMS)
+    [settlement] = (await next_page)["entries"]
+    assert settlement["agent"] == market.agent.vat
+    assert [offer["payout"] for offer in settlement["offers"]] in ([[3], MAX_AMOUNT], [MAX_AMOUNT, [3]])
 
 
 async def test_journal_gives_statements_outcomes_and_pages(market):

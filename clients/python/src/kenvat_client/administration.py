@@ -4,7 +4,16 @@ from collections.abc import Mapping
 
 from .futures import Future, Stream
 from .home import TokenIssuer
-from .records import AccountSummary, LedgerSummary, LogEntry, OfferInfo, Usage, VatDescription, VatSummary
+from .records import (
+    AccountSummary,
+    LedgerSummary,
+    LogEntry,
+    OfferInfo,
+    SettlementPage,
+    Usage,
+    VatDescription,
+    VatSummary,
+)
 from .reference import RemoteObject, omit_absent_fields
 
 
@@ -19,6 +28,10 @@ class Escrow(RemoteObject):
         return Stream(
             page["entries"] async for page in self._read_pages("list_offers", lambda cursor: [cursor, filters])
         )
+
+    def read_settlements(self, cursor: int | None = None, *, wait_ms: int | None = None) -> Future[SettlementPage]:
+        """Waits for up to `wait_ms` if there is no entry yet. Pass `next` as the `cursor` of the next call."""
+        return self._call_method("read_settlements", cursor, wait_ms)
 
     def refund_offer(self, offer_id: int) -> Future[bool]:
         """Refunds an offer, even a binding one. Returns false if it is not open."""

@@ -2,7 +2,7 @@
 
 from typing import Generic, Literal, NotRequired, TypedDict, TypeVar
 
-from .reference import Reference
+from .reference import Reference, RemoteObject
 
 #: Units of a fungible right, or item ids.
 Amount = int | list[int]
@@ -22,6 +22,18 @@ class Supply(TypedDict, total=False):
 
     units: int
     items: ItemRange
+
+
+class NearPlacement(TypedDict):
+    near: Reference | RemoteObject
+
+
+class SpreadPlacement(TypedDict):
+    spread: int
+
+
+#: A partition's number, the shard of an object, or the shard with an index modulo the number of shards.
+Placement = int | NearPlacement | SpreadPlacement
 
 
 class RetainedKey(TypedDict):
@@ -82,6 +94,9 @@ class LedgerInfo(TypedDict):
     policy: NotRequired[int]
     partition_count: NotRequired[int]
     is_frozen: NotRequired[bool]
+    is_policy_exempt: NotRequired[bool]
+    #: The shards that have not confirmed the latest change of a setting.
+    unconfirmed_shards: NotRequired[list[int]]
 
 
 class AuditReport(TypedDict):
@@ -150,6 +165,43 @@ class OutcomeSearch(TypedDict, Generic[AmountT]):
     is_open: bool
     #: Whether the offer may have ended in an entry that is no longer retained.
     is_truncated: bool
+
+
+class SettledOffer(TypedDict):
+    account: int
+    give_ledger: int
+    purse: int
+    offer_key: int
+    give: Amount
+    change: NotRequired[Amount]
+    payout_ledger: int
+    destination: int
+    payout: Amount
+
+
+class SettledFee(TypedDict):
+    ledger: int
+    destination: int
+    amount: Amount
+
+
+class Settlement(TypedDict):
+    """`number` identifies it among the settlements of its shard. `account` is that of the agent."""
+
+    number: int
+    time_us: int
+    agent: int
+    account: int
+    offers: list[SettledOffer]
+    fees: list[SettledFee]
+
+
+class SettlementPage(TypedDict):
+    """Oldest first. `missed_count` entries after the cursor are no longer retained."""
+
+    entries: list[Settlement]
+    next: int
+    missed_count: int
 
 
 class AccountSummary(TypedDict):

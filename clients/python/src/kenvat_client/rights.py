@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import asyncio
 import re
 import secrets
 from collections.abc import AsyncIterator
@@ -22,6 +21,7 @@ from .records import (
     LedgerInfo,
     OfferInfo,
     OutcomeSearch,
+    Placement,
     PurseSummary,
     Receipt,
     RetainedKey,
@@ -36,8 +36,6 @@ from .values import OwnObject, Tagged
 #: gets the first outcome. That is retained for 24 hours after the operation has ended, or for `retention_us`.
 IdempotencyKey = str | RetainedKey
 Target = Reference | RemoteObject
-
-MAX_AUDIT_CALL_COUNT = 64
 
 
 def _require_key(key: IdempotencyKey | None) -> IdempotencyKey:
@@ -54,12 +52,8 @@ class _LedgerFacet(RemoteObject):
 
         async def run_audit() -> AuditReport:
             progress: dict[str, Any] = {}
-            call_count = 1
             while progress.get("report") is None:
-                # Concurrent calls share the scan.
-                call = partial(self._call_method, "audit", progress.get("run"))
-                *_, progress = await asyncio.gather(*(retry_while_overloaded(call) for _ in range(call_count)))
-                call_count = min(2 * call_count, MAX_AUDIT_CALL_COUNT)
+                progress = await retry_while_overloaded(partial(self._call_method, "audit", progress.get("run")))
             # A total of 2**64 is a CBOR bignum.
             totals = progress["report"].items()
             report = {
@@ -73,16 +67,16 @@ class _LedgerFacet(RemoteObject):
 class Ledger(_LedgerFacet, Generic[AmountT]):
     """The public facet of a ledger."""
 
-    def create_purse(self, *, partition: int | None = None) -> Future[Purse[AmountT]]:
-        """By default, all purses that one session creates in a partitioned ledger share a `partition`."""
-        return self._call_method("create_purse", partition, convert=Purse)
+    def create_purse(self, *, placement: Placement | None = None) -> Future[Purse[AmountT]]:
+        """By default, the purse is on the session's shard."""
+        return self._call_method("create_purse", placement, convert=Purse)
 
     def get_item_metadata(self, item: int) -> Future[str | None]:
         return self._call_method("get_item_metadata", item)
 
 
 class Auditor(_LedgerFacet, Generic[AmountT]):
-    """The read-only facet of a whole ledger. An ordinary ledger has only partition 0."""
+    """The read-only facet of a whole ledger. Without a `partition_count`, it has only partition 0."""
 
     def list_purses(self, partition: int) -> Stream[PurseSummary]:
         return self._list_items("list_purses", partition)
@@ -119,19 +113,28 @@ class Mint(RemoteObject, Generic[AmountT]):
     def get_auditor(self) -> Future[Auditor[AmountT]]:
         return self._call_method("get_auditor", convert=Auditor)
 
-    def issue(self, destination: Purse[AmountT], amount: AmountT, metadata: str | None = None) -> Future[None]:
-        return self._call_method("issue", destination, amount, metadata)
+    def issue(
+        self, destination: Purse[AmountT], amount: AmountT, metadata: str | None = None, memo: str | None = None
+    ) -> Future[None]:
+        return self._call_method("issue", destination, amount, metadata, None, memo)
 
     def issue_once(
-        self, key: IdempotencyKey, destination: Purse[AmountT], amount: AmountT, metadata: str | None = None
+        self,
+        key: IdempotencyKey,
+        destination: Purse[AmountT],
+        amount: AmountT,
+        metadata: str | None = None,
+        memo: str | None = None,
     ) -> Future[None]:
-        return self._call_method("issue", destination, amount, metadata, _require_key(key))
+        return self._call_method("issue", destination, amount, metadata, _require_key(key), memo)
 
-    def redeem(self, source: Purse[AmountT], amount: AmountT) -> Future[None]:
-        return self._call_method("redeem", source, amount)
+    def redeem(self, source: Purse[AmountT], amount: AmountT, memo: str | None = None) -> Future[None]:
+        return self._call_method("redeem", source, amount, None, memo)
 
-    def redeem_once(self, key: IdempotencyKey, source: Purse[AmountT], amount: AmountT) -> Future[None]:
-        return self._call_method("redeem", source, amount, _require_key(key))
+    def redeem_once(
+        self, key: IdempotencyKey, source: Purse[AmountT], amount: AmountT, memo: str | None = None
+    ) -> Future[None]:
+        return self._call_method("redeem", source, amount, _require_key(key), memo)
 
     def set_frozen(self, is_frozen: bool) -> Future[None]:
         """Stops or resumes all new debits. Open offers still end as usual."""
@@ -140,6 +143,10 @@ class Mint(RemoteObject, Generic[AmountT]):
     def replace_policy(self, policy: Target) -> Future[None]:
         """Fails unless the ledger has a policy whose vat is deleted."""
         return self._call_method("replace_policy", policy)
+
+    def set_policy_exempt(self, is_exempt: bool) -> Future[None]:
+        """Sets whether the calls of the ledger's policy skip their approval."""
+        return self._call_method("set_policy_exempt", is_exempt)
 
     def enable_journal(self, entry_count: int, max_age_us: int | None = None) -> Future[None]:
         """Starts a journal that retains the newest `entry_count` entries of each partition, up to an age of `max_age_us`."""
@@ -175,15 +182,15 @@ class Purse(RemoteObject, Generic[AmountT]):
     def deposit(self, source: Purse[AmountT], amount: AmountT, memo: str | None = None) -> Future[None]:
         return self._call_method("deposit", source, amount, memo)
 
-    def withdraw(self, amount: AmountT, *, partition: int | None = None) -> Future[Purse[AmountT]]:
-        """`partition` is that of the new purse."""
-        return self._call_method("withdraw", amount, partition, convert=Purse)
+    def withdraw(self, amount: AmountT, *, placement: Placement | None = None) -> Future[Purse[AmountT]]:
+        """By default, the new purse is on the session's shard."""
+        return self._call_method("withdraw", amount, placement, convert=Purse)
 
     def withdraw_once(
-        self, key: IdempotencyKey, amount: AmountT, *, partition: int | None = None
+        self, key: IdempotencyKey, amount: AmountT, *, placement: Placement | None = None
     ) -> Future[Purse[AmountT]]:
         """A repeat returns the same purse."""
-        return self._call_method("withdraw", amount, partition, _require_key(key), convert=Purse)
+        return self._call_method("withdraw", amount, placement, _require_key(key), convert=Purse)
 
     def make_offer(
         self,
