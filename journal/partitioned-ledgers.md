@@ -3,7 +3,7 @@
 ## Problem
 
 A ledger is one vat, and so one thread. That capped 200 two-core machines near 240,000 swaps/s when one currency was in a
-fifth of the swaps, and far lower with one currency in all of them. [The manual](../docs/partitioned-ledgers.md) describes the
+fifth of the swaps, and far lower with one currency in all of them. [The manual](../docs/placement-and-order.md#partitions) describes the
 result. This entry has the choices.
 
 ## Ids

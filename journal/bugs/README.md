@@ -31,7 +31,7 @@ Each note records how a bug was found, its cause, its fix and its test. The open
 | [cached-confirmed-reply](cached-confirmed-reply.md) | A node returned a reply that was confirmed through another node |
 | [call-hangs-behind-full-inbox](call-hangs-behind-full-inbox.md) | A single call stalled behind a node's full inbox |
 | [call-save-rejected](call-save-rejected.md) | Commands reported "no effect" after a step that had one |
-| [calls-to-different-partitions](calls-to-different-partitions.md) | Calls to different partitions are not ordered (open) |
+| [calls-to-different-partitions](calls-to-different-partitions.md) | Calls to different partitions are not ordered |
 | [cancel-escapes-postponement](cancel-escapes-postponement.md) | An unused reference exempted a cancel from postponement |
 | [cancel-misses-waiting-offer](cancel-misses-waiting-offer.md) | A cancel left its caller's earlier duplicate of the offer to open later |
 | [cancel-refused-for-references](cancel-refused-for-references.md) | A session with many references could not cancel on a nearly full disk |
@@ -99,13 +99,13 @@ Each note records how a bug was found, its cause, its fix and its test. The open
 | [failed-handle-offer-keeps-hold](failed-handle-offer-keeps-hold.md) | An offer stayed open although `handle_offer` had failed |
 | [failed-partitions-stay-charged](failed-partitions-stay-charged.md) | Partitions that did not start stayed in `max_vats` |
 | [failed-resume-discards-replies](failed-resume-discards-replies.md) | A failed `resumeSession` discarded the replies that it was to recover |
-| [failing-transfer-takes-key](failing-transfer-takes-key.md) | A failing transfer to another partition takes the key of the next call (open) |
+| [failing-transfer-takes-key](failing-transfer-takes-key.md) | A failing transfer to another partition takes the key of the next call |
 | [failover-holds-awaited-calls](failover-holds-awaited-calls.md) | After a change of leader, a drain held the calls that its tasks awaited |
 | [failover-parks-shared-queue](failover-parks-shared-queue.md) | After a failover, one account's stop held other accounts' messages |
 | [fee-follows-receipts](fee-follows-receipts.md) | A fee could reach its purse after the receipts |
 | [fenced-reply-hangs](fenced-reply-hangs.md) | `getReply` hung for a number that an earlier resume had skipped |
 | [floods-shrink-honest-share](floods-shrink-honest-share.md) | Floods shrank the share of a busy honest account |
-| [forwarded-audit-outlasts-revocation](forwarded-audit-outlasts-revocation.md) | An auditor's forwarded read outlasts `revoke_mint` (open) |
+| [forwarded-audit-outlasts-revocation](forwarded-audit-outlasts-revocation.md) | An auditor's forwarded read outlasts `revoke_mint` |
 | [forwarder-drops-messages](forwarder-drops-messages.md) | A forwarder dropped accepted one-way calls |
 | [forwarders-deadlock-at-queue-quota](forwarders-deadlock-at-queue-quota.md) | Forwarders and their receiver on one shard deadlocked at `max_queued_messages` |
 | [forwarders-in-a-cycle-deadlock](forwarders-in-a-cycle-deadlock.md) | Contracts that forward one-way calls to each other deadlocked |
@@ -141,7 +141,7 @@ Each note records how a bug was found, its cause, its fix and its test. The open
 | [journal-stops-at-outage](journal-stops-at-outage.md) | `enable_journal` stopped at the first unavailable partition |
 | [keep-sessions-renews-wrong-token](keep-sessions-renews-wrong-token.md) | `--keep-sessions` could renew a token that the account had exported |
 | [kept-files-fill-disk](kept-files-fill-disk.md) | Kept files left no room for a repair |
-| [keyed-withdrawal-returns-leaked-purse](keyed-withdrawal-returns-leaked-purse.md) | A keyed withdrawal returns a thief's purse (open) |
+| [keyed-withdrawal-returns-leaked-purse](keyed-withdrawal-returns-leaked-purse.md) | A keyed withdrawal returns a thief's purse |
 | [killed-compiler-never-retried](killed-compiler-never-retried.md) | A killed compiler process counted as the module's fault |
 | [lapsed-acceptance-shares-era](lapsed-acceptance-shares-era.md) | A lapsed acceptance let empty disks replace later turns |
 | [large-entry-deposes-leaders](large-entry-deposes-leaders.md) | A large entry on a slow link caused elections |
@@ -209,15 +209,15 @@ Each note records how a bug was found, its cause, its fix and its test. The open
 | [partitions-disagree-after-loss](partitions-disagree-after-loss.md) | After a loss of data, partitions disagreed about freezes and the policy |
 | [past-deadline-starves-timers](past-deadline-starves-timers.md) | A loop of `sleep_until(0)` starves its contract's other timers (open) |
 | [paused-replica-skips-era-check](paused-replica-skips-era-check.md) | A paused replica kept its lost entries in a new era |
-| [payment-cycle-times-out](payment-cycle-times-out.md) | Payments in a cycle time out under a policy that reads balances (open) |
-| [payout-creates-unapproved-purse](payout-creates-unapproved-purse.md) | A payout creates a purse that the policy would refuse (open) |
+| [payment-cycle-times-out](payment-cycle-times-out.md) | Payments in a cycle time out under a policy that reads balances |
+| [payout-creates-unapproved-purse](payout-creates-unapproved-purse.md) | A payout creates a purse that the policy would refuse |
 | [pinned-node-takes-all-memory](pinned-node-takes-all-memory.md) | A pinned node budgeted the whole machine's memory |
 | [pipelined-ledgers-pass-quota](pipelined-ledgers-pass-quota.md) | Pipelined partitioned ledgers passed `max_shard_ledger_bytes` |
 | [pipelined-uploads-collapse](pipelined-uploads-collapse.md) | Pipelined TypeScript calls barely progressed on a slow uplink |
 | [placeholder-imitation](placeholder-imitation.md) | A contract's error could pass for `NeverArrived` |
 | [policy-debit-overtakes-hidden-debit](policy-debit-overtakes-hidden-debit.md) | Another waiting call reordered a policy's debits of one purse |
 | [policy-freeze-overtakes-issue](policy-freeze-overtakes-issue.md) | A policy's freeze overtook and failed its earlier issue |
-| [policy-issue-overtakes-its-transfer](policy-issue-overtakes-its-transfer.md) | A policy's issue overtakes its own debits and reads of the treasury (open) |
+| [policy-issue-overtakes-its-transfer](policy-issue-overtakes-its-transfer.md) | A policy's issue overtakes its own debits and reads of the treasury |
 | [postponed-calls-exceed-memory](postponed-calls-exceed-memory.md) | Postponed calls stayed in memory beyond the budget |
 | [proxy-url-limit-hangs-session](proxy-url-limit-hangs-session.md) | A proxy's URL limit hung a TypeScript session |
 | [quota-copy-holds-starts](quota-copy-holds-starts.md) | A shard in use started no vat while the source of its quota copy was down |
@@ -235,7 +235,7 @@ Each note records how a bug was found, its cause, its fix and its test. The open
 | [refused-timeout-sends-its-call](refused-timeout-sends-its-call.md) | `with_timeout` returned `QuotaExceeded` after it had sent its call |
 | [rejoin-copies-own-demotion](rejoin-copies-own-demotion.md) | A rejoin took the only copy of its own demotion |
 | [relay-deadlocks-at-quota](relay-deadlocks-at-quota.md) | A relayed one-way call waited for a quota that only later messages could free |
-| [release-names-unpaid-purse](release-names-unpaid-purse.md) | A release names a purse that was not paid (open across partitions) |
+| [release-names-unpaid-purse](release-names-unpaid-purse.md) | A release names a purse that was not paid |
 | [reload-pauses-account](reload-pauses-account.md) | Each read of a large contract took 10 s on a worker over its memory budget |
 | [remote-redemption-delays-cancel](remote-redemption-delays-cancel.md) | A redemption from another partition made its caller's cancel wait for the policy |
 | [removed-node-stays-ready](removed-node-stays-ready.md) | A removed node stayed ready, and answered from its old map |
@@ -357,7 +357,7 @@ Each note records how a bug was found, its cause, its fix and its test. The open
 | [token-fills-purse-quota](token-fills-purse-quota.md) | A token could use its account's whole `max_purses` |
 | [token-survives-rotation](token-survives-rotation.md) | A token that was exported just before a rotation survived it |
 | [token-uses-owners-work](token-uses-owners-work.md) | A token's listings got its owner's calls refused |
-| [tokens-share-ledger-quotas](tokens-share-ledger-quotas.md) | One token can use up what an account's other tokens have in a ledger (open) |
+| [tokens-share-ledger-quotas](tokens-share-ledger-quotas.md) | One token can use up what an account's other tokens have in a ledger |
 | [top-omits-running-turn](top-omits-running-turn.md) | `top` omitted a turn that was still running |
 | [trader-placeholder-purse](trader-placeholder-purse.md) | The example trader gave out a placeholder as a purse |
 | [transfer-before-partition-starts](transfer-before-partition-starts.md) | A transfer into a partition that had not started destroyed its units |
@@ -386,7 +386,7 @@ Each note records how a bug was found, its cause, its fix and its test. The open
 | [upgrades-reordered](upgrades-reordered.md) | Two pipelined upgrades took effect in reverse order |
 | [upload-aborted-by-next-call](upload-aborted-by-next-call.md) | A queued call kept aborting a slow TypeScript upload |
 | [urgent-cancel-refused-in-backlog](urgent-cancel-refused-in-backlog.md) | A backlog refused urgent cancels |
-| [verdict-awaits-another-vat](verdict-awaits-another-vat.md) | A verdict that awaits another vat's read times out (open) |
+| [verdict-awaits-another-vat](verdict-awaits-another-vat.md) | A verdict that awaits another vat's read times out |
 | [waiter-outlasts-revocation](waiter-outlasts-revocation.md) | A waiting call of a revoked reference received a new purse |
 | [waiters-poll-quadratically](waiters-poll-quadratically.md) | Waiting for many numbered calls took quadratic CPU time |
 | [waiting-call-blocks-other-callers](waiting-call-blocks-other-callers.md) | A call that waited for one purse blocked the other callers of another |

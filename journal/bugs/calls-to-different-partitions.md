@@ -1,4 +1,4 @@
-# Calls to different partitions are not ordered (open)
+# Calls to different partitions are not ordered
 
 **Found by** reading the manual, which excepts it.
 
@@ -34,3 +34,5 @@ The test also found a barrier without an end, and calls that waited for a verdic
 the three above need another design.
 
 **Test.** `known_issue_calls_to_different_partitions_are_not_ordered` is expected to fail.
+
+**Closed** by the [native ledger](../native-ledger.md), which orders all calls of a caller on that caller's shard.

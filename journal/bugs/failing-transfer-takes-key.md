@@ -1,4 +1,4 @@
-# A failing transfer to another partition takes the key of the next call (open)
+# A failing transfer to another partition takes the key of the next call
 
 **Found by** an independent test of the ledger. Version 0.2.0 has it too.
 
@@ -24,3 +24,5 @@ both worse than the bug:
 **Tests.** `known_issue_failing_transfer_to_another_partition_takes_the_key_of_the_next_call` and `known_issue_repeat_of_a_failing_transfer_ignores_its_callers_freeze` are expected to fail.
 `transfer_to_a_closed_purse_leaves_the_key_to_the_next_call` and `repeat_of_a_failing_transfer_follows_its_callers_freeze` show an ordinary ledger's answers.
 `conflicting_key_among_the_payments_of_the_policy_does_not_block_its_read` failed with the undone change.
+
+**Closed** by the [native ledger](../native-ledger.md), which only reserves the key of a transfer in flight.

@@ -1,4 +1,4 @@
-# An auditor's forwarded read outlasts `revoke_mint` (open)
+# An auditor's forwarded read outlasts `revoke_mint`
 
 **Found by** an independent test of the rights.
 
@@ -12,3 +12,5 @@ window was 1 to 2 s. No units are at risk. Version 0.2.0 has the bug too.
 the first partition, which needs a new budget for the waiting calls and flow control for their pages.
 
 **Test.** `known_issue_forwarded_read_of_an_auditor_outlasts_its_revocation` is expected to fail.
+
+**Closed** by the [native ledger](../native-ledger.md), which returns every page through the home, which checks the reference again.

@@ -1,4 +1,4 @@
-# A keyed withdrawal returns a thief's purse (open)
+# A keyed withdrawal returns a thief's purse
 
 **Found by** an independent test of the rights.
 
@@ -18,3 +18,5 @@ owner's first `withdraw` with that key returns this purse, and the thief takes w
 The runbook now revokes every purse that `recover_purses` lists, which includes the thief's. The key then returns a revoked reference, which `revoke_purse` accepts.
 
 **Tests.** `known_issue_keyed_withdrawal_returns_a_purse_from_before_the_revocation` is expected to fail. `revoking_every_recovered_purse_revokes_the_results_of_keys` follows the runbook.
+
+**Closed** by the [native ledger](../native-ledger.md), which answers such a repeat with `Conflict`.

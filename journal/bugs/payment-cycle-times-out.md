@@ -1,4 +1,4 @@
-# Payments in a cycle time out under a policy that reads balances (open)
+# Payments in a cycle time out under a policy that reads balances
 
 **Found by** an independent test of the ledger for two purses, and by reading the code for more. Version 0.2.0 has it too.
 
@@ -13,3 +13,5 @@ A wrong answer is worse than the timeout, so the fix was undone.
 **Tests.** `known_issue_policy_cannot_read_the_destinations_of_payments_in_a_cycle` and
 `known_issue_policy_cannot_read_the_destinations_of_a_cycle_of_its_own_payments` are expected to fail.
 `reads_of_the_policy_follow_the_payments_of_a_cycle` and `read_of_the_policy_waits_for_a_slow_verdict_outside_a_cycle` guard the order.
+
+**Closed** by the [native ledger](../native-ledger.md), which lets no caller wait for another's verdict.

@@ -1,4 +1,4 @@
-# A payout creates a purse that the policy would refuse (open)
+# A payout creates a purse that the policy would refuse
 
 **Found by** an independent test of the ledger. Version 0.2.0 has it too.
 
@@ -22,3 +22,5 @@ Withholding it would also leave one side of a settled swap unpaid. The way forwa
 `payout_to_an_object_that_is_no_purse_becomes_a_new_purse` covers the offers that the code of 0.2.0 accepts, with and without an upgrade before their payout.
 
 **Cost.** A program that named the public facet must create a purse first.
+
+**Closed** by the [native ledger](../native-ledger.md), which gives no reference to that purse before the policy has approved it.

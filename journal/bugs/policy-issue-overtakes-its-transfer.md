@@ -1,4 +1,4 @@
-# A policy's issue overtakes its own debits and reads of the treasury (open)
+# A policy's issue overtakes its own debits and reads of the treasury
 
 **Found by** random pipelines whose calls all succeed in call order.
 
@@ -29,3 +29,5 @@ A time limit would delay each of that policy's own payments. `known_issue_read_o
 
 One case has no such ambiguity, and no fix has been tried for it: in a partitioned ledger, the policy's `redeem` overtakes its `issue` that lacks
 funds and waits only for a transfer in flight. That `issue` then succeeds, where call order would have failed it.
+
+**Closed** by the [native ledger](../native-ledger.md), which treats the policy as an ordinary caller.

@@ -26,3 +26,5 @@ accumulated in an outage of 3 s got the owner's refused for 25 s. An account can
 **What remains.** A call counts for the shard of the first partition. So 512 calls that wait for another partition get the account's calls for all ledgers on that shard refused until
 the outage ends; `revoke_mint` still works. A limit for each ledger or each generation of the home would let an account with many of them flood the channel again.
 `known_issue_recoveries_that_await_a_partition_get_none_in_another_ledger_refused` is expected to fail.
+
+**Closed** by the [native ledger](../native-ledger.md), which ends a page when a shard is slow, with a cursor whose call waits at that shard instead of the home.

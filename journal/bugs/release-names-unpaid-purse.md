@@ -1,4 +1,4 @@
-# A release names a purse that was not paid (open across partitions)
+# A release names a purse that was not paid
 
 **Found by** an independent test of the ledger, as a lead. Version 0.2.0 has the same code.
 
@@ -15,3 +15,5 @@ new purse. Omitting `counterparty` from every such swap would take a documented 
 **Tests.** `release_names_the_new_purse_that_replaces_a_closed_destination`. `known_issue_release_names_a_closed_destination_of_another_partition` is expected to fail.
 
 **Cost.** None.
+
+**Closed** by the [native ledger](../native-ledger.md), which writes the release once the payee's shard has named the purse that it paid.

@@ -20,3 +20,5 @@ step of the clocks had reached only some shards. After wrong clocks, lost steady
 `known_issue_delayed_payout_from_a_shard_that_is_ahead_reaches_a_purse_that_was_revoked_later` shows the limit.
 
 **Cost.** An offer's record and its payout each grow by a few bytes, and a revocation by 8.
+
+**Closed** by the [native ledger](../native-ledger.md), which checks the destination before the offer opens, and compares no clocks.

@@ -1,4 +1,4 @@
-# One token can use up what an account's other tokens have in a ledger (open)
+# One token can use up what an account's other tokens have in a ledger
 
 **Found by** reading the code.
 
@@ -12,3 +12,5 @@ both. Counting by token needs its identity in each call. A session's id has no s
 of those ids, so it takes a new field in every message, and one in each purse, hold, key and offer record. Stored ledgers do not know which token created their existing purses and holds.
 
 **Test.** `known_issue_one_token_takes_the_purses_of_the_others` is expected to fail.
+
+**Closed** by the [native ledger](../native-ledger.md), which counts each token's usage separately.

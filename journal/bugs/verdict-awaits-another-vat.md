@@ -1,4 +1,4 @@
-# A verdict that awaits another vat's read times out (open)
+# A verdict that awaits another vat's read times out
 
 **Found by** reading the changes since 0.2.0, which does not have it. The [order of one caller's calls](partition-reorders-calls.md) introduced it.
 
@@ -29,3 +29,5 @@ A policy avoids the cycle by reading the purse from its own vat, whose calls are
 **Tests.** `read_behind_another_callers_pipeline_depends_on_the_verdict` runs that example.
 `known_issue_verdict_of_an_ordinary_ledger_cannot_await_another_vats_read_behind_a_pipeline` is expected to fail.
 `slow_verdict_keeps_the_order_of_two_callers_debits` and `read_that_has_waited_for_its_callers_payment_leaves_no_timer` guard against those regressions.
+
+**Closed** by the [native ledger](../native-ledger.md), which lets no caller wait for another's verdict.

@@ -17,3 +17,5 @@ Failing them would break the programs that await a receipt during the upgrade.
 `waiter_from_version_0_2_0_gets_its_payout_purse_after_the_upgrade`. `known_issue_waiter_from_version_0_2_0_outlasts_its_revocation` is expected to fail.
 
 **Cost.** A waiter takes 16 more bytes. Ledger state 5 has an optional field for it.
+
+**Closed** by the [native ledger](../native-ledger.md), which checks each waiter's reference again when it answers.

@@ -77,13 +77,13 @@ fn format_tables() -> String {
         ("Lifetime of an offer", format_days(Duration::from_micros(rights::MAX_TIMEOUT_US))),
         ("Offers, and fees, in a settlement", format_count(rights::MAX_SETTLEMENT_ENTRY_COUNT)),
         ("Partitions of a ledger", format_count(rights::MAX_PARTITION_COUNT)),
-        ("Purses in a ledger, or in each partition", format_count(rights::PURSE_CAPACITY)),
-        ("Weight of open offers in a ledger, or in each partition", format_count(rights::OFFER_CAPACITY)),
+        (
+            "Purses and spending facets of all ledgers on one shard",
+            format_count(kenvat_ledger::store::SHARD_PURSE_CAPACITY),
+        ),
         ("An idempotency key", format_size(rights::MAX_IDEMPOTENCY_KEY_BYTES)),
         ("Retention of an idempotency key", format_days(Duration::from_micros(rights::MAX_KEY_RETENTION_US))),
-        ("Weight of idempotency keys in a ledger, or in each partition", format_count(rights::KEY_CAPACITY)),
         ("Items outside the treasury", format_count(rights::ISSUED_ITEM_CAPACITY)),
-        ("Metadata in a ledger", format_size(rights::METADATA_CAPACITY_BYTES as usize)),
     ];
     let tables = [
         format_quota_table(),

@@ -53,7 +53,7 @@ define_quotas! {
     max_turn_written_bytes = 4 << 30, "Heap bytes that one turn writes";
     max_heap_bytes = 256 << 20, "The heap of one contract";
     max_shard_heap_bytes = 32 << 30, "The heaps of the account's contracts on one shard";
-    max_shard_ledger_bytes = 8 << 30, "The growth that the account causes in the ledgers of one shard";
+    max_shard_ledger_bytes = 8 << 30, "What the account keeps in the ledgers of one shard";
     max_references = 1_000_000, "References that one contract holds";
     max_timers = 100_000, "Timers of one contract";
     max_vats = 1_000_000, "Contracts and ledgers in the cluster";
@@ -64,8 +64,8 @@ define_quotas! {
     max_pending_calls = 3_000_000, "Unanswered calls on one shard";
     /// It bounds their references separately.
     max_session_event_bytes = 4 << 30, "Unconfirmed events of the account's sessions on one shard";
-    max_purses = 5_000_000, "Purses in one ledger";
-    max_open_offers = 2_500_000, "The weight of open offers in one ledger or escrow. An ordinary offer weighs 1.";
+    max_purses = 5_000_000, "Purses in one ledger on one shard";
+    max_open_offers = 2_500_000, "The weight of open offers in one ledger on one shard, or in one escrow. An ordinary offer weighs 1.";
     max_sessions = 200_000, "Sessions on one shard";
     max_tokens = 1_000_000, "Exported tokens";
     max_names = 1_000_000, "Named references and directory entries";

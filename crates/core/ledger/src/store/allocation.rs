@@ -27,6 +27,8 @@ const SMALL_ACCOUNT_ROW_COUNT: u32 = 1 << 20;
 const MIN_ACCOUNT_ROW_COUNT: u64 = 256;
 /// An account has one share of the rows for each such part of its `max_purses`, and at least one.
 const PURSES_PER_SHARE: u64 = 1 << 22;
+/// The local purses and spending facets that a shard's callers can create, in all ledgers together.
+pub const SHARD_PURSE_CAPACITY: u32 = ROW_COUNT - RESERVED_ROW_COUNT;
 /// Free rows wait until there are this many, so that repeated closing advances each row's generation slowly. Lost turns then
 /// use fewer generations than a restore skips.
 const MIN_FREE_ROW_COUNT: u32 = 1024;
@@ -85,14 +87,14 @@ impl RowState {
         if self.id_epoch != host.get_id_epoch() {
             self.id_epoch = host.get_id_epoch();
             self.id_epoch_count = self.id_epoch_count.checked_add(1).unwrap_or(1);
-            let remaining_count = (ROW_COUNT - RESERVED_ROW_COUNT).saturating_sub(self.next_unused_index);
+            let remaining_count = SHARD_PURSE_CAPACITY.saturating_sub(self.next_unused_index);
             self.next_unused_index += remaining_count / 256 + (self.id_epoch >> 12) % (remaining_count / 64 + 1);
             put_record(ROW_STATE_KEY, self, host);
         }
     }
 
     fn has_unreserved_row(&self) -> bool {
-        self.next_unused_index < ROW_COUNT - RESERVED_ROW_COUNT
+        self.next_unused_index < SHARD_PURSE_CAPACITY
     }
 }
 
@@ -112,7 +114,7 @@ impl Store {
     pub fn has_free_row(&mut self, account: AccountId, host: &mut dyn Host) -> Result<bool, StateError> {
         let rows = &mut self.allocator.rows;
         rows.adopt_id_epoch(host);
-        let remaining_count = (ROW_COUNT - RESERVED_ROW_COUNT).saturating_sub(rows.next_unused_index) + rows.free_count;
+        let remaining_count = SHARD_PURSE_CAPACITY.saturating_sub(rows.next_unused_index) + rows.free_count;
         let factor = (host.get_quotas(account)?.max_purses / PURSES_PER_SHARE).max(1);
         let shared_count = u64::from(remaining_count.saturating_sub(SMALL_ACCOUNT_ROW_COUNT));
         let limit = shared_count.saturating_mul(factor).max(MIN_ACCOUNT_ROW_COUNT);

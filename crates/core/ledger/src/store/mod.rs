@@ -33,6 +33,7 @@ use kenvat_protocol::{BatchId, ShardId};
 use kenvat_shard_state::{Failure, Host};
 
 use self::allocation::Allocator;
+pub use self::allocation::SHARD_PURSE_CAPACITY;
 pub use self::balances::check_amount_type;
 use self::chunk_cache::ChunkCache;
 pub(crate) use self::failures::require;
