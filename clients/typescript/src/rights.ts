@@ -40,6 +40,20 @@ export interface SubmittedOffer<Give extends Amount = bigint, Want extends Amoun
   receipt?: Receipt<Give, Want>;
 }
 
+/** A partition's number, the shard of an object, or the shard with an index modulo the number of shards. */
+export type Placement = number | { near: Reference | RemoteObject } | { spread: number | bigint };
+
+export interface LedgerInfo {
+  name: string;
+  supply: Supply;
+  policy?: bigint;
+  partition_count?: bigint;
+  is_frozen?: true;
+  is_policy_exempt?: true;
+  /** The shards that have not confirmed the latest change of a setting. */
+  unconfirmed_shards?: bigint[];
+}
+
 export interface OfferInfo {
   state: "awaiting_policy" | "open" | "awaiting_payout";
   /** The vat that acts next. */
@@ -123,9 +137,6 @@ export function widenIntegers<Result>(value: Value): Result {
   return Object.fromEntries(fields.map(([key, field]) => [key, widenIntegers(field)])) as Result;
 }
 
-/** A ledger that still runs the code of 0.1.0 refuses even a null in place of an argument that it does not know. */
-const listIfPresent = (argument?: number) => (argument === undefined ? [] : [argument]);
-
 /** A ledger reads null as no key, and would then run every repeat. It refuses an empty key. */
 const requireKey = (key: IdempotencyKey | null | undefined) => key ?? "";
 
@@ -157,12 +168,12 @@ export class Mint<A extends Amount = bigint> extends SystemObject {
     return new Purse(await this.call("get_treasury"));
   }
 
-  issue(destination: Purse<A>, amount: A, metadata?: string): Promise<null> {
-    return this.call("issue", destination, amount, metadata);
+  issue(destination: Purse<A>, amount: A, metadata?: string, memo?: string): Promise<null> {
+    return this.call("issue", destination, amount, metadata, null, memo);
   }
 
-  issueOnce(key: IdempotencyKey, destination: Purse<A>, amount: A, metadata?: string): Promise<null> {
-    return this.call("issue", destination, amount, metadata, requireKey(key));
+  issueOnce(key: IdempotencyKey, destination: Purse<A>, amount: A, metadata?: string, memo?: string): Promise<null> {
+    return this.call("issue", destination, amount, metadata, requireKey(key), memo);
   }
 
   /** Stops or resumes all new debits. Open offers still end as usual. */
@@ -170,12 +181,17 @@ export class Mint<A extends Amount = bigint> extends SystemObject {
     return this.call("set_frozen", isFrozen);
   }
 
-  redeem(source: Purse<A>, amount: A): Promise<null> {
-    return this.call("redeem", source, amount);
+  redeem(source: Purse<A>, amount: A, memo?: string): Promise<null> {
+    return this.call("redeem", source, amount, null, memo);
   }
 
-  redeemOnce(key: IdempotencyKey, source: Purse<A>, amount: A): Promise<null> {
-    return this.call("redeem", source, amount, requireKey(key));
+  redeemOnce(key: IdempotencyKey, source: Purse<A>, amount: A, memo?: string): Promise<null> {
+    return this.call("redeem", source, amount, requireKey(key), memo);
+  }
+
+  /** Sets whether the calls of the ledger's policy skip their approval. */
+  setPolicyExempt(isExempt: boolean): Promise<null> {
+    return this.call("set_policy_exempt", isExempt);
   }
 
   /** Fails unless the ledger has a policy whose vat is deleted. */
@@ -196,7 +212,7 @@ export class Mint<A extends Amount = bigint> extends SystemObject {
   }
 }
 
-/** The read-only facet of a whole ledger. An ordinary ledger has only partition 0. */
+/** The read-only facet of a whole ledger. Without a `partition_count`, it has only partition 0. */
 export class Auditor<A extends Amount = bigint> extends SystemObject {
   listPurses(partition: number): AsyncGenerator<{ purse: bigint; account: bigint; balance?: bigint }, void> {
     return this.listPages("list_purses", partition);
@@ -209,7 +225,7 @@ export class Auditor<A extends Amount = bigint> extends SystemObject {
 
   /** Returns the number that the next entry gets. An export that stops there ends although the ledger is in use. */
   async getJournalEnd(partition: number): Promise<bigint> {
-    // Every version of the ledger refuses a cursor beyond the end with a message that ends with that number.
+    // The ledger refuses a cursor beyond the end with a message that ends with that number.
     const error = await this.readJournal(partition, 2n ** 63n - 1n).then(
       () => new Error("read_journal accepted a cursor beyond its end"),
       (error: Error) => error,
@@ -222,13 +238,13 @@ export class Auditor<A extends Amount = bigint> extends SystemObject {
 
 /** The public facet of a ledger. */
 export class Ledger<A extends Amount = bigint> extends SystemObject {
-  getInfo(): Promise<{ name: string; supply: Supply; policy?: bigint; partition_count?: bigint; is_frozen?: true }> {
+  getInfo(): Promise<LedgerInfo> {
     return this.call("get_info");
   }
 
-  /** By default, all purses that one session creates in a partitioned ledger share a `partition`. */
-  async createPurse(partition?: number): Promise<Purse<A>> {
-    return new Purse(await this.call("create_purse", ...listIfPresent(partition)));
+  /** By default, the purse is on the session's shard. */
+  async createPurse(placement?: Placement): Promise<Purse<A>> {
+    return new Purse(await this.call("create_purse", placement));
   }
 
   getItemMetadata(item: bigint): Promise<string | null> {
@@ -237,21 +253,9 @@ export class Ledger<A extends Amount = bigint> extends SystemObject {
 
   /** Sums the actual purses and holds, in as many calls as that takes. */
   async audit(): Promise<AuditReport> {
-    type Progress = { run?: bigint; report?: AuditReport };
-    let progress: Progress = {};
-    // Concurrent calls share the scan.
-    for (let callCount = 1; !progress.report; callCount = Math.min(2 * callCount, 64)) {
-      const calls = Array.from({ length: callCount }, (): Promise<Progress> => this.call("audit", progress.run));
-      progress = (await Promise.all(calls)).at(-1) ?? progress;
-    }
-    const { report } = progress;
-    // A ledger that still runs the code of 0.1.0 clamps its totals at this value, but computes `is_balanced` exactly.
-    if (report.supply_total === 2n ** 64n - 1n) {
-      const { supply } = await this.getInfo();
-      if ("items" in supply) report.supply_total = supply.items.last - supply.items.first + 1n;
-      if (report.is_balanced) report.purse_total = report.supply_total - report.hold_total;
-    }
-    return report;
+    let progress: { run?: bigint; report?: AuditReport } = {};
+    while (!progress.report) progress = await this.call("audit", progress.run);
+    return progress.report;
   }
 }
 
@@ -289,14 +293,14 @@ export class Purse<A extends Amount = bigint> extends SystemObject {
     return this.call("deposit", source, amount, memo);
   }
 
-  /** `partition` is that of the new purse. */
-  async withdraw(amount: A, partition?: number): Promise<Purse<A>> {
-    return new Purse(await this.call("withdraw", amount, ...listIfPresent(partition)));
+  /** By default, the new purse is on the session's shard. */
+  async withdraw(amount: A, placement?: Placement): Promise<Purse<A>> {
+    return new Purse(await this.call("withdraw", amount, placement));
   }
 
   /** A repeat returns the same purse. */
-  async withdrawOnce(key: IdempotencyKey, amount: A, partition?: number): Promise<Purse<A>> {
-    return new Purse(await this.call("withdraw", amount, partition, requireKey(key)));
+  async withdrawOnce(key: IdempotencyKey, amount: A, placement?: Placement): Promise<Purse<A>> {
+    return new Purse(await this.call("withdraw", amount, placement, requireKey(key)));
   }
 
   /** Makes an offer once for each `key`, and resolves as soon as it is open at `agent` or has ended. */

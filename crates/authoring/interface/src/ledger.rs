@@ -88,10 +88,24 @@ pub struct LedgerInfo {
     pub supply: Supply,
     /// The vat id of the policy.
     pub policy: Option<u64>,
-    /// Absent for a ledger that is not partitioned.
+    /// Absent for a ledger with one partition.
     pub partition_count: Option<u32>,
     /// Present while the issuer or the operator has stopped new debits.
     pub is_frozen: Option<bool>,
+    /// Present while the policy's own calls skip their approval.
+    pub is_policy_exempt: Option<bool>,
+    /// The shards that have not confirmed the latest change of a setting.
+    pub unconfirmed_shards: Option<Vec<u32>>,
+}
+
+/// The shard of a new purse, if it is not to be the caller's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[value(crate = crate)]
+pub enum Placement<R = Handle> {
+    /// The shard of this object.
+    Near(R),
+    /// The shard with this index, modulo the number of shards.
+    Spread(u64),
 }
 
 /// Returns the partition of the purses that vat `caller` creates without naming one.

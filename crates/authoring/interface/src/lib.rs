@@ -43,8 +43,8 @@ pub use idempotency::{IdempotencyKey, SubmittedOffer};
 pub use kenvat_abi::{Handle, OverloadCause, Role, Status};
 pub use kenvat_sdk_macros::{Decode, Encode};
 pub use ledger::{
-    AccountUsage, Audit, AuditReport, Deposit, ItemRange, LedgerInfo, LedgerOptions, Operation, Page, PolicyRequest,
-    PurseId, Supply, choose_partition,
+    AccountUsage, Audit, AuditReport, Deposit, ItemRange, LedgerInfo, LedgerOptions, Operation, Page, Placement,
+    PolicyRequest, PurseId, Supply, choose_partition,
 };
 pub use nullable::refuse_option;
 pub use offer::{

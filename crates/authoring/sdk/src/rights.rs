@@ -16,6 +16,7 @@ use crate::{Encode, EncodeAs, Page, Reference, Reply, Request, Result};
 pub type Receipt = kenvat_interface::Receipt<PurseRef>;
 pub type SubmittedOffer = kenvat_interface::SubmittedOffer<PurseRef>;
 pub type Fee = kenvat_interface::Fee<PurseRef>;
+pub type Placement<'a> = kenvat_interface::Placement<&'a Reference>;
 pub type LedgerOptions = kenvat_interface::LedgerOptions<PolicyRef>;
 
 /// A purse, or one of its facets. Check `purse.get_vat()` against a known ledger before trusting its answers.
@@ -102,6 +103,16 @@ impl PurseRef {
         self.0.create_request("withdraw", (amount, partition))
     }
 
+    /// As [`Self::withdraw`], or with a `key` as [`Self::withdraw_once`], into a new purse at `placement`.
+    pub fn withdraw_to(
+        &self,
+        key: Option<IdempotencyKey<'_>>,
+        amount: impl EncodeAs<Amount>,
+        placement: Placement<'_>,
+    ) -> Request<'_, impl Encode, Self> {
+        self.0.create_request("withdraw", (amount, placement, key))
+    }
+
     /// As [`Self::transfer`], but a repeat with the same `key` has no effect and gets the first outcome.
     pub fn transfer_once(
         &self,
@@ -145,9 +156,42 @@ impl MintRef {
     ) -> Request<'_, impl Encode, ()> {
         self.0.create_request("redeem", (source, amount, key))
     }
+
+    /// As [`Self::issue`], or with a `key` as [`Self::issue_once`]. The listener and the journal get `memo`.
+    pub fn issue_with_memo(
+        &self,
+        key: Option<IdempotencyKey<'_>>,
+        destination: impl EncodeAs<PurseRef>,
+        amount: impl EncodeAs<Amount>,
+        metadata: Option<&str>,
+        memo: &str,
+    ) -> Request<'_, impl Encode, ()> {
+        self.0.create_request("issue", (destination, amount, metadata, key, memo))
+    }
+
+    /// As [`Self::redeem`], or with a `key` as [`Self::redeem_once`]. The listener and the journal get `memo`.
+    pub fn redeem_with_memo(
+        &self,
+        key: Option<IdempotencyKey<'_>>,
+        source: impl EncodeAs<PurseRef>,
+        amount: impl EncodeAs<Amount>,
+        memo: &str,
+    ) -> Request<'_, impl Encode, ()> {
+        self.0.create_request("redeem", (source, amount, key, memo))
+    }
+
+    /// Sets whether the calls of the ledger's policy skip their approval.
+    pub fn set_policy_exempt(&self, is_exempt: bool) -> Request<'_, impl Encode, ()> {
+        self.0.create_request("set_policy_exempt", (is_exempt,))
+    }
 }
 
 impl LedgerRef {
+    /// As [`Self::create_purse`], at `placement`.
+    pub fn create_purse_at(&self, placement: Placement<'_>) -> Request<'_, impl Encode, PurseRef> {
+        self.0.create_request("create_purse", (placement,))
+    }
+
     /// As [`Self::create_purse`], in `partition`, which is below the ledger's `partition_count`.
     pub fn create_purse_in_partition(&self, partition: u32) -> Request<'_, impl Encode, PurseRef> {
         self.0.create_request("create_purse", (partition,))

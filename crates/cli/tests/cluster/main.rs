@@ -21,6 +21,7 @@ mod lost_nodes;
 mod membership;
 mod operations;
 mod promises;
+mod purse_placement;
 mod recovery;
 mod relocation;
 mod restored_ids;

@@ -1,7 +1,9 @@
 //! Turns a message into a [`Method`], and makes every check that needs no state.
 
 use kenvat_interface::limits::{MAX_MEMO_BYTES, MAX_METADATA_BYTES, MAX_TIMEOUT_US};
-use kenvat_interface::{Amount, Decode, Decoder, Error, Handle, IdempotencyKey, PurseId, Result, Schema, Terms};
+use kenvat_interface::{
+    Amount, Decode, Decoder, Error, Handle, IdempotencyKey, Placement as Location, PurseId, Result, Schema, Terms,
+};
 use kenvat_interface::{ensure, format_error};
 use kenvat_protocol::message::{Message, ObjectReference, Reference, ShardTime};
 use kenvat_protocol::{Role, VatId};
@@ -61,13 +63,6 @@ macro_rules! with_arguments {
 enum Partition {
     Index(u32),
     Location(Location),
-}
-
-#[derive(Decode)]
-#[value(crate = kenvat_interface)]
-enum Location {
-    Near(Handle),
-    Spread(u64),
 }
 
 impl Decode<'_> for Partition {

@@ -3,7 +3,7 @@
 //! An object id contains the epoch in which its reference was made, and revocation starts a new epoch. The authority to revoke is
 //! the account's, through its home, because whoever holds a leaked reference must not be able to use it.
 
-use kenvat_interface::{Encode, Supply};
+use kenvat_interface::LedgerInfo;
 use kenvat_protocol::Status;
 use kenvat_shard_state::Failure;
 
@@ -20,19 +20,6 @@ use crate::store::create_closed_refusal;
 
 /// Each confirmation visits all of a ledger's unconfirmed changes. The operator's are not limited.
 const MAX_UNCONFIRMED_CHANGE_COUNT: usize = 1024;
-
-/// [`kenvat_interface::LedgerInfo`], with the shards that may not have the latest settings yet.
-#[derive(Encode)]
-#[value(crate = kenvat_interface)]
-struct LedgerInfo<'a> {
-    name: &'a str,
-    supply: Supply,
-    policy: Option<u64>,
-    partition_count: Option<u32>,
-    is_frozen: Option<bool>,
-    is_policy_exempt: Option<bool>,
-    unconfirmed_shards: Option<Vec<u32>>,
-}
 
 fn check_creator(is_creator: bool, call: &Call, subject: &str) -> Result<(), Failure> {
     let create_reason = || format!("account {} did not create this {subject}", call.owner.account);
@@ -102,7 +89,7 @@ impl Operation<'_> {
         let shards = steps.iterate_unconfirmed(settings.ledger).flat_map(|(_, shards)| shards).map(|shard| shard.0);
         let shards = std::collections::BTreeSet::from_iter(shards);
         Answer::from_value(&LedgerInfo {
-            name: &settings.name,
+            name: settings.name.clone(),
             supply: settings.supply,
             policy: settings.policy.as_ref().map(|policy| policy.vat.0),
             partition_count: Some(settings.partition_count()).filter(|&count| count > 1),

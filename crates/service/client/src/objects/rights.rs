@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use kenvat_interface::{
     AccountUsage, Amount, AuditReport, Encode, HoldInfo, IdempotencyKey, ItemRange, JournalPage, LedgerInfo, OfferId,
-    OfferInfo, OutcomeSearch, Page, PurseId, PurseInfo, Receipt, Statement, SubmittedOffer, Terms,
+    OfferInfo, OutcomeSearch, Page, Placement, PurseId, PurseInfo, Receipt, Statement, SubmittedOffer, Terms,
 };
 
 use crate::audit::audit_ledger_with_timeout;
@@ -20,6 +20,8 @@ define_object! {
         fn redeem(source: &Purse, amount: &Amount) -> ();
         /// Stops or resumes all new debits. Open offers still end as usual.
         fn set_frozen(is_frozen: bool) -> ();
+        /// Sets whether the calls of the ledger's policy skip their approval.
+        fn set_policy_exempt(is_exempt: bool) -> ();
         /// Fails unless the ledger has a policy whose vat is deleted.
         fn replace_policy(policy: &Reference) -> ();
         /// Starts a journal that retains the newest `entry_count` entries of each partition, up to an age of `max_age_us`.
@@ -40,7 +42,7 @@ define_object! {
         fn list_holds(purse_id: PurseId, cursor: Option<u64>) -> Page<HoldInfo>;
         fn inspect_offer(purse_id: PurseId, offer_key: u64) -> Option<OfferInfo>;
         fn get_usage(account: u64) -> AccountUsage;
-        /// `partition` is 0 in an ordinary ledger.
+        /// `partition` is 0, unless the ledger has a `partition_count`.
         fn list_purses(partition: u32, cursor: Option<u64>) -> Page<PurseInfo>;
         /// Lists the journal entries of `partition` from the number `cursor`.
         fn read_journal(partition: u32, cursor: Option<u64>) -> JournalPage;
@@ -85,6 +87,14 @@ define_object! {
 }
 
 impl Ledger {
+    /// As [`Self::create_purse`], at `placement`.
+    pub fn create_purse_at(
+        &self,
+        placement: Placement<&Reference>,
+    ) -> impl Future<Output = Result<Purse, ClientError>> + Send + use<> {
+        self.0.call_typed("create_purse", &(placement,))
+    }
+
     /// As [`Self::create_purse`], in `partition`, which is below the ledger's `partition_count`.
     pub fn create_purse_in_partition(
         &self,
@@ -102,6 +112,16 @@ impl Purse {
         partition: u32,
     ) -> impl Future<Output = Result<Self, ClientError>> + Send + use<> {
         self.0.call_typed("withdraw", &(amount, partition))
+    }
+
+    /// As [`Self::withdraw`], or with a `key` as [`Self::withdraw_once`], into a new purse at `placement`.
+    pub fn withdraw_to(
+        &self,
+        key: Option<IdempotencyKey<'_>>,
+        amount: &Amount,
+        placement: Placement<&Reference>,
+    ) -> impl Future<Output = Result<Self, ClientError>> + Send + use<> {
+        self.0.call_typed("withdraw", &(amount, placement, key))
     }
 
     /// As [`Self::transfer`], but a repeat with the same `key`, from any session, has no effect and gets the first outcome.
@@ -146,6 +166,29 @@ impl Mint {
         amount: &Amount,
     ) -> impl Future<Output = Result<(), ClientError>> + Send + use<> {
         self.0.call_typed("redeem", &(source, amount, key))
+    }
+
+    /// As [`Self::issue`], or with a `key` as [`Self::issue_once`]. The listener and the journal get `memo`.
+    pub fn issue_with_memo(
+        &self,
+        key: Option<IdempotencyKey<'_>>,
+        destination: &Purse,
+        amount: &Amount,
+        metadata: Option<&str>,
+        memo: &str,
+    ) -> impl Future<Output = Result<(), ClientError>> + Send + use<> {
+        self.0.call_typed("issue", &(destination, amount, metadata, key, memo))
+    }
+
+    /// As [`Self::redeem`], or with a `key` as [`Self::redeem_once`]. The listener and the journal get `memo`.
+    pub fn redeem_with_memo(
+        &self,
+        key: Option<IdempotencyKey<'_>>,
+        source: &Purse,
+        amount: &Amount,
+        memo: &str,
+    ) -> impl Future<Output = Result<(), ClientError>> + Send + use<> {
+        self.0.call_typed("redeem", &(source, amount, key, memo))
     }
 }
 
