@@ -79,3 +79,5 @@ The Wasm ledger's tests of outages then found what no serial comparison can:
   entries: its own and the owner's. A broadcast would cost a message per shard for each of the purses that a leak makes one revoke.
   Other entries' transfers fail when their verdict arrives.
 - A limit of 256 waiting offers per `offer_key` kept cancels cheap, but broke a tested case. An index that skips them replaced it.
+- An account's calls were refused once one had waited for a second and its flow was congested. A call that had waited for an outage
+  met both conditions at the recovery, so the second now counts from the start of the congestion.

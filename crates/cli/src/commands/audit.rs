@@ -19,8 +19,7 @@ pub struct Arguments {
     /// The name or ACCOUNT/NAME of a ledger's public facet, mint or purse, or for administrators its vat id [default: all ledgers]
     ledger: Option<VatSelector>,
     /// While shards are unavailable, print the sums of the others instead of waiting. They cannot show that a ledger is balanced
-    // It is hidden while the Wasm ledger is the default, whose audit needs no other ledger's shards. See `journal/ledger-audit.md`.
-    #[arg(long, hide = true)]
+    #[arg(long)]
     partial: bool,
     #[command(flatten)]
     connection: ConnectionArguments,
