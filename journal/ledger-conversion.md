@@ -40,3 +40,28 @@ The policy may see a request twice. Only its second verdict counts. The state of
 call, which then keeps its order with the first known caller of its account.
 
 Charges are recomputed: a heap's growth was charged to whoever caused it, and never returned.
+
+## What the tests found
+
+| Case | Rule |
+|---|---|
+| An offer named a destination that was already revoked. The service checks that when an offer opens, and the Wasm ledger did at the payout. | The times of the old revocations are kept, and decide as before for the offers of fixed purses. |
+| A ledger of 0.2.0 that lists itself twice passes a freeze to itself without end, so one tenant could stop the drain for good. | The drain refuses those five methods from a ledger to itself. |
+| Only an upgrade released the holds that 0.2.0 had stranded. | Each imported hold is checked with its escrow. |
+
+## Measurements
+
+A debug build with optimization converted three nodes of 0.3.0 with four workers each, which had been killed under `swap --scale 1`. Three
+more kills hit the conversion. It imported 29 million records in 33 s with at most 2.5 GB per node, and all 10,000 ledgers were balanced.
+
+A converted purse stays on its ledger's shard, and **a swap between such purses is slower than before**. Its offer waits for the
+destination's shard, and has a stored record at the caller and at the source meanwhile. One such build ran `swap --scale 0.01` once
+in each state, on a shared host:
+
+| Purses | Swaps per CPU-second | Log bytes per swap | p50 at 1,500/s |
+|---|---|---|---|
+| Wasm | 7,719 | 1,436 | 33 ms |
+| Converted | 4,726 | 2,246 | 94 ms |
+| New | 8,710 | 1,222 | 9 ms |
+
+A trader that withdraws its balances into new purses gets the last row. Sending the check from the caller's shard would save one commit.
