@@ -19,7 +19,8 @@ use crate::json::convert_integer;
 use crate::objects::{Administration, Auditor, LedgerEntry};
 use crate::{ClientError, Reference};
 
-const CONCURRENT_AUDIT_COUNT: usize = 64;
+/// One round scans all shards, and serves every audit that waits. Each audit has two calls, of which an account may have 4,096.
+const CONCURRENT_AUDIT_COUNT: usize = 1024;
 /// How long a shard or a ledger may leave one call unanswered. A failover takes about a second.
 pub const ANSWER_TIMEOUT: Duration = Duration::from_secs(8);
 const STALLED_AUDIT_POLL_INTERVAL: Duration = Duration::from_millis(20);
