@@ -14,10 +14,10 @@ current figures.
 | [engine-tiers](engine-tiers.md) | When a module is interpreted, and when it is compiled |
 | [path-code](path-code.md) | How rarely used modules run as machine code, and what bounds a cold turn |
 | [heap-storage](heap-storage.md) | Why a vat is bytes and not an engine instance |
-| [guest-code-cost](guest-code-cost.md) | The size and cache misses of the SDK and the system contracts |
-| [rights-protocol](rights-protocol.md) | The messages and data structures of the ledger and the escrow |
-| [partitioned-ledgers](partitioned-ledgers.md) | How one currency runs on many threads: ids, payments, order and audits |
-| [ledger-pools](ledger-pools.md) | What accounts without funds can take from a ledger |
+| [guest-code-cost](guest-code-cost.md) | The size and cache misses of the SDK, and of the Wasm ledger and escrow |
+| [rights-protocol](rights-protocol.md) | The messages and data structures of the Wasm ledger and escrow |
+| [partitioned-ledgers](partitioned-ledgers.md) | How a Wasm ledger ran on many threads: ids, payments, order and audits |
+| [ledger-pools](ledger-pools.md) | What accounts without funds could take from a Wasm ledger |
 | [audit-results](audit-results.md) | Exact totals, stable pages, and audits during an outage |
 | [leak-recovery](leak-recovery.md) | Who revokes a mint or a purse, and how |
 | [ledger-history](ledger-history.md) | Where a ledger keeps its journal, and why that is an option |
@@ -125,7 +125,6 @@ current figures.
 | [one-host-speed](one-host-speed.md) | The roofline and the profile of one host |
 | [kernel-turn-cost](kernel-turn-cost.md) | What the kernel's side of a turn costs |
 | [earlier-fleet-figures](earlier-fleet-figures.md) | 200 and 1,000 nodes, and their faults, in version 0.1.0 |
-| [cache-misses](cache-misses.md) | What a turn loses to cache misses |
 | [allocator](allocator.md) | The allocator and huge pages |
 | [first-test-build](first-test-build.md) | How long a new project's first `cargo test` takes |
 | [load-generator](load-generator.md) | How the benchmark creates load |

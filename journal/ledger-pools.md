@@ -1,5 +1,7 @@
 # The pools of a ledger
 
+The [native ledger](ledger-storage.md) has replaced these pools by quotas for each account and shard.
+
 ## Problem
 
 Two accounts without funds made 768 offers that gave nothing and asked for 4,096 items each. That took three quarters of the

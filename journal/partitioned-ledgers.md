@@ -1,5 +1,7 @@
 # Partitioned ledgers
 
+The [native ledger](native-ledger.md) has replaced this design. Partitions remain only in ids and as separate journals.
+
 ## Problem
 
 A ledger is one vat, and so one thread. That capped 200 two-core machines near 240,000 swaps/s when one currency was in a

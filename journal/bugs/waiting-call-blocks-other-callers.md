@@ -20,3 +20,5 @@ policy's debit therefore follows its own payments only if it lacks funds, and it
 
 **What remains.** The policy's own calls are only partly ordered, as in 0.2.0. `known_issue_read_of_the_policy_overtakes_its_own_payment`
 is expected to fail.
+
+**Closed** by the [native ledger](../native-ledger.md), which treats the policy as an ordinary caller. Test: `read_of_the_policy_follows_its_own_payment`.
