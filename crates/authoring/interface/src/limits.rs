@@ -27,15 +27,7 @@ pub const MAX_KEY_RETENTION_US: u64 = 31 * DEFAULT_KEY_RETENTION_US;
 pub const DEFAULT_KEY_RETENTION_US: u64 = 24 * 3600 * 1_000_000;
 
 pub const DEFAULT_POLICY_TIMEOUT_US: u64 = 30_000_000;
-/// The partitions of one ledger. The capacities below apply to each.
+/// The partitions of one ledger.
 pub const MAX_PARTITION_COUNT: u32 = 256;
-/// The purses of one ledger.
-pub const PURSE_CAPACITY: u32 = 1 << 24;
-/// The weight of all open offers in one ledger.
-pub const OFFER_CAPACITY: u32 = 1 << 22;
-/// The weight of all idempotency keys in one ledger, in units of 64 bytes.
-pub const KEY_CAPACITY: u32 = 1 << 23;
 /// The items of one ledger outside its treasury.
 pub const ISSUED_ITEM_CAPACITY: u32 = 1 << 23;
-/// The memory that one ledger spends on the metadata of items.
-pub const METADATA_CAPACITY_BYTES: u32 = 256 << 20;

@@ -1,6 +1,6 @@
 //! Accounts fill ledgers, escrows and their own quotas as far as they can.
 
-use kenvat_interface::limits::{MAX_ITEM_COUNT, OFFER_CAPACITY};
+use kenvat_interface::limits::MAX_ITEM_COUNT;
 use kenvat_interface::{Amount, Handle, LedgerOptions, Receipt, Result, Status, Supply, Terms};
 use kenvat_modules::SWAP_AGENT;
 
@@ -51,6 +51,9 @@ fn create_attacker(market: &mut Market, index: usize, purse: Handle, agent: Hand
     let idle_agent = market.spawn_idle_agent(agent);
     Ok((market.share_reference(purse, home)?, market.share_reference(idle_agent, home)?))
 }
+
+/// The weight of open offers that filled a ledger of version 0.3.0.
+const OFFER_CAPACITY: u32 = 1 << 22;
 
 #[test]
 fn accounts_without_funds_do_not_limit_funded_offers() -> Result {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kenvat_harness::{HarnessOptions, SpawnOptions, Timing};
-use kenvat_interface::{Amount, Decode, Handle, NoArguments, Receipt, Result, SettlementPage};
+use kenvat_interface::{Amount, Decode, Handle, NoArguments, Placement, Receipt, Result, SettlementPage};
 use kenvat_modules::{SWAP_AGENT, TRADER};
 use kenvat_protocol::ShardId;
 
@@ -80,6 +80,37 @@ fn swap_takes_three_commits_and_neither_ledgers_home() {
     for (trader, key, expected_units) in [(0, 0, 95), (0, 1, 105), (1, 0, 105), (1, 1, 95)] {
         assert_eq!(market.call(traders[trader], "get_balance", &(key,)), Ok(Amount::Units(expected_units)));
     }
+}
+
+/// Returns the commits of a swap whose sources and destinations are on the shards with these indexes. The traders have index 0.
+fn count_swap_commits(source_index: usize, destination_index: usize) -> u64 {
+    let mut market = Market::new(HarnessOptions { shard_count: 8, ..HarnessOptions::default() });
+    let ledgers = [(); 2].map(|()| market.open_ledger(UNITS));
+    let shards = list_free_shards(&mut market, &ledgers);
+    let traders = [0, 1].map(|side| {
+        let trader = spawn_on_shard(&mut market, TRADER, shards[0]);
+        for (key, index) in [(side, source_index), (1 - side, destination_index)] {
+            let placement = Placement::<Handle>::Spread(u64::from(shards[index].0) - 1);
+            let purse: Handle = market.call(ledgers[key].treasury, "withdraw", &(100, placement)).unwrap();
+            market.call::<()>(trader, "add_purse", &(key, purse)).unwrap();
+        }
+        trader
+    });
+    let agent = spawn_on_shard(&mut market, SWAP_AGENT, shards[3]);
+    count_commits(&mut market, |market| swap_units(market, traders, agent))
+}
+
+#[test]
+fn swap_takes_the_documented_commits_for_each_placement() {
+    let layouts = [(0, 0), (1, 0), (1, 1), (0, 1), (1, 2)];
+    assert_eq!(layouts.map(|(source, destination)| count_swap_commits(source, destination)), [3, 4, 5, 6, 7]);
+}
+
+#[test]
+#[should_panic(expected = "the swap took 7 commits")]
+fn known_issue_swap_between_two_other_shards_takes_five_commits() {
+    let commit_count = count_swap_commits(1, 2);
+    assert!(commit_count <= 5, "the swap took {commit_count} commits");
 }
 
 #[test]
