@@ -52,7 +52,7 @@ pub struct LedgerOptions<R = Handle> {
     /// The object that approves each new purse, transfer and offer.
     pub policy: Option<R>,
     pub policy_timeout_us: Option<u64>,
-    /// The number of vats among which the purses are divided, 1 by default. Each can use one thread.
+    /// The number of journals among which the purses are divided, 1 by default. Only a journal gets faster with more.
     pub partition_count: Option<u32>,
 }
 
@@ -153,7 +153,7 @@ pub struct Audit {
     pub report: Option<AuditReport>,
 }
 
-/// The totals of a ledger at the turn that completed an audit, in units or items. A supply can have 2^64 items.
+/// The totals of a ledger at one moment after the audit's first call, in units or items. A supply can have 2^64 items.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 #[value(crate = crate, extensible)]
 pub struct AuditReport {

@@ -69,7 +69,7 @@ pub enum Command {
     /// Create a cluster, or change its membership
     #[command(subcommand)]
     Cluster(cluster::Command),
-    /// Copy a running cluster to a directory or an object store, or verify such a copy
+    /// Copy a running cluster to a directory or an object store, verify such a copy, or salvage one from stopped nodes
     #[command(subcommand)]
     Backup(backup::Command),
     /// Form a new cluster, and write a backup into it

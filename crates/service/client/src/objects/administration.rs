@@ -73,7 +73,7 @@ define_object! {
         fn list_stale_shards() -> Vec<u32>;
         /// Makes those lists agree with one page of the state of `shard`, and returns the cursor of the next.
         fn reconcile_registry(shard: u32, cursor: Option<&str>) -> Option<String>;
-        /// Makes the partitions of `ledger` stop waiting for messages that a shard has lost.
+        /// Makes the calls of `ledger` stop waiting for messages that a shard has lost.
         fn reset_partitions(ledger: u64) -> ();
         /// Stops or resumes all new debits of a ledger, whatever its issuer does.
         fn set_ledger_frozen(ledger: u64, is_frozen: bool) -> ();

@@ -210,7 +210,7 @@ impl Auditor {
     }
 }
 
-/// Recomputes a ledger's total from its actual purses and holds, in bounded turns, while it keeps serving.
+/// Recomputes a ledger's total from its actual purses and holds on all shards, while it keeps serving.
 /// `ledger` is the reference of a [`Ledger`] or an [`Auditor`].
 pub async fn audit_ledger(ledger: &Reference) -> Result<AuditReport, ClientError> {
     audit_ledger_with_timeout(ledger, Duration::MAX).await
