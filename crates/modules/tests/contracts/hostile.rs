@@ -273,3 +273,42 @@ fn agent_retries_the_decisions_that_a_congested_escrow_refuses() -> Result {
     assert!(market.cluster().sum_metric("overloaded_calls_total") > 0, "no proposal was refused");
     Ok(())
 }
+
+/// The reads wait for a transfer, and are then all answered while their caller's shard takes no reply.
+#[test]
+fn large_balances_stay_within_the_space_for_their_callers_replies() -> Result {
+    let mut options = HarnessOptions::default();
+    options.kernel.max_waiting_bytes = 1 << 20;
+    let mut market = Market::new(options);
+    let (ledger, home) = (market.open_ledger(crate::market::ITEMS), market.home);
+    let (caller_shard, shards) = (market.get_vat_id(home).shard(), Vec::from_iter(market.cluster().shard_ids()));
+    let other_shards = Vec::from_iter(shards.into_iter().filter(|&shard| shard != caller_shard));
+    let mut withdraw_items = |items: Vec<u64>, shard: kenvat_protocol::ShardId| {
+        market.call::<Handle>(ledger.treasury, "withdraw", &(items, BTreeMap::from([("spread", shard.0 - 1)])))
+    };
+    let purse = withdraw_items(Vec::from_iter((0..1_000).map(|index| index << 32)), other_shards[0])?;
+    let payee = withdraw_items(Vec::new(), other_shards[1])?;
+    let payer_home = ["bob", "carol", "dave"].map(|name| market.create_account(name));
+    let payer_home = payer_home.into_iter().find(|&home| market.get_vat_id(home).shard() == other_shards[0]).unwrap();
+    let (source, destination) =
+        (market.share_reference(purse, payer_home)?, market.share_reference(payee, payer_home)?);
+    market.cluster().stop_shard(other_shards[1]);
+    market.start_call(source, "transfer", &(destination, [0]));
+    market.advance_time(Duration::from_millis(100));
+    let calls = [(); 1_000].map(|()| market.start_call(purse, "get_balance", &NoArguments));
+    market.advance_time(Duration::from_secs(1));
+    market.cluster().stop_shard(caller_shard);
+    market.cluster().start_shard(other_shards[1]);
+    market.advance_time(Duration::from_secs(3));
+
+    let waiting_bytes = market.cluster().sum_metric("waiting_bytes");
+    assert!((1 << 19..2 << 20).contains(&waiting_bytes), "{waiting_bytes} bytes wait");
+    market.cluster().start_shard(caller_shard);
+    for call in calls {
+        match market.wait_for_reply::<Vec<u64>>(call) {
+            Ok(items) => assert_eq!(items.len(), 999),
+            result => assert_error(result, Status::Overloaded, "unconsumed_replies"),
+        }
+    }
+    Ok(())
+}
