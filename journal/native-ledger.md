@@ -81,3 +81,8 @@ The Wasm ledger's tests of outages then found what no serial comparison can:
 - A limit of 256 waiting offers per `offer_key` kept cancels cheap, but broke a tested case. An index that skips them replaced it.
 - An account's calls were refused once one had waited for a second and its flow was congested. A call that had waited for an outage
   met both conditions at the recovery, so the second now counts from the start of the congestion.
+
+A hostile issuer on real nodes then queued 700,000 calls behind its own silent policy, within the first limit of a quarter of
+`max_pending_calls`. They took 1.2 GB. The revocation that ended them took over 3 s in a debug build, as did each failover, so every
+next leader lost its shards in turn. The limit is now an eighth of that, applies also on the purse's shard, and falls to 4,096 once
+2^17 calls of all accounts wait. Ending 93,750 calls at once still cost the leader its term, so a revocation and a cancel end them in slices.

@@ -23,6 +23,8 @@ pub struct Call {
     pub method: Method,
     /// The call fails with this, unless its target is invalid or its key has an outcome.
     pub argument_error: Option<EncodedRefusal>,
+    /// Whether it has waited in a Wasm ledger, which has applied its own limits.
+    pub is_converted: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -11,6 +11,7 @@
 
 mod audit;
 mod call;
+mod call_limits;
 pub mod conversion;
 mod decoding;
 mod encoding;

@@ -144,7 +144,7 @@ impl<'a> Operation<'a> {
                 self.observe_message(cut_number, &peer_message);
                 self.handle_peer_message(origin, message.account, peer_message)
             }
-            MessageKind::Call { .. } => self.handle_call(message, token),
+            MessageKind::Call { .. } => self.handle_call(message, token, false),
         }
     }
 
@@ -264,6 +264,8 @@ impl<'a> Operation<'a> {
                 self.handle_peer_message(self.shard(), account, message)?;
             } else if self.fuel_used >= max_fuel {
                 return Ok(());
+            } else if let Some(slot) = self.service.steps.pop_failing_slot() {
+                self.fail_destination(slot)?;
             } else if let Some(slot) = self.service.steps.pop_ready_slot() {
                 self.advance_step(slot)?;
             } else if let Some(slot) = self.service.entry.pop_ready_slot() {

@@ -12,8 +12,9 @@ use kenvat_protocol::{Role, ShardId, Status, VatId};
 use kenvat_shard_state::object_ids::OPERATOR_ACCOUNT;
 use kenvat_shard_state::{Failure, Flow, Refusal, check_restriction, refuse_message};
 
-use super::{EntryCall, KeyCheck, Lane, Phase, get_caller_key, get_key_lane, get_weight, is_barrier};
+use super::{EntryCall, KeyCheck, Lane, Phase, get_caller_key, get_key_lane, is_barrier};
 use crate::call::{Call, Method, Offer, OfferName, Order, Placement, Query, Route, Setting, Withdrawal};
+use crate::call_limits::{check_weight, get_weight};
 use crate::decoding::CallDecoder;
 use crate::ids::{LedgerObject, Owner, PurseKey, get_service_vat};
 use crate::lanes::Slot;
@@ -25,10 +26,6 @@ pub const MAX_ORDER_WAIT_US: u64 = 3_000_000;
 /// An account's new calls are refused while one has waited for its flow for longer than this.
 const MAX_POSTPONEMENT_US: u64 = 1_000_000;
 const POLL_INTERVAL_US: u64 = 1_000;
-/// The weight of an account's calls at one entry is limited to `max_pending_calls` divided by this.
-const PENDING_CALLS_PER_WEIGHT: u64 = 4;
-/// The least such limit, and what cancels and settings can use beyond it.
-const RESERVE_WEIGHT: u64 = 4_096;
 const VISIT_FUEL: u64 = 100;
 const MAX_CACHED_FACET_COUNT: usize = 1 << 16;
 
@@ -47,9 +44,9 @@ fn get_flow(call: &Call, route: &Route, own_shard: ShardId) -> Option<Flow> {
 impl Operation<'_> {
     /// Handles a call of a ledger's object from a vat, a session or a built-in object of this shard.
     #[inline]
-    pub fn handle_call(&mut self, message: Message, token: u64) -> Result<(), StateError> {
+    pub fn handle_call(&mut self, message: Message, token: u64, is_converted: bool) -> Result<(), StateError> {
         match self.decode_call(&message, token) {
-            Ok(call) => self.enter_call(call),
+            Ok(call) => self.enter_call(Call { is_converted, ..call }),
             Err(failure) => {
                 refuse_message(message, &failure.into_refusal()?, |reply| self.host.send_message(reply));
                 Ok(())
@@ -96,7 +93,7 @@ impl Operation<'_> {
         }
         let owner = Owner { account: message.account, token };
         let argument_error = error.map(|error| convert_error(error).into());
-        Ok(Call { caller, owner, reply: *reply, ledger, target, method, argument_error })
+        Ok(Call { caller, owner, reply: *reply, ledger, target, method, argument_error, is_converted: false })
     }
 
     #[inline]
@@ -169,18 +166,11 @@ impl Operation<'_> {
     /// A delegated token can use half of what the account's other callers leave.
     fn check_entry_quota(&mut self, call: &Call) -> Result<(), Failure> {
         let (account, entry) = (call.owner.account, &mut self.service.entry);
-        let quota = self.host.get_quotas(account)?.max_pending_calls;
-        let limit = (quota / PENDING_CALLS_PER_WEIGHT).max(RESERVE_WEIGHT);
         let get_usage = |owner| entry.usages.get(&owner).map_or(0, |usage| usage.weight) + get_weight(call);
         let token_usage = if call.owner.is_delegated() { get_usage(call.owner) } else { 0 };
         let account_usage = get_usage(Owner::from_account(account));
-        if account_usage + token_usage > limit + u64::from(call.can_overtake()) * RESERVE_WEIGHT {
-            let reason = format!(
-                "the account's waiting calls of ledgers would exceed a quarter of its quota max_pending_calls of {quota}"
-            );
-            return Err(Failure::new_refusal(Status::QuotaExceeded, reason));
-        }
-        entry.usages.entry(Owner::from_account(account)).or_default().limit = limit;
+        let quota = check_weight(call, account_usage + token_usage, entry.calls.len(), self.host)?;
+        entry.usages.entry(Owner::from_account(account)).or_default().max_pending_calls = Some(quota);
         Ok(())
     }
 

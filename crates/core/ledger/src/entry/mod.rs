@@ -16,6 +16,7 @@ use kenvat_shard_state::{Flow, Refusal};
 use serde::{Deserialize, Serialize};
 
 use crate::call::{Call, Order, Route};
+use crate::call_limits::{get_weight, get_weight_limit};
 use crate::encoding::implement_slot_record;
 use crate::ids::{LedgerObject, Owner, PurseKey};
 use crate::lanes::{Lanes, Slot};
@@ -24,8 +25,6 @@ use crate::store::slots::SlotTable;
 
 /// Calls whose mint keys fall into one bucket are ordered as if they had one key.
 const KEY_BUCKET_COUNT: u32 = 1 << 16;
-/// A call weighs 1 for each started multiple of this size.
-const BYTES_PER_WEIGHT: usize = 256;
 
 /// A caller and a ledger.
 type CallerKey = (VatId, VatId);
@@ -123,8 +122,8 @@ struct CallerCounts {
 #[derive(Clone, Copy, Default)]
 struct Usage {
     weight: u64,
-    /// The limit of `weight` when the last call arrived, or 0 if none has since the entry was opened.
-    limit: u64,
+    /// The account's quota when its last call arrived, if any has since the entry was opened.
+    max_pending_calls: Option<u64>,
 }
 
 pub struct Entry {
@@ -149,10 +148,6 @@ pub struct Entry {
 
 fn get_caller_key(call: &Call) -> CallerKey {
     (call.caller, call.ledger)
-}
-
-fn get_weight(call: &Call) -> u64 {
-    call.estimate_bytes().div_ceil(BYTES_PER_WEIGHT) as u64
 }
 
 fn is_barrier(call: &Call) -> bool {
@@ -239,10 +234,9 @@ impl Entry {
     #[inline]
     pub fn admit_call(&self, sender: VatId, account: AccountId) -> Result<(), OverloadCause> {
         let Some(usage) = self.usages.get(&Owner::from_account(account)) else { return Ok(()) };
+        let is_near_limit = |quota| usage.weight > get_weight_limit(quota, self.calls.len() / 3 * 4) / 4 * 3;
         match sender.role() {
-            Some(Role::Contract) if usage.limit > 0 && usage.weight > usage.limit / 4 * 3 => {
-                Err(OverloadCause::QueueSize)
-            }
+            Some(Role::Contract) if usage.max_pending_calls.is_some_and(is_near_limit) => Err(OverloadCause::QueueSize),
             Some(Role::Contract | Role::Session) if self.overloaded_accounts.contains(&account) => {
                 Err(OverloadCause::FlowQueue)
             }

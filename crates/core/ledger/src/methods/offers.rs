@@ -27,6 +27,9 @@ use crate::store::{Access, Hold, KeyId, KeyState, KeyedResult, StoredReceipt};
 /// JSON has the offer keys that the ledger chooses as plain numbers.
 const OFFER_KEY_MASK: u64 = (1 << 53) - 1;
 
+/// The waiting offers that one run of `cancel_offer` ends.
+const MAX_CANCELLED_OFFER_COUNT: usize = 256;
+
 /// The shard of an offer's escrow, and its id.
 pub type OfferLocation = (ShardId, u64);
 
@@ -171,18 +174,23 @@ impl Operation<'_> {
     }
 
     /// Ends the offers with `offer_key` that have no hold yet, and sends the one cancel of a hold behind its `add`.
+    ///
+    /// With more than [`MAX_CANCELLED_OFFER_COUNT`] such offers, the call's step runs again for the others.
     pub(super) fn cancel_offer(
         &mut self,
         call: &Call,
         (access, offer_key): (Access, u64),
         settings: &Settings,
         clearance: &Clearance<'_>,
-    ) -> Result<(), Failure> {
+    ) -> Result<Progress, Failure> {
         let key = HoldKey { purse: access.purse, offer_key };
         let create_refusal = |cause| Err(Failure::new_refusal(Status::Forbidden, format!("offer {offer_key} {cause}")));
         let hold = self.service.store.find_hold(key, self.host)?.filter(|hold| !hold.is_released);
         let (steps, viewer) = (&self.service.steps, Viewer::new(call, clearance.step));
-        let offers = Vec::from_iter(steps.iterate_offers(key, access.spending_facet, viewer).map(|(step, _)| step));
+        let offers = steps.iterate_offers(key, access.spending_facet, viewer).map(|(step, _)| step);
+        let offers = Vec::from_iter(offers.take(MAX_CANCELLED_OFFER_COUNT + 1));
+        let is_last_run = offers.len() <= MAX_CANCELLED_OFFER_COUNT;
+        return_if_waiting!((!is_last_run && clearance.step.is_none()).then_some(Wait::Clearance));
         let is_foreign = match &hold {
             Some(hold) => access.spending_facet.is_some_and(|facet| hold.spending_facet != Some(facet)),
             None => offers.is_empty() && steps.iterate_offers(key, None, viewer).next().is_some(),
@@ -202,9 +210,12 @@ impl Operation<'_> {
             _ => {}
         }
         for step in offers {
+            self.charge_transition();
             self.cancel_waiting_offer(step, offer_key, settings)?;
         }
-        Ok(())
+        let Some(step) = clearance.step.filter(|_| !is_last_run) else { return Ok(Progress::from_value(&())) };
+        self.service.steps.wake_step(step);
+        Ok(Progress::Wait(Wait::Clearance))
     }
 
     /// Ends an offer that has no hold, with the receipt of a refund.

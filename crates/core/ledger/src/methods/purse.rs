@@ -50,7 +50,7 @@ impl Operation<'_> {
                 }
             }
             Method::CancelOffer { offer_key } => {
-                Answer::from_value(&self.cancel_offer(call, (access, offer_key), settings, clearance)?)
+                return self.cancel_offer(call, (access, offer_key), settings, clearance);
             }
             Method::GetFacet(facet) => Answer::from_reference(PurseObject { facet, ..target }.to_reference()),
             Method::CreateSpendingFacet { limit } => {

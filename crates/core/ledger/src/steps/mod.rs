@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use self::offers::OfferPosition;
 pub use self::offers::Viewer;
 use crate::call::{Call, Order};
+use crate::call_limits::get_weight;
 use crate::encoding::implement_slot_record;
 use crate::ids::{LedgerObject, PurseKey};
 use crate::lanes::{Lanes, Slot};
@@ -45,6 +46,8 @@ enum Lane {
     Source(PurseKey),
     /// The unreserved steps that credit a purse of this shard.
     Destination(PurseKey),
+    /// The steps that a revocation of their destination has yet to end. After a failover they fail in their turn instead.
+    Failing,
     /// The `close` calls of a caller for a purse or a spending facet.
     Closing(VatId, PurseKey),
     /// The unreserved steps with a key. They get its outcome as soon as it has one, so it cannot expire while they wait.
@@ -147,6 +150,8 @@ pub struct Steps {
     offers: BTreeMap<OfferPosition, Slot>,
     /// By ledger, without those of `create_purse`.
     reservation_counts: HashMap<VatId, u32>,
+    /// The weight of each account's steps. No entry is 0.
+    weights: HashMap<AccountId, u64>,
     /// The steps that may be able to advance. A superfluous slot is harmless.
     ready_slots: VecDeque<Slot>,
     /// How many of the first `ready_slots` are those from [`Self::open`].
@@ -169,6 +174,7 @@ impl Steps {
             lanes: Lanes::default(),
             offers: BTreeMap::new(),
             reservation_counts: HashMap::default(),
+            weights: HashMap::default(),
             ready_slots: VecDeque::new(),
             unchecked_count: 0,
         };
@@ -198,7 +204,20 @@ impl Steps {
     }
 
     pub fn has_ready_slot(&self) -> bool {
-        !self.ready_slots.is_empty()
+        !self.ready_slots.is_empty() || !self.lanes.is_empty(Lane::Failing)
+    }
+
+    /// Returns a step for [`crate::operation::Operation::fail_destination`].
+    #[inline]
+    pub fn pop_failing_slot(&mut self) -> Option<Slot> {
+        let slot = self.lanes.get_first(Lane::Failing)?;
+        self.leave_lanes(slot, |lane| lane == Lane::Failing);
+        Some(slot)
+    }
+
+    fn schedule_failure(&mut self, slot: Slot) {
+        self.leave_lanes(slot, |lane| matches!(lane, Lane::Destination(_)));
+        self.lanes.push(Lane::Failing, slot);
     }
 
     pub fn pop_ready_slot(&mut self) -> Option<Slot> {
@@ -314,6 +333,7 @@ impl Steps {
     fn index_step(&mut self, slot: Slot) {
         let step = self.records.get(slot).expect("the step was just inserted");
         self.slots_by_id.insert(step.id, slot);
+        *self.weights.entry(step.call.owner.account).or_default() += get_weight(&step.call);
         self.offers.extend(step.get_offer_position().map(|key| (key, slot)));
         if let (Some(purse), Order::Light | Order::Close) = (step.purse, step.call.get_order())
             && matches!(step.state, State::Parked | State::Executing(_))
@@ -396,6 +416,11 @@ impl Steps {
         self.leave_lanes(slot, |_| true);
         let step = self.records.remove(slot).expect("only an existing step ends");
         self.slots_by_id.remove(&step.id);
+        let weight = self.weights.entry(step.call.owner.account).or_default();
+        *weight -= get_weight(&step.call);
+        if *weight == 0 {
+            self.weights.remove(&step.call.owner.account);
+        }
         step.key.into_iter().for_each(|key| self.end_wait(Wait::Offer(key)));
         step.get_offer_position().inspect(|key| _ = self.offers.remove(key));
         step

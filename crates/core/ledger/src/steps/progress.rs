@@ -9,6 +9,7 @@ use kenvat_shard_state::{Failure, Refusal};
 
 use super::{DestinationCheck, Lane, State, Step, StepId, Viewer, Wait};
 use crate::call::{Call, Method, Order, Route};
+use crate::call_limits::{check_weight, get_weight};
 use crate::ids::{LedgerObject, PurseKey, PurseObject};
 use crate::lanes::Slot;
 use crate::messages::{Debit, Mode, PeerMessage, Revocation, StepRequest, StepResult};
@@ -51,7 +52,10 @@ impl Operation<'_> {
             }
             (StepRequest::Start(mode), Some(slot)) => self.start_step_in_mode(slot, mode),
             (StepRequest::Release, Some(slot)) => self.release_early_debit(slot),
-            (StepRequest::FailDestination, Some(slot)) => self.fail_destination(slot),
+            (StepRequest::FailDestination, Some(slot)) => {
+                self.service.steps.schedule_failure(slot);
+                Ok(())
+            }
             (StepRequest::Finish(result), Some(slot)) => self.finish_reservation(slot, &result),
             // Only an entry that has lost turns submits a call twice.
             (_, None) | (StepRequest::Submit { .. }, Some(_)) => Ok(()),
@@ -79,6 +83,12 @@ impl Operation<'_> {
         let (sequence, offer_key) = (self.service.allocate_number(), self.get_first_offer_key(&call)?);
         let key =
             call.get_key().filter(|_| !call.has_remote_key()).map(|key| self.locate_key(&call, key)).transpose()?;
+        // This shard's entry has applied the limit, and nothing may refuse a revocation.
+        let steps = &self.service.steps;
+        let limit_check = (id.entry != self.shard() && call.get_order() != Order::Privileged).then(|| {
+            let weight = steps.weights.get(&call.owner.account).unwrap_or(&0) + get_weight(&call);
+            check_weight(&call, weight, steps.step_count(), self.host)
+        });
         let slot = self.service.steps.insert_step(Step {
             id,
             sequence,
@@ -92,7 +102,10 @@ impl Operation<'_> {
             destination_check: DestinationCheck::Unsent,
             reported_wait: (false, false),
         });
-        self.start_step_in_mode(slot, mode)
+        match limit_check {
+            Some(Err(failure)) => self.end_step(slot, Some(Err(failure.into_refusal()?))),
+            _ => self.start_step_in_mode(slot, mode),
+        }
     }
 
     fn start_step_in_mode(&mut self, slot: Slot, mode: Mode) -> Result<(), StateError> {
@@ -337,7 +350,7 @@ impl Operation<'_> {
         steps.wake_source(revocation.purse);
         let slots = steps.lanes.iterate(Lane::Destination(revocation.purse));
         for slot in Vec::from_iter(slots.filter(|&slot| revocation.is_destination_of(&steps.get_step(slot).call))) {
-            self.fail_destination(slot)?;
+            steps.schedule_failure(slot);
         }
         // The owner's sessions are on its home's shard, and its contract is usually on the purse's.
         for shard in BTreeSet::from([self.shard(), revoker.1]) {
@@ -347,7 +360,7 @@ impl Operation<'_> {
     }
 
     /// The outcome of the step's key precedes that error, also one that a transfer in flight has yet to store.
-    fn fail_destination(&mut self, slot: Slot) -> Result<(), StateError> {
+    pub fn fail_destination(&mut self, slot: Slot) -> Result<(), StateError> {
         self.advance_step(slot)?;
         let steps = &self.service.steps;
         let Some(step) = steps.records.get(slot).filter(|step| step.is_waiting()) else { return Ok(()) };

@@ -108,6 +108,8 @@ pub struct Cluster {
     pub requests: VecDeque<(ReplyTarget, PolicyRequest)>,
     pub offers: Vec<OpenOffer>,
     pub cancelled_offer_ids: Vec<u64>,
+    /// The account of the next calls.
+    pub account: AccountId,
     last_call_id: CallId,
     ledger_count: u64,
 }
@@ -125,7 +127,7 @@ impl Cluster {
                 host,
             }
         };
-        Self { shards: (1..=SHARD_COUNT).map(open_shard).collect(), ..Self::default() }
+        Self { shards: (1..=SHARD_COUNT).map(open_shard).collect(), account: ACCOUNT, ..Self::default() }
     }
 
     /// Returns the mint of a new ledger of units, whose home is shard 1.
@@ -177,7 +179,7 @@ impl Cluster {
         references: &[&ObjectReference],
     ) -> CallId {
         self.last_call_id += 1;
-        let reply = Some(ReplyTarget { vat: caller, call_id: self.last_call_id, account: ACCOUNT });
+        let reply = Some(ReplyTarget { vat: caller, call_id: self.last_call_id, account: self.account });
         let kind = MessageKind::Call {
             target: target.clone(),
             method: method.into(),
@@ -186,8 +188,13 @@ impl Cluster {
             is_urgent: false,
         };
         let references = references.iter().map(|&reference| Reference::Object(reference.clone())).collect();
-        let message =
-            Message { sender: caller, account: ACCOUNT, kind, references, payload: encode_payload(arguments).0.into() };
+        let message = Message {
+            sender: caller,
+            account: self.account,
+            kind,
+            references,
+            payload: encode_payload(arguments).0.into(),
+        };
         self.handle_message(caller.shard(), caller.shard(), message);
         self.last_call_id
     }

@@ -1,10 +1,11 @@
 //! Calls at the limits of their account.
 
 use kenvat_interface::{Amount, ItemRange, NoArguments, Supply, Terms};
-use kenvat_protocol::Status;
+use kenvat_protocol::message::ObjectReference;
+use kenvat_protocol::{AccountId, OverloadCause, Role, ShardId, Status, VatId};
 use kenvat_shard_state::Quotas;
 
-use crate::cluster::{AGENT, Cluster, REFERENCE, get_caller, place_on};
+use crate::cluster::{ACCOUNT, AGENT, Cluster, REFERENCE, get_caller, place_on};
 
 const ITEMS: Supply = Supply::Items(ItemRange { first: 0, last: 9_999 });
 
@@ -52,4 +53,74 @@ fn large_answer_is_refused_while_the_space_for_its_callers_replies_is_full() {
     assert_eq!(cluster.call(&purse, "get_balance", &NoArguments, &[]).decode::<Amount>().count(), 4_096);
     assert_eq!(cluster.call(&treasury, "wait_for_receipt", &("key",), &[]).status, Status::Ok);
     cluster.assert_nothing_waits();
+}
+
+/// Makes `count` reads of `purse` that wait for a verdict, and returns how many of them a quota has refused.
+fn count_refused_reads(cluster: &mut Cluster, caller: VatId, purse: &ObjectReference, count: usize) -> usize {
+    cluster.start_call(caller, purse, "transfer", &(REFERENCE, 0), &[purse]);
+    let calls = Vec::from_iter((0..count).map(|_| cluster.start_call(caller, purse, "get_balance", &NoArguments, &[])));
+    cluster.run_until_idle();
+    let statuses = Vec::from_iter(calls.into_iter().filter_map(|call| cluster.get_status(call)));
+    assert!(statuses.iter().all(|&status| status == Status::QuotaExceeded));
+    statuses.len()
+}
+
+/// A failover reads all waiting calls of a shard at once.
+#[test]
+fn waiting_calls_of_an_account_are_limited_at_their_purse_also_from_several_shards() {
+    let mut cluster = Cluster::with_quotas(Quotas { max_pending_calls: 160_000, ..Quotas::default() });
+    let mint = cluster.create_ledger(true);
+    let purse = cluster.open_purse(&mint, 1, 10);
+    assert_eq!(count_refused_reads(&mut cluster, get_caller(2), &purse, 3_000), 0);
+    cluster.fail_over(1);
+    assert_eq!(count_refused_reads(&mut cluster, get_caller(3), &purse, 3_000), 1_002);
+    assert_eq!(cluster.shards[0].service.step_count(), 5_000);
+
+    let revocation = cluster.start_revocation(&purse);
+    cluster.run_until_idle();
+    cluster.assert_nothing_waits();
+    let purse = cluster.replies[&revocation].get_reference();
+    assert_eq!(count_refused_reads(&mut cluster, get_caller(3), &purse, 5_000), 1);
+}
+
+#[test]
+fn accounts_together_cannot_fill_a_shard_with_waiting_calls() {
+    let mut cluster = Cluster::new();
+    let mint = cluster.create_ledger(true);
+    let purse = cluster.open_purse(&mint, 1, 10);
+    let waiting_counts = [(1, 94_000), (2, 40_000), (3, 5_000)].map(|(index, count)| {
+        cluster.account = AccountId(ACCOUNT.0 + (index << 32));
+        1 + count - count_refused_reads(&mut cluster, VatId::new(ShardId(2), Role::Contract, index), &purse, count)
+    });
+    assert_eq!(waiting_counts, [93_750, (1 << 17) - 93_750, 4_096]);
+    let service = &cluster.shards[1].service;
+    assert_eq!(service.admit_call(get_caller(2), cluster.account, false), Err(OverloadCause::QueueSize));
+    assert_eq!(service.admit_call(get_caller(2), ACCOUNT, false), Ok(()));
+}
+
+#[test]
+fn revocation_and_cancel_end_many_waiting_calls_in_several_operations() {
+    for (method, expected_status) in [("revoke_purse", Status::Retired), ("cancel_offer", Status::Ok)] {
+        let mut cluster = Cluster::new();
+        let mint = cluster.create_ledger(true);
+        let [source, destination] = [10, 0].map(|amount| cluster.open_purse(&mint, 1, amount));
+        let calls = [(); 5_000].map(|()| match method {
+            "revoke_purse" => cluster.start_call(get_caller(1), &source, "transfer", &(REFERENCE, 1), &[&destination]),
+            _ => cluster.start_offer(get_caller(1), &source, 7, &destination, 1),
+        });
+        cluster.run_until_idle();
+        let ending_call = match method {
+            "revoke_purse" => cluster.start_revocation(&destination),
+            _ => cluster.start_call(ACCOUNT.home_vat(), &source, method, &(7,), &[]),
+        };
+        let step_count = cluster.shards[0].service.step_count();
+        assert!((4_000..5_000).contains(&step_count), "`{method}` has left {step_count} steps");
+        if method == "cancel_offer" {
+            cluster.fail_over(1);
+        }
+        cluster.run_until_idle();
+        assert_eq!(cluster.get_status(ending_call), Some(Status::Ok));
+        assert!(calls.into_iter().all(|call| cluster.get_status(call) == Some(expected_status)));
+        cluster.assert_nothing_waits();
+    }
 }

@@ -1,0 +1,43 @@
+//! Bounds the calls that wait at an entry, and the steps that wait on a shard.
+//!
+//! They are all in memory. A new leader reads them at once, which must take much less time than the pause after which a worker
+//! loses its shards, because the next leader would repeat it.
+
+use kenvat_protocol::Status;
+use kenvat_shard_state::{Failure, Host};
+
+use crate::call::Call;
+
+/// A call weighs 1 for each started multiple of this size.
+const BYTES_PER_WEIGHT: usize = 256;
+/// The weight of an account's calls is limited to `max_pending_calls` divided by this.
+const PENDING_CALLS_PER_WEIGHT: u64 = 32;
+/// The least such limit, and what cancels and settings can use beyond it.
+const RESERVE_WEIGHT: u64 = 4_096;
+/// From this number of waiting calls of all accounts on, each has only [`RESERVE_WEIGHT`], unless its quota permits more calls.
+const CONGESTED_CALL_COUNT: u64 = 1 << 17;
+
+pub fn get_weight(call: &Call) -> u64 {
+    call.estimate_bytes().div_ceil(BYTES_PER_WEIGHT) as u64
+}
+
+/// Returns the limit of an account's weight while `call_count` calls of all accounts wait.
+pub fn get_weight_limit(max_pending_calls: u64, call_count: usize) -> u64 {
+    let limit = (max_pending_calls / PENDING_CALLS_PER_WEIGHT).max(RESERVE_WEIGHT);
+    if (call_count as u64) < limit.max(CONGESTED_CALL_COUNT) { limit } else { RESERVE_WEIGHT }
+}
+
+/// Succeeds if the account of `call` may have `weight`, which includes that call, beside `call_count` waiting calls. Returns the
+/// account's `max_pending_calls`.
+pub fn check_weight(call: &Call, weight: u64, call_count: usize, host: &mut dyn Host) -> Result<u64, Failure> {
+    let quota = host.get_quotas(call.owner.account)?.max_pending_calls;
+    let limit = get_weight_limit(quota, call_count);
+    if weight <= limit + u64::from(call.can_overtake()) * RESERVE_WEIGHT || call.is_converted {
+        return Ok(quota);
+    }
+    let reason = format!(
+        "the account's waiting calls of ledgers would exceed {limit} on one shard, which follows from its quota \
+         max_pending_calls of {quota} and the shard's {call_count} waiting calls"
+    );
+    Err(Failure::new_refusal(Status::QuotaExceeded, reason))
+}
