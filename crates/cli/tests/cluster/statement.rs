@@ -41,7 +41,8 @@ async fn statement_survives_a_failover_and_keeps_memos_as_text() -> Result<()> {
     let (text, _) = read_statement("--format csv")?;
     let rows = Vec::from_iter(text.lines());
     assert_eq!((rows.len(), rows[0]), (201, "number,time,kind,purse,amount,balance,counterparty,offer_key,memo"));
-    assert!(rows[1].starts_with("502,") && rows[1].ends_with(r#"Z,credit,1,1,255,0,,"'=1+1,""x""\u{1b}""#), "{text}");
+    let expected_end = format!(r#"Z,credit,{},1,255,0,,"'=1+1,""x""\u{{1b}}""#, purse.get_id().await?);
+    assert!(rows[1].starts_with("502,") && rows[1].ends_with(&expected_end), "{text}");
 
     fixture.home.set_reference("auditor", &mint.get_auditor().await?.0).await?;
     let text = fixture.build_account_command("journal auditor --format jsonl").capture_output(true)?;

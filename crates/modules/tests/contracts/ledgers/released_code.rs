@@ -173,7 +173,7 @@ fn conversion_repairs_a_ledger_with_duplicate_partitions() -> Result {
     assert_eq!(market.poll_reply::<()>(freeze), None, "the old code passes the freeze to itself without end");
 
     convert_ledgers(&mut market);
-    market.wait_for_reply::<()>(freeze)?;
+    assert_error(market.wait_for_reply::<()>(freeze), Status::Abandoned, "was converted");
     assert_eq!(get_info(&mut market).partition_count, None);
     market.call::<()>(ledger.mint, "set_frozen", &(false,))?;
     market.transfer(purses[0], purses[1], 30)?;
