@@ -81,8 +81,14 @@ async fn p1_nothing_reveals_a_turn_while_two_replicas_are_stopped() -> Result<()
     assert!((&mut reply).now_or_never().is_none(), "the reply revealed the turn");
     assert!((&mut read).now_or_never().is_none(), "a read was answered without a quorum");
 
+    let lost_node = fixture.cluster.get_node_id(nodes.leader).context("the leader has no node id")?;
     fixture.cluster.wipe_node(nodes.leader)?;
     nodes.followers.iter().try_for_each(|&node_index| fixture.cluster.resume_node(node_index))?;
+    // A pause of over 2 s counts as a restart, so the followers wait for the leader until it is declared lost.
+    let command = format!("cluster declare-lost {lost_node} --yes --join-token-file");
+    fixture.wait_for_status_text(&command).await?;
+    assert!((&mut reply).now_or_never().is_none(), "the reply has left a shard that has no leader");
+    fixture.build_admin_command(&format!("{command} credentials/join-token")).assert_prints("is fenced");
     wait_until(async || Ok(get_count(&receiver, "received_count").await? == 1)).await?;
     assert_eq!(read.await?.to_json()?["sent_count"], 1);
     Ok(())
