@@ -24,6 +24,10 @@ A wake costs one more turn. A lock that wakes all of its N waiters at each relea
   new chain for each task that has not run in the current one, and a task that is spawned in a chain counts as having run.
 - **A task that a destructor spawns after a failed `Continue` turn waits for an ordinary timer.** Each failure starts a new chain, so a guard that restarts its
   panicking task would otherwise exclude all other inputs.
+- **Calls wait behind a postponed `Continue` turn.** At first they passed it, so a read after a `send` to an isolated worker was stale while another
+  woken method's large result waited. Blocking only the waker's sender would still give other callers that answer. Replies pass, because a vat
+  that fills the space with results for itself would never continue. The price is that [a caller without space](bugs/unconsumed-results-block-a-relay.md) stops the contract's calls.
+  Such a turn can be requested and blocked within one batch, which must still store a wakeup: without one, a new leader never read the request.
 - **A reply that wakes several tasks only saves its result.** The `Cleanup` would have lost it for all sharers of the future but the one that panicked.
 
 ## What one rule cannot give

@@ -5,6 +5,8 @@
 **Symptom.** Once 1 GiB of a contract's results wait for one caller, the input whose turn would add another large one is kept. Later
 messages from that input's sender wait behind it, also those whose results are for other accounts.
 
+The same holds for the turn of a woken method, behind which [all later calls wait](../task-turns.md).
+
 **Cause.** Three promises meet: a sender's messages keep their order, a call that has run keeps its result, and one account cannot fill
 the disk. New calls are refused at half of the space, but the size of a result is unknown when its call is admitted.
 

@@ -3,7 +3,7 @@
 use std::fs;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use futures_util::future::try_join_all;
 use kenvat_client::interface::{Amount, LedgerOptions, Outcome, Receipt, Supply, Terms};
 use kenvat_client::objects::Purse;
@@ -60,6 +60,32 @@ async fn rolling_restart_fails_no_call() -> Result<()> {
         Ok(())
     };
     assert!(!fixture.run_under_load(add_to_all, restart_each_node).await?.is_empty());
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn graceful_change_of_leader_loses_no_usage() -> Result<()> {
+    let fixture = Fixture::start(3).await?;
+    let counter = fixture.spawn_vat(COUNTER, None).await?;
+    let get_turn_count = async || -> Result<u64> {
+        let report = call_method(&fixture.home.0, "get_usage", json!([])).await?;
+        report["usage"]["turn_count"].as_u64().context("the usage has no turn_count")
+    };
+    let leader = fixture.wait_until_healthy()?[counter.vat().shard().0 as usize].leader;
+    let mut expected_count = get_turn_count().await?;
+    // The first hand-over is that of a shutdown, and the second returns the shard to its preferred node.
+    for is_shutdown in [true, false] {
+        call_method(&counter, "add", json!([1])).await?;
+        expected_count += 1;
+        if is_shutdown {
+            fixture.cluster.stop_nodes([leader])?;
+        } else {
+            fixture.cluster.restart_node(leader)?;
+            let shard_index = counter.vat().shard().0 as usize;
+            wait_until(async || Ok(fixture.wait_until_healthy()?[shard_index].leader == leader)).await?;
+        }
+        assert_eq!(get_turn_count().await?, expected_count, "is_shutdown {is_shutdown}");
+    }
     Ok(())
 }
 

@@ -659,6 +659,11 @@ impl Shard {
         (self.delivered_count, self.services.vats.get_used_fuel() + self.services.ledger_schedule.fuel_used)
     }
 
+    /// Makes the next batches save the usage counters, which the next leader would otherwise lack.
+    pub fn prepare_handover(&mut self, now: Timestamp) {
+        self.services.vats.prepare_handover(now);
+    }
+
     pub fn describe_working_set(&self, role: StandbyRole, runtime: &Runtime) -> WorkingSet {
         self.services.vats.describe_working_set(role, runtime.vats())
     }

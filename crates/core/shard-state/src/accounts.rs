@@ -18,6 +18,9 @@ pub const SYSTEM_ACCOUNT: AccountId = AccountId(0);
 /// A change of only the counters of turns is written at most this much later, or when they are reported. A failover can
 /// lose the increments of that period, but none that a caller has seen.
 const COUNTER_WRITE_DELAY: Duration = Duration::from_secs(10);
+/// After the announcement of a change of leader, every batch writes the changed counters for this long. The worker repeats
+/// the announcement each second.
+const HANDOVER_PERIOD: Duration = Duration::from_secs(5);
 /// The most accounts that one batch writes for their counters.
 const MAX_COUNTER_WRITE_COUNT: usize = 1024;
 
@@ -81,6 +84,8 @@ pub struct Accounts {
     /// The accounts whose counters have changed, each after the time of the last batch before that.
     counted_accounts: VecDeque<(Timestamp, AccountId)>,
     last_batch_time: Timestamp,
+    /// The end of the [`HANDOVER_PERIOD`].
+    handover_end: Timestamp,
     pub allowance: StorageAllowance,
     /// The sum of [`Account::granted_bytes`] over all accounts, loaded or not.
     granted_bytes: u64,
@@ -104,6 +109,7 @@ impl Accounts {
             dirty_accounts,
             counted_accounts: VecDeque::new(),
             last_batch_time: Timestamp::ZERO,
+            handover_end: Timestamp::ZERO,
             allowance: StorageAllowance::default(),
             granted_bytes: 0,
         }
@@ -298,10 +304,23 @@ impl Accounts {
         }
     }
 
+    /// Makes all counters due, because another replica is about to lead.
+    pub fn prepare_handover(&mut self, now: Timestamp) {
+        self.handover_end = now + HANDOVER_PERIOD;
+    }
+
+    /// Returns when the first of `counted_accounts` must be written.
+    fn get_counter_deadline(&self) -> Timestamp {
+        match self.counted_accounts.front() {
+            Some(&(time, _)) if time < self.handover_end => time,
+            Some(&(time, _)) => time + COUNTER_WRITE_DELAY,
+            None => Timestamp::MAX,
+        }
+    }
+
     /// Returns when [`Self::save_due_counters`] next has work.
     pub fn next_deadline(&self) -> Timestamp {
-        let first_change = self.counted_accounts.front().filter(|_| !self.has_changes());
-        first_change.map_or(Timestamp::MAX, |&(time, _)| time + COUNTER_WRITE_DELAY)
+        if self.has_changes() { Timestamp::MAX } else { self.get_counter_deadline() }
     }
 
     /// Requests a batch if counters are due, because an idle shard has none.
@@ -314,10 +333,8 @@ impl Accounts {
     pub fn write_changes(&mut self, batch: &mut WriteBatch, now: Timestamp) {
         self.last_batch_time = now;
         for _ in 0..MAX_COUNTER_WRITE_COUNT {
-            let Some((_, id)) = self.counted_accounts.pop_front_if(|(time, _)| *time + COUNTER_WRITE_DELAY <= now)
-            else {
-                break;
-            };
+            let is_due = self.get_counter_deadline() <= now;
+            let Some((_, id)) = self.counted_accounts.pop_front_if(|_| is_due) else { break };
             self.modify_account(id).has_unwritten_counters = false;
         }
         let previous_granted_bytes = self.granted_bytes;

@@ -29,12 +29,17 @@ pub type Handlers<'a> = &'a [(InputKind, Program)];
 pub struct Sink {
     pub messages: Vec<Message>,
     pub is_overloaded: bool,
+    pub is_reply_space_full: bool,
     pub overdrawn_flow: Option<Flow>,
 }
 
 impl Admission for Sink {
     fn admit_call(&mut self, _: VatId, _: Flow, _: bool) -> Result<(), OverloadCause> {
         if self.is_overloaded { Err(OverloadCause::FlowQueue) } else { Ok(()) }
+    }
+
+    fn has_reply_space(&self, _: VatId, _: AccountId, _: ReplyTarget) -> bool {
+        !self.is_reply_space_full
     }
 
     fn exceeds_window(&self, flow: Flow) -> bool {

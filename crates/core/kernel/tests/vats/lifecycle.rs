@@ -219,3 +219,21 @@ fn only_the_message_of_its_spawn_starts_a_vat() {
         assert_eq!(harness.read_counter(ledger), if has_call_run { 1007 } else { 1000 });
     }
 }
+
+#[test]
+fn idle_shard_saves_its_usage_counters_after_a_delay_or_before_a_handover() {
+    for is_handover in [false, true] {
+        let mut harness = Harness::new();
+        let vat = harness.spawn_contract(&[]);
+        (0..3).for_each(|_| _ = harness.read_counter(vat));
+        let expected_usage = harness.apply(|vats, context| vats.get_usage(ALICE, context));
+        if is_handover {
+            harness.vats.prepare_handover(harness.clock.now);
+        } else {
+            harness.advance_time(10 * SECOND_US);
+        }
+        harness.run_until_idle();
+        harness.fail_over();
+        assert_eq!(harness.apply(|vats, context| vats.get_usage(ALICE, context)), expected_usage);
+    }
+}

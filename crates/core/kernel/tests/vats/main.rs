@@ -3,6 +3,7 @@
 mod batch_sizes;
 mod c_counter;
 mod concurrent_turns;
+mod continuations;
 mod costs;
 mod crash_defense;
 mod drain;

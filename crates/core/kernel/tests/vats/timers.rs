@@ -67,7 +67,7 @@ fn passed_deadline_counts_as_the_time_at_which_it_is_set() {
         let mut harness = Harness::new();
         let vat = harness.spawn_contract(&create_timer_handlers());
         let set_timer = |program: Program, id| program.set_timer(Literal(id), START_TIME_US + id * SECOND_US);
-        harness.run_program(vat, [1, 2, 9].into_iter().fold(Program::new(), set_timer));
+        harness.run_program(vat, [1, 2, 3, 4, 9].into_iter().fold(Program::new(), set_timer));
         // The call precedes the second of the overdue timers.
         harness.advance_time(5 * SECOND_US);
         let program = Program::new().set_timer(Literal(5), 0).set_timer(Literal(6), 0).cancel_timer(Literal(6), 0);
@@ -77,7 +77,7 @@ fn passed_deadline_counts_as_the_time_at_which_it_is_set() {
         if has_failover {
             harness.fail_over();
         }
-        assert_eq!(harness.collect_reports_after(5 * SECOND_US), [1, 2, 5, 9]);
+        assert_eq!(harness.collect_reports_after(5 * SECOND_US), [1, 2, 3, 4, 5, 9]);
     }
 }
 

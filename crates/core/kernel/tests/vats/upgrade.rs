@@ -168,3 +168,24 @@ fn concurrent_upgrades_cannot_exhaust_the_memory() {
     }
     assert!(get_replies(&harness.output).contains(&(2, Status::Overloaded)));
 }
+
+#[test]
+fn cancelled_upgrade_fails_after_a_failover_and_during_its_last_import() {
+    let export = Program::new().call_kernel(Syscall::WriteState, &[&[Literal(HEAP_ADDRESS), Literal(8), Literal(1)]]);
+    for has_failover in [false, true] {
+        let mut harness = Harness::new();
+        let vat = harness.spawn_contract(&[(InputKind::Export, export.clone())]);
+        let new_module = build_module(&[(InputKind::Import, Program::new().spin_loop(100_000))]);
+        request_upgrade_with_policy(&mut harness, vat, new_module, DrainPolicy::default()).unwrap();
+        while harness.get_metric("long_turns_total") == 0 {
+            harness.run_iteration();
+        }
+        harness.apply(|vats, context| vats.cancel_upgrades(ALICE, context));
+        if has_failover {
+            harness.take_batch();
+            while harness.commit_batch() {}
+            harness.fail_over();
+        }
+        assert_eq!(get_replies(&harness.run_until_idle()), [(2, Status::Retired)], "has_failover {has_failover}");
+    }
+}

@@ -172,7 +172,18 @@ impl Worker {
     /// Gives each kernel one slice of turns, and proposes what it changed.
     pub(super) fn run_shards(&mut self) {
         let batch_limit = self.router.links.pacer.get_batch_limit(self.clock.now);
-        let max_batch_count = batch_limit.unwrap_or(self.options.max_uncommitted_batches.get());
+        self.run_shards_with_limit(batch_limit.unwrap_or(self.options.max_uncommitted_batches.get()));
+    }
+
+    /// Saves the usage counters before a shutdown, whose hand-overs start at once and admit no later batch.
+    pub(super) fn propose_last_batches(&mut self) {
+        self.advance_replication();
+        self.led_shards.values_mut().for_each(|led_shard| led_shard.kernel.prepare_handover(self.clock.now));
+        self.run_shards_with_limit(usize::MAX);
+    }
+
+    /// A shard proposes nothing while it has `max_batch_count` uncommitted batches.
+    fn run_shards_with_limit(&mut self, max_batch_count: usize) {
         let read_time = self.options.read_time.unwrap_or(|| Timestamp::ZERO);
         let (mut previous_shard, mut start) = (ShardId::CONTROL, read_time());
         while let Some((&shard, led_shard)) = self.led_shards.range(ShardId(previous_shard.0 + 1)..).next() {

@@ -362,6 +362,7 @@ impl Worker {
 
     /// Starts to hand over all leaderships.
     pub fn begin_shutdown(&mut self) {
+        self.propose_last_batches();
         self.replicator.begin_shutdown();
     }
 

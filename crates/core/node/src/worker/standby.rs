@@ -70,6 +70,7 @@ impl Worker {
         let Some(led_shard) = self.led_shards.get_mut(&shard) else {
             return self.replicator.confirm_successor(shard, successor);
         };
+        led_shard.kernel.prepare_handover(self.clock.now);
         // A follower's smaller working set would undo the preparation.
         led_shard.working_set_deadline = Some(self.clock.now + WORKING_SET_INTERVAL);
         let role = StandbyRole::Successor;

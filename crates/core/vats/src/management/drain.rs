@@ -46,7 +46,7 @@ impl Default for DrainPolicy {
 pub enum TrialOutcome {
     Idle,
     Busy,
-    /// The code neither reported its tasks nor freed anything, so only its awaited calls can show a task.
+    /// The code neither reported its tasks nor freed anything, so only its awaited calls or a continuation can show a task.
     Unreported,
 }
 
@@ -211,7 +211,9 @@ impl Dispatcher<'_, '_> {
                 }
                 true
             }
-            Some(TrialOutcome::Unreported) => self.has_awaited_call()?,
+            Some(TrialOutcome::Unreported) => {
+                self.vat.has_continuation() || self.vat.has_blocked_continuation() || self.has_awaited_call()?
+            }
             None => return self.abort_transfer("export", 0, &result.err().unwrap_or_default()),
         };
         if has_tasks {

@@ -283,6 +283,9 @@ impl Dispatcher<'_, '_> {
             send_attestation(message, self.vat.record.code_hash, self.vat.record.is_upgradable, self.sink);
         } else if self.vat.record.is_suspended {
             self.shared.enqueue_message(self.vat, InboxKind::Deferred, &message);
+        } else if self.is_behind_continuation(&message) {
+            self.shared.block_message(self.vat, source, &message);
+            return Ok(true);
         } else if self.ensure_resident()? && !self.vat.has_continuation() {
             return self.run_turn(&Turn::new(Trigger::Message(message, source))).map(|()| true);
         } else {
@@ -293,6 +296,15 @@ impl Dispatcher<'_, '_> {
         self.shared.consume_message(self.vat, source, account);
         self.shared.scheduling.blocked_inputs.finish_retry(self.vat.id, InputSource::Sender(sender));
         Ok(true)
+    }
+
+    /// A call must see the effects of the tasks that earlier turns have woken. Replies, and the own calls that can precede
+    /// them, pass a postponed continuation, because it may wait for the space that they take.
+    #[inline]
+    fn is_behind_continuation(&self, message: &Message) -> bool {
+        self.vat.has_blocked_continuation()
+            && matches!(message.kind, MessageKind::Call { .. })
+            && message.sender != self.vat.id
     }
 
     /// The message can be written again, to the c-list or to another inbox.

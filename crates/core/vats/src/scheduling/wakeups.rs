@@ -73,7 +73,8 @@ impl Wakeups {
     pub fn lower_deadline(&mut self, vat: VatId, timers: &Timers, clock: &ShardClock, overlay: &mut StateOverlay) {
         let current_us = self.deadlines_us.get(&vat);
         let is_earlier = |deadline_us| current_us.is_none_or(|&current_us| deadline_us < current_us);
-        if find_first_deadline_us(vat, timers, clock).is_some_and(is_earlier) {
+        // A continuation can be blocked in the batch that requests it, before any entry has covered it.
+        if find_first_deadline_us(vat, timers, clock).is_some_and(is_earlier) || timers.has_blocked_continuation() {
             self.reset_deadline(vat, timers, clock, overlay);
         }
     }

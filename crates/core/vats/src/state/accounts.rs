@@ -1,7 +1,7 @@
 //! The quotas and usage of the accounts on the shard.
 
-use kenvat_protocol::AccountId;
 use kenvat_protocol::state::StateError;
+use kenvat_protocol::{AccountId, Timestamp};
 use kenvat_shard_state::{AccountQuotas, QuotaOverrides, Quotas, StorageAllowance, Usage, get_overrides_key};
 
 use crate::{Shared, VatContext, Vats};
@@ -85,6 +85,11 @@ impl Vats {
     pub fn get_usage(&mut self, account: AccountId, context: &mut VatContext) -> Result<Usage, StateError> {
         self.shared.accounts.load_account(account, context.state)?;
         Ok(*self.shared.accounts.get_usage(account))
+    }
+
+    /// Makes the next batches save the counters of all accounts.
+    pub fn prepare_handover(&mut self, now: Timestamp) {
+        self.shared.accounts.prepare_handover(now);
     }
 
     /// Like [`Self::get_usage`], but the next batch saves the counters, so that no failover decreases them afterwards.

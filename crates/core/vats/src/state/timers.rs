@@ -110,6 +110,11 @@ impl Timers {
         !self.reordered.is_empty() && self.window.contains_key(&Timer::CONTINUATION)
     }
 
+    #[inline]
+    pub fn has_blocked_continuation(&self) -> bool {
+        !self.blocked.is_empty() && self.blocked.contains_key(&Timer::CONTINUATION)
+    }
+
     pub fn iter_loaded(&self) -> impl Iterator<Item = &Timer> {
         self.window.keys().chain(self.blocked.keys())
     }

@@ -123,6 +123,13 @@ impl Vat {
             && self.record.state == VatState::Started
     }
 
+    /// Returns whether the resident vat's `Continue` turn is postponed until the next retry.
+    #[inline]
+    pub fn has_blocked_continuation(&self) -> bool {
+        let timers = self.instance.as_ref().and_then(|instance| instance.timers.as_ref());
+        timers.is_some_and(|timers| timers.has_blocked_continuation())
+    }
+
     /// Returns the instance, which the caller has loaded.
     pub fn get_instance(&mut self) -> &mut Instance {
         self.instance.as_mut().expect("the vat is resident")
