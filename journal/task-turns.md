@@ -23,7 +23,8 @@ A wake costs one more turn. A lock that wakes all of its N waiters at each relea
 - **Only tasks that recur share the fuel of one turn.** With one limit for the whole chain, a long queue for a mutex would fail an innocent waiter. The SDK starts a
   new chain for each task that has not run in the current one, and a task that is spawned in a chain counts as having run.
 - **A task that a destructor spawns after a failed `Continue` turn waits for an ordinary timer.** Each failure starts a new chain, so a guard that restarts its
-  panicking task would otherwise exclude all other inputs.
+  panicking task would otherwise exclude all other inputs. A supervisor that restarts it with `spawn_isolated` did so too, so isolated tasks also wait once
+  their chain has dropped a task that it had spawned. Keeping the chain's fuel across failures instead would fail innocent waiters after one task that exhausts its own.
 - **Calls wait behind a postponed `Continue` turn.** At first they passed it, so a read after a `send` to an isolated worker was stale while another
   woken method's large result waited. Blocking only the waker's sender would still give other callers that answer. Replies pass, because a vat
   that fills the space with results for itself would never continue. The price is that [a caller without space](bugs/unconsumed-results-block-a-relay.md) stops the contract's calls.

@@ -236,6 +236,17 @@ impl Probe {
         kenvat::sleep(DELAY).await
     }
 
+    /// Starts a task that panics, and starts it again whenever it has been dropped.
+    pub async fn supervise_failing_task(this: Shared<Self>) {
+        loop {
+            let guard = acquire_lock(&this).await;
+            kenvat::spawn_isolated(async move {
+                let _guard = guard;
+                panic!("the supervised task has failed")
+            });
+        }
+    }
+
     /// Wakes the other such calls whenever it is woken, `wake_count` times.
     pub async fn wake_others(this: Shared<Self>, mut wake_count: u64) {
         poll_fn(|context| {

@@ -41,6 +41,8 @@ struct Task {
     is_isolated: bool,
     /// Whether the task is in `woken_tasks` or `delayed_tasks`. Until its turn, a wake has no effect.
     is_queued: bool,
+    /// Whether a `Continue` turn has spawned the task.
+    is_from_chain: bool,
 }
 
 struct Executor {
@@ -57,6 +59,8 @@ struct Executor {
     turn_task: Cell<Option<TaskId>>,
     /// Counts the chains of consecutive `Continue` turns.
     chain_index: Cell<u32>,
+    /// Whether the current chain has dropped a failed task that it had spawned.
+    has_failed_spawn: Cell<bool>,
     /// Set while a task is ready or queued. It is a pointer so that a contract without tasks does not link the executor.
     run_hook: Cell<Option<fn()>>,
 }
@@ -70,6 +74,7 @@ static EXECUTOR: VatLocal<Executor> = VatLocal::new(Executor {
     current_task: Cell::new(None),
     turn_task: Cell::new(None),
     chain_index: Cell::new(0),
+    has_failed_spawn: Cell::new(false),
     run_hook: Cell::new(None),
 });
 
@@ -113,8 +118,9 @@ pub fn spawn_delayed(future: impl Future<Output = ()> + 'static) {
 fn spawn_boxed(future: TaskFuture, is_isolated: bool) -> TaskId {
     let task_id = insert_task(future, is_isolated);
     schedule_task(task_id);
-    // A destructor that restarts its failing task would otherwise exclude all other inputs for ever.
-    if is_cleanup_turn() && has_input_kind(InputKind::Continue) {
+    // A failure resets the fuel of its chain, so a destructor or a supervisor that restarts a failing task would otherwise
+    // exclude all other inputs for ever.
+    if has_input_kind(InputKind::Continue) && (is_cleanup_turn() || is_isolated && EXECUTOR.has_failed_spawn.get()) {
         enqueue_task(&EXECUTOR.delayed_tasks, task_id);
     }
     task_id
@@ -131,8 +137,9 @@ fn insert_task(future: TaskFuture, is_isolated: bool) -> TaskId {
         (None, Handle { kind: Handle::SLOT, value }) => value,
         (None, _) => 0,
     };
-    let chain_index = EXECUTOR.chain_index.get();
-    tasks.insert(task_id as u64, Task { future: Some(future), reply_slot, chain_index, is_isolated, is_queued: false });
+    let (chain_index, is_from_chain) = (EXECUTOR.chain_index.get(), has_input_kind(InputKind::Continue));
+    let task = Task { future: Some(future), reply_slot, chain_index, is_isolated, is_queued: false, is_from_chain };
+    tasks.insert(task_id as u64, task);
     EXECUTOR.last_task.set(task_id);
     task_id
 }
@@ -163,6 +170,9 @@ fn dequeue_task(queue: &TaskQueue) -> Option<TaskId> {
     }
     let mut tasks = EXECUTOR.tasks.borrow_mut();
     let task = tasks.get_mut(task_id as u64)?;
+    if is_cleanup_turn() && task.is_from_chain && task.chain_index == EXECUTOR.chain_index.get() {
+        EXECUTOR.has_failed_spawn.set(true);
+    }
     (task.is_queued, task.chain_index) = (false, EXECUTOR.chain_index.get());
     Some(task_id)
 }
@@ -234,6 +244,7 @@ fn request_turns(is_continuation: bool) {
     let Some(&task_id) = EXECUTOR.woken_tasks.borrow().front() else { return };
     if !is_continuation {
         EXECUTOR.chain_index.update(|index| index.wrapping_add(1));
+        EXECUTOR.has_failed_spawn.set(false);
     }
     // Only a task that recurs in a chain can make it endless, so the others do not share the kernel's limit on its fuel.
     let is_new_chain =

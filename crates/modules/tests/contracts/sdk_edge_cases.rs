@@ -328,6 +328,17 @@ fn destructor_that_restarts_its_failing_task_excludes_no_call() {
 }
 
 #[test]
+fn method_that_restarts_its_failing_task_excludes_no_call() {
+    let Setup { mut market, probe, .. } = create_probe();
+    market.start_call(probe, "supervise_failing_task", &NoArguments);
+    for _ in 0..3 {
+        let call = market.start_call(probe, "list_quotients", &NoArguments);
+        market.advance_time(Duration::from_secs(1));
+        assert_eq!(market.poll_reply::<Vec<u64>>(call), Some(Ok(Vec::new())));
+    }
+}
+
+#[test]
 fn no_call_overtakes_a_woken_method_through_faults() -> Result {
     for seed in 0..4 {
         let mut harness = Harness::new(HarnessOptions { seed, faults: Faults::FREQUENT, ..HarnessOptions::default() });
