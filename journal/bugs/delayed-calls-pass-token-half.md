@@ -11,7 +11,7 @@ destination's partition, or of the queue.
 
 **Fix.** The ledger checks the token's half itself, before such a turn creates a purse, and before an operation with items waits. Payouts are not checked.
 
-**Test.** `purses_that_a_policy_or_a_partition_delays_leave_the_owner_half_of_the_ledger_bytes` and `items_that_a_policy_delays_leave_the_owner_half_of_the_ledger_bytes`
+**Test.** `purses_that_a_policy_or_a_partition_delays_leave_the_owner_half_of_the_ledger_bytes` and `items_that_a_policy_delays_leave_the_owner_a_quarter_of_the_ledger_bytes`
 failed before.
 
 **Cost.** Beyond its half, a token's delayed operation of these kinds is refused even if the heap has room for it, as its owner's is at the whole quota.

@@ -12,6 +12,6 @@ A wrong answer is worse than the timeout, so the fix was undone.
 
 **Tests.** `known_issue_policy_cannot_read_the_destinations_of_payments_in_a_cycle` and
 `known_issue_policy_cannot_read_the_destinations_of_a_cycle_of_its_own_payments` are expected to fail.
-`reads_of_the_policy_follow_the_payments_of_a_cycle` and `read_of_the_policy_waits_for_a_slow_verdict_outside_a_cycle` guard the order.
+`reads_of_the_policy_do_not_wait_for_the_payments_of_a_cycle` and `read_of_the_policy_does_not_wait_for_another_callers_slow_verdict` guard the order.
 
 **Closed** by the [native ledger](../native-ledger.md), which lets no caller wait for another's verdict.

@@ -201,7 +201,7 @@ fn readers_learn_of_expired_entries_and_see_only_their_own() -> Result {
 }
 
 #[test]
-fn full_quota_blocks_no_refund_and_a_failed_turn_leaves_no_entry() -> Result {
+fn full_quota_blocks_no_refund_and_a_refused_call_leaves_no_entry() -> Result {
     let mut market = Market::new(HarnessOptions { shard_count: 1, ..HarnessOptions::default() });
     market.set_quota("alice", "max_shard_ledger_bytes", 16 << 20);
     let [ledger, other_ledger] = [(); 2].map(|()| market.open_ledger(ITEMS));

@@ -264,7 +264,10 @@ fn audit_is_exact_while_balances_move_across_its_cursor() -> Result {
         assert!(step >= 2, "the audit took only {step} further calls");
         let expected_report = market.audit_ledger(ledger);
         // The report is of the start of its scan.
-        assert!(report == expected_report || report.is_balanced && report.purse_count == 9001, "{report:?}");
+        assert!(report.is_balanced && report.purse_count == 9001, "{report:?}");
+        assert_eq!([report.supply_total, report.purse_total + report.hold_total], [supply.count(); 2]);
+        assert_eq!(report.hold_total, report.hold_count.into());
+        assert!((800..=801 + step as u64).contains(&report.hold_count), "{report:?}");
         assert_eq!([expected_report.hold_count.into(), expected_report.hold_total], [offers.len() as u128; 2]);
         assert_eq!(
             [expected_report.purse_total + expected_report.hold_total, expected_report.supply_total],

@@ -406,7 +406,9 @@ fn start_transfer_in_new_session(market: &mut Market, source: Handle, destinatio
 fn run_payment_cycle<const COUNT: usize>(partitions: [u32; COUNT], own_count: usize) {
     let mut market = Market::default();
     let (ledger, policy, purses) = open_governed_purses(&mut market, partitions.map(|partition| (10, partition)));
-    exempt_policy(&mut market, ledger);
+    if own_count > 0 {
+        exempt_policy(&mut market, ledger);
+    }
     let forwarders = purses.map(|purse| create_forwarder(&mut market, policy, purse));
     let payments = Vec::from_iter((0..COUNT).map(|index| {
         let destination = purses[(index + 1) % COUNT];
@@ -443,7 +445,7 @@ fn policy_can_read_the_destinations_of_payments_in_a_cycle() {
 
 /// No verdict awaits these reads.
 #[test]
-fn reads_of_the_policy_follow_the_payments_of_a_cycle() {
+fn reads_of_the_policy_do_not_wait_for_the_payments_of_a_cycle() {
     let mut market = Market::default();
     let (_, policy, purses) = open_ordinary_purses::<2>(&mut market);
     let reads = [0, 1].map(|index| {
@@ -521,7 +523,7 @@ fn exempt_policy_can_read_the_destinations_of_a_cycle_of_its_own_payments() {
 }
 
 #[test]
-fn read_of_the_policy_waits_for_a_slow_verdict_outside_a_cycle() {
+fn read_of_the_policy_does_not_wait_for_another_callers_slow_verdict() {
     let mut market = Market::default();
     let (ledger, policy, purses) = open_governed_purses(&mut market, [(10, 0); 2]);
     start_transfer_in_new_session(&mut market, purses[0], ledger.treasury, 1);
@@ -629,7 +631,6 @@ fn random_calls_of_the_policy_and_of_others_are_all_answered_after_slow_verdicts
     Ok(())
 }
 
-/// An `approve` that tops up the source sends the same calls, and needs this result.
 #[test]
 fn payment_of_the_policy_follows_its_own_debit() {
     let mut market = Market::default();
@@ -638,7 +639,7 @@ fn payment_of_the_policy_follows_its_own_debit() {
     let debit = market.start_call(wallet, "transfer", &(ledger.treasury, 5));
     market.start_call(mint, "issue", &(purse, 5));
     answer_request(&mut market, policy, 1, None);
-    assert!(market.wait_for_reply::<()>(debit).is_err(), "the payment has overtaken the debit");
+    assert_error(market.wait_for_reply::<()>(debit), Status::InvalidArgument, "insufficient funds");
 }
 
 #[test]
@@ -679,8 +680,9 @@ fn payout_creates_no_usable_purse_that_the_policy_would_refuse() {
     let destination = market.attenuate(shop, Some(&["get_id"]), None).unwrap();
     market.make_offer(ledger.treasury, agent, cash.treasury, terms.clone());
     let offer = market.make_offer(wallet, other_agent, destination, terms);
-    let purse = market.wait_for_receipt(offer).ok().and_then(|receipt| receipt.purse);
-    assert!(purse.is_none(), "the blocked account has got a purse");
+    let receipt = market.wait_for_receipt(offer).unwrap();
+    assert_eq!((receipt.outcome, receipt.purse), (kenvat_interface::Outcome::Paid, None));
+    assert!(receipt.reason.is_some_and(|reason| reason.contains("has not approved a new purse")));
 }
 
 #[test]

@@ -420,7 +420,9 @@ fn pages_that_another_account_recovers_use_none_of_the_owners_work() -> Result {
     let mut market = Market::default();
     let (ledger, home, other_home) =
         (market.open_partitioned_ledger(1, None), market.home, market.create_account("bob"));
-    (0..256).for_each(|_| _ = market.open_purse(ledger, 0));
+    // The first page has the purses of the treasury's shard.
+    let arguments = (0, BTreeMap::from([("near", ledger.treasury)]));
+    (0..256).try_for_each(|_| market.call::<Handle>(ledger.treasury, "withdraw", &arguments).map(drop))?;
     let (vat, shared_home) = (market.get_vat_id(ledger.mint).0, market.share_reference(home, other_home)?);
     let token = market.export_token(other_home, shared_home)?;
     // The references in the pages would fill a lasting session.
@@ -434,8 +436,7 @@ fn pages_that_another_account_recovers_use_none_of_the_owners_work() -> Result {
             return Ok(());
         }
     }
-    // The pages are too cheap to reach the rate.
-    Ok(())
+    panic!("the caller has not used up its work");
 }
 
 #[test]
@@ -538,24 +539,20 @@ fn waiting_repeat_through_a_revoked_reference_gets_no_withdrawn_purse() -> Resul
     Ok(())
 }
 
-/// Returns a purse that was withdrawn before `revoke_mint`, and the result of that key's first use with the new treasury.
-fn repeat_withdrawal_after_revocation(market: &mut Market) -> Result<[Handle; 2]> {
+#[test]
+fn keyed_withdrawal_returns_no_purse_from_before_the_revocation() -> Result {
+    let mut market = Market::default();
     let (ledger, home, arguments) = (market.open_ledger(UNITS), market.home, (0, 0, "wallet"));
-    let leaked_purse = market.call(ledger.treasury, "withdraw", &arguments)?;
+    let leaked_purse: Handle = market.call(ledger.treasury, "withdraw", &arguments)?;
     let mint: Handle = market.call(home, "revoke_mint", &(ledger.mint,))?;
     let treasury = market.query(mint, "get_treasury");
-    Ok([leaked_purse, market.call(treasury, "withdraw", &arguments)?])
-}
-
-#[test]
-fn keyed_withdrawal_returns_no_purse_from_before_the_revocation() {
-    let mut market = Market::default();
-    let [leaked_purse, wallet] = match repeat_withdrawal_after_revocation(&mut market) {
-        Err(error) => return assert_error::<()>(Err(error), Status::Conflict, "before the source was revoked"),
-        Ok(purses) => purses,
-    };
-    let is_same_purse = market.call::<u64>(leaked_purse, "get_id", &NoArguments) == Ok(market.query(wallet, "get_id"));
-    assert!(!is_same_purse, "the leaked reference names the wallet");
+    let repeat = market.call::<Handle>(treasury, "withdraw", &arguments);
+    assert_error(repeat, Status::Conflict, "before the source was revoked");
+    for purse in market.recover_purses(home, treasury) {
+        market.call::<Handle>(home, "revoke_purse", &(purse,))?;
+    }
+    assert_error(market.call::<u64>(leaked_purse, "get_id", &NoArguments), Status::Retired, "revoked");
+    Ok(())
 }
 
 #[test]
@@ -591,9 +588,7 @@ fn forwarded_read_of_an_auditor_ends_with_its_revocation() {
     market.cluster().start_shard(second_shard);
     market.call::<()>(source, "transfer", &(destination, 1, "later")).unwrap();
     market.cluster().start_shard(first_shard);
-    let entries = market.wait_for_reply::<JournalPage>(read).map_or(Vec::new(), |page| page.entries);
-    let has_later_entry = entries.iter().any(|entry| entry.memo.as_deref() == Some("later"));
-    assert!(!has_later_entry, "the revoked auditor has read a later entry");
+    assert_error(market.wait_for_reply::<JournalPage>(read), Status::Retired, "revoked");
 }
 
 /// Returns the answer to a `wait_for_receipt` that the code of 0.2.0 has stored, for a payout into a new purse.
@@ -625,5 +620,5 @@ fn waiter_from_version_0_2_0_gets_its_payout_purse_after_the_conversion() -> Res
 #[test]
 fn revoked_waiter_from_version_0_2_0_gets_no_purse() {
     let result = wait_for_receipt_across_conversion(&mut open_released_market(2), true);
-    assert!(!result.is_ok_and(|receipt| receipt.purse.is_some()), "the revoked waiter has received a purse");
+    assert_error(result, Status::Retired, "revoked");
 }

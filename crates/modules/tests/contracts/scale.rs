@@ -33,7 +33,7 @@ fn measure_fuel(market: &mut Market, purse: Handle, agent: Handle) -> Result<[u6
     Ok(lowest_fuel)
 }
 
-/// Puts all offers in one purse and one escrow, and then upgrades the ledger.
+/// Puts all offers in one purse and one escrow, and then restarts the shards.
 fn check_large_market(purse_count: u64, offer_count: u64) -> Result {
     let mut market = Market::default();
     let ledger = market.open_ledger(kenvat_interface::Supply::Units(u64::MAX));
@@ -56,7 +56,7 @@ fn check_large_market(purse_count: u64, offer_count: u64) -> Result {
 
     let (start, start_time_us) = (Instant::now(), market.get_time_us());
     market.crash_all_shards();
-    println!("ledger upgrade: {:?}, {} us of virtual time", start.elapsed(), market.get_time_us() - start_time_us);
+    println!("restart: {:?}, {} us of virtual time", start.elapsed(), market.get_time_us() - start_time_us);
     market.call::<()>(ledger.treasury, "cancel_offer", &(1_u64 << 32,))?;
     market.run_until_idle();
     let read_counters = |market: &mut Market| [market.sum_fuel(), market.cluster().sum_metric("ledger_messages_total")];

@@ -154,7 +154,6 @@ fn read_of_the_policy_follows_its_own_payment() {
     assert_eq!(market.wait_for_reply(balance), Ok(5), "the read has overtaken the payment");
 }
 
-/// The two calls take different channels, and neither partition knows of the other's.
 #[test]
 fn calls_to_different_partitions_keep_their_order() {
     let mut market = Market::default();

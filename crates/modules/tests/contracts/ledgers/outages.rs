@@ -725,10 +725,10 @@ fn cancel_ends_any_number_of_waiting_duplicates_of_its_offer() -> Result {
     [257, 2000].into_iter().try_for_each(cancel_waiting_duplicates)
 }
 
-/// Each cancel ends the earlier duplicates that its facet may cancel, also if the ledger is upgraded before all have ended.
+/// Each cancel ends the earlier duplicates that its facet may cancel, also if the shard fails over before all have ended.
 #[test]
 fn overlapping_cancels_end_only_their_own_waiting_duplicates() -> Result {
-    for (upgrade_delay_ms, has_full_cancel) in [0, 2, 5, 1000].into_iter().flat_map(|ms| [(ms, false), (ms, true)]) {
+    for (failover_delay_ms, has_full_cancel) in [0, 2, 5, 1000].into_iter().flat_map(|ms| [(ms, false), (ms, true)]) {
         let mut market = Market::default();
         let ledger = market.open_partitioned_ledger(4, None);
         let (partition, shard) = find_stoppable_partition(&mut market);
@@ -755,7 +755,7 @@ fn overlapping_cancels_end_only_their_own_waiting_duplicates() -> Result {
         let cancel = market.start_call(facet, "cancel_offer", &(7,));
         remaining_offers.push(start_offer(&mut market, facet));
         market.wait_for_reply::<()>(cancel)?;
-        market.advance_time(Duration::from_millis(upgrade_delay_ms));
+        market.advance_time(Duration::from_millis(failover_delay_ms));
         reload_partition(&mut market, vat);
         market.advance_time(Duration::from_secs(5));
         for offer in cancelled_offers {

@@ -96,9 +96,9 @@ fn reset_keeps_the_order_of_offers_and_revocations() -> Result {
     Ok(())
 }
 
-/// The payout's delay makes the offer seem more recent than the revocation.
+/// The offer precedes the revocation, whatever the clocks say.
 #[test]
-fn delayed_payout_from_a_shard_that_is_ahead_reaches_no_purse_that_was_revoked_later() {
+fn delayed_payout_from_a_shard_that_is_ahead_reaches_a_purse_that_was_revoked_later() {
     let mut market = Market::default();
     let (ledger, home) = (market.open_partitioned_ledger(4, None), market.home);
     let (partition, shard) = find_stoppable_partition(&mut market);

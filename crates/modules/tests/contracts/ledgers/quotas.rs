@@ -111,7 +111,7 @@ fn purses_that_a_policy_or_a_partition_delays_leave_the_owner_half_of_the_ledger
 }
 
 #[test]
-fn items_that_a_policy_delays_leave_the_owner_half_of_the_ledger_bytes() {
+fn items_that_a_policy_delays_leave_the_owner_a_quarter_of_the_ledger_bytes() {
     let mut market = Market::default();
     let policy = market.spawn_example(CURRENCY_ISSUER).root;
     let ledger = market.open_ledger_with_policy(ITEMS, Some(policy));
@@ -121,7 +121,6 @@ fn items_that_a_policy_delays_leave_the_owner_half_of_the_ledger_bytes() {
     assert_token_leaves_ledger_bytes::<()>(&mut market, |market, index| {
         market.start_call(customer, "transfer", &(purse, Amount::from([index << 32])))
     });
-    // The tokens leave a quarter.
     (0..1000).for_each(|_| _ = market.open_purse(ledger, 0));
 }
 

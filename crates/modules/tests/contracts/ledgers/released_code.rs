@@ -26,7 +26,13 @@ struct LedgerPage {
 
 #[test]
 fn operations_that_waited_in_the_old_code_end_in_their_order() -> Result {
-    let mut market = open_released_market(3);
+    // Version 0.2.0 runs these calls during the drain, and refuses a `close` while a transfer is in transit.
+    check_waiting_operations(2, [Status::Ok, Status::Forbidden, Status::Ok])?;
+    check_waiting_operations(3, [Status::Ok, Status::Ok, Status::Retired])
+}
+
+fn check_waiting_operations(release: usize, expected_statuses: [Status; 3]) -> Result {
+    let mut market = open_released_market(release);
     let ledger = market.open_partitioned_ledger(4, None);
     let (partition, shard) = find_stoppable_partition(&mut market);
     let [purse, payer] = [3, partition].map(|partition| open_purse(&mut market, ledger, 10, partition));
@@ -44,7 +50,7 @@ fn operations_that_waited_in_the_old_code_end_in_their_order() -> Result {
     assert_eq!(market.wait_for_reply(balance), Ok(15));
     let statuses =
         calls.map(|call| market.wait_for_reply::<Data>(call).map_or_else(|error| error.status(), |_| Status::Ok));
-    assert_eq!(statuses, [Status::Ok, Status::Ok, Status::Retired]);
+    assert_eq!(statuses, expected_statuses);
     market.assert_balance(payer, 20);
     Ok(())
 }
