@@ -4,6 +4,7 @@ use alloc::boxed::Box;
 use core::marker::PhantomData;
 
 use crate::limits::MAX_DATA_BYTES;
+use crate::nullable::AMBIGUOUS_OPTION_MESSAGE;
 use crate::{Decode, Decoder, Encode, EncodeAs, Encoder, Result, cbor, decode_payload, ensure, refuse_option};
 
 /// A value without references that is passed on as it arrived. Its receiver checks that it is a `T`.
@@ -12,16 +13,22 @@ pub struct Encoded<'a, T> {
     value_type: PhantomData<T>,
 }
 
-impl<T> Encode for Encoded<'_, T> {
+impl<'a, T: Decode<'a>> Encode for Encoded<'a, T> {
     #[inline]
     fn encode(&self, encoder: &mut Encoder<'_>) {
         encoder.write_encoded(self.bytes);
     }
+
+    fn check_option_content<O>() {
+        const { assert!(!T::IS_NULLABLE, "{}", AMBIGUOUS_OPTION_MESSAGE) };
+    }
 }
 
-impl<T> EncodeAs<T> for Encoded<'_, T> {}
+impl<'a, T: Decode<'a>> EncodeAs<T> for Encoded<'a, T> {}
 
-impl<'a, T> Decode<'a> for Encoded<'a, T> {
+impl<'a, T: Decode<'a>> Decode<'a> for Encoded<'a, T> {
+    const IS_NULLABLE: bool = T::IS_NULLABLE;
+
     #[inline]
     fn decode(decoder: &mut Decoder<'a>) -> Result<Self> {
         Ok(Self { bytes: decoder.read_encoded()?, value_type: PhantomData })

@@ -17,6 +17,10 @@ pub fn refuse_option<O>() {
 /// struct Marker;
 /// let (bytes, _) = encode_payload(&Some(&(Marker,)));
 /// assert!(decode_payload::<Option<(Marker,)>>(&bytes, &mut []).unwrap().is_some());
+/// let number = decode_payload::<Option<Encoded<'_, u64>>>(&[7], &mut []).unwrap();
+/// assert_eq!(encode_payload(&number).0, [7]);
+/// let unit = decode_payload::<Encoded<'_, ()>>(&[0xf6], &mut []).unwrap();
+/// assert_eq!(encode_payload(&unit).0, [0xf6]);
 /// ```
 ///
 /// ```compile_fail,E0080
@@ -79,6 +83,16 @@ pub fn refuse_option<O>() {
 /// #[value(crate = kenvat_interface)]
 /// struct Limit(Option<u64>);
 /// decode_payload::<Option<Limit>>(&[], &mut []);
+/// ```
+///
+/// ```compile_fail,E0080
+/// # use kenvat_interface::*;
+/// decode_payload::<Option<Encoded<'_, Option<u64>>>>(&[], &mut []);
+/// ```
+///
+/// ```compile_fail,E0080
+/// # use kenvat_interface::*;
+/// encode_payload(&decode_payload::<Encoded<'_, ()>>(&[0xf6], &mut []).ok());
 /// ```
 #[cfg(doctest)]
 struct AmbiguousOptionsFailToBuild;
