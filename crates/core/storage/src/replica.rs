@@ -11,6 +11,7 @@ use crate::log::{Log, LogAddress, Record, ReplicaRecord};
 use crate::store::PageStore;
 
 /// The newest record of its kind. It is appended again before its segment is truncated.
+#[derive(Clone)]
 pub struct SavedRecord {
     pub record: Record,
     pub data: Bytes,
@@ -29,6 +30,7 @@ impl SavedRecord {
     }
 }
 
+#[derive(Clone)]
 pub struct EntrySlot {
     pub term: u64,
     pub kind: u8,

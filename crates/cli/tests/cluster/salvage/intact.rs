@@ -138,6 +138,28 @@ async fn each_shard_continues_from_its_highest_readable_log() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn last_disk_is_salvaged_although_its_log_is_damaged() -> Result<()> {
+    let fixture = Fixture::start(3).await?;
+    fill_wallet(&fixture).await?;
+    kill_all_nodes(&fixture)?;
+    // The first frame of a log precedes the entries of every shard but the control group.
+    let mut files = read_files(&fixture.cluster.get_data_directory(0))?.into_iter();
+    let (path, mut contents) = files.find(|(path, _)| path.ends_with("0000000001.segment")).context("no segment")?;
+    contents[100] ^= 1;
+    fs::write(path, contents)?;
+    build_collect_command(&fixture, [0]).assert_prints("Unreadable: worker 1.0");
+    build_salvage_command(&fixture, "--without 2,3").assert_prints("All shards agree");
+    assert_wallet_is_restored(&fixture).await?;
+
+    // A damaged log may lack its last entries, so it does not prove those of a second one complete.
+    fs::remove_dir_all(fixture.cluster.directory().join("salvaged"))?;
+    build_collect_command(&fixture, [1]).capture_output(true)?;
+    let lost_nodes = format_lost_nodes(&fixture, &[2]);
+    build_salvage_command(&fixture, &lost_nodes).assert_prints("Shards 1, 2, 3, 4, 5, 6 lack two of their replicas");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn salvage_keeps_the_shards_of_a_newer_map_than_the_last_control_replica_has() -> Result<()> {
     let fixture = Fixture::start(6).await?;
     let (cluster, mut control_nodes) = (&fixture.cluster, fixture.wait_until_healthy()?[0].list_nodes());

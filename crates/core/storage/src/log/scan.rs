@@ -19,6 +19,11 @@ pub trait RecordVisitor {
 
     /// Reports that records are missing between those visited so far and those that follow.
     fn handle_gap(&mut self);
+
+    /// Returns whether the frames that follow an invalid one in its segment are visited too, after a gap.
+    fn skips_invalid_frames(&self) -> bool {
+        false
+    }
 }
 
 /// The result of reading every segment file.
@@ -87,20 +92,22 @@ impl LogScan {
         let name = FileName::Segment(number);
         let mut payload = Vec::new();
         let mut start = 0;
-        while let Some(end) = read_frame(number, blocks, start, &mut payload)? {
-            self.last_frame = start..end;
-            self.visit_frame(number, &payload, visitor).map_err(|error| StorageError::from_damage(name, error))?;
-            self.chain.pop_if(|(last_number, _)| *last_number == number);
-            self.chain.push((number, end));
-            start = end;
-        }
-        for (block_index, block) in (start..).zip(&blocks[start as usize..]) {
-            if decode_block(block, number, block_index)?.is_some_and(|block| block.header.frame_start > start) {
+        loop {
+            while let Some(end) = read_frame(number, blocks, start, &mut payload)? {
+                self.last_frame = start..end;
+                self.visit_frame(number, &payload, visitor).map_err(|error| StorageError::from_damage(name, error))?;
+                self.chain.pop_if(|(last_number, _)| *last_number == number);
+                self.chain.push((number, end));
+                start = end;
+            }
+            let Some(later_start) = find_later_frame(number, blocks, start)? else { return Ok(()) };
+            if !visitor.skips_invalid_frames() {
                 let reason = format!("the frame at block {start} is invalid, but a later frame exists");
                 return Err(StorageError::from_damage(name, reason));
             }
+            visitor.handle_gap();
+            start = later_start;
         }
-        Ok(())
     }
 
     fn visit_frame(
@@ -126,6 +133,17 @@ impl LogScan {
         }
         Ok(())
     }
+}
+
+/// Returns the start of the first frame after block `start` that has a valid block.
+fn find_later_frame(segment: u64, blocks: &[Block], start: u32) -> Result<Option<u32>, StorageError> {
+    for (block_index, block) in (start..).zip(&blocks[start as usize..]) {
+        if let Some(block) = decode_block(block, segment, block_index)?.filter(|block| block.header.frame_start > start)
+        {
+            return Ok(Some(block.header.frame_start));
+        }
+    }
+    Ok(None)
 }
 
 /// Copies the payload of the frame at block `start`, and returns its end if all its blocks are valid.

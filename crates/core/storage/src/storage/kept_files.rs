@@ -162,7 +162,7 @@ fn restore_state(
 }
 
 /// Verifies all of `kept_replica`, and then appends it to `log` in place of the shard's current replica.
-fn copy_replica(
+pub fn copy_replica(
     disk: &Disk,
     shard: ShardId,
     mut kept_replica: Replica,

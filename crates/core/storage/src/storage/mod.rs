@@ -9,6 +9,7 @@ mod kept_files;
 mod prefetch;
 mod recovery;
 mod replica_storage;
+mod salvage;
 mod scheduler;
 mod scrub;
 mod table_files;

@@ -7,3 +7,4 @@ mod kept_files;
 mod limits;
 mod model;
 mod reclamation;
+mod salvage;

@@ -103,7 +103,8 @@ pub async fn collect_node(directory: NodeDirectory, collection: &BackupStore, pr
     let (mut copy, mut id) = (NodeCopy { name, node, cluster_id, unix_time_s, knowledge, replicas, faults }, copy_id);
     for (worker, file_system) in workers {
         let open_storage = || -> Result<_> {
-            let storage = Storage::open(Arc::new(OverlayFileSystem::new(file_system)?), StorageOptions::default())?;
+            let mut storage = Storage::open(Arc::new(OverlayFileSystem::new(file_system)?), StorageOptions::default())?;
+            storage.salvage_unreadable_log()?;
             Ok((kenvat_node::read_stored_map(&storage)?, storage))
         };
         let (map, mut storage) = open_storage().with_context(|| format!("cannot read worker {worker}"))?;
@@ -132,7 +133,8 @@ async fn copy_replica(
     collection: &BackupStore,
     progress: &Progress,
 ) -> Result<Option<ReplicaCopy>> {
-    let log = read_log_summary(storage, shard)?;
+    let mut log = read_log_summary(storage, shard)?;
+    log.is_complete &= !storage.has_unreadable_log();
     if log.last.index == 0 {
         return Ok(None);
     }
