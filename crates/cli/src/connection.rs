@@ -9,6 +9,8 @@ use kenvat_client::{Client, ClientOptions, Operator, Profile, Reference, Token};
 use kenvat_local_cluster::ADMIN_PROFILE_PATH;
 use kenvat_server::Address;
 
+use crate::known_nodes;
+
 /// Relative to the directory of `kenvat dev`.
 pub const DEVELOPER_PROFILE_PATH: &str = "profile.toml";
 const OPERATOR_REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
@@ -57,8 +59,15 @@ impl ConnectionArguments {
         Ok((profile.with_token(token), token))
     }
 
+    /// An administrator must also reach a cluster that has lost the nodes of its profile.
+    fn load_profile_for_connection(&self, authority: Authority) -> Result<(Profile, Token)> {
+        let (profile, token) = self.load_profile(authority)?;
+        let uses_known_nodes = authority == Authority::Administrator && self.cluster.is_empty();
+        Ok((if uses_known_nodes { known_nodes::extend_profile(profile) } else { profile }, token))
+    }
+
     pub fn connect_operator(&self) -> Result<Operator> {
-        let (profile, token) = self.load_profile(Authority::Administrator)?;
+        let (profile, token) = self.load_profile_for_connection(Authority::Administrator)?;
         create_operator(&profile, token)
     }
 
@@ -68,7 +77,7 @@ impl ConnectionArguments {
         authority: Authority,
         body: impl AsyncFnOnce(&Reference) -> Result<T>,
     ) -> Result<T> {
-        let (profile, token) = self.load_profile(authority)?;
+        let (profile, token) = self.load_profile_for_connection(authority)?;
         let client = Client::connect(&profile).await?;
         let session =
             self.limit_duration(async { Ok(client.open_session(&token).await?) }, "no session was opened").await?;

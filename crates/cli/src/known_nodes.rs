@@ -21,6 +21,14 @@ pub fn load_addresses(profile: &Profile) -> Vec<String> {
     text.unwrap_or_default().lines().map(str::to_owned).collect()
 }
 
+/// Returns `profile` with the known nodes after its own.
+pub fn extend_profile(mut profile: Profile) -> Profile {
+    let mut addresses = load_addresses(&profile);
+    addresses.retain(|address| !profile.addresses.contains(address));
+    profile.addresses.extend(addresses);
+    profile
+}
+
 pub fn save_addresses(profile: &Profile, addresses: &[String]) -> Result<()> {
     if load_addresses(profile) != addresses {
         write_private_file(&get_cache_path(profile)?, addresses.join("\n").as_bytes())?;

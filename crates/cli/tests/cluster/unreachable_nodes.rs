@@ -16,6 +16,22 @@ async fn status_asks_the_nodes_that_it_has_seen_when_those_of_its_profile_are_do
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn administrator_uses_the_nodes_that_status_has_seen_when_that_of_its_profile_is_lost() -> Result<()> {
+    let fixture = Fixture::start(4).await?;
+    let mut profile = fixture.cluster.admin_profile();
+    profile.addresses.truncate(1);
+    profile.save(&fixture.cluster.admin_profile_path())?;
+    fixture.wait_until_healthy()?;
+    fixture.cluster.wipe_node(0)?;
+    fixture.build_admin_command("account list").assert_prints("tester");
+    fixture
+        .build_admin_command("cluster declare-lost 1 --yes --join-token-file credentials/join-token")
+        .assert_prints("is fenced");
+    fixture.build_admin_command("cluster add-shards --total 9").assert_prints("9 shards");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn status_and_backup_bypass_the_nodes_of_their_profile_that_are_cut_off() -> Result<()> {
     let fixture = Fixture::start(7).await?;
     let shards = fixture.wait_until_healthy()?;

@@ -118,11 +118,12 @@ impl ClusterHealth {
         }
 
         let mut problems = Vec::from_iter((!map.is_formed()).then(|| explain_formation(settings, &nodes)));
+        let has_control_group = shards.first().is_some_and(|shard| shard.condition != Condition::Unavailable);
         problems.extend(
             nodes
                 .iter()
                 .filter(|node| map.is_formed() && !node.is_reachable)
-                .map(|node| explain_unreachable_node(node, &nodes)),
+                .map(|node| explain_unreachable_node(node, &nodes, has_control_group)),
         );
         problems.extend(
             shards_by_cause.iter().map(|((condition, cause), shards)| explain_shards(*condition, cause, shards)),
@@ -285,7 +286,9 @@ fn explain_shards(condition: Condition, cause: &ShardCause, shards: &[ShardId]) 
         ),
         ShardCause::QuorumLost(nodes) => (
             format!("a commit needs 2 of 3 replicas, and nodes {} are unreachable", format_ids(nodes)),
-            "start those nodes with `kenvat node`, or repair the network".to_owned(),
+            "start those nodes with `kenvat node`, or repair the network; if two of a shard's disks are gone for good, restore a \
+             backup, or stop all nodes and run `kenvat backup salvage`"
+                .to_owned(),
         ),
         ShardCause::RejoinUnfinished => (
             "no replica has finished its rejoin, and none waits for another replica".to_owned(),
@@ -332,6 +335,7 @@ fn format_awaited_node_remedy(nodes: &BTreeSet<NodeId>) -> String {
 
 fn explain_formation(settings: &ClusterSettings, nodes: &[NodeHealth]) -> Problem {
     let machine_count = nodes.iter().map(|node| &node.machine).collect::<BTreeSet<_>>().len();
+    let command = if settings.restore.is_some() { "kenvat restore" } else { "kenvat cluster form" };
     Problem {
         kind: ProblemKind::NotFormed,
         condition: Condition::Unavailable,
@@ -341,16 +345,21 @@ fn explain_formation(settings: &ClusterSettings, nodes: &[NodeHealth]) -> Proble
             nodes.len(),
             settings.initial_node_count
         ),
-        remedy: "for a new cluster, start all nodes and run `kenvat cluster form`; \
-                 if it was formed before, only start its other nodes"
-            .to_owned(),
+        remedy: format!(
+            "for a new cluster, start all nodes and run `{command}`; if it was formed before, only start its other nodes"
+        ),
     }
 }
 
-fn explain_unreachable_node(NodeHealth { node, address, .. }: &NodeHealth, nodes: &[NodeHealth]) -> Problem {
+fn explain_unreachable_node(
+    NodeHealth { node, address, .. }: &NodeHealth,
+    nodes: &[NodeHealth],
+    has_control_group: bool,
+) -> Problem {
     let other_nodes = nodes.iter().filter(|other| other.node != *node && other.state == NodeState::Active);
     let can_drain = BTreeSet::from_iter(other_nodes.map(|other| &other.machine)).len() >= kenvat_control::REPLICA_COUNT;
     let precondition = if can_drain { "" } else { "first add a node to replace it, and then " };
+    let control_note = if has_control_group { "" } else { ", which wait until shard 0 (control) is available" };
     Problem {
         kind: ProblemKind::UnreachableNode,
         condition: Condition::Degraded,
@@ -358,7 +367,8 @@ fn explain_unreachable_node(NodeHealth { node, address, .. }: &NodeHealth, nodes
         cause: format!("{address} gave no status in time"),
         remedy: format!(
             "if its process still runs, resume it, repair its network, or kill it; if it has ended, start it with \
-             `kenvat node`; to retire it, {precondition}run `kenvat cluster drain {node}` and `kenvat cluster remove {node}`"
+             `kenvat node`; to retire it, {precondition}run `kenvat cluster drain {node}` and `kenvat cluster remove {node}`\
+             {control_note}"
         ),
     }
 }

@@ -100,3 +100,11 @@ fn names_both_sides_of_a_fork() {
     assert_eq!((problem.kind, problem.condition), (ProblemKind::ForkedShard, Condition::Unavailable));
     assert!(problem.cause.starts_with("nodes 1, 3 hold another history than nodes 2,"), "{problem:?}");
 }
+
+#[test]
+fn names_the_salvage_while_two_replicas_of_the_control_group_are_unreachable() {
+    let (map, statuses) = create_cluster(&[ReplicaRole::Candidate]);
+    let problems = diagnose_cluster(&map, &statuses).problems;
+    assert!(problems[0].remedy.contains("`kenvat backup salvage`"), "{problems:?}");
+    assert!(problems[1].remedy.contains("wait until shard 0 (control) is available"), "{problems:?}");
+}

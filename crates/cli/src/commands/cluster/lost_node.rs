@@ -13,6 +13,7 @@ use kenvat_protocol::{NodeId, ShardId, WorkerId};
 use super::MemberArguments;
 use crate::commands::node::read_join_token;
 use crate::connection::{Authority, create_operator};
+use crate::known_nodes::extend_profile;
 
 const REMOVAL_TIMEOUT: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -63,7 +64,7 @@ async fn connect_with_join_token(arguments: &Arguments) -> Result<(Operator, Clu
     let (connection, path) = (&arguments.member.connection, &arguments.join_token_file);
     let join_token = read_join_token(path)?;
     let addresses = match &connection.cluster[..] {
-        [] => Profile::load(&connection.find_profile_path(Authority::Administrator)?)?.addresses,
+        [] => extend_profile(Profile::load(&connection.find_profile_path(Authority::Administrator)?)?).addresses,
         addresses => addresses.iter().map(ToString::to_string).collect(),
     };
     let ca_certificate = join_token.issue_certificate("localhost")?.ca_certificate_pem;
