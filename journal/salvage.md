@@ -43,6 +43,13 @@ new message. Reopening hid that in one case, and dropped new payments in the oth
 no special case. It retires the channel log, because a leader takes the maximum of the accepted numbers there and in the counters. It suspends contracts in the same chunk,
 so none runs a turn first. What needs running ledgers, such as the audit and the freeze, is marked as due in the state, and runs until it has once completed.
 
+**A damaged log is read around its gaps.** A running node discards a log with an invalid frame, because any replica may lack a vote or an entry. In a salvage that
+gave up every replica of the last disk for one bad block. `collect` instead replays across each gap, and keeps for each replica the highest log that verifies: as of a gap, or as of
+the end. An entry after a gap continues the earlier ones only if its predecessor there has its term. The result counts as incomplete, so it proves no other copy current.
+
+**A damaged shard ends its control references.** It may have lost a rotation, which revived the references from before it, and made the next rotation revive those from after it. Copying the
+home's count fails if that shard is damaged too, so each loss skips 4,096 generations for all accounts. A damaged home may have forgotten a contract, so its rotations go to every shard.
+
 **A shard whose channel stops, stops.** It used to serve its old state to every other shard, which widened the loss with each turn.
 
 ## Measurements
@@ -60,4 +67,23 @@ on six cores that other programs shared. Each collection took 2 to 4 s per node,
 
 A backup cannot know of later revocations, so `kenvat restore` has no default. `--revoke-tokens` deletes the tokens and their lists. A serial number below which tokens are
 invalid would be a smaller write, but would leave dead tokens in the lists and the quotas. An export that is in flight in the backup would then create a token that no list
-has, so each shard also stores the last serial of every other, and refuses such an export.
+has, so each shard also stores the last serial of every other, and refuses such an export. The root shard's request to create or rotate an account
+carries its serial for the same purpose. A call of `export_token` has no serial, and can come from any contract that holds the home, so a home exports nothing until its first rotation.
+
+## A drill
+
+An operator followed the manual on five nodes under load, two of which were destroyed, among them both seeds and two replicas of the control group. The salvage and the restore worked. But `kenvat status`
+named only a restart and a drain, of which neither can work there; it told a cluster that awaited its restore to run `cluster form`; and `declare-lost` reached only the dead seeds.
+
+Clients then recorded each confirmed transfer, beside `kenvat bench swap` at 100 to 300 swaps/s, and the balances were compared afterwards. Each row is one run of a development build.
+
+| Faults | Result |
+|---|---|
+| Six nodes stopped and collected one by one during a drain and `add-shards`; the restore and its nodes killed midway | No transfer lost. A salvage of the half-restored cluster needed `--force`. |
+| 40 pauses of 1 to 5 s of one, two and all four nodes | No transfer lost, and no fork reported. |
+| A wiped and a rolled-back disk while another node was down; `declare-lost` of a control node | The shards waited and said for whom. No transfer lost. |
+| All disks rolled back, and one directory returned | Every shard stopped. `--prefer` restored exactly that side. |
+| A replica moved to a full file system, and then another node killed | One shard waited until either ended. No transfer lost. |
+| Directories of 0.3.0 after `accept-data-loss` | Both the update and a salvage kept every transfer. |
+| Directories of 0.3.0 with partitioned ledgers, three of them rolled back | The forced restore converted all 16 ledgers, and froze the 6 that did not balance. |
+| The returning directory had a newer cluster map | [The map spread](bugs/abandoned-map-spreads.md). A salvage kept every transfer. |

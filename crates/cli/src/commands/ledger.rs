@@ -1,8 +1,10 @@
 //! `kenvat ledger`: freezes ledgers, and recovers from a leaked or lost reference to a mint or a purse.
 
 use anyhow::{Context, Result, bail, ensure};
+use futures_util::{StreamExt, TryStreamExt};
+use kenvat_client::audit::list_ledgers;
 use kenvat_client::json::convert_integer;
-use kenvat_client::objects::{Home, Mint};
+use kenvat_client::objects::{Administration, Home, LedgerEntry, Mint};
 use kenvat_client::{Reference, Status, retry_while_overloaded};
 use kenvat_protocol::Role;
 use serde_json::{Value, json};
@@ -10,6 +12,9 @@ use serde_json::{Value, json};
 use crate::connection::{Authority, ConnectionArguments};
 use crate::objects::{VatSelector, call_method, check_name_is_free, describe_partial_failure, resolve_name};
 use crate::output::Output;
+
+/// How many ledgers a command changes at once.
+pub const CONCURRENT_LEDGER_COUNT: usize = 16;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -22,9 +27,19 @@ pub struct Arguments {
 #[derive(clap::Subcommand)]
 enum Command {
     /// Refuse all new debits of a ledger. Open offers still end as usual
-    Freeze(FreezeArguments),
+    Freeze {
+        /// The name of the mint, or for administrators the ledger's vat id
+        ledger: VatSelector,
+    },
     /// Lift your own freeze
-    Unfreeze(FreezeArguments),
+    Unfreeze {
+        /// The name of the mint, or for administrators the ledger's vat id
+        #[arg(required_unless_present = "all", conflicts_with = "all")]
+        ledger: Option<VatSelector>,
+        /// Lift the operator's freeze of every ledger, as after a forced salvage (administrators)
+        #[arg(long)]
+        all: bool,
+    },
     /// Invalidate every reference to the mint NAME, its treasury and its auditor facet, and save a new mint under that name
     RevokeMint { name: String },
     /// Invalidate every reference to the purse NAME, and save a new one under that name
@@ -39,20 +54,16 @@ enum Command {
     },
 }
 
-#[derive(clap::Args)]
-struct FreezeArguments {
-    /// The name of the mint, or for administrators the ledger's vat id
-    ledger: VatSelector,
-}
-
 pub async fn run(Arguments { command, connection }: Arguments, output: Output) -> Result<()> {
     let authority = match &command {
-        Command::Freeze(arguments) | Command::Unfreeze(arguments) => arguments.ledger.authority(),
+        Command::Freeze { ledger } | Command::Unfreeze { ledger: Some(ledger), .. } => ledger.authority(),
+        Command::Unfreeze { ledger: None, .. } => Authority::Administrator,
         _ => Authority::Account,
     };
     let run_command = async |root: &Reference| match &command {
-        Command::Freeze(arguments) => set_frozen(root, &arguments.ledger, true).await,
-        Command::Unfreeze(arguments) => set_frozen(root, &arguments.ledger, false).await,
+        Command::Freeze { ledger } => set_frozen(root, ledger, true).await,
+        Command::Unfreeze { ledger: Some(ledger), .. } => set_frozen(root, ledger, false).await,
+        Command::Unfreeze { ledger: None, .. } => unfreeze_all_ledgers(&Administration(root.clone())).await,
         Command::RevokeMint { name } => {
             check_is_mint(&resolve_name(root, name).await?, name).await?;
             save_result(root, "revoke_mint", &VatSelector::Name(name.clone()), name).await
@@ -84,6 +95,21 @@ async fn set_frozen(root: &Reference, ledger: &VatSelector, is_frozen: bool) -> 
         format!("Lifted your freeze of ledger {ledger}.")
     };
     Ok((json!({ "is_frozen": is_frozen }), text))
+}
+
+async fn unfreeze_all_ledgers(administration: &Administration) -> Result<(Value, String)> {
+    let ledgers = list_ledgers(administration).await?;
+    let unfreeze_ledger = async |ledger: &LedgerEntry| {
+        let result = retry_while_overloaded(|| administration.set_ledger_frozen(ledger.vat, false)).await;
+        let effect = format!("ledger {} and others may still be frozen; repeat the command", ledger.vat);
+        result.map_err(|error| describe_partial_failure(effect, error))
+    };
+    futures_util::stream::iter(&ledgers)
+        .map(Ok)
+        .try_for_each_concurrent(CONCURRENT_LEDGER_COUNT, &unfreeze_ledger)
+        .await?;
+    let text = format!("None of the {} ledgers has the operator's freeze. Those of the issuers remain.", ledgers.len());
+    Ok((json!({ "is_frozen": false, "ledger_count": ledgers.len() }), text))
 }
 
 /// `revoke_mint` accepts any reference into the ledger, but its result replaces `name`. A revoked mint passes.

@@ -13,7 +13,7 @@ use kenvat_shard_state::keys::read_counter;
 use kenvat_vats::{is_suspension_key, write_accepted_losses, write_suspensions};
 use rand::Rng;
 
-use crate::built_in::{create_stale_shard_key, write_token_revocations};
+use crate::built_in::{LOSS_COUNT_KEY, create_stale_shard_key, write_control_revocation, write_token_revocations};
 
 /// The last serial of the sessions that a restore has ended.
 const LAST_ENDED_SESSION_KEY: StateKey = create_key(LAST_SERIAL, 1);
@@ -61,7 +61,7 @@ impl ShardRepair<'_> {
 
     /// Returns whether [`Self::build_batch`] needs `key`.
     pub fn needs_key(&self, key: StateKey) -> bool {
-        is_channel_key(key) || self.is_damaged() && is_suspension_key(key)
+        is_channel_key(key) || self.is_damaged() && (is_suspension_key(key) || key == LOSS_COUNT_KEY)
     }
 
     /// Returns the writes, and the contracts that they suspend.
@@ -82,6 +82,7 @@ impl ShardRepair<'_> {
         if self.shard == ShardId::ROOT {
             affected_peers.skip(1).for_each(|peer| batch.put(create_stale_shard_key(peer), &[]));
         }
+        write_control_revocation(state, &mut batch)?;
         let suspended_vats = write_suspensions(self.shard, state, &mut batch)?;
         Ok((batch, suspended_vats))
     }

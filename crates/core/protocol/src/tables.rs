@@ -229,8 +229,9 @@ define_tables! {
     ADMIN_TOKEN = 39;
     /// `[account]`: an account whose home is on this shard. `[account, 1]`: the home's current object id.
     ACCOUNTS = 50;
-    /// `[account]`: the generation of the valid control references to the account's contracts on this shard, if it is not 0.
+    /// `[account]`: the rotations that have ended control references to the account's contracts on this shard, if there were any.
     /// On the home's shard, `[account, 1, shard]`: that shard may have issued one, and `[account, 2]`: no other has.
+    /// `[0, 3]`: the forced salvages that have ended all control references of this shard.
     CONTROL_GENERATIONS = 79;
     /// `[account]`: the account's quotas that differ from the defaults. `[0, 1]`: the number of shards that have been sent
     /// those of this shard's homes.

@@ -4,20 +4,19 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, ensure};
-use futures_util::StreamExt;
+use futures_util::{StreamExt, TryStreamExt};
 use kenvat_client::audit::{ANSWER_TIMEOUT, Completeness, LedgerAudit, audit_ledgers, list_ledgers, list_stale_shards};
 use kenvat_client::objects::{Administration, LedgerEntry};
-use kenvat_client::{Reference, Status, retry_while_overloaded};
+use kenvat_client::{Reference, retry_while_overloaded};
 use kenvat_protocol::VatId;
 use kenvat_protocol::operator::PayoutRequest;
 use serde::Serialize;
 
 use super::ledger_registration::{format_lost_ledgers, list_ledger_ids, register_unlisted_ledgers};
 use super::orphaned_payouts::{Leaders, PayoutList};
+use crate::commands::ledger::CONCURRENT_LEDGER_COUNT;
 use crate::connection::{Authority, ConnectionArguments};
 use crate::output::{Output, join_ids};
-
-const CONCURRENT_LEDGER_COUNT: usize = 16;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -34,8 +33,6 @@ pub struct LedgerRepairs {
     lost_ledgers: BTreeSet<VatId>,
     /// Their audit has not shown them to be balanced.
     frozen_ledgers: BTreeSet<VatId>,
-    /// A shard has lost the creation of one of their partitions.
-    incomplete_ledgers: BTreeSet<VatId>,
     balanced_count: Option<usize>,
 }
 
@@ -62,7 +59,7 @@ impl LedgerRepairs {
             let result = register_unlisted_ledgers(administration, connection).await;
             self.lost_ledgers = &old_ledgers - &list_ledger_ids(administration).await?;
             result?;
-            self.reset_partitions(administration).await?;
+            reset_ledgers(administration).await?;
             self.freeze_unbalanced_ledgers(administration).await
         };
         let result = connection.run_in_session(Authority::Administrator, repair_ledgers).await;
@@ -70,24 +67,6 @@ impl LedgerRepairs {
         let request = PayoutRequest { has_reset_partitions: true, ..PayoutRequest::default() };
         for shard in damaged_shards {
             leaders.request_payouts(shard, &request).await?;
-        }
-        Ok(())
-    }
-
-    /// Without this, calls would wait for the messages that a shard has lost. Any shard can have calls of a native ledger.
-    async fn reset_partitions(&mut self, administration: &Administration) -> Result<()> {
-        let reset_ledger = async |ledger: LedgerEntry| {
-            (retry_while_overloaded(|| administration.reset_partitions(ledger.vat)).await, ledger)
-        };
-        let ledgers = futures_util::stream::iter(list_ledgers(administration).await?);
-        let mut results = ledgers.map(reset_ledger).buffer_unordered(CONCURRENT_LEDGER_COUNT);
-        while let Some((result, ledger)) = results.next().await {
-            match result.as_ref().err().and_then(|error| error.status()) {
-                Some(Status::VatDeleted) => _ = self.incomplete_ledgers.insert(VatId(ledger.vat)),
-                // An ordinary Wasm ledger waits for no other shard, and that of 0.1.0 lacks the method.
-                Some(Status::Forbidden | Status::UnknownMethod) if ledger.partitions.is_none() => {}
-                _ => result?,
-            }
         }
         Ok(())
     }
@@ -107,26 +86,31 @@ impl LedgerRepairs {
         let mut results =
             futures_util::stream::iter(other_audits).map(&freeze_ledger).buffer_unordered(CONCURRENT_LEDGER_COUNT);
         while let Some((ledger, result)) = results.next().await.transpose()? {
-            match result {
-                Err(error) if error.status() == Some(Status::VatDeleted) => self.incomplete_ledgers.insert(ledger),
-                result => result.map(|()| self.frozen_ledgers.insert(ledger))?,
-            };
+            result?;
+            self.frozen_ledgers.insert(ledger);
         }
         self.balanced_count = Some(balanced_audits.len());
         Ok(())
     }
 
     pub fn format_lines(&self) -> Vec<String> {
-        let lists = [
-            ("Frozen, because they do not balance:", join_ids(&self.frozen_ledgers)),
-            ("Cannot be audited, because they have lost a partition:", join_ids(&self.incomplete_ledgers)),
-        ];
-        let lists = lists.into_iter().filter(|(_, ids)| !ids.is_empty());
+        let frozen_line = (!self.frozen_ledgers.is_empty()).then(|| {
+            let ids = join_ids(&self.frozen_ledgers);
+            format!("Frozen until `kenvat ledger unfreeze`, because they do not balance: ledgers {ids}.")
+        });
         (self.balanced_count.map(|count| format!("{count} ledgers are balanced.")).into_iter())
-            .chain(lists.map(|(text, ids)| format!("{text} ledgers {ids}.")))
+            .chain(frozen_line)
             .chain(format_lost_ledgers(&self.lost_ledgers))
             .collect()
     }
+}
+
+/// Without this, a ledger's calls would wait for the messages that a shard has lost.
+async fn reset_ledgers(administration: &Administration) -> Result<()> {
+    let reset_ledger =
+        |ledger: LedgerEntry| retry_while_overloaded(move || administration.reset_partitions(ledger.vat));
+    let ledgers = futures_util::stream::iter(list_ledgers(administration).await?);
+    Ok(ledgers.map(Ok).try_for_each_concurrent(CONCURRENT_LEDGER_COUNT, reset_ledger).await?)
 }
 
 pub async fn reconcile_cluster(Arguments { yes, connection }: &Arguments, output: Output) -> Result<()> {

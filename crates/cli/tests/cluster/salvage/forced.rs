@@ -14,13 +14,6 @@ use crate::fixture::{create_account, find_disjoint_shard, open_administration, w
 /// It was built with the SDK of 0.1.0, which ignores `id_epoch`.
 const RELEASED_FIXTURE: &[u8] = include_bytes!("../../../../modules/tests/released/sdk-fixture-0.1.0.wasm");
 
-/// Returns a cluster, a shard that shares no node with the account's home, and its nodes.
-async fn start_with_remote_shard() -> Result<(Fixture, ShardId, Vec<usize>)> {
-    let fixture = Fixture::start(6).await?;
-    let (shard, node_indexes) = find_disjoint_shard(&fixture, fixture.home.0.vat().shard())?;
-    Ok((fixture, shard, node_indexes))
-}
-
 /// A home places its ledgers on the shards in rotation.
 async fn create_ledger_on_shard(home: &Home, shard: ShardId) -> Result<Mint> {
     loop {
@@ -185,22 +178,51 @@ async fn restore_freezes_the_ledger_in_which_a_lost_debit_has_created_units() ->
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
-async fn restore_names_the_lost_ledgers_and_those_that_have_lost_partitions() -> Result<()> {
+async fn restore_names_a_lost_ledger_and_freezes_those_that_have_lost_purses_until_all_are_unfrozen() -> Result<()> {
     let fixture = Fixture::start(6).await?;
     let (shard, node_indexes) = find_disjoint_shard(&fixture, ShardId::ROOT)?;
+    // Homes are placed in rotation, and a purse is on the shard of its owner.
+    let mut name = String::new();
+    let holder = loop {
+        name.push('a');
+        let (home, _) = create_account(&fixture.cluster, &fixture.client, &name).await?;
+        if home.0.vat().shard() == shard {
+            break home;
+        }
+    };
+    let mut treasuries = Vec::new();
+    for name in ["gold", "silver"] {
+        let mint = create_ledger_on_shard(&fixture.home, fixture.home.0.vat().shard()).await?;
+        fixture.home.publish(name, &mint.get_ledger().await?.0).await?;
+        let treasury = mint.get_treasury().await?;
+        fixture.home.set_reference(name, &treasury.0).await?;
+        treasuries.push((name, treasury));
+    }
+    wait_for_acknowledgments().await;
     save_data_copies(&fixture, &node_indexes)?;
-    let options = LedgerOptions::new("coin", Supply::Units(9)).with_partition_count(12);
-    let incomplete_ledger = fixture.home.create_ledger(&options).await?.root.0.vat();
+    for (name, treasury) in &treasuries {
+        let purse: Reference =
+            holder.lookup(&format!("tester/{name}")).await?.call_typed("create_purse", &(None::<u32>,)).await?;
+        let path = holder.publish(name, &purse).await?;
+        treasury.transfer(&Purse(fixture.home.lookup(&path).await?), &Amount::Units(7), None).await?;
+    }
     let lost_ledger = create_ledger_on_shard(&fixture.home, shard).await?.0.vat();
     wait_for_acknowledgments().await;
     roll_back_nodes(&fixture, &node_indexes)?;
 
     let (restored, output) = force_salvage(&fixture).await?;
-    assert!(
-        output["ledgers"]["lost_ledgers"].as_array().is_some_and(|ids| ids.contains(&json!(lost_ledger))),
-        "{output}"
-    );
-    assert_eq!(output["ledgers"]["incomplete_ledgers"], json!([incomplete_ledger]));
+    // The rotation may have placed a further ledger on another shard of those nodes.
+    let lost_ledgers = output["ledgers"]["lost_ledgers"].as_array().context("no list")?;
+    assert!(lost_ledgers.contains(&json!(lost_ledger)), "{output}");
+    assert_eq!(output["ledgers"]["frozen_ledgers"], json!([treasuries[0].1.0.vat(), treasuries[1].1.0.vat()]));
+    let withdraw = async |name| Purse(restored.home.get_reference(name).await?).withdraw(&Amount::Units(1)).await;
+    for name in ["gold", "silver"] {
+        assert_eq!(withdraw(name).await.err().and_then(|error| error.status()), Some(Status::Forbidden));
+    }
+    restored.build_admin_command("ledger unfreeze --all").assert_prints("has the operator's freeze");
+    for name in ["gold", "silver"] {
+        withdraw(name).await?;
+    }
     restored.wait_until_healthy().map(drop)
 }
 

@@ -1,5 +1,7 @@
 //! Recovery from losses beyond the fault model: `backup collect`, `backup salvage` and the restore into a new cluster.
 
+mod authority;
+mod detection;
 mod forced;
 mod intact;
 
@@ -15,11 +17,19 @@ use kenvat_protocol::ShardId;
 use serde_json::{Value, json};
 
 use crate::fixture::{
-    BINARY, Fixture, RunCommand, TEST_TIMEOUT, build_command, call_method, connect_client, with_timeout,
+    BINARY, Fixture, RunCommand, TEST_TIMEOUT, build_command, call_method, connect_client, find_disjoint_shard,
+    with_timeout,
 };
 
 /// The offers of a test with this timeout expire as soon as its salvage is restored.
 const OFFER_TIMEOUT: Duration = Duration::from_secs(3600);
+
+/// Returns a cluster, a shard that shares no node with the account's home, and its nodes.
+async fn start_with_remote_shard() -> Result<(Fixture, ShardId, Vec<usize>)> {
+    let fixture = Fixture::start(6).await?;
+    let (shard, node_indexes) = find_disjoint_shard(&fixture, fixture.home.0.vat().shard())?;
+    Ok((fixture, shard, node_indexes))
+}
 
 /// A message that is unacknowledged in a copy of a directory would be sent again after a rollback to that copy.
 async fn wait_for_acknowledgments() {

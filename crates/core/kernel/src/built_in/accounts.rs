@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::arguments::{Argument, ArgumentReader, Name};
 use super::exported_tokens::{ISSUED_TOKEN_LABEL, create_duplicate_error};
+use super::restored_tokens::RequestedToken;
 use super::{BuiltInObjects, Call, Caller, MethodResult, Outcome, PeerRequest, data_map};
 use crate::home_record::HomeRecord;
 use crate::sessions::find_token;
@@ -113,10 +114,15 @@ impl BuiltInObjects<'_, '_> {
         call: &Call<'_>,
         account: AccountId,
         name: String,
-        hash: TokenHash,
+        token: RequestedToken,
     ) -> MethodResult {
+        let hash = token.hash;
         // A root shard that has lost committed state assigns ids again.
         if let Some(record) = self.read_record::<AccountRecord>(create_key(ACCOUNTS, account.0))? {
+            // A retry would be a request from after the restore.
+            if self.is_revoked_request(token)? {
+                return self.forward_call(call, ShardId::ROOT, &PeerRequest::CancelAccount { name, token_hash: hash });
+            }
             let request = PeerRequest::RetryAccount {
                 existing_account: account,
                 existing_name: record.name,
@@ -130,7 +136,7 @@ impl BuiltInObjects<'_, '_> {
         }
         let home = ObjectReference::new(account.home_vat(), ROOT_OBJECT);
         self.create_control_shard_list(account);
-        self.issue_account_token(call, home, AccountRecord { name, ..AccountRecord::default() }, hash)
+        self.issue_account_token(call, home, AccountRecord { name, ..AccountRecord::default() }, token)
     }
 
     /// Frees the name of an account whose home refused its token. The error is sent from here, so that a retry finds
@@ -150,31 +156,48 @@ impl BuiltInObjects<'_, '_> {
 
     /// Revokes every token for the home and every reference to it or to a contract's control, and issues a token for a new
     /// reference.
-    pub(super) fn replace_home_tokens(&mut self, call: &Call<'_>, account: AccountId, hash: TokenHash) -> MethodResult {
+    pub(super) fn replace_home_tokens(
+        &mut self,
+        call: &Call<'_>,
+        account: AccountId,
+        token: RequestedToken,
+    ) -> MethodResult {
         let mut record = self.read_account(account)?;
-        self.check_token_hash_unused(account, hash)?;
+        self.check_token_hash_unused(account, token.hash)?;
         self.check_rotation_count(account)?;
         self.revoke_home_tokens(account, &mut record)?;
         let home = ObjectReference::new(account.home_vat(), self.services.allocate_home_object_id());
         self.sessions.end_retired_home_sessions(&home, self.services);
-        let (owner, has_vats) = (NamedAccount { account, name: record.name.clone() }, record.vat_count > 0);
-        let outcome = self.issue_account_token(call, home, record, hash)?;
-        if has_vats { self.start_control_rotation(call, owner) } else { Ok(outcome) }
+        let owner = NamedAccount { account, name: record.name.clone() };
+        let may_have_vats = record.vat_count > 0 || self.has_lost_turns()?;
+        let outcome = self.issue_account_token(call, home, record, token)?;
+        if may_have_vats { self.start_control_rotation(call, owner) } else { Ok(outcome) }
     }
 
-    /// Makes `home` the account's current reference, and issues the operator's token for it.
+    /// Makes `home` the account's current reference, and issues the operator's token for it unless a restore has revoked that.
     fn issue_account_token(
         &mut self,
         call: &Call<'_>,
         home: ObjectReference,
         mut record: AccountRecord,
-        hash: TokenHash,
+        token: RequestedToken,
     ) -> MethodResult {
         let (account, object_id) = (AccountId(home.vat.0), home.object_id);
         let call_without_reply = Call { caller: Caller { reply: None, ..call.caller }, ..*call };
-        let serial =
-            self.issue_token(&call_without_reply, account, &mut record, hash, home, ISSUED_TOKEN_LABEL.into())?;
-        self.services.save_home_record(account, HomeRecord { object_id, issued_token_serial: Some(serial) });
+        let issued_token_serial = if self.is_revoked_request(token)? {
+            self.save_account(account, &record);
+            None
+        } else {
+            Some(self.issue_token(
+                &call_without_reply,
+                account,
+                &mut record,
+                token.hash,
+                home,
+                ISSUED_TOKEN_LABEL.into(),
+            )?)
+        };
+        self.services.save_home_record(account, HomeRecord { object_id, issued_token_serial });
         Ok(Outcome::Reply(NamedAccount { account, name: record.name }.into_value()))
     }
 }
@@ -219,7 +242,8 @@ fn allocate_account(
     let overlay = &mut objects.services.overlay;
     overlay.put_record(count_key, &index);
     overlay.put_record(create_name_key(ACCOUNT_NAMES, 0, &name), &NamedAccount { account, name: name.clone() });
-    objects.forward_call(call, shard, &PeerRequest::CreateHome { account, name, token_hash })
+    let token = objects.request_token(token_hash);
+    objects.forward_call(call, shard, &PeerRequest::CreateHome { account, name, token })
 }
 
 pub fn find_account(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> MethodResult {
@@ -238,9 +262,10 @@ pub fn list_accounts(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> M
 
 pub fn rotate_token(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> MethodResult {
     let (selector, token_hash, keeps_sessions) = call.decode_arguments()?;
+    let token = objects.request_token(token_hash);
     objects.forward_to_home(call, selector, |account| match keeps_sessions {
         Some(true) => PeerRequest::RenewToken { account, token_hash },
-        _ => PeerRequest::RotateToken { account, token_hash },
+        _ => PeerRequest::RotateToken { account, token },
     })
 }
 

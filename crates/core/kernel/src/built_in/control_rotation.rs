@@ -7,11 +7,13 @@
 
 use std::collections::BTreeSet;
 
+use kenvat_protocol::codec::encode_value;
 use kenvat_protocol::message::ObjectReference;
-use kenvat_protocol::state::{StateError, StateKey};
+use kenvat_protocol::state::{StateError, StateKey, StateReader, WriteBatch};
 use kenvat_protocol::tables::{CONTROL_GENERATIONS, create_key};
 use kenvat_protocol::{AccountId, ShardId, Status, VatId};
 use kenvat_shard_state::Failure;
+use kenvat_shard_state::keys::read_counter;
 use kenvat_shard_state::object_ids::{MAX_CONTROL_GENERATION, find_controlled_vat};
 use serde::{Deserialize, Serialize};
 
@@ -28,6 +30,18 @@ pub struct PendingRotation {
 }
 
 const SHARD_LIST_SECTION: u64 = 1;
+
+/// How many forced salvages have found this shard damaged. No account has the id 0.
+pub const LOSS_COUNT_KEY: StateKey = StateKey::new(CONTROL_GENERATIONS, [0, 3, 0]);
+/// The generations that each of those skips. It exceeds the rotations that one account makes in a period of lost turns.
+const SKIPPED_GENERATION_COUNT: u64 = 1 << 12;
+
+/// Appends the write that ends every control facet of a shard that has lost turns. A lost rotation would otherwise revive the
+/// facets from before it, and the next rotation those from after it.
+pub fn write_control_revocation(state: &mut dyn StateReader, batch: &mut WriteBatch) -> Result<(), StateError> {
+    batch.put(LOSS_COUNT_KEY, &encode_value(&(read_counter(state, LOSS_COUNT_KEY)? + 1)));
+    Ok(())
+}
 
 fn create_shard_key(account: AccountId, shard: ShardId) -> StateKey {
     StateKey::new(CONTROL_GENERATIONS, [account.0, SHARD_LIST_SECTION, shard.0.into()])
@@ -54,7 +68,7 @@ impl BuiltInObjects<'_, '_> {
 
     /// The result includes the home's shard, for [`Self::check_rotation_count`].
     fn list_control_shards(&mut self, call: &Call<'_>, account: AccountId) -> Result<BTreeSet<ShardId>, StateError> {
-        if !self.has_record(create_complete_list_key(account))? {
+        if !self.has_record(create_complete_list_key(account))? || self.has_lost_turns()? {
             return Ok((1..=call.shard_count).map(ShardId).collect());
         }
         let range = StateKey::get_prefix_range(CONTROL_GENERATIONS, &[account.0, SHARD_LIST_SECTION]);
@@ -62,8 +76,19 @@ impl BuiltInObjects<'_, '_> {
         Ok(entries.iter().map(|(key, _)| ShardId(key.parts[2] as u32)).chain([self.services.shard]).collect())
     }
 
-    pub(super) fn read_control_generation(&mut self, account: AccountId) -> Result<u32, StateError> {
+    /// Returns whether the homes of this shard may have forgotten some of their contracts.
+    pub(super) fn has_lost_turns(&mut self) -> Result<bool, StateError> {
+        self.has_record(LOSS_COUNT_KEY)
+    }
+
+    fn read_rotation_count(&mut self, account: AccountId) -> Result<u32, StateError> {
         Ok(self.read_record(create_key(CONTROL_GENERATIONS, account.0))?.unwrap_or(0))
+    }
+
+    pub(super) fn read_control_generation(&mut self, account: AccountId) -> Result<u32, StateError> {
+        let skipped_count = self.read_record::<u64>(LOSS_COUNT_KEY)?.unwrap_or(0) * SKIPPED_GENERATION_COUNT;
+        let generation = u64::from(self.read_rotation_count(account)?) + skipped_count;
+        Ok((generation % (u64::from(MAX_CONTROL_GENERATION) + 1)) as u32)
     }
 
     /// Returns the vat of the facet `control`, unless a rotation has ended that.
@@ -71,8 +96,8 @@ impl BuiltInObjects<'_, '_> {
         let (vat, generation) = find_controlled_vat(control).expect("only a control facet has these methods");
         let account = self.get_vat_description(vat)?.account;
         if generation != self.read_control_generation(account)? {
-            let reason = "the control reference was revoked by a rotation of its account's token; the account's home \
-                          returns a new one from recover_control";
+            let reason = "the control reference was revoked by a rotation of its account's token, or by a forced \
+                          salvage; the account's home returns a new one from recover_control";
             return Err(Failure::new_refusal(Status::Retired, reason));
         }
         Ok(vat)
@@ -80,7 +105,7 @@ impl BuiltInObjects<'_, '_> {
 
     /// No other shard has counted more rotations than this one, which is the home's.
     pub(super) fn check_rotation_count(&mut self, account: AccountId) -> Result<(), Failure> {
-        if self.read_control_generation(account)? == MAX_CONTROL_GENERATION {
+        if self.read_rotation_count(account)? == MAX_CONTROL_GENERATION {
             let reason = format!("account {account} has reached the limit of {MAX_CONTROL_GENERATION} rotations");
             return Err(Failure::new_refusal(Status::LimitExceeded, reason));
         }
@@ -102,8 +127,8 @@ impl BuiltInObjects<'_, '_> {
 
     /// Also cancels the upgrades in progress, which could otherwise replace the code after the owner has checked it.
     pub(super) fn retire_controls(&mut self, account: AccountId) -> MethodResult {
-        let generation = self.read_control_generation(account)? + 1;
-        self.services.overlay.put_record(create_key(CONTROL_GENERATIONS, account.0), &generation);
+        let rotation_count = self.read_rotation_count(account)? + 1;
+        self.services.overlay.put_record(create_key(CONTROL_GENERATIONS, account.0), &rotation_count);
         self.cancel_upgrade_requests(account)?;
         self.services.vats.cancel_upgrades(account, &mut self.context.as_vat_context())?;
         REPLY_NULL

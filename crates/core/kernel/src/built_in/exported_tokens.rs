@@ -200,6 +200,7 @@ pub fn export_token(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> Me
     let (target, hash, label): (ObjectReference, TokenHash, Option<String>) = call.decode_arguments()?;
     let account = call.owner_account();
     let mut record = objects.read_account(account)?;
+    objects.check_rotated_since_restore(account)?;
     let quotas = objects.get_quotas(account)?;
     check_quota!(quotas.max_tokens, record.token_count + 1)?;
     objects.check_token_hash_unused(account, hash)?;

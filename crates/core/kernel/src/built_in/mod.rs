@@ -43,6 +43,7 @@ use kenvat_shard_state::{Failure, References, Value, get_content_bytes};
 use serde::de::DeserializeOwned;
 
 use self::arguments::{Argument, ArgumentReader};
+pub use self::control_rotation::{LOSS_COUNT_KEY, write_control_revocation};
 use self::peer::{Caller, PeerRequest};
 pub use self::registry::{create_stale_shard_key, register_converted_ledger};
 pub use self::restored_tokens::write_token_revocations;

@@ -24,6 +24,7 @@ use super::paging::Cursor;
 use super::partitions::{PartitionRequest, PartitionTask};
 use super::quota_copy::QuotaCopyRequest;
 use super::registry::RegistryRequest;
+use super::restored_tokens::RequestedToken;
 use super::spawn::VatParameters;
 use super::usage::{QueryScope, UsageQuery};
 use super::{BuiltInObjects, Call, MethodResult, Outcome, REPLY_NULL};
@@ -33,8 +34,8 @@ use crate::work_budget::WRITTEN_BYTE_COST;
 /// format version 1 holds it.
 #[derive(Serialize, Deserialize)]
 pub enum PeerRequest {
-    CreateHome { account: AccountId, name: String, token_hash: TokenHash },
-    RotateToken { account: AccountId, token_hash: TokenHash },
+    CreateHome { account: AccountId, name: String, token: RequestedToken },
+    RotateToken { account: AccountId, token: RequestedToken },
     StoreToken { account: AccountId, hash: TokenHash, target: ObjectReference, serial: u64 },
     UnlistRefusedToken { account: AccountId, hash: TokenHash, serial: u64 },
     RevokeToken { account: AccountId, hash: TokenHash },
@@ -258,13 +259,13 @@ impl BuiltInObjects<'_, '_> {
             self.check_reply_space(call)?;
         }
         match request {
-            PeerRequest::CreateHome { account, name, token_hash } => {
+            PeerRequest::CreateHome { account, name, token } => {
                 // The sessions of a home can be agents, whose offers count towards their makers' quotas.
-                let outcome = self.create_home(call, account, name, token_hash)?;
+                let outcome = self.create_home(call, account, name, token)?;
                 Ok(self.hold_reply_during_copy(call, outcome))
             }
             PeerRequest::QuotaCopy(request) => self.handle_quota_copy_request(request),
-            PeerRequest::RotateToken { account, token_hash } => self.replace_home_tokens(call, account, token_hash),
+            PeerRequest::RotateToken { account, token } => self.replace_home_tokens(call, account, token),
             PeerRequest::StoreToken { account, hash, target, serial } => {
                 self.store_token(account, hash, target, serial)
             }

@@ -1,15 +1,31 @@
 //! Revokes all tokens of a backup, which cannot know which of them were revoked after it.
 
-use kenvat_protocol::AccountId;
 use kenvat_protocol::codec::{decode_value, encode_value};
 use kenvat_protocol::state::{StateError, StateKey, StateReader, WriteBatch};
 use kenvat_protocol::tables::{ACCOUNTS, EXPORTED_TOKENS, HOME_TOKENS, REVOKED_SERIALS, TOKENS, create_key};
+use kenvat_protocol::{AccountId, Status, TokenHash};
+use kenvat_shard_state::Failure;
 use kenvat_shard_state::keys::scan_keys;
+use kenvat_shard_state::object_ids::OPERATOR_ACCOUNT;
+use serde::{Deserialize, Deserializer, Serialize};
 
 use super::BuiltInObjects;
 use super::accounts::AccountRecord;
 
 const REVOKED_SERIALS_KEY: StateKey = create_key(REVOKED_SERIALS, 0);
+
+/// The token that the root shard asks a home to issue. It must be the last field of its request.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct RequestedToken {
+    pub hash: TokenHash,
+    /// The root shard's last serial at the request. Up to version 0.3.0, the request ends before it.
+    #[serde(deserialize_with = "decode_trailing_serial")]
+    root_serial: u64,
+}
+
+fn decode_trailing_serial<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
+    Ok(u64::deserialize(deserializer).unwrap_or(0))
+}
 
 /// Appends the writes that delete every token and every list of tokens, or none if `revoked_serials` is `None`.
 pub fn write_token_revocations(
@@ -38,6 +54,28 @@ pub fn write_token_revocations(
 }
 
 impl BuiltInObjects<'_, '_> {
+    /// A restore skips serials, so that of any later request exceeds those of the backup.
+    pub(super) fn request_token(&self, hash: TokenHash) -> RequestedToken {
+        RequestedToken { hash, root_serial: self.services.last_serial() }
+    }
+
+    /// Returns whether a restore has revoked `token`, whose request was on its way to this shard in the backup.
+    pub(super) fn is_revoked_request(&mut self, token: RequestedToken) -> Result<bool, StateError> {
+        self.is_revoked_by_restore(OPERATOR_ACCOUNT, token.root_serial)
+    }
+
+    /// Fails between a restore that has revoked the tokens and the account's next rotation. Until then, every reference to the
+    /// home is from the backup, and so may be the call. A restore always replaces the administration object.
+    pub(super) fn check_rotated_since_restore(&mut self, account: AccountId) -> Result<(), Failure> {
+        let record = self.services.read_home_record(account, self.context.state)?;
+        let serial = record.and_then(|record| record.issued_token_serial).unwrap_or(0);
+        if account != OPERATOR_ACCOUNT && self.is_revoked_by_restore(account, serial)? {
+            let reason = "a restore has revoked the account's tokens; it exports none until `kenvat account rotate`";
+            return Err(Failure::new_refusal(Status::Forbidden, reason));
+        }
+        Ok(())
+    }
+
     /// Returns whether a restore has revoked the export with `serial`, which was on its way to this shard in the backup.
     pub(super) fn is_revoked_by_restore(&mut self, account: AccountId, serial: u64) -> Result<bool, StateError> {
         let revoked_serials: Vec<u64> = self.read_record(REVOKED_SERIALS_KEY)?.unwrap_or_default();

@@ -105,6 +105,10 @@ impl Services {
         self.last_serial
     }
 
+    pub fn last_serial(&self) -> u64 {
+        self.last_serial
+    }
+
     /// Fails unless `target` permits a call of `method` now.
     pub fn check_restriction(&mut self, target: &ObjectReference, method: &[u8], clock: Clock) -> Result<(), Refusal> {
         if target.permits(method, self.vats.get_time(clock)) {

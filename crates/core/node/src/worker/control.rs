@@ -11,6 +11,7 @@ use kenvat_protocol::state::{StateError, StateKey, WriteBatch};
 use kenvat_protocol::{ShardId, Status};
 
 use super::Worker;
+use super::membership::is_newer_map;
 use crate::control_leader::{ControlAnswer, ControlLeader, Decision};
 use crate::frame::{Content, ControlMessage, WorkerMessage};
 
@@ -27,7 +28,7 @@ impl Worker {
         let now = self.clock.now;
         let mut controller = Controller::new(map.clone(), self.settings.clone(), self.options.control.clone(), now);
         // After a rollback of several disks, the group's map may be older than those that it has distributed.
-        if map.version < self.cluster_map().version {
+        if is_newer_map(self.cluster_map(), &map) {
             controller.resume_from_map(self.cluster_map().clone(), now);
         }
         self.control_leader = Some(ControlLeader::new(controller));

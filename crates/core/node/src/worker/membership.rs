@@ -31,6 +31,13 @@ fn list_control_nodes(map: &ClusterMap) -> BTreeSet<NodeId> {
     map.get_placement(ShardId::CONTROL).into_iter().flat_map(Placement::members).map(WorkerId::node).collect()
 }
 
+/// A directory from before a rollback of several disks can have a higher version with a token that has since been replaced.
+/// Within one history, only a new era has ever lowered the token's generation.
+pub(super) fn is_newer_map(map: &ClusterMap, known_map: &ClusterMap) -> bool {
+    let get_token_order = |map: &ClusterMap| (map.version / ERA_VERSION_COUNT, map.admin_token.generation);
+    map.version > known_map.version && get_token_order(map) >= get_token_order(known_map)
+}
+
 impl Worker {
     pub(super) fn load_membership(&mut self, (stored_map, mut lost_nodes): StoredMembership, initial_map: ClusterMap) {
         let map = if stored_map.version > initial_map.version { stored_map } else { initial_map };
@@ -56,7 +63,15 @@ impl Worker {
 
     /// Adopts `map` if it is newer than the current one. Returns the write that stores it.
     pub(super) fn install_map(&mut self, map: ClusterMap) -> Option<WriteSequence> {
-        if map.version <= self.cluster_map().version {
+        if !is_newer_map(&map, self.cluster_map()) {
+            if map.version > self.cluster_map().version.max(self.ignored_map_version) {
+                self.ignored_map_version = map.version;
+                tracing::error!(
+                    worker = %self.id,
+                    version = map.version,
+                    "ignoring a cluster map with a replaced administrator token; several disks were rolled back"
+                );
+            }
             return None;
         }
         // An operator who forms a rolled-back founder a second time assigns ids again. Two nodes with one id could both
