@@ -50,6 +50,9 @@ ledger of an earlier release now convert it.
 | A revocation left the waiting transfers into the purse, and the mint's waiting calls. | The tests of revocations |
 | A token could fill its account's ledger bytes with transferred items. | The tests of quotas |
 | After the conversion, an open offer paid a destination that had been revoked before that offer. | The model, with a conversion at a random call |
+| After the conversion, the repeat of a keyed redemption that had been in flight got `Conflict`. | The same |
+| A ledger of 0.2.0 that called itself without end kept the conversion, and so the cluster, from finishing. | The tests of upgrades, as conversions |
+| An audit by name listed no shard if the ledger's home was unavailable. | The tests of real clusters |
 
 ## Where the Wasm ledger differs from the model
 

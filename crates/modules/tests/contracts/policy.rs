@@ -1,3 +1,4 @@
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use kenvat_harness::{PendingCall, SpawnOptions};
@@ -712,5 +713,22 @@ fn calls_of_the_policy_keep_their_order_and_need_no_verdict_if_it_is_exempt() ->
         assert_error(market.wait_for_reply::<()>(conflict), Status::Conflict, "first used");
         assert_eq!(market.wait_for_reply(balance), Ok(100));
     }
+    Ok(())
+}
+
+#[test]
+fn approved_call_is_charged_to_its_caller_and_only_the_verdict_to_the_policy() -> Result {
+    let mut market = Market::default();
+    let (policy, homes) = (market.spawn_example(CURRENCY_ISSUER).root, [market.home, market.create_account("bob")]);
+    let treasury = market.open_ledger_with_policy(UNITS, Some(policy)).treasury;
+    let purse = market.share_reference(treasury, homes[1])?;
+    let count_turns = |market: &mut Market| {
+        let reports = homes.map(|home| market.query::<BTreeMap<String, BTreeMap<String, u64>>>(home, "get_usage"));
+        reports.map(|report| report["usage"]["turn_count"])
+    };
+    let initial_counts = count_turns(&mut market);
+    let offer = market.make_offer(purse, TEST_AGENT, purse, create_terms(1, 1));
+    assert_eq!(market.wait_for_receipt(offer)?, create_refund_receipt(1, "expired"));
+    assert_eq!(count_turns(&mut market), initial_counts.map(|count| count + 1));
     Ok(())
 }
