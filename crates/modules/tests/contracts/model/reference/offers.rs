@@ -23,7 +23,8 @@ pub struct Offer {
     /// concurrent, so that only the payout shows their order.
     has_valid_destination: Option<bool>,
     receipt: Option<Receipt>,
-    is_receipt_sent: bool,
+    /// The source's epoch when the receipt was sent.
+    receipt_epoch: Option<u32>,
     waiters: Vec<Waiter>,
 }
 
@@ -117,7 +118,7 @@ impl Offer {
     fn create_answer(&self, (id, target, kind): Waiter, receipt: Receipt, rules: Rules, phase: &Phase) -> Answer {
         match (kind, receipt) {
             (_, Receipt::Paid { payee: Payee::NewPurse(_), .. })
-                if target.epoch != self.source.epoch
+                if Some(target.epoch) > self.receipt_epoch
                     && rules.is_result_withheld(self.is_converted, phase.find_answer(id)) =>
             {
                 Answer::Failed(Failure::Conflict)
@@ -164,7 +165,7 @@ impl Model {
             account: call.get_account(),
             has_valid_destination,
             receipt: None,
-            is_receipt_sent: false,
+            receipt_epoch: None,
             waiters: Vec::new(),
         };
         assert!(self.offers.insert(terms.tag, offer).is_none(), "offer {} opens twice", terms.tag);
@@ -190,7 +191,7 @@ impl Model {
             Method::SubmitOffer(_) => WaiterKind::SubmitOffer,
             _ => WaiterKind::WaitForReceipt,
         };
-        if let Some(receipt) = offer.receipt.filter(|_| offer.is_receipt_sent) {
+        if let Some(receipt) = offer.receipt.filter(|_| offer.receipt_epoch.is_some()) {
             return Some(offer.create_answer((id, call.target, kind), receipt, rules, phase));
         }
         // An offer can end before the escrow has confirmed it.
@@ -468,8 +469,9 @@ impl Model {
     }
 
     fn send_receipt(&mut self, tag: OfferTag, outputs: &mut Outputs<'_>) -> Result<(), Mismatch> {
+        let epoch = self.purses[&self.offers[&tag].source.purse].epoch;
         let offer = self.get_offer(tag);
-        offer.is_receipt_sent = true;
+        offer.receipt_epoch = Some(epoch);
         let receipt = offer.receipt.expect("the payout or the refund precedes the receipt");
         for (call, target, kind) in std::mem::take(&mut offer.waiters) {
             let has_purse = matches!(receipt, Receipt::Paid { payee: Payee::NewPurse(_), .. });
