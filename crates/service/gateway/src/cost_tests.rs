@@ -222,6 +222,13 @@ impl TestGateway {
         self.measure_request("longest batch", &format!("POST {path}/calls?wait_ms=0"), &secret, batch, 0, 200);
         self.measure_request("most events", &format!("GET {path}/events"), &secret, String::new(), 1024 * 64, 200);
         self.measure_request("oldest reply", &format!("GET {path}/calls/1"), &secret, String::new(), 64, 422);
+        self.measure_request("call state", &format!("GET {path}/calls/1/state"), &secret, String::new(), 0, 200);
+        for (name, claim, expected_status) in [
+            ("claim", r#"{"expected_epoch":0,"oldest_sequence":1}"#.to_owned(), 200),
+            ("oversized claim", format!(r#"{{"{long_text}":0}}"#), 413),
+        ] {
+            self.measure_request(name, &format!("POST {path}/claims"), &secret, claim, 0, expected_status);
+        }
         self.measure_request("position", &format!("GET {path}"), &secret, String::new(), 0, 200);
         self.measure_request("close", &format!("DELETE {path}"), &secret, String::new(), 0, 204);
     }
