@@ -9,6 +9,7 @@ use kenvat_client::{Reference, Status, retry_while_overloaded};
 use kenvat_protocol::Role;
 use serde_json::{Value, json};
 
+use super::cluster::reconciliation::check_existence;
 use crate::connection::{Authority, ConnectionArguments};
 use crate::objects::{VatSelector, call_method, check_name_is_free, describe_partial_failure, resolve_name};
 use crate::output::Output;
@@ -102,7 +103,7 @@ async fn unfreeze_all_ledgers(administration: &Administration) -> Result<(Value,
     let unfreeze_ledger = async |ledger: &LedgerEntry| {
         let result = retry_while_overloaded(|| administration.set_ledger_frozen(ledger.vat, false)).await;
         let effect = format!("ledger {} and others may still be frozen; repeat the command", ledger.vat);
-        result.map_err(|error| describe_partial_failure(effect, error))
+        check_existence(result).map(drop).map_err(|error| describe_partial_failure(effect, error))
     };
     futures_util::stream::iter(&ledgers)
         .map(Ok)

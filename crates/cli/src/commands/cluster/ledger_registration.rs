@@ -23,7 +23,7 @@ pub async fn list_ledger_ids(administration: &Administration) -> Result<BTreeSet
 /// Names every one of `ledgers`, because no other record of them remains.
 pub fn format_lost_ledgers(ledgers: &BTreeSet<VatId>) -> Option<String> {
     let ids = join_ids(ledgers);
-    (!ids.is_empty()).then(|| format!("Lost with all their units, and removed from the list of ledgers: {ids}."))
+    (!ids.is_empty()).then(|| format!("Lost with all their units: ledgers {ids}."))
 }
 
 /// Also unlists the ledgers that no longer exist.

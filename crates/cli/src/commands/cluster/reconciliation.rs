@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, TryStreamExt};
 use kenvat_client::audit::{ANSWER_TIMEOUT, Completeness, LedgerAudit, audit_ledgers, list_ledgers, list_stale_shards};
 use kenvat_client::objects::{Administration, LedgerEntry};
-use kenvat_client::{Reference, retry_while_overloaded};
+use kenvat_client::{ClientError, Reference, Status, retry_while_overloaded};
 use kenvat_protocol::VatId;
 use kenvat_protocol::operator::PayoutRequest;
 use serde::Serialize;
@@ -86,8 +86,8 @@ impl LedgerRepairs {
         let mut results =
             futures_util::stream::iter(other_audits).map(&freeze_ledger).buffer_unordered(CONCURRENT_LEDGER_COUNT);
         while let Some((ledger, result)) = results.next().await.transpose()? {
-            result?;
-            self.frozen_ledgers.insert(ledger);
+            let ledgers = if check_existence(result)? { &mut self.frozen_ledgers } else { &mut self.lost_ledgers };
+            ledgers.insert(ledger);
         }
         self.balanced_count = Some(balanced_audits.len());
         Ok(())
@@ -105,12 +105,22 @@ impl LedgerRepairs {
     }
 }
 
+/// Returns whether the ledger that has answered with `result` exists. The list keeps one that version 0.3.0 or earlier had
+/// partitioned, even if a shard has lost it.
+pub fn check_existence(result: Result<(), ClientError>) -> Result<bool, ClientError> {
+    match result {
+        Err(error) if error.status() == Some(Status::VatDeleted) => Ok(false),
+        result => result.map(|()| true),
+    }
+}
+
 /// Without this, a ledger's calls would wait for the messages that a shard has lost.
 async fn reset_ledgers(administration: &Administration) -> Result<()> {
-    let reset_ledger =
-        |ledger: LedgerEntry| retry_while_overloaded(move || administration.reset_partitions(ledger.vat));
+    let reset_ledger = async |ledger: LedgerEntry| {
+        check_existence(retry_while_overloaded(|| administration.reset_partitions(ledger.vat)).await).map(drop)
+    };
     let ledgers = futures_util::stream::iter(list_ledgers(administration).await?);
-    Ok(ledgers.map(Ok).try_for_each_concurrent(CONCURRENT_LEDGER_COUNT, reset_ledger).await?)
+    Ok(ledgers.map(Ok).try_for_each_concurrent(CONCURRENT_LEDGER_COUNT, &reset_ledger).await?)
 }
 
 pub async fn reconcile_cluster(Arguments { yes, connection }: &Arguments, output: Output) -> Result<()> {
