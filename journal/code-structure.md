@@ -21,8 +21,8 @@ uses was rejected: a turn needs most of them, and the functions on its path woul
 
 Directories did not prevent cycles: `flow_control` imported the modules whose queues it judges, and the escrow lived inside `Vats`.
 The kernel is now a stack of crates, so the compiler does: `shard-state`, `channels`, `flow-control`, `vats`, `ledger`, `escrow` and `kernel`.
-A service reaches its shard through the trait `Host`, and asks for room through `Admission`. Both are generic parameters, and the
-release build has link-time optimization, so the calls between crates are still inlined. Stored formats are unchanged.
+A service reaches its shard through the trait `Host`, and asks for room through `Admission`. Both are trait objects. Hot functions of the lower
+crates are marked `#[inline]`, and the release build has link-time optimization. Stored formats are unchanged.
 
 `Vats` still owns the shard's clock, overlay and accounts, and implements `Host`. Moving them out would add parameters to every function of a
 turn. Several counters still share the table `LAST_SERIAL`, because a table for each needs a migration.
