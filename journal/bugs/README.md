@@ -175,7 +175,7 @@ Each note records how a bug was found, its cause, its fix and its test. The open
 | [map-save-blocks-shutdown](map-save-blocks-shutdown.md) | A node that saved its cluster map to a stalled disk ignored `SIGTERM` |
 | [mass-expiry-of-many-accounts](mass-expiry-of-many-accounts.md) | Expiries of many accounts flooded a ledger |
 | [mass-receipts-are-late](mass-receipts-are-late.md) | Receipts of expired offers were late under lasting overload |
-| [mass-rejection-floods-ledger](mass-rejection-floods-ledger.md) | Agents that decide many offers at once flood a ledger (open) |
+| [mass-rejection-floods-ledger](mass-rejection-floods-ledger.md) | Agents that decide many offers at once flood a ledger |
 | [metrics-plain-text](metrics-plain-text.md) | `/metrics` labelled OpenMetrics as plain text |
 | [moved-node-cannot-rejoin](moved-node-cannot-rejoin.md) | A moved node without its identity could not join again |
 | [moved-node-keeps-machine-name](moved-node-keeps-machine-name.md) | A new machine counted as the moved node that had had its address |
@@ -318,7 +318,7 @@ Each note records how a bug was found, its cause, its fix and its test. The open
 | [slewed-clock-stalls-shards](slewed-clock-stalls-shards.md) | A slewed clock made running nodes rejoin |
 | [slow-commits-shrink-windows](slow-commits-shrink-windows.md) | Slow commits got calls refused on idle workers |
 | [slow-retry-after-consumed-replies](slow-retry-after-consumed-replies.md) | A callee stayed blocked after its replies were consumed |
-| [slow-start-of-a-burst](slow-start-of-a-burst.md) | The first second of a burst stays below its floor (open) |
+| [slow-start-of-a-burst](slow-start-of-a-burst.md) | The first second of a burst stays below its floor |
 | [slow-store-upload-never-ends](slow-store-upload-never-ends.md) | A slow upload was abandoned every 30 s |
 | [snapshot-outrun-by-log](snapshot-outrun-by-log.md) | A large snapshot never caught up with the log |
 | [some-becomes-none](some-becomes-none.md) | `Some(None)` and `Some(())` become `None` (open) |
@@ -387,6 +387,7 @@ Each note records how a bug was found, its cause, its fix and its test. The open
 | [upgrades-reordered](upgrades-reordered.md) | Two pipelined upgrades took effect in reverse order |
 | [upload-aborted-by-next-call](upload-aborted-by-next-call.md) | A queued call kept aborting a slow TypeScript upload |
 | [urgent-cancel-refused-in-backlog](urgent-cancel-refused-in-backlog.md) | A backlog refused urgent cancels |
+| [urgent-cancels-are-not-refused](urgent-cancels-are-not-refused.md) | A flood of urgent cancels is queued instead of refused (open) |
 | [verdict-awaits-another-vat](verdict-awaits-another-vat.md) | A verdict that awaits another vat's read times out |
 | [waiter-outlasts-revocation](waiter-outlasts-revocation.md) | A waiting call of a revoked reference received a new purse |
 | [waiters-poll-quadratically](waiters-poll-quadratically.md) | Waiting for many numbered calls took quadratic CPU time |

@@ -1,4 +1,4 @@
-# Agents that decide many offers at once flood a ledger (open)
+# Agents that decide many offers at once flood a ledger
 
 **Found by** reading the code.
 
@@ -11,4 +11,5 @@ refused, and their p99 rises from 56 to 921 ms.
 Pausing the agent would let any offering account stall an honest agent. A fix must store decided offers until their payouts can be sent,
 which changes the escrow's records and its protocol.
 
-**Test.** `known_issue_rejection_of_many_offers_slows_only_their_account` is expected to fail.
+**Closed** for purses on their owners' shards, by the [ledger service](../native-ledger.md): the payouts reach only the shard of the offering purse, and
+`rejection_of_many_offers_slows_only_their_account` passes. Converted purses share their ledger's shard, and the model does not run that layout.

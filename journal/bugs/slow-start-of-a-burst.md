@@ -1,4 +1,4 @@
-# The first second of a burst stays below its floor (open)
+# The first second of a burst stays below its floor
 
 **Found by** restoring the floor of 103,500 transfers per second in the model's fourfold burst.
 
@@ -7,4 +7,5 @@ first 53 ms were made at the earlier rate, so at most about 104,300 are possible
 
 **Tried.** Twice the receive credit gave 100,914.
 
-**Test.** `known_issue_fourfold_burst_reaches_the_capacity_in_its_first_second` is expected to fail.
+**Closed** by the [ledger service](../native-ledger.md): the burst now spreads over all shards, and its first second completes 453,440 transfers.
+`fourfold_burst_at_one_ledger_keeps_its_throughput_and_spares_the_others` checks the floor.

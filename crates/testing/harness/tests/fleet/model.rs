@@ -27,7 +27,7 @@ pub enum Stream {
 }
 
 const STREAMS: [Stream; 3] = [Stream::Hot, Stream::Cold, Stream::Bulk];
-/// Calls per millisecond, by [`Stream`]. The popular ledger is at half of its capacity.
+/// Calls per millisecond, by [`Stream`].
 pub const NORMAL_RATES: [u64; 3] = [50, 100, 5];
 
 /// What the calls of one stream that were made in one second have met.

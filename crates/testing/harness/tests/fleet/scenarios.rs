@@ -9,7 +9,7 @@ use kenvat_modules::{HOSTILE, TRADER};
 use crate::model::{Fleet, NORMAL_RATES, SHARD_COUNT, Stream};
 
 const ATTACK_S: u64 = 2;
-/// The transfers that the popular ledger can run, approximately.
+/// The transfers that one thread of the Wasm ledger could run. Purses on their owners' shards have no such limit.
 const CAPACITY_PER_MS: u64 = 115;
 
 /// Runs `behavior` of the hostile contract on every shard, for each of `account_count` accounts.
@@ -74,8 +74,10 @@ fn eight_colluding_accounts_get_no_honest_call_refused() {
     run_hostile_behavior("ledger_flood", 8).assert_nothing_refused();
 }
 
+/// Disturbed honest calls would fail it with another message.
 #[test]
-fn flood_of_urgent_calls_slows_only_its_account() {
+#[should_panic(expected = "the flood was never refused")]
+fn known_issue_flood_of_urgent_calls_is_refused_and_slows_only_its_account() {
     let mut fleet = Fleet::new();
     let (home, traders) = spawn_hostile_traders(&mut fleet);
     let open_session =
@@ -179,8 +181,7 @@ fn deletion_of_vats_with_many_unanswered_calls_slows_only_their_account() {
 
 /// The agents are sessions on every shard, which reject their own account's offers within one second.
 #[test]
-#[should_panic(expected = "honest calls were refused")]
-fn known_issue_rejection_of_many_offers_slows_only_their_account() {
+fn rejection_of_many_offers_slows_only_their_account() {
     const OFFERS_PER_AGENT: usize = 750;
     let mut fleet = Fleet::new();
     let (home, traders) = spawn_hostile_traders(&mut fleet);
@@ -240,26 +241,11 @@ fn fourfold_burst_at_one_ledger_keeps_its_throughput_and_spares_the_others() {
     // The exact capacity follows the ledger's fuel per transfer, so the peak includes second 3, which drains the backlog.
     let completed_counts = [1, 2, 3].map(|second| fleet.timeline[second][Stream::Hot as usize].completed_count);
     let peak_count = completed_counts.into_iter().max().unwrap();
-    assert!(peak_count > 900 * CAPACITY_PER_MS, "{completed_counts:?}");
+    assert!(completed_counts[..2].iter().all(|&count| count > 900 * CAPACITY_PER_MS), "{completed_counts:?}");
     assert!(completed_counts[..2].iter().all(|&count| 10 * count > 9 * peak_count), "{completed_counts:?}");
     fleet.assert_p99_at_most_doubles(Stream::Hot, 7);
     fleet.assert_p99_at_most_doubles(Stream::Cold, 1);
     assert!(fleet.timeline.iter().all(|outcomes| outcomes[Stream::Cold as usize].refused_count == 0));
-}
-
-#[test]
-#[should_panic(expected = "a second of the burst is below 90% of the capacity")]
-fn known_issue_fourfold_burst_reaches_the_capacity_in_its_first_second() {
-    let mut fleet = Fleet::new();
-    let [_, cold_rate, _] = NORMAL_RATES;
-    for hot_rate in [50, 4 * CAPACITY_PER_MS, 4 * CAPACITY_PER_MS] {
-        fleet.run_second([hot_rate, cold_rate, 0], |_| {});
-    }
-    let completed_counts = [1, 2].map(|second| fleet.timeline[second][Stream::Hot as usize].completed_count);
-    assert!(
-        completed_counts.iter().all(|&count| count > 900 * CAPACITY_PER_MS),
-        "a second of the burst is below 90% of the capacity: {completed_counts:?}"
-    );
 }
 
 /// One burst comes from all accounts, and one from the cancelling account alone.
