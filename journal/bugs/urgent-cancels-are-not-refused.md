@@ -6,6 +6,7 @@
 excess with `Overloaded`. Now none is refused. Of 960,000 calls in two seconds, 116,240 were answered one second later, and the others still waited.
 Other accounts' calls were not refused, and their p99 did not rise.
 
-**Cause.** Not known, nor is the limit that bounds this backlog.
+**Cause.** Probably `LedgerService::admit_call`, which admits every urgent call. By the code, only the account's `max_pending_calls` on each
+calling shard bounds the backlog. A fix could refuse urgent calls of an overloaded account beyond a reserve, as flow control does.
 
 **Test.** `known_issue_flood_of_urgent_calls_is_refused_and_slows_only_its_account` is expected to fail.
