@@ -61,7 +61,7 @@ Each note records how a bug was found, its cause, its fix and its test. The open
 | [console-late-rates](console-late-rates.md) | A late answer distorted the console's rates |
 | [console-stale-offer](console-stale-offer.md) | The console showed a cancelled offer as open |
 | [control-rollback-drops-intact-shards](control-rollback-drops-intact-shards.md) | An accepted loss in the control group later removed intact shards |
-| [control-survives-rotation](control-survives-rotation.md) | A stolen control reference survives a rotation (open) |
+| [control-survives-rotation](control-survives-rotation.md) | A stolen control reference survives a rotation |
 | [converted-offer-of-ended-session](converted-offer-of-ended-session.md) | An offer to a session that ended under 0.1.0 was never refunded |
 | [crash-during-era-start](crash-during-era-start.md) | A crash at the start of an era discarded two intact replicas |
 | [create-backup-behind-balancer](create-backup-behind-balancer.md) | Behind a load balancer, `createBackup` started several jobs |
@@ -108,8 +108,8 @@ Each note records how a bug was found, its cause, its fix and its test. The open
 | [floods-shrink-honest-share](floods-shrink-honest-share.md) | Floods shrank the share of a busy honest account |
 | [forwarded-audit-outlasts-revocation](forwarded-audit-outlasts-revocation.md) | An auditor's forwarded read outlasts `revoke_mint` |
 | [forwarder-drops-messages](forwarder-drops-messages.md) | A forwarder dropped accepted one-way calls |
-| [forwarders-deadlock-at-queue-quota](forwarders-deadlock-at-queue-quota.md) | Forwarders and their receiver on one shard deadlocked at `max_queued_messages` |
-| [forwarders-in-a-cycle-deadlock](forwarders-in-a-cycle-deadlock.md) | Contracts that forward one-way calls to each other deadlocked |
+| [forwarders-deadlock-at-queue-quota](forwarders-deadlock-at-queue-quota.md) | Forwarders and their receiver on one shard deadlocked at `max_queued_messages` (open) |
+| [forwarders-in-a-cycle-deadlock](forwarders-in-a-cycle-deadlock.md) | Contracts that forward one-way calls to each other deadlocked (open) |
 | [freeze-consumes-key](freeze-consumes-key.md) | A freeze consumed the key of a waiting operation |
 | [freeze-overtakes-unfreeze-at-limit](freeze-overtakes-unfreeze-at-limit.md) | At the limit of waiting calls, a freeze overtook its caller's unfreeze |
 | [freezes-fill-waiting-calls](freezes-fill-waiting-calls.md) | A mint's waiting freezes got all other accounts' calls refused |
@@ -123,7 +123,7 @@ Each note records how a bug was found, its cause, its fix and its test. The open
 | [gateway-stale-cache](gateway-stale-cache.md) | A node served a session from a stale cache |
 | [generated-client-confirm-replies](generated-client-confirm-replies.md) | A generated client could not pass two indexes to `confirm_replies` |
 | [handled-replies-fill-session](handled-replies-fill-session.md) | The replies to an event handler's calls filled its session |
-| [handler-reply-stopped](handler-reply-stopped.md) | A full session admitted a handler's call, but not its reply |
+| [handler-reply-stopped](handler-reply-stopped.md) | A full session admitted a handler's call, but not its reply (open) |
 | [hidden-proxy-refusal](hidden-proxy-refusal.md) | A proxy's refusal without a status blocked a TypeScript session |
 | [hold-check-has-long-turns](hold-check-has-long-turns.md) | The check of holds after an upgrade had long turns |
 | [home-requests-accumulate](home-requests-accumulate.md) | A home's requests to a stopped shard accumulated without limit |
@@ -138,7 +138,7 @@ Each note records how a bug was found, its cause, its fix and its test. The open
 | [interrupted-first-dev](interrupted-first-dev.md) | An interrupted first `kenvat dev` left a directory that never started |
 | [invalid-amount-consumes-key](invalid-amount-consumes-key.md) | An amount of the wrong type consumed its key |
 | [issue-overtakes-treasury-debits](issue-overtakes-treasury-debits.md) | Under a policy, `issue` overtook earlier debits of the treasury |
-| [journal-reservation-takes-disk](journal-reservation-takes-disk.md) | One `enable_journal` made empty disks nearly full for good (partly open) |
+| [journal-reservation-takes-disk](journal-reservation-takes-disk.md) | One `enable_journal` made empty disks nearly full for good (partly open) (open) |
 | [journal-stops-at-outage](journal-stops-at-outage.md) | `enable_journal` stopped at the first unavailable partition |
 | [keep-sessions-renews-wrong-token](keep-sessions-renews-wrong-token.md) | `--keep-sessions` could renew a token that the account had exported |
 | [kept-files-fill-disk](kept-files-fill-disk.md) | Kept files left no room for a repair |
@@ -208,7 +208,7 @@ Each note records how a bug was found, its cause, its fix and its test. The open
 | [partition-reorders-calls](partition-reorders-calls.md) | One caller's calls to one partition took effect out of order |
 | [partitioned-node-keeps-client](partitioned-node-keeps-client.md) | A busy TypeScript client never left a partitioned node |
 | [partitions-disagree-after-loss](partitions-disagree-after-loss.md) | After a loss of data, partitions disagreed about freezes and the policy |
-| [past-deadline-starves-timers](past-deadline-starves-timers.md) | A loop of `sleep_until(0)` starves its contract's other timers (open) |
+| [past-deadline-starves-timers](past-deadline-starves-timers.md) | A loop of `sleep_until(0)` starves its contract's other timers |
 | [paused-replica-skips-era-check](paused-replica-skips-era-check.md) | A paused replica kept its lost entries in a new era |
 | [payment-cycle-times-out](payment-cycle-times-out.md) | Payments in a cycle time out under a policy that reads balances |
 | [payout-creates-unapproved-purse](payout-creates-unapproved-purse.md) | A payout creates a purse that the policy would refuse |
@@ -308,11 +308,11 @@ Each note records how a bug was found, its cause, its fix and its test. The open
 | [second-restore-refuses-cursor](second-restore-refuses-cursor.md) | A second restore of one backup refused a journal's cursor |
 | [second-upgrade-not-excluded](second-upgrade-not-excluded.md) | An upgrade by hash during another upgrade was neither refused nor awaited |
 | [session-call-overtakes-replies](session-call-overtakes-replies.md) | A session's call overtook its own replies |
-| [session-limit-ratchets](session-limit-ratchets.md) | Small calls let a session grow beyond its limit |
+| [session-limit-ratchets](session-limit-ratchets.md) | Small calls let a session grow beyond its limit (open) |
 | [session-load-restarts](session-load-restarts.md) | A TypeScript session with a large backlog could not move to another node |
 | [session-reply-releases-deferred-calls](session-reply-releases-deferred-calls.md) | A session's reply made its waiting calls run on the old code |
 | [shard-forms-again-empty](shard-forms-again-empty.md) | A shard with a confirmed turn formed again, empty |
-| [short-treasury-delays-buyers](short-treasury-delays-buyers.md) | Purchases that exceed the currency sale's treasury delay its other buyers (open) |
+| [short-treasury-delays-buyers](short-treasury-delays-buyers.md) | Purchases that exceed the currency sale's treasury delay its other buyers |
 | [skipped-call-after-second-resume](skipped-call-after-second-resume.md) | Calls that never ran got `ReplyConfirmed` after a second resume |
 | [skipped-call-reported-as-confirmed](skipped-call-reported-as-confirmed.md) | `getReply` reported `ReplyConfirmed` for calls that never ran |
 | [slewed-clock-stalls-shards](slewed-clock-stalls-shards.md) | A slewed clock made running nodes rejoin |
@@ -321,7 +321,7 @@ Each note records how a bug was found, its cause, its fix and its test. The open
 | [slow-start-of-a-burst](slow-start-of-a-burst.md) | The first second of a burst stays below its floor |
 | [slow-store-upload-never-ends](slow-store-upload-never-ends.md) | A slow upload was abandoned every 30 s |
 | [snapshot-outrun-by-log](snapshot-outrun-by-log.md) | A large snapshot never caught up with the log |
-| [some-becomes-none](some-becomes-none.md) | `Some(None)` and `Some(())` become `None` (open) |
+| [some-becomes-none](some-becomes-none.md) | `Some(None)` and `Some(())` become `None` |
 | [spilled-messages-starve](spilled-messages-starve.md) | Postponed senders starved an inbox's spilled messages |
 | [stale-acceptance-discards-later-turns](stale-acceptance-discards-later-turns.md) | An unfinished acceptance discarded turns that were confirmed after it |
 | [stale-audit-results](stale-audit-results.md) | Results from before a reset counted for the next audit |
@@ -381,7 +381,7 @@ Each note records how a bug was found, its cause, its fix and its test. The open
 | [upgrade-fails-for-lost-partition](upgrade-fails-for-lost-partition.md) | `ledger upgrade` always failed once a ledger had lost a partition |
 | [upgrade-invalidates-references](upgrade-invalidates-references.md) | An upgrade left exported references invalid |
 | [upgrade-linked-objects](upgrade-linked-objects.md) | Objects that held each other could not be upgraded |
-| [upgrade-misses-old-tasks](upgrade-misses-old-tasks.md) | An upgrade can miss a task of the first SDK (open) |
+| [upgrade-misses-old-tasks](upgrade-misses-old-tasks.md) | An upgrade can miss a task of the first SDK |
 | [upgrade-module-memory](upgrade-module-memory.md) | The new modules of upgrades were outside the memory budget |
 | [upgrade-reorders-queued-deposit](upgrade-reorders-queued-deposit.md) | The upgrade from 0.2.0 reordered a waiting deposit |
 | [upgrades-reordered](upgrades-reordered.md) | Two pipelined upgrades took effect in reverse order |
@@ -396,5 +396,5 @@ Each note records how a bug was found, its cause, its fix and its test. The open
 | [waiting-key-pays-twice](waiting-key-pays-twice.md) | A keyed payment that waited in a partition was made twice |
 | [with-timeout-overflows](with-timeout-overflows.md) | `withTimeout` failed at once for more than 24.8 days |
 | [woken-node-repeats-confirmed-reply](woken-node-repeats-confirmed-reply.md) | A node that had been paused answered a repeated PUT with a confirmed reply |
-| [woken-task-panic-hangs](woken-task-panic-hangs.md) | A panic in a task that another task woke hung both (partly open) |
-| [worker-share-grows-with-shards](worker-share-grows-with-shards.md) | An account gains share of a worker by using more of its shards |
+| [woken-task-panic-hangs](woken-task-panic-hangs.md) | A panic in a task that another task woke hung both (partly open) (open) |
+| [worker-share-grows-with-shards](worker-share-grows-with-shards.md) | An account gains share of a worker by using more of its shards (open) |
