@@ -154,7 +154,8 @@ libfuzzer_sys::fuzz_target!(|inputs: Vec<(u8, Input)>| {
             Input::SessionCommand(command) => {
                 let Ok(command) = decode_value(&command) else { continue };
                 sequence += 1;
-                let request = SessionRequest::Submit { credential, epoch: Some(0), sequence, confirmed_event: 0, command };
+                let request =
+                    SessionRequest::Submit { credential, epoch: Some(0), sequence, confirmed_event: 0, command };
                 cluster
                     .send_client_frame(index, encode_value(&ClientRequest::Session { shard: ShardId::ROOT, request }));
             }

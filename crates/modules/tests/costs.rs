@@ -97,6 +97,7 @@ impl Meter {
         let mut sum_metric = |name| self.market.cluster().sum_metric(name);
         let charge = sum_metric("fuel_total")
             + sum_metric("escrow_fuel_total")
+            + sum_metric("ledger_fuel_total")
             + TURN_FUEL * (sum_metric("turns_total") + sum_metric("escrow_messages_total"))
             + sum_metric("built_in_work_ns_total");
         [charge, sum_metric("batch_bytes_total")]

@@ -117,9 +117,15 @@ fn salvage_without_one_disk_has_every_confirmed_turn() {
 
 #[test]
 fn cluster_of_a_forced_salvage_runs_a_new_workload_and_stops_no_channel() {
-    for seed in 0..6 {
-        let Remains { store, report, .. } = salvage_loaded_cluster(seed, seed as usize % 3, 4 - seed as usize % 3);
-        assert!(!report.damaged_shards.is_empty(), "seed {seed}: {report:?}");
+    // No shard is damaged if the one intact node has a replica of each. Each `lost_count` needs two damaged clusters.
+    let mut damaged_counts = [0; 3];
+    for seed in 0..18 {
+        let lost_count = seed as usize % 3;
+        if damaged_counts[lost_count] == 2 {
+            continue;
+        }
+        let Remains { store, report, .. } = salvage_loaded_cluster(seed, lost_count, 4 - lost_count);
+        damaged_counts[lost_count] += usize::from(!report.damaged_shards.is_empty());
         run_after_restore(seed, &store, async |simulation| {
             let administration = simulation.open_session(&ADMIN_TOKEN).await?;
             let shard_count = simulation.cluster.borrow().find_newest_map().map_or(0, |map| map.shard_count());
@@ -134,4 +140,5 @@ fn cluster_of_a_forced_salvage_runs_a_new_workload_and_stops_no_channel() {
             Workload::set_up(simulation, administration, 9).await?.run_probe().await
         });
     }
+    assert_eq!(damaged_counts, [2; 3]);
 }
