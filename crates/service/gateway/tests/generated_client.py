@@ -105,8 +105,10 @@ class GeneratedClientTest(unittest.TestCase):
         send_in_session("submit_call", 1000, body=models.FenceCommand(True), expected_status=204)
         self.assertEqual(send_in_session("get_position").admitted_sequence, 1000)
         self.assertEqual(send_in_session("get_call_state", 999).state, "replyless")
-        grant = send_in_session("claim_session", body=models.Claim(0)).to_dict()
-        self.assertEqual((grant["is_granted"], grant["epoch"]), (True, 1))
+        answer = send_in_session("claim_session", body=models.Claim(0))
+        self.assertEqual((answer.is_granted, answer.epoch), (False, 1))
+        answer = send_in_session("claim_session", body=models.Claim(answer.epoch))
+        self.assertEqual((answer.is_granted, answer.epoch), (True, 2))
         send_in_session("close_session", expected_status=204)
         self.assertEqual(send_in_session("get_position", expected_status=410).error.code, "SessionEnded")
 
