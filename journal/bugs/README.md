@@ -17,6 +17,7 @@ Each note records how a bug was found, its cause, its fix and its test. The open
 | [auction-refunded-bid](auction-refunded-bid.md) | A refunded bid decided an auction |
 | [audit-never-ends](audit-never-ends.md) | An audit did not end during an outage, once 256 calls waited |
 | [audit-omits-unregistered-ledger](audit-omits-unregistered-ledger.md) | After a loss on shard 1, `audit` omitted ledgers and reported success |
+| [audit-scan-is-uncharged](audit-scan-is-uncharged.md) | No account pays for the scan of an audit (open) |
 | [audit-trusts-imitation-ledger](audit-trusts-imitation-ledger.md) | `kenvat audit` believed an imitation ledger |
 | [auditor-of-first-release](auditor-of-first-release.md) | `revoke_mint` left an auditor facet of 0.1.0 valid |
 | [backlog-read-is-quadratic](backlog-read-is-quadratic.md) | Reading a backlog of replies after a restart took quadratic time |

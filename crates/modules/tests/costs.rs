@@ -329,10 +329,8 @@ fn measure_all_methods() -> Vec<Cost> {
     groups.into_iter().flat_map(measure_group).collect()
 }
 
-#[test]
-fn no_method_allocates_or_writes_more_than_its_charge_covers() {
-    let (costs, mut excesses) = (measure_all_methods(), Vec::new());
-    assert!(costs.iter().filter(|cost| cost.is_accepted).count() >= 70, "the arguments are not legal");
+fn assert_charges_cover(costs: impl Iterator<Item = Cost>) {
+    let mut excesses = Vec::new();
     for Cost { name, charge, allocated_bytes, written_bytes, .. } in costs {
         if allocated_bytes as f64 > MAX_ALLOCATED_BYTES_PER_UNIT * charge as f64
             || written_bytes as f64 > MAX_WRITTEN_BYTES_PER_UNIT * charge as f64
@@ -341,6 +339,24 @@ fn no_method_allocates_or_writes_more_than_its_charge_covers() {
         }
     }
     assert!(excesses.is_empty(), "{excesses:#?}");
+}
+
+fn is_accepted_audit(cost: &Cost) -> bool {
+    cost.is_accepted && cost.name.starts_with("audit with ")
+}
+
+#[test]
+fn no_method_but_audit_allocates_or_writes_more_than_its_charge_covers() {
+    let costs = measure_all_methods();
+    assert!(costs.iter().filter(|cost| cost.is_accepted).count() >= 70, "the arguments are not legal");
+    assert_charges_cover(costs.into_iter().filter(|cost| !is_accepted_audit(cost)));
+}
+
+/// See `journal/bugs/audit-scan-is-uncharged.md`.
+#[test]
+#[should_panic(expected = "audit with 1 bytes")]
+fn known_issue_audit_allocates_no_more_than_its_charge_covers() {
+    assert_charges_cover(measure_all_methods().into_iter().filter(is_accepted_audit));
 }
 
 #[test]

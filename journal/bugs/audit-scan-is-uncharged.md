@@ -1,0 +1,13 @@
+# No account pays for the scan of an audit (open)
+
+The test of each method's charge found that an `audit` of an item ledger allocates 1.06 MB and is charged 39,000 units, 27 bytes per unit against
+a limit of 16. The Wasm ledger ran the scan in the caller's turns.
+
+The ledger service keeps no running totals. Each round of audits scans the purses, items and holds of all ledgers on every shard, as background work that
+belongs to no account. Rounds are shared, start at most once a second, and read 512 records per slice, so more callers add no work. But one caller can
+keep every shard scanning, and the cost grows with the other accounts' purses. Its effect on their latency has not been measured.
+
+Adding the scan's fuel to the metric `ledger_fuel_total` would pass the test and charge nobody. A fix either keeps running totals per ledger, and scans only
+for the operator, or charges each round to its callers.
+
+The test is `known_issue_audit_allocates_no_more_than_its_charge_covers`.
