@@ -86,3 +86,16 @@ A hostile issuer on real nodes then queued 700,000 calls behind its own silent p
 `max_pending_calls`. They took 1.2 GB. The revocation that ended them took over 3 s in a debug build, as did each failover, so every
 next leader lost its shards in turn. The limit is now an eighth of that, applies also on the purse's shard, and falls to 4,096 once
 2^17 calls of all accounts wait. Ending 93,750 calls at once still cost the leader its term, so a revocation and a cancel end them in slices.
+
+A review of the code found these:
+
+- **Two issues gave one item different metadata.** The item was redeemed before the first one's reservation had ended. The second now waits for that.
+- A debit from before `enable_journal` returned without an entry, an empty `settle` got an entry in the feed, and three years of audits
+  would have exhausted a cut number of 32 bits.
+
+## Open defects
+
+- A payout cannot wait for the registration of its new purse, so its receipt can precede that at the home, whose `recover_purses` then
+  skips the shard. The receipt would have to wait for the home's answer, as it does for a policy's, which needs a stored record.
+- By the code of `advance_stage`, a shard that a forced salvage has returned to `Draining` has no transition for the root's later commands,
+  nor one at `Frozen` for `Resume`. It cannot simply import, because the other shards may have deleted the ledgers whose messages it awaits.

@@ -45,7 +45,7 @@ pub struct Escrow {
     timeout_scan: Option<TimeoutScan>,
     feed: SettlementFeed,
     /// The latest cut of the ledgers' audit, which every message to a ledger service carries.
-    cut_number: u32,
+    cut_number: u64,
     /// Whether the cluster's ledgers are native services. Wasm ledgers get other messages, and have no feed.
     pub is_ledger_native: bool,
 }
@@ -76,13 +76,13 @@ impl Escrow {
     /// Returns the highest number that [`Self::observe_cut`] or a ledger's `add` has reported. The shard's ledger service must
     /// take that cut before it handles another message.
     #[inline]
-    pub fn cut_number(&self) -> u32 {
+    pub fn cut_number(&self) -> u64 {
         self.cut_number
     }
 
     /// Must report the cut number of the shard's ledger service before each operation.
     #[inline]
-    pub fn observe_cut(&mut self, cut_number: u32) {
+    pub fn observe_cut(&mut self, cut_number: u64) {
         self.cut_number = self.cut_number.max(cut_number);
     }
 

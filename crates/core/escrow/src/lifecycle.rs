@@ -43,7 +43,7 @@ impl Operation<'_> {
 
     #[inline]
     pub fn add_offer(&mut self, message: &Message, has_journal: bool) -> MethodResult {
-        decode_arguments!(message, "add", id: OfferId, hold: HoldKey, account: u64, agent: Handle, destination: Handle, terms: Terms, origin: Option<(u64, bool)>, cut_number: Option<u32>);
+        decode_arguments!(message, "add", id: OfferId, hold: HoldKey, account: u64, agent: Handle, destination: Handle, terms: Terms, origin: Option<(u64, bool)>, cut_number: Option<u64>);
         self.escrow.observe_cut(cut_number.unwrap_or(0));
         let Terms { give, want, data, deadline_us, timeout_us, is_cancellable } = terms;
         let timeout_start_us = self.time_us.saturating_add(self.host.get_max_clock_lag_us());

@@ -129,6 +129,10 @@ impl Operation<'_> {
     /// Records the settlement that the agent's `message` has proposed, and sends it to the shards of its holds and purses.
     #[inline]
     fn send_settlement(&mut self, message: &Message, shares: &[OfferShare<'_>], fees: &[FeeShare<'_>]) {
+        // Without an offer, every fee is empty.
+        if shares.is_empty() {
+            return;
+        }
         let (id_epoch, agent) = (self.host.get_id_epoch(), (message.sender, message.account));
         let number = self.escrow.feed.append_settlement(agent, shares, fees, (self.time_us, id_epoch));
         for (shard, apply) in build_settlement(self.escrow.id.shard(), number, shares, fees) {

@@ -26,7 +26,7 @@ use crate::steps::StepId;
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Envelope {
     /// The sender's latest audit cut.
-    pub cut_number: u32,
+    pub cut_number: u64,
     pub message: PeerMessage,
 }
 

@@ -167,7 +167,7 @@ impl Apply {
 
     /// `cut_number` is that of the service on the shard of `escrow`.
     #[inline]
-    pub fn into_message(self, escrow: VatId, receiver: ShardId, cut_number: u32) -> Message {
+    pub fn into_message(self, escrow: VatId, receiver: ShardId, cut_number: u64) -> Message {
         let account = self.account;
         Envelope { cut_number, message: PeerMessage::Apply(self) }.to_message(escrow, account, receiver)
     }
@@ -198,7 +198,7 @@ pub fn build_refund(hold: HoldId, account: AccountId, reply: Option<ReplyTarget>
 }
 
 /// Returns the message that tells the shard of an accepted offer's hold that the offer is open, if it is a keyed one.
-pub fn create_opening_notice(offer: &DecidedOffer<'_>, escrow: VatId, cut_number: u32) -> Option<Message> {
+pub fn create_opening_notice(offer: &DecidedOffer<'_>, escrow: VatId, cut_number: u64) -> Option<Message> {
     let message = PeerMessage::OfferOpened(offer.reply.filter(|_| offer.is_keyed())?);
     Some(Envelope { cut_number, message }.to_message(escrow, offer.account, offer.hold.purse.shard()))
 }

@@ -191,6 +191,15 @@ fn entries_have_the_offers_and_fees_of_committed_settlements() {
 }
 
 #[test]
+fn settlement_without_an_offer_has_no_entry() {
+    let mut fixture = Fixture::new(Quotas::default());
+    let arguments = (Vec::<Allocation>::new(), Vec::<Fee<Handle>>::new());
+    fixture.send_call(AGENT, fixture.create_decision("settle", &arguments));
+    fixture.commit();
+    assert_eq!(fixture.read_page(None), SettlementPage { entries: Vec::new(), next: 1, missed_count: 0 });
+}
+
+#[test]
 fn every_cursor_yields_each_later_settlement_once() {
     let mut fixture = Fixture::new(Quotas::default());
     for swap_count in [1, 700, 3, 296] {

@@ -55,7 +55,7 @@ impl<Step> Audit<Step> {
     /// Must precede the handling of each message with `cut_number`. Returns whether it has crossed this shard's cut, so that
     /// [`Self::record_late_effect`] must get its effects.
     #[inline]
-    pub fn observe_cut(&mut self, cut_number: u32, host: &mut impl AuditHost) -> bool {
+    pub fn observe_cut(&mut self, cut_number: u64, host: &mut impl AuditHost) -> bool {
         if cut_number > self.counters.cut_number {
             self.take_cut(cut_number, host);
         }
@@ -63,7 +63,7 @@ impl<Step> Audit<Step> {
     }
 
     #[cold]
-    fn take_cut(&mut self, cut_number: u32, host: &mut impl AuditHost) {
+    fn take_cut(&mut self, cut_number: u64, host: &mut impl AuditHost) {
         self.counters.cut_number = cut_number;
         let (mut sums, unacknowledged, start_us) =
             (HashMap::default(), host.list_sent_sequences(), host.get_steady_time_us());
@@ -90,15 +90,15 @@ impl<Step> Audit<Step> {
         }
     }
 
-    fn find_count(&mut self, round: u32) -> Option<&mut Count> {
+    fn find_count(&mut self, round: u64) -> Option<&mut Count> {
         self.cut.count.as_mut().filter(|_| round == self.counters.cut_number)
     }
 
-    fn report_loss(&mut self, round: u32) {
+    fn report_loss(&mut self, round: u64) {
         self.messages.push((COORDINATOR, AuditMessage::Lost(round, self.counters.cut_number)));
     }
 
-    pub(super) fn handle_cut(&mut self, round: u32, omitted_shards: Vec<ShardId>, host: &mut impl AuditHost) {
+    pub(super) fn handle_cut(&mut self, round: u64, omitted_shards: Vec<ShardId>, host: &mut impl AuditHost) {
         self.observe_cut(round, host);
         match self.find_count(round) {
             Some(count) => count.omitted_shards = Some(omitted_shards),
@@ -131,7 +131,7 @@ impl<Step> Audit<Step> {
         Ok(())
     }
 
-    pub(super) fn handle_poll(&mut self, round: u32, host: &mut impl AuditHost) {
+    pub(super) fn handle_poll(&mut self, round: u64, host: &mut impl AuditHost) {
         let now_us = host.get_steady_time_us();
         let is_overdue = |start_us: u64| start_us + MISSING_SHARD_US <= now_us;
         let awaited_shards = match &mut self.cut {
@@ -155,7 +155,7 @@ impl<Step> Audit<Step> {
 
     pub(super) fn start_collection(
         &mut self,
-        round: u32,
+        round: u64,
         ledgers: Vec<VatId>,
         group: Vec<ShardId>,
         host: &mut impl AuditHost,
@@ -168,7 +168,7 @@ impl<Step> Audit<Step> {
         self.cut.collection = Some(Collection { sums, start_us, awaited_shards: group.into_iter().collect() });
     }
 
-    pub(super) fn send_sums(&mut self, receiver: ShardId, round: u32, ledgers: &[VatId]) {
+    pub(super) fn send_sums(&mut self, receiver: ShardId, round: u64, ledgers: &[VatId]) {
         let count = self.cut.count.take_if(|_| round == self.counters.cut_number);
         let select_sums = |count: Count| {
             ledgers.iter().filter_map(|ledger| count.sums.get(ledger).map(|&sums| (*ledger, sums))).collect()
@@ -176,7 +176,7 @@ impl<Step> Audit<Step> {
         self.messages.push((receiver, AuditMessage::Sums(round, count.map(select_sums))));
     }
 
-    pub(super) fn handle_sums(&mut self, origin: ShardId, round: u32, sums: Option<LedgerSums>) {
+    pub(super) fn handle_sums(&mut self, origin: ShardId, round: u64, sums: Option<LedgerSums>) {
         let (Some(collection), Some(sums), true) = (&mut self.cut.collection, sums, round == self.counters.cut_number)
         else {
             return self.report_loss(round);

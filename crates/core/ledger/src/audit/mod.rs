@@ -77,32 +77,32 @@ pub enum AuditMessage {
     Report(Vec<(VatId, u64, Sums)>, Vec<ShardId>),
 
     /// From the coordinator to every shard except the listed ones.
-    Cut(u32, Vec<ShardId>),
+    Cut(u64, Vec<ShardId>),
     /// The sender has counted its records, and its messages from before the cut have been applied. `max_peer` is the highest shard
     /// to which it had sent any.
     Flushed {
-        round: u32,
+        round: u64,
         max_peer: ShardId,
         scan_time_us: u64,
     },
     /// From the coordinator to a shard that it awaits.
-    Poll(u32),
+    Poll(u64),
     /// With the shards that the sender awaits, or `None` if it has nothing left to do in that round.
-    Progress(u32, Option<Vec<ShardId>>),
+    Progress(u64, Option<Vec<ShardId>>),
     /// From the coordinator to the first shard of a group, with the ledgers and the whole group.
-    CollectGroup(u32, Vec<VatId>, Vec<ShardId>),
-    Collect(u32, Vec<VatId>),
+    CollectGroup(u64, Vec<VatId>, Vec<ShardId>),
+    Collect(u64, Vec<VatId>),
     /// `None` if the sender no longer has its count.
-    Sums(u32, Option<LedgerSums>),
-    GroupSums(u32, LedgerSums),
+    Sums(u64, Option<LedgerSums>),
+    GroupSums(u64, LedgerSums),
     /// The round cannot complete. The second field is the sender's cut number, which the next round must exceed.
-    Lost(u32, u32),
+    Lost(u64, u64),
 }
 
 /// The audit's durable state.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Counters {
-    cut_number: u32,
+    cut_number: u64,
     /// The highest `run` that this shard has requested.
     last_run: u64,
 }
@@ -145,7 +145,7 @@ impl<Step> Audit<Step> {
 
     /// Every message of the service and of the shard's escrow carries this number.
     #[inline]
-    pub fn cut_number(&self) -> u32 {
+    pub fn cut_number(&self) -> u64 {
         self.counters.cut_number
     }
 

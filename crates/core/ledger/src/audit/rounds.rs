@@ -23,7 +23,7 @@ pub struct Rounds {
     /// The shards that the next round omits, if it has a subject that allows that.
     omitted_shards: Vec<ShardId>,
     earliest_start_us: u64,
-    max_cut_number: u32,
+    max_cut_number: u64,
     /// It can exceed the number that this shard's worker knows.
     shard_count: u32,
 }
@@ -35,7 +35,7 @@ struct Request {
 }
 
 struct Round {
-    number: u32,
+    number: u64,
     subjects: BTreeMap<Subject, Request>,
     shard_count: u32,
     /// In ascending order.
@@ -96,7 +96,7 @@ impl Rounds {
     }
 
     /// Returns the current round, if that has `number` and awaits `shard`.
-    fn find_round(&mut self, shard: ShardId, number: u32) -> Option<&mut Round> {
+    fn find_round(&mut self, shard: ShardId, number: u64) -> Option<&mut Round> {
         self.round.as_mut().filter(|round| round.number == number && round.awaited_shards.contains_key(&shard))
     }
 
@@ -172,7 +172,7 @@ impl<Step> Audit<Step> {
     pub(super) fn handle_flush(
         &mut self,
         origin: ShardId,
-        number: u32,
+        number: u64,
         max_peer: ShardId,
         scan_time_us: u64,
         host: &mut impl AuditHost,
@@ -202,7 +202,7 @@ impl<Step> Audit<Step> {
     pub(super) fn handle_progress(
         &mut self,
         origin: ShardId,
-        number: u32,
+        number: u64,
         missing_shards: Option<Vec<ShardId>>,
         host: &mut impl AuditHost,
     ) {
@@ -215,7 +215,7 @@ impl<Step> Audit<Step> {
         }
     }
 
-    pub(super) fn handle_loss(&mut self, origin: ShardId, number: u32, cut_number: u32, host: &mut impl AuditHost) {
+    pub(super) fn handle_loss(&mut self, origin: ShardId, number: u64, cut_number: u64, host: &mut impl AuditHost) {
         self.rounds.max_cut_number = self.rounds.max_cut_number.max(cut_number);
         if self.rounds.find_round(origin, number).is_some() {
             self.rounds.abort_round(host.get_steady_time_us());
@@ -225,7 +225,7 @@ impl<Step> Audit<Step> {
     pub(super) fn handle_group_sums(
         &mut self,
         origin: ShardId,
-        number: u32,
+        number: u64,
         sums: LedgerSums,
         host: &mut impl AuditHost,
     ) {

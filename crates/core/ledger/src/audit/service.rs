@@ -60,13 +60,13 @@ impl LedgerService {
         (&mut self.audit, ServiceHost { store: &mut self.store, steps: &self.steps, host })
     }
 
-    pub fn cut_number(&self) -> u32 {
+    pub fn cut_number(&self) -> u64 {
         self.audit.cut_number()
     }
 
     /// Must precede the handling of any message that carries `cut_number`, also by the shard's escrow.
     #[inline]
-    pub fn observe_cut(&mut self, cut_number: u32, host: &mut dyn Host) -> Result<(), StateError> {
+    pub fn observe_cut(&mut self, cut_number: u64, host: &mut dyn Host) -> Result<(), StateError> {
         let (audit, mut host) = self.lend_audit(host);
         audit.observe_cut(cut_number, &mut host);
         Ok(())
@@ -76,7 +76,7 @@ impl LedgerService {
 impl Operation<'_> {
     /// Must precede the handling of `message`, which was sent with `cut_number`.
     #[inline]
-    pub fn observe_message(&mut self, cut_number: u32, message: &PeerMessage) {
+    pub fn observe_message(&mut self, cut_number: u64, message: &PeerMessage) {
         let (audit, mut host) = self.service.lend_audit(self.host);
         if audit.observe_cut(cut_number, &mut host) {
             message.visit_unit_effects(|ledger, unit_change| audit.record_late_effect(ledger, unit_change, 0));

@@ -34,7 +34,7 @@ struct Host {
     /// The balance at the start of the scan, and its remaining steps.
     scan: (i128, u32),
     /// By peer, the number of messages that were sent, and those of them that it has not handled, with their cut numbers.
-    channels: BTreeMap<ShardId, (u64, VecDeque<(u32, Message)>)>,
+    channels: BTreeMap<ShardId, (u64, VecDeque<(u64, Message)>)>,
 }
 
 impl AuditHost for Host {
@@ -85,7 +85,7 @@ impl Shard {
         }
     }
 
-    fn handle_message(&mut self, origin: ShardId, cut_number: u32, message: Message) {
+    fn handle_message(&mut self, origin: ShardId, cut_number: u64, message: Message) {
         let is_late = self.audit.observe_cut(cut_number, &mut self.host);
         match message {
             Message::Audit(message) => self.audit.handle_message(origin, message, &mut self.host),
@@ -286,6 +286,14 @@ fn partial_report_omits_the_stopped_shards() {
 fn round_exceeds_the_cut_number_of_a_shard_that_is_ahead() {
     let mut cluster = Cluster::new(3, 0);
     cluster.shards[3].audit.counters.cut_number = 1000;
+    cluster.fail_over(3);
+    cluster.assert_balanced();
+}
+
+#[test]
+fn cut_numbers_continue_beyond_32_bits() {
+    let mut cluster = Cluster::new(3, 0);
+    cluster.shards[3].audit.counters.cut_number = u32::MAX.into();
     cluster.fail_over(3);
     cluster.assert_balanced();
 }

@@ -69,7 +69,7 @@ pub(super) fn create_lost_refusal() -> Refusal {
 /// Returns the answer of `escrow` to the `check_holds` of a ledger that was imported on `shard`.
 pub fn report_unknown_holds(
     holds: Vec<HoldId>,
-    (escrow, cut_number): (VatId, u32),
+    (escrow, cut_number): (VatId, u64),
     account: AccountId,
     shard: ShardId,
 ) -> Message {

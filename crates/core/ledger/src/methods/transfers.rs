@@ -87,6 +87,11 @@ impl Operation<'_> {
         let wait = self.check_debit(call, (source, &transfer.amount), settings, clearance);
         if let Some(text) = &transfer.metadata {
             self.service.store.check_metadata(call.ledger, transfer.amount.items(), text, self.host)?;
+            // An item can return to the treasury before the reservation of its last issue has ended.
+            if matches!(wait, Ok(None)) && self.service.steps.has_pending_metadata(call.ledger, transfer.amount.items())
+            {
+                return Ok(Err(Wait::Balance(source.purse)));
+            }
         }
         Ok(wait?.map_or(Ok(source), Err))
     }
@@ -109,8 +114,7 @@ impl Operation<'_> {
         };
         if !is_local {
             self.take_amount(call, source, Some(destination.id), settings)?;
-            let reservation =
-                Reservation { source: Some(source), key, is_early: false, is_journaled: settings.has_journal() };
+            let reservation = Reservation { source: Some(source), key, is_early: false };
             return Ok(Progress::Reserved(reservation, Debit::new(Some(source), destination.shard(), 0)));
         }
         let recipient = self.check_recipient(call, &transfer.amount, settings)?;
@@ -149,7 +153,7 @@ impl Operation<'_> {
             };
             let Ok(source) = self.check_transfer(call, transfer, &settings, &clearance)? else { return Ok(None) };
             self.take_amount(call, source, Some(destination.id), &settings)?;
-            let reservation = Reservation { source: Some(source), key, is_early: true, is_journaled: false };
+            let reservation = Reservation { source: Some(source), key, is_early: true };
             Ok(Some((reservation, Debit::new(Some(source), destination.shard(), 0))))
         };
         try_debit().or_else(|failure| failure.into_refusal().map(|_| None))
@@ -177,7 +181,7 @@ impl Operation<'_> {
         if shard != self.shard() {
             return_if_waiting!(clearance.step.is_none().then_some(Wait::Clearance));
             source.map(|source| self.take_amount(call, source, None, settings)).transpose()?;
-            let reservation = Reservation { source, key, is_early: false, is_journaled: settings.has_journal() };
+            let reservation = Reservation { source, key, is_early: false };
             return Ok(Progress::Reserved(reservation, Debit::new(source, shard, partition)));
         }
         let purse = self.service.store.create_purse(settings.describe_new_purse(partition), call.owner, self.host)?;
@@ -349,11 +353,9 @@ impl Operation<'_> {
     pub fn return_debit(&mut self, call: &Call, reservation: &Reservation) -> Result<(), StateError> {
         let (Some(source), Some(amount)) = (reservation.source, call.get_debit_amount()) else { return Ok(()) };
         self.service.store.reverse_debit(source, amount, self.host)?;
-        if reservation.is_journaled {
-            let settings = self.get_settings(call.ledger)?;
-            self.record_entry(&settings, EntryKind::Reversal, source.purse, amount, Details::default())?;
-        }
-        Ok(())
+        // Also if the debit has preceded the journal, whose entries have shown the balance without it.
+        let settings = self.get_settings(call.ledger)?;
+        self.record_entry(&settings, EntryKind::Reversal, source.purse, amount, Details::default())
     }
 }
 

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use self::offers::OfferPosition;
 pub use self::offers::Viewer;
-use crate::call::{Call, Order};
+use crate::call::{Call, Method, Order};
 use crate::call_limits::get_weight;
 use crate::encoding::implement_slot_record;
 use crate::ids::{LedgerObject, PurseKey};
@@ -89,8 +89,6 @@ pub struct Reservation {
     pub key: Option<NewKey>,
     /// Whether the entry may still release it.
     pub is_early: bool,
-    /// Whether the journal has its `debit` entry.
-    pub is_journaled: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -150,12 +148,22 @@ pub struct Steps {
     offers: BTreeMap<OfferPosition, Slot>,
     /// By ledger, without those of `create_purse`.
     reservation_counts: HashMap<VatId, u32>,
+    /// By ledger and item, the reservations of issues that will store its metadata when they end. No entry is 0.
+    metadata_counts: HashMap<(VatId, u64), u32>,
     /// The weight of each account's steps. No entry is 0.
     weights: HashMap<AccountId, u64>,
     /// The steps that may be able to advance. A superfluous slot is harmless.
     ready_slots: VecDeque<Slot>,
     /// How many of the first `ready_slots` are those from [`Self::open`].
     unchecked_count: usize,
+}
+
+/// Returns the items to which `call` gives metadata.
+fn get_described_items(call: &Call) -> &[u64] {
+    match &call.method {
+        Method::Transfer(transfer) if transfer.metadata.is_some() => transfer.amount.items(),
+        _ => &[],
+    }
 }
 
 impl Step {
@@ -174,6 +182,7 @@ impl Steps {
             lanes: Lanes::default(),
             offers: BTreeMap::new(),
             reservation_counts: HashMap::default(),
+            metadata_counts: HashMap::default(),
             weights: HashMap::default(),
             ready_slots: VecDeque::new(),
             unchecked_count: 0,
@@ -240,6 +249,11 @@ impl Steps {
 
     pub fn has_ledger_reservation(&self, ledger: VatId) -> bool {
         self.reservation_counts.contains_key(&ledger)
+    }
+
+    /// Returns whether the end of a reservation may still give metadata to one of `items`.
+    pub fn has_pending_metadata(&self, ledger: VatId, items: &[u64]) -> bool {
+        items.iter().any(|&item| self.metadata_counts.contains_key(&(ledger, item)))
     }
 
     /// Returns the step that has reserved `key`, with its call and its reservation.
@@ -368,6 +382,9 @@ impl Steps {
                 if let Some(source) = source {
                     enter_lane(Lane::Reserved(source.purse));
                     *self.reservation_counts.entry(call.ledger).or_default() += 1;
+                    for &item in get_described_items(call) {
+                        *self.metadata_counts.entry((call.ledger, item)).or_default() += 1;
+                    }
                 }
             }
             State::Joined(first) => enter_lane(Lane::Joined(*first)),
@@ -391,7 +408,7 @@ impl Steps {
         else {
             return;
         };
-        let ledger = call.ledger;
+        let (ledger, call) = (call.ledger, call.clone());
         key.into_iter().for_each(|key| self.end_wait(Wait::Key(key.id)));
         let Some(source) = source else { return };
         self.ready_slots.extend(self.lanes.get_first(Lane::Wait(Wait::Balance(source.purse))));
@@ -399,6 +416,13 @@ impl Steps {
         *count -= 1;
         if *count == 0 {
             self.reservation_counts.remove(&ledger);
+        }
+        for &item in get_described_items(&call) {
+            let count = self.metadata_counts.entry((ledger, item)).or_default();
+            *count -= 1;
+            if *count == 0 {
+                self.metadata_counts.remove(&(ledger, item));
+            }
         }
     }
 

@@ -309,7 +309,7 @@ impl Cluster {
                 self.cancelled_offer_ids.push(decode_payload::<(u64,)>(&message.payload, &mut []).unwrap().0);
             }
             MessageKind::Call { method, reply, .. } if method.starts_with(b"add") => {
-                type Arguments = (u64, (u64, u64), u64, Handle, Handle, Terms, (u64, bool), u32);
+                type Arguments = (u64, (u64, u64), u64, Handle, Handle, Terms, (u64, bool), u64);
                 let (id, (purse, offer_key), _, _, _, terms, ..): Arguments =
                     decode_payload(&message.payload, &mut [REFERENCE; 2]).unwrap();
                 let hold = HoldKey { purse: PurseKey { vat: message.sender, id: purse }, offer_key };

@@ -1,9 +1,10 @@
 //! The decisions of an escrow, with holds and destinations on different shards.
 
-use kenvat_interface::{Amount, Handle, NoArguments, Outcome, Receipt};
+use kenvat_interface::{Amount, Handle, NoArguments, Outcome, Page, Receipt};
+use kenvat_ledger::ids::LedgerObject;
 use kenvat_ledger::settlement::{FeeShare, OfferShare, build_settlement};
-use kenvat_protocol::Status;
 use kenvat_protocol::message::ObjectReference;
+use kenvat_protocol::{AccountId, Role, ShardId, Status, VatId};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -173,4 +174,34 @@ fn payout_to_a_closed_purse_gives_a_reference_only_after_the_policy_has_approved
         assert_eq!((receipt.outcome, receipt.reason.is_none()), (Outcome::Paid, is_approved));
         assert_eq!(reply.references.first().map(|purse| cluster.get_balance(purse)), is_approved.then_some(10));
     }
+}
+
+#[test]
+#[should_panic(expected = "the recovery omits the purse of an earlier receipt")]
+fn known_issue_recovery_lists_the_first_purse_that_a_payout_has_created_on_a_shard() {
+    let mut cluster = Cluster::new();
+    let mint = cluster.create_ledger(false);
+    let source = cluster.open_purse(&mint, 2, 10);
+    cluster.account = AccountId(VatId::new(ShardId(1), Role::Account, 2).0);
+    let destination = cluster.open_purse(&mint, 3, 0);
+    cluster.call(&destination, "close", &NoArguments, &[]).decode::<()>();
+    cluster.account = ACCOUNT;
+    let call = cluster.start_offer(get_caller(2), &source, 1, &destination, 10);
+    cluster.run_until_idle();
+    // The registration of shard 3 does not reach the home yet.
+    cluster.stopped_shards.insert(1);
+    let offer = cluster.offers[0].clone();
+    let share = OfferShare { offer: offer.to_decided_offer(), payout: &offer.give, change: None, payer_index: None };
+    for (shard, apply) in build_settlement(ESCROW.shard(), 1, &[share], &[]) {
+        cluster.send_message(ESCROW.shard(), apply.into_message(ESCROW, shard, 0));
+    }
+    cluster.run_until_idle();
+    let purse = cluster.replies[&call].references[0].clone();
+    let facet = LedgerObject::Recovery.to_reference(mint.vat);
+    let recovery = cluster.start_call(ACCOUNT.home_vat(), &facet, "recover_purses", &NoArguments, &[]);
+    cluster.stopped_shards.clear();
+    cluster.run_until_idle();
+    let reply = &cluster.replies[&recovery];
+    assert_eq!(reply.decode::<Page<Handle>>().next, None);
+    assert!(reply.references.contains(&purse), "the recovery omits the purse of an earlier receipt");
 }

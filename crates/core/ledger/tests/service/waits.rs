@@ -1,6 +1,9 @@
 //! What ends a call that waits for a verdict, a flow or an unavailable shard, and whom it delays.
 
-use kenvat_interface::{Handle, HoldInfo, IdempotencyKey, LedgerInfo, NoArguments, Outcome, Page, Receipt};
+use kenvat_interface::{
+    EntryKind, Handle, HoldInfo, IdempotencyKey, ItemRange, LedgerInfo, NoArguments, Outcome, Page, Receipt, Statement,
+    Supply,
+};
 use kenvat_ledger::ids::{get_service_vat, locate_object};
 use kenvat_protocol::codec::encode_value;
 use kenvat_protocol::message::ObjectReference;
@@ -243,4 +246,40 @@ fn call_waits_without_effect_while_its_flow_exceeds_its_window() {
     cluster.advance_time(1_000);
     assert_eq!((cluster.get_status(transfer), cluster.replies[&reads[0]].decode::<u64>()), (Some(Status::Ok), 7));
     assert_eq!(cluster.shards[0].service.admit_call(CALLER, ACCOUNT, false), Ok(()));
+}
+
+#[test]
+fn issue_of_a_redeemed_item_waits_for_the_metadata_of_its_first_issue() {
+    let mut cluster = Cluster::new();
+    let mint = cluster.create_ledger_with_supply(Supply::Items(ItemRange { first: 1, last: 2 }), false);
+    let [near_purse, far_purse] = [1, 3].map(|shard| cluster.open_purse(&mint, shard, 0));
+    let first = cluster.start_call(get_caller(4), &mint, "issue", &(REFERENCE, [1_u64], "first"), &[&far_purse]);
+    (0..3).for_each(|_| _ = cluster.run_round());
+    // The item is credited, and the end of its reservation is delayed.
+    cluster.stopped_shards.insert(4);
+    cluster.call(&mint, "redeem", &(REFERENCE, [1_u64]), &[&far_purse]).decode::<()>();
+    cluster.fail_over(1);
+    cluster.call(&mint, "issue", &(REFERENCE, [2_u64], "other item"), &[&near_purse]).decode::<()>();
+    let second = cluster.start_call(CALLER, &mint, "issue", &(REFERENCE, [1_u64], "second"), &[&near_purse]);
+    cluster.stopped_shards.clear();
+    cluster.run_until_idle();
+    assert_eq!([first, second].map(|call| cluster.get_status(call)), [Status::Ok, Status::InvalidArgument].map(Some));
+    cluster.assert_nothing_waits();
+}
+
+#[test]
+fn journal_has_the_reversal_of_a_debit_from_before_its_start() {
+    let (mut cluster, mint, [first, second, _]) = open_purses(false);
+    let closed_purse = cluster.open_purse(&mint, 3, 0);
+    cluster.call(&closed_purse, "close", &NoArguments, &[]).decode::<()>();
+    start_transfer(&mut cluster, get_caller(4), [&second, &closed_purse], 3, None);
+    cluster.run_round();
+    cluster.stopped_shards.insert(4);
+    cluster.call(&mint, "enable_journal", &(10,), &[]).decode::<()>();
+    cluster.call(&first, "transfer", &(REFERENCE, 1), &[&second]).decode::<()>();
+    cluster.stopped_shards.clear();
+    cluster.run_until_idle();
+    let entries = cluster.call(&second, "get_statement", &NoArguments, &[]).decode::<Statement>().entries;
+    let changes = Vec::from_iter(entries.iter().map(|entry| (entry.kind, entry.balance)));
+    assert_eq!(changes, [(EntryKind::Reversal, Some(11)), (EntryKind::Credit, Some(8))]);
 }
