@@ -93,9 +93,14 @@ A review of the code found these:
 - A debit from before `enable_journal` returned without an entry, an empty `settle` got an entry in the feed, and three years of audits
   would have exhausted a cut number of 32 bits.
 
+## Which shards `recover_purses` reads
+
+A payout cannot wait for the registration of its new purse, so its receipt can precede that at the home. A list of shards per account
+therefore omitted the purse. Delaying the receipt until the home has answered would make it depend on a further shard. So the listing
+reads every shard that has the ledger's settings, without which no payout creates a purse. That costs a round trip per shard, and an
+outage of any of them ends the page with a cursor, whose next page waits for that shard.
+
 ## Open defects
 
-- A payout cannot wait for the registration of its new purse, so its receipt can precede that at the home, whose `recover_purses` then
-  skips the shard. The receipt would have to wait for the home's answer, as it does for a policy's, which needs a stored record.
 - By the code of `advance_stage`, a shard that a forced salvage has returned to `Draining` has no transition for the root's later commands,
   nor one at `Frozen` for `Resume`. It cannot simply import, because the other shards may have deleted the ledgers whose messages it awaits.

@@ -1,7 +1,7 @@
-//! Tells a ledger's home which shards have purses of which accounts.
+//! Tells a ledger's home which shards have purses.
 //!
 //! A purse is created only on a shard that is *registered* for its ledger and account. So the home knows where to send the settings
-//! and where to look for an account's purses, and every shard with a purse has current settings. A registration is never undone.
+//! and where to look for purses, and every shard with a purse has current settings. A registration is never undone.
 
 use std::sync::Arc;
 
@@ -86,7 +86,7 @@ impl Operation<'_> {
         Ok(())
     }
 
-    /// Records that the home of `ledger` lists this shard for `account`.
+    /// Records that the home of `ledger` has answered the registration of `account` on this shard.
     pub fn mark_registered(&mut self, ledger: VatId, account: AccountId) -> Result<(), StateError> {
         if self.is_registered(ledger, account, self.shard())? {
             return Ok(());
@@ -95,22 +95,14 @@ impl Operation<'_> {
         Owner::from_account(account).charge_bytes(REGISTRATION_BYTES.cast_signed(), self.host)
     }
 
-    /// On the home, lists `shard` among those that get the settings, and among those with purses of `account`.
-    pub fn list_shard(&mut self, ledger: VatId, account: Option<AccountId>, shard: ShardId) {
-        for scope in [0].into_iter().chain(account.map(|account| account.0)) {
-            self.host.put_value(StateKey::new(LEDGER_SHARDS, [ledger.0, scope, shard.0.into()]), Default::default());
-        }
+    /// On the home, lists `shard` among those that get the settings, and may have purses.
+    pub fn list_shard(&mut self, ledger: VatId, shard: ShardId) {
+        self.host.put_value(StateKey::new(LEDGER_SHARDS, [ledger.0, 0, shard.0.into()]), Default::default());
     }
 
     /// On the home, returns the shards that have the settings of `ledger`, in ascending order.
     pub fn list_registered_shards(&mut self, ledger: VatId) -> Result<Vec<ShardId>, StateError> {
-        self.list_account_shards(ledger, AccountId(0))
-    }
-
-    /// On the home, returns the shards that may have purses of `account`, in ascending order.
-    pub fn list_account_shards(&mut self, ledger: VatId, account: AccountId) -> Result<Vec<ShardId>, StateError> {
-        let entries =
-            self.host.scan_values(StateKey::get_prefix_range(LEDGER_SHARDS, &[ledger.0, account.0]), usize::MAX)?;
+        let entries = self.host.scan_values(StateKey::get_prefix_range(LEDGER_SHARDS, &[ledger.0, 0]), usize::MAX)?;
         Ok(entries.into_iter().map(|(key, _)| ShardId(key.parts[2] as u32)).collect())
     }
 
@@ -138,7 +130,7 @@ impl Operation<'_> {
                     Err(failure) => Err((ledger, failure.into_refusal()?.into())),
                 };
                 if settings.is_ok() {
-                    self.list_shard(ledger, Some(account), origin);
+                    self.list_shard(ledger, origin);
                 }
                 (origin, RegistrationMessage::Registered { settings, requester })
             }

@@ -172,7 +172,7 @@ impl Operation<'_> {
             mint_epoch: 0,
             has_shared_auditor: false,
         }));
-        self.list_shard(ledger, Some(issuer), self.shard());
+        self.list_shard(ledger, self.shard());
         Ok(self.mark_registered(ledger, issuer)?)
     }
 

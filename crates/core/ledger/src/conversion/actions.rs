@@ -122,7 +122,7 @@ impl Operation<'_> {
     /// Each shard keeps the settings of its own partition until the next change. On the home, those of the first one count.
     fn import_settings(&mut self, vat: VatId, settings: Settings) -> Result<(), StateError> {
         if vat == settings.ledger {
-            settings.partitions.iter().for_each(|partition| self.list_shard(vat, None, partition.shard()));
+            settings.partitions.iter().for_each(|partition| self.list_shard(vat, partition.shard()));
         }
         if vat == settings.ledger || self.find_settings(settings.ledger)?.is_none() {
             self.store_settings(Arc::new(settings));

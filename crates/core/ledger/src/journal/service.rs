@@ -120,7 +120,7 @@ impl Operation<'_> {
     /// On the home, enables the journal of the first partition, and puts `size` into the next version of the settings.
     pub fn configure_journal(&mut self, settings: &mut Settings, size: JournalSize) -> Result<(), Failure> {
         self.service.journals.configure_journal((0, settings.ledger), settings.issuer, size, self.host)?;
-        settings.partitions.iter().for_each(|vat| self.list_shard(settings.ledger, None, vat.shard()));
+        settings.partitions.iter().for_each(|vat| self.list_shard(settings.ledger, vat.shard()));
         settings.journal = Some(JournalSettings { size, version: settings.version });
         Ok(())
     }

@@ -115,14 +115,12 @@ impl Operation<'_> {
         settings: &Settings,
     ) -> Result<(), Failure> {
         let (first_shard, position) = cursor.map_or((ShardId(0), 0), |cursor| parse_cursor(scope, cursor, settings));
-        let (ledger, account, own_shard) =
-            (settings.ledger, self.service.queries.pending[&number].account, self.shard());
-        let (shards, end_cursor) = match scope {
-            _ if own_shard != ledger.shard() => {
-                (vec![own_shard], Some(SHARD_END_FLAG | u64::from(own_shard.0) << POSITION_BITS))
-            }
-            ListingScope::Account => (self.list_account_shards(ledger, account)?, None),
-            ListingScope::Partition(_) => (self.list_registered_shards(ledger)?, None),
+        let (ledger, own_shard) = (settings.ledger, self.shard());
+        let (shards, end_cursor) = if own_shard == ledger.shard() {
+            // A payout can create an account's first purse on any shard with the settings, before the home learns of it.
+            (self.list_registered_shards(ledger)?, None)
+        } else {
+            (vec![own_shard], Some(SHARD_END_FLAG | u64::from(own_shard.0) << POSITION_BITS))
         };
         let shards = VecDeque::from_iter(shards.into_iter().filter(|&shard| shard >= first_shard));
         let position = if shards.front() == Some(&first_shard) { position } else { 0 };

@@ -177,8 +177,7 @@ fn payout_to_a_closed_purse_gives_a_reference_only_after_the_policy_has_approved
 }
 
 #[test]
-#[should_panic(expected = "the recovery omits the purse of an earlier receipt")]
-fn known_issue_recovery_lists_the_first_purse_that_a_payout_has_created_on_a_shard() {
+fn recovery_lists_the_first_purse_that_a_payout_has_created_on_a_shard() {
     let mut cluster = Cluster::new();
     let mint = cluster.create_ledger(false);
     let source = cluster.open_purse(&mint, 2, 10);
