@@ -100,7 +100,8 @@ therefore omitted the purse. Delaying the receipt until the home has answered wo
 reads every shard that has the ledger's settings, without which no payout creates a purse. That costs a round trip per shard, and an
 outage of any of them ends the page with a cursor, whose next page waits for that shard.
 
-## Open defects
+## A forced salvage during the conversion
 
-- By the code of `advance_stage`, a shard that a forced salvage has returned to `Draining` has no transition for the root's later commands,
-  nor one at `Frozen` for `Resume`. It cannot simply import, because the other shards may have deleted the ledgers whose messages it awaits.
+By the code of `advance_stage`, a shard that a forced salvage has returned to `Draining` has no transition for the root's later commands,
+nor one at `Frozen` for `Resume`. It cannot simply import, because the other shards may have deleted the ledgers whose messages it awaits.
+So a salvage refuses a loss if any shard has frozen and not resumed, or if some have converted and others have not.

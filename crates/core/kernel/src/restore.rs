@@ -14,6 +14,7 @@ use kenvat_vats::{is_suspension_key, write_accepted_losses, write_suspensions};
 use rand::Rng;
 
 use crate::built_in::{LOSS_COUNT_KEY, create_stale_shard_key, write_control_revocation, write_token_revocations};
+pub use crate::migrations::LedgerFormat;
 
 /// The last serial of the sessions that a restore has ended.
 const LAST_ENDED_SESSION_KEY: StateKey = create_key(LAST_SERIAL, 1);

@@ -6,5 +6,5 @@ mod ledgers;
 mod reply_windows;
 
 pub use self::escrow::EscrowConversion;
-pub use self::ledgers::{LedgerKind, is_conversion_packet};
+pub use self::ledgers::{LedgerFormat, LedgerKind, is_conversion_packet};
 pub use self::reply_windows::ReplyWindowMigration;

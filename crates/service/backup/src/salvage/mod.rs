@@ -7,11 +7,13 @@
 mod collect;
 mod report;
 mod selection;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, ensure};
-use kenvat_kernel::restore::{ChannelPosition, ShardRepair};
+use kenvat_kernel::restore::{ChannelPosition, LedgerFormat, ShardRepair};
 use kenvat_protocol::problem::format_ids;
 use kenvat_protocol::state::MemoryState;
 use kenvat_protocol::{NodeId, ShardId, VatId};
@@ -50,10 +52,10 @@ impl<'a> Salvage<'a> {
         let (knowledge, mut report) = summarize_copies(&copies, options)?;
         let replicas = select_replicas(&copies, options, &mut report)?;
         progress.start_copy(sum_part_bytes(&replicas));
-        let read_counters =
-            async |shard| read_replica(collection, replicas.get(&shard), progress, async |_| Ok(())).await;
+        let read_shard = |shard| summarize_replica(collection, replicas.get(&shard), progress);
         let last_shard = replicas.keys().last().map_or(0, |shard| shard.0);
-        let mut counters = map_shards(knowledge.shard_count.max(last_shard) as usize, &read_counters).await?;
+        let (mut counters, ledger_formats): (Vec<_>, Vec<_>) =
+            map_shards(knowledge.shard_count.max(last_shard) as usize, read_shard).await?.into_iter().unzip();
         // Every map that names a shard may be lost, together with its replicas.
         let is_used = |position: &ChannelPosition| *position != ChannelPosition::default();
         let last_peer_index = counters.iter().filter_map(|shard| shard.positions.iter().rposition(is_used)).max();
@@ -68,6 +70,7 @@ impl<'a> Salvage<'a> {
                 report.record_loss(shard).is_missing = true;
             }
         }
+        check_conversion(&ledger_formats, &report)?;
         Ok(Self { report, collection, replicas, counters, admin_token_generation: knowledge.admin_token_generation })
     }
 
@@ -124,6 +127,32 @@ impl<'a> Salvage<'a> {
         let position = replica.map(|replica| replica.log.last).unwrap_or_default();
         Ok((ShardManifest { position, parts }, (counters, suspended_vats)))
     }
+}
+
+/// Fails if shards have lost turns during a conversion of the ledgers. A shard that is behind the others could never finish it,
+/// because they may have deleted the ledgers whose messages it awaits.
+fn check_conversion(formats: &[LedgerFormat], report: &SalvageReport) -> Result<()> {
+    let is_converting = formats.contains(&LedgerFormat::Converting)
+        || (formats.contains(&LedgerFormat::Wasm) && formats.contains(&LedgerFormat::Native));
+    ensure!(
+        !is_converting || report.damaged_shards.is_empty(),
+        "shards {} have lost confirmed turns, and the copies are from during the conversion of the ledgers, which cannot finish \
+         without those turns, even with --force; collect a directory or disk snapshot that has them, or restore the backup, or \
+         salvage disk snapshots, from before the conversion",
+        format_ids(report.damaged_shards.keys().copied())
+    );
+    Ok(())
+}
+
+async fn summarize_replica(
+    collection: &BackupStore,
+    replica: Option<&ReplicaCopy>,
+    progress: &Progress,
+) -> Result<(ShardCounters, LedgerFormat)> {
+    let mut state = MemoryState::default();
+    let read_chunk = async |chunk: bytes::Bytes| apply_operations(&mut state, &chunk, LedgerFormat::needs_key);
+    let counters = read_replica(collection, replica, progress, read_chunk).await?;
+    Ok((counters, LedgerFormat::read_from(&mut state)?))
 }
 
 /// Fails unless every member of every map has a copy or is one of `options.lost_nodes`.

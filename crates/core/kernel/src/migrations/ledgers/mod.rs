@@ -11,6 +11,7 @@
 //! 4. **Resume.** No new call can overtake those any more.
 
 mod coordinator;
+mod format;
 mod import;
 mod packets;
 
@@ -28,6 +29,7 @@ use kenvat_shard_state::keys::TIME_LIMIT_KEY;
 use serde::{Deserialize, Serialize};
 
 use self::coordinator::{Coordinator, PROGRESS_KEY, Progress};
+pub use self::format::LedgerFormat;
 use self::import::{Importer, Outcome, Task};
 pub use self::packets::is_conversion_packet;
 use self::packets::{Command, LAST_ROUND, Packet, Report, Stage};
