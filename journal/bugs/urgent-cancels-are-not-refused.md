@@ -9,4 +9,6 @@ Other accounts' calls were not refused, and their p99 did not rise.
 **Cause.** Probably `LedgerService::admit_call`, which admits every urgent call. By the code, only the account's `max_pending_calls` on each
 calling shard bounds the backlog. A fix could refuse urgent calls of an overloaded account beyond a reserve, as flow control does.
 
+**Tried.** A reserve of 1,024 urgent calls per 10 s for the entry's `overloaded_accounts` refused none of this flood.
+
 **Test.** `known_issue_flood_of_urgent_calls_is_refused_and_slows_only_its_account` is expected to fail.
