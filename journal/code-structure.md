@@ -24,6 +24,9 @@ The kernel is now a stack of crates, so the compiler does: `shard-state`, `chann
 A service reaches its shard through the trait `Host`, and asks for room through `Admission`. Both are trait objects. Hot functions of the lower
 crates are marked `#[inline]`, and the release build has link-time optimization. Stored formats are unchanged.
 
+Without an execution profile, the split (`ea24dadf`) settled 7,339; 7,927; 7,548 and 7,775 swaps per CPU-second, against 7,928; 7,679; 7,839 and 7,836 for
+0.3.0, in alternating saturated runs of `bench swap --local-nodes 6 --scale 0.1`. The median is 2% lower, and the ranges overlap.
+
 `Vats` still owns the shard's clock, overlay and accounts, and implements `Host`. Moving them out would add parameters to every function of a
 turn. Several counters still share the table `LAST_SERIAL`, because a table for each needs a migration.
 

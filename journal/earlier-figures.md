@@ -176,3 +176,36 @@ kenvat bench swap --local-nodes 6 --scale 0.1 --rate 66500 --warmup-s 15 --durat
 
 With all 15 behaviors, two runs exceeded a timeout of 85 s and left no report. A third, beside other work that had raised the
 normal p99 to 688 ms, rejected 122,800 of 2.0 million swaps. Its last swaps ended a minute after the load, and it had no violation.
+
+## Swaps of the releases 0.1.0 to 0.3.0
+
+On one virtual machine with 32 AMD EPYC cores. The figures of 0.2.0 are of commit `a235e22`, and those of 0.1.0 of `014d72c`. Runs have the seeds 2, 3 and 4,
+and the commits alternate. No run had a violation or an unfinished swap.
+
+```sh
+kenvat bench swap --local-nodes 6 --scale 0.1 --warmup-s 15 --duration-s 8 --seed 2
+```
+
+| Load | Version | Settled per second | Per CPU-second | p50, ms | p99, ms | Rejected |
+|---|---|---|---|---|---|---|
+| Saturated¹ | 0.2.0 | 170,000-184,000 | 11,058; 11,396; 10,475 | | 130-143 | 0 |
+| | 0.1.0 | 117,000-136,000 | 5,586; 5,554; 5,754 | | 224-233 | 0 |
+| `--rate 66500`² | 0.2.0 | 60,200-61,400 | 5,857; 6,389; 5,772 | 160; 33; 36 | 754; 48; 54 | 141; 0; 0 |
+| | 0.1.0 | 59,900-62,100 | 4,231; 2,928; 3,124 | 259; 32; 46 | 477; 46; 73 | 0 |
+| `--rate 66500 --realistic --warmup-s 17` | 0.2.0 | 60,700 | 4,047 | 49 | 92 | 0 |
+| Idle³ | 0.2.0 | 45-47 | | 6.4; 4.5; 5.5 | 17; 14; 13 | 0 |
+| | 0.1.0 | 44-46 | | 6.5; 5.8; 7.5 | 22; 11; 16 | 0 |
+
+¹ Commit `1a0e221`, which differs only in how penalties are shared. ² In the first run of each version, other tenants took much of the host's cores.
+³ `--rate 50 --scale 0.01 --warmup-s 2 --duration-s 6`.
+
+Version 0.2.0 settles about twice as many swaps per CPU-second as 0.1.0, both saturated and at 60,000 per second. The execution profile accounts for 13% to 25%.
+At 60,000 per second, a swap writes 1.4 kB of log on each replica, against 2.1 kB in 0.1.0, and 2.4 kB with `--realistic`.
+
+Version 0.3.0 (commit `2f0b88be`) settles 0.87 times as many swaps per CPU-second as 0.2.0 (`5849d1d`), by the medians of three alternating runs
+with `--rate 66500` and seed 2 on another such host. No run rejected a swap. Both builds use the execution profile of 0.2.0, which does not cover the functions that have changed since.
+
+| Version | Settled per second | Per CPU-second | p50, ms | p99, ms | Log bytes per swap and replica |
+|---|---|---|---|---|---|
+| 0.3.0 | 60,200-60,400 | 4,792; 5,067; 5,041 | 37; 37; 38 | 57; 57; 58 | 1,560-1,570 |
+| 0.2.0 | 60,200-60,300 | 5,693; 5,792; 6,027 | 31; 33; 32 | 47; 49; 47 | 1,443-1,448 |
