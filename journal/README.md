@@ -136,5 +136,6 @@ current figures.
 | [simulator](simulator.md) | The seeded cluster simulator, and what it found |
 | [history-checker](history-checker.md) | The check of what real clients saw |
 | [library-assumptions](library-assumptions.md) | What the code assumes of its libraries and of Linux |
+| [test-scheduling](test-scheduling.md) | How CI uses its cores |
 | [code-structure](code-structure.md) | The directories, the registries of tables, metrics and quotas, and the test markets |
 | [design-review](design-review.md) | A review of structure, dead code, names and input files |
