@@ -168,6 +168,8 @@ define_metrics! {
     FailedLinks = "failed_links", "Links to other workers that count as failed";
     LinkFailuresTotal = "link_failures_total", "Failures of links to other workers";
     RoundMicroseconds = "round_microseconds", "The length of a round, in which a loaded cluster does a commit and its hops";
+    HopsTotal = "hops_total", "Received frames with routed records";
+    HopDelayMicrosecondsTotal = "hop_delay_microseconds_total", "Time from sending those frames to reading them, beyond the shortest network delay";
     PeerFramesSentTotal = "peer_frames_sent_total", "Frames for other workers";
     PeerBytesSentTotal = "peer_bytes_sent_total", "Size of the frames for other workers";
     PeerRecordsDroppedTotal = "peer_records_dropped_total", "Records for other workers that were dropped";

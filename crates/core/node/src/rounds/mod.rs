@@ -12,6 +12,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use kenvat_protocol::Timestamp;
+use kenvat_protocol::status::{Metric, Metrics};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::planner::RoundPlanner;
@@ -86,12 +87,23 @@ pub(crate) struct RoundClock {
     pub lengths: RangeInclusive<Duration>,
     commit_delays: DelaySum,
     hop_delays: DelaySum,
+    hop_count: u64,
+    /// Unlike `hop_delays`, it is neither limited nor reset.
+    total_hop_delay: Duration,
 }
 
 impl Default for RoundClock {
     fn default() -> Self {
-        let (plan, commit_delays, hop_delays) = Default::default();
-        Self { offset_us: 0, plan, lengths: DIRECT_ROUND_LENGTHS, commit_delays, hop_delays }
+        let (plan, commit_delays, hop_delays, hop_count, total_hop_delay) = Default::default();
+        Self {
+            offset_us: 0,
+            plan,
+            lengths: DIRECT_ROUND_LENGTHS,
+            commit_delays,
+            hop_delays,
+            hop_count,
+            total_hop_delay,
+        }
     }
 }
 
@@ -107,6 +119,8 @@ impl RoundClock {
         if is_hop {
             let delay = Duration::from_micros(self.get_time_us(now) - stamp.time_us);
             self.hop_delays.record_delay(delay, *self.lengths.end());
+            self.hop_count += 1;
+            self.total_hop_delay = self.total_hop_delay.saturating_add(delay);
         }
     }
 
@@ -119,6 +133,12 @@ impl RoundClock {
         let [commits, hops] = [&mut self.commit_delays, &mut self.hop_delays].map(std::mem::take);
         (commits.sample_count >= MIN_COMMIT_COUNT)
             .then(|| RoundDelays { commit_us: commits.get_mean_us(), hop_us: hops.get_mean_us() })
+    }
+
+    pub fn collect_metrics(&self, metrics: &mut Metrics) {
+        metrics.add(Metric::RoundMicroseconds, self.get_length().as_micros() as u64);
+        metrics.add(Metric::HopsTotal, self.hop_count);
+        metrics.add(Metric::HopDelayMicrosecondsTotal, self.total_hop_delay.as_micros() as u64);
     }
 
     pub fn get_length(&self) -> Duration {

@@ -71,6 +71,19 @@ fn reports_mean_delays_only_when_busy_and_limits_a_stall() {
 }
 
 #[test]
+fn hop_metrics_include_a_stall_and_survive_a_report() {
+    let mut clock = create_clock();
+    clock.handle_stamp(clock.create_stamp(Timestamp(1_000)), true, Timestamp(1_700));
+    clock.take_delays();
+    clock.handle_stamp(clock.create_stamp(Timestamp(2_000)), true, Timestamp(502_000));
+    clock.handle_stamp(clock.create_stamp(Timestamp(600_000)), false, Timestamp(700_000));
+    let mut metrics = Metrics::new();
+    clock.collect_metrics(&mut metrics);
+    assert_eq!(metrics.get_value(Metric::HopsTotal), 2);
+    assert_eq!(metrics.get_value(Metric::HopDelayMicrosecondsTotal), 500_700);
+}
+
+#[test]
 fn any_stamp_leaves_a_round_within_the_limits() {
     for value in [0, u64::MAX] {
         let (mut clock, now) = (create_clock(), Timestamp(123_456));

@@ -225,7 +225,7 @@ impl Links {
         metrics.add(Metric::PeerFramesSentTotal, self.sent_frame_count);
         metrics.add(Metric::PeerBytesSentTotal, self.sent_bytes);
         metrics.add(Metric::PeerRecordsDroppedTotal, self.dropped_record_count);
-        metrics.add(Metric::RoundMicroseconds, self.pacer.round_clock.get_length().as_micros() as u64);
+        self.pacer.round_clock.collect_metrics(metrics);
         metrics.add(Metric::LinkFailuresTotal, self.failure_count);
         metrics.add(Metric::FailedLinks, self.links.keys().filter(|&&peer| self.is_failed(peer)).count() as u64);
     }
