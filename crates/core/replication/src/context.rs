@@ -12,7 +12,7 @@ use rand_chacha::ChaCha8Rng;
 use crate::budget::CatchUpBudget;
 use crate::disk::DiskMonitor;
 use crate::fencing::{Fencing, FencingRecord};
-use crate::message::{Fitness, GroupMessage, Message};
+use crate::message::{GroupMessage, LeaderEligibility, Message};
 use crate::peers::Peers;
 use crate::{Event, ReplicationOptions, Urgency};
 
@@ -21,7 +21,7 @@ const PREFETCH_POLL_INTERVAL_US: u64 = 2_000;
 pub struct WorkerState {
     pub id: WorkerId,
     pub options: ReplicationOptions,
-    pub fitness: Fitness,
+    pub eligibility: LeaderEligibility,
     pub peers: Peers,
     pub fencing: Fencing,
     pub disk: DiskMonitor,
@@ -44,8 +44,8 @@ impl WorkerState {
         random.set_stream(id.0.into());
         Self {
             id,
-            fitness: Fitness::Healthy,
-            peers: Peers::new(options.election_timeout_ticks),
+            eligibility: LeaderEligibility::Healthy,
+            peers: Peers::new(options.election_timeout),
             fencing: Fencing::new(id, incarnation, record),
             disk: DiskMonitor::default(),
             budget: CatchUpBudget::new(options.catch_up_bytes_per_s),

@@ -1,35 +1,37 @@
 //! Tracks the writes that are not durable yet, and from their age the speed of the disk.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
-use kenvat_protocol::ShardId;
 use kenvat_protocol::replica_storage::WriteSequence;
+use kenvat_protocol::{ShardId, Timestamp};
 
-use crate::message::Fitness;
+use crate::message::LeaderEligibility;
 
-const SLOW_WRITE_TICKS: u64 = 2;
-const STALLED_WRITE_TICKS: u64 = 20;
+const SLOW_WRITE_AGE: Duration = Duration::from_millis(200);
+const STALLED_WRITE_AGE: Duration = Duration::from_secs(2);
 /// The age of a pending write at which the operator is told.
-const OVERDUE_WRITE_TICKS: u64 = 50;
+const OVERDUE_WRITE_AGE: Duration = Duration::from_secs(5);
 /// How long a disk counts as slow after its last slow write.
-const RECOVERY_TICKS: u64 = 10;
+const RECOVERY_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct DiskMonitor {
     pending_writes: VecDeque<PendingWrite>,
-    tick: u64,
-    slow_until_tick: u64,
+    /// Advances with the ticks.
+    time: Timestamp,
+    slow_until: Timestamp,
 }
 
 struct PendingWrite {
     sequence: WriteSequence,
     shard: ShardId,
-    tick: u64,
+    time: Timestamp,
 }
 
 impl DiskMonitor {
     pub fn record_write(&mut self, shard: ShardId, sequence: WriteSequence) {
-        self.pending_writes.push_back(PendingWrite { sequence, shard, tick: self.tick });
+        self.pending_writes.push_back(PendingWrite { sequence, shard, time: self.time });
     }
 
     /// Returns the shard of the next write that is at or before `durable`.
@@ -38,28 +40,28 @@ impl DiskMonitor {
     }
 
     pub fn is_stalled(&self) -> bool {
-        self.get_age_ticks() >= STALLED_WRITE_TICKS
+        self.get_oldest_write_age() >= STALLED_WRITE_AGE
     }
 
     pub fn has_overdue_write(&self) -> bool {
-        self.get_age_ticks() >= OVERDUE_WRITE_TICKS
+        self.get_oldest_write_age() >= OVERDUE_WRITE_AGE
     }
 
-    fn get_age_ticks(&self) -> u64 {
-        self.pending_writes.front().map_or(0, |write| self.tick - write.tick)
+    fn get_oldest_write_age(&self) -> Duration {
+        self.pending_writes.front().map_or(Duration::ZERO, |write| self.time - write.time)
     }
 
-    pub fn handle_tick(&mut self) -> Fitness {
-        self.tick += 1;
-        if self.get_age_ticks() >= SLOW_WRITE_TICKS {
-            self.slow_until_tick = self.tick + RECOVERY_TICKS;
+    pub fn handle_tick(&mut self, tick_interval: Duration) -> LeaderEligibility {
+        self.time = self.time + tick_interval;
+        if self.get_oldest_write_age() >= SLOW_WRITE_AGE {
+            self.slow_until = self.time + RECOVERY_DELAY;
         }
         if self.is_stalled() {
-            Fitness::Resigning
-        } else if self.tick < self.slow_until_tick {
-            Fitness::SlowDisk
+            LeaderEligibility::Resigning
+        } else if self.time < self.slow_until {
+            LeaderEligibility::SlowDisk
         } else {
-            Fitness::Healthy
+            LeaderEligibility::Healthy
         }
     }
 }

@@ -9,7 +9,7 @@ use rand::Rng;
 use crate::consensus::{Consensus, StateRole};
 use crate::context::Context;
 use crate::log::ReplicaLog;
-use crate::message::Fitness;
+use crate::message::LeaderEligibility;
 
 /// After this many campaigns a replica yields to any rival with an equal log, since it may be unable to win.
 const MAX_RANKED_CAMPAIGN_COUNT: u32 = 4;
@@ -33,7 +33,7 @@ impl Election {
             return;
         }
         let tick_interval = context.worker.options.tick_interval;
-        if self.deadline.is_none() && context.worker.fitness != Fitness::Healthy {
+        if self.deadline.is_none() && context.worker.eligibility != LeaderEligibility::Healthy {
             self.delay_campaign(tick_interval / 2, context);
         }
         if self.deadline.is_some_and(|deadline| deadline > context.now) || !log.is_durable(context) {
@@ -55,8 +55,8 @@ impl Election {
 
     /// Gives a candidate time to win. The time grows with the terms that had no leader, to outlast slow syncs.
     pub fn await_result(&mut self, log: &ReplicaLog, context: &mut Context) {
-        let failed_term_count = log.ballot().term.saturating_sub(log.last().term);
-        self.delay_campaign(context.worker.options.election_timeout() * (1 << (failed_term_count / 3).min(3)), context);
+        let failed_term_count = log.hard_state().term.saturating_sub(log.last().term);
+        self.delay_campaign(context.worker.options.election_timeout * (1 << (failed_term_count / 3).min(3)), context);
         self.is_awaiting_result = true;
     }
 
@@ -73,10 +73,11 @@ impl Election {
     ) -> bool {
         self.rival = Some((rival, rival_last.index));
         let (membership, worker) = (log.membership(), &context.worker);
-        let get_rank = |id, fitness| (!membership.voters.contains(&id), fitness, membership.get_preference(id), id);
+        let get_rank =
+            |id, eligibility| (!membership.voters.contains(&id), eligibility, membership.get_preference(id), id);
         let has_better_rank = self.campaign_count < MAX_RANKED_CAMPAIGN_COUNT
             && membership.voters.contains(&worker.id)
-            && get_rank(worker.id, worker.fitness) < get_rank(rival, worker.peers.get_fitness(rival));
+            && get_rank(worker.id, worker.eligibility) < get_rank(rival, worker.peers.get_eligibility(rival));
         let is_better = log.last() > rival_last || log.last() == rival_last && has_better_rank;
         if is_better && !self.is_awaiting_result && consensus.role() != StateRole::Candidate {
             self.deadline = Some(context.now);

@@ -1,6 +1,7 @@
 //! The leader's stream of appends to one follower, with its flow control and retransmission.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use kenvat_protocol::WorkerId;
 use kenvat_protocol::state::StateError;
@@ -9,16 +10,16 @@ use crate::consensus::{Progress, ProgressState};
 use crate::context::Context;
 use crate::log::ReplicaLog;
 use crate::membership::MemberHealth;
-use crate::message::{Fitness, LogSegment, RaftMessage};
+use crate::message::{LeaderEligibility, LogSegment, RaftMessage};
 
-/// The ticks without a response after which an empty append probes for lost messages.
-const PROBE_TICKS: u32 = 2;
-/// The idle ticks after which a probe carries the commit index, so that the follower can apply and compact its log.
-const COMMIT_FLUSH_TICKS: u32 = 5;
-/// The ticks without a response after which a follower is no longer in sync.
-const LAGGING_TICKS: u32 = 10;
-/// The ticks without being in sync after which a follower is reported as lagging, and may be [`MemberHealth::Slow`].
-const CATCH_UP_TIMEOUT_TICKS: u32 = 50;
+/// The time without a response after which an empty append probes for lost messages.
+const PROBE_DELAY: Duration = Duration::from_millis(200);
+/// The idle time after which a probe carries the commit index, so that the follower can apply and compact its log.
+const COMMIT_FLUSH_DELAY: Duration = Duration::from_millis(500);
+/// The time without a response after which a follower is no longer in sync.
+const LAGGING_TIMEOUT: Duration = Duration::from_secs(1);
+/// The time without being in sync after which a follower is reported as lagging, and may be [`MemberHealth::Slow`].
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub struct Follower {
     pub id: WorkerId,
@@ -27,21 +28,21 @@ pub struct Follower {
     inflight_bytes: usize,
     is_reachable: bool,
     pub is_probe_due: bool,
-    /// The ticks for which the leader has expected a response and received none.
-    unanswered_ticks: u32,
+    /// The time for which the leader has expected a response and received none.
+    unanswered_duration: Duration,
     pub has_responded_since_tick: bool,
     /// Whether some voter was unreachable for it at its last acknowledgment.
     pub misses_voter: bool,
-    pub in_sync_ticks: u32,
-    out_of_sync_ticks: u32,
+    pub in_sync_duration: Duration,
+    out_of_sync_duration: Duration,
     /// The commit index at the first tick after it was added, restarted or last silent. Its backlog ends there.
     return_index: Option<u64>,
-    /// The ticks for which it is not chosen as a successor, after a hand-over to it failed.
-    pub handover_backoff_ticks: u32,
-    /// The ticks for which it has been the chosen successor.
-    pub preparation_ticks: u32,
-    /// The ticks for which it still counts as prepared to lead.
-    pub confirmation_ticks: u32,
+    /// The time for which it is not chosen as a successor, after a hand-over to it failed.
+    pub handover_backoff: Duration,
+    /// The time for which it has been the chosen successor.
+    pub preparation_duration: Duration,
+    /// The time for which it still counts as prepared to lead.
+    pub confirmation_lifetime: Duration,
     placement_version: u64,
 }
 
@@ -53,15 +54,15 @@ impl Follower {
             inflight_bytes: 0,
             is_reachable: true,
             is_probe_due: true,
-            unanswered_ticks: 0,
+            unanswered_duration: Duration::ZERO,
             has_responded_since_tick: false,
             misses_voter: false,
-            in_sync_ticks: 0,
-            out_of_sync_ticks: 0,
+            in_sync_duration: Duration::ZERO,
+            out_of_sync_duration: Duration::ZERO,
             return_index: None,
-            handover_backoff_ticks: 0,
-            preparation_ticks: 0,
-            confirmation_ticks: 0,
+            handover_backoff: Duration::ZERO,
+            preparation_duration: Duration::ZERO,
+            confirmation_lifetime: Duration::ZERO,
             placement_version: 0,
         }
     }
@@ -114,7 +115,7 @@ impl Follower {
 
     /// Completes the handling of a response of the current term, after the raft crate has updated `progress`.
     pub fn handle_response(&mut self, response: &RaftMessage, progress: &mut Progress, context: &mut Context) {
-        (self.unanswered_ticks, self.has_responded_since_tick) = (0, true);
+        (self.unanswered_duration, self.has_responded_since_tick) = (Duration::ZERO, true);
         // raft 0.7 lets a delayed rejection move `next_idx` to or below `matched`.
         progress.next_idx = progress.next_idx.max(progress.matched + 1);
         if let RaftMessage::AppendAccepted { index, placement_version, misses_voter, .. } = *response {
@@ -130,22 +131,29 @@ impl Follower {
     }
 
     pub fn handle_tick(&mut self, progress: &Progress, log: &ReplicaLog, context: &Context) {
-        self.unanswered_ticks = if self.is_idle(progress, log) { 0 } else { self.unanswered_ticks.saturating_add(1) };
+        let tick_interval = context.worker.options.tick_interval;
+        self.unanswered_duration = if self.is_idle(progress, log) {
+            Duration::ZERO
+        } else {
+            self.unanswered_duration.saturating_add(tick_interval)
+        };
         let is_acknowledged = progress.state == ProgressState::Replicate && progress.matched == log.last().index;
-        self.is_probe_due |= self.unanswered_ticks >= if is_acknowledged { COMMIT_FLUSH_TICKS } else { PROBE_TICKS };
+        self.is_probe_due |= self.unanswered_duration >= if is_acknowledged { COMMIT_FLUSH_DELAY } else { PROBE_DELAY };
         self.has_responded_since_tick = false;
-        self.handover_backoff_ticks = self.handover_backoff_ticks.saturating_sub(1);
+        self.handover_backoff = self.handover_backoff.saturating_sub(tick_interval);
         let health = self.get_health(progress, log, context);
         self.return_index = self.return_index.or(Some(log.commit_index())).filter(|_| health != MemberHealth::Silent);
         let is_in_sync = health == MemberHealth::InSync;
-        self.in_sync_ticks = if is_in_sync { self.in_sync_ticks.saturating_add(1) } else { 0 };
-        self.out_of_sync_ticks = if is_in_sync { 0 } else { self.out_of_sync_ticks.saturating_add(1) };
+        self.in_sync_duration =
+            if is_in_sync { self.in_sync_duration.saturating_add(tick_interval) } else { Duration::ZERO };
+        self.out_of_sync_duration =
+            if is_in_sync { Duration::ZERO } else { self.out_of_sync_duration.saturating_add(tick_interval) };
     }
 
     pub fn is_catch_up_overdue(&self, progress: &Progress, log: &ReplicaLog) -> bool {
         // A follower with a stalled disk is streaming until its window is full, although it acknowledges nothing.
-        self.out_of_sync_ticks >= CATCH_UP_TIMEOUT_TICKS && !is_streaming(progress, log)
-            || self.unanswered_ticks >= CATCH_UP_TIMEOUT_TICKS
+        self.out_of_sync_duration >= CATCH_UP_TIMEOUT && !is_streaming(progress, log)
+            || self.unanswered_duration >= CATCH_UP_TIMEOUT
     }
 
     /// Returns whether the follower has confirmed everything that the leader knows.
@@ -157,21 +165,21 @@ impl Follower {
 
     pub fn get_health(&self, progress: &Progress, log: &ReplicaLog, context: &Context) -> MemberHealth {
         let (worker, membership) = (&context.worker, log.membership());
-        let silent_ticks = worker.peers.get_silent_ticks(self.id);
+        let silent_duration = worker.peers.get_silent_duration(self.id);
         let is_reachable = worker.peers.is_reachable(self.id);
         // A replica that only waits for its disk or its link still reports to a rejoin, so its demotion would gain nothing.
         let is_syncing = is_reachable
-            && (worker.peers.get_fitness(self.id) != Fitness::Healthy
+            && (worker.peers.get_eligibility(self.id) != LeaderEligibility::Healthy
                 || worker.peers.is_receiving_long_message(self.id));
-        let absent_ticks = if is_syncing { silent_ticks } else { silent_ticks.max(self.unanswered_ticks) };
+        let absent_duration = if is_syncing { silent_duration } else { silent_duration.max(self.unanswered_duration) };
         // A failed outgoing voter blocks the rejoin of its replacement, and there is no reason to wait for it.
         let is_outgoing = !membership.target.contains(&self.id);
-        if absent_ticks >= worker.options.demotion_timeout_ticks || is_outgoing && silent_ticks >= LAGGING_TICKS {
+        if absent_duration >= worker.options.demotion_timeout || is_outgoing && silent_duration >= LAGGING_TIMEOUT {
             return MemberHealth::Silent;
         }
         // A worker with an older placement may still be told to erase its replica, so it is not promoted.
         let is_placed = self.placement_version >= membership.placement_version || membership.voters.contains(&self.id);
-        let is_responsive = is_reachable && is_placed && self.unanswered_ticks < LAGGING_TICKS;
+        let is_responsive = is_reachable && is_placed && self.unanswered_duration < LAGGING_TIMEOUT;
         let has_copied_backlog = progress.state == ProgressState::Replicate
             && self.return_index.is_some_and(|index| progress.matched >= index);
         if is_responsive && is_streaming(progress, log) {
@@ -213,7 +221,7 @@ impl Follower {
         }
         progress.pause();
         self.release_window(u64::MAX, context);
-        self.in_sync_ticks = 0;
+        self.in_sync_duration = Duration::ZERO;
     }
 }
 

@@ -1,6 +1,7 @@
 //! Keeps a replica from following a log that contradicts its own. See "Forks" in `docs/internals/replication.md`.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use kenvat_protocol::WorkerId;
 use kenvat_protocol::replica_storage::LogPosition;
@@ -12,14 +13,14 @@ use crate::log::ReplicaLog;
 use crate::message::{GroupMessage, RaftEnvelope, RaftMessage};
 
 /// The rejoins of both sides find a fork again at every tick. It ends this long after one side is erased or unreachable.
-const FORK_TIMEOUT_TICKS: u32 = 20;
+const FORK_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The peers whose logs contradict this replica's. While there is one, the replica finishes no rejoin, and neither changes
 /// nor serves its log.
 #[derive(Default)]
 pub struct Forks {
-    /// The ticks until each is forgotten.
-    peers: BTreeMap<WorkerId, u32>,
+    /// The time until each is forgotten.
+    peers: BTreeMap<WorkerId, Duration>,
 }
 
 impl Forks {
@@ -34,17 +35,17 @@ impl Forks {
     }
 
     pub fn record_fork(&mut self, peer: WorkerId, peer_last: LogPosition, log: &ReplicaLog, context: &mut Context) {
-        if self.peers.insert(peer, FORK_TIMEOUT_TICKS).is_none() {
+        if self.peers.insert(peer, FORK_TIMEOUT).is_none() {
             let (shard, last) = (context.shard, log.last());
             tracing::error!(%shard, %peer, ?last, ?peer_last, "the replica stops, because a peer has another history");
             context.worker.counters.forks += 1;
         }
     }
 
-    pub fn handle_tick(&mut self) {
-        self.peers.retain(|_, remaining_ticks| {
-            *remaining_ticks -= 1;
-            *remaining_ticks > 0
+    pub fn handle_tick(&mut self, tick_interval: Duration) {
+        self.peers.retain(|_, remaining_duration| {
+            *remaining_duration = remaining_duration.saturating_sub(tick_interval);
+            !remaining_duration.is_zero()
         });
     }
 
@@ -79,7 +80,7 @@ impl RequestFilter {
         context: &mut Context,
     ) -> Option<RaftEnvelope> {
         let RaftEnvelope { token, term, .. } = envelope;
-        let can_change_log = term >= log.ballot().term
+        let can_change_log = term >= log.hard_state().term
             && match envelope.message {
                 RaftMessage::Append(_) => self.consistent_leader != Some((from, term, token)),
                 RaftMessage::VoteRequest { last, .. } => last >= log.last(),

@@ -30,7 +30,7 @@ pub struct Heartbeat {
     pub is_receiving: bool,
     /// Whether the sender is in the middle of receiving a long message from the recipient.
     pub has_partial_message: bool,
-    pub fitness: Fitness,
+    pub eligibility: LeaderEligibility,
     /// The highest [`Stamp::round`] that the sender has received from the recipient.
     pub peer_round: u64,
     pub disk: DiskId,
@@ -38,7 +38,7 @@ pub struct Heartbeat {
 
 /// How suitable a worker is as a leader, best first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Fitness {
+pub enum LeaderEligibility {
     Healthy,
     /// It keeps its leaderships, because two followers commit without it, but takes no new ones by choice.
     SlowDisk,

@@ -17,7 +17,7 @@ use crate::forks::RequestFilter;
 use crate::incarnation::Incarnations;
 use crate::leader::Leader;
 use crate::log::ReplicaLog;
-use crate::message::{Fitness, GroupMessage, RaftEnvelope, RaftMessage};
+use crate::message::{GroupMessage, LeaderEligibility, RaftEnvelope, RaftMessage};
 
 /// Beyond this, the disk has stalled and further responses are dropped, as the network might drop them.
 const MAX_HELD_MESSAGE_COUNT: usize = 4096;
@@ -119,9 +119,10 @@ impl Participant {
             resignation.sequence <= context.storage.get_durable_sequence() || self.consensus.leader().is_some()
         });
         if let Some(Resignation { term, successors, .. }) = &self.resignation
-            && context.worker.fitness == Fitness::Resigning
+            && context.worker.eligibility == LeaderEligibility::Resigning
             && let Some(&successor) = successors.iter().find(|&&id| {
-                context.worker.peers.is_reachable(id) && context.worker.peers.get_fitness(id) != Fitness::Resigning
+                context.worker.peers.is_reachable(id)
+                    && context.worker.peers.get_eligibility(id) != LeaderEligibility::Resigning
             })
         {
             let (token, message) =
@@ -285,14 +286,14 @@ impl Participant {
         }
     }
 
-    /// Writes what the last step of `consensus` changed, the ballot first. `entries` are those that it was offered.
+    /// Writes what the last step of `consensus` changed, the hard state first. `entries` are those that it was offered.
     fn store_changes(
         &mut self,
         entries: &[LogEntry],
         log: &mut ReplicaLog,
         context: &mut Context,
     ) -> Result<(), StateError> {
-        log.save_ballot(self.consensus.ballot(), context);
+        log.save_hard_state(self.consensus.hard_state(), context);
         let is_leader = self.consensus.role() == StateRole::Leader;
         if !is_leader {
             self.end_leadership(context);

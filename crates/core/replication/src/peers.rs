@@ -1,31 +1,32 @@
 //! The failure detector, which works per pair of workers and serves all their groups.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use kenvat_protocol::replica_storage::DiskId;
 use kenvat_protocol::{NodeId, WorkerId};
 
 use crate::Urgency;
 use crate::fencing::Fencing;
-use crate::message::{Fitness, Heartbeat, Message};
+use crate::message::{Heartbeat, LeaderEligibility, Message};
 
 /// The workers with which this one shares a group. Any other worker counts as reachable and healthy.
 pub struct Peers {
-    timeout_ticks: u32,
+    timeout: Duration,
     peers: BTreeMap<WorkerId, Peer>,
     lost_nodes: BTreeSet<NodeId>,
     /// The members of a group have changed, so [`Self::set_peers`] is due.
     pub is_stale: bool,
-    /// A peer's reachability or fitness has changed, so every replica must advance.
+    /// A peer's reachability or eligibility has changed, so every replica must advance.
     pub has_changed: bool,
     /// [`Self::send_heartbeats`] is due before the next tick.
     pub is_heartbeat_due: bool,
 }
 
 struct Peer {
-    silent_ticks: u32,
-    /// The ticks since it was last unreachable.
-    reachable_ticks: u32,
+    silent_duration: Duration,
+    /// The time since it was last unreachable.
+    reachable_duration: Duration,
     is_link_closed: bool,
     has_sent_message: bool,
     has_partial_message: bool,
@@ -35,15 +36,15 @@ struct Peer {
 
 impl Peer {
     const NEW: Self = Self {
-        silent_ticks: 0,
-        reachable_ticks: u32::MAX,
+        silent_duration: Duration::ZERO,
+        reachable_duration: Duration::MAX,
         is_link_closed: false,
         has_sent_message: false,
         has_partial_message: false,
         last_heartbeat: Heartbeat {
             is_receiving: true,
             has_partial_message: false,
-            fitness: Fitness::Healthy,
+            eligibility: LeaderEligibility::Healthy,
             peer_round: 0,
             disk: DiskId(0),
         },
@@ -51,17 +52,16 @@ impl Peer {
     };
 
     /// Returns `None` if the peer is unreachable in either direction.
-    fn get_fitness(&self, timeout_ticks: u32) -> Option<Fitness> {
-        let is_reachable =
-            !self.is_link_closed && self.silent_ticks < timeout_ticks && self.last_heartbeat.is_receiving;
-        is_reachable.then_some(self.last_heartbeat.fitness)
+    fn get_eligibility(&self, timeout: Duration) -> Option<LeaderEligibility> {
+        let is_reachable = !self.is_link_closed && self.silent_duration < timeout && self.last_heartbeat.is_receiving;
+        is_reachable.then_some(self.last_heartbeat.eligibility)
     }
 }
 
 impl Peers {
-    pub fn new(timeout_ticks: u32) -> Self {
+    pub fn new(timeout: Duration) -> Self {
         Self {
-            timeout_ticks,
+            timeout,
             peers: BTreeMap::new(),
             lost_nodes: BTreeSet::new(),
             is_stale: false,
@@ -86,19 +86,19 @@ impl Peers {
     }
 
     pub fn is_reachable(&self, id: WorkerId) -> bool {
-        !self.is_lost(id) && self.get_peer(id).get_fitness(self.timeout_ticks).is_some()
+        !self.is_lost(id) && self.get_peer(id).get_eligibility(self.timeout).is_some()
     }
 
-    pub fn get_reachable_ticks(&self, id: WorkerId) -> u32 {
-        if self.is_reachable(id) { self.get_peer(id).reachable_ticks } else { 0 }
+    pub fn get_reachable_duration(&self, id: WorkerId) -> Duration {
+        if self.is_reachable(id) { self.get_peer(id).reachable_duration } else { Duration::ZERO }
     }
 
     pub fn count_unreachable(&self) -> usize {
         self.peers.keys().filter(|&&id| !self.is_reachable(id)).count()
     }
 
-    pub fn get_fitness(&self, id: WorkerId) -> Fitness {
-        self.get_peer(id).last_heartbeat.fitness
+    pub fn get_eligibility(&self, id: WorkerId) -> LeaderEligibility {
+        self.get_peer(id).last_heartbeat.eligibility
     }
 
     pub fn has_sent_message(&self, id: WorkerId) -> bool {
@@ -110,8 +110,8 @@ impl Peers {
         self.get_peer(id).last_heartbeat.has_partial_message
     }
 
-    pub fn get_silent_ticks(&self, id: WorkerId) -> u32 {
-        if self.is_lost(id) { u32::MAX } else { self.get_peer(id).silent_ticks }
+    pub fn get_silent_duration(&self, id: WorkerId) -> Duration {
+        if self.is_lost(id) { Duration::MAX } else { self.get_peer(id).silent_duration }
     }
 
     pub fn is_lost(&self, id: WorkerId) -> bool {
@@ -137,9 +137,9 @@ impl Peers {
 
     pub fn record_message(&mut self, from: WorkerId, message: &Message) {
         // The peer ignores this worker until it learns that its messages arrive again.
-        self.is_heartbeat_due |= self.get_peer(from).silent_ticks >= self.timeout_ticks;
+        self.is_heartbeat_due |= self.get_peer(from).silent_duration >= self.timeout;
         self.update_peer(from, |peer| {
-            peer.silent_ticks = 0;
+            peer.silent_duration = Duration::ZERO;
             (peer.is_link_closed, peer.has_sent_message, peer.has_partial_message) = (false, true, false);
             if let Message::Heartbeat(heartbeat) = message {
                 peer.last_heartbeat = *heartbeat;
@@ -148,7 +148,7 @@ impl Peers {
     }
 
     pub fn record_partial_message(&mut self, from: WorkerId) {
-        self.update_peer(from, |peer| (peer.silent_ticks, peer.has_partial_message) = (0, true));
+        self.update_peer(from, |peer| (peer.silent_duration, peer.has_partial_message) = (Duration::ZERO, true));
     }
 
     pub fn set_link_closed(&mut self, id: WorkerId, is_closed: bool) {
@@ -156,30 +156,31 @@ impl Peers {
         self.update_peer(id, |peer| peer.is_link_closed = is_closed);
     }
 
-    pub fn handle_tick(&mut self) {
+    pub fn handle_tick(&mut self, tick_interval: Duration) {
         for peer in self.peers.values_mut() {
-            peer.silent_ticks = peer.silent_ticks.saturating_add(1);
-            peer.reachable_ticks = peer.reachable_ticks.saturating_add(1);
-            self.has_changed |= peer.silent_ticks == self.timeout_ticks;
+            let was_receiving = peer.silent_duration < self.timeout;
+            peer.silent_duration = peer.silent_duration.saturating_add(tick_interval);
+            peer.reachable_duration = peer.reachable_duration.saturating_add(tick_interval);
+            self.has_changed |= was_receiving && peer.silent_duration >= self.timeout;
         }
         self.is_heartbeat_due = true;
     }
 
     pub fn send_heartbeats(
         &mut self,
-        fitness: Fitness,
+        eligibility: LeaderEligibility,
         fencing: &Fencing,
         disk: DiskId,
         outbox: &mut Vec<(WorkerId, Message, Urgency)>,
     ) {
         self.is_heartbeat_due = false;
         for (&id, peer) in self.peers.iter().filter(|(id, _)| !self.is_lost(**id)) {
-            let is_receiving = peer.silent_ticks < self.timeout_ticks;
+            let is_receiving = peer.silent_duration < self.timeout;
             let peer_round = fencing.continuity.get_peer_round(id);
             let heartbeat = Heartbeat {
                 is_receiving,
                 has_partial_message: is_receiving && peer.has_partial_message,
-                fitness,
+                eligibility,
                 peer_round,
                 disk,
             };
@@ -193,12 +194,12 @@ impl Peers {
 
     fn update_peer(&mut self, id: WorkerId, update: impl FnOnce(&mut Peer)) {
         if let Some(peer) = self.peers.get_mut(&id) {
-            let previous_fitness = peer.get_fitness(self.timeout_ticks);
-            if previous_fitness.is_none() {
-                peer.reachable_ticks = 0;
+            let previous_eligibility = peer.get_eligibility(self.timeout);
+            if previous_eligibility.is_none() {
+                peer.reachable_duration = Duration::ZERO;
             }
             update(peer);
-            self.has_changed |= peer.get_fitness(self.timeout_ticks) != previous_fitness;
+            self.has_changed |= peer.get_eligibility(self.timeout) != previous_eligibility;
         }
     }
 }

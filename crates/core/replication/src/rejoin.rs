@@ -1,6 +1,7 @@
 //! Carries out the rejoin rule: collects reports and copies the highest log.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use kenvat_protocol::WorkerId;
 use kenvat_protocol::cluster::Placement;
@@ -19,13 +20,13 @@ use crate::membership::{MIN_VOTER_COUNT, Membership, WorkerList};
 use crate::message::{EntryChecksum, Fetch, GroupMessage, LogSegment};
 use crate::rejoin_rule::{RejoinStep, Report, decide_rejoin_step};
 
-/// The ticks without a response after which a fetch is repeated, and the peers are queried again.
-const FETCH_TIMEOUT_TICKS: u32 = 3;
-/// The ticks after which a wait for lost disks is logged. A shorter one may come from an old report.
-const DISK_WAIT_LOG_TICKS: u32 = 10;
+/// The time without a response after which a fetch is repeated, and the peers are queried again.
+const FETCH_TIMEOUT: Duration = Duration::from_millis(300);
+/// The time after which a wait for lost disks is logged. A shorter one may come from an old report.
+const DISK_WAIT_LOG_DELAY: Duration = Duration::from_secs(1);
 /// How long a rejoin with only one other elector waits for the first message of a further member, and for its report.
-const WITNESS_CONTACT_TICKS: u32 = 3;
-const WITNESS_REPORT_TICKS: u32 = 20;
+const WITNESS_CONTACT_TIMEOUT: Duration = Duration::from_millis(300);
+const WITNESS_REPORT_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct Rejoin {
     nonce: u64,
@@ -35,17 +36,17 @@ pub struct Rejoin {
     /// The peers whose query has been answered with another since the last tick. Two rejoins could otherwise do that forever.
     requeried_peers: BTreeSet<WorkerId>,
     pub awaited_peers: WorkerList,
-    /// The replicas whose disks the rejoin waits for, and the ticks since it began to.
+    /// The replicas whose disks the rejoin waits for, and the time since it began to.
     pub empty_replicas: WorkerList,
-    disk_wait_ticks: u32,
+    disk_wait_duration: Duration,
     /// Whether the last step depended on other replicas, and not on this one's copy.
     pub is_waiting: bool,
     /// That of the log at the start. A later commit could be missing from the highest of the earlier reports.
     evidence: Evidence,
     /// [`ReplicaLog::has_led_end`], until every elector has had the chance to contradict that entry.
     pub has_unverified_end: bool,
-    /// The ticks since the rule first allowed the rejoin to finish.
-    witness_wait_ticks: Option<u32>,
+    /// The time since the rule first allowed the rejoin to finish.
+    witness_wait_duration: Option<Duration>,
     copy: Option<LogCopy>,
 }
 
@@ -53,14 +54,14 @@ struct LogCopy {
     source: WorkerId,
     request: Fetch,
     is_request_due: bool,
-    unanswered_ticks: u32,
+    unanswered_duration: Duration,
 }
 
 fn create_report(log: &ReplicaLog, placement: &Placement, context: &Context) -> Report {
     let (fencing, storage) = (&context.worker.fencing, &*context.storage);
     let electors = BTreeSet::from_iter(log.membership().electors().chain(placement.replicas.iter().copied()));
     Report {
-        term: log.ballot().term,
+        term: log.hard_state().term,
         last: log.last(),
         membership: log.membership().clone(),
         reached_version: placement.is_initialized.then_some(placement.reached_version),
@@ -101,11 +102,11 @@ impl Rejoin {
             requeried_peers: BTreeSet::new(),
             awaited_peers: WorkerList::new(),
             empty_replicas: WorkerList::new(),
-            disk_wait_ticks: 0,
+            disk_wait_duration: Duration::ZERO,
             is_waiting: false,
             evidence: Evidence::default(),
             has_unverified_end: false,
-            witness_wait_ticks: None,
+            witness_wait_duration: None,
             copy: None,
         }
     }
@@ -118,7 +119,7 @@ impl Rejoin {
     /// Returns whether a peer's log continues after a loss of data that an operator of an earlier version has accepted, and
     /// that this replica has missed. `log` may then hold lost entries, and has no leadership ids that would show them.
     pub fn has_missed_accepted_loss(&self, log: &ReplicaLog) -> bool {
-        let own_era = log.ballot().term / ERA_TERM_COUNT;
+        let own_era = log.hard_state().term / ERA_TERM_COUNT;
         log.last().index > 0
             && log.get_lineage().current.id == 0
             && self.reports.iter().any(|(_, report)| report.last.term / ERA_TERM_COUNT > own_era)
@@ -199,16 +200,21 @@ impl Rejoin {
             copy.request.next_index = log.commit_index() + 1;
         }
         if copy.request != request {
-            (copy.is_request_due, copy.unanswered_ticks) = (true, 0);
+            (copy.is_request_due, copy.unanswered_duration) = (true, Duration::ZERO);
         }
         Ok(false)
     }
 
     pub fn handle_tick(&mut self, log: &ReplicaLog, context: &mut Context) {
+        let tick_interval = context.worker.options.tick_interval;
         self.requeried_peers.clear();
-        self.witness_wait_ticks = self.witness_wait_ticks.map(|ticks| ticks.saturating_add(1));
-        self.disk_wait_ticks = if self.empty_replicas.is_empty() { 0 } else { self.disk_wait_ticks.saturating_add(1) };
-        if self.disk_wait_ticks == DISK_WAIT_LOG_TICKS {
+        self.witness_wait_duration = self.witness_wait_duration.map(|duration| duration + tick_interval);
+        self.disk_wait_duration = if self.empty_replicas.is_empty() {
+            Duration::ZERO
+        } else {
+            self.disk_wait_duration.saturating_add(tick_interval)
+        };
+        if self.disk_wait_duration == DISK_WAIT_LOG_DELAY {
             tracing::error!(
                 shard = %context.shard,
                 empty_replicas = Vec::from_iter(self.empty_replicas.iter().map(WorkerId::to_string)).join(", "),
@@ -221,8 +227,8 @@ impl Rejoin {
             return;
         }
         if let Some(copy) = &mut self.copy {
-            copy.unanswered_ticks += 1;
-            if copy.unanswered_ticks < FETCH_TIMEOUT_TICKS {
+            copy.unanswered_duration += tick_interval;
+            if copy.unanswered_duration < FETCH_TIMEOUT {
                 return;
             }
             // The rule does not need a learner's report, so a failed learner must not remain the source.
@@ -280,7 +286,7 @@ impl Rejoin {
             RejoinStep::Form => {
                 let position = LogPosition { term: 1, index: 1 };
                 let data = encode_membership(&Membership::from_placement(placement), &EpochList::new());
-                log.adopt_term(position.term.max(log.ballot().term), context);
+                log.adopt_term(position.term.max(log.hard_state().term), context);
                 log.append_entries(&[LogEntry { position, kind: MEMBERSHIP_KIND, data }], context)?;
                 log.mark_complete(context);
             }
@@ -293,7 +299,7 @@ impl Rejoin {
                         source,
                         request,
                         is_request_due: true,
-                        unanswered_ticks: 0,
+                        unanswered_duration: Duration::ZERO,
                     }),
                 );
                 // Waiting for the disk bounds the memory of the copy.
@@ -369,11 +375,11 @@ impl Rejoin {
     /// The only other elector may be a superseded process, whose successor a rollback has erased from this disk. A member that does not
     /// vote in that process's membership may know the successor, so it gets the time to say so.
     fn is_awaiting_witness(&mut self, membership: &Membership, worker: &WorkerState) -> bool {
-        let wait_ticks = *self.witness_wait_ticks.get_or_insert(0);
+        let wait_duration = *self.witness_wait_duration.get_or_insert_default();
         let is_awaited = |&peer: &WorkerId| {
             let has_sent_message = worker.peers.has_sent_message(peer);
             worker.peers.is_reachable(peer)
-                && wait_ticks < if has_sent_message { WITNESS_REPORT_TICKS } else { WITNESS_CONTACT_TICKS }
+                && wait_duration < if has_sent_message { WITNESS_REPORT_TIMEOUT } else { WITNESS_CONTACT_TIMEOUT }
                 && self.reports.iter().all(|(reporter, _)| *reporter != peer)
         };
         membership.electors().count() == MIN_VOTER_COUNT && self.queried_peers.iter().any(is_awaited)

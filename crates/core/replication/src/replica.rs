@@ -1,6 +1,7 @@
 //! One worker's replica of one shard. It rejoins, then takes part in Raft, and in both phases serves its peers.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use kenvat_protocol::cluster::Placement;
 use kenvat_protocol::state::StateError;
@@ -15,7 +16,7 @@ use crate::forks::{Forks, Verdict};
 use crate::leader::Leader;
 use crate::lineage::Evidence;
 use crate::log::ReplicaLog;
-use crate::message::{Fitness, GroupMessage, RaftEnvelope, RaftMessage};
+use crate::message::{GroupMessage, LeaderEligibility, RaftEnvelope, RaftMessage};
 use crate::participant::Participant;
 use crate::rejoin::{Rejoin, answer_query};
 use crate::rejoin_rule::list_initial_reports;
@@ -23,9 +24,9 @@ use crate::snapshot::{Download, DownloadState};
 use crate::source::Source;
 
 /// A peer that has been reachable for a shorter time may have restarted, and not have sent its query yet.
-const MIN_WITNESS_TICKS: u32 = 20;
-/// The ticks after which a snapshot for which the disk had no room is requested again.
-const REFUSAL_RETRY_TICKS: u32 = 30;
+const MIN_WITNESS_DURATION: Duration = Duration::from_secs(2);
+/// The time after which a snapshot for which the disk had no room is requested again.
+const REFUSAL_RETRY_DELAY: Duration = Duration::from_secs(3);
 
 pub struct Replica {
     pub placement: Placement,
@@ -33,8 +34,8 @@ pub struct Replica {
     phase: Phase,
     source: Source,
     download: Option<Download>,
-    /// The ticks without a download since a snapshot was refused. After twice the retry delay, no snapshot is needed any more.
-    refusal_ticks: Option<u32>,
+    /// The time without a download since a snapshot was refused. After twice the retry delay, no snapshot is needed any more.
+    refusal_age: Option<Duration>,
     forks: Forks,
     /// Since when the group has served nothing, or this replica's rejoin has depended on other replicas.
     pub waiting_since: Option<Timestamp>,
@@ -61,7 +62,7 @@ impl Replica {
             phase,
             source,
             download,
-            refusal_ticks: None,
+            refusal_age: None,
             forks,
             waiting_since: None,
             pending_queries,
@@ -71,7 +72,7 @@ impl Replica {
 
     pub fn load_log(&mut self, context: &mut Context) -> Result<(), StateError> {
         self.log = ReplicaLog::read(context)?;
-        self.log.raise_ballot(context);
+        self.log.raise_term(context);
         if let Phase::Rejoining(rejoin) = &mut self.phase {
             rejoin.set_initial_log(&self.log, context);
         }
@@ -115,7 +116,7 @@ impl Replica {
                 }
             }
             (GroupMessage::Raft(_), Phase::Rejoining(rejoin)) => rejoin.add_peer(from, context),
-            (GroupMessage::Compare { nonce, term, evidence }, _) if term >= self.log.ballot().term => {
+            (GroupMessage::Compare { nonce, term, evidence }, _) if term >= self.log.hard_state().term => {
                 let (comparison, last) = (self.log.compare_evidence(&evidence, context)?, self.log.last());
                 context.send_message(from, GroupMessage::Compared { nonce, comparison, last });
             }
@@ -184,14 +185,14 @@ impl Replica {
     }
 
     fn request_snapshot(&mut self, source: WorkerId, context: &mut Context) {
-        if self.download.is_none() && self.refusal_ticks.is_none_or(|ticks| ticks >= REFUSAL_RETRY_TICKS) {
+        if self.download.is_none() && self.refusal_age.is_none_or(|age| age >= REFUSAL_RETRY_DELAY) {
             self.download = Some(Download::open(source, context));
         }
     }
 
     /// Returns whether the replica needs a snapshot, and its disk had no room for the last one.
     pub fn has_refused_snapshot(&self) -> bool {
-        self.refusal_ticks.is_some()
+        self.refusal_age.is_some()
     }
 
     /// Leaves Raft, and queries `peer` so that the fork is found again for as long as it lasts.
@@ -205,15 +206,17 @@ impl Replica {
     }
 
     pub fn handle_tick(&mut self, context: &mut Context) {
-        self.forks.handle_tick();
+        self.forks.handle_tick(context.worker.options.tick_interval);
         if !self.is_installing() {
             self.log.handle_tick(context);
         }
         if let Some(download) = &mut self.download {
             download.handle_tick(context);
         } else {
-            self.refusal_ticks =
-                self.refusal_ticks.map(|ticks| ticks + 1).filter(|&ticks| ticks < 2 * REFUSAL_RETRY_TICKS);
+            self.refusal_age = self
+                .refusal_age
+                .map(|age| age + context.worker.options.tick_interval)
+                .filter(|&age| age < 2 * REFUSAL_RETRY_DELAY);
         }
         match &mut self.phase {
             Phase::Rejoining(rejoin) => {
@@ -289,7 +292,7 @@ impl Replica {
     /// Returns whether the replica needs no ticks.
     pub fn is_idle(&self, context: &Context) -> bool {
         self.download.is_none()
-            && self.refusal_ticks.is_none()
+            && self.refusal_age.is_none()
             && self.pending_queries.is_empty()
             && self.source.is_idle()
             && self.log.is_commit_saved()
@@ -349,8 +352,11 @@ impl Replica {
 
     /// Returns whether the group has another leader, or has no replica to which this worker could hand over.
     pub fn can_shut_down(&self, worker: &WorkerState) -> bool {
-        let is_successor =
-            |id| id != worker.id && worker.peers.is_reachable(id) && worker.peers.get_fitness(id) != Fitness::Resigning;
+        let is_successor = |id| {
+            id != worker.id
+                && worker.peers.is_reachable(id)
+                && worker.peers.get_eligibility(id) != LeaderEligibility::Resigning
+        };
         let has_other_leader = self.get_leader_id().is_some_and(|leader| leader != worker.id);
         self.is_rejoining() || has_other_leader || !self.log.membership().has_quorum(is_successor)
     }
@@ -375,7 +381,7 @@ impl Replica {
         ReplicaStatus {
             shard,
             role,
-            term: self.log.ballot().term,
+            term: self.log.hard_state().term,
             leader: self.get_leader_id(),
             last_index: self.log.last().index,
             applied_index: self.log.applied_index(),
@@ -418,8 +424,9 @@ impl Replica {
     fn handle_query(&mut self, from: WorkerId, nonce: u64, claim: Claim, context: &mut Context) {
         context.worker.fencing.learn_claim(from, claim);
         let (membership, WorkerState { id, peers, .. }) = (self.log.membership(), &*context.worker);
-        let is_witness =
-            |&voter: &WorkerId| ![from, *id].contains(&voter) && peers.get_reachable_ticks(voter) >= MIN_WITNESS_TICKS;
+        let is_witness = |&voter: &WorkerId| {
+            ![from, *id].contains(&voter) && peers.get_reachable_duration(voter) >= MIN_WITNESS_DURATION
+        };
         if membership.electors().any(|elector| elector == from)
             && !membership.voters.iter().any(is_witness)
             && self.unwitnessed_nonces.insert(from, nonce) != Some(nonce)
@@ -453,13 +460,13 @@ impl Replica {
         {
             download.close(context);
         }
-        if state == DownloadState::Refused && self.refusal_ticks.replace(0).is_none() {
+        if state == DownloadState::Refused && self.refusal_age.replace(Duration::ZERO).is_none() {
             tracing::warn!(shard = %context.shard, "the disk has no room for a snapshot");
         } else if state == DownloadState::Installed {
-            self.refusal_ticks = None;
+            self.refusal_age = None;
             self.source.close(context);
             self.log.reset_to_applied_state(context)?;
-            self.log.raise_ballot(context);
+            self.log.raise_term(context);
             match &mut self.phase {
                 Phase::Rejoining(rejoin) => rejoin.handle_snapshot(),
                 Phase::Participating(participant) => **participant = Participant::new(&self.log, context),

@@ -14,7 +14,7 @@ use kenvat_protocol::{BatchId, HashMap, HashSet, NodeId, ShardId, Timestamp, Wor
 use crate::context::{Context, WorkerState};
 use crate::fencing::{Epoch, FencingError, FencingRecord, MAX_PAUSE};
 use crate::leader::Leader;
-use crate::message::{Fitness, Message};
+use crate::message::{LeaderEligibility, Message};
 use crate::replica::Replica;
 use crate::{Event, ReplicationOptions, Transport, Urgency};
 
@@ -330,7 +330,7 @@ impl Replicator {
     /// Hands over all leaderships.
     pub fn begin_shutdown(&mut self) {
         self.is_shutting_down = true;
-        self.set_fitness(Fitness::Resigning);
+        self.set_eligibility(LeaderEligibility::Resigning);
     }
 
     /// Returns whether every group that can continue without this worker has another leader.
@@ -410,19 +410,20 @@ impl Replicator {
     }
 
     fn handle_tick(&mut self, now: Timestamp, storage: &mut dyn ReplicaStorage) {
-        let duration = (now - self.next_tick) + self.worker.options.tick_interval;
+        let tick_interval = self.worker.options.tick_interval;
+        let duration = (now - self.next_tick) + tick_interval;
         // Opening the storage may take as long, before anything is sent.
         if duration > MAX_PAUSE && self.worker.counters.sent_messages > 0 {
             tracing::warn!(?duration, "the worker has paused, and may have been resumed from a snapshot; rejoining");
             self.restart_rejoins(now, storage);
         }
-        self.next_tick = now + self.worker.options.tick_interval;
+        self.next_tick = now + tick_interval;
         self.worker.has_started_handover = false;
-        self.worker.peers.handle_tick();
-        self.worker.fencing.handle_tick(now);
-        let disk_fitness = self.worker.disk.handle_tick();
+        self.worker.peers.handle_tick(tick_interval);
+        self.worker.fencing.handle_tick(tick_interval, now);
+        let disk_eligibility = self.worker.disk.handle_tick(tick_interval);
         if !self.is_shutting_down {
-            self.set_fitness(disk_fitness);
+            self.set_eligibility(disk_eligibility);
         }
         while let Some(shard) = self.active_shards.pop() {
             let context = &mut Context { shard, now, storage, worker: &mut self.worker };
@@ -433,8 +434,8 @@ impl Replicator {
         }
     }
 
-    fn set_fitness(&mut self, fitness: Fitness) {
-        if std::mem::replace(&mut self.worker.fitness, fitness) != fitness {
+    fn set_eligibility(&mut self, eligibility: LeaderEligibility) {
+        if std::mem::replace(&mut self.worker.eligibility, eligibility) != eligibility {
             self.worker.peers.has_changed = true;
             self.worker.peers.is_heartbeat_due = true;
         }
@@ -446,7 +447,7 @@ impl Replicator {
                 replica.handle_lost_node(&mut Context { shard, now, storage, worker: &mut self.worker });
             }
         }
-        let WorkerState { id, peers, fitness, fencing, outbox, .. } = &mut self.worker;
+        let WorkerState { id, peers, eligibility, fencing, outbox, .. } = &mut self.worker;
         if peers.is_stale {
             peers.set_peers(self.replicas.values().flat_map(Replica::list_peers).filter(|peer| peer != id).collect());
         }
@@ -454,7 +455,7 @@ impl Replicator {
             self.replicas.keys().for_each(|&shard| self.ready_shards.push(shard));
         }
         if peers.is_heartbeat_due {
-            peers.send_heartbeats(*fitness, fencing, storage.get_disk_id(), outbox);
+            peers.send_heartbeats(*eligibility, fencing, storage.get_disk_id(), outbox);
         }
     }
 }

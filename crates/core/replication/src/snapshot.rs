@@ -3,6 +3,7 @@
 //! A snapshot is committed state, so it is valid in any term and from any replica.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use bytes::Bytes;
 use kenvat_protocol::WorkerId;
@@ -16,10 +17,10 @@ use crate::message::{Chunk, ChunkId, GroupMessage};
 
 /// The chunks in flight. With one, a transfer over a long round trip is slower than the growth of the log.
 const WINDOW_CHUNK_COUNT: usize = 8;
-const RETRY_TICKS: u32 = 3;
-const DOWNLOAD_TIMEOUT_TICKS: u32 = 20;
+const RETRY_INTERVAL: Duration = Duration::from_millis(300);
+const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(2);
 /// An upload pins the log after its snapshot, and outlasts the installation so that the receiver can continue there.
-const UPLOAD_TIMEOUT_TICKS: u32 = 50;
+const UPLOAD_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub struct Upload {
     snapshot: SnapshotId,
@@ -31,7 +32,7 @@ pub struct Upload {
     window: VecDeque<Option<Bytes>>,
     sent_count: usize,
     is_read_complete: bool,
-    idle_ticks: u32,
+    idle_duration: Duration,
 }
 
 impl Upload {
@@ -45,7 +46,7 @@ impl Upload {
             window: VecDeque::new(),
             sent_count: 0,
             is_read_complete: false,
-            idle_ticks: 0,
+            idle_duration: Duration::ZERO,
         })
     }
 
@@ -59,7 +60,7 @@ impl Upload {
 
     /// A request acknowledges the chunks before `index`. One that acknowledges nothing new asks for a retransmission.
     pub fn handle_request(&mut self, receiver: WorkerId, index: u64, context: &mut Context) {
-        self.idle_ticks = 0;
+        self.idle_duration = Duration::ZERO;
         if index == self.requested.index {
             if self.sent_count == 0 {
                 context.send_message(receiver, GroupMessage::ChunkDelayed(self.requested));
@@ -73,9 +74,9 @@ impl Upload {
     }
 
     /// Returns whether the upload has timed out.
-    pub fn handle_tick(&mut self) -> bool {
-        self.idle_ticks += 1;
-        self.idle_ticks >= UPLOAD_TIMEOUT_TICKS
+    pub fn handle_tick(&mut self, tick_interval: Duration) -> bool {
+        self.idle_duration += tick_interval;
+        self.idle_duration >= UPLOAD_TIMEOUT
     }
 
     pub fn advance(&mut self, receiver: WorkerId, context: &mut Context) -> Result<(), StateError> {
@@ -115,7 +116,7 @@ pub enum DownloadState {
     /// The next request waits until the received chunks are written.
     Writing,
     Requested {
-        elapsed_ticks: u32,
+        elapsed_duration: Duration,
     },
     /// The snapshot is replacing the state and the log, which must not be used meanwhile.
     Installing,
@@ -173,21 +174,21 @@ impl Download {
 
     /// Restarts the timeout. Many downloads that share one sender's budget would otherwise all time out, again and again.
     pub fn handle_delay(&mut self, id: ChunkId) {
-        if let DownloadState::Requested { elapsed_ticks } = &mut self.state
+        if let DownloadState::Requested { elapsed_duration } = &mut self.state
             && id == self.expected
         {
-            *elapsed_ticks = 0;
+            *elapsed_duration = Duration::ZERO;
         }
     }
 
     pub fn handle_tick(&mut self, context: &mut Context) {
-        let DownloadState::Requested { elapsed_ticks } = &mut self.state else { return };
-        *elapsed_ticks += 1;
-        if *elapsed_ticks >= DOWNLOAD_TIMEOUT_TICKS
-            || context.worker.peers.get_silent_ticks(self.source) >= DOWNLOAD_TIMEOUT_TICKS
+        let DownloadState::Requested { elapsed_duration } = &mut self.state else { return };
+        *elapsed_duration += context.worker.options.tick_interval;
+        if *elapsed_duration >= DOWNLOAD_TIMEOUT
+            || context.worker.peers.get_silent_duration(self.source) >= DOWNLOAD_TIMEOUT
         {
             self.state = DownloadState::Abandoned;
-        } else if elapsed_ticks.is_multiple_of(RETRY_TICKS) {
+        } else if context.worker.options.is_period_start(*elapsed_duration, RETRY_INTERVAL) {
             context.send_message(self.source, GroupMessage::ChunkRequest(self.expected));
         }
     }
@@ -207,7 +208,7 @@ impl Download {
             }
             DownloadState::Writing if !context.storage.is_install_pending(context.shard) => {
                 context.send_message(self.source, GroupMessage::ChunkRequest(self.expected));
-                self.state = DownloadState::Requested { elapsed_ticks: 0 };
+                self.state = DownloadState::Requested { elapsed_duration: Duration::ZERO };
             }
             DownloadState::Installing if !context.storage.is_install_pending(context.shard) => {
                 context.worker.counters.installed_snapshots += 1;

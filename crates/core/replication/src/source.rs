@@ -51,8 +51,10 @@ impl Source {
 
     /// Closes idle uploads, except those whose receiver still needs the log that they pin.
     pub fn handle_tick(&mut self, is_catching_up: impl Fn(WorkerId) -> bool, context: &mut Context) {
-        let expired_uploads =
-            self.uploads.extract_if(.., |&receiver, upload| !is_catching_up(receiver) && upload.handle_tick());
+        let tick_interval = context.worker.options.tick_interval;
+        let expired_uploads = self
+            .uploads
+            .extract_if(.., |&receiver, upload| !is_catching_up(receiver) && upload.handle_tick(tick_interval));
         expired_uploads.for_each(|(_, upload)| upload.close(context));
     }
 

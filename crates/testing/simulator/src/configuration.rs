@@ -120,13 +120,22 @@ fn reduce_limits(options: &mut WorkerOptions, random: &mut ChaCha8Rng) {
         kernel.vats.slice_fuel => 1,
         kernel.vats.max_inline_fuel => random.choose_value(&[1, 12_000]),
         replication.tick_interval => Duration::from_millis(40),
-        replication.demotion_timeout_ticks => 10,
-        replication.handover_delay_ticks => 3,
+        replication.demotion_timeout => Duration::from_secs(1),
+        replication.handover_delay => Duration::from_millis(300),
         replication.catch_up_bytes_per_s => 1 << 20,
         replication.max_message_bytes => 8 << 10,
         replication.max_group_inflight_bytes => 16 << 10,
         replication.max_peer_inflight_bytes => 32 << 10,
         replication.max_download_count => 1,
         storage.max_log_bytes => storage.min_log_bytes,
+    }
+    let tick_ratio = replication.tick_interval.div_duration_f64(WorkerOptions::default().replication.tick_interval);
+    for timeout in [
+        &mut replication.election_timeout,
+        &mut replication.demotion_timeout,
+        &mut replication.handover_delay,
+        &mut replication.preparation_timeout,
+    ] {
+        *timeout = timeout.mul_f64(tick_ratio);
     }
 }

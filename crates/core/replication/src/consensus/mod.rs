@@ -7,15 +7,13 @@ mod term_log;
 
 use kenvat_protocol::WorkerId;
 use kenvat_protocol::replica_storage::LogPosition;
-use raft::eraftpb::{
-    ConfChangeSingle, ConfChangeType, ConfChangeV2, ConfState, Entry, HardState, Message, MessageType,
-};
+use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2, ConfState, Entry, Message, MessageType};
 use raft::{CAMPAIGN_ELECTION, CAMPAIGN_PRE_ELECTION, INVALID_ID, Raft, RaftState};
 pub use raft::{Progress, ProgressState, StateRole};
 use term_log::TermLog;
 
 use crate::context::Context;
-use crate::log::{Ballot, ReplicaLog};
+use crate::log::{HardState, ReplicaLog};
 use crate::membership::Membership;
 use crate::message::RaftMessage;
 
@@ -37,9 +35,9 @@ impl Consensus {
     /// Starts as a follower. The entries of `log` must be durable, and it must not be empty.
     pub fn new(log: &ReplicaLog, context: &Context) -> Self {
         let id = encode_id(context.worker.id);
-        let Ballot { term, vote } = log.ballot();
+        let HardState { term, vote } = log.hard_state();
         let vote = vote.map_or(INVALID_ID, encode_id);
-        let hard_state = HardState { term, vote, commit: log.commit_index(), ..HardState::default() };
+        let hard_state = raft::eraftpb::HardState { term, vote, commit: log.commit_index(), ..Default::default() };
         let store = TermLog::load(RaftState::new(hard_state, ConfState::from(([id], []))), context);
         let config = raft::Config { id, pre_vote: true, skip_bcast_commit: true, ..raft::Config::default() };
         let logger = slog::Logger::root(slog::Discard, slog::o!());
@@ -49,8 +47,8 @@ impl Consensus {
         consensus
     }
 
-    pub fn ballot(&self) -> Ballot {
-        Ballot { term: self.raft.term, vote: decode_id(self.raft.vote) }
+    pub fn hard_state(&self) -> HardState {
+        HardState { term: self.raft.term, vote: decode_id(self.raft.vote) }
     }
 
     pub fn term(&self) -> u64 {

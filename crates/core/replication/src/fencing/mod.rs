@@ -13,6 +13,7 @@ mod epoch;
 
 use std::collections::BTreeMap;
 use std::mem::discriminant;
+use std::time::Duration;
 
 use continuity::{Continuity, Discontinuity};
 pub use continuity::{MAX_PAUSE, Stamp};
@@ -25,10 +26,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::message::Heartbeat;
 
-/// The ticks that a process with a higher epoch has to show that it is still running.
-const TAKEOVER_DELAY_TICKS: u32 = 10;
-/// The ticks after which an unsynced record no longer holds back reports.
-const STALLED_SYNC_TICKS: u32 = 10;
+/// The time that a process with a higher epoch has to show that it is still running.
+const TAKEOVER_DELAY: Duration = Duration::from_secs(1);
+/// The time after which an unsynced record no longer holds back reports.
+const STALLED_SYNC_AGE: Duration = Duration::from_secs(1);
 const MAX_PREDECESSOR_COUNT: usize = 8;
 
 /// Why a process must exit.
@@ -109,15 +110,15 @@ pub struct Fencing {
     siblings: Vec<WorkerId>,
     /// The claim of a sibling, whose epoch is higher than the own one.
     sibling_claim: Option<Claim>,
-    /// The claim that this process must exceed, and the ticks until it does.
-    takeover: Option<(Claim, u32)>,
+    /// The claim that this process must exceed, and the time until it does.
+    takeover: Option<(Claim, Duration)>,
     /// Whether the process started on an empty disk, and has since neither met a higher claim, nor finished a rejoin, nor
     /// been replaced itself.
     is_replacement: bool,
     error: Option<FencingError>,
     is_record_changed: bool,
-    /// The last write of the record until it is durable, and the ticks since the first such write.
-    pending_write: Option<(WriteSequence, u32)>,
+    /// The last write of the record until it is durable, and the time since the first such write.
+    pending_write: Option<(WriteSequence, Duration)>,
     outbox: Vec<(WorkerId, FencingMessage)>,
 }
 
@@ -267,7 +268,7 @@ impl Fencing {
                 self.own_claim.add_predecessors([epoch.nonce()]);
                 self.outbox.push((from, FencingMessage::Claim(self.own_claim.clone())));
                 // It has won by its nonce alone, and would lose to the next start from the replaced disk.
-                self.takeover = self.is_replacement.then(|| (self.own_claim.clone(), 0));
+                self.takeover = self.is_replacement.then(|| (self.own_claim.clone(), Duration::ZERO));
             }
             FencingMessage::Discontinuity(notice) if notice.stamp.epoch == self.own_epoch() => {
                 if self.continuity.handle_discontinuity(from, notice, now) {
@@ -301,16 +302,16 @@ impl Fencing {
         self.outbox.drain(..)
     }
 
-    pub fn handle_tick(&mut self, now: Timestamp) {
-        if let Some((_, remaining_ticks)) = &mut self.takeover {
-            *remaining_ticks = remaining_ticks.saturating_sub(1);
+    pub fn handle_tick(&mut self, tick_interval: Duration, now: Timestamp) {
+        if let Some((_, remaining_duration)) = &mut self.takeover {
+            *remaining_duration = remaining_duration.saturating_sub(tick_interval);
         }
-        if let Some((_, elapsed_ticks)) = &mut self.pending_write {
-            *elapsed_ticks = elapsed_ticks.saturating_add(1);
+        if let Some((_, elapsed_duration)) = &mut self.pending_write {
+            *elapsed_duration = elapsed_duration.saturating_add(tick_interval);
         }
         if self.continuity.handle_tick(now) && self.takeover.is_none() {
             tracing::warn!("the monotonic clock has lost time, as after a suspension or a snapshot; rejoining");
-            self.takeover = Some((self.own_claim.clone(), 0));
+            self.takeover = Some((self.own_claim.clone(), Duration::ZERO));
         }
     }
 
@@ -323,7 +324,7 @@ impl Fencing {
             if let Some((predecessor, _)) = self.takeover.take_if(|(predecessor, _)| predecessor.epoch < claim.epoch) {
                 self.own_claim.succeed(&predecessor, claim.epoch);
             }
-        } else if let Some((claim, _)) = self.takeover.take_if(|(_, remaining_ticks)| *remaining_ticks == 0) {
+        } else if let Some((claim, _)) = self.takeover.take_if(|(_, remaining_duration)| remaining_duration.is_zero()) {
             self.own_claim.succeed(&claim, self.own_epoch().replace(claim.epoch));
             self.share_claim();
         } else {
@@ -346,7 +347,7 @@ impl Fencing {
 
     pub fn record_write(&mut self, sequence: WriteSequence) {
         self.is_record_changed = false;
-        self.pending_write.get_or_insert((sequence, 0)).0 = sequence;
+        self.pending_write.get_or_insert((sequence, Duration::ZERO)).0 = sequence;
     }
 
     /// Returns whether the record has just become durable.
@@ -359,7 +360,7 @@ impl Fencing {
     }
 
     pub fn is_sync_stalled(&self) -> bool {
-        self.pending_write.is_some_and(|(_, elapsed_ticks)| elapsed_ticks >= STALLED_SYNC_TICKS)
+        self.pending_write.is_some_and(|(_, elapsed_duration)| elapsed_duration >= STALLED_SYNC_AGE)
     }
 
     /// One notice of each kind answers all the messages of an iteration.
@@ -375,7 +376,7 @@ impl Fencing {
         if !self.is_replacement && claim.has_outlived(self.own_epoch().nonce()) {
             self.error = Some(FencingError::Superseded);
         } else if self.takeover.as_ref().is_none_or(|(known_claim, _)| known_claim.epoch < claim.epoch) {
-            self.takeover = Some((claim, if self.is_replacement { 0 } else { TAKEOVER_DELAY_TICKS }));
+            self.takeover = Some((claim, if self.is_replacement { Duration::ZERO } else { TAKEOVER_DELAY }));
         }
     }
 }

@@ -1,5 +1,7 @@
 //! What a leader does beside replication: check-quorum, membership changes and hand-over.
 
+use std::time::Duration;
+
 use kenvat_protocol::WorkerId;
 use kenvat_protocol::cluster::Placement;
 use kenvat_protocol::replica_storage::LogEntry;
@@ -12,49 +14,53 @@ use crate::context::Context;
 use crate::follower::Follower;
 use crate::log::{MEMBERSHIP_KIND, ReplicaLog, encode_membership};
 use crate::membership::{MIN_VOTER_COUNT, MemberHealth, Membership, WorkerList};
-use crate::message::Fitness;
+use crate::message::LeaderEligibility;
 
-/// The ticks after which a leader abandons a hand-over and appends its proposals again, besides the time for syncs.
-const HANDOVER_TIMEOUT_TICKS: u32 = 3;
-/// Before it requests votes, a successor completes the sync in progress, one for the last entries and one for its ballot.
+/// The time after which a leader abandons a hand-over and appends its proposals again, besides the time for syncs.
+const HANDOVER_TIMEOUT: Duration = Duration::from_millis(300);
+/// Before it requests votes, a successor completes the sync in progress, one for the last entries and one for its vote.
 const HANDOVER_SYNC_COUNT: u32 = 3;
-/// After a failed hand-over, its successor waits this many times `handover_delay_ticks`.
+/// After a failed hand-over, its successor waits this many times `handover_delay`.
 const HANDOVER_BACKOFF_FACTOR: u32 = 3;
 /// The period of [`Event::SuccessorChosen`]. A confirmation lasts for two.
-const PREPARATION_INTERVAL_TICKS: u32 = 10;
+const PREPARATION_INTERVAL: Duration = Duration::from_secs(1);
 
 pub struct Handover {
     pub successor: WorkerId,
     pub is_request_due: bool,
-    remaining_ticks: u32,
+    remaining_duration: Duration,
 }
 
 impl Leader {
     pub fn handle_tick(&mut self, consensus: &mut Consensus, log: &ReplicaLog, context: &mut Context) {
+        let tick_interval = context.worker.options.tick_interval;
         for follower in &mut self.followers {
             follower.handle_tick(consensus.get_progress(follower.id), log, context);
         }
         // A demotion may be due, which needs new responses.
         let is_voter_behind =
-            |follower: &Follower| follower.in_sync_ticks == 0 && log.membership().voters.contains(&follower.id);
+            |follower: &Follower| follower.in_sync_duration.is_zero() && log.membership().voters.contains(&follower.id);
         if self.followers.iter().any(is_voter_behind) {
             self.followers.iter_mut().for_each(|follower| follower.is_probe_due = true);
         }
         if let Some(handover) = &mut self.handover {
-            handover.remaining_ticks = handover.remaining_ticks.saturating_sub(1);
+            handover.remaining_duration = handover.remaining_duration.saturating_sub(tick_interval);
             handover.is_request_due = true;
         }
-        if let Some(handover) = self.handover.take_if(|handover| handover.remaining_ticks == 0)
+        if let Some(handover) = self.handover.take_if(|handover| handover.remaining_duration.is_zero())
             && let Some(successor) = self.find_follower(handover.successor)
         {
-            successor.handover_backoff_ticks = HANDOVER_BACKOFF_FACTOR * context.worker.options.handover_delay_ticks;
+            successor.handover_backoff = HANDOVER_BACKOFF_FACTOR * context.worker.options.handover_delay;
         }
         self.prepare_successor(consensus, log, context);
         let worker = &context.worker;
         let has_quorum = log.membership().has_quorum(|id| id == worker.id || worker.peers.is_reachable(id));
-        self.ticks_without_quorum =
-            if has_quorum || log.is_sole_survivor(context) { 0 } else { self.ticks_without_quorum + 1 };
-        if self.ticks_without_quorum >= worker.options.election_timeout_ticks {
+        self.duration_without_quorum = if has_quorum || log.is_sole_survivor(context) {
+            Duration::ZERO
+        } else {
+            self.duration_without_quorum + tick_interval
+        };
+        if self.duration_without_quorum >= worker.options.election_timeout {
             consensus.become_follower();
         }
     }
@@ -99,8 +105,8 @@ impl Leader {
             && self.is_handover_due(successor, log, context)
         {
             tracing::info!(shard = %context.shard, %successor, "handing over leadership");
-            let remaining_ticks = self.compute_handover_timeout_ticks(log, context);
-            self.handover = Some(Handover { successor, is_request_due: true, remaining_ticks });
+            let remaining_duration = self.compute_handover_timeout(log, context);
+            self.handover = Some(Handover { successor, is_request_due: true, remaining_duration });
             context.worker.has_started_handover = true;
             context.worker.counters.handovers += 1;
         }
@@ -108,13 +114,11 @@ impl Leader {
     }
 
     /// An outgoing leader allows for the syncs, because its move would never end on slow disks. Any other can stay.
-    fn compute_handover_timeout_ticks(&self, log: &ReplicaLog, context: &Context) -> u32 {
-        let options = &context.worker.options;
+    fn compute_handover_timeout(&self, log: &ReplicaLog, context: &Context) -> Duration {
         if !is_replaced(log.membership(), context.worker.id) {
-            return HANDOVER_TIMEOUT_TICKS;
+            return HANDOVER_TIMEOUT;
         }
-        let sync_ticks = (self.commit_latency * HANDOVER_SYNC_COUNT).div_duration_f64(options.tick_interval) as u32;
-        HANDOVER_TIMEOUT_TICKS + sync_ticks.min(options.demotion_timeout_ticks)
+        HANDOVER_TIMEOUT + (self.commit_latency * HANDOVER_SYNC_COUNT).min(context.worker.options.demotion_timeout)
     }
 
     fn plan_membership(
@@ -159,25 +163,25 @@ impl Leader {
     fn prepare_successor(&mut self, consensus: &Consensus, log: &ReplicaLog, context: &mut Context) {
         let successor = self.select_successor(consensus, log, context).filter(|_| self.handover.is_none());
         let Some(follower) = successor.and_then(|id| self.find_follower(id)) else { return };
-        if follower.preparation_ticks.is_multiple_of(PREPARATION_INTERVAL_TICKS) {
+        if context.worker.options.is_period_start(follower.preparation_duration, PREPARATION_INTERVAL) {
             context.emit_event(Event::SuccessorChosen { shard: context.shard, successor: follower.id });
         }
-        follower.preparation_ticks = follower.preparation_ticks.saturating_add(1);
+        follower.preparation_duration += context.worker.options.tick_interval;
     }
 
     pub fn confirm_successor(&mut self, successor: WorkerId) {
         if let Some(follower) = self.find_follower(successor) {
-            follower.confirmation_ticks = 2 * PREPARATION_INTERVAL_TICKS;
+            follower.confirmation_lifetime = 2 * PREPARATION_INTERVAL;
         }
     }
 
     /// A resigning leader cannot wait. An outgoing one waits for the preparation, and any other for stability too.
     fn is_handover_due(&mut self, successor: WorkerId, log: &ReplicaLog, context: &Context) -> bool {
         let (worker, follower) = (&context.worker, self.find_follower(successor).expect("a successor is a follower"));
-        let is_prepared =
-            follower.confirmation_ticks > 0 || follower.preparation_ticks >= worker.options.preparation_timeout_ticks;
-        let is_stable = follower.in_sync_ticks >= worker.options.handover_delay_ticks;
-        worker.fitness == Fitness::Resigning
+        let is_prepared = !follower.confirmation_lifetime.is_zero()
+            || follower.preparation_duration >= worker.options.preparation_timeout;
+        let is_stable = follower.in_sync_duration >= worker.options.handover_delay;
+        worker.eligibility == LeaderEligibility::Resigning
             || is_prepared && (is_replaced(log.membership(), worker.id) || is_stable && !worker.has_started_handover)
     }
 
@@ -188,18 +192,18 @@ impl Leader {
         }
         let mut candidates = self.followers.iter().filter(|follower| {
             membership.voters.contains(&follower.id)
-                && follower.handover_backoff_ticks == 0
-                && worker.peers.get_fitness(follower.id) != Fitness::Resigning
+                && follower.handover_backoff.is_zero()
+                && worker.peers.get_eligibility(follower.id) != LeaderEligibility::Resigning
                 && follower.get_health(consensus.get_progress(follower.id), log, context) == MemberHealth::InSync
         });
-        let is_resigning = worker.fitness == Fitness::Resigning;
+        let is_resigning = worker.eligibility == LeaderEligibility::Resigning;
         if is_resigning || is_replaced(membership, worker.id) {
             let ids =
                 candidates.map(|follower| follower.id).filter(|id| is_resigning || membership.target.contains(id));
-            return ids.min_by_key(|&id| (worker.peers.get_fitness(id), membership.get_preference(id)));
+            return ids.min_by_key(|&id| (worker.peers.get_eligibility(id), membership.get_preference(id)));
         }
         let preferred = candidates.find(|follower| membership.get_preference(follower.id) == 0)?;
-        (worker.peers.get_fitness(preferred.id) == Fitness::Healthy).then_some(preferred.id)
+        (worker.peers.get_eligibility(preferred.id) == LeaderEligibility::Healthy).then_some(preferred.id)
     }
 }
 
@@ -211,6 +215,6 @@ fn is_replaced(membership: &Membership, id: WorkerId) -> bool {
 /// Returns whether the group has its target members and its preferred leader, which is willing to stay.
 fn is_settled(membership: &Membership, context: &Context) -> bool {
     membership.get_preference(context.worker.id) == 0
-        && context.worker.fitness != Fitness::Resigning
+        && context.worker.eligibility != LeaderEligibility::Resigning
         && membership.is_target_reached()
 }

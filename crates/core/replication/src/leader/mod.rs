@@ -35,7 +35,7 @@ pub struct Leader {
     /// The time from the append of the last committed batch until it was applied.
     commit_latency: Duration,
     handover: Option<Handover>,
-    ticks_without_quorum: u32,
+    duration_without_quorum: Duration,
 }
 
 struct AppendedBatch {
@@ -64,7 +64,7 @@ impl Leader {
             uncommitted_bytes: 0,
             commit_latency: Duration::ZERO,
             handover: None,
-            ticks_without_quorum: 0,
+            duration_without_quorum: Duration::ZERO,
         };
         leader.update_followers(consensus, log, context);
         // Starting at the end of a shorter log saves the round trip of a rejection.
@@ -178,7 +178,7 @@ impl Leader {
         let shard = context.shard;
         if !self.is_serving && log.applied_index() >= self.first_index {
             self.is_serving = true;
-            context.emit_event(Event::BecameLeader { shard, term: log.ballot().term });
+            context.emit_event(Event::BecameLeader { shard, term: log.hard_state().term });
         }
         let mut last_batch = None;
         while let Some(batch) = self.appended_batches.pop_front_if(|batch| batch.index <= log.applied_index()) {

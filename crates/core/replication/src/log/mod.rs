@@ -2,6 +2,8 @@
 
 mod leaderships;
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use kenvat_protocol::WorkerId;
 use kenvat_protocol::codec::{Reader, decode_value, encode_value};
@@ -27,12 +29,12 @@ const MEMBERSHIP_KEY: StateKey = StateKey::new(REPLICATION, [0; 3]);
 const EPOCHS_KEY: StateKey = StateKey::new(REPLICATION, [1, 0, 0]);
 /// Bounds the time for which one replica's backlog of committed entries delays the worker's other work.
 const MAX_APPLY_BYTES: usize = 1 << 20;
-/// The ticks between two writes of the committed prefix.
-const COMMIT_SAVE_TICKS: u32 = 10;
+/// The time between two writes of the committed prefix.
+const COMMIT_SAVE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The start of the replica's metadata.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Ballot {
+pub struct HardState {
     pub term: u64,
     pub vote: Option<WorkerId>,
 }
@@ -49,7 +51,7 @@ enum MetadataEnd {
 
 #[derive(Default)]
 pub struct ReplicaLog {
-    ballot: Ballot,
+    hard_state: HardState,
     /// Whether the replica has finished a rejoin since it was last empty. If not, it may have lost committed entries.
     is_complete: bool,
     /// The last term in which this replica has led, or 0.
@@ -64,18 +66,18 @@ pub struct ReplicaLog {
     lineages: Lineages,
     /// Only the evidence uses it. It shows a fork although a restart has moved the applied index back.
     saved_commit: LogPrefix,
-    unsaved_commit_ticks: u32,
+    unsaved_commit_duration: Duration,
     last_write: WriteSequence,
 }
 
 impl ReplicaLog {
-    /// Writes nothing. Before the log is used in a group, [`Self::raise_ballot`] is due.
+    /// Writes nothing. Before the log is used in a group, [`Self::raise_term`] is due.
     pub fn read(context: &mut Context) -> Result<Self, StateError> {
         let stored = context.storage.get_replica(context.shard);
         let mut log = Self::default();
         if !stored.metadata.is_empty() {
             let mut reader = Reader::new(&stored.metadata);
-            log.ballot = reader.read_value()?;
+            log.hard_state = reader.read_value()?;
             // Version 1 of the log has no such field.
             log.is_complete = reader.is_empty() || reader.read_value()?;
             // Version 2 lacks these.
@@ -114,15 +116,15 @@ impl ReplicaLog {
         Ok(())
     }
 
-    /// Adopts the term of the last entry if that is later than the ballot's, as a snapshot's can be.
-    pub fn raise_ballot(&mut self, context: &mut Context) {
-        if self.last.term > self.ballot.term {
+    /// Adopts the term of the last entry if that is later than the stored one, as a snapshot's can be.
+    pub fn raise_term(&mut self, context: &mut Context) {
+        if self.last.term > self.hard_state.term {
             self.adopt_term(self.last.term, context);
         }
     }
 
-    pub fn ballot(&self) -> Ballot {
-        self.ballot
+    pub fn hard_state(&self) -> HardState {
+        self.hard_state
     }
 
     pub fn is_complete(&self) -> bool {
@@ -186,9 +188,9 @@ impl ReplicaLog {
             || context.storage.get_term(context.shard, position.index) == Some(position.term)
     }
 
-    pub fn save_ballot(&mut self, ballot: Ballot, context: &mut Context) {
-        if ballot != self.ballot {
-            self.ballot = ballot;
+    pub fn save_hard_state(&mut self, hard_state: HardState, context: &mut Context) {
+        if hard_state != self.hard_state {
+            self.hard_state = hard_state;
             self.save_metadata(context);
         }
     }
@@ -245,10 +247,10 @@ impl ReplicaLog {
         self.commit_index <= self.saved_commit.index
     }
 
-    /// Stores the committed prefix once it has been unsaved for [`COMMIT_SAVE_TICKS`].
+    /// Stores the committed prefix once it has been unsaved for [`COMMIT_SAVE_INTERVAL`].
     pub fn handle_tick(&mut self, context: &mut Context) {
-        self.unsaved_commit_ticks += u32::from(!self.is_commit_saved());
-        if self.unsaved_commit_ticks >= COMMIT_SAVE_TICKS {
+        self.unsaved_commit_duration += context.worker.options.tick_interval * u32::from(!self.is_commit_saved());
+        if self.unsaved_commit_duration >= COMMIT_SAVE_INTERVAL {
             // No message depends on this write, so none waits for it.
             self.write_metadata(context);
         }
@@ -263,7 +265,7 @@ impl ReplicaLog {
 
     /// Enters `term` with its vote spent, because an earlier incarnation may have voted in it.
     pub fn adopt_term(&mut self, term: u64, context: &mut Context) {
-        self.save_ballot(Ballot { term, vote: Some(context.worker.id) }, context);
+        self.save_hard_state(HardState { term, vote: Some(context.worker.id) }, context);
     }
 
     /// Replaces the uncommitted entries from the first of `entries` onwards.
@@ -360,8 +362,8 @@ impl ReplicaLog {
     }
 
     fn write_metadata(&mut self, context: &mut Context) -> WriteSequence {
-        (self.saved_commit, self.unsaved_commit_ticks) = (self.get_committed_prefix(context), 0);
-        let metadata = (self.ballot, self.is_complete, self.led_term, MetadataEnd::Committed(self.saved_commit));
+        (self.saved_commit, self.unsaved_commit_duration) = (self.get_committed_prefix(context), Duration::ZERO);
+        let metadata = (self.hard_state, self.is_complete, self.led_term, MetadataEnd::Committed(self.saved_commit));
         context.storage.save_metadata(context.shard, encode_value(&metadata).into())
     }
 

@@ -115,7 +115,7 @@ fn election_completes_when_every_sync_exceeds_the_election_timeout() {
 #[test]
 fn leaderships_return_one_by_one_to_a_stable_preferred_replica() {
     let mut cluster = Cluster::new(1, 3, 24);
-    cluster.options.handover_delay_ticks = 30;
+    cluster.options.handover_delay = seconds(3);
     cluster.environment.proposal_interval = Some(milliseconds(50));
     cluster.start_all();
     cluster.wait_until_converged();

@@ -35,8 +35,8 @@ impl Scenario {
     fn new(seed: u64) -> Self {
         let mut scenario =
             Self { cluster: Cluster::new(seed, WORKER_COUNT, SHARD_COUNT), backups: Vec::new(), damaged_worker: None };
-        scenario.cluster.options.demotion_timeout_ticks = scenario.choose_value(&[6, 12, 50]);
-        scenario.cluster.options.handover_delay_ticks = scenario.choose_value(&[2, 30]);
+        scenario.cluster.options.demotion_timeout = milliseconds(scenario.choose_value(&[600, 1200, 5000]));
+        scenario.cluster.options.handover_delay = milliseconds(scenario.choose_value(&[200, 3000]));
         scenario.cluster.options.max_message_bytes = scenario.choose_value(&[2000, 16 << 10, 256 << 10]);
         scenario.cluster.options.max_peer_inflight_bytes = scenario.choose_value(&[256 << 10, 8 << 20]);
         scenario.cluster.options.catch_up_bytes_per_s = scenario.choose_value(&[1 << 20, 48 << 20]);
