@@ -179,6 +179,7 @@ impl Controller {
                 membership::change_address(&mut self.map, node, address, machine)?;
             }
             ControlRequest::GetCurrentMap => {}
+            ControlRequest::SetArchive(ref settings) => settings.replace_settings(&mut self.map.archive)?,
             ControlRequest::Form => self.form_cluster(now)?,
             ControlRequest::RotateAdminToken(token) => membership::rotate_admin_token(&mut self.map, token)?,
         }

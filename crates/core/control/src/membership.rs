@@ -16,7 +16,7 @@ const MAX_NAME_BYTES: usize = 255;
 pub fn create_founding_map(descriptor: NodeDescriptor, admin_token_hash: TokenHash) -> ClusterMap {
     let founder = NodeRecord { id: NodeId::FOUNDER, descriptor, state: NodeState::Active };
     let admin_token = AdminToken { generation: 0, hash: admin_token_hash };
-    ClusterMap { version: 1, nodes: vec![founder], placements: Vec::new(), admin_token }
+    ClusterMap { version: 1, nodes: vec![founder], placements: Vec::new(), admin_token, archive: None }
 }
 
 fn check_name(field: &str, value: &str) -> Result<(), String> {

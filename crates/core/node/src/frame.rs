@@ -34,21 +34,24 @@ pub(crate) struct FrameHeader {
     /// Whether the sender has received a frame that expected an answer. Only that proves both directions.
     pub is_answer: bool,
     pub round: RoundStamp,
+    /// The sender's [`crate::cut_clock::CutClock`]. The receiver adopts it before it handles any record.
+    pub cut: u64,
 }
 
 impl FrameHeader {
-    pub const BYTES: usize = 32;
+    pub const BYTES: usize = 40;
 
     /// Overwrites the start of `frame`.
     pub fn write(self, frame: &mut [u8]) {
         let word = self.map_version << 2 | u64::from(self.is_answer) << 1 | u64::from(self.expects_answer);
-        postcard::to_slice(&(word.to_le_bytes(), self.round), &mut frame[..Self::BYTES])
+        postcard::to_slice(&(word.to_le_bytes(), self.cut.to_le_bytes(), self.round), &mut frame[..Self::BYTES])
             .expect("a header has a fixed size");
     }
 
     pub fn read(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
-        let (word, round) = (u64::from_le_bytes(reader.read_value()?), reader.read_value()?);
-        Ok(Self { map_version: word >> 2, is_answer: word & 2 != 0, expects_answer: word & 1 != 0, round })
+        let (word, cut) = (u64::from_le_bytes(reader.read_value()?), u64::from_le_bytes(reader.read_value()?));
+        let round = reader.read_value()?;
+        Ok(Self { map_version: word >> 2, is_answer: word & 2 != 0, expects_answer: word & 1 != 0, round, cut })
     }
 }
 

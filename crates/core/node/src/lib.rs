@@ -7,6 +7,7 @@
 mod clients;
 mod cluster_clock;
 mod control_leader;
+mod cut_clock;
 mod elections;
 mod frame;
 mod options;

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::archive::ArchiveSettings;
 use crate::backup::RestoreSettings;
 use crate::eras::{ERA_TOKEN_GENERATION_COUNT, ERA_VERSION_COUNT};
 use crate::replica_storage::DiskId;
@@ -127,6 +128,8 @@ pub struct ClusterMap {
     /// Indexed by shard id, starting with the control group.
     pub placements: Vec<Placement>,
     pub admin_token: AdminToken,
+    #[serde(skip)]
+    pub archive: Option<ArchiveSettings>,
 }
 
 impl ClusterMap {

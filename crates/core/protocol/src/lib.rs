@@ -1,5 +1,6 @@
 //! Identifiers, messages, encodings and traits that kenvat's crates share.
 
+pub mod archive;
 pub mod backup;
 pub mod client;
 pub mod cluster;

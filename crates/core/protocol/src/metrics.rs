@@ -226,6 +226,11 @@ define_metrics! {
     ReplicationTakeoversTotal = "replication_takeovers_total", "Restarts of all rejoins under a new fencing epoch";
     ReplicationInstalledSnapshotsTotal = "replication_installed_snapshots_total", "Snapshots that replicas have installed";
 
+    // Worker: archive
+    ArchiveLagMicroseconds = "archive_lag_microseconds", "Age of the newest restorable time of the led shard that is furthest behind";
+    ArchiveUploadedBytesTotal = "archive_uploaded_bytes_total", "Bytes of logs and bases that were written to the archive";
+    ArchiveGapsTotal = "archive_gaps_total", "Times that a shard's log was truncated before it was archived";
+
     // Process
     ProcessCpuMicrosecondsTotal = "process_cpu_microseconds_total", "CPU time of the process";
     ProcessResidentBytes = "process_resident_bytes", "Resident memory of the process";

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::archive::ArchiveSettings;
 use crate::backup::{BackupRequest, BackupResponse};
 use crate::cluster::{AdminToken, ClusterMap, ClusterSettings, NodeDescriptor};
 use crate::status::WorkerStatus;
@@ -120,6 +121,8 @@ pub enum ControlRequest {
     },
     /// Like [`OperatorRequest::GetClusterMap`], but the map has every change that was confirmed before the request.
     GetCurrentMap,
+    /// Starts, changes or stops the archive.
+    SetArchive(ArchiveSettings),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -33,6 +33,7 @@ pub enum ProblemKind {
     DiskNearlyFull,
     IndexMemoryFull,
     StorageFault,
+    ArchiveBehind,
 
     // One shard.
     StoppedShard,

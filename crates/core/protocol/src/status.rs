@@ -127,6 +127,16 @@ pub struct ShardStatus {
     /// The peers whose channels are stopped, because this shard has lost committed state.
     pub stopped_channels: Vec<ShardId>,
     pub alarms: Vec<Alarm>,
+    /// Only a worker's status has it, while an archive is running.
+    pub archive: Option<ArchiveStatus>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ArchiveStatus {
+    /// The archive has every turn that the shard saved before this time.
+    pub restorable_time_us: Option<u64>,
+    pub is_writing_base: bool,
+    pub error: Option<String>,
 }
 
 /// The vats and accounts that have done the most work on a shard in the last few seconds, busiest first.

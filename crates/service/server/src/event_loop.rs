@@ -186,7 +186,7 @@ impl EventLoop {
             Input::LocalFrame { from, frame } => self.worker.handle_peer_frame(from, frame, clock),
             Input::DiskCompletion(completion) => self.worker.handle_disk_completion(completion)?,
             Input::JobCompletion => {}
-            Input::GetStatus(reply) => _ = reply.send(self.worker.get_status()),
+            Input::Call(call) => call(&mut self.worker),
             Input::BeginShutdown => {
                 self.readiness.begin_shutdown();
                 self.worker.begin_shutdown();

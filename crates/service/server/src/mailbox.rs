@@ -1,11 +1,10 @@
 //! The queue through which other threads reach a worker thread.
 
-use std::sync::mpsc;
 use std::{io, mem};
 
 use bytes::Bytes;
+use kenvat_node::Worker;
 use kenvat_protocol::WorkerId;
-use kenvat_protocol::status::WorkerStatus;
 use kenvat_storage::DiskCompletion;
 use mio::{Poll, Token, Waker};
 use parking_lot::{Mutex, MutexGuard};
@@ -25,7 +24,8 @@ pub(crate) enum Input {
     DiskCompletion(DiskCompletion),
     /// Wakes the worker for the outcome of a kernel's job.
     JobCompletion,
-    GetStatus(mpsc::Sender<WorkerStatus>),
+    /// Runs on the worker's thread, for another service of the process.
+    Call(Box<dyn FnOnce(&mut Worker) + Send>),
     BeginShutdown,
 }
 

@@ -337,7 +337,9 @@ impl NodeHandle {
     /// Blocks for at most `timeout`, and omits the workers that have not answered by then.
     pub fn get_worker_statuses(&self, timeout: Duration) -> Vec<WorkerStatus> {
         let (sender, replies) = mpsc::channel();
-        self.mailboxes.iter().for_each(move |mailbox| mailbox.send(Input::GetStatus(sender.clone())));
+        for (mailbox, sender) in iter::zip(&*self.mailboxes, vec![sender; self.mailboxes.len()]) {
+            mailbox.send(Input::Call(Box::new(move |worker| _ = sender.send(worker.get_status()))));
+        }
         let start = Instant::now();
         let mut statuses: Vec<WorkerStatus> =
             iter::from_fn(|| replies.recv_timeout(timeout.saturating_sub(start.elapsed())).ok()).collect();

@@ -10,6 +10,7 @@ use kenvat_protocol::{HashMap, NodeId, Timestamp, WorkerId};
 use kenvat_replication::{Transport, Urgency};
 
 use super::frame_pacer::{Direction, FramePacer};
+use crate::cut_clock::CutClock;
 use crate::frame::{self, FrameHeader, LinkMessage, RoutedRecord};
 use crate::{FrameSink, RoutingOptions};
 
@@ -52,6 +53,7 @@ pub(crate) struct Links {
     /// The peers that failed, went down or recovered since the last `take_changed_peers`.
     changed_peers: Vec<WorkerId>,
     pub pacer: FramePacer,
+    pub cut_clock: CutClock,
     next_check_at: Timestamp,
     sent_frame_count: u64,
     sent_bytes: u64,
@@ -67,6 +69,7 @@ impl Links {
             pending_peers: Vec::new(),
             changed_peers: Vec::new(),
             pacer: FramePacer::new(options.clone()),
+            cut_clock: CutClock::default(),
             next_check_at: Timestamp::MAX,
             sent_frame_count: 0,
             sent_bytes: 0,
@@ -113,6 +116,7 @@ impl Links {
     }
 
     pub fn handle_frame(&mut self, peer: WorkerId, header: FrameHeader, now: Timestamp) {
+        self.cut_clock.observe_cut(header.cut, now);
         self.pacer.round_clock.handle_stamp(header.round, header.expects_answer && peer.node() != self.own_node, now);
         let link = self.links.entry(peer).or_default();
         if header.expects_answer {
@@ -204,8 +208,13 @@ impl Links {
                 return true;
             }
             let is_answer = link.answer_owed_since.take().is_some();
-            let header =
-                FrameHeader { map_version, is_answer, expects_answer: std::mem::take(&mut link.expects_answer), round };
+            let header = FrameHeader {
+                map_version,
+                is_answer,
+                expects_answer: std::mem::take(&mut link.expects_answer),
+                round,
+                cut: self.cut_clock.cut(),
+            };
             if header.expects_answer {
                 link.unanswered_since.get_or_insert(now);
                 self.next_check_at = self.next_check_at.min(now + ANSWER_TIMEOUT);

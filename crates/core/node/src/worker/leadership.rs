@@ -25,6 +25,8 @@ pub(super) struct LedShard {
     /// The kernel has found a loss of committed state, and proposes no more. The next one finds the stopped channel, and does not serve.
     is_restarting: bool,
     term: u64,
+    /// The cut of the last batch.
+    cut: u64,
     reported_turn_count: u64,
     /// The time that turns and batches have taken since the last report.
     busy_time: Duration,
@@ -189,12 +191,17 @@ impl Worker {
         while let Some((&shard, led_shard)) = self.led_shards.range(ShardId(previous_shard.0 + 1)..).next() {
             previous_shard = shard;
             let can_propose = !led_shard.is_restarting && self.replicator.get_uncommitted(shard).0 < max_batch_count;
-            let mut proposal = None;
+            let (stamp, mut proposal) = (self.find_due_stamp(led_shard.cut), None);
             self.call_kernel(shard, |kernel, context, output| {
                 kernel.run(context)?;
                 kernel.drain_output(context, output)?;
                 if can_propose {
+                    // An idle shard must end its cut too.
+                    stamp.inspect(|_| _ = kernel.request_batch());
                     proposal = kernel.take_batch(context);
+                    if let Some((stamp, (_, data))) = stamp.zip(proposal.as_mut()) {
+                        *data = stamp.prepend_to_batch(data);
+                    }
                 }
                 // Followers would drop their links, and every later leader would build the batch again.
                 match proposal.take_if(|(_, data)| data.len() > MAX_BATCH_BYTES) {
@@ -209,6 +216,7 @@ impl Worker {
             let end = read_time();
             led_shard.busy_time += end - std::mem::replace(&mut start, end);
             if let Some((batch, data)) = proposal {
+                led_shard.cut = stamp.map_or(led_shard.cut, |stamp| stamp.cut);
                 led_shard.proposal_times.push_back((batch, self.clock.now));
                 // This batch saves the stop of a channel.
                 led_shard.is_restarting = led_shard.kernel.has_found_loss();
@@ -302,6 +310,7 @@ impl Worker {
         if self.resume_restore(shard, term)? {
             return Ok(());
         }
+        let cut = self.adopt_stored_cut(shard)?;
         let standby = self.take_standby(shard);
         let (clock, shard_count) = (self.clock, self.router.map().shard_count());
         let state = &mut self.storage.state_reader(shard);
@@ -322,6 +331,7 @@ impl Worker {
                 kernel: Box::new(kernel),
                 is_restarting: false,
                 term,
+                cut,
                 reported_turn_count: 0,
                 busy_time: Duration::ZERO,
                 turns_per_s: 0,

@@ -1,6 +1,7 @@
 //! The worker's state and its loop iteration.
 
 mod alarms;
+mod archive;
 mod authorization;
 mod backup;
 mod control;
@@ -21,6 +22,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use archive::Archiving;
 use authorization::TokenLease;
 use backup::Backups;
 use disk_space::DiskReports;
@@ -124,6 +126,7 @@ pub struct Worker {
     /// The shards that this worker leads without a kernel, because their channels with these peers show a loss of committed state.
     stopped_channels: BTreeMap<ShardId, Vec<ShardId>>,
     backups: Backups,
+    archiving: Archiving,
     standby_shards: BTreeMap<ShardId, StandbyShard>,
     control_leader: Option<ControlLeader>,
     /// The nodes that are removed or declared lost. Their frames are ignored.
@@ -188,6 +191,7 @@ impl Worker {
             restoring_shards: BTreeMap::new(),
             stopped_channels: BTreeMap::new(),
             backups: Backups::default(),
+            archiving: Archiving::default(),
             standby_shards: BTreeMap::new(),
             control_leader: None,
             fenced_nodes: BTreeSet::new(),
@@ -399,6 +403,7 @@ impl Worker {
         self.check_disk_space();
         self.send_due_working_set();
         self.release_rebuilt_files();
+        self.handle_archive_tick();
         if now - self.last_report_at >= self.options.control.report_interval || self.leads_uninitialized_shard() {
             self.retry_stopped_shards();
             self.send_report();

@@ -24,7 +24,7 @@ impl Worker {
             ..shard.kernel.get_status()
         }));
         shards.iter_mut().for_each(|shard| shard.alarms.extend(self.explain_shard_time(shard)));
-        WorkerStatus {
+        let mut status = WorkerStatus {
             worker: self.id,
             incarnation: self.incarnation,
             version: env!("CARGO_PKG_VERSION").to_owned(),
@@ -37,7 +37,9 @@ impl Worker {
             shards,
             alarms: self.list_alarms(),
             is_redacted: false,
-        }
+        };
+        self.add_archive_status(&mut status);
+        status
     }
 
     /// Answers an authorized request, or forwards it to the worker that can.

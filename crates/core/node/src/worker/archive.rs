@@ -1,0 +1,164 @@
+//! Stamps the batches with their cuts, and gives an archive's uploader the committed logs of the shards that this worker leads.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use kenvat_protocol::archive::{
+    ArchiveAssignment, ArchiveProgress, ArchiveSettings, CUT_STAMP_KEY, CutStamp, LogRead, ShardLogs,
+};
+use kenvat_protocol::codec::decode_value;
+use kenvat_protocol::problem::{Alarm, ProblemKind, format_duration};
+use kenvat_protocol::replica_storage::{ReplicaStorage, SnapshotId};
+use kenvat_protocol::state::StateError;
+use kenvat_protocol::status::{ArchiveStatus, Metric, WorkerStatus};
+use kenvat_protocol::{ShardId, Timestamp};
+
+use super::Worker;
+
+const MAX_LOG_READ_BYTES: usize = 4 << 20;
+const BASE_READ_BYTES: usize = 256 << 10;
+/// A snapshot keeps obsolete tables on disk, so a store that hangs must not keep it open.
+const BASE_TIMEOUT: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+pub(super) struct Archiving {
+    /// The archive that `shards` describes.
+    id: u64,
+    /// For each led shard, since when it is watched, and its uploader's last report.
+    shards: BTreeMap<ShardId, (Timestamp, ArchiveProgress)>,
+    base_expiries: BTreeMap<SnapshotId, Timestamp>,
+    uploaded_bytes: u64,
+    gap_count: u64,
+}
+
+impl Worker {
+    fn find_archive_settings(&self) -> Option<&ArchiveSettings> {
+        self.cluster_map().archive.as_ref().filter(|settings| settings.is_running)
+    }
+
+    pub(super) fn handle_archive_tick(&mut self) {
+        let (now, settings) = (self.clock.now, self.find_archive_settings());
+        let settings = settings.map(|settings| (settings.id, settings.interval_s));
+        let Archiving { id, shards, base_expiries, .. } = &mut self.archiving;
+        for (snapshot, _) in base_expiries.extract_if(.., |_, expiry| *expiry <= now) {
+            self.storage.close_snapshot(snapshot);
+        }
+        let Some((current_id, interval_s)) = settings else { return shards.clear() };
+        self.router.links.cut_clock.handle_tick(self.clock, interval_s);
+        let is_same_archive = std::mem::replace(id, current_id) == current_id;
+        shards.retain(|shard, _| is_same_archive && self.led_shards.contains_key(shard));
+        self.led_shards.keys().for_each(|&shard| _ = shards.entry(shard).or_insert((now, ArchiveProgress::default())));
+    }
+
+    /// Returns the cut of the last batch of `shard`. Call it before a new kernel repeats the output of that batch.
+    pub(super) fn adopt_stored_cut(&mut self, shard: ShardId) -> Result<u64, StateError> {
+        let cut = self.read_cut_stamp(shard)?.cut;
+        self.router.links.cut_clock.observe_cut(cut, self.clock.now);
+        Ok(cut)
+    }
+
+    fn read_cut_stamp(&mut self, shard: ShardId) -> Result<CutStamp, StateError> {
+        let encoded = self.storage.read_state(shard, CUT_STAMP_KEY)?;
+        Ok(encoded.map(|encoded| decode_value(&encoded)).transpose()?.unwrap_or_default())
+    }
+
+    /// Returns the stamp for the next batch of a shard whose last one is in `last_cut`, if that cut has ended.
+    pub(super) fn find_due_stamp(&self, last_cut: u64) -> Option<CutStamp> {
+        let (cut, unix_time_us) = (self.router.links.cut_clock.cut(), self.clock.unix_time_us);
+        (cut > last_cut).then(|| CutStamp { cut, unix_time_us, shard_count: self.cluster_map().shard_count() })
+    }
+
+    pub(super) fn add_archive_status(&self, status: &mut WorkerStatus) {
+        let Some(settings) = self.find_archive_settings().filter(|settings| settings.id == self.archiving.id) else {
+            return;
+        };
+        let mut max_lag = Duration::ZERO;
+        for shard_status in &mut status.shards {
+            let Some((start, progress)) = self.archiving.shards.get(&shard_status.shard) else { continue };
+            let &ArchiveProgress { restorable_time_us, is_writing_base, ref error, .. } = progress;
+            let lag = restorable_time_us.map_or(self.clock.now - *start, |time_us| {
+                Duration::from_micros(self.clock.unix_time_us.saturating_sub(time_us))
+            });
+            max_lag = max_lag.max(lag);
+            shard_status.archive = Some(ArchiveStatus { restorable_time_us, is_writing_base, error: error.clone() });
+            let is_starting = restorable_time_us.is_none() && is_writing_base && error.is_none();
+            if lag > settings.get_max_lag() && !is_starting {
+                let cause = match error {
+                    Some(error) => error,
+                    None if is_writing_base => "it has a gap, and waits for a new base",
+                    None => "the store or the node is too slow",
+                };
+                status.alarms.push(Alarm::new(
+                    ProblemKind::ArchiveBehind,
+                    format!("The archive of node {} is behind", self.id.node()),
+                    format!("shard {} lacks its last {}: {cause}", shard_status.shard, format_duration(lag)),
+                    format!("check that the node can write to {}; `kenvat archive status` has more", settings.location),
+                ));
+            }
+        }
+        status.metrics.add(Metric::ArchiveLagMicroseconds, max_lag.as_micros() as u64);
+        status.metrics.add(Metric::ArchiveUploadedBytesTotal, self.archiving.uploaded_bytes);
+        status.metrics.add(Metric::ArchiveGapsTotal, self.archiving.gap_count);
+    }
+}
+
+impl ShardLogs for Worker {
+    fn get_archive_assignment(&self) -> Option<ArchiveAssignment> {
+        Some(ArchiveAssignment {
+            settings: self.find_archive_settings()?.clone(),
+            led_shards: self.led_shards.keys().copied().collect(),
+            admin_token_generation: self.cluster_map().get_next_token_generation() - 1,
+        })
+    }
+
+    fn read_committed_batches(&mut self, shard: ShardId, first_index: Option<u64>) -> LogRead {
+        if !self.led_shards.contains_key(&shard) {
+            return LogRead::NotLeader;
+        }
+        let replica = self.storage.get_replica(shard);
+        let end_index = replica.applied.index + 1;
+        let first_index = first_index.unwrap_or(end_index);
+        if first_index <= replica.compacted.index {
+            return LogRead::Truncated;
+        }
+        let mut batches = Vec::new();
+        if first_index < end_index {
+            let indexes = first_index..self.storage.prefetch_entries(shard, first_index..end_index);
+            // Storage repairs an unreadable replica, which ends this leadership.
+            let entries = self.storage.read_entries(shard, indexes, MAX_LOG_READ_BYTES).unwrap_or_default();
+            batches.extend(entries.into_iter().map(|entry| entry.data));
+        }
+        LogRead::Batches { first_index, has_more: first_index + (batches.len() as u64) < end_index, batches }
+    }
+
+    fn open_base(&mut self, shard: ShardId) -> Result<(SnapshotId, CutStamp), StateError> {
+        if !self.led_shards.contains_key(&shard) {
+            return Err(StateError(format!("worker {} does not lead shard {shard}", self.id)));
+        }
+        let stamp = self.read_cut_stamp(shard)?;
+        let (snapshot, _) = self.storage.open_snapshot(shard)?;
+        self.archiving.base_expiries.insert(snapshot, self.clock.now + BASE_TIMEOUT);
+        Ok((snapshot, stamp))
+    }
+
+    fn read_base(&mut self, snapshot: SnapshotId) -> Result<Option<Bytes>, StateError> {
+        let expiry = self.archiving.base_expiries.get_mut(&snapshot);
+        *expiry.ok_or_else(|| StateError(format!("a snapshot has waited for the store for {BASE_TIMEOUT:?}")))? =
+            self.clock.now + BASE_TIMEOUT;
+        self.storage.read_snapshot_operations(snapshot, BASE_READ_BYTES)
+    }
+
+    fn close_base(&mut self, snapshot: SnapshotId) {
+        self.archiving.base_expiries.remove(&snapshot);
+        self.storage.close_snapshot(snapshot);
+    }
+
+    fn report_archive_progress(&mut self, shard: ShardId, progress: ArchiveProgress) {
+        self.archiving.uploaded_bytes += progress.uploaded_bytes;
+        self.archiving.gap_count += progress.gap_count;
+        if let Some((_, last_progress)) = self.archiving.shards.get_mut(&shard) {
+            *last_progress = progress;
+        }
+    }
+}
