@@ -3,6 +3,8 @@
 pub const SIMPLE_INSTRUCTION: u8 = 1;
 pub const DIVISION: u8 = 8;
 pub const CALL: u8 = 8;
+/// An indirect jump, which may be mispredicted.
+pub const BRANCH_TABLE: u8 = 16;
 /// `memory.copy` or `memory.fill` of up to [`MAX_UNMETERED_BULK_BYTES`].
 pub const BULK_INSTRUCTION: u8 = 32;
 pub const MAX_UNMETERED_BULK_BYTES: u32 = 512;

@@ -172,7 +172,7 @@ fn spread_overload_of_calls_that_send_nothing_is_refused_before_requests_are_dro
         checkers.push(harness.open_session(token).unwrap());
     }
     for _ in 0..300 {
-        checkers.repeat(3).into_iter().for_each(|checker| _ = harness.start_call(checker, "get_counts", &NoArguments));
+        checkers.repeat(4).into_iter().for_each(|checker| _ = harness.start_call(checker, "get_counts", &NoArguments));
         harness.advance_time(Duration::from_millis(5));
     }
     let refused_count = get_metric(&mut harness, 1, "overloaded_calls_total");

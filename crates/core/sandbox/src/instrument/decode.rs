@@ -224,6 +224,9 @@ fn classify_operator(operator: &Operator<'_>) -> Opcode {
 fn get_base_fuel(operator: &Operator<'_>) -> u8 {
     use Operator::*;
     match operator {
+        // No engine generates code for it, and a `br_table` is inside one for each of its targets.
+        Block { .. } => 0,
+        BrTable { .. } => fuel::BRANCH_TABLE,
         Call { .. } | CallIndirect { .. } => fuel::CALL,
         MemoryCopy { .. } | MemoryFill { .. } => fuel::BULK_INSTRUCTION,
         I32DivS | I32DivU | I32RemS | I32RemU | I64DivS | I64DivU | I64RemS | I64RemU => fuel::DIVISION,

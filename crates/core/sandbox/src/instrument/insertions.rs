@@ -39,7 +39,7 @@ pub struct Insertion {
 pub fn plan_insertions(module: &ParsedModule<'_>, costs: &[FunctionCosts], index: usize) -> Vec<Insertion> {
     let mut insertions = Vec::new();
     let mut insert = |position, probe| insertions.push(Insertion { position, probe });
-    for &(position, fuel) in &costs[index].fuel.loop_charges {
+    for &(position, fuel) in &costs[index].fuel.charges {
         insert(position, Probe::Charge { register: FUEL_REGISTER, amount: narrow_fuel(fuel) });
     }
     insert_stack_charges(module, costs, index, &mut insert);

@@ -1,91 +1,98 @@
 //! Decides where a function charges fuel.
 //!
-//! A function charges once on entry and once per loop iteration, each time for the costliest path to the next charge.
-//! That is an upper bound on the work, with far fewer charges than one per basic block.
+//! Each charge pays in advance for the costliest path to the next charge, so fuel is an upper bound on the work. A function
+//! charges on entry, in each loop iteration, and at the start of each alternative of a branch that costs more than
+//! [`MAX_ADVANCE_FUEL`]. An interpreter's loop thus pays for the case that it runs, and not for its costliest one.
 
 use super::decode::{Function, Instruction, Opcode};
 use crate::fuel;
 
+/// The most that code pays before a branch for an alternative that it may not take. A smaller value means more charges.
+const MAX_ADVANCE_FUEL: u64 = 32;
+
 #[derive(Clone, Default)]
 pub struct FuelPlan {
     pub entry_fuel: u64,
-    /// The position of each loop's body, and the fuel of one iteration.
-    pub loop_charges: Vec<(u32, u64)>,
+    /// The position and the fuel of each other charge.
+    pub charges: Vec<(u32, u64)>,
 }
 
-/// The body of the function or of a loop, without its nested loops.
-#[derive(Default)]
-struct Region {
-    position: u32,
-    /// The costliest path from the region's start to the current instruction, or to the nested loop that holds it.
-    path_fuel: u64,
-    max_fuel: u64,
+/// Bounds the paths from one instruction to the next charge.
+#[derive(Clone, Copy, Default)]
+struct PathCost {
+    instruction_fuel: u64,
+    load_fuel: u64,
+}
+
+impl PathCost {
+    fn merge(self, other: Self) -> Self {
+        Self {
+            instruction_fuel: self.instruction_fuel.max(other.instruction_fuel),
+            load_fuel: self.load_fuel.max(other.load_fuel),
+        }
+    }
+
+    fn get_fuel(self) -> u64 {
+        self.instruction_fuel.max(self.load_fuel)
+    }
 }
 
 struct ControlFrame {
-    opcode: Opcode,
-    /// The index of the region in which the frame starts.
-    region_index: usize,
-    entry_fuel: u64,
-    /// The costliest path that branches to the frame's end.
-    exit_fuel: u64,
+    /// The cost after a branch to the frame's label.
+    label_cost: PathCost,
+    /// The cost after a false condition, if the frame is an `if`.
+    else_cost: PathCost,
+}
+
+/// Returns for each `end`, in order, whether it closes a loop.
+fn list_loop_ends(instructions: &[Instruction]) -> Vec<bool> {
+    let (mut open_frames, mut loop_ends) = (Vec::new(), Vec::new());
+    for instruction in instructions {
+        match instruction.opcode {
+            opcode @ (Opcode::Block | Opcode::If | Opcode::Loop) => open_frames.push(opcode == Opcode::Loop),
+            Opcode::End => loop_ends.push(open_frames.pop().unwrap_or(false)),
+            _ => {}
+        }
+    }
+    loop_ends
 }
 
 /// `get_callee_fuel` returns the fuel that the caller of a function index pays on its behalf.
 pub fn plan_fuel(function: &Function, get_callee_fuel: impl Fn(u32) -> u64) -> FuelPlan {
-    let plan_paths = |get_own_fuel: fn(&Instruction) -> u64| {
-        find_costliest_paths(function, |instruction| match instruction.opcode {
-            Opcode::Call(function_index) => get_own_fuel(instruction) + get_callee_fuel(function_index),
-            _ => get_own_fuel(instruction),
-        })
-    };
-    let mut plan = plan_paths(|instruction| instruction.fuel.into());
-    let load_plan = plan_paths(|instruction| if instruction.opcode == Opcode::Load { fuel::MIN_PER_LOAD } else { 0 });
-    plan.entry_fuel = plan.entry_fuel.max(load_plan.entry_fuel);
-    for ((_, fuel), (_, load_fuel)) in plan.loop_charges.iter_mut().zip(load_plan.loop_charges) {
-        *fuel = load_fuel.max(*fuel).max(fuel::MIN_PER_ITERATION);
-    }
-    plan
-}
-
-fn find_costliest_paths(function: &Function, get_fuel: impl Fn(&Instruction) -> u64) -> FuelPlan {
-    let mut loop_charges = Vec::new();
-    let locals_fuel = (function.local_count / fuel::VALUES_PER_UNIT).into();
-    let mut regions = vec![Region { path_fuel: locals_fuel, ..Region::default() }];
-    let mut frames = vec![ControlFrame { opcode: Opcode::Block, region_index: 0, entry_fuel: 0, exit_fuel: 0 }];
-    for instruction in &function.instructions {
-        let (region_index, top) = (regions.len() - 1, frames.len() - 1);
-        let region = &mut regions[region_index];
-        region.path_fuel += get_fuel(instruction);
-        let path_fuel = region.path_fuel;
-        region.max_fuel = region.max_fuel.max(path_fuel);
-        match instruction.opcode {
-            opcode @ (Opcode::Block | Opcode::If | Opcode::Loop) => {
-                frames.push(ControlFrame { opcode, region_index, entry_fuel: path_fuel, exit_fuel: path_fuel });
-                if opcode == Opcode::Loop {
-                    regions.push(Region { position: instruction.end, ..Region::default() });
-                }
+    let mut loop_ends = list_loop_ends(&function.instructions);
+    let (mut frames, mut charges) = (Vec::<ControlFrame>::new(), Vec::new());
+    // The scan runs backwards, so the cost after each label is known before any branch to it. A loop's label has a charge.
+    let mut cost = PathCost::default();
+    for instruction in function.instructions.iter().rev() {
+        let opcode = instruction.opcode;
+        let closes_loop = opcode == Opcode::End && loop_ends.pop() == Some(true);
+        // `br` and `br_table` get no charge: all that follows them are labels, whose costs are within the limit.
+        let precedes_alternative = matches!(opcode, Opcode::If | Opcode::Else | Opcode::Branch(_) | Opcode::End);
+        if opcode == Opcode::Loop || precedes_alternative && !closes_loop && cost.get_fuel() > MAX_ADVANCE_FUEL {
+            charges.push((instruction.end, std::mem::take(&mut cost).get_fuel().max(fuel::MIN_PER_ITERATION)));
+        }
+        match opcode {
+            Opcode::End => {
+                let label_cost = if closes_loop { PathCost::default() } else { cost };
+                frames.push(ControlFrame { label_cost, else_cost: cost });
             }
             Opcode::Else => {
-                frames[top].exit_fuel = frames[top].exit_fuel.max(path_fuel);
-                region.path_fuel = frames[top].entry_fuel;
+                let frame = frames.last_mut().expect("the function is valid");
+                frame.else_cost = std::mem::replace(&mut cost, frame.label_cost);
             }
-            Opcode::Branch(depth) => {
-                let target = &mut frames[top - depth as usize];
-                target.exit_fuel = target.exit_fuel.max(regions[target.region_index].path_fuel);
+            Opcode::If => cost = cost.merge(frames.pop().expect("the function is valid").else_cost),
+            Opcode::Block | Opcode::Loop => _ = frames.pop(),
+            Opcode::Branch(depth) => cost = cost.merge(frames[frames.len() - 1 - depth as usize].label_cost),
+            Opcode::Terminate => cost = PathCost::default(),
+            Opcode::Call(function_index) => {
+                let callee_fuel = get_callee_fuel(function_index);
+                cost.instruction_fuel += callee_fuel;
+                cost.load_fuel += callee_fuel;
             }
-            Opcode::Terminate => region.path_fuel = 0,
-            Opcode::End => {
-                if frames[top].opcode == Opcode::Loop {
-                    loop_charges.push((region.position, region.max_fuel));
-                    regions.pop();
-                } else {
-                    region.path_fuel = path_fuel.max(frames[top].exit_fuel);
-                }
-                frames.pop();
-            }
+            Opcode::Load => cost.load_fuel += fuel::MIN_PER_LOAD,
             _ => {}
         }
+        cost.instruction_fuel += u64::from(instruction.fuel);
     }
-    FuelPlan { entry_fuel: regions[0].max_fuel, loop_charges }
+    FuelPlan { entry_fuel: cost.get_fuel() + u64::from(function.local_count / fuel::VALUES_PER_UNIT), charges }
 }

@@ -8,6 +8,7 @@ mod generator;
 mod heaps;
 mod hostile;
 mod load_cost;
+mod metering;
 mod native_frames;
 mod operators;
 mod oracle;
