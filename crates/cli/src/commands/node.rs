@@ -56,6 +56,9 @@ pub struct NodeArguments {
     /// Failure domain; replicas of a shard never share one [default: the host of --address]
     #[arg(long, value_name = "NAME")]
     machine: Option<String>,
+    /// Availability zone; with three or more, every shard survives the loss of one [default: the last one given]
+    #[arg(long, value_name = "NAME")]
+    zone: Option<String>,
     /// Worker threads, fixed when the node first joins [default: three quarters of --cores]
     #[arg(long, value_name = "COUNT")]
     workers: Option<NonZeroU8>,
@@ -72,6 +75,7 @@ impl NodeArguments {
             seeds: if self.seeds.is_empty() { file.seeds } else { self.seeds },
             address: self.address.or(file.address),
             machine: self.machine.or(file.machine),
+            zone: self.zone.or(file.zone),
             workers: self.workers.or(file.workers),
             cores: self.cores.or(file.cores),
             ..file

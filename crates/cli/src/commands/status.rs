@@ -38,7 +38,7 @@ pub struct Arguments {
 enum AwaitedState {
     /// Nothing is degraded
     Healthy,
-    /// Every shard has three healthy replicas, even if a node is unreachable
+    /// Every shard has all its replicas healthy, even if a node is unreachable
     Replicated,
 }
 
@@ -140,11 +140,14 @@ fn format_summary(health: &ClusterHealth) -> String {
 fn format_health(health: &ClusterHealth, includes_shards: bool) -> String {
     let silence_label = if health.shards.is_empty() { "joining" } else { "UNREACHABLE" };
     let node_rows = health.nodes.iter().map(|node| {
-        let state = format!("{:?}", node.state).to_lowercase();
+        let mut state = format!("{:?}", node.state).to_lowercase();
+        state += if node.is_cordoned { ", cordoned" } else { "" };
+        state += if node.maintenance_end_us.is_some() { ", maintenance" } else { "" };
         [
             node.node.to_string(),
             node.address.clone(),
             node.machine.clone(),
+            node.zone.clone().unwrap_or_else(|| "-".to_owned()),
             if node.is_reachable { state } else { format!("{state}, {silence_label}") },
             node.version.clone().unwrap_or_default(),
             node.leader_count.to_string(),
@@ -154,7 +157,7 @@ fn format_health(health: &ClusterHealth, includes_shards: bool) -> String {
         ]
     });
     let mut sections = vec![format_table(
-        ["NODE", "ADDRESS", "MACHINE", "STATE", "VERSION", "LEADERS", "REPLICAS", "VATS", "MEMORY"],
+        ["NODE", "ADDRESS", "MACHINE", "ZONE", "STATE", "VERSION", "LEADERS", "REPLICAS", "VATS", "MEMORY"],
         node_rows,
     )];
     if includes_shards {
@@ -168,6 +171,9 @@ fn format_health(health: &ClusterHealth, includes_shards: bool) -> String {
             ]
         });
         sections.push(format_table(["SHARD", "CONDITION", "LEADER", "REPLICAS", "HEALTHY"], shard_rows));
+    }
+    if !health.leader_zones.is_empty() {
+        sections.push(format!("Leader zones: {}", format_ids(&health.leader_zones)));
     }
     sections.push(format_summary(health));
     sections.extend(health.problems.iter().map(|problem| {

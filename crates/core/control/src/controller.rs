@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use kenvat_protocol::cluster::{ClusterMap, ClusterSettings, NodeRecord, NodeState};
+use kenvat_protocol::leadership::LeaderExclusion;
 use kenvat_protocol::operator::ControlRequest;
 use kenvat_protocol::replica_storage::DiskId;
 use kenvat_protocol::{NodeId, ShardId, Timestamp, WorkerId};
@@ -13,7 +14,9 @@ use crate::balancing::{Balancer, ShardCondition};
 use crate::disk_space::{DiskObservations, DiskReport};
 use crate::load::{AverageLoad, CostModel, ShardLoad};
 use crate::occupancy::Occupancy;
+use crate::outages::{Outages, Silence};
 use crate::partition_spread::PartitionSpread;
+use crate::settings::{self, Settings};
 use crate::{REPLICA_COUNT, membership, placement};
 
 /// A node or leader counts as responsive for this many report intervals after its last report.
@@ -55,6 +58,7 @@ pub struct WorkerReport {
     /// Whether its writes have been waiting for seconds, so that its replicas store nothing.
     pub is_disk_stalled: bool,
     pub disk_space: DiskReport,
+    pub leader_exclusion: Option<LeaderExclusion>,
     pub led_shards: Vec<LeaderReport>,
     /// Nodes that an operator declared lost and that the map does not show as removed yet.
     pub lost_nodes: Vec<NodeId>,
@@ -88,9 +92,9 @@ pub struct Controller {
     map: ClusterMap,
     /// The last map that was handed to the caller.
     proposed_map: ClusterMap,
-    /// The map version that holds the last decision on each node's drain. Any other is in the `initial_version` or before.
-    drain_versions: BTreeMap<NodeId, u64>,
-    initial_version: u64,
+    operator_settings: Settings,
+    /// In microseconds since the Unix epoch, or 0 while it is unknown.
+    cluster_time_us: u64,
     started_at: Timestamp,
     next_balancing_at: Timestamp,
     /// When each node last sent a report or a join request.
@@ -99,6 +103,9 @@ pub struct Controller {
     incarnations: BTreeMap<WorkerId, (u64, Option<DiskId>)>,
     /// Since when each worker has reported a stalled disk.
     disk_stall_times: BTreeMap<WorkerId, Timestamp>,
+    /// The exclusions that are not in the map.
+    faults: BTreeMap<WorkerId, LeaderExclusion>,
+    outages: Outages,
     disks: DiskObservations,
     shards: Vec<ShardObservation>,
     /// For how many consecutive rounds each worker has had a leadership that should move.
@@ -113,13 +120,15 @@ impl Controller {
             settings,
             shards: vec![ShardObservation::default(); map.placements.len()],
             proposed_map: map.clone(),
-            drain_versions: BTreeMap::new(),
-            initial_version: map.version,
+            operator_settings: Settings::new(map.version),
+            cluster_time_us: 0,
             map,
             started_at: now,
             last_contact_times: BTreeMap::new(),
             incarnations: BTreeMap::new(),
             disk_stall_times: BTreeMap::new(),
+            faults: BTreeMap::new(),
+            outages: Outages::default(),
             disks: DiskObservations::default(),
             imbalance_round_counts: BTreeMap::new(),
         }
@@ -129,6 +138,10 @@ impl Controller {
     pub fn resume_from_map(&mut self, map: ClusterMap, now: Timestamp) {
         let controller = Self::new(map, self.settings.clone(), self.options.clone(), now);
         *self = Self { proposed_map: ClusterMap::default(), ..controller };
+    }
+
+    pub fn set_cluster_time(&mut self, unix_time_us: u64) {
+        self.cluster_time_us = unix_time_us;
     }
 
     pub fn map_version(&self) -> u64 {
@@ -145,13 +158,15 @@ impl Controller {
         self.map.shard_count()
     }
 
-    /// Returns whether `request` must wait, because it would leave out nodes that have not reported their disks yet. The
-    /// caller drops such a request, and its client repeats it.
+    /// Returns whether `request` must wait, because it would leave out nodes that have not reported their disks yet, or
+    /// needs the time. The caller drops such a request, and its client repeats it.
     pub fn is_premature(&self, request: &ControlRequest, now: Timestamp) -> bool {
         let is_awaited = |node: &NodeRecord| self.is_responsive(node, now) && !self.has_reported_disks(node);
-        matches!(request, ControlRequest::GrowShards { .. })
-            && self.map.is_formed()
-            && self.map.members().any(is_awaited)
+        match request {
+            ControlRequest::GrowShards { .. } => self.map.is_formed() && self.map.members().any(is_awaited),
+            ControlRequest::SetMaintenance { .. } => self.map.is_formed() && self.cluster_time_us == 0,
+            _ => false,
+        }
     }
 
     /// Applies `request`. Returns the node's id for a join, or the reason for a refusal.
@@ -163,11 +178,25 @@ impl Controller {
                 return Ok(Some(node));
             }
             ControlRequest::SetDraining { node, is_draining, map_version } => {
-                self.set_draining(node, is_draining, map_version)?
+                self.operator_settings.set_draining(&mut self.map, node, is_draining, map_version)?
+            }
+            ControlRequest::SetCordoned { ref nodes, is_cordoned, map_version } => {
+                self.operator_settings.set_cordoned(&mut self.map, nodes, is_cordoned, map_version)?
+            }
+            ControlRequest::SetLeaderZones { ref zones, map_version } => {
+                self.operator_settings.set_leader_zones(&mut self.map, zones, map_version)?
             }
             ControlRequest::Remove(node) => membership::remove_node(&mut self.map, node)?,
-            ControlRequest::GrowShards { .. } | ControlRequest::RotateAdminToken(_) if !self.map.is_formed() => {
+            ControlRequest::GrowShards { .. }
+            | ControlRequest::RotateAdminToken(_)
+            | ControlRequest::SetMaintenance { .. }
+                if !self.map.is_formed() =>
+            {
                 return Err("the cluster is not formed; run `kenvat cluster form` first".to_owned());
+            }
+            ControlRequest::SetMaintenance { ref nodes, duration, map_version } => {
+                let time_us = self.cluster_time_us;
+                self.operator_settings.set_maintenance(&mut self.map, nodes, duration, time_us, map_version)?
             }
             ControlRequest::GrowShards { shard_count } => self.add_shards(shard_count, now)?,
             ControlRequest::ConfirmMap { shard_count, token_generation } => {
@@ -175,8 +204,8 @@ impl Controller {
                     return Err("shards were added, or the administrator token was replaced".to_owned());
                 }
             }
-            ControlRequest::ChangeAddress { node, ref address, ref machine } => {
-                membership::change_address(&mut self.map, node, address, machine)?;
+            ControlRequest::ChangeAddress { node, ref address, ref machine, ref zone } => {
+                membership::change_address(&mut self.map, node, address, machine, zone)?;
             }
             ControlRequest::GetCurrentMap => {}
             ControlRequest::SetArchive(ref settings) => settings.replace_settings(&mut self.map.archive)?,
@@ -194,6 +223,10 @@ impl Controller {
         } else {
             self.disk_stall_times.remove(&worker);
         }
+        match report.leader_exclusion.filter(|exclusion| !exclusion.is_requested()) {
+            Some(fault) => self.faults.insert(worker, fault),
+            None => self.faults.remove(&worker),
+        };
         self.disks.handle_report(worker, &report.disk_space, now);
         self.remove_lost_nodes(&report.lost_nodes);
         for led_shard in &report.led_shards {
@@ -225,6 +258,7 @@ impl Controller {
         }
         self.next_balancing_at = now + self.options.report_interval;
         self.sample_loads(now);
+        settings::end_expired_maintenance(&mut self.map, self.cluster_time_us);
 
         let evacuated_nodes = self.list_evacuated_nodes(now);
         let occupancy = self.build_occupancy(now);
@@ -236,14 +270,14 @@ impl Controller {
         let mut balancer =
             Balancer::new(&mut self.map, occupancy, self.disks.measure_spare_space(now), conditions, spread);
         balancer.evacuate_nodes(&evacuated_nodes);
+        balancer.relieve_excluded_leaders();
         balancer.balance_leaders(&mut self.imbalance_round_counts);
         balancer.balance_replicas();
     }
 
     /// Returns the next version of the map, if anything changed since the last call.
     pub fn take_changed_map(&mut self) -> Option<ClusterMap> {
-        let has_drain_decision = self.drain_versions.values().any(|&version| version > self.map.version);
-        (has_drain_decision || self.map != self.proposed_map).then(|| {
+        (self.operator_settings.needs_next_version(&self.map) || self.map != self.proposed_map).then(|| {
             self.map.version += 1;
             self.proposed_map = self.map.clone();
             self.map.clone()
@@ -256,24 +290,6 @@ impl Controller {
                 tracing::warn!(reason, "ignoring a lost node");
             }
         }
-    }
-
-    /// A request that changes nothing is a decision too, because it must overrule one that is still in flight.
-    fn set_draining(&mut self, node: NodeId, is_draining: bool, map_version: u64) -> Result<(), String> {
-        let state = if is_draining { NodeState::Draining } else { NodeState::Active };
-        let decided_version = self.drain_versions.get(&node).copied().unwrap_or(self.initial_version);
-        if map_version < decided_version && self.map.get_node(node).is_some_and(|record| record.state != state) {
-            return Err(format!(
-                "the request for node {node} is older than cluster map {decided_version}; repeat the command"
-            ));
-        }
-        if is_draining {
-            membership::drain_node(&mut self.map, node)?;
-        } else {
-            membership::set_node_state(&mut self.map, node, state)?;
-        }
-        self.drain_versions.insert(node, self.map.version + 1);
-        Ok(())
     }
 
     fn form_cluster(&mut self, now: Timestamp) -> Result<(), String> {
@@ -307,7 +323,8 @@ impl Controller {
                 remedy.unwrap_or_default()
             ));
         }
-        let occupancy = Occupancy::new(&self.map, |node| is_running(node.id));
+        membership::check_founding_zones(&self.map, is_running)?;
+        let occupancy = Occupancy::new(&self.map, &self.faults, |node| is_running(node.id));
         let shard_count = self.settings.shards_per_worker.saturating_mul(occupancy.workers.len() as u32);
         let shard_count = self.settings.restore.map_or(shard_count, |restore| restore.shard_count);
         self.grow_shards(&occupancy, shard_count.clamp(1, placement::MAX_SHARD_COUNT))?;
@@ -317,8 +334,9 @@ impl Controller {
 
     fn add_shards(&mut self, shard_count: u32, now: Timestamp) -> Result<(), String> {
         let first_index = self.map.placements.len();
-        let occupancy =
-            Occupancy::new(&self.map, |node| self.is_responsive(node, now) && self.has_reported_disks(node));
+        let occupancy = Occupancy::new(&self.map, &self.faults, |node| {
+            self.is_responsive(node, now) && self.has_reported_disks(node)
+        });
         self.grow_shards(&occupancy, shard_count)?;
         for placement in &mut self.map.placements[first_index..] {
             let founders = placement.replicas.iter().map(|id| self.incarnations[id]);
@@ -362,19 +380,17 @@ impl Controller {
     }
 
     fn build_occupancy(&self, now: Timestamp) -> Occupancy {
-        Occupancy::new(&self.map, |node| self.is_responsive(node, now) && self.has_reported(node))
+        Occupancy::new(&self.map, &self.faults, |node| self.is_responsive(node, now) && self.has_reported(node))
     }
 
-    fn list_evacuated_nodes(&self, now: Timestamp) -> BTreeSet<NodeId> {
-        let is_silent = |node: &NodeId| now - self.get_last_contact_time(*node) > self.options.replacement_timeout;
-        let occupied_nodes: BTreeSet<_> =
-            self.map.placements.iter().flat_map(|placement| &placement.replicas).map(|worker| worker.node()).collect();
-        let mut nodes: BTreeSet<_> = occupied_nodes.iter().copied().filter(is_silent).collect();
-        if nodes.len() * 3 > occupied_nodes.len() {
-            // This is a partition or a site outage. Copying so much would overload the nodes that remain.
-            nodes.clear();
-        }
-        nodes.extend(self.map.nodes.iter().filter(|node| node.state != NodeState::Active).map(|node| node.id));
+    fn list_evacuated_nodes(&mut self, now: Timestamp) -> BTreeSet<NodeId> {
+        let mut outages = std::mem::take(&mut self.outages);
+        let get_silence = |node: &NodeRecord| Silence {
+            start: self.get_last_contact_time(node.id),
+            is_unresponsive: !self.is_responsive(node, now),
+        };
+        let nodes = outages.list_evacuated_nodes(&self.map, get_silence, self.options.replacement_timeout, now);
+        self.outages = outages;
         nodes
     }
 
@@ -386,7 +402,7 @@ impl Controller {
                 let is_refusing = |&worker: &WorkerId| self.disks.is_refusing(worker, shard_id, now);
                 let leader = self.get_leader(shard, now);
                 ShardCondition {
-                    has_leader: leader.is_some(),
+                    leader,
                     is_settled: shard.is_placement_reached && leader == Some(placement.replicas[0]),
                     is_cold: now < shard.cold_until,
                     size_bytes: shard.size_bytes,

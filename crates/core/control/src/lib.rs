@@ -6,16 +6,19 @@
 mod balancing;
 mod controller;
 mod disk_space;
+mod leader_balancing;
 mod load;
 mod membership;
 mod occupancy;
+mod outages;
 mod partition_spread;
 mod placement;
+mod settings;
 
 pub use controller::{ControlOptions, Controller, LeaderReport, WorkerReport};
 pub use disk_space::DiskReport;
 pub use load::ShardLoad;
-pub use membership::create_founding_map;
+pub use membership::{check_location, create_founding_map};
 
 /// The number of replicas of every shard.
 pub const REPLICA_COUNT: usize = 3;

@@ -3,7 +3,9 @@
 
 use std::collections::BTreeSet;
 
-use kenvat_protocol::cluster::{AdminToken, ClusterMap, NodeDescriptor, NodeRecord, NodeState};
+use kenvat_protocol::cluster::{AdminToken, ClusterMap, NodeDescriptor, NodeRecord, NodeState, normalize_zone};
+use kenvat_protocol::problem::format_ids;
+use kenvat_protocol::topology::{MIN_ZONE_COUNT, Topology};
 use kenvat_protocol::{NodeId, ShardId, TokenHash};
 
 use crate::REPLICA_COUNT;
@@ -14,9 +16,9 @@ const MAX_NAME_BYTES: usize = 255;
 
 /// Returns the map of a new cluster, which has one node and no shards.
 pub fn create_founding_map(descriptor: NodeDescriptor, admin_token_hash: TokenHash) -> ClusterMap {
-    let founder = NodeRecord { id: NodeId::FOUNDER, descriptor, state: NodeState::Active };
+    let founder = NodeRecord::new(NodeId::FOUNDER, descriptor);
     let admin_token = AdminToken { generation: 0, hash: admin_token_hash };
-    ClusterMap { version: 1, nodes: vec![founder], placements: Vec::new(), admin_token, archive: None }
+    ClusterMap { version: 1, nodes: vec![founder], admin_token, ..ClusterMap::default() }
 }
 
 fn check_name(field: &str, value: &str) -> Result<(), String> {
@@ -26,8 +28,11 @@ fn check_name(field: &str, value: &str) -> Result<(), String> {
     Ok(())
 }
 
-fn check_location(descriptor: &NodeDescriptor) -> Result<(), String> {
+pub fn check_location(descriptor: &NodeDescriptor) -> Result<(), String> {
     check_name("address", &descriptor.address)?;
+    if !descriptor.zone.is_empty() {
+        check_name("zone", &descriptor.zone)?;
+    }
     check_name("machine", descriptor.get_machine())
 }
 
@@ -38,10 +43,16 @@ pub(crate) fn count_active_machines(map: &ClusterMap, is_counted: impl Fn(NodeId
 }
 
 /// Another member may still have `address`, because nodes that exchange their addresses change them one at a time.
-pub(crate) fn change_address(map: &mut ClusterMap, node: NodeId, address: &str, machine: &str) -> Result<(), String> {
-    let record = map.nodes.iter_mut().find(|record| record.id == node);
-    let record = record.ok_or_else(|| format!("the cluster has no node {node}"))?;
-    let descriptor = NodeDescriptor { address: address.to_owned(), machine: machine.to_owned(), ..record.descriptor };
+pub(crate) fn change_address(
+    map: &mut ClusterMap,
+    node: NodeId,
+    address: &str,
+    machine: &str,
+    zone: &str,
+) -> Result<(), String> {
+    let record = get_node_mut(map, node)?;
+    let [address, machine, zone] = [address, machine, zone].map(str::to_owned);
+    let descriptor = NodeDescriptor { address, machine, zone, ..record.descriptor };
     check_location(&descriptor)?;
     record.descriptor = descriptor;
     Ok(())
@@ -52,7 +63,8 @@ pub(crate) fn join_node(map: &mut ClusterMap, descriptor: &NodeDescriptor) -> Re
     if descriptor.worker_count == 0 {
         return Err("worker_count must be at least 1".to_owned());
     }
-    if let Some(node) = map.members().find(|node| node.descriptor.address == descriptor.address) {
+    let member = map.members().find(|node| node.descriptor.address == descriptor.address);
+    if let Some(node) = member {
         let (NodeDescriptor { address, worker_count, .. }, machine) = (&node.descriptor, node.descriptor.get_machine());
         if (machine, *worker_count) != (descriptor.get_machine(), descriptor.worker_count) {
             return Err(format!(
@@ -61,13 +73,18 @@ pub(crate) fn join_node(map: &mut ClusterMap, descriptor: &NodeDescriptor) -> Re
                 node.id
             ));
         }
-        return Ok(node.id);
+        // Before the formation a node has no identity, and so no other way to correct its zone.
+        let id = node.id;
+        if !map.is_formed() {
+            get_node_mut(map, id)?.descriptor.zone.clone_from(&descriptor.zone);
+        }
+        return Ok(id);
     }
     if map.nodes.len() >= MAX_NODE_COUNT {
         return Err(format!("the cluster has used all {MAX_NODE_COUNT} node ids"));
     }
     let id = NodeId(map.nodes.len() as u32 + 1);
-    map.nodes.push(NodeRecord { id, descriptor: descriptor.clone(), state: NodeState::Active });
+    map.nodes.push(NodeRecord::new(id, descriptor.clone()));
     Ok(id)
 }
 
@@ -78,7 +95,45 @@ pub(crate) fn drain_node(map: &mut ClusterMap, node: NodeId) -> Result<(), Strin
             "draining node {node} would leave {machine_count} machines for {REPLICA_COUNT} replicas; add a node first"
         ));
     }
+    let zone_count = list_active_zones(map, |other| other != node).len();
+    if Topology::new(map).enforces_zones() && zone_count < MIN_ZONE_COUNT.min(list_active_zones(map, |_| true).len()) {
+        return Err(format!(
+            "draining node {node} would leave {zone_count} zones for {REPLICA_COUNT} replicas; \
+             add a node in its zone or in a new one first"
+        ));
+    }
     set_node_state(map, node, NodeState::Draining)
+}
+
+fn list_active_zones(map: &ClusterMap, is_counted: impl Fn(NodeId) -> bool) -> BTreeSet<&str> {
+    let nodes = map.nodes.iter().filter(|node| node.state == NodeState::Active && is_counted(node.id));
+    nodes.map(|node| node.descriptor.zone.as_str()).filter(|zone| !zone.is_empty()).collect()
+}
+
+/// Returns `zones` as [`ClusterMap::leader_zones`] has them.
+pub(crate) fn check_leader_zones(map: &ClusterMap, zones: &[String]) -> Result<Vec<String>, String> {
+    let (zones, known_zones) = (zones.iter().map(|zone| normalize_zone(zone)), list_active_zones(map, |_| true));
+    let zones = BTreeSet::from_iter(zones);
+    match zones.iter().find(|zone| !known_zones.contains(zone.as_str())) {
+        Some(_) if known_zones.is_empty() => Err("no node has a zone; start the nodes with --zone".to_owned()),
+        Some(zone) => Err(format!("no active node is in zone {zone:?}; the zones are {}", format_ids(known_zones))),
+        None => Ok(zones.into_iter().collect()),
+    }
+}
+
+/// Refuses a mix of nodes with and without a zone, which is most likely a forgotten flag.
+pub(crate) fn check_founding_zones(map: &ClusterMap, is_running: impl Fn(NodeId) -> bool) -> Result<(), String> {
+    let nodes = map.members().filter(|node| is_running(node.id) && node.descriptor.zone.is_empty());
+    let addresses = Vec::from_iter(nodes.map(|node| &node.descriptor.address));
+    if addresses.is_empty() || list_active_zones(map, is_running).is_empty() {
+        return Ok(());
+    }
+    Err(format!("the nodes at {} have no zone, but others have; restart them with --zone", format_ids(addresses)))
+}
+
+pub(crate) fn get_node_mut(map: &mut ClusterMap, node: NodeId) -> Result<&mut NodeRecord, String> {
+    let record = (node.0 as usize).checked_sub(1).and_then(|index| map.nodes.get_mut(index));
+    record.ok_or_else(|| format!("the cluster has no node {node}"))
 }
 
 pub(crate) fn remove_node(map: &mut ClusterMap, node: NodeId) -> Result<(), String> {
@@ -100,8 +155,7 @@ pub(crate) fn remove_node(map: &mut ClusterMap, node: NodeId) -> Result<(), Stri
 }
 
 pub(crate) fn set_node_state(map: &mut ClusterMap, node: NodeId, state: NodeState) -> Result<(), String> {
-    let record = map.nodes.iter_mut().find(|record| record.id == node);
-    let record = record.ok_or_else(|| format!("the cluster has no node {node}"))?;
+    let record = get_node_mut(map, node)?;
     if record.state == NodeState::Removed && state != NodeState::Removed {
         return Err(format!("node {node} is removed; erase its data directory and join it as a new node"));
     }
@@ -132,25 +186,30 @@ mod tests {
             join_node(&mut map, &describe_node(address, machine)).unwrap();
         }
         for &(node, address) in moves {
-            change_address(&mut map, NodeId(node), address, nodes[node as usize - 1].1).unwrap();
+            change_address(&mut map, NodeId(node), address, nodes[node as usize - 1].1, "").unwrap();
         }
         count_active_machines(&map, |_| true)
     }
 
     fn describe_node(address: &str, machine: &str) -> NodeDescriptor {
-        NodeDescriptor { address: address.to_owned(), machine: machine.to_owned(), worker_count: 1 }
+        NodeDescriptor {
+            address: address.to_owned(),
+            machine: machine.to_owned(),
+            zone: String::new(),
+            worker_count: 1,
+        }
     }
 
     #[test]
     fn node_that_returns_to_a_reused_host_shares_its_machine() {
         let mut map = ClusterMap::default();
         let node = join_node(&mut map, &describe_node("a:1", "")).unwrap();
-        change_address(&mut map, node, "b:1", "").unwrap();
+        change_address(&mut map, node, "b:1", "", "").unwrap();
         join_node(&mut map, &describe_node("a:2", "")).unwrap();
         join_node(&mut map, &describe_node("c:1", "")).unwrap();
         join_node(&mut map, &describe_node("d:1", "")).unwrap();
         assert_eq!(count_active_machines(&map, |_| true), 4);
-        change_address(&mut map, node, "a:1", "").unwrap();
+        change_address(&mut map, node, "a:1", "", "").unwrap();
         assert_eq!(count_active_machines(&map, |_| true), 3, "the nodes of one host count as two machines");
     }
 

@@ -3,6 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kenvat_protocol::cluster::{ClusterMap, NodeRecord, NodeState};
+use kenvat_protocol::leadership::LeaderExclusion;
+use kenvat_protocol::topology::Topology;
 use kenvat_protocol::{ShardId, WorkerId};
 
 #[derive(Default)]
@@ -16,17 +18,25 @@ pub(crate) struct WorkerOccupancy {
 
 /// An index of a cluster map, for one round of decisions.
 pub(crate) struct Occupancy {
-    /// The workers of active, responsive nodes.
+    /// The workers of active, responsive nodes, except those that lack a required zone.
     pub workers: BTreeMap<WorkerId, WorkerOccupancy>,
-    /// Each node's machine, numbered in order of first appearance.
-    machine_indexes: Vec<usize>,
+    pub topology: Topology,
+    /// The workers, responsive or not, that should not lead.
+    exclusions: BTreeMap<WorkerId, LeaderExclusion>,
 }
 
 impl Occupancy {
-    pub fn new(map: &ClusterMap, is_responsive: impl Fn(&NodeRecord) -> bool) -> Self {
+    /// `faults` are the exclusions that workers have reported of themselves.
+    pub fn new(
+        map: &ClusterMap,
+        faults: &BTreeMap<WorkerId, LeaderExclusion>,
+        is_responsive: impl Fn(&NodeRecord) -> bool,
+    ) -> Self {
+        let topology = Topology::new(map);
         let nodes = map.nodes.iter().filter(|node| node.state == NodeState::Active && is_responsive(node));
-        let mut workers: BTreeMap<_, _> =
-            nodes.flat_map(|node| node.workers()).map(|worker| (worker, WorkerOccupancy::default())).collect();
+        let has_zone = |&worker: &WorkerId| !topology.enforces_zones() || topology.get_zone_index(worker).is_some();
+        let workers = nodes.flat_map(|node| node.workers()).filter(has_zone);
+        let mut workers = BTreeMap::from_iter(workers.map(|worker| (worker, WorkerOccupancy::default())));
         for (shard, placement) in map.shards() {
             for replica in &placement.replicas {
                 let Some(worker) = workers.get_mut(replica) else { continue };
@@ -35,19 +45,14 @@ impl Occupancy {
                 worker.move_count += usize::from(!placement.outgoing.is_empty());
             }
         }
-        let mut machines = BTreeMap::new();
-        let machine_indexes = map.nodes.iter().map(|node| {
-            let next_index = machines.len();
-            *machines.entry(node.descriptor.get_machine()).or_insert(next_index)
+        let exclusions = map.members().flat_map(NodeRecord::workers).filter_map(|worker| {
+            Some((worker, faults.get(&worker).copied().or_else(|| map.get_leader_exclusion(worker.node()))?))
         });
-        Self { workers, machine_indexes: machine_indexes.collect() }
+        Self { workers, topology, exclusions: exclusions.collect() }
     }
 
-    pub fn get_machine_index(&self, worker: WorkerId) -> usize {
-        self.machine_indexes[worker.node().0 as usize - 1]
-    }
-
-    pub fn shares_machine(&self, worker: WorkerId, others: &[WorkerId]) -> bool {
-        others.iter().any(|&other| self.get_machine_index(other) == self.get_machine_index(worker))
+    /// The worker with the lower result is the better leader.
+    pub fn get_exclusion(&self, worker: WorkerId) -> Option<LeaderExclusion> {
+        self.exclusions.get(&worker).copied()
     }
 }

@@ -1,12 +1,13 @@
 //! Copyset placement of new shards.
 //!
-//! Workers form a ring on which neighbors are on different machines. A shard's followers are the next two workers
-//! on one side of its leader, so a worker shares shards with four others, and its failure spreads over all four.
+//! Workers form a ring on which neighbors are on different machines and in different zones. A shard's followers are the next
+//! two workers on one side of its leader, so a worker shares shards with four others, and its failure spreads over all four.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use kenvat_protocol::WorkerId;
 use kenvat_protocol::cluster::{ClusterMap, Placement};
+use kenvat_protocol::topology::MIN_ZONE_COUNT;
 
 use crate::REPLICA_COUNT;
 use crate::occupancy::Occupancy;
@@ -20,51 +21,74 @@ pub(crate) fn grow_shards(map: &mut ClusterMap, occupancy: &Occupancy, shard_cou
         return Err(format!("shard_count {shard_count} is outside {}..={MAX_SHARD_COUNT}", map.shard_count()));
     }
     let ring = build_ring(occupancy)?;
+    let get_exclusion = |index: usize| occupancy.get_exclusion(ring[index]);
+    let mut placements = Vec::new();
     if map.placements.is_empty() {
-        map.placements.push(place_shard(&ring, occupancy, 0, 0));
+        let leader_index = (0..ring.len()).min_by_key(|&index| get_exclusion(index)).expect("the ring is not empty");
+        placements.push(place_shard(&ring, occupancy, leader_index, 0)?);
     }
-    let count_led_shards = |worker| map.placements[1..].iter().filter(|shard| shard.replicas[0] == worker).count();
-    let mut led_counts: Vec<usize> = ring.iter().copied().map(count_led_shards).collect();
-    while map.shard_count() < shard_count {
-        let leader_index = (0..ring.len()).min_by_key(|&index| led_counts[index]).expect("the ring is not empty");
-        map.placements.push(place_shard(&ring, occupancy, leader_index, led_counts[leader_index]));
-        led_counts[leader_index] += 1;
+    let mut led_counts = BTreeMap::<WorkerId, usize>::new();
+    map.placements.iter().skip(1).for_each(|shard| *led_counts.entry(shard.replicas[0]).or_default() += 1);
+    let get_led_count = |worker| led_counts.get(worker).copied().unwrap_or(0);
+    let mut ranks =
+        Vec::from_iter(ring.iter().enumerate().map(|(index, id)| (get_exclusion(index), get_led_count(id))));
+    for _ in map.shard_count()..shard_count {
+        let leader_index = (0..ring.len()).min_by_key(|&index| ranks[index]).expect("the ring is not empty");
+        placements.push(place_shard(&ring, occupancy, leader_index, ranks[leader_index].1)?);
+        ranks[leader_index].1 += 1;
     }
+    map.placements.extend(placements);
     Ok(())
 }
 
-/// Orders the workers so that those of one machine are evenly spaced.
+/// Orders the workers so that those of one zone, and within it those of one machine, are evenly spaced.
 fn build_ring(occupancy: &Occupancy) -> Result<Vec<WorkerId>, String> {
-    let mut machines: BTreeMap<usize, Vec<WorkerId>> = BTreeMap::new();
+    let (topology, mut zones) = (&occupancy.topology, BTreeMap::<_, BTreeMap<_, Vec<WorkerId>>>::new());
     for &worker in occupancy.workers.keys() {
-        machines.entry(occupancy.get_machine_index(worker)).or_default().push(worker);
+        let machines = zones.entry(topology.get_zone_index(worker)).or_default();
+        machines.entry(topology.get_machine_index(worker)).or_default().push(worker);
     }
-    if machines.len() < REPLICA_COUNT {
-        return Err(format!("new shards need {REPLICA_COUNT} responsive machines, and there are {}", machines.len()));
+    let machine_count = BTreeSet::from_iter(zones.values().flat_map(BTreeMap::keys)).len();
+    if machine_count < REPLICA_COUNT {
+        return Err(format!("new shards need {REPLICA_COUNT} responsive machines, and there are {machine_count}"));
     }
-    let mut positions = Vec::new();
-    for (machine_rank, workers) in machines.values().enumerate() {
-        let offset = machine_rank as f64 / machines.len() as f64;
+    if topology.enforces_zones() && zones.len() < MIN_ZONE_COUNT {
+        return Err(format!("new shards need {MIN_ZONE_COUNT} responsive zones, and there are {}", zones.len()));
+    }
+    Ok(interleave_workers(zones.into_values().map(|machines| interleave_workers(machines.into_values()))))
+}
+
+fn interleave_workers(groups: impl ExactSizeIterator<Item = Vec<WorkerId>>) -> Vec<WorkerId> {
+    let (group_count, mut positions) = (groups.len(), Vec::new());
+    for (group_rank, workers) in groups.enumerate() {
+        let offset = group_rank as f64 / group_count as f64;
         let get_position = |rank: usize| (rank as f64 + offset) / workers.len() as f64;
         positions.extend(workers.iter().enumerate().map(|(rank, &worker)| (get_position(rank), worker)));
     }
     positions.sort_by(|left, right| left.0.total_cmp(&right.0));
-    Ok(positions.into_iter().map(|(_, worker)| worker).collect())
+    positions.into_iter().map(|(_, worker)| worker).collect()
 }
 
 /// Places the shard that is number `rank` among those that `ring[leader_index]` leads.
-fn place_shard(ring: &[WorkerId], occupancy: &Occupancy, leader_index: usize, rank: usize) -> Placement {
+fn place_shard(
+    ring: &[WorkerId],
+    occupancy: &Occupancy,
+    leader_index: usize,
+    rank: usize,
+) -> Result<Placement, String> {
     let step = if rank.is_multiple_of(2) { 1 } else { ring.len() - 1 };
     let mut replicas = Vec::with_capacity(REPLICA_COUNT);
-    let mut index = leader_index;
-    while replicas.len() < REPLICA_COUNT {
-        if !occupancy.shares_machine(ring[index], &replicas) {
-            replicas.push(ring[index]);
+    for worker in (0..ring.len()).map(|distance| ring[(leader_index + distance * step) % ring.len()]) {
+        if occupancy.topology.permits_replica(worker, &replicas, REPLICA_COUNT) {
+            replicas.push(worker);
         }
-        index = (index + step) % ring.len();
+        if replicas.len() == REPLICA_COUNT {
+            if rank % 4 >= 2 {
+                replicas.swap(1, 2);
+            }
+            replicas[1..].sort_by_key(|&follower| occupancy.get_exclusion(follower));
+            return Ok(Placement { replicas, ..Placement::default() });
+        }
     }
-    if rank % 4 >= 2 {
-        replicas.swap(1, 2);
-    }
-    Placement { replicas, ..Placement::default() }
+    Err(format!("the machine of node {} is in several zones; correct --machine or --zone", ring[leader_index].node()))
 }

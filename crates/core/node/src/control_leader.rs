@@ -7,7 +7,7 @@ use kenvat_control::Controller;
 use kenvat_protocol::client::ClientAddress;
 use kenvat_protocol::cluster::ClusterMap;
 use kenvat_protocol::operator::ControlRequest;
-use kenvat_protocol::{BatchId, NodeId, Timestamp, WorkerId};
+use kenvat_protocol::{BatchId, Clock, NodeId, Timestamp, WorkerId};
 
 use crate::frame::{ControlMessage, TokenConfirmation};
 use crate::rounds::RoundPlanner;
@@ -114,7 +114,8 @@ impl ControlLeader {
     }
 
     /// Returns the next proposal, once the previous one has committed.
-    pub fn poll_proposal(&mut self, now: Timestamp) -> Option<&ControlProposal> {
+    pub fn poll_proposal(&mut self, Clock { now, unix_time_us }: Clock) -> Option<&ControlProposal> {
+        self.controller.set_cluster_time(unix_time_us);
         if self.uncommitted.is_some() || now < self.next_proposal_at {
             return None;
         }

@@ -9,7 +9,7 @@ mod party;
 use serde::{Deserialize, Serialize};
 
 pub use self::party::{Holding, Party, select_evictions};
-use crate::cluster::NodeRecord;
+use crate::cluster::{ClusterMap, NodeRecord};
 use crate::operator::{OperatorRequest, OperatorResult};
 use crate::session::{SessionRequest, SessionResponse};
 use crate::{ConnectionId, NodeId, ShardId, WorkerId};
@@ -68,15 +68,20 @@ pub struct NodeEndpoint {
     pub node: NodeId,
     pub address: String,
     pub worker_count: u8,
+    pub zone: String,
+    pub is_in_leader_zone: bool,
 }
 
-impl From<&NodeRecord> for NodeEndpoint {
-    fn from(record: &NodeRecord) -> Self {
-        Self {
+impl NodeEndpoint {
+    pub fn list_members(map: &ClusterMap) -> Vec<Self> {
+        let describe_node = |record: &NodeRecord| Self {
             node: record.id,
             address: record.descriptor.address.clone(),
             worker_count: record.descriptor.worker_count,
-        }
+            zone: record.descriptor.zone.clone(),
+            is_in_leader_zone: map.is_leader_zone(&record.descriptor.zone),
+        };
+        map.members().map(describe_node).collect()
     }
 }
 

@@ -5,13 +5,10 @@ use serde::{Deserialize, Serialize};
 use crate::archive::ArchiveSettings;
 use crate::backup::RestoreSettings;
 use crate::eras::{ERA_TOKEN_GENERATION_COUNT, ERA_VERSION_COUNT};
+use crate::leadership::LeaderExclusion;
+use crate::map_lineage::{MapLineage, MapPosition};
 use crate::replica_storage::DiskId;
 use crate::{NodeId, ShardId, TokenHash, WorkerId};
-
-/// Returns the number of columns of the routing grid, which the workers of all members fill row by row in id order.
-pub fn get_grid_width(worker_count: usize) -> usize {
-    worker_count.saturating_sub(1).isqrt() + 1
-}
 
 /// What is fixed when a cluster is created. Every node stores it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,13 +29,20 @@ pub struct AdminToken {
 }
 
 /// How a node describes itself when it joins. A node that joins again with the same `address` keeps its id.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeDescriptor {
     /// `host:port`, for peers and clients.
     pub address: String,
     /// The configured failure domain, or empty. Use [`Self::get_machine`].
     pub machine: String,
+    /// The availability zone as [`normalize_zone`] returns it, or empty.
+    pub zone: String,
     pub worker_count: u8,
+}
+
+/// Two spellings of one name must not count as two zones.
+pub fn normalize_zone(name: &str) -> String {
+    name.trim().to_lowercase()
 }
 
 impl NodeDescriptor {
@@ -67,9 +71,17 @@ pub struct NodeRecord {
     pub id: NodeId,
     pub descriptor: NodeDescriptor,
     pub state: NodeState,
+    pub is_cordoned: bool,
+    /// Until this cluster time, in microseconds since the Unix epoch, the node leads nothing and its silence starts no
+    /// rebuild. The control group clears it then.
+    pub maintenance_end_us: Option<u64>,
 }
 
 impl NodeRecord {
+    pub fn new(id: NodeId, descriptor: NodeDescriptor) -> Self {
+        Self { id, descriptor, state: NodeState::Active, is_cordoned: false, maintenance_end_us: None }
+    }
+
     pub fn workers(&self) -> impl Iterator<Item = WorkerId> + use<> {
         let node = self.id;
         (0..self.descriptor.worker_count).map(move |index| WorkerId::new(node, index))
@@ -120,6 +132,7 @@ impl Placement {
     }
 }
 
+/// On a disk it is a [`crate::stored_map::StoredMap`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterMap {
     pub version: u64,
@@ -128,11 +141,38 @@ pub struct ClusterMap {
     /// Indexed by shard id, starting with the control group.
     pub placements: Vec<Placement>,
     pub admin_token: AdminToken,
-    #[serde(skip)]
     pub archive: Option<ArchiveSettings>,
+    /// The zones whose nodes should lead, sorted. If it is empty, all should.
+    pub leader_zones: Vec<String>,
+    pub lineage: MapLineage,
 }
 
 impl ClusterMap {
+    pub fn position(&self) -> MapPosition {
+        self.lineage.get_position(self.version)
+    }
+
+    /// Returns whether the map at `position` is this one, or an earlier version of its history.
+    pub fn includes(&self, position: MapPosition) -> bool {
+        position.version <= self.version && self.lineage.agrees_with(position)
+    }
+
+    /// Returns the reason why the operator does not want `node` to lead.
+    pub fn get_leader_exclusion(&self, node: NodeId) -> Option<LeaderExclusion> {
+        let record = self.get_node(node)?;
+        if record.maintenance_end_us.is_some() {
+            Some(LeaderExclusion::Maintenance)
+        } else if record.is_cordoned {
+            Some(LeaderExclusion::Cordoned)
+        } else {
+            (!self.is_leader_zone(&record.descriptor.zone)).then_some(LeaderExclusion::OutsideLeaderZones)
+        }
+    }
+
+    pub fn is_leader_zone(&self, zone: &str) -> bool {
+        self.leader_zones.is_empty() || self.leader_zones.iter().any(|leader_zone| leader_zone == zone)
+    }
+
     /// Returns whether the control group exists. Until then the map is only on the founder's disk, so its ids are tentative.
     pub fn is_formed(&self) -> bool {
         !self.placements.is_empty()

@@ -96,6 +96,23 @@ pub enum ControlRequest {
         /// duplicate cannot undo a later request.
         map_version: u64,
     },
+    /// `map_version` is as in [`Self::SetDraining`].
+    SetCordoned {
+        nodes: Vec<NodeId>,
+        is_cordoned: bool,
+        map_version: u64,
+    },
+    /// Starts or prolongs the maintenance of `nodes`, or without a `duration` ends it.
+    SetMaintenance {
+        nodes: Vec<NodeId>,
+        duration: Option<Duration>,
+        map_version: u64,
+    },
+    /// With no `zones`, the nodes of all zones lead.
+    SetLeaderZones {
+        zones: Vec<String>,
+        map_version: u64,
+    },
     /// Fences a node that holds no replicas.
     Remove(NodeId),
     /// Adds shards until there are `shard_count`.
@@ -112,12 +129,13 @@ pub enum ControlRequest {
         shard_count: u32,
         token_generation: u64,
     },
-    /// Is sent with the join token, by a node that has started with its data directory at another address or on another
-    /// machine. The fields are as in [`NodeDescriptor`].
+    /// Is sent with the join token, by a node that has started with its data directory at another address, on another
+    /// machine or in another zone. The fields are as in [`NodeDescriptor`].
     ChangeAddress {
         node: NodeId,
         address: String,
         machine: String,
+        zone: String,
     },
     /// Like [`OperatorRequest::GetClusterMap`], but the map has every change that was confirmed before the request.
     GetCurrentMap,

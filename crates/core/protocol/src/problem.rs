@@ -18,8 +18,14 @@ pub enum ProblemKind {
     NotFormed,
     NotRestored,
     UnreachableNode,
+    UnreachableZone,
     UnhealthyShard,
     ForkedShard,
+    ForkedMap,
+    CriticalZone,
+    NodeWithoutZone,
+    RequestedExclusion,
+    ExcludedLeader,
     RepeatedElections,
     RemovedNode,
     JoinTokenRotation,
@@ -50,9 +56,19 @@ pub enum ProblemKind {
 
 impl ProblemKind {
     /// Returns whether the problem makes `kenvat status` fail although every shard is available. The exceptions are the
-    /// ordinary steps of a restart or a rotation.
+    /// ordinary steps of a restart, a rotation or a change of zones.
     pub fn needs_operator(self) -> bool {
-        !matches!(self, Self::UnreachableNode | Self::UnhealthyShard | Self::JoinTokenRotation)
+        use ProblemKind::*;
+        !matches!(
+            self,
+            UnreachableNode
+                | UnreachableZone
+                | UnhealthyShard
+                | JoinTokenRotation
+                | CriticalZone
+                | NodeWithoutZone
+                | RequestedExclusion
+        )
     }
 
     pub fn concerns_accounts(self) -> bool {

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::leadership::LeaderExclusion;
 pub use crate::metrics::{Metric, Metrics};
 use crate::problem::Alarm;
 use crate::{AccountId, ShardId, VatId, WorkerId};
@@ -42,6 +43,7 @@ pub struct WorkerStatus {
     pub cluster_time_us: u64,
     /// Whether the node was started with a new join token and the one that it replaces.
     pub is_rotating_join_token: bool,
+    pub leader_exclusion: Option<LeaderExclusion>,
     /// Includes `log_bytes_total` and `turns_total`, and for the whole process `process_cpu_microseconds_total` and
     /// `process_resident_bytes`.
     pub metrics: Metrics,

@@ -83,6 +83,7 @@ function createNodeTable({ nodes }) {
     defineColumn("Node", (node) => node.node),
     defineColumn("Address", (node) => node.address),
     defineColumn("Machine", (node) => node.machine),
+    defineColumn("Zone", (node) => node.zone ?? ""),
     defineColumn("State", createState),
     defineMeasuredColumn("Leaders", (node) => node.leader_count),
     defineMeasuredColumn("Replicas", (node) => node.replica_count),

@@ -53,6 +53,8 @@ pub struct NodeConfig {
     pub listen_address: Option<SocketAddr>,
     /// The failure domain. `None` uses the host of `address`.
     pub machine: Option<String>,
+    /// The availability zone. `None` keeps the stored one.
+    pub zone: Option<String>,
     /// `None` derives the worker count from `cores`. It is fixed when the node first joins.
     pub workers: Option<NonZeroU8>,
     /// This node's share of a machine that runs several. `None` means all available cores.
@@ -109,6 +111,7 @@ impl Default for NodeConfig {
             address: None,
             listen_address: None,
             machine: None,
+            zone: None,
             workers: None,
             cores: None,
             loop_period_us: 600,

@@ -7,6 +7,7 @@ use std::{fs, io};
 use anyhow::{Context, Result, bail, ensure};
 use kenvat_protocol::cluster::{ClusterMap, ClusterSettings, NodeDescriptor};
 use kenvat_protocol::codec::{Reader, encode_value};
+use kenvat_protocol::stored_map::{DescriptorWithoutZone, read_map};
 use kenvat_protocol::{NodeId, WorkerId};
 use kenvat_storage::{FileSystem, OsFileSystem};
 use serde::{Deserialize, Serialize};
@@ -71,7 +72,8 @@ impl DataDirectory {
              this build supports versions {OLDEST_FORMAT_VERSION} to {FORMAT_VERSION}",
             self.path.display()
         );
-        let mut identity = if version == 1 { read_identity_of_version_1(&mut reader)? } else { reader.read_value()? };
+        let mut identity =
+            if version < 4 { read_identity_without_zone(&mut reader, version)? } else { reader.read_value()? };
         if identity.cluster_id != self.cluster_id {
             return self.refuse_foreign_entry(IDENTITY_FILE, "cluster");
         }
@@ -156,11 +158,12 @@ fn has_default_machine(Identity { descriptor, initial_map, node, .. }: &Identity
                 || remote_members.iter().all(|other| other.machine != descriptor.machine))
 }
 
-/// Its settings lack `restore`.
-fn read_identity_of_version_1(reader: &mut Reader<'_>) -> Result<Identity> {
-    let (cluster_id, node, descriptor, initial_node_count, shards_per_worker, initial_map) = reader.read_value()?;
-    let settings = ClusterSettings { initial_node_count, shards_per_worker, restore: None };
-    Ok(Identity { cluster_id, node, descriptor, settings, initial_map })
+fn read_identity_without_zone(reader: &mut Reader<'_>, version: u32) -> Result<Identity> {
+    let (cluster_id, node, descriptor): (_, _, DescriptorWithoutZone) = reader.read_value()?;
+    let (initial_node_count, shards_per_worker) = reader.read_value()?;
+    let restore = if version == 1 { None } else { reader.read_value()? };
+    let settings = ClusterSettings { initial_node_count, shards_per_worker, restore };
+    Ok(Identity { cluster_id, node, descriptor: descriptor.into(), settings, initial_map: read_map(reader)? })
 }
 
 fn encode_identity(version: u32, identity: &impl Serialize) -> Vec<u8> {
@@ -175,7 +178,7 @@ pub(crate) fn write_private_file(path: &Path, contents: &[u8]) -> Result<()> {
 
 #[cfg(test)]
 mod tests {
-    use kenvat_protocol::cluster::{NodeRecord, NodeState};
+    use kenvat_protocol::cluster::NodeRecord;
     use tempfile::TempDir;
 
     use super::*;
@@ -186,12 +189,31 @@ mod tests {
         let identity = Identity {
             cluster_id: "c1".to_owned(),
             node: NodeId(1),
-            descriptor: NodeDescriptor { address: "a:1".to_owned(), machine: "rack".to_owned(), worker_count: 1 },
+            descriptor: NodeDescriptor {
+                address: "a:1".to_owned(),
+                machine: "rack".to_owned(),
+                zone: String::new(),
+                worker_count: 1,
+            },
             settings: ClusterSettings::default(),
             initial_map: ClusterMap::default(),
         };
         directory.save_identity(&identity).unwrap();
         (root, directory, identity)
+    }
+
+    fn encode_old_identity(
+        version: u32,
+        Identity { cluster_id, node, descriptor, initial_map: map, .. }: &Identity,
+    ) -> Vec<u8> {
+        let omit_zone = |node: &NodeDescriptor| (node.address.clone(), node.machine.clone(), node.worker_count);
+        let nodes = Vec::from_iter(map.nodes.iter().map(|node| (node.id, omit_zone(&node.descriptor), node.state)));
+        let (prefix, map) =
+            ((cluster_id, node, omit_zone(descriptor)), (map.version, nodes, &map.placements, map.admin_token));
+        match version {
+            1 => encode_identity(version, &(prefix, 0u32, 0u32, map)),
+            _ => encode_identity(version, &(prefix, ClusterSettings::default(), map)),
+        }
     }
 
     #[test]
@@ -227,17 +249,19 @@ mod tests {
             ([("a", "test-1"), ("a", "test-2"), ("a", "test-3")], "test-1"),
         ] {
             let (root, directory, mut identity) = create_directory();
-            identity.initial_map.nodes = Vec::from_iter((1..).zip(nodes).map(|(id, (host, machine))| NodeRecord {
-                id: NodeId(id),
-                descriptor: NodeDescriptor {
-                    address: format!("{host}:{id}"),
-                    machine: machine.into(),
-                    worker_count: 1,
-                },
-                state: NodeState::Active,
+            identity.initial_map.nodes = Vec::from_iter((1..).zip(nodes).map(|(id, (host, machine))| {
+                NodeRecord::new(
+                    NodeId(id),
+                    NodeDescriptor {
+                        address: format!("{host}:{id}"),
+                        machine: machine.into(),
+                        zone: String::new(),
+                        worker_count: 1,
+                    },
+                )
             }));
             identity.descriptor = identity.initial_map.nodes[0].descriptor.clone();
-            fs::write(root.path().join(IDENTITY_FILE), encode_identity(3, &identity)).unwrap();
+            fs::write(root.path().join(IDENTITY_FILE), encode_old_identity(3, &identity)).unwrap();
             assert_eq!(directory.load_identity().unwrap().unwrap().descriptor.machine, expected_machine, "{nodes:?}");
         }
     }
@@ -253,8 +277,7 @@ mod tests {
     fn raises_the_version_of_an_older_directory() {
         let (root, directory, identity) = create_directory();
         let path = root.path().join(IDENTITY_FILE);
-        let fields = (&identity.cluster_id, identity.node, &identity.descriptor, 0u32, 0u32, &identity.initial_map);
-        fs::write(&path, encode_identity(1, &fields)).unwrap();
+        fs::write(&path, encode_old_identity(1, &identity)).unwrap();
         assert_eq!(directory.load_identity().unwrap().as_ref(), Some(&identity));
         assert_eq!(fs::read(&path).unwrap(), encode_identity(FORMAT_VERSION, &identity));
     }

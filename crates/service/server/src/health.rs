@@ -5,10 +5,14 @@ use std::fmt::{self, Display};
 
 use kenvat_protocol::cluster::{ClusterMap, ClusterSettings, NodeRecord, NodeState, Placement};
 use kenvat_protocol::eras::ERA_VERSION_COUNT;
+use kenvat_protocol::leadership::LeaderExclusion;
 use kenvat_protocol::problem::{Alarm, ProblemKind, format_ids};
 use kenvat_protocol::status::{Metric, ReplicaRole, ReplicaStatus, WorkerStatus};
+use kenvat_protocol::topology::{MIN_ZONE_COUNT, Topology};
 use kenvat_protocol::{NodeId, ShardId, WorkerId};
 use serde::Serialize;
+
+use crate::zone_health;
 
 /// Ordered from best to worst.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -26,8 +30,10 @@ pub struct ClusterHealth {
     pub condition: Condition,
     /// Without the [era](kenvat_protocol::eras), with which a JSON number would lose precision.
     pub map_version: u64,
-    /// The shards, including the control group, that have fewer than three healthy replicas.
+    /// The shards, including the control group, that have a replica that is not healthy.
     pub under_replicated_shard_count: usize,
+    /// If it is empty, all zones lead.
+    pub leader_zones: Vec<String>,
     pub nodes: Vec<NodeHealth>,
     /// Starts with the control group.
     pub shards: Vec<ShardHealth>,
@@ -40,7 +46,12 @@ pub struct NodeHealth {
     pub node: NodeId,
     pub address: String,
     pub machine: String,
+    pub zone: Option<String>,
     pub state: NodeState,
+    pub leader_exclusion: Option<LeaderExclusion>,
+    pub is_cordoned: bool,
+    /// In microseconds since the Unix epoch.
+    pub maintenance_end_us: Option<u64>,
     pub is_reachable: bool,
     /// The release of its executable, if a worker has answered.
     pub version: Option<String>,
@@ -58,6 +69,8 @@ pub struct ShardHealth {
     pub replicas: Vec<WorkerId>,
     /// The reachable voters that follow `leader` and have caught up, itself included.
     pub healthy_replica_count: usize,
+    /// The zone that holds so many of `replicas` that its outage would stop the shard.
+    pub critical_zone: Option<String>,
 }
 
 #[derive(Debug, Serialize)]
@@ -106,11 +119,12 @@ impl ClusterHealth {
     pub fn diagnose(settings: &ClusterSettings, map: &ClusterMap, statuses: &[WorkerStatus]) -> Self {
         let workers: BTreeMap<WorkerId, &WorkerStatus> =
             statuses.iter().map(|status| (status.worker, status)).collect();
-        let nodes: Vec<NodeHealth> = map.members().map(|record| summarize_node(record, &workers)).collect();
+        let nodes: Vec<NodeHealth> = map.members().map(|record| summarize_node(record, map, &workers)).collect();
+        let topology = Topology::new(map);
         let mut shards = Vec::new();
         let mut shards_by_cause: BTreeMap<(Condition, ShardCause), Vec<ShardId>> = BTreeMap::new();
         for (shard, placement) in map.shards() {
-            let (health, cause) = diagnose_shard(shard, placement, map, &workers);
+            let (health, cause) = diagnose_shard(shard, placement, map, &topology, &workers);
             if let Some(cause) = cause {
                 shards_by_cause.entry((health.condition, cause)).or_default().push(shard);
             }
@@ -119,15 +133,23 @@ impl ClusterHealth {
 
         let mut problems = Vec::from_iter((!map.is_formed()).then(|| explain_formation(settings, &nodes)));
         let has_control_group = shards.first().is_some_and(|shard| shard.condition != Condition::Unavailable);
+        let unreachable_zones = zone_health::list_unreachable_zones(&nodes);
+        let is_in_unreachable_zone =
+            |node: &NodeHealth| node.zone.as_deref().is_some_and(|zone| unreachable_zones.contains_key(zone));
+        problems
+            .extend(unreachable_zones.iter().filter(|_| map.is_formed()).map(zone_health::explain_unreachable_zone));
         problems.extend(
             nodes
                 .iter()
-                .filter(|node| map.is_formed() && !node.is_reachable)
+                .filter(|node| map.is_formed() && !node.is_reachable && !is_in_unreachable_zone(node))
                 .map(|node| explain_unreachable_node(node, &nodes, has_control_group)),
         );
         problems.extend(
             shards_by_cause.iter().map(|((condition, cause), shards)| explain_shards(*condition, cause, shards)),
         );
+        problems.extend(zone_health::explain_critical_zones(&shards, &topology));
+        problems.extend(zone_health::explain_missing_zones(&nodes, &topology));
+        problems.extend(explain_leader_exclusions(&nodes));
         problems.extend(explain_alarms(statuses));
         problems.extend(explain_join_token_rotation(statuses));
         problems.sort_by_key(|problem| std::cmp::Reverse(problem.condition));
@@ -135,18 +157,35 @@ impl ClusterHealth {
         let under_replicated_shard_count =
             shards.iter().filter(|shard| shard.healthy_replica_count < shard.replicas.len()).count();
         let map_version = map.version % ERA_VERSION_COUNT;
-        Self { condition, map_version, under_replicated_shard_count, nodes, shards, problems }
+        Self {
+            condition,
+            map_version,
+            under_replicated_shard_count,
+            leader_zones: map.leader_zones.clone(),
+            nodes,
+            shards,
+            problems,
+        }
     }
 }
 
-fn summarize_node(record: &NodeRecord, workers: &BTreeMap<WorkerId, &WorkerStatus>) -> NodeHealth {
+fn summarize_node(record: &NodeRecord, map: &ClusterMap, workers: &BTreeMap<WorkerId, &WorkerStatus>) -> NodeHealth {
     let statuses: Vec<_> = record.workers().filter_map(|worker| workers.get(&worker)).collect();
     let led_shards = statuses.iter().flat_map(|status| &status.shards);
     NodeHealth {
         node: record.id,
         address: record.descriptor.address.clone(),
         machine: record.descriptor.get_machine().to_owned(),
+        zone: Some(record.descriptor.zone.clone()).filter(|zone| !zone.is_empty()),
         state: record.state,
+        leader_exclusion: statuses
+            .iter()
+            .filter_map(|status| status.leader_exclusion)
+            .filter(|exclusion| !exclusion.is_requested())
+            .max()
+            .or_else(|| map.get_leader_exclusion(record.id)),
+        is_cordoned: record.is_cordoned,
+        maintenance_end_us: record.maintenance_end_us,
         is_reachable: statuses.len() == usize::from(record.descriptor.worker_count),
         version: statuses.first().map(|status| status.version.clone()),
         leader_count: led_shards.clone().count(),
@@ -163,6 +202,7 @@ fn diagnose_shard(
     shard: ShardId,
     placement: &Placement,
     map: &ClusterMap,
+    topology: &Topology,
     workers: &BTreeMap<WorkerId, &WorkerStatus>,
 ) -> (ShardHealth, Option<ShardCause>) {
     let find_replica = |worker| workers.get(&worker)?.replicas.iter().find(|replica| replica.shard == shard);
@@ -239,7 +279,11 @@ fn diagnose_shard(
         (_, Some(_)) => Condition::Degraded,
         (_, None) => Condition::Healthy,
     };
-    (ShardHealth { shard, condition, leader, replicas: placement.replicas.clone(), healthy_replica_count }, cause)
+    let critical_replica = topology.list_replicas_in_critical_zone(&placement.replicas).pop();
+    let critical_zone =
+        critical_replica.and_then(|id| map.get_node(id.node())).map(|node| node.descriptor.zone.clone());
+    let replicas = placement.replicas.clone();
+    (ShardHealth { shard, condition, leader, replicas, healthy_replica_count, critical_zone }, cause)
 }
 
 /// A replica that was moved away, and has returned from an old disk, may be on one side.
@@ -321,10 +365,32 @@ fn explain_shards(condition: Condition, cause: &ShardCause, shards: &[ShardId]) 
                 .to_owned(),
         ),
     };
-    let name_shard =
-        |&shard: &ShardId| if shard == ShardId::CONTROL { "0 (control)".to_owned() } else { shard.to_string() };
-    let summary = format!("Shards {condition}: {}", format_ids(shards.iter().map(name_shard)));
-    Problem { kind, condition, summary, cause, remedy }
+    Problem { kind, condition, summary: format!("Shards {condition}: {}", format_shards(shards)), cause, remedy }
+}
+
+pub(crate) fn format_shards(shards: &[ShardId]) -> String {
+    format_ids(shards.iter().map(|&id| if id == ShardId::CONTROL { "0 (control)".to_owned() } else { id.to_string() }))
+}
+
+/// A node outside the leader zones is no problem, since it is meant to stay there.
+fn explain_leader_exclusions(nodes: &[NodeHealth]) -> impl Iterator<Item = Problem> {
+    let mut nodes_by_exclusion = BTreeMap::<LeaderExclusion, Vec<NodeId>>::new();
+    for node in nodes {
+        if let Some(exclusion) =
+            node.leader_exclusion.filter(|&exclusion| exclusion != LeaderExclusion::OutsideLeaderZones)
+        {
+            nodes_by_exclusion.entry(exclusion).or_default().push(node.node);
+        }
+    }
+    nodes_by_exclusion.into_iter().map(|(exclusion, nodes)| {
+        let (kind, condition) = if exclusion.is_requested() {
+            (ProblemKind::RequestedExclusion, Condition::Healthy)
+        } else {
+            (ProblemKind::ExcludedLeader, Condition::Degraded)
+        };
+        let summary = format!("Node {} leads no shard that another node can lead", format_ids(nodes));
+        Problem { kind, condition, summary, cause: exclusion.to_string(), remedy: exclusion.get_remedy().to_owned() }
+    })
 }
 
 fn format_awaited_node_remedy(nodes: &BTreeSet<NodeId>) -> String {
@@ -357,7 +423,13 @@ fn explain_unreachable_node(
     has_control_group: bool,
 ) -> Problem {
     let other_nodes = nodes.iter().filter(|other| other.node != *node && other.state == NodeState::Active);
-    let can_drain = BTreeSet::from_iter(other_nodes.map(|other| &other.machine)).len() >= kenvat_control::REPLICA_COUNT;
+    let count_zones = |nodes: &mut dyn Iterator<Item = &NodeHealth>| {
+        BTreeSet::from_iter(nodes.map(|node| &node.zone)).len().min(MIN_ZONE_COUNT)
+    };
+    let keeps_zones =
+        count_zones(&mut other_nodes.clone()) == MIN_ZONE_COUNT || count_zones(&mut nodes.iter()) < MIN_ZONE_COUNT;
+    let can_drain = keeps_zones
+        && BTreeSet::from_iter(other_nodes.map(|other| &other.machine)).len() >= kenvat_control::REPLICA_COUNT;
     let precondition = if can_drain { "" } else { "first add a node to replace it, and then " };
     let control_note = if has_control_group { "" } else { ", which wait until shard 0 (control) is available" };
     Problem {

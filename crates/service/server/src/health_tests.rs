@@ -7,10 +7,16 @@ use crate::health::{ClusterHealth, Condition};
 
 /// Returns the map of a control group on three nodes, and statuses with `roles` for the first nodes.
 fn create_cluster(roles: &[ReplicaRole]) -> (ClusterMap, Vec<WorkerStatus>) {
-    let nodes = Vec::from_iter((1..=3).map(|id| NodeRecord {
-        id: NodeId(id),
-        descriptor: NodeDescriptor { address: format!("10.0.0.{id}:1"), machine: String::new(), worker_count: 1 },
-        state: NodeState::Active,
+    let nodes = Vec::from_iter((1..=3).map(|id| {
+        NodeRecord::new(
+            NodeId(id),
+            NodeDescriptor {
+                address: format!("10.0.0.{id}:1"),
+                machine: String::new(),
+                zone: String::new(),
+                worker_count: 1,
+            },
+        )
     }));
     let replicas = Vec::from_iter(nodes.iter().map(|node| WorkerId::new(node.id, 0)));
     let statuses = Vec::from_iter(replicas.iter().zip(roles).map(|(&worker, &role)| {

@@ -28,6 +28,7 @@ mod scheduling;
 mod spare_cores;
 mod superseded;
 mod threads;
+mod zone_health;
 
 pub use address::{Address, DEFAULT_PORT};
 pub use config::{HttpConfig, LogFormat, LogLevel, NodeConfig};

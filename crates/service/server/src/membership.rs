@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use kenvat_client::{Client, ClientError, ClientOptions, Profile};
-use kenvat_protocol::cluster::{ClusterMap, ClusterSettings, NodeDescriptor, NodeRecord};
+use kenvat_protocol::cluster::{ClusterMap, ClusterSettings, NodeDescriptor, NodeRecord, normalize_zone};
 use kenvat_protocol::operator::{ControlRequest, OperatorError, OperatorRequest, OperatorResponse};
 use kenvat_protocol::{NodeId, ShardId, Token, WorkerId};
 use serde::Serialize;
@@ -253,13 +253,13 @@ pub(crate) fn describe_node(config: &NodeConfig) -> Result<NodeDescriptor> {
     let address = config.address.clone().map_or_else(|| Address::discover(&config.seeds, port), Ok)?;
     let descriptor = NodeDescriptor {
         address: address.to_string(),
-        machine: String::new(),
         worker_count: config.get_worker_count(),
+        ..NodeDescriptor::default()
     };
     apply_settings(&descriptor, config)
 }
 
-/// Returns `stored` with the configured machine, if there is one. Refuses another number of workers, because placements name them.
+/// Returns `stored` with the configured machine and zone, if any. Refuses another number of workers, because placements name them.
 fn apply_settings(stored: &NodeDescriptor, config: &NodeConfig) -> Result<NodeDescriptor> {
     if let Some(count) = config.workers.filter(|count| count.get() != stored.worker_count) {
         bail!(
@@ -269,10 +269,18 @@ fn apply_settings(stored: &NodeDescriptor, config: &NodeConfig) -> Result<NodeDe
         );
     }
     ensure!(config.machine.as_deref() != Some(""), "machine must not be empty");
-    Ok(NodeDescriptor { machine: config.machine.as_ref().unwrap_or(&stored.machine).clone(), ..stored.clone() })
+    let zone = config.zone.as_deref().map(normalize_zone);
+    ensure!(zone.as_deref() != Some(""), "zone must not be empty");
+    let descriptor = NodeDescriptor {
+        machine: config.machine.as_ref().unwrap_or(&stored.machine).clone(),
+        zone: zone.unwrap_or_else(|| stored.zone.clone()),
+        ..stored.clone()
+    };
+    kenvat_control::check_location(&descriptor).map_err(anyhow::Error::msg)?;
+    Ok(descriptor)
 }
 
-/// Returns the descriptor of a node that has joined, with its current address and machine.
+/// Returns the descriptor of a node that has joined, with its current address, machine and zone.
 pub(crate) fn update_descriptor(identity: &Identity, config: &NodeConfig) -> Result<NodeDescriptor> {
     let stored = apply_settings(&identity.descriptor, config)?;
     let stored_address: Address = stored.address.parse()?;

@@ -144,8 +144,8 @@ impl Node {
         node.spawn_threads(socket.into(), polls)?;
         if has_moved || reclaims_address {
             let (seeds, secrets) = (node.config.seeds.clone(), join_token.derive_request_secrets().collect());
-            let (mailboxes, machine) = (node.handle.mailboxes.clone(), node.identity.descriptor.machine.clone());
-            let relocation = Relocation { node: node.handle.clone(), machine, mailboxes, seeds, secrets };
+            let (mailboxes, descriptor) = (node.handle.mailboxes.clone(), node.identity.descriptor.clone());
+            let relocation = Relocation { node: node.handle.clone(), descriptor, mailboxes, seeds, secrets };
             let directory = node.config.get_data_directory()?.to_owned();
             let relocate = move || relocation.run().map(|()| superseded::clear_displacement(&directory));
             node.handle.supervisor.spawn_thread("relocation", relocate)?;

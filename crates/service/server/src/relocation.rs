@@ -1,4 +1,4 @@
-//! Moves a node with an intact data directory to a new address or machine, even if all other nodes have moved too.
+//! Moves a node with an intact data directory to a new address, machine or zone, even if all other nodes have moved too.
 //!
 //! Only the control group can change the map, and its replicas find each other through the map. Until the change has
 //! committed, the node therefore announces its address to the seeds, which answer with those of the other moved nodes.
@@ -13,6 +13,7 @@ use anyhow::{Context, Result, ensure};
 use kenvat_client::{Client, ClientOptions, Profile};
 use kenvat_protocol::NodeId;
 use kenvat_protocol::client::SERVER_NAME;
+use kenvat_protocol::cluster::NodeDescriptor;
 use kenvat_protocol::codec::{MAX_FRAME_BYTES, WIRE_VERSION, decode_value, encode_value};
 use kenvat_protocol::operator::{ControlRequest, OperatorRequest};
 use rustls::{ClientConfig, ClientConnection, StreamOwned};
@@ -49,8 +50,7 @@ pub(crate) struct AnnouncementReply {
 
 pub(crate) struct Relocation {
     pub node: NodeHandle,
-    /// The configured one, or empty.
-    pub machine: String,
+    pub descriptor: NodeDescriptor,
     pub mailboxes: Arc<[Mailbox]>,
     pub seeds: Vec<Address>,
     /// Each may authorize the change. There are two while the join token is being rotated.
@@ -61,7 +61,7 @@ impl Relocation {
     /// Returns once the control group has committed the node's address.
     pub fn run(mut self) -> Result<()> {
         let (start, address) = (Instant::now(), self.node.address().clone());
-        info!(%address, "the node has a new address or machine; telling the seeds and the control group");
+        info!(%address, "the node has a new address, machine or zone; telling the seeds and the control group");
         let mut tls_config = ClientConfig::clone(&*self.node.tls_material().build_dialer_config()?);
         tls_config.alpn_protocols = vec![ANNOUNCEMENT_ALPN.to_vec()];
         let tls_config = Arc::new(tls_config);
@@ -113,8 +113,8 @@ impl Relocation {
         let ca_certificate = self.node.tls_material().ca_certificate_pem.clone();
         let options = ClientOptions { request_timeout: REQUEST_TIMEOUT, ..ClientOptions::default() };
         let client = Client::connect_lazily(&Profile { addresses, token: None, ca_certificate }, options)?;
-        let request =
-            OperatorRequest::Control(ControlRequest::ChangeAddress { node, address, machine: self.machine.clone() });
+        let NodeDescriptor { machine, zone, .. } = self.descriptor.clone();
+        let request = OperatorRequest::Control(ControlRequest::ChangeAddress { node, address, machine, zone });
         let requests =
             self.secrets.iter().map(|&secret| Box::pin(client.send_operator_request(secret, request.clone())));
         futures_util::future::select_ok(requests).await?;

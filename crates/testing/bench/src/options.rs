@@ -27,6 +27,9 @@ pub struct RunOptions {
     /// Start a temporary cluster of this many processes, and stop it afterwards
     #[arg(long, global = true, value_name = "N", value_parser = parse_count(1_000))]
     pub local_nodes: Option<usize>,
+    /// Divide the local nodes evenly among this many zones
+    #[arg(long, global = true, value_name = "N", value_parser = parse_count(1_000))]
+    pub local_zones: Option<usize>,
     /// Worker threads of each local node [default: this machine's cores, divided among the nodes]
     #[arg(long, global = true, value_name = "N")]
     pub workers_per_node: Option<u8>,

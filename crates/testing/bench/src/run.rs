@@ -193,6 +193,7 @@ fn check_options(options: &RunOptions, target: &Target) -> Result<()> {
         ("--faults", options.faults.is_some()),
         ("--random-faults", options.random_faults.is_some()),
         ("--sync-delay-ms", options.sync_delay_ms.is_some()),
+        ("--local-zones", options.local_zones.is_some()),
         ("--workers-per-node", options.workers_per_node.is_some()),
         ("--shards-per-worker", options.shards_per_worker.is_some()),
         ("--node-config", options.node_config.is_some()),
@@ -204,6 +205,7 @@ fn check_options(options: &RunOptions, target: &Target) -> Result<()> {
 }
 
 fn start_local_cluster(mut cluster_options: LocalClusterOptions, options: &RunOptions) -> Result<LocalCluster> {
+    cluster_options.zone_count = options.local_zones;
     cluster_options.workers_per_node = options.workers_per_node;
     cluster_options.shards_per_worker = options.shards_per_worker;
     if let Some(path) = &options.node_config {

@@ -30,6 +30,8 @@ pub struct LocalClusterOptions {
     /// The `kenvat` executable.
     pub binary: PathBuf,
     pub node_count: usize,
+    /// Node `i` is in zone `i % zone_count`. `None` gives the nodes no zones.
+    pub zone_count: Option<usize>,
     /// Keeps the cluster's files, and resumes the cluster that they hold. `None` uses a temporary directory.
     pub directory: Option<PathBuf>,
     /// The loopback address of all nodes.
@@ -55,6 +57,7 @@ impl LocalClusterOptions {
         Self {
             binary: binary.into(),
             node_count,
+            zone_count: None,
             directory: None,
             ip_address: Ipv4Addr::LOCALHOST,
             first_port: None,
@@ -102,6 +105,8 @@ impl LocalCluster {
     pub fn start(options: LocalClusterOptions) -> Result<Self> {
         let node_count = options.node_count;
         ensure!(node_count >= 3, "node count {node_count} is too small: a shard has 3 replicas on different nodes");
+        let zone_count = options.zone_count.unwrap_or(1);
+        ensure!((1..=node_count).contains(&zone_count), "zone count {zone_count} is outside 1..={node_count}");
         let layout = Layout::open(&options)?;
         fs::write(layout.configuration_path(), &options.node_configuration)?;
         // The marker lets a later start complete an interrupted creation.
@@ -148,6 +153,13 @@ impl LocalCluster {
 
     pub fn node_count(&self) -> usize {
         self.nodes.len()
+    }
+
+    /// Returns the indexes of the nodes in the zone `zone-{zone_index}`.
+    pub fn list_zone_nodes(&self, zone_index: usize) -> Vec<usize> {
+        let is_in_zone =
+            |node_index: &usize| self.options.zone_count.is_some_and(|count| node_index % count == zone_index);
+        (0..self.node_count()).filter(is_in_zone).collect()
     }
 
     pub fn addresses(&self) -> &[SocketAddr] {
@@ -338,6 +350,9 @@ fn build_command(subcommand: &[&str], options: &LocalClusterOptions, layout: &La
     command.args(subcommand).env_remove("KENVAT_JOIN_TOKEN");
     command.arg("--address").arg(layout.addresses[node_index].to_string());
     command.arg("--machine").arg(format!("local-{node_index}"));
+    if let Some(zone_count) = options.zone_count {
+        command.arg("--zone").arg(format!("zone-{}", node_index % zone_count));
+    }
     for seed in layout.addresses.iter().take(SEED_COUNT) {
         command.arg("--seed").arg(seed.to_string());
     }

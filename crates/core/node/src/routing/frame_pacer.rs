@@ -49,9 +49,9 @@ impl FramePacer {
         Self { round_clock, options, grid_link_count: 0, next_frame_at, burst_times, proposal_time, loaded_until }
     }
 
-    /// `grid_width` is `None` without a grid.
-    pub fn set_grid_width(&mut self, grid_width: Option<usize>) {
-        self.grid_link_count = grid_width.map_or(0, |width| 2 * (width as u32 - 1));
+    /// `link_count` is `None` without a grid.
+    pub fn set_grid_link_count(&mut self, link_count: Option<usize>) {
+        self.grid_link_count = link_count.unwrap_or(0) as u32;
         let min_length = Duration::from_secs(self.grid_link_count.into()) / self.options.max_grid_frames_per_s.get();
         let min_length = min_length.max(Duration::from_micros(1));
         let grid_lengths = min_length..=MIN_LONGEST_GRID_ROUND.max(min_length * GRID_ROUND_LENGTH_RATIO);
@@ -130,7 +130,7 @@ mod tests {
     fn create_pacer() -> FramePacer {
         let mut pacer =
             FramePacer::new(RoutingOptions { max_grid_frames_per_s: 500.try_into().unwrap(), ..Default::default() });
-        pacer.set_grid_width(Some(4));
+        pacer.set_grid_link_count(Some(6));
         pacer
     }
 

@@ -2,7 +2,6 @@
 //!
 //! A worker has links to its row and its column, and reaches any other worker through either of two corners.
 
-use kenvat_protocol::cluster::get_grid_width;
 use kenvat_protocol::{HashMap, HashSet, WorkerId};
 
 /// One worker's view of the grid. A small cluster is a single row.
@@ -15,22 +14,20 @@ pub(crate) struct Grid {
 }
 
 impl Grid {
-    pub fn new(own_id: WorkerId, workers: &[WorkerId], max_direct_workers: usize) -> Self {
+    pub fn new(own_id: WorkerId, rows: &[Vec<WorkerId>]) -> Self {
         let mut grid = Self::default();
-        let Some(own_index) = workers.iter().position(|&worker| worker == own_id) else { return grid };
-        let width = if workers.len() <= max_direct_workers { workers.len() } else { get_grid_width(workers.len()) };
-        let (own_row, own_column) = (own_index / width, own_index % width);
-        for (index, &worker) in workers.iter().enumerate().filter(|&(index, _)| index != own_index) {
-            let (row, column) = (index / width, index % width);
-            if row == own_row {
-                grid.row.push(worker);
-            } else if column == own_column {
-                grid.column.push(worker);
-            } else {
-                let (in_row, in_column) =
-                    (workers.get(own_row * width + column), workers.get(row * width + own_column));
+        let find_own_column = |row: &[WorkerId]| row.iter().position(|&worker| worker == own_id);
+        let Some((own_row, own_column)) = rows.iter().find_map(|row| Some((row, find_own_column(row)?))) else {
+            return grid;
+        };
+        grid.row.extend(own_row.iter().filter(|&&worker| worker != own_id));
+        for row in rows.iter().filter(|row| row[0] != own_row[0]) {
+            let in_column = row.get(own_column);
+            grid.column.extend(in_column);
+            for (column, &worker) in row.iter().enumerate().filter(|&(column, _)| column != own_column) {
+                let in_row = own_row.get(column);
                 let relays = [in_row.or(in_column), in_column.or(in_row)];
-                grid.relays.insert(worker, relays.map(|relay| *relay.expect("only the last row is incomplete")));
+                grid.relays.insert(worker, relays.map(|relay| *relay.expect("the longer row has both columns")));
             }
         }
         grid
@@ -45,10 +42,6 @@ impl Grid {
             let relayed = workers.iter().filter(|worker| worker.node() != own_id.node() && !partners.contains(worker));
             self.relays.extend(relayed.map(|&worker| (worker, [relay, worker])));
         }
-    }
-
-    pub fn has_several_rows(&self) -> bool {
-        !self.column.is_empty()
     }
 
     pub fn column(&self) -> &[WorkerId] {
@@ -74,17 +67,27 @@ impl Grid {
 mod tests {
     use std::collections::BTreeSet;
 
+    use kenvat_protocol::grid::build_grid_rows;
+
     use super::*;
 
-    fn build_grids(worker_count: u32) -> Vec<Grid> {
+    const SIZES: [(u32, u32); 10] =
+        [(3, 1), (5, 1), (7, 1), (16, 1), (17, 1), (200, 1), (7, 3), (17, 3), (41, 4), (200, 3)];
+
+    fn get_zone(worker: WorkerId, zone_count: u32) -> &'static str {
+        ["a", "b", "c", "d"][(worker.0 % zone_count) as usize]
+    }
+
+    fn build_grids(worker_count: u32, zone_count: u32) -> Vec<Grid> {
         let workers: Vec<_> = (0..worker_count).map(WorkerId).collect();
-        workers.iter().map(|&worker| Grid::new(worker, &workers, 4)).collect()
+        let rows = build_grid_rows(workers.iter().map(|&worker| (worker, get_zone(worker, zone_count))));
+        workers.iter().map(|&worker| Grid::new(worker, &rows)).collect()
     }
 
     #[test]
     fn reaches_every_worker_in_two_hops_over_few_links() {
-        for worker_count in [3, 5, 7, 16, 17, 200] {
-            let grids = build_grids(worker_count);
+        for (worker_count, zone_count) in SIZES {
+            let grids = build_grids(worker_count, zone_count);
             for (source, grid) in (0..).zip(&grids) {
                 assert!(grid.neighbors().count() <= 2 * worker_count.isqrt() as usize);
                 for destination in (0..worker_count).filter(|&index| index != source).map(WorkerId) {
@@ -98,10 +101,23 @@ mod tests {
     }
 
     #[test]
+    fn relays_are_in_the_zone_of_the_source_or_the_destination() {
+        for worker_count in [9, 41, 200, 1000] {
+            for (source, grid) in (0..).map(WorkerId).zip(build_grids(worker_count, 3)) {
+                assert!(grid.neighbors().count() <= 2 * worker_count.isqrt() as usize);
+                for destination in (0..worker_count).map(WorkerId) {
+                    let zones = [source, destination].map(|worker| get_zone(worker, 3));
+                    assert!(grid.get_next_hops(destination).iter().all(|&hop| zones.contains(&get_zone(hop, 3))));
+                }
+            }
+        }
+    }
+
+    #[test]
     fn sends_to_one_worker_of_each_other_node_or_to_its_partners() {
         let get_worker = |node, index| WorkerId::new(kenvat_protocol::NodeId(node), index);
         let workers: Vec<_> = (1..=3).flat_map(|node| (0..3).map(move |index| get_worker(node, index))).collect();
-        let mut grid = Grid::new(get_worker(1, 1), &workers, workers.len());
+        let mut grid = Grid::new(get_worker(1, 1), std::slice::from_ref(&workers));
         grid.add_node_relays(get_worker(1, 1), &[get_worker(3, 0), get_worker(3, 2)].into_iter().collect());
         for (&destination, expected_index) in workers.iter().zip([0, 1, 2, 1, 1, 1, 0, 0, 2]) {
             let expected_hop = WorkerId::new(destination.node(), expected_index);
@@ -111,8 +127,8 @@ mod tests {
 
     #[test]
     fn broadcasts_to_every_worker() {
-        for worker_count in [3, 5, 7, 16, 17, 200] {
-            let grids = build_grids(worker_count);
+        for (worker_count, zone_count) in SIZES {
+            let grids = build_grids(worker_count, zone_count);
             for (origin, grid) in (0..).map(WorkerId).zip(&grids) {
                 let mut reached: BTreeSet<_> = grid.neighbors().collect();
                 for neighbor in grid.neighbors() {

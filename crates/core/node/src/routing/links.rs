@@ -79,8 +79,8 @@ impl Links {
     }
 
     /// `width` is `None` without a grid.
-    pub fn set_grid(&mut self, width: Option<usize>, column: &[WorkerId]) {
-        self.pacer.set_grid_width(width);
+    pub fn set_grid(&mut self, link_count: Option<usize>, column: &[WorkerId]) {
+        self.pacer.set_grid_link_count(link_count);
         self.links.values_mut().for_each(|link| link.direction = Direction::Row);
         column.iter().for_each(|&peer| self.links.entry(peer).or_default().direction = Direction::Column);
     }

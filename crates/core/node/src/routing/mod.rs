@@ -10,8 +10,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use grid::Grid;
-use kenvat_protocol::cluster::{ClusterMap, NodeRecord, NodeState, Placement, get_grid_width};
+use kenvat_protocol::cluster::{ClusterMap, NodeRecord, NodeState, Placement};
 use kenvat_protocol::codec::write_value;
+use kenvat_protocol::grid::build_grid_rows;
 use kenvat_protocol::{NodeId, ShardId, Timestamp, WorkerId};
 use links::Links;
 use serde::Serialize;
@@ -74,16 +75,24 @@ impl PeerRouter {
     }
 
     pub fn uses_grid(&self) -> bool {
-        self.grid.has_several_rows()
+        self.links.pacer.is_on_grid()
     }
 
     /// Routes by `map` from now on, and lets the neighbors know its version.
     pub fn set_map(&mut self, map: ClusterMap) {
         // Every join reshapes the grid, so none is built while the initial nodes are joining.
         if !map.placements.is_empty() {
-            let workers: Vec<_> = map.members().flat_map(|node| node.workers()).collect();
-            self.grid = Grid::new(self.own_id, &workers, self.options.max_direct_workers);
-            self.links.set_grid(self.uses_grid().then(|| get_grid_width(workers.len())), self.grid.column());
+            let workers = map.members().flat_map(|node| node.workers().map(|id| (id, node.descriptor.zone.as_str())));
+            let workers = Vec::from_iter(workers);
+            let rows = if workers.len() > self.options.max_direct_workers {
+                build_grid_rows(workers)
+            } else {
+                vec![workers.into_iter().map(|(worker, _)| worker).collect()]
+            };
+            self.grid = Grid::new(self.own_id, &rows);
+            // All workers must agree on the length of a round, so each counts the links of the longest row and column.
+            let width = rows.iter().map(Vec::len).max().unwrap_or(0);
+            self.links.set_grid((rows.len() > 1).then(|| width + rows.len() - 2), self.grid.column());
             if !self.uses_grid() {
                 let own_placements = map.placements.iter().filter(|shard| shard.replicas.contains(&self.own_id));
                 self.grid.add_node_relays(self.own_id, &own_placements.flat_map(Placement::members).collect());

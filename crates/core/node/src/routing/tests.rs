@@ -25,10 +25,16 @@ fn get_worker(node: u32) -> WorkerId {
 }
 
 fn create_router(own_node: u32, down_links: &[[u32; 2]]) -> PeerRouter {
-    let describe_node = |node: u32| NodeRecord {
-        id: NodeId(node),
-        descriptor: NodeDescriptor { address: node.to_string(), machine: node.to_string(), worker_count: 1 },
-        state: NodeState::Active,
+    let describe_node = |node: u32| {
+        NodeRecord::new(
+            NodeId(node),
+            NodeDescriptor {
+                address: node.to_string(),
+                machine: node.to_string(),
+                zone: String::new(),
+                worker_count: 1,
+            },
+        )
     };
     let mut router =
         PeerRouter::new(get_worker(own_node), RoutingOptions { max_direct_workers: 4, ..Default::default() });

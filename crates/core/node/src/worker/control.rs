@@ -3,11 +3,12 @@
 use kenvat_control::{Controller, DiskReport, LeaderReport, WorkerReport};
 use kenvat_protocol::client::ClientResponse;
 use kenvat_protocol::cluster::ClusterMap;
-use kenvat_protocol::codec::{decode_value, encode_value};
+use kenvat_protocol::codec::{Reader, encode_value};
 use kenvat_protocol::operator::{OperatorError, OperatorResponse};
 use kenvat_protocol::replica_storage::ReplicaStorage;
 use kenvat_protocol::session::SessionResponse;
 use kenvat_protocol::state::{StateError, StateKey, WriteBatch};
+use kenvat_protocol::stored_map::{StoredMap, read_map};
 use kenvat_protocol::{ShardId, Status};
 
 use super::Worker;
@@ -22,7 +23,7 @@ impl Worker {
     /// Takes over the control group. Until that has committed a map, the map that formed the cluster is current.
     pub(super) fn open_control_leader(&mut self) -> Result<(), StateError> {
         let map = match self.storage.read_state(ShardId::CONTROL, CLUSTER_MAP_KEY)? {
-            Some(encoded) => decode_value(&encoded)?,
+            Some(encoded) => read_map(&mut Reader::new(&encoded))?,
             None => self.cluster_map().clone(),
         };
         let now = self.clock.now;
@@ -45,14 +46,14 @@ impl Worker {
         let Some(leader) = &mut self.control_leader else { return };
         let hop_count = if self.router.uses_grid() { 2 } else { 1 };
         leader.round_planner.update_plan(&mut self.router.links.pacer.round_clock, hop_count, self.clock.now);
-        let Some(proposal) = leader.poll_proposal(self.clock.now) else { return };
+        let Some(proposal) = leader.poll_proposal(self.clock) else { return };
         if !self.router.map().is_formed() {
             // There is no control group yet. The founder's own disk is the commit, behind the output barrier.
             return self.handle_control_commit();
         }
         let mut batch = WriteBatch::default();
         if let Some(map) = &proposal.map {
-            batch.put(CLUSTER_MAP_KEY, &encode_value(map));
+            batch.put(CLUSTER_MAP_KEY, &encode_value(&StoredMap::new(map)));
         }
         self.replicator.propose(ShardId::CONTROL, proposal.batch, batch.into_bytes());
     }
@@ -131,6 +132,7 @@ impl Worker {
                 refused_shards: self.replicator.list_refused_shards(),
             },
             led_shards: led_shards.collect(),
+            leader_exclusion: self.get_leader_exclusion(),
             lost_nodes: self.list_unremoved_lost_nodes().collect(),
         };
         self.router.send_to_leader(Content::Control, &ControlMessage::Report(report));

@@ -210,7 +210,7 @@ impl Worker {
                 self.handle_operator_request(client, request_id, &secret, request);
             }
             ClientRequest::ListNodes if self.clients.is_authenticated(connection) => {
-                let nodes = self.cluster_map().members().map(NodeEndpoint::from).collect();
+                let nodes = NodeEndpoint::list_members(self.cluster_map());
                 self.clients.send_response(connection, &ClientResponse::Nodes(nodes));
             }
             ClientRequest::ListNodes => {}

@@ -6,6 +6,7 @@ use kenvat_protocol::cluster::{ClusterMap, NodeState, Placement};
 use kenvat_protocol::codec::{DecodeError, Reader, encode_value};
 use kenvat_protocol::eras::{ERA_TERM_COUNT, ERA_VERSION_COUNT};
 use kenvat_protocol::replica_storage::{ReplicaStorage, WriteSequence};
+use kenvat_protocol::stored_map::{StoredMap, read_map};
 use kenvat_protocol::{NodeId, ShardId, WorkerId};
 use kenvat_replication::membership::MIN_VOTER_COUNT;
 use kenvat_replication::{FencingRecord, read_log_summary};
@@ -22,7 +23,7 @@ type StoredMembership = (ClusterMap, Vec<(NodeId, u64)>);
 pub(super) fn read_worker_record(storage: &Storage) -> Result<(StoredMembership, FencingRecord), DecodeError> {
     let Some(record) = storage.worker_record() else { return Ok(Default::default()) };
     let mut reader = Reader::new(&record);
-    let membership = reader.read_value()?;
+    let membership = (read_map(&mut reader)?, reader.read_value()?);
     // Version 0.1.0 wrote only the first part, and version 0.3.0 a third that is unused.
     Ok((membership, if reader.is_empty() { FencingRecord::default() } else { reader.read_value()? }))
 }
@@ -206,7 +207,7 @@ impl Worker {
 
     pub(super) fn save_membership(&mut self) -> WriteSequence {
         let lost_nodes = Vec::from_iter(self.lost_nodes.iter().map(|&node| (node, u64::MAX)));
-        let record = (self.router.map(), lost_nodes, self.replicator.create_fencing_record());
+        let record = (StoredMap::new(self.router.map()), lost_nodes, self.replicator.create_fencing_record());
         let write = self.storage.save_worker_record(encode_value(&record).into());
         self.replicator.handle_fencing_record_write(write);
         write
@@ -227,7 +228,8 @@ mod tests {
     use crate::{WorkerConfig, WorkerError, create_founding_map};
 
     fn create_map(address: &str) -> ClusterMap {
-        let descriptor = NodeDescriptor { address: address.into(), machine: address.into(), worker_count: 1 };
+        let descriptor =
+            NodeDescriptor { address: address.into(), machine: address.into(), zone: String::new(), worker_count: 1 };
         create_founding_map(descriptor, TokenHash::default())
     }
 

@@ -8,6 +8,7 @@ mod control;
 mod disk_space;
 mod dispatch;
 mod kept_files;
+mod leader_exclusion;
 mod leadership;
 mod membership;
 mod operator;

@@ -31,6 +31,7 @@ impl Worker {
             map_version: self.cluster_map().version,
             cluster_time_us: self.clock.unix_time_us,
             is_rotating_join_token: self.join_token_hashes.len() > 1,
+            leader_exclusion: self.get_leader_exclusion(),
             metrics,
             commit_latency: self.commit_latency.clone(),
             replicas: self.replicator.get_status(),

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kenvat_protocol::client::{ClientAddress, ClientResponse};
-use kenvat_protocol::cluster::{ClusterMap, NodeDescriptor, NodeRecord, NodeState, Placement};
+use kenvat_protocol::cluster::{ClusterMap, NodeDescriptor, NodeRecord, Placement};
 use kenvat_protocol::codec::Reader;
 use kenvat_protocol::operator::OperatorRequest;
 use kenvat_protocol::replica_storage::ReplicaStorage;
@@ -58,10 +58,16 @@ impl Cluster {
 
     /// Creates three workers with empty disks, whose groups have not formed.
     fn create_workers() -> Self {
-        let nodes = Vec::from_iter((1..=3).map(|id| NodeRecord {
-            id: NodeId(id),
-            descriptor: NodeDescriptor { address: id.to_string(), machine: id.to_string(), worker_count: 1 },
-            state: NodeState::Active,
+        let nodes = Vec::from_iter((1..=3).map(|id| {
+            NodeRecord::new(
+                NodeId(id),
+                NodeDescriptor {
+                    address: id.to_string(),
+                    machine: id.to_string(),
+                    zone: String::new(),
+                    worker_count: 1,
+                },
+            )
         }));
         let ids = Vec::from_iter(nodes.iter().flat_map(NodeRecord::workers));
         let placement = Placement { replicas: ids.clone(), version: 1, ..Placement::default() };

@@ -91,6 +91,11 @@ impl NodeLink {
         self.worker().is_some() && !self.is_suspect
     }
 
+    /// Returns whether a ping has timed out, or the last connection has closed and no frame has arrived since.
+    pub fn has_failed(&self) -> bool {
+        self.is_suspect || self.reconnect_delay > MIN_RECONNECT_DELAY
+    }
+
     pub fn can_list_nodes(&self) -> bool {
         self.is_healthy() && self.is_authenticated
     }

@@ -8,12 +8,12 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use kenvat_protocol::client::{ClientRequest, NodeEndpoint};
-use kenvat_protocol::cluster::get_grid_width;
 use kenvat_protocol::{HashMap, ShardId, Timestamp, WorkerId};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
 
+use super::column_gateways::{ColumnGateways, choose_column_gateways};
 use super::link::{LinkHealth, LinkState, NodeLink, SLOW_TRANSFER_TIMEOUT};
 
 const BUSY_TICK_INTERVAL: Duration = Duration::from_millis(25);
@@ -97,10 +97,8 @@ pub(super) struct RequestRouter {
     /// The healthy links or, if there is none, the open ones.
     gateways: Vec<usize>,
     worker_links: HashMap<WorkerId, usize>,
-    /// In a large cluster, the gateway for each leader: the worker of one grid row that shares the leader's column, and
-    /// so reaches it without a relay.
-    column_gateways: HashMap<WorkerId, WorkerId>,
-    /// Selects that row.
+    /// For each leader of a large cluster.
+    column_gateways: HashMap<WorkerId, ColumnGateways>,
     row_selector: u64,
     routes: HashMap<ShardId, Route>,
     tick_time: Timestamp,
@@ -262,7 +260,7 @@ impl RequestRouter {
     pub fn handle_node_list(&mut self, nodes: Vec<NodeEndpoint>, now: Timestamp) {
         self.node_list_time = now + NODE_LIST_REFRESH_INTERVAL;
         let previous_links = std::mem::take(&mut self.worker_links);
-        for node in nodes {
+        for node in &nodes {
             for worker in (0..node.worker_count).map(|worker_index| WorkerId::new(node.node, worker_index)) {
                 let link_index = previous_links.get(&worker).copied().unwrap_or_else(|| {
                     self.links.push(NodeLink::new(node.address.clone(), Some(worker.index())));
@@ -275,11 +273,7 @@ impl RequestRouter {
         }
         self.column_gateways.clear();
         if !self.is_small_cluster() {
-            let mut workers: Vec<_> = self.worker_links.keys().copied().collect();
-            workers.sort_unstable();
-            let rows: Vec<_> = workers.chunks_exact(get_grid_width(workers.len())).collect();
-            let row = rows[(self.row_selector % rows.len() as u64) as usize];
-            self.column_gateways.extend(workers.iter().copied().zip(row.iter().copied().cycle()));
+            self.column_gateways = choose_column_gateways(&nodes, self.row_selector);
             self.update_routes();
         }
     }
@@ -383,7 +377,16 @@ impl RequestRouter {
     }
 
     fn connect_to_leader(&mut self, leader: WorkerId, now: Timestamp) {
-        let worker = self.column_gateways.get(&leader).copied().unwrap_or(leader);
+        let Some(&ColumnGateways { preferred, fallback }) = self.column_gateways.get(&leader) else {
+            return self.connect_to_worker(leader, now);
+        };
+        self.connect_to_worker(preferred, now);
+        if let Some(fallback) = fallback.filter(|_| self.links[self.worker_links[&preferred]].has_failed()) {
+            self.connect_to_worker(fallback, now);
+        }
+    }
+
+    fn connect_to_worker(&mut self, worker: WorkerId, now: Timestamp) {
         if let Some(&link_index) = self.worker_links.get(&worker)
             && self.links[link_index].can_connect(now)
             && self.find_healthy_link(worker).is_none()
@@ -406,7 +409,9 @@ impl RequestRouter {
             .leader
             .and_then(|leader| {
                 let gateway = self.column_gateways.get(&leader).filter(|_| route.column_retry_time.is_none());
-                self.find_healthy_link(leader).or_else(|| self.find_healthy_link(*gateway?))
+                self.find_healthy_link(leader)
+                    .or_else(|| self.find_healthy_link(gateway?.preferred))
+                    .or_else(|| self.find_healthy_link(gateway?.fallback?))
             })
             .or_else(|| self.choose_gateway(shard.0 as usize + route.rotation_count))
     }

@@ -181,6 +181,33 @@ fn enters_a_large_cluster_in_the_leaders_column_through_one_row() {
 }
 
 #[test]
+fn enters_through_a_row_of_another_zone_while_its_own_is_down() {
+    for seed in 0..8 {
+        // Each zone has two rows of four nodes, so the nodes of one column are 12 apart in it.
+        let mut model = Model::new(create_gateway_options(), seed);
+        (model.node_count, model.zone_count) = (24, 3);
+        let (mut model, session) = discover_nodes(model);
+        let get_column = |node: u32| (node - 1) / 3 % 4;
+        let get_gateway = |model: &mut Model, leader: u32, first_number: u64| {
+            model.elect_leader(leader, true);
+            (first_number..first_number + 3).for_each(|number| _ = complete_call(model, session, number));
+            *model.request_nodes.last().unwrap()
+        };
+        let initial_nodes = BTreeSet::from_iter(model.links.values().copied());
+        let mut leaders = (1..=24).filter(|node| !initial_nodes.contains(node));
+        let lost_zone = get_gateway(&mut model, leaders.next().unwrap(), 1) % 3;
+        model.paused_nodes.extend((1..=24).filter(|node| node % 3 == lost_zone));
+        for leader in leaders.filter(|node| node % 3 != lost_zone) {
+            get_gateway(&mut model, leader, 10 * u64::from(leader));
+            // A connection to a paused node fails only with its handshake.
+            model.run_for_ms(11_000);
+            let gateway = get_gateway(&mut model, leader, 10 * u64::from(leader) + 5);
+            assert_eq!(get_column(gateway), get_column(leader), "seed {seed}, leader {leader}");
+        }
+    }
+}
+
+#[test]
 fn avoids_an_isolated_column_gateway_and_returns_after_the_partition() {
     let mut isolated_gateway_count = 0;
     for seed in 0..8 {

@@ -29,6 +29,8 @@ pub struct Model {
     pub client_events: Vec<SessionEvent<u64>>,
     pub shard: Shard,
     pub node_count: u32,
+    /// Node `n` is in zone `n % zone_count`.
+    pub zone_count: u32,
     pub leader: Option<u32>,
     /// These nodes answer nothing.
     pub paused_nodes: BTreeSet<u32>,
@@ -61,6 +63,7 @@ impl Model {
             client_events: Vec::new(),
             shard: Shard::new(),
             node_count: NODE_COUNT,
+            zone_count: 1,
             leader: Some(NODE_COUNT),
             paused_nodes: BTreeSet::new(),
             isolated_nodes: BTreeSet::new(),
@@ -230,8 +233,13 @@ impl Model {
     }
 
     fn handle_request(&mut self, link: LinkId, request: ClientRequest) {
-        let create_node =
-            |node: u32| NodeEndpoint { node: NodeId(node), address: self.get_address(node), worker_count: 1 };
+        let create_node = |node: u32| NodeEndpoint {
+            node: NodeId(node),
+            address: self.get_address(node),
+            worker_count: 1,
+            zone: (node % self.zone_count).to_string(),
+            is_in_leader_zone: true,
+        };
         let response = match request {
             ClientRequest::Ping => ClientResponse::Pong,
             ClientRequest::ListNodes => ClientResponse::Nodes((1..=self.node_count).map(create_node).collect()),

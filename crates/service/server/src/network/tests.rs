@@ -8,7 +8,7 @@ use std::time::Instant;
 
 use kenvat_protocol::NodeId;
 use kenvat_protocol::client::{CLIENT_ALPN, ClientHello, SERVER_NAME, ServerHello};
-use kenvat_protocol::cluster::{NodeDescriptor, NodeRecord, NodeState};
+use kenvat_protocol::cluster::{NodeDescriptor, NodeRecord};
 use kenvat_protocol::codec::{WIRE_VERSION, decode_value, encode_value};
 use rustls::{ClientConnection, RootCertStore, ServerConnection, StreamOwned};
 use serde::Serialize;
@@ -80,8 +80,8 @@ impl TestCluster {
     fn add_worker(&mut self, id: WorkerId) {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let address = listener.local_addr().unwrap().to_string();
-        let descriptor = NodeDescriptor { address, machine: id.to_string(), worker_count: 1 };
-        self.map.nodes.push(NodeRecord { id: id.node(), descriptor, state: NodeState::Active });
+        let descriptor = NodeDescriptor { address, machine: id.to_string(), zone: String::new(), worker_count: 1 };
+        self.map.nodes.push(NodeRecord::new(id.node(), descriptor));
         let poll = Poll::new().unwrap();
         let mailboxes: Arc<[Mailbox]> = Arc::new([Mailbox::new(&poll).unwrap()]);
         let acceptor_config = self.tls_material.build_acceptor_config().unwrap();

@@ -177,6 +177,7 @@ impl FaultInjector {
             FaultTarget::RandomNodes(count) => {
                 Some(rand::seq::index::sample(&mut *self.random.borrow_mut(), cluster.node_count(), count).into_vec())
             }
+            FaultTarget::Zone(index) => Some(cluster.list_zone_nodes(index)),
             FaultTarget::Previous => self.faults.borrow().last().map(|fault| fault.nodes.clone()),
             FaultTarget::All => Some((0..cluster.node_count()).collect()),
         }

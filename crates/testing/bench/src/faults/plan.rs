@@ -39,6 +39,7 @@ pub enum FaultTarget {
     FollowerOfIssuer(u32),
     LeaderOfAgent(u32),
     RandomNodes(usize),
+    Zone(usize),
     Previous,
     All,
 }
@@ -53,6 +54,15 @@ pub struct Fault {
     pub duration_s: f64,
     #[serde(default)]
     pub one_way: bool,
+}
+
+/// How many of each kind of target exist.
+#[derive(Clone, Copy)]
+struct TargetLimits {
+    node_count: usize,
+    zone_count: usize,
+    issuer_count: u32,
+    agent_count: u32,
 }
 
 impl Fault {
@@ -71,13 +81,16 @@ impl Fault {
         Self { at_s: 0.0, action, target, duration_s, one_way: action == Partition && random.random() }
     }
 
-    fn check(&self, is_first: bool, node_count: usize, issuer_count: u32, agent_count: u32) -> Result<()> {
+    fn check(&self, is_first: bool, limits: TargetLimits) -> Result<()> {
+        let TargetLimits { node_count, zone_count, issuer_count, agent_count } = limits;
         for (name, seconds) in [("at_s", self.at_s), ("duration_s", self.duration_s)] {
             ensure!((0.0..=MAX_TIME_S).contains(&seconds), "{name} {seconds} is outside 0..={MAX_TIME_S}");
         }
         ensure!(!self.one_way || self.action == Action::Partition, "one_way applies only to a partition");
         match self.target {
             FaultTarget::Node(index) if index >= node_count => bail!("node {index} is outside 0..{node_count}"),
+            FaultTarget::Zone(_) if zone_count == 0 => bail!("the target \"zone\" needs --local-zones"),
+            FaultTarget::Zone(index) if index >= zone_count => bail!("zone {index} is outside 0..{zone_count}"),
             FaultTarget::RandomNodes(count) if !(1..=node_count).contains(&count) => {
                 bail!("random_nodes {count} is outside 1..={node_count}")
             }
@@ -110,7 +123,9 @@ impl FaultPlan {
                 .random_faults
                 .map_or(Self::Scheduled(Vec::new()), |max_count| Self::Random { max_count }));
         };
-        let faults = read_text(path).and_then(|text| parse_faults(&text, node_count, issuer_count, agent_count));
+        let limits =
+            TargetLimits { node_count, zone_count: options.local_zones.unwrap_or(0), issuer_count, agent_count };
+        let faults = read_text(path).and_then(|text| parse_faults(&text, limits));
         Ok(Self::Scheduled(faults.with_context(|| format!("fault file {}", path.display()))?))
     }
 
@@ -126,13 +141,13 @@ fn read_text(path: &Path) -> Result<String> {
     Ok(text)
 }
 
-fn parse_faults(text: &str, node_count: usize, issuer_count: u32, agent_count: u32) -> Result<Vec<Fault>> {
+fn parse_faults(text: &str, limits: TargetLimits) -> Result<Vec<Fault>> {
     // Every name in the format is lower-case, and it has no free text.
     let mut faults: Vec<Fault> =
         serde_json::from_str(&text.to_ascii_lowercase()).context("expected a JSON list of faults")?;
     faults.sort_by(|left, right| left.at_s.total_cmp(&right.at_s));
     for (index, fault) in faults.iter().enumerate() {
-        let result = fault.check(index == 0, node_count, issuer_count, agent_count);
+        let result = fault.check(index == 0, limits);
         result.with_context(|| format!("the fault at {} s", fault.at_s))?;
     }
     Ok(faults)
@@ -141,6 +156,8 @@ fn parse_faults(text: &str, node_count: usize, issuer_count: u32, agent_count: u
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    const LIMITS: TargetLimits = TargetLimits { node_count: 3, zone_count: 3, issuer_count: 1, agent_count: 1 };
 
     #[test]
     fn reads_faults_in_order_of_time() {
@@ -162,7 +179,7 @@ mod tests {
                 one_way: true,
             },
         ];
-        assert_eq!(parse_faults(text, 3, 1, 1).unwrap(), expected_faults);
+        assert_eq!(parse_faults(text, LIMITS).unwrap(), expected_faults);
     }
 
     #[test]
@@ -171,11 +188,12 @@ mod tests {
             (r#""action":"crash","target":"all""#, "unknown variant `crash`"),
             (r#""action":"kill","target":{"node":3}"#, "node 3 is outside 0..3"),
             (r#""action":"kill","target":{"leader_of_agent":1}"#, "agent 1 is outside 0..1"),
+            (r#""action":"kill","target":{"zone":3}"#, "zone 3 is outside 0..3"),
             (r#""action":"kill","target":"previous""#, "no fault precedes it"),
             (r#""action":"kill","target":"all","duration_s":-1"#, "duration_s -1"),
             (r#""action":"kill","target":"all","duration":1"#, "unknown field `duration`"),
         ] {
-            let error = parse_faults(&format!(r#"[{{"at_s":1,{fields}}}]"#), 3, 1, 1).unwrap_err();
+            let error = parse_faults(&format!(r#"[{{"at_s":1,{fields}}}]"#), LIMITS).unwrap_err();
             assert!(format!("{error:#}").contains(expected_message), "{error:#}");
         }
     }

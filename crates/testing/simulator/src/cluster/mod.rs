@@ -95,8 +95,10 @@ impl Cluster {
     pub fn add_node(&mut self) {
         let name = self.nodes.len().to_string();
         let worker_count = self.random.random_range(1..=self.configuration.max_worker_count);
-        self.nodes
-            .push(Node::new(NodeDescriptor { address: name.clone(), machine: name, worker_count }, &mut self.random));
+        self.nodes.push(Node::new(
+            NodeDescriptor { address: name.clone(), machine: name, zone: String::new(), worker_count },
+            &mut self.random,
+        ));
     }
 
     /// Fails if another node has had `id`. Frames can therefore be delivered by id instead of by address.

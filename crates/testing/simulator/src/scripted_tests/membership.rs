@@ -69,7 +69,8 @@ fn nodes_that_join_through_a_pristine_founder_get_their_ids_from_the_real_cluste
 fn new_shards_avoid_a_node_that_joined_and_never_ran() {
     run_script(3, async |simulation| {
         let workloads = set_up_workloads(simulation).await?;
-        let descriptor = NodeDescriptor { address: "3".into(), machine: "3".into(), worker_count: 1 };
+        let descriptor =
+            NodeDescriptor { address: "3".into(), machine: "3".into(), zone: String::new(), worker_count: 1 };
         simulation.cluster.borrow_mut().add_node();
         destroy_node(&mut simulation.cluster.borrow_mut(), 3);
         send_control_request(simulation, ControlRequest::Join(descriptor)).await;

@@ -1,3 +1,6 @@
+mod leadership;
+mod zones;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -5,6 +8,7 @@ use kenvat_control::{
     ControlOptions, Controller, DiskReport, LeaderReport, ShardLoad, WorkerReport, create_founding_map,
 };
 use kenvat_protocol::cluster::{AdminToken, ClusterMap, ClusterSettings, NodeDescriptor, NodeState, Placement};
+use kenvat_protocol::leadership::LeaderExclusion;
 use kenvat_protocol::operator::ControlRequest;
 use kenvat_protocol::{NodeId, ShardId, Timestamp, TokenHash, VatId, WorkerId};
 use rand::seq::SliceRandom;
@@ -30,10 +34,19 @@ struct TestCluster {
     partition_shards: BTreeSet<ShardId>,
     /// The room of some nodes, in replicas of [`SHARD_BYTES`]. A further one refuses its snapshot.
     capacities: BTreeMap<NodeId, usize>,
+    /// What nodes report as the reason to lead nothing.
+    exclusions: BTreeMap<NodeId, LeaderExclusion>,
+    lost_nodes: Vec<NodeId>,
+    longest_tick: Duration,
 }
 
 fn describe_node(node_index: u32, machine_index: u32, worker_count: u8) -> NodeDescriptor {
-    NodeDescriptor { address: format!("host:{node_index}"), machine: format!("machine-{machine_index}"), worker_count }
+    NodeDescriptor {
+        address: format!("host:{node_index}"),
+        machine: format!("machine-{machine_index}"),
+        zone: String::new(),
+        worker_count,
+    }
 }
 
 impl TestCluster {
@@ -66,6 +79,9 @@ impl TestCluster {
             node_costs,
             partition_shards,
             capacities: BTreeMap::new(),
+            exclusions: BTreeMap::new(),
+            lost_nodes: Vec::new(),
+            longest_tick: Duration::ZERO,
         };
         for index in 1..node_count {
             cluster.send_request(ControlRequest::Join(create_descriptor(index))).unwrap();
@@ -132,11 +148,15 @@ impl TestCluster {
                     is_disk_stalled: false,
                     disk_space: self.report_disk_space(worker),
                     led_shards,
-                    lost_nodes: Vec::new(),
+                    leader_exclusion: self.exclusions.get(&worker.node()).copied(),
+                    lost_nodes: self.lost_nodes.clone(),
                 };
                 self.controller.handle_report(worker, &report, self.now);
             }
+            self.controller.set_cluster_time(self.now.0);
+            let start = std::time::Instant::now();
             self.controller.handle_tick(self.now);
+            self.longest_tick = self.longest_tick.max(start.elapsed());
             self.commit_map();
         }
     }
@@ -265,11 +285,12 @@ fn gives_replicas_and_leaders_to_new_node() {
 }
 
 #[test]
-fn never_balances_a_replica_within_its_machine() {
+fn balances_replicas_within_a_machine_if_there_is_no_other() {
     let mut cluster = TestCluster::new(3, 1, 1);
     cluster.send_request(ControlRequest::Join(describe_node(3, 0, 1))).unwrap();
     cluster.run_seconds(60);
-    assert_eq!(cluster.count_replicas(NodeId(4)), 0);
+    assert_eq!([1, 2, 3, 4].map(|node| cluster.count_replicas(NodeId(node))), [7, 13, 13, 6]);
+    cluster.assert_stable();
 
     cluster.set_draining(NodeId(1), true).unwrap();
     cluster.run_seconds(60);
@@ -549,7 +570,7 @@ fn delayed_drain_does_not_undo_an_activation() {
 fn start_cluster_with_default_machines(node_count: u32) -> TestCluster {
     let mut cluster = TestCluster::join_described_nodes(node_count, |index| {
         let host = format!("10.0.0.{}", index + 1);
-        NodeDescriptor { address: format!("{host}:1"), machine: String::new(), worker_count: 1 }
+        NodeDescriptor { address: format!("{host}:1"), machine: String::new(), zone: String::new(), worker_count: 1 }
     });
     cluster.send_request(ControlRequest::Form).unwrap();
     cluster.run_seconds(10);
@@ -562,6 +583,7 @@ fn change_address(cluster: &mut TestCluster, node: u32, address: &str) {
             node: NodeId(node),
             address: address.to_owned(),
             machine: String::new(),
+            zone: String::new(),
         })
         .unwrap();
 }
@@ -605,7 +627,12 @@ fn rotation_of_all_addresses_moves_no_replica() {
 fn start_cluster_with_exchanged_addresses(node_count: u32) -> TestCluster {
     let mut cluster = TestCluster::join_described_nodes(node_count, |index| {
         let host = format!("10.0.0.{}", index.max(1));
-        NodeDescriptor { address: format!("{host}:{index}"), machine: String::new(), worker_count: 1 }
+        NodeDescriptor {
+            address: format!("{host}:{index}"),
+            machine: String::new(),
+            zone: String::new(),
+            worker_count: 1,
+        }
     });
     cluster.send_request(ControlRequest::Form).unwrap();
     cluster.run_seconds(10);

@@ -1,0 +1,42 @@
+//! Why a worker should lead no shard.
+
+use std::fmt::{self, Display};
+
+use serde::{Deserialize, Serialize};
+
+/// An excluded worker keeps its replicas and its vote. It leads a shard only while no replica without an exclusion, or with
+/// one that is declared earlier here, is available.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LeaderExclusion {
+    OutsideLeaderZones,
+    Cordoned,
+    Maintenance,
+}
+
+impl LeaderExclusion {
+    /// Returns whether the operator has asked for it. Any other exclusion is a fault of the node.
+    pub fn is_requested(self) -> bool {
+        self <= Self::Maintenance
+    }
+
+    /// Returns what the operator can do to end it, as an imperative.
+    pub fn get_remedy(self) -> &'static str {
+        match self {
+            Self::OutsideLeaderZones => "add its zone with `kenvat cluster leader-zones`",
+            Self::Cordoned => "when it should lead again, run `kenvat cluster uncordon NODE`",
+            Self::Maintenance => "wait until that ends, or run `kenvat cluster maintenance NODE --end`",
+        }
+    }
+}
+
+/// Completes the sentence "The node leads nothing, because ...".
+impl Display for LeaderExclusion {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self {
+            Self::OutsideLeaderZones => "it is outside the leader zones",
+            Self::Cordoned => "it is cordoned",
+            Self::Maintenance => "it is in maintenance",
+        })
+    }
+}
