@@ -48,7 +48,7 @@ secret=$(jq --raw-output .secret <<<"$opened")
 
 gold_mint=$(call_method 1 0 create_ledger '{"name": "gold", "supply": {"units": 18446744073709551615}}' | jq .root)
 silver_mint=$(call_method 2 0 create_ledger '{"name": "silver", "supply": {"units": 1000}}' | jq .root)
-agent=$(call_method 3 0 spawn "{\"code\": {\"\$bytes\": \"$(base64 <"$agent_module" | tr -d '\n')\"}}" | jq .root)
+agent=$(call_method 3 0 spawn "{\"code\": {\"\$bytes\": \"$(base64 <"$agent_module" | tr -d '\n')\"}, \"shard\": 1}" | jq .root)
 alice_gold=$(call_method 4 "$gold_mint" get_treasury '')
 bob_silver=$(call_method 5 "$silver_mint" get_treasury '')
 alice_silver=$(call_method 6 "$bob_silver" withdraw 0)

@@ -42,7 +42,7 @@ try {
     const swapId = ++swapCount;
     const terms = { give: 1, want: 1, data: swapId, timeout_us: 60e6 };
     const offers = parties.map(({ trader, agent }, side) => trader.call("trade", swapId, agent, side, 1 - side, terms));
-    for (const receipt of await Promise.all(offers)) assert.deepEqual(receipt, { outcome: "paid", amount: 1 });
+    for (const receipt of await Promise.all(offers)) assert.deepEqual([receipt.outcome, receipt.amount], ["paid", 1]);
   };
   const rows = [];
   for (const inFlightCount of IN_FLIGHT_COUNTS.flatMap((count) => Array<number>(ROUND_COUNT).fill(count))) {

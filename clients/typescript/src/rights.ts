@@ -18,6 +18,9 @@ export type Terms<Give extends Amount = bigint, Want extends Amount = bigint> = 
   is_cancellable?: boolean;
 } & ({ timeout_us: number | bigint; deadline_us?: number | bigint } | { deadline_us: number | bigint });
 
+/** The agent's shard and the number in its feed. It is equal in all ledgers that the settlement concerns. */
+export type SettlementId = [shard: bigint, number: bigint];
+
 export type Receipt<Give extends Amount = bigint, Want extends Amount = bigint> =
   | {
       outcome: "paid";
@@ -25,6 +28,7 @@ export type Receipt<Give extends Amount = bigint, Want extends Amount = bigint> 
       change?: Give;
       reason?: string;
       /** Holds the payout if the destination was unusable. */ purse?: Reference;
+      /** Only a receipt that an earlier version has stored lacks it. */ settlement?: SettlementId;
     }
   | { outcome: "refunded"; amount: Give; reason: string };
 
@@ -96,8 +100,7 @@ export interface JournalEntry<A extends Amount = bigint> {
   counterparty?: bigint;
   offer_key?: bigint;
   memo?: string;
-  /** The agent's shard and the number in its feed. It is equal in all ledgers that the settlement concerns. */
-  settlement?: [shard: bigint, number: bigint];
+  settlement?: SettlementId;
   /** The idempotency key of the call, in the entry of the purse or the treasury that was called. */
   key?: string;
 }

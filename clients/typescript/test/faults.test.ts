@@ -51,8 +51,8 @@ test("a swap completes when its node is killed between the offers", TEST_OPTIONS
 
   signalNode("SIGKILL");
   const ask = bob.tickets.makeOffer(agent, bob.gold, { give: [3n], want: price, data: 7, timeout_us: 600e6 });
-  assert.deepEqual(await bid.receipt, { outcome: "paid", amount: [3n] });
-  assert.deepEqual(await ask.receipt, { outcome: "paid", amount: price });
+  assert.deepEqual(await bid.receipt, { outcome: "paid", amount: [3n], settlement: [1n, 1n] });
+  assert.deepEqual(await ask.receipt, { outcome: "paid", amount: price, settlement: [1n, 1n] });
   assert.equal(await alice.gold.getBalance(), 2n ** 64n - 1n - price);
   assert.deepEqual(await bob.tickets.getBalance(), [1n, 2n, 4n, 5n]);
   assert.ok((await gold.audit()).is_balanced && retryCount > 0);
@@ -115,7 +115,8 @@ test("a new process gets the receipt and the events of a crashed one", TEST_OPTI
     const session = await client.resumeSession(record.secret, {
       sequences: messageCount === 2 ? [record.sequence] : [],
     });
-    if (messageCount === 2) assert.deepEqual(await session.getReply(record.sequence), { outcome: "paid", amount: [2] });
+    const expectedReceipt = { outcome: "paid", amount: [2], settlement: [1, 1] };
+    if (messageCount === 2) assert.deepEqual(await session.getReply(record.sequence), expectedReceipt);
     assert.deepEqual(await new Purse(session.restoreReference(record.purse)).getBalance(), [2n]);
     for await (const event of session.receiveEvents()) {
       if (event.kind !== "message") continue;

@@ -77,7 +77,7 @@ test("two sessions repeat operations under their keys", TEST_OPTIONS, async (con
   const { offer_key, receipt } = await submitBid();
   assert.deepEqual([receipt, (await wallet.inspectOffer(offer_key))?.state], [undefined, "open"]);
   await bob.tickets.submitOffer("ask", agent, bob.gold, { give: [1n], want: 30n, ...shared });
-  const expectedReceipt = { outcome: "paid", amount: [1n] };
+  const expectedReceipt = { outcome: "paid", amount: [1n], settlement: [1n, 1n] };
   assert.deepEqual(await otherWallet.waitForReceipt("bid"), expectedReceipt);
   assert.deepEqual(await submitBid(), { offer_key, receipt: expectedReceipt });
   assert.equal(await wallet.getBalance(), 63n);

@@ -48,6 +48,8 @@ class PaidReceipt(TypedDict, Generic[AmountT, WantT]):
     reason: NotRequired[str]
     #: Holds the payout if the destination was unusable.
     purse: NotRequired[Reference]
+    #: The agent's shard and the number in its feed.
+    settlement: NotRequired[list[int]]
 
 
 class RefundReceipt(TypedDict, Generic[AmountT]):

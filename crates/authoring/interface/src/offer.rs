@@ -3,7 +3,7 @@
 use alloc::string::String;
 use core::time::Duration;
 
-use crate::{Amount, Data, Decode, Encode, Handle, PurseId};
+use crate::{Amount, Data, Decode, Encode, Handle, PurseId, SettlementId};
 
 /// Names an open offer at its escrow and its agent. It confers no authority.
 pub type OfferId = u64;
@@ -69,6 +69,8 @@ pub struct Receipt<R = Handle> {
     pub reason: Option<String>,
     /// The new purse that holds the payout, if the destination was unusable.
     pub purse: Option<R>,
+    /// The entry of the operator's feed that has paid the offer. A refund has none.
+    pub settlement: Option<SettlementId>,
 }
 
 /// An offer as its agent sees it.

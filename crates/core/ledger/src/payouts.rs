@@ -170,7 +170,9 @@ impl Operation<'_> {
             self.record_entry(&settings, EntryKind::Payout, purse, &amount, details)?;
         }
         let offer = match purpose {
-            CreditPurpose::Payout(payout) => Some(PaidOffer { ledger, account, amount, route: payout.receipt }),
+            CreditPurpose::Payout(payout) => {
+                Some(PaidOffer { ledger, account, amount, route: payout.receipt, settlement })
+            }
             CreditPurpose::Fee(holds) => {
                 holds.into_iter().try_for_each(|hold| self.send_notice(hold, account, Notice::Fee))?;
                 None

@@ -53,6 +53,7 @@ pub struct PaidOffer {
     #[serde(with = "AmountEncoding")]
     pub amount: Amount,
     pub route: ReceiptRoute,
+    pub settlement: Option<SettlementId>,
 }
 
 /// The [`Hold::extension`] of a hold whose offer is paid.
@@ -74,14 +75,20 @@ impl Settling {
 }
 
 #[inline]
-fn create_paid_receipt(amount: Amount, change: Option<Amount>, result: PayoutResult) -> Receipt<PurseKey> {
+fn create_paid_receipt(
+    amount: Amount,
+    change: Option<Amount>,
+    result: PayoutResult,
+    settlement: Option<SettlementId>,
+) -> Receipt<PurseKey> {
     let (purse, reason) = match result {
         PayoutResult::Named => (None, None),
         PayoutResult::NewPurse(purse) => (Some(purse), None),
         PayoutResult::Overflow => (None, Some(OVERFLOW_REASON.into())),
         PayoutResult::Unapproved => (None, Some(UNAPPROVED_REASON.into())),
     };
-    Receipt { outcome: Outcome::Paid, amount, change, reason, purse }
+    let settlement = settlement.map(|(shard, number)| kenvat_interface::SettlementId { shard: shard.0, number });
+    Receipt { outcome: Outcome::Paid, amount, change, reason, purse, settlement }
 }
 
 impl Operation<'_> {
@@ -93,7 +100,7 @@ impl Operation<'_> {
                 self.send_receipt(
                     (offer.ledger, offer.account),
                     reply,
-                    create_paid_receipt(offer.amount, None, result),
+                    create_paid_receipt(offer.amount, None, result, offer.settlement),
                 );
             }
             ReceiptRoute::Hold(hold) => self.send_notice(hold, offer.account, Notice::Payout(result))?,
@@ -159,8 +166,8 @@ impl Operation<'_> {
             )?;
         }
         let Some(AwaitedReceipt { reply, payout, change, .. }) = receipt else { return Ok(()) };
-        let receipt =
-            create_paid_receipt(payout, Some(change).filter(|change| !change.is_empty()), settling.payout_result);
+        let change = Some(change).filter(|change| !change.is_empty());
+        let receipt = create_paid_receipt(payout, change, settling.payout_result, settling.settlement);
         self.deliver_receipt((hold.key, hold.owner.account), reply, receipt)
     }
 
@@ -176,6 +183,7 @@ impl Operation<'_> {
             change: None,
             reason: Some(reason.into()),
             purse: None,
+            settlement: None,
         };
         self.deliver_receipt((hold.key, hold.owner.account), reply, receipt)
     }
@@ -189,9 +197,13 @@ impl Operation<'_> {
     ) -> Result<(), StateError> {
         match reply {
             Some(reply) if reply.vat.role() == Some(Role::Ledger) => {
-                let Receipt { outcome, amount, change, reason, purse } = receipt;
+                let Receipt { outcome, amount, change, reason, purse, settlement } = receipt;
                 let purse = purse.map(create_first_reference).map(|purse| (purse.vat.0, purse.object_id));
-                self.store_receipt(reply, source, StoredReceipt { offer_key, outcome, amount, change, reason, purse })?;
+                self.store_receipt(
+                    reply,
+                    source,
+                    StoredReceipt { offer_key, outcome, amount, change, reason, purse, settlement },
+                )?;
             }
             Some(reply) => self.send_receipt((source.ledger(), account), reply, receipt),
             None => {}
@@ -202,9 +214,9 @@ impl Operation<'_> {
     /// A receipt that names no other purse than the offer's own reveals only the decision, so it need not wait for this batch.
     #[inline]
     fn send_receipt(&mut self, (ledger, account): (VatId, AccountId), reply: ReplyTarget, receipt: Receipt<PurseKey>) {
-        let Receipt { outcome, amount, change, reason, purse } = receipt;
+        let Receipt { outcome, amount, change, reason, purse, settlement } = receipt;
         let reveals_only_decision = outcome == Outcome::Refunded || (purse.is_none() && reason.is_none());
-        let receipt = Receipt { outcome, amount, change, reason, purse: create_handle(&purse) };
+        let receipt = Receipt { outcome, amount, change, reason, purse: create_handle(&purse), settlement };
         let answer = Answer::from_references(&receipt, purse.map(create_first_reference));
         let message = create_reply(ledger, account, reply, Ok(answer));
         if reveals_only_decision { self.host.send_receipt(message) } else { self.send_message(message) }

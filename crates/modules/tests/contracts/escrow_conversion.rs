@@ -15,7 +15,7 @@ use kenvat_interface::{Amount, Handle, Result};
 use kenvat_protocol::state::MemoryState;
 use kenvat_protocol::{ShardId, Token};
 
-use crate::market::{Market, OFFER_TIMEOUT, create_payout_receipt, create_terms};
+use crate::market::{Market, OFFER_TIMEOUT, create_payout_receipt, create_terms, remove_settlement};
 
 const FIXTURE: &[u8] = include_bytes!("../fixtures/wasm-escrow-shard.bin");
 const SHARD: ShardId = ShardId::ROOT;
@@ -55,7 +55,7 @@ fn check_conversion(seed: u64, crash_probability: f64) -> Result {
     for swap_id in 0..10_u64 {
         let terms = create_terms(1, 1).with_data(&swap_id);
         let call = market.start_call(ledger.treasury, "make_offer", &(5000 + swap_id, agent, payee, terms));
-        assert_eq!(market.wait_for_reply(call), Ok(create_payout_receipt(1)));
+        assert_eq!(market.wait_for_reply(call).map(remove_settlement), Ok(create_payout_receipt(1)));
     }
     market.advance_time(OFFER_TIMEOUT + Duration::from_secs(5));
     assert_eq!(market.audit_ledger(ledger).hold_count, 0);

@@ -6,6 +6,7 @@ use kenvat_modules::{COUNTER, CURRENCY_ISSUER, SEQUENCE_CHECKER, SWAP_AGENT, TRA
 
 use crate::market::{
     ITEMS, MadeOffer, Market, UNITS, assert_error, create_payout_receipt, create_refund_receipt, create_terms,
+    remove_settlement,
 };
 
 const MONEY_KEY: u64 = 0;
@@ -48,8 +49,11 @@ fn swap_through_agent(agent_module: &[u8], trader_module: &[u8], policy_module: 
     market.cluster().set_faults(Faults::FREQUENT);
     let (bid, ask) = (create_terms(120, [7]).with_data(&5), create_terms([7], 120).with_data(&5));
     let purchase = market.start_call(buyer, "make_offer", &(1, agent, MONEY_KEY, TICKET_KEY, bid));
-    assert_eq!(market.call(seller, "trade", &(1, agent, TICKET_KEY, MONEY_KEY, ask)), Ok(create_payout_receipt(120)));
-    assert_eq!(market.wait_for_reply(purchase), Ok(create_payout_receipt([7])));
+    assert_eq!(
+        market.call(seller, "trade", &(1, agent, TICKET_KEY, MONEY_KEY, ask)).map(remove_settlement),
+        Ok(create_payout_receipt(120))
+    );
+    assert_eq!(market.wait_for_reply(purchase).map(remove_settlement), Ok(create_payout_receipt([7])));
     assert_eq!(market.query::<u64>(seller, "get_paid_count"), 1);
 
     let deposit_facet: Handle = market.call(seller, "get_deposit_facet", &(MONEY_KEY,))?;

@@ -12,6 +12,7 @@ use kenvat_modules::SWAP_AGENT;
 use crate::ledger_conversion::{convert_ledgers, open_released_market};
 use crate::market::{
     ITEMS, Ledger, Market, TEST_AGENT, UNITS, assert_error, create_payout_receipt, create_refund_receipt, create_terms,
+    remove_settlement,
 };
 use crate::policy::open_governed_ledger;
 
@@ -317,7 +318,7 @@ fn submitted_offer_is_open_or_has_its_receipt() -> Result {
     for receipt in [receipt, repeat.receipt.unwrap()] {
         market.assert_balance(receipt.purse.unwrap(), items.clone());
         assert_eq!(
-            Receipt { purse: None, ..receipt },
+            remove_settlement(Receipt { purse: None, ..receipt }),
             Receipt { change: Some(5.into()), ..create_payout_receipt(items.clone()) }
         );
     }
@@ -376,7 +377,10 @@ fn receipt_is_stored_although_its_account_cannot_grow_the_ledger() -> Result {
     market.call::<()>(escrow, "swap", &(offer_id, sale.view.id))?;
     market.run_until_idle();
     market.set_quota("alice", "max_shard_ledger_bytes", 1 << 30);
-    assert_eq!(market.call(money.treasury, "wait_for_receipt", &("order",)), Ok(create_payout_receipt(items)));
+    assert_eq!(
+        market.call(money.treasury, "wait_for_receipt", &("order",)).map(remove_settlement),
+        Ok(create_payout_receipt(items))
+    );
     market.assert_no_turn_failed();
     Ok(())
 }
@@ -464,7 +468,7 @@ fn concurrent_repeats_have_one_effect_while_leaders_fail() -> Result {
                     let receipt = market.wait_for_reply::<SubmittedOffer>(call)?.receipt;
                     assert!(receipt.is_none_or(|receipt| receipt.outcome == Outcome::Paid));
                 }
-                assert_eq!(market.wait_for_reply(receipt), Ok(create_payout_receipt(2)));
+                assert_eq!(market.wait_for_reply(receipt).map(remove_settlement), Ok(create_payout_receipt(2)));
             }
         }
         market.run_until_idle();
@@ -491,7 +495,7 @@ fn ledger_of_0_1_0_takes_keys_after_its_conversion() -> Result {
     let (escrow, offer_id) = receive_offer(&mut market);
     let ask = market.open_offer(old.treasury, new.treasury, create_terms(3, 2));
     market.call::<()>(escrow, "swap", &(offer_id, ask.view.id))?;
-    assert_eq!(market.call(purse, "wait_for_receipt", &("bid",)), Ok(create_payout_receipt(3)));
+    assert_eq!(market.call(purse, "wait_for_receipt", &("bid",)).map(remove_settlement), Ok(create_payout_receipt(3)));
     market.assert_balance(purse, 7);
     Ok(())
 }
@@ -541,7 +545,7 @@ fn full_allowance_refuses_new_keys_but_not_repeats_or_other_accounts() -> Result
 
     market.call::<()>(escrow, "swap", &(offer_id, sale.view.id))?;
     let result = market.call(money.treasury, "wait_for_receipt", &("order",));
-    assert_eq!(result, Ok(create_payout_receipt(Amount::from_items(0..4096))));
+    assert_eq!(result.map(remove_settlement), Ok(create_payout_receipt(Amount::from_items(0..4096))));
     market.assert_balance(seats, Amount::from_items(0..4096));
     Ok(())
 }

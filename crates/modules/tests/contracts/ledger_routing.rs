@@ -7,7 +7,7 @@ use kenvat_interface::{Amount, Decode, Handle, NoArguments, Placement, Receipt, 
 use kenvat_modules::{SWAP_AGENT, TRADER};
 use kenvat_protocol::ShardId;
 
-use crate::market::{ITEMS, Ledger, Market, UNITS, create_payout_receipt, create_terms};
+use crate::market::{ITEMS, Ledger, Market, UNITS, create_payout_receipt, create_terms, remove_settlement};
 
 const COMMIT_LATENCY: Duration = Duration::from_millis(100);
 
@@ -58,7 +58,9 @@ fn swap_units(market: &mut Market, traders: [Handle; 2], agent: Handle) {
     let calls = [0, 1].map(|side| {
         market.start_call(traders[side], "await_trade", &(1, agent, side, 1 - side, create_terms(5, 5).with_data(&1)))
     });
-    calls.into_iter().for_each(|call| assert_eq!(market.wait_for_reply::<Receipt>(call), Ok(create_payout_receipt(5))));
+    calls.into_iter().for_each(|call| {
+        assert_eq!(market.wait_for_reply::<Receipt>(call).map(remove_settlement), Ok(create_payout_receipt(5)))
+    });
 }
 
 #[test]

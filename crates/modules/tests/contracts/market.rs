@@ -67,7 +67,14 @@ pub fn create_terms(give: impl Into<Amount>, want: impl Into<Amount>) -> Terms {
 }
 
 pub fn create_payout_receipt(amount: impl Into<Amount>) -> Receipt {
-    Receipt { outcome: Outcome::Paid, amount: amount.into(), change: None, reason: None, purse: None }
+    Receipt { outcome: Outcome::Paid, amount: amount.into(), change: None, reason: None, purse: None, settlement: None }
+}
+
+/// Checks that exactly a paid receipt names a settlement, and removes that, since its number depends on the schedule.
+#[track_caller]
+pub fn remove_settlement(receipt: Receipt) -> Receipt {
+    assert_eq!(receipt.settlement.is_some(), receipt.outcome == Outcome::Paid, "{receipt:?}");
+    Receipt { settlement: None, ..receipt }
 }
 
 pub fn create_refund_receipt(amount: impl Into<Amount>, reason: &str) -> Receipt {
@@ -211,7 +218,7 @@ impl Market {
     }
 
     pub fn wait_for_receipt(&mut self, offer: MadeOffer) -> Result<Receipt> {
-        self.wait_for_reply(offer.call)
+        self.wait_for_reply(offer.call).map(remove_settlement)
     }
 
     /// Returns the operator's facet of the escrow that serves the vat of `agent`.

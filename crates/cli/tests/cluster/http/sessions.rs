@@ -35,8 +35,8 @@ async fn swap_from_curl_survives_the_loss_of_its_node() -> Result<()> {
     api.fixture.cluster.kill_node(session_leader)?;
     drop(process.0.stdin.take());
     let expected_lines = [
-        r#"Bob's receipt: {"amount":{"$int":"9007199254740993"},"outcome":"paid"}"#,
-        r#"Alice's receipt: {"amount":30,"outcome":"paid"}"#,
+        r#"Bob's receipt: {"amount":{"$int":"9007199254740993"},"outcome":"paid","settlement":[1,1]}"#,
+        r#"Alice's receipt: {"amount":30,"outcome":"paid","settlement":[1,1]}"#,
         r#"Alice: {"$int":"18437736874454810622"} gold, 30 silver"#,
         r#"Bob: {"$int":"9007199254740993"} gold, 970 silver"#,
     ];

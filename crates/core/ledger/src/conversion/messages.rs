@@ -86,7 +86,15 @@ fn convert_reply(state: &KeyState, status: Status, reply: &Message) -> KeyedResu
             &KeyState::Pending { offer_key: Some(offer_key), .. },
             _,
             Ok(Receipt { outcome, amount, change, reason, .. }),
-        ) => KeyedResult::Receipt(StoredReceipt { offer_key, outcome, amount, change, reason, purse: None }),
+        ) => KeyedResult::Receipt(StoredReceipt {
+            offer_key,
+            outcome,
+            amount,
+            change,
+            reason,
+            purse: None,
+            settlement: None,
+        }),
         (_, Some(Reference::Object(purse)), _) => KeyedResult::Withdrawal((purse.vat.0, purse.object_id)),
         _ => KeyedResult::Transfer,
     }

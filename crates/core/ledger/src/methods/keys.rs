@@ -84,10 +84,18 @@ pub fn create_keyed_answer(result: &KeyedResult, awaits_receipt: bool) -> Result
     match *result {
         KeyedResult::Transfer => Ok(Answer::from_value(&())),
         KeyedResult::Withdrawal(purse) => Ok(Answer::from_reference(create_reference(purse))),
-        KeyedResult::Receipt(StoredReceipt { offer_key, outcome, ref amount, ref change, ref reason, purse }) => {
+        KeyedResult::Receipt(StoredReceipt {
+            offer_key,
+            outcome,
+            ref amount,
+            ref change,
+            ref reason,
+            purse,
+            settlement,
+        }) => {
             let (amount, change, reason) = (amount.clone(), change.clone(), reason.clone());
             let (receipt, purse) = (
-                Receipt { outcome, amount, change, reason, purse: create_handle(&purse) },
+                Receipt { outcome, amount, change, reason, purse: create_handle(&purse), settlement },
                 purse.map(create_reference),
             );
             Ok(match awaits_receipt {

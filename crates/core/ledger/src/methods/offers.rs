@@ -223,8 +223,14 @@ impl Operation<'_> {
         let Some(call) = self.service.steps.find_call(step) else { return Ok(()) };
         let (outcome, reason) = (Outcome::Refunded, Some(String::from("cancelled")));
         let amount = call.get_debit_amount().cloned().unwrap_or(Amount::Units(0));
-        let receipt =
-            Receipt::<Handle> { outcome, amount: amount.clone(), change: None, reason: reason.clone(), purse: None };
+        let receipt = Receipt::<Handle> {
+            outcome,
+            amount: amount.clone(),
+            change: None,
+            reason: reason.clone(),
+            purse: None,
+            settlement: None,
+        };
         let answer = match self.look_up_key(&call, settings) {
             Ok(super::KeyStatus::Absent) => Answer::from_value(&receipt),
             Ok(super::KeyStatus::Unused(key)) => {
@@ -235,6 +241,7 @@ impl Operation<'_> {
                     change: None,
                     reason,
                     purse: None,
+                    settlement: None,
                 });
                 self.store_key(&call, key, KeyState::Finished(result))?;
                 Answer::from_value(&SubmittedOffer { offer_key, receipt: Some(receipt) })

@@ -106,7 +106,14 @@ mod tests {
     #[test]
     fn receipt_must_carry_the_exact_amount() {
         let is_correct = |outcome, unit_count: u64| {
-            let receipt = Receipt { outcome, amount: unit_count.into(), change: None, reason: None, purse: None };
+            let receipt = Receipt {
+                outcome,
+                amount: unit_count.into(),
+                change: None,
+                reason: None,
+                purse: None,
+                settlement: None,
+            };
             create_swap(Some(0), None).is_receipt_correct(LEFT, &receipt)
         };
         assert!(is_correct(ReceiptOutcome::Paid, 6) && is_correct(ReceiptOutcome::Refunded, 5));

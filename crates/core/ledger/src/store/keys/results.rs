@@ -1,6 +1,6 @@
 //! The stored result of a keyed operation, in the encoding of the Wasm ledger's export.
 
-use kenvat_interface::{Amount, Decode, Decoder, Encode, Outcome, Status, encode_payload};
+use kenvat_interface::{Amount, Decode, Decoder, Encode, Outcome, SettlementId, Status, encode_payload};
 use kenvat_protocol::state::StateError;
 
 use crate::store::failures::is_final_failure;
@@ -20,6 +20,7 @@ pub struct StoredReceipt {
     pub change: Option<Amount>,
     pub reason: Option<String>,
     pub purse: Option<PurseTarget>,
+    pub settlement: Option<SettlementId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
