@@ -24,9 +24,9 @@ def read_token(profile_path):
 
 
 class Cluster:
-    def __init__(self, directory):
+    def __init__(self, directory, *arguments):
         self.process = subprocess.Popen(
-            [BINARY, "dev", "--port", "0", "--json"],
+            [BINARY, "dev", "--port", "0", "--json", *arguments],
             env=os.environ | {"KENVAT_HOME": str(directory)},
             stdout=subprocess.PIPE,
             stderr=subprocess.PIPE,

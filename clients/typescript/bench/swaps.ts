@@ -41,7 +41,9 @@ try {
   const settleSwap = async () => {
     const swapId = ++swapCount;
     const terms = { give: 1, want: 1, data: swapId, timeout_us: 60e6 };
-    const offers = parties.map(({ trader, agent }, side) => trader.call("trade", swapId, agent, side, 1 - side, terms));
+    const offers = parties.map(({ trader, agent }, side) =>
+      trader.call<{ outcome: string; amount: number }>("trade", swapId, agent, side, 1 - side, terms),
+    );
     for (const receipt of await Promise.all(offers)) assert.deepEqual([receipt.outcome, receipt.amount], ["paid", 1]);
   };
   const rows = [];

@@ -2,6 +2,7 @@ import { type BackupSummary, isBackupState, isOpenedSession } from "./answers.js
 import { KenvatError, ignoreErrorCode } from "./errors.js";
 import { type NodeOptions, NodePool } from "./nodes.js";
 import { Session, type SessionOptions } from "./session.js";
+import { type SettlementBatch, type SettlementOptions, readBatches } from "./settlements.js";
 import { refuseArgument } from "./values.js";
 
 export interface ClientOptions extends NodeOptions {
@@ -49,6 +50,11 @@ export class Client {
     const session = new Session(secret.trim(), this.#nodes, { ...options, timeoutMs: this.#timeoutMs });
     await session.takeOver(options.sequences ?? []);
     return session;
+  }
+
+  /** Iterates over the settlements of all shards, in batches. It needs no session. */
+  readSettlements(adminToken: string, options: SettlementOptions = {}): AsyncGenerator<SettlementBatch, void> {
+    return readBatches(this.#nodes, adminToken.trim(), this.#timeoutMs, options);
   }
 
   /** Makes a node write the backup `name` under its `http.backup_location`, unless it is there, and waits for it. */

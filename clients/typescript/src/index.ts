@@ -8,4 +8,5 @@ export { type HttpRequest, type Transport, fetchTransport } from "./nodes.js";
 export * from "./reference.js";
 export * from "./rights.js";
 export type { Session, SessionEvent, SessionOptions } from "./session.js";
+export type { FeedGap, SettlementBatch, SettlementOptions } from "./settlements.js";
 export { OwnObject, Tagged, type Value } from "./values.js";

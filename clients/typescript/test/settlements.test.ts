@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
-import { Client, Escrow } from "../src/node.js";
+import { Client, Escrow, type SettlementOptions } from "../src/node.js";
 import { TEST_OPTIONS, createMarket, readModule, startCluster } from "./cluster.js";
 
 test("purses are placed, and the mint's calls have memos and keys", TEST_OPTIONS, async (context) => {
@@ -53,3 +53,45 @@ test("the operator waits for the next settlement", TEST_OPTIONS, async (context)
   assert.deepEqual([payouts.size, payouts.get(7n), payouts.get(8n)], [2, [1n], 5n]);
   await session.close();
 });
+
+test(
+  "the iterator follows all shards through a killed node, and resumes at a cursor",
+  TEST_OPTIONS,
+  async (context) => {
+    const cluster = await startCluster(context);
+    const home = await cluster.openHome();
+    const { agent, alice, bob } = await createMarket(home);
+    const agents = [agent, (await home.spawn({ code: readModule("swap-agent"), shard: 2 })).root];
+    const price = 2n ** 53n + 1n;
+    const settleSwap = async (item: bigint) => {
+      const [itemAgent, terms] = [agents[Number(item % 2n)]!, { data: item, timeout_us: 600e6 }];
+      bob.tickets.makeOffer(itemAgent, bob.gold, { give: [item], want: price, ...terms });
+      const receipt = await alice.gold.makeOffer(itemAgent, alice.tickets, { give: price, want: [item], ...terms })
+        .receipt;
+      return receipt.outcome === "paid" ? receipt.settlement?.join("-") : assert.fail(receipt.reason);
+    };
+    const client = new Client({ ...cluster.options, timeoutMs: 120_000 });
+    const [expectedIds, ids, cursors] = [[await settleSwap(1n)], [] as string[], [] as string[]];
+    for await (const { settlements, cursor } of client.readSettlements(cluster.adminToken, { follow: true })) {
+      for (const { id, offers } of settlements) {
+        assert.deepEqual(new Set(offers.flatMap((offer) => offer.payout)), new Set([price, BigInt(ids.push(id))]));
+        cursors.push(cursor);
+        if (ids.length === 2) process.kill(cluster.nodes[0]!.process_id, "SIGKILL");
+        if (ids.length < 5) expectedIds.push(await settleSwap(BigInt(ids.length + 1)));
+      }
+      if (ids.length === 5) break;
+    }
+    assert.deepEqual(ids, expectedIds);
+
+    const listIds = async (token: string, options: SettlementOptions) => {
+      const listedIds = [];
+      for await (const batch of client.readSettlements(token, options)) listedIds.push(...batch.settlements);
+      return listedIds.map(({ id }) => id).sort();
+    };
+    assert.deepEqual(await listIds(cluster.adminToken, { cursor: cursors[1], maxCount: 1 }), ids.slice(2).sort());
+    assert.deepEqual(await listIds(cluster.adminToken, { recentCount: 1 }), ids.slice(3).sort());
+    await assert.rejects(listIds(cluster.adminToken, { cursor: "kvc1_1.99.1_end", follow: true }), { code: "FeedGap" });
+    await assert.rejects(listIds(cluster.adminToken, { cursor: "7" }), { code: "InvalidRequest" });
+    await assert.rejects(listIds(cluster.token, {}), { code: "Unauthorized" });
+  },
+);

@@ -3,10 +3,11 @@
 use std::borrow::Cow;
 use std::fmt::Display;
 use std::io::{self, Write};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::Result;
 use indicatif::{HumanBytes, ProgressBar, ProgressFinish, ProgressStyle};
+use kenvat_client::interface::Amount;
 use serde::Serialize;
 use serde_json::{Value, json};
 
@@ -18,6 +19,12 @@ pub struct Output {
     is_json: bool,
 }
 
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+pub enum RecordFormat {
+    Csv,
+    Jsonl,
+}
+
 impl Output {
     pub fn new(is_json: bool) -> Self {
         Self { is_json }
@@ -25,6 +32,10 @@ impl Output {
 
     pub fn is_json(self) -> bool {
         self.is_json
+    }
+
+    pub fn select_format(self, format: Option<RecordFormat>) -> RecordFormat {
+        format.unwrap_or(if self.is_json { RecordFormat::Jsonl } else { RecordFormat::Csv })
     }
 
     /// Prints `value` on one line with `--json`, and otherwise `text`.
@@ -85,6 +96,35 @@ impl ByteProgress {
             eprintln!("{} of {}", HumanBytes(copied_bytes), HumanBytes(total_bytes));
         }
     }
+}
+
+/// A reader such as `head` closes the pipe once it has enough.
+pub fn ignore_closed_output<T: Default>(result: Result<T>) -> Result<T> {
+    let is_closed =
+        |error: &anyhow::Error| error.downcast_ref().map(io::Error::kind) == Some(io::ErrorKind::BrokenPipe);
+    result.or_else(|error| if is_closed(&error) { Ok(T::default()) } else { Err(error) })
+}
+
+/// Keeps a terminal and a spreadsheet from interpreting a user's `text` in CSV. In many locales, a spreadsheet
+/// starts a new cell at each semicolon.
+pub fn escape_cell(text: &str) -> String {
+    let escape_part = |cell: &str| {
+        let content = cell.trim_start_matches(|character: char| character.is_whitespace() || character == '"');
+        format!("{}{}", if content.starts_with(['=', '+', '-', '@']) { "'" } else { "" }, escape_line(cell))
+    };
+    Vec::from_iter(text.split(';').map(escape_part)).join(";")
+}
+
+/// Returns a number of units, or a list of item ids.
+pub fn format_amount(amount: &Amount) -> String {
+    match amount.items() {
+        [] => amount.count().to_string(),
+        items => format!("{items:?}"),
+    }
+}
+
+pub fn format_time(time_us: u64) -> String {
+    humantime::format_rfc3339_micros(UNIX_EPOCH + Duration::from_micros(time_us)).to_string()
 }
 
 /// Joins all `ids` with commas, for a list of which no other record remains.

@@ -40,6 +40,10 @@ def is_call_state(answer: Answer) -> bool:
     return _has_fields(answer, sequence=int, state=str)
 
 
+def is_settlement_batch(answer: Answer) -> bool:
+    return _has_fields(answer, settlements=list, cursor=str) and answer["cursor"].startswith("kvc1_")
+
+
 def is_backup_state(answer: Answer) -> bool:
     state = answer.get("state")
     return (

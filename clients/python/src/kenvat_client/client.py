@@ -10,10 +10,11 @@ from urllib.parse import quote
 
 from .answers import Answer, is_backup_state, is_opened_session
 from .errors import KenvatError, refuse_argument
-from .futures import Future, get_io_thread
+from .futures import Future, Stream, get_io_thread
 from .nodes import NodePool, Request, Requester
-from .records import BackupSummary
+from .records import BackupSummary, SettlementBatch
 from .session import Session
+from .settlements import read_batches
 
 TOKEN_PATTERN = re.compile(r"kv1_\d+_[0-9a-f]{64}", re.IGNORECASE | re.ASCII)
 BACKUP_POLL_INTERVAL_S = 0.2
@@ -66,6 +67,28 @@ class Client:
             return session
 
         return self._thread.start_operation(resume_session)
+
+    def read_settlements(
+        self,
+        admin_token: str,
+        cursor: str | None = None,
+        *,
+        follow: bool = False,
+        recent_count: int | None = None,
+        accept_gaps: bool = False,
+        max_count: int | None = None,
+    ) -> Stream[SettlementBatch]:
+        """Iterates over the settlements of all shards, in batches. It needs no session.
+
+        Args:
+            cursor: That of the last batch that was handled. Without it, the feed starts at its oldest settlements.
+            follow: Waits for new settlements, and through any outage, instead of ending.
+            recent_count: Without a `cursor`, starts this many settlements before the end of each shard's feed.
+            accept_gaps: Reports a gap in a batch, instead of raising an error with the code `FeedGap`.
+            max_count: The most settlements in a batch, up to 10,000. The default is 1,000.
+        """
+        options = {"recent_count": recent_count, "accept_gaps": accept_gaps, "max_count": max_count}
+        return Stream(read_batches(self._create_requester(admin_token), cursor, follow, options))
 
     def create_backup(
         self, admin_token: str, name: str, on_progress: Callable[[int, int], None] | None = None

@@ -74,6 +74,8 @@ class Request:
     idempotency_key: str | None = None
     #: Is called whenever bytes of the answer arrive.
     on_progress: Callable[[], None] | None = None
+    #: Whether the parser converts `$int`, for an answer without other encoded values.
+    decodes_integers: bool = False
 
 
 class NodePool:
@@ -171,8 +173,10 @@ class NodePool:
             raise
         finally:
             self._upload_bytes -= upload_bytes
-        with contextlib.suppress(ValueError, RecursionError):
-            if isinstance(answer := json.loads(b"".join(chunks)), dict):
+        text = b"".join(chunks)
+        object_hook = _decode_integer if request.decodes_integers and b'"$int"' in text else None
+        with contextlib.suppress(ValueError, RecursionError, TypeError):
+            if isinstance(answer := json.loads(text, object_hook=object_hook), dict):
                 return response.status, answer
         return response.status, {}
 
@@ -235,6 +239,10 @@ class SessionRequester(Requester):
     def get_path(self, suffix: str = "", **parameters: object) -> str:
         query = "".join(f"&{name}={value}" for name, value in parameters.items())
         return f"{self.session_path}{suffix}?epoch={self.epoch}{query}"
+
+
+def _decode_integer(fields: Answer) -> Answer | int:
+    return int(fields["$int"]) if "$int" in fields else fields
 
 
 def _normalize_url(text: str) -> str:

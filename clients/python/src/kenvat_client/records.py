@@ -206,6 +206,39 @@ class SettlementPage(TypedDict):
     missed_count: int
 
 
+class ShardSettlement(Settlement):
+    #: `shard` and `number` as text.
+    id: str
+    shard: int
+
+
+class ExpiredSettlements(TypedDict):
+    """The shard deleted `count` settlements before they were read."""
+
+    kind: Literal["expired"]
+    shard: int
+    count: int
+
+
+class UndoneSettlements(TypedDict):
+    """A restore has undone the settlements that were read from `first_number` on."""
+
+    kind: Literal["undone"]
+    shard: int
+    first_number: int
+
+
+class SettlementBatch(TypedDict):
+    #: Each precedes the batch's settlements of its shard.
+    gaps: list[ExpiredSettlements | UndoneSettlements]
+    settlements: list[ShardSettlement]
+    #: Save it in the same transaction as the batch's effects.
+    cursor: str
+    #: Their settlements follow in later batches.
+    unavailable_shards: list[int]
+    is_caught_up: bool
+
+
 class AccountSummary(TypedDict):
     account: int
     name: str

@@ -12,7 +12,9 @@ use kenvat_client::{Reference, retry_while_overloaded};
 
 use crate::connection::{Authority, ConnectionArguments};
 use crate::objects::{VatSelector, resolve_ledger_object, select_ledgers};
-use crate::output::{Output, escape_invisible_characters, escape_line};
+use crate::output::{
+    Output, RecordFormat, escape_cell, escape_invisible_characters, format_amount, format_time, ignore_closed_output,
+};
 
 const COLUMNS: [&str; 9] =
     ["number", "time", "kind", "purse", "amount", "balance", "counterparty", "offer_key", "memo"];
@@ -27,7 +29,7 @@ pub struct StatementArguments {
     since: Option<Duration>,
     /// [default: csv, or jsonl with --json]
     #[arg(long)]
-    format: Option<Format>,
+    format: Option<RecordFormat>,
     #[command(flatten)]
     connection: ConnectionArguments,
 }
@@ -48,34 +50,25 @@ pub struct JournalArguments {
     follow: bool,
     /// [default: csv, or jsonl with --json]
     #[arg(long)]
-    format: Option<Format>,
+    format: Option<RecordFormat>,
     #[command(flatten)]
     connection: ConnectionArguments,
 }
 
-#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
-enum Format {
-    Csv,
-    Jsonl,
-}
-
 struct EntryPrinter {
-    format: Format,
+    format: RecordFormat,
     needs_header: bool,
 }
 
 impl EntryPrinter {
-    fn new(format: Option<Format>, output: Output) -> Self {
-        Self {
-            format: format.unwrap_or(if output.is_json() { Format::Jsonl } else { Format::Csv }),
-            needs_header: true,
-        }
+    fn new(format: Option<RecordFormat>, output: Output) -> Self {
+        Self { format: output.select_format(format), needs_header: true }
     }
 
     fn print_entries(&mut self, entries: &[JournalEntry]) -> Result<()> {
         Ok(io::stdout().write_all(&match self.format {
-            Format::Csv => format_csv(entries, std::mem::take(&mut self.needs_header))?,
-            Format::Jsonl => format_json_lines(entries)?,
+            RecordFormat::Csv => format_csv(entries, std::mem::take(&mut self.needs_header))?,
+            RecordFormat::Jsonl => format_json_lines(entries)?,
         })?)
     }
 }
@@ -170,13 +163,6 @@ pub async fn print_journal(arguments: JournalArguments, output: Output) -> Resul
     ignore_closed_output(connection.run_in_session(auditor.authority(), print_pages).await)
 }
 
-/// A reader such as `head` closes the pipe once it has enough.
-fn ignore_closed_output<T: Default>(result: Result<T>) -> Result<T> {
-    let is_closed =
-        |error: &anyhow::Error| error.downcast_ref().map(io::Error::kind) == Some(io::ErrorKind::BrokenPipe);
-    result.or_else(|error| if is_closed(&error) { Ok(T::default()) } else { Err(error) })
-}
-
 fn format_json_lines(entries: &[JournalEntry]) -> Result<Vec<u8>> {
     let lines = entries.iter().map(|entry| Ok(format!("{}\n", decode_json(&encode_payload(entry).0, &[])?)));
     Ok(escape_invisible_characters(&lines.collect::<Result<String>>()?).into_bytes())
@@ -189,33 +175,19 @@ fn format_csv(entries: &[JournalEntry], has_header: bool) -> Result<Vec<u8>> {
     }
     let format_integer = |integer: Option<u64>| integer.map_or_else(String::new, |integer| integer.to_string());
     for entry in entries {
-        let amount = match entry.amount.items() {
-            [] => entry.amount.count().to_string(),
-            items => format!("{items:?}"),
-        };
         writer.write_record([
             entry.number.to_string(),
-            humantime::format_rfc3339_micros(UNIX_EPOCH + Duration::from_micros(entry.time_us)).to_string(),
+            format_time(entry.time_us),
             format!("{:?}", entry.kind).to_lowercase(),
             entry.purse.to_string(),
-            amount,
+            format_amount(&entry.amount),
             format_integer(entry.balance),
             format_integer(entry.counterparty),
             format_integer(entry.offer_key),
-            escape_memo(entry.memo.as_deref().unwrap_or_default()),
+            escape_cell(entry.memo.as_deref().unwrap_or_default()),
         ])?;
     }
     Ok(writer.into_inner()?)
-}
-
-/// The payer chooses `memo`, so neither a terminal nor a spreadsheet may interpret it. In many locales, a spreadsheet
-/// starts a new cell at each semicolon.
-fn escape_memo(memo: &str) -> String {
-    let escape_cell = |cell: &str| {
-        let content = cell.trim_start_matches(|character: char| character.is_whitespace() || character == '"');
-        format!("{}{}", if content.starts_with(['=', '+', '-', '@']) { "'" } else { "" }, escape_line(cell))
-    };
-    Vec::from_iter(memo.split(';').map(escape_cell)).join(";")
 }
 
 #[cfg(test)]

@@ -18,6 +18,7 @@ mod new;
 mod node;
 mod offer;
 mod reference;
+mod settlements;
 mod status;
 mod top;
 mod vat;
@@ -62,6 +63,8 @@ pub enum Command {
     Statement(history::StatementArguments),
     /// Print or follow the journal of a whole ledger as CSV or JSON Lines
     Journal(history::JournalArguments),
+    /// Print or follow the settlements of all shards, or post them to a webhook
+    Settlements(settlements::Arguments),
     /// List the open offers, or refund one
     Offer(offer::Arguments),
     /// Manage accounts, their tokens and their quotas
@@ -101,6 +104,7 @@ impl Command {
             Self::Ledger(arguments) => block_on(ledger::run(arguments, output)),
             Self::Statement(arguments) => block_on(history::print_statement(arguments, output)),
             Self::Journal(arguments) => block_on(history::print_journal(arguments, output)),
+            Self::Settlements(arguments) => block_on(settlements::run(arguments, output)),
             Self::Offer(arguments) => block_on(offer::run(arguments, output)),
             Self::Account(arguments) => block_on(account::run(arguments, output)),
             Self::Cluster(command) => block_on(cluster::run(command, output)),

@@ -27,6 +27,7 @@ mod relocation;
 mod restored_ids;
 mod rust_client;
 mod salvage;
+mod settlements;
 mod statement;
 mod swaps;
 mod token_rotation;

@@ -22,10 +22,12 @@ mod time_reset;
 mod wasm_ledger;
 
 use kenvat_protocol::message::Message;
+use kenvat_protocol::settlement_feed::{FeedPage, FeedQuery};
 use kenvat_protocol::state::{StateError, StateReader, WriteBatch};
 use kenvat_protocol::{BatchId, Role, ShardId, VatId};
 use kenvat_shard_state::Host;
 
+pub use self::feed::MAX_FEED_BYTES;
 use self::feed::SettlementFeed;
 pub use self::offer::BYTES_PER_WEIGHT;
 use self::operation::Operation;
@@ -113,6 +115,11 @@ impl Escrow {
         } else {
             Some(0)
         }
+    }
+
+    /// Returns stored records of the settlement feed. `state` is the committed state.
+    pub fn read_feed(&self, query: FeedQuery, state: &mut dyn StateReader) -> Result<FeedPage, StateError> {
+        self.feed.read_records(query, state)
     }
 
     /// Estimates what [`Self::write_changes`] would add. It is zero only if there is nothing to add.

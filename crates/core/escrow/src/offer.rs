@@ -5,6 +5,7 @@ use kenvat_ledger::ids::{self, PurseKey};
 use kenvat_ledger::settlement::{DecidedOffer, HoldId};
 use kenvat_protocol::codec::{DecodeError, Reader, write_varint};
 use kenvat_protocol::message::{ObjectReference, ReplyTarget};
+use kenvat_protocol::settlement_feed::decode_amount;
 use kenvat_protocol::{AccountId, VatId};
 
 /// An offer weighs 1 for each started multiple of this many bytes of its record.
@@ -198,13 +199,4 @@ fn decode_reply_target(reader: &mut Reader<'_>) -> Result<ReplyTarget, DecodeErr
 pub fn encode_amount(amount: &Amount, output: &mut Vec<u8>) {
     write_varint(output, amount.count());
     amount.items().iter().for_each(|&item| write_varint(output, item));
-}
-
-pub fn decode_amount(has_items: bool, reader: &mut Reader<'_>) -> Result<Amount, DecodeError> {
-    let count = reader.read_varint()?;
-    if has_items {
-        (0..count).map(|_| reader.read_varint()).collect::<Result<_, _>>().map(Amount::Items)
-    } else {
-        Ok(Amount::Units(count))
-    }
 }

@@ -11,7 +11,7 @@ use kenvat_flow_control::{
 use kenvat_protocol::client::ClientAddress;
 use kenvat_protocol::defect::{Defect, is_injected};
 use kenvat_protocol::message::{Message, MessageKind};
-use kenvat_protocol::operator::{PayoutReport, PayoutRequest};
+use kenvat_protocol::operator::{PayoutReport, PayoutRequest, ShardAnswer, ShardQuery};
 use kenvat_protocol::session::{SessionRequest, SessionResponse};
 use kenvat_protocol::state::{StateError, WriteBatch};
 use kenvat_protocol::status::{Metric, ShardStatus};
@@ -202,6 +202,11 @@ impl Shard {
         context: &mut Context<'_>,
     ) -> Result<PayoutReport, StateError> {
         self.services.vats.handle_payout_request(request, context.state)
+    }
+
+    /// The caller must hold the answer until the batch of [`Self::request_batch`] has committed.
+    pub fn answer_query(&mut self, query: &ShardQuery, context: &mut Context<'_>) -> Result<ShardAnswer, StateError> {
+        self.services.answer_query(query, context)
     }
 
     /// Starts `generation`, and sets the shard's time to the cluster's if it is more than `max_lead` ahead. Returns whether

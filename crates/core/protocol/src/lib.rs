@@ -20,6 +20,7 @@ pub mod patch;
 pub mod problem;
 pub mod replica_storage;
 pub mod session;
+pub mod settlement_feed;
 pub mod state;
 pub mod status;
 pub mod stored_map;

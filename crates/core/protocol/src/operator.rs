@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::archive::ArchiveSettings;
 use crate::backup::{BackupRequest, BackupResponse};
 use crate::cluster::{AdminToken, ClusterMap, ClusterSettings, NodeDescriptor};
+use crate::settlement_feed::{FeedPage, FeedQuery};
 use crate::status::WorkerStatus;
 use crate::{NodeId, ShardId, VatId, WorkerId};
 
@@ -33,6 +34,20 @@ pub enum OperatorRequest {
     /// Is sent with the join token, by a process that a seed with the map `map_version` has recognized as `node`. The
     /// connected worker refuses it if it knows that `node` is fenced, or has left `address`.
     ConfirmJoin { node: NodeId, address: String, map_version: u64 },
+    /// Is passed to the presumed leader of `shard`, and is refused if that does not lead it. With `is_retry`, the connected
+    /// worker also asks the replicas for their leader.
+    QueryShard { shard: ShardId, query: ShardQuery, is_retry: bool },
+}
+
+/// A read of a shard's records that writes nothing to its log. The answer reflects every change that was confirmed before the request.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ShardQuery {
+    Settlements(FeedQuery),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ShardAnswer {
+    Settlements(FeedPage),
 }
 
 impl OperatorRequest {
@@ -43,7 +58,7 @@ impl OperatorRequest {
                 Some(worker)
             }
             Self::ResetTime { worker, .. } | Self::Backup { worker, .. } => Some(worker),
-            Self::GetClusterMap | Self::Control(_) | Self::ConfirmJoin { .. } => None,
+            Self::GetClusterMap | Self::Control(_) | Self::ConfirmJoin { .. } | Self::QueryShard { .. } => None,
         }
     }
 }
@@ -164,6 +179,11 @@ pub enum OperatorResponse {
     WorkerStatus(WorkerStatus),
     Backup(BackupResponse),
     Payouts(PayoutReport),
+    /// `shard_count` is that of the leader's cluster map.
+    Shard {
+        answer: ShardAnswer,
+        shard_count: u32,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

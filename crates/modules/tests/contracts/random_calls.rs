@@ -186,6 +186,7 @@ const METHODS: &[Method] = &[
     (Administration, "list_stale_shards", &[], None),
     (Administration, "reconcile_registry", &[Shard], None),
     (Administration, "get_escrow", &[Shard], Some(Inspection)),
+    (Administration, "set_settlement_retention", &[Shard], None),
     (Administration, "remove_upload", &[ModuleHash], None),
     (Administration, "export_token", &[Reference(Inspection), TokenHash], None),
     (Administration, "revoke_token", &[TokenHash], None),

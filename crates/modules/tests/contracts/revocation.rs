@@ -13,6 +13,7 @@ use kenvat_modules::{COUNTER, CURRENCY_ISSUER, SWAP_AGENT};
 use crate::ledger_conversion::{convert_ledgers, open_released_market};
 use crate::market::{
     Ledger, Market, TEST_AGENT, UNITS, assert_error, create_payout_receipt, create_refund_receipt, create_terms,
+    remove_settlement,
 };
 use crate::partitions::{find_stoppable_partition, list_partitions};
 use crate::policy::{answer_request, open_governed_ledger};
@@ -510,7 +511,7 @@ fn waiter_of_a_revoked_reference_gets_no_payout_purse() -> Result {
         market.assert_balance(receipt.purse.unwrap_or(destination), 20);
         match market.wait_for_reply::<Receipt>(revoked_waiter) {
             result if is_destination_closed => assert_error(result, Status::Retired, "revoked"),
-            result => assert_eq!(result?, create_payout_receipt(20)),
+            result => assert_eq!(remove_settlement(result?), create_payout_receipt(20)),
         }
         market.assert_no_turn_failed();
     }

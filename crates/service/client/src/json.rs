@@ -72,6 +72,11 @@ pub fn decode_json_text(payload: &[u8], references: &[ReceivedReference]) -> Res
     Ok(RawValue::from_string(transcode_payload(payload, references)?).expect("the transcoder writes JSON"))
 }
 
+/// Appends the text of a payload without references to `output`.
+pub fn write_json_text(payload: &[u8], output: &mut Vec<u8>) -> Result<(), JsonError> {
+    transcode_payload(payload, &[]).map(|text| output.extend_from_slice(text.as_bytes()))
+}
+
 /// Returns `integer` as a number if that is exact in every JSON implementation, and otherwise as `$int`.
 pub fn convert_integer(integer: impl Into<i128>) -> Value {
     let integer = integer.into();

@@ -15,6 +15,7 @@ mod private_file;
 mod profile;
 mod retry;
 pub mod sans_io;
+pub mod settlements;
 mod typed;
 
 pub use driver::{Arguments, CallAnswer, Client, ClientOptions, PendingReply, Reference, Reply, SavedSession, Session};

@@ -4,16 +4,20 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use kenvat_protocol::cluster::{ClusterMap, ClusterSettings, NodeRecord};
-use kenvat_protocol::operator::{ControlRequest, OperatorError, OperatorRequest, OperatorResponse};
+use kenvat_protocol::operator::{
+    ControlRequest, OperatorError, OperatorRequest, OperatorResponse, ShardAnswer, ShardQuery,
+};
 use kenvat_protocol::status::WorkerStatus;
-use kenvat_protocol::{NodeId, Token, WorkerId};
+use kenvat_protocol::{NodeId, ShardId, Token, WorkerId};
 
 use crate::{Client, ClientError};
 
 /// A worker that is silent for this long counts as unreachable.
 const WORKER_TIMEOUT: Duration = Duration::from_secs(3);
+const SHARD_RETRY_INTERVAL: Duration = Duration::from_millis(50);
 
 /// A client with the administrator token.
+#[derive(Clone)]
 pub struct Operator {
     pub client: Client,
     pub token: Token,
@@ -40,6 +44,38 @@ impl Operator {
         let answers =
             join_all(requests.map(|request| tokio::time::timeout(WORKER_TIMEOUT, self.send_request(request))));
         answers.await.into_iter().map(Result::ok).collect()
+    }
+
+    /// Asks the leader of `shard` until `timeout`. Returns its answer, and the number of shards that it knows of.
+    pub async fn query_shard(
+        &self,
+        shard: ShardId,
+        query: ShardQuery,
+        timeout: Duration,
+    ) -> Result<(ShardAnswer, u32), ClientError> {
+        let (mut is_retry, mut cause) = (false, String::from("no node has answered"));
+        let repeat_query = async {
+            loop {
+                let request = self.send_request(OperatorRequest::QueryShard { shard, query: query.clone(), is_retry });
+                // A request that is lost with a failed leader is repeated unchanged, and so would start no search for its successor.
+                let attempt_timeout = if is_retry { timeout } else { timeout.min(WORKER_TIMEOUT) / 2 };
+                match tokio::time::timeout(attempt_timeout, request).await {
+                    Ok(Ok(OperatorResponse::Shard { answer, shard_count })) => return Ok((answer, shard_count)),
+                    Ok(Ok(_)) => return Err(ClientError::from_unexpected_reply("the response is not a shard's")),
+                    Ok(Err(
+                        ClientError::Operator(OperatorError::Refused(reason)) | ClientError::Unavailable { reason },
+                    )) => cause = reason,
+                    Ok(Err(error)) => return Err(error),
+                    Err(_) => {}
+                }
+                is_retry = true;
+                tokio::time::sleep(SHARD_RETRY_INTERVAL).await;
+            }
+        };
+        let result = tokio::time::timeout(timeout, repeat_query).await;
+        result.unwrap_or_else(|_| {
+            Err(ClientError::Unavailable { reason: format!("shard {shard} has no leader that answers: {cause}") })
+        })
     }
 
     pub async fn get_cluster_map(&self) -> Result<(ClusterSettings, ClusterMap), ClientError> {

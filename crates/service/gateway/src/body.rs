@@ -8,8 +8,10 @@ use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use http_body_util::BodyExt;
+use kenvat_client::json::parse_json;
 use parking_lot::Mutex;
-use serde::Serialize;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
@@ -61,6 +63,15 @@ impl RequestBody {
         let receiver = self.0.lock().take().ok_or_else(|| ApiError::new_unavailable("the body has been read"))?;
         receiver.await.map_err(ApiError::new_unavailable)?
     }
+
+    /// Parses a JSON object of at most `max_bytes`, for which an empty body has all defaults.
+    pub async fn read_options<T: DeserializeOwned + Default>(self, max_bytes: usize) -> ApiResult<T> {
+        let bytes = self.read_bytes().await?;
+        if bytes.len() > max_bytes {
+            return Err(ApiError::new_limit_exceeded(format!("body size {} exceeds {max_bytes}", bytes.len())));
+        }
+        if bytes.trim_ascii().is_empty() { Ok(T::default()) } else { parse_body(&bytes) }
+    }
 }
 
 async fn collect_body(body: &mut Body, holding: PoolHolding, max_pause: Duration) -> ApiResult<Bytes> {
@@ -80,6 +91,10 @@ async fn collect_body(body: &mut Body, holding: PoolHolding, max_pause: Duration
             holding.resize(bytes.capacity());
         }
     }
+}
+
+pub fn parse_body<'a, T: Deserialize<'a>>(body: &'a [u8]) -> ApiResult<T> {
+    parse_json(body).map_err(|error| ApiError::new_invalid_request(format!("invalid JSON body: {error}")))
 }
 
 pub fn build_json_response(status: StatusCode, content: &impl Serialize) -> ApiResult<Response> {

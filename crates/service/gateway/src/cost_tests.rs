@@ -276,6 +276,7 @@ impl TestGateway {
             ("GET /v1/cluster", &admin_token, 200),
             (&format!("GET /v1/names?ids={ledger}"), &admin_token, 200),
             ("GET /v1/audits", &admin_token, 200),
+            ("POST /v1/settlements", &admin_token, 200),
             ("GET /v1/shards/1/offers", &admin_token, 200),
             (&format!("GET /v1/ledgers/{ledger}/purses/0/offers/1"), &admin_token, 404),
             ("DELETE /v1/shards/1/offers/1", &admin_token, 404),

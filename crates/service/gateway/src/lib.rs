@@ -16,6 +16,7 @@ mod extract;
 mod listener;
 mod monitoring;
 mod pool;
+mod records;
 mod requester;
 mod routes;
 mod sessions;

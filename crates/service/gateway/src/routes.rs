@@ -19,7 +19,7 @@ use crate::body::{RequestBody, charge_response};
 use crate::error::ApiError;
 use crate::pool::PoolHolding;
 use crate::requester::{Connection, Requester};
-use crate::{SharedState, administration, assets, backups, monitoring, sessions};
+use crate::{SharedState, administration, assets, backups, monitoring, records, sessions};
 
 const OPENAPI_DESCRIPTION: &str = include_str!("../openapi.json");
 const PREFLIGHT_MAX_AGE: Duration = Duration::from_secs(7200);
@@ -37,6 +37,7 @@ pub fn list_api_routes() -> Vec<(&'static str, MethodRouter<SharedState>)> {
         ("/v1/cluster", get(administration::get_cluster)),
         ("/v1/names", get(administration::get_names)),
         ("/v1/audits", get(administration::audit_ledgers)),
+        ("/v1/settlements", post(records::read_settlements)),
         ("/v1/shards/{shard}/offers", get(administration::list_offers)),
         ("/v1/shards/{shard}/offers/{offer_id}", delete(administration::refund_offer)),
         ("/v1/ledgers/{ledger}/purses/{purse}/offers/{offer_key}", get(administration::inspect_offer)),

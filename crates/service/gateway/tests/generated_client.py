@@ -85,6 +85,8 @@ class GeneratedClientTest(unittest.TestCase):
         self.assertEqual(
             [entry.result for entry in self.send_request("audit_ledgers", admin_token).entries], ["balanced"]
         )
+        batch = self.send_request("read_settlements", admin_token, body=models.SettlementQuery(recent_count=5))
+        self.assertEqual((batch.settlements, batch.is_caught_up), ([], True))
         self.assertEqual(len(self.send_request("get_cluster", admin_token).health.nodes), 3)
         audit = self.send_request("audit_ledgers", admin_token).entries[0]
         names = self.send_request("get_names", admin_token, ids=str(audit.vat)).names

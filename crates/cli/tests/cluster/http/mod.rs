@@ -6,3 +6,5 @@ mod ledgers;
 mod listener;
 mod monitoring;
 mod sessions;
+
+pub use api::Api;

@@ -65,6 +65,7 @@ fn use_every_operation(api: &Api) -> Result<()> {
         administrator.send_request(2, &format!("DELETE /v1/shards/2/offers/{offer_id}"), "", expected_status)?;
     }
     assert_eq!(report["purse_total"]["$int"], (u64::MAX - 5).to_string());
+    administrator.send_request(2, "POST /v1/settlements", json!({ "wait_ms": 1 }), 200)?;
     administrator.send_request(2, "PUT /v1/backups/daily", "", 200)?;
     ["/v1/backups/daily", "/v1/cluster", "/v1/openapi.json", "/metrics", "/healthz", "/readyz"]
         .into_iter()

@@ -4,6 +4,7 @@
 //! records only. The oldest records are deleted when the feed exceeds its size. See `journal/settlement-feed.md`.
 
 mod entry;
+mod export;
 mod reading;
 
 use std::collections::VecDeque;
@@ -44,6 +45,8 @@ struct Summary {
     id_epoch: u32,
     /// The numbers that restores have skipped, which no reader has missed.
     gaps: Vec<Range<u64>>,
+    /// Is derived from the time of the first settlement, and is 0 before it.
+    feed_tag: u16,
 }
 
 pub struct SettlementFeed {
@@ -73,7 +76,9 @@ impl SettlementFeed {
     pub fn open(state: &mut dyn StateReader) -> Result<Self, StateError> {
         let summary = match state.read_value(SUMMARY_KEY)? {
             Some(value) => decode_value(&value)?,
-            None => Summary { first_number: 1, next_number: 1, size_bytes: 0, id_epoch: 0, gaps: Vec::new() },
+            None => {
+                Summary { first_number: 1, next_number: 1, size_bytes: 0, id_epoch: 0, gaps: Vec::new(), feed_tag: 0 }
+            }
         };
         Ok(Self {
             committed_number: summary.next_number,
@@ -104,6 +109,9 @@ impl SettlementFeed {
         let can_append =
             |(last_number, range): &(u64, Range<usize>)| last_number + 1 == number && range.len() < RECORD_BYTES;
         if !self.open_records.last().is_some_and(can_append) || time_us < self.last_time_us {
+            if self.summary.feed_tag == 0 {
+                self.summary.feed_tag = (time_us % u64::from(u16::MAX)) as u16 + 1;
+            }
             write_varint(&mut self.buffer, number);
             self.open_records.push((number, start..start));
             self.summary.size_bytes += RECORD_OVERHEAD_BYTES;

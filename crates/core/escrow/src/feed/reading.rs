@@ -4,13 +4,13 @@ use std::ops::ControlFlow;
 
 use kenvat_interface::limits::MAX_PAGE_ENTRY_COUNT;
 use kenvat_interface::{SettlementPage, format_error};
-use kenvat_protocol::codec::{DecodeError, Reader, decode_value, encode_value};
+use kenvat_protocol::codec::{DecodeError, decode_value, encode_value};
 use kenvat_protocol::message::Message;
+use kenvat_protocol::settlement_feed::RecordDecoder;
 use kenvat_protocol::state::{StateError, StateKey, StateReader};
 use kenvat_protocol::tables::SETTLEMENT_READERS;
 use kenvat_shard_state::keys::scan_keys;
 
-use super::entry::decode_entry;
 use super::get_record_key;
 use crate::arguments::decode_arguments;
 use crate::operation::{BYTE_FUEL, MethodResult, Operation, get_reply_target, require};
@@ -56,17 +56,14 @@ pub fn load_readers(state: &mut dyn StateReader) -> Result<Vec<WaitingReader>, S
 
 /// Adds the entries of `record` from `page.next` on. Returns whether the page has room for more.
 fn extend_page(page: &mut SettlementPage, size_bytes: &mut usize, record: &[u8]) -> Result<bool, DecodeError> {
-    let reader = &mut Reader::new(record);
-    let (mut number, mut time_us) = (reader.read_varint()?, 0);
-    while !reader.is_empty() {
-        let remaining_bytes = reader.remaining().len();
-        time_us += reader.read_varint()?;
-        let entry = decode_entry(number, time_us, reader)?;
-        number += 1;
+    let mut decoder = RecordDecoder::new(record.to_vec().into())?;
+    let mut remaining_bytes = decoder.remaining_bytes();
+    while let Some(entry) = decoder.read_entry()? {
+        let entry_bytes = std::mem::replace(&mut remaining_bytes, decoder.remaining_bytes()) - remaining_bytes;
         if entry.number >= page.next {
+            page.next = entry.number + 1;
             page.entries.push(entry);
-            page.next = number;
-            *size_bytes += remaining_bytes - reader.remaining().len();
+            *size_bytes += entry_bytes;
             if page.entries.len() >= MAX_PAGE_ENTRY_COUNT || *size_bytes >= PAGE_BYTES {
                 return Ok(false);
             }

@@ -8,6 +8,7 @@ use kenvat_interface::{
 use kenvat_ledger::ids::{Facet, PurseKey, PurseObject, create_local_id};
 use kenvat_protocol::abi::ROOT_OBJECT;
 use kenvat_protocol::message::{Message, MessageKind, ObjectReference, ReplyTarget};
+use kenvat_protocol::settlement_feed::{FeedPage, FeedPosition, FeedQuery, FeedStart, RecordDecoder};
 use kenvat_protocol::tables::SETTLEMENT_FEED;
 use kenvat_protocol::{AccountId, Role, ShardId, Status, VatId};
 use kenvat_shard_state::Quotas;
@@ -113,6 +114,23 @@ impl Fixture {
             }
             numbers.extend(page.entries.iter().map(|entry| entry.number));
         }
+    }
+
+    /// Returns the first page from `start`, and the numbers in all pages, each of which has one record.
+    fn export_numbers(&mut self, start: FeedStart) -> (FeedPage, Vec<u64>) {
+        let mut read_page =
+            |start| self.escrow.read_feed(FeedQuery { start, max_bytes: 1 }, &mut self.host.state).unwrap();
+        let first_page = read_page(start);
+        let (mut page, mut numbers) = (first_page.clone(), Vec::new());
+        while let [record] = &page.records[..] {
+            let mut decoder = RecordDecoder::new(record.clone()).unwrap();
+            let entries = std::iter::from_fn(|| decoder.read_entry().unwrap());
+            numbers.extend(entries.map(|entry| entry.number).filter(|&number| number >= page.start.number));
+            page = read_page(FeedStart::At(FeedPosition { number: page.next_number, ..page.start }));
+            assert_eq!((page.first_undone_number, page.expired_count), (None, 0));
+        }
+        assert_eq!((page.records.len(), page.next_number), (0, first_page.end_number));
+        (first_page, numbers)
     }
 
     fn get_stored_bytes(&self) -> usize {
@@ -255,4 +273,48 @@ fn waiting_reader_is_answered_once_by_a_commit_a_timeout_a_failover_or_a_rotatio
         fixture.commit();
         assert_eq!((fixture.take_answers(), fixture.escrow.next_deadline_us()), (Vec::new(), None));
     }
+}
+
+#[test]
+fn export_reports_settlements_that_a_restore_has_undone_or_another_cluster_has_made() {
+    const RESTORE_TIME_US: u64 = 1 << 50;
+    let mut fixture = Fixture::new(Quotas::default());
+    (0..3).for_each(|_| fixture.swap_offers());
+    assert_eq!(fixture.export_numbers(FeedStart::Recent(9)).1, []);
+    fixture.commit();
+    let feed_tag = fixture.export_numbers(FeedStart::At(FeedPosition::FIRST)).0.start.feed_tag;
+    let export_from = |fixture: &mut Fixture, number, feed_tag| {
+        let (page, numbers) = fixture.export_numbers(FeedStart::At(FeedPosition { number, feed_tag }));
+        (page.first_undone_number, numbers)
+    };
+    assert_eq!(export_from(&mut fixture, 3, feed_tag), (None, vec![3]));
+    assert_eq!(export_from(&mut fixture, 3, feed_tag + 1), (Some(1), vec![1, 2, 3]));
+
+    (fixture.host.id_epoch, fixture.host.time.time_us) = (7, RESTORE_TIME_US);
+    fixture.fail_over();
+    assert_eq!(export_from(&mut fixture, 5, feed_tag), (Some(4), vec![]));
+    fixture.swap_offers();
+    fixture.commit();
+    assert_eq!(export_from(&mut fixture, 5, feed_tag), (Some(4), vec![RESTORE_TIME_US]));
+    assert_eq!(export_from(&mut fixture, 4, feed_tag), (None, vec![RESTORE_TIME_US]));
+    let all_numbers = [1, 2, 3, RESTORE_TIME_US];
+    for count in 0..6 {
+        let (page, numbers) = fixture.export_numbers(FeedStart::Recent(count as u64));
+        assert_eq!(numbers, all_numbers[all_numbers.len().saturating_sub(count)..]);
+        assert_eq!(export_from(&mut fixture, page.start.number, feed_tag), (None, numbers));
+    }
+}
+
+#[test]
+fn export_counts_the_settlements_that_expired_after_its_position() {
+    let mut fixture = Fixture::new(Quotas { max_shard_ledger_bytes: 8 << 10, ..Quotas::default() });
+    for _ in 0..400 {
+        fixture.swap_offers();
+        fixture.commit();
+    }
+    let (page, numbers) = fixture.export_numbers(FeedStart::At(FeedPosition::FIRST));
+    assert!(page.expired_count > 0);
+    assert_eq!(numbers, Vec::from_iter(page.expired_count + 1..=400));
+    let (page, retained_numbers) = fixture.export_numbers(FeedStart::Recent(u64::MAX));
+    assert_eq!((page.expired_count, retained_numbers), (0, numbers));
 }

@@ -23,6 +23,7 @@ pub const METHODS: &[Method] = &[
     ("reset_partitions", "ledger", ledger_recovery::reset_partitions),
     ("set_ledger_frozen", "ledger, is_frozen", ledger_recovery::set_ledger_frozen),
     ("get_escrow", "shard", system_contracts::get_escrow),
+    ("set_settlement_retention", "size_bytes", system_contracts::set_settlement_retention),
     ("remove_upload", "code_hash", code::remove_upload),
     ("export_token", "reference, token_hash, label?", exported_tokens::export_token),
     ("revoke_token", "token_hash", exported_tokens::revoke_token),

@@ -1,15 +1,21 @@
 //! The kernel's part in ledgers and escrows: their registry and their privileged facets.
 
+use std::ops::RangeInclusive;
+
+use kenvat_escrow::MAX_FEED_BYTES;
 use kenvat_protocol::abi::ROOT_OBJECT;
 use kenvat_protocol::message::ObjectReference;
 use kenvat_protocol::state::{StateError, StateKey};
 use kenvat_protocol::tables::LEDGERS;
 use kenvat_protocol::{AccountId, Role, VatId};
-use kenvat_shard_state::object_ids::{get_inspection_object, get_listed_auditor_facet};
+use kenvat_shard_state::Failure;
+use kenvat_shard_state::object_ids::{OPERATOR_ACCOUNT, get_inspection_object, get_listed_auditor_facet};
 
 use super::paging::create_page_reply;
 use super::partitions::PartitionLayout;
 use super::{BuiltInObjects, Call, MethodResult, Outcome, data_map};
+
+const RETENTION_SIZES_BYTES: RangeInclusive<u64> = 64 << 10..=MAX_FEED_BYTES;
 
 fn create_index_key(ledger: VatId) -> StateKey {
     StateKey::new(LEDGERS, [1, ledger.0, 0])
@@ -61,4 +67,15 @@ pub fn get_escrow(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> Meth
     let vat = VatId::new(shard, Role::Escrow, 0);
     let object_id = get_inspection_object(objects.read_admin_token_generation()?);
     Ok(Outcome::Reply(data_map!(vat: vat.0; inspection: ObjectReference::new(vat, object_id))))
+}
+
+/// The feeds count against the operator's own quota, which is distributed like any other.
+pub fn set_settlement_retention(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> MethodResult {
+    let (size_bytes,): (u64,) = call.decode_arguments()?;
+    if !RETENTION_SIZES_BYTES.contains(&size_bytes) {
+        return Err(Failure::new_invalid_argument(format!(
+            "size_bytes {size_bytes} is outside {RETENTION_SIZES_BYTES:?}"
+        )));
+    }
+    objects.change_quotas(call, OPERATOR_ACCOUNT, [("max_shard_ledger_bytes".into(), size_bytes)].into())
 }

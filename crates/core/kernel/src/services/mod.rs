@@ -3,6 +3,7 @@
 mod escrow;
 mod ledger;
 pub mod pending_pages;
+mod queries;
 pub mod quota_progress;
 pub mod session_usage;
 

@@ -194,7 +194,14 @@ fn create_cancelled_receipt(DeferredCall { call, is_cancelled, .. }: &DeferredCa
     let arguments = decode_payload::<(u64, Handle, Handle, Terms)>(&call.payload.0, &mut call.handles.clone());
     let (.., terms) = arguments.ok().filter(|_| *is_cancelled && call.method.0 == b"make_offer")?;
     let (outcome, reason) = (Outcome::Refunded, Some("cancelled".into()));
-    Some(Answer::from_value(&Receipt::<Handle> { outcome, amount: terms.give, change: None, reason, purse: None }))
+    Some(Answer::from_value(&Receipt::<Handle> {
+        outcome,
+        amount: terms.give,
+        change: None,
+        reason,
+        purse: None,
+        settlement: None,
+    }))
 }
 
 impl ExportDecoder {

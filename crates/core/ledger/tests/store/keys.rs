@@ -27,7 +27,15 @@ fn create_record(fingerprint: u64, state: KeyState) -> KeyRecord {
 
 fn create_receipt(amount: Amount) -> KeyedResult {
     let (change, purse) = (Some(2.into()), Some((LEDGER.0, 12)));
-    KeyedResult::Receipt(StoredReceipt { offer_key: 7, outcome: Outcome::Paid, amount, change, reason: None, purse })
+    KeyedResult::Receipt(StoredReceipt {
+        offer_key: 7,
+        outcome: Outcome::Paid,
+        amount,
+        change,
+        reason: None,
+        purse,
+        settlement: None,
+    })
 }
 
 fn expire_due_keys(fixture: &mut Fixture, max_count: usize) {

@@ -51,9 +51,19 @@ impl Worker {
         authority: Authority,
         request: OperatorRequest,
     ) {
+        let mut target_worker = request.target_worker();
+        if let OperatorRequest::QueryShard { shard, is_retry, .. } = request
+            && client.worker == self.id
+            && !self.led_shards.contains_key(&shard)
+        {
+            if is_retry {
+                self.router.query_leader(shard, self.clock.now);
+            }
+            target_worker = self.router.get_presumed_leader(shard);
+        }
         let (map, connection) = (self.router.map(), client.connection);
         let refuse_node = |node: NodeId| Err(OperatorError::Refused(format!("the cluster has no node {node}")));
-        if let Some(worker) = request.target_worker().filter(|&worker| worker != self.id) {
+        if let Some(worker) = target_worker.filter(|&worker| worker != self.id) {
             if map.get_node(worker.node()).is_none() {
                 return self.send_operator_result(client, request_id, refuse_node(worker.node()));
             }
@@ -61,7 +71,9 @@ impl Worker {
             return self.router.send_to_worker(worker, &message);
         }
         let queried_shard = match request {
-            OperatorRequest::Payouts { shard, .. } | OperatorRequest::ResetTime { shard, .. } => Some(shard),
+            OperatorRequest::Payouts { shard, .. }
+            | OperatorRequest::ResetTime { shard, .. }
+            | OperatorRequest::QueryShard { shard, .. } => Some(shard),
             _ => None,
         };
         let result = match request {
@@ -79,6 +91,12 @@ impl Worker {
             }
             OperatorRequest::Payouts { shard, request, .. } => self.query_kernel(shard, |kernel, context| {
                 kernel.handle_payout_request(&request, context).map(OperatorResponse::Payouts)
+            }),
+            OperatorRequest::QueryShard { shard, query, .. } => self.query_kernel(shard, |kernel, context| {
+                Ok(OperatorResponse::Shard {
+                    answer: kernel.answer_query(&query, context)?,
+                    shard_count: context.shard_count,
+                })
             }),
             OperatorRequest::Backup { shard, request, .. } => {
                 return self.handle_backup_request(Requester { client, request_id }, shard, request);

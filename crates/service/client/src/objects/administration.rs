@@ -78,6 +78,8 @@ define_object! {
         /// Stops or resumes all new debits of a ledger, whatever its issuer does.
         fn set_ledger_frozen(ledger: u64, is_frozen: bool) -> ();
         fn get_escrow(shard: u32) -> EscrowEntry;
+        /// Sets how much of its settlement feed each shard retains. Returns the operator's quotas.
+        fn set_settlement_retention(size_bytes: u64) -> BTreeMap<String, u64>;
     }
 }
 

@@ -6,8 +6,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::SessionRequest;
-use super::commands::parse_body;
-use crate::body::RequestBody;
+use crate::body::{RequestBody, parse_body};
 use crate::error::{ApiError, ApiResult};
 
 /// The body is read before the shard has verified the key.

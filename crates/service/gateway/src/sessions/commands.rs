@@ -1,7 +1,7 @@
 //! Commands as JSON.
 
 use kenvat_client::Arguments;
-use kenvat_client::json::{InputValue, encode_json, parse_integer, parse_json};
+use kenvat_client::json::{InputValue, encode_json, parse_integer};
 use kenvat_client::sans_io::MAX_COMMAND_BYTES;
 use kenvat_protocol::message::{MAX_METHOD_BYTES, MAX_RESTRICTION_METHOD_COUNT};
 use kenvat_protocol::session::{Command, MAX_BUILT_IN_PAYLOAD_BYTES, MAX_DROPPED_SLOT_COUNT, ROOT_SLOT};
@@ -10,6 +10,7 @@ use serde::de::IgnoredAny;
 use serde_json::Value;
 use serde_json::value::RawValue;
 
+use crate::body::parse_body;
 use crate::error::{ApiError, ApiResult};
 
 const MAX_BATCH_COMMAND_COUNT: usize = 4096;
@@ -151,10 +152,6 @@ fn split_batch<'a, T: Deserialize<'a>>(body: &'a [u8]) -> ApiResult<BatchBody<T>
     let batch: BatchBody<T> = parse_body(body)?;
     check_limit("command count", batch.commands.len(), MAX_BATCH_COMMAND_COUNT)?;
     Ok(batch)
-}
-
-pub fn parse_body<'a, T: Deserialize<'a>>(body: &'a [u8]) -> ApiResult<T> {
-    parse_json(body).map_err(|error| ApiError::new_invalid_request(format!("invalid JSON body: {error}")))
 }
 
 fn check_limit(name: &str, value: usize, limit: usize) -> ApiResult<()> {

@@ -1,0 +1,116 @@
+//! Settlements as CSV and as JSON Lines.
+
+use anyhow::Result;
+use kenvat_client::interface::{Amount, SettledFee, SettledOffer};
+use kenvat_client::settlements::Settlement;
+use serde::{Serialize, Serializer};
+
+use crate::output::{format_amount, format_time};
+
+const COLUMNS: [&str; 14] = [
+    "settlement",
+    "time",
+    "agent",
+    "agent_account",
+    "kind",
+    "account",
+    "give_ledger",
+    "purse",
+    "offer_key",
+    "give",
+    "change",
+    "payout_ledger",
+    "destination",
+    "payout",
+];
+
+struct AmountCell<'a>(&'a Amount);
+
+impl Serialize for AmountCell<'_> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match *self.0 {
+            Amount::Units(count) => serializer.serialize_u64(count),
+            Amount::Items(_) => serializer.serialize_str(&format_amount(self.0)),
+        }
+    }
+}
+
+pub fn format_json_lines(settlements: &[Settlement]) -> Vec<u8> {
+    let mut output = Vec::new();
+    for settlement in settlements {
+        settlement.write_json(&mut output);
+        output.push(b'\n');
+    }
+    output
+}
+
+pub fn format_csv(settlements: &[Settlement], has_header: bool) -> Result<Vec<u8>> {
+    let mut writer = csv::WriterBuilder::new().has_headers(false).from_writer(Vec::new());
+    if has_header {
+        writer.write_record(COLUMNS)?;
+    }
+    for Settlement { shard, entry } in settlements {
+        let common_cells =
+            (format!("{shard}-{}", entry.number), format_time(entry.time_us), entry.agent, entry.account);
+        for offer in &entry.offers {
+            let SettledOffer {
+                account,
+                give_ledger,
+                purse,
+                offer_key,
+                give,
+                change,
+                payout_ledger,
+                destination,
+                payout,
+            } = offer;
+            let source = (account, give_ledger, purse, offer_key, AmountCell(give), change.as_ref().map(AmountCell));
+            writer.serialize((&common_cells, "offer", source, (payout_ledger, destination, AmountCell(payout))))?;
+        }
+        for SettledFee { ledger, destination, amount } in &entry.fees {
+            writer.serialize((&common_cells, "fee", [""; 6], (ledger, destination, AmountCell(amount))))?;
+        }
+    }
+    Ok(writer.into_inner()?)
+}
+
+#[cfg(test)]
+mod tests {
+    use kenvat_client::interface::SettlementEntry;
+
+    use super::*;
+
+    #[test]
+    fn both_formats_have_change_items_fees_and_exact_integers() {
+        let offer = SettledOffer {
+            account: 4,
+            give_ledger: 5,
+            purse: 6,
+            offer_key: 7,
+            give: u64::MAX.into(),
+            change: Some(8.into()),
+            payout_ledger: 9,
+            destination: 10,
+            payout: [11, 12].into(),
+        };
+        let fees = vec![SettledFee { ledger: 5, destination: 13, amount: 14.into() }];
+        let entry = SettlementEntry { number: 17, time_us: 1, agent: 2, account: 3, offers: vec![offer], fees };
+        let settlements = [Settlement { shard: 1, entry }];
+        let expected_text = "1-17,1970-01-01T00:00:00.000001Z,2,3,offer,4,5,6,7,18446744073709551615,8,9,10,\"[11, 12]\"\n\
+            1-17,1970-01-01T00:00:00.000001Z,2,3,fee,,,,,,,5,13,14\n";
+        let text = String::from_utf8(format_csv(&settlements, true).unwrap()).unwrap();
+        assert_eq!(text, format!("{}\n{expected_text}", COLUMNS.join(",")));
+        let expected_value = serde_json::json!({
+            "id": "1-17", "shard": 1, "number": 17, "time_us": 1, "agent": 2, "account": 3,
+            "offers": [{
+                "account": 4, "give_ledger": 5, "purse": 6, "offer_key": 7, "give": {"$int": "18446744073709551615"}, "change": 8,
+                "payout_ledger": 9, "destination": 10, "payout": [11, 12],
+            }],
+            "fees": [{"ledger": 5, "destination": 13, "amount": 14}],
+        });
+        assert_eq!(
+            serde_json::from_slice::<serde_json::Value>(&format_json_lines(&settlements)).unwrap(),
+            expected_value
+        );
+    }
+}
