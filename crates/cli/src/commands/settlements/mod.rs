@@ -54,7 +54,7 @@ pub struct Arguments {
 
 enum Destination {
     Stdout { format: RecordFormat, needs_header: bool },
-    Webhook(Webhook),
+    Webhook(Box<Webhook>),
 }
 
 impl Destination {
@@ -79,7 +79,7 @@ pub async fn run(arguments: Arguments, output: Output) -> Result<()> {
     let Arguments { follow, cursor, tail, accept_gaps, format, webhook, webhook_secret_file, batch_size, connection } =
         arguments;
     let (mut destination, batch_size) = match webhook.zip(webhook_secret_file) {
-        Some((url, secret_path)) => (Destination::Webhook(Webhook::new(&url, &secret_path)?), batch_size.into()),
+        Some((url, secret_path)) => (Destination::Webhook(Webhook::new(&url, &secret_path)?.into()), batch_size.into()),
         None => (Destination::Stdout { format: output.select_format(format), needs_header: true }, PRINTED_BATCH_SIZE),
     };
     let mut cursor_file = CursorFile::open(cursor)?;

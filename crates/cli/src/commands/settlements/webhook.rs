@@ -33,6 +33,7 @@ impl Webhook {
         let key = std::fs::read_to_string(secret_path).map_err(Into::into).and_then(|text| parse_key(&text));
         let key = key.with_context(|| format!("cannot read the secret file {}", secret_path.display()))?;
         // The error means that the process has chosen a provider already.
+        #[allow(deprecated, reason = "ring has no post-quantum key exchange")]
         let _ = rustls::crypto::ring::default_provider().install_default();
         // A redirect could turn the request into a GET, whose success would drop the batch.
         let builder = reqwest::Client::builder().timeout(REQUEST_TIMEOUT).redirect(redirect::Policy::none());
