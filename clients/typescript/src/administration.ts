@@ -19,6 +19,16 @@ export class Administration extends SystemObject {
     return createToken(this.reference, "rotate_token", (tokenHash) => [account, tokenHash, keepSessions]);
   }
 
+  /** Stops or resumes the account's calls and debits, on every shard. */
+  setAccountDisabled(account: string | bigint, isDisabled: boolean): Promise<null> {
+    return this.call("set_account_disabled", account, isDisabled);
+  }
+
+  /** Deletes the account and its contracts. Its purses and mints become those of the account `sweepTo`. */
+  deleteAccount(account: string | bigint, { sweepTo }: { sweepTo: string | bigint }): Promise<null> {
+    return this.call("delete_account", account, sweepTo);
+  }
+
   /** Stops or resumes all new debits of a ledger, whatever its issuer does. */
   setLedgerFrozen(ledger: bigint, isFrozen: boolean): Promise<null> {
     return this.call("set_ledger_frozen", ledger, isFrozen);

@@ -4,7 +4,11 @@ import type { Reference } from "./reference.js";
 import { type Amount, type OfferInfo, SystemObject } from "./rights.js";
 
 /** An offer that waits for its agent. */
-export type OpenOffer = Required<OfferInfo> & { account: bigint; is_agent_suspended: boolean };
+export type OpenOffer = OfferInfo &
+  Required<Pick<OfferInfo, "id" | "want_ledger" | "want" | "deadline_us">> & {
+    account: bigint;
+    is_agent_suspended: boolean;
+  };
 
 /** Selects the offers that match every field which is present. `ledger` is one that an offer gives or wants. */
 export type OfferFilter = { ledger?: bigint; account?: bigint; agent?: bigint };

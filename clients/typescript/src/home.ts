@@ -1,8 +1,18 @@
 // Typed wrappers for an account's home and its vats. `docs/built-in-objects.md` describes the methods.
 
 import type { Reference, RemoteObject } from "./reference.js";
-import { type Amount, type ItemRange, type Ledger, Mint, Purse, type Supply, SystemObject } from "./rights.js";
+import {
+  type Amount,
+  type ItemRange,
+  type Ledger,
+  Mint,
+  type OfferInfo,
+  Purse,
+  type Supply,
+  SystemObject,
+} from "./rights.js";
 import type { Value } from "./values.js";
+import { Wallet, type WalletOptions } from "./wallet.js";
 
 type Target = Reference | RemoteObject;
 
@@ -127,20 +137,48 @@ export class Home extends SystemObject {
     return new Purse(await this.call("revoke_purse", purse));
   }
 
+  /** Lists the account's purses in all ledgers. A purse of items has no `balance`. */
+  listPurses(): AsyncGenerator<{ ledger: bigint; ledger_name: string; purse: bigint; balance?: bigint }, void> {
+    return this.listPages("list_purses");
+  }
+
+  /** Lists the account's open offers at all agents. */
+  listOffers(): AsyncGenerator<OfferInfo, void> {
+    return this.listPages("list_offers");
+  }
+
+  /** Fails if the subject has a wallet, unless `replace` is true. A replaced wallet keeps its tokens. */
+  async createWallet(options: WalletOptions, { replace = false } = {}): Promise<Wallet> {
+    return new Wallet(await this.call("create_wallet", options, replace));
+  }
+
+  async getWallet(subject: string): Promise<Wallet> {
+    return new Wallet(await this.call("get_wallet", subject));
+  }
+
+  /** Closes the wallet's spending facets, and revokes its tokens. Its purses stay. */
+  deleteWallet(subject: string): Promise<null> {
+    return this.call("delete_wallet", subject);
+  }
+
+  listWallets(): AsyncGenerator<{ subject: string }, void> {
+    return this.listPages("list_wallets");
+  }
+
   describe(target: Target): Promise<VatDescription> {
     return this.call("describe", target);
   }
 
-  /** Returns a new token for `target`. Its secret never leaves this process. */
-  exportToken(target: Target, label?: string): Promise<string> {
-    return createToken(this.reference, "export_token", (tokenHash) => [target, tokenHash, label]);
+  /** Returns a new token for `target`, which ends with its sessions at the Unix time `expiryUs`. Its secret never leaves this process. */
+  exportToken(target: Target, label?: string, expiryUs?: number | bigint): Promise<string> {
+    return createToken(this.reference, "export_token", (tokenHash) => [target, tokenHash, label, expiryUs]);
   }
 
   revokeToken(tokenHash: string): Promise<null> {
     return this.call("revoke_token", tokenHash);
   }
 
-  listTokens(): AsyncGenerator<{ token_hash: string; label: string; vat: bigint }, void> {
+  listTokens(): AsyncGenerator<{ token_hash: string; label: string; vat: bigint; expiry_us: bigint | null }, void> {
     return this.listPages("list_tokens");
   }
 

@@ -70,6 +70,7 @@ export interface OfferInfo {
   want_ledger?: bigint;
   want?: Amount;
   deadline_us?: bigint;
+  subject?: string;
 }
 
 export interface AuditReport {
@@ -384,8 +385,9 @@ export class Purse<A extends Amount = bigint> extends SystemObject {
     return new Purse(await this.call("get_read_only_facet"));
   }
 
-  async createSpendingFacet(limit: bigint): Promise<Purse<A>> {
-    return new Purse(await this.call("create_spending_facet", limit));
+  /** The limit is renewed after each `periodUs`. Agents and policies see `subject`. */
+  async createSpendingFacet(limit: bigint, periodUs?: number | bigint, subject?: string): Promise<Purse<A>> {
+    return new Purse(await this.call("create_spending_facet", limit, periodUs, subject));
   }
 
   getSpendingLimit(): Promise<bigint> {

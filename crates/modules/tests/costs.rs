@@ -13,10 +13,11 @@ use std::time::{Duration, Instant};
 use kenvat_harness::{Handle, SpawnOptions};
 use kenvat_interface::limits::{
     MAX_DATA_BYTES, MAX_IDEMPOTENCY_KEY_BYTES, MAX_ITEM_COUNT, MAX_MEMO_BYTES, MAX_METADATA_BYTES,
-    MAX_SETTLEMENT_ENTRY_COUNT,
+    MAX_SETTLEMENT_ENTRY_COUNT, MAX_SUBJECT_BYTES, MAX_WALLET_ENTRY_COUNT,
 };
 use kenvat_interface::{
-    Allocation, Amount, ByteString, Decode, Decoder, Encode, LedgerOptions, NoArguments, Status, encode_payload,
+    Allocation, Allowance, Amount, ByteString, Decode, Decoder, Encode, LedgerOptions, NoArguments, Status,
+    WalletOptions, encode_payload,
 };
 use kenvat_protocol::CodeHash;
 use kenvat_protocol::codec::write_bytes;
@@ -80,6 +81,19 @@ fn create_name(index: u64) -> String {
 
 fn create_hash(index: u64) -> String {
     format!("{index:016x}").repeat(4)
+}
+
+/// Returns the options of the largest wallet.
+fn create_wallet_options(purse: Handle, reference: Handle) -> WalletOptions {
+    let names = (0..MAX_WALLET_ENTRY_COUNT as u64).map(create_name);
+    WalletOptions {
+        subject: "x".repeat(MAX_SUBJECT_BYTES),
+        purses: names
+            .clone()
+            .map(|name| (name, Allowance { purse, limit: Some(1), period_us: Some(u64::MAX) }))
+            .collect(),
+        references: Some(names.map(|name| (name, reference)).collect()),
+    }
 }
 
 /// Returns a module of the largest size, with the largest interface.
@@ -227,7 +241,11 @@ impl Meter {
                     }
                     "code_hash" => Rc::new(last_upload.to_string()),
                     "account" if method == "rotate_token" => Rc::new(create_name(1)),
-                    "account" => Rc::new("alice"),
+                    "account" if method == "delete_account" => Rc::new(create_name(2)),
+                    "account" | "sweep_to" => Rc::new("alice"),
+                    "is_disabled" => Rc::new(false),
+                    "subject" => Rc::new("x".repeat(MAX_SUBJECT_BYTES)),
+                    _ if method == "create_wallet" => Rc::new(create_wallet_options(ledger.treasury, reference)),
                     "vat" => Rc::new(if method == "recover_control" { vat_id } else { other_vat_id }),
                     "shard" => Rc::new(1),
                     "quotas" => Rc::new(BTreeMap::from([("max_names", 1 << 20)])),

@@ -94,6 +94,7 @@ export function createShopServer(home: Home, staffSecret: string, handleSessionE
         shop.topUpWallet(scope, user, id, parseInteger(body.amount, "amount")),
     },
     "GET /": { handleRequest: (scope, { user }) => shop.describeUser(scope, user) },
+    "POST /logins": { handleRequest: (scope, { user }) => shop.createLogin(scope, user) },
     "GET /statement": { handleRequest: (scope, { user }) => shop.readStatement(scope, user) },
     "PUT /gifts/ID": { handleRequest: (scope, { user, id, body }) => shop.sendGift(scope, user, id, parseGift(body)) },
     "PUT /orders/ID": {

@@ -11,7 +11,11 @@ import { getExpiringPayer } from "./repeats.js";
 export const PARTITION_COUNT = 4;
 /** An order that the sale has not decided by then is refunded. */
 const ORDER_TIMEOUT_US = 15 * 60_000_000;
-const RETENTION_US = 86_400_000_000;
+const DAY_US = 86_400_000_000;
+const RETENTION_US = DAY_US;
+const LOGIN_LIFETIME_US = DAY_US / 24;
+/** What a user's device can spend without the backend. */
+const DAILY_LIMIT = 500n;
 /** A payment provider repeats its notifications for several days. */
 const TOP_UP_RETENTION_US = 7 * RETENTION_US;
 const MAX_STATEMENT_LENGTH = 1000;
@@ -37,6 +41,25 @@ export async function createUser(scope: RequestScope, user: string): Promise<voi
   const partition = createHash("sha256").update(user).digest().readUInt32BE() % PARTITION_COUNT;
   await createPurse(getWalletName(user), CREDIT_MINT, 0n, partition);
   await createPurse<bigint[]>(getTicketPurseName(user), TICKET_MINT, []);
+}
+
+/** Returns a token with which the user's device trades directly on the cluster, for an hour and within a daily limit. */
+export async function createLogin(scope: RequestScope, user: string): Promise<{ token: string; expiry_us: number }> {
+  const { home } = scope;
+  const createWallet = async () => {
+    const credits = { purse: await scope.getPurse(getWalletName(user)), limit: DAILY_LIMIT, period_us: DAY_US };
+    const tickets = { purse: await scope.getPurse<bigint[]>(getTicketPurseName(user)), limit: 0n };
+    const options = {
+      subject: user,
+      purses: { credits, tickets },
+      references: { sale: await scope.getReference(SALE) },
+    };
+    // A concurrent request may have created it.
+    return home.createWallet(options).catch((error: Error) => home.getWallet(user).catch(() => Promise.reject(error)));
+  };
+  const wallet = scope.addObject(await home.getWallet(user).catch(createWallet));
+  const expiry_us = Date.now() * 1000 + LOGIN_LIFETIME_US;
+  return { token: await home.exportToken(wallet, user, expiry_us), expiry_us };
 }
 
 export async function describeUser(scope: RequestScope, user: string): Promise<{ credits: bigint; seats: bigint[] }> {

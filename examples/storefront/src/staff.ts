@@ -85,6 +85,10 @@ export async function replaceWallet(scope: RequestScope, user: string): Promise<
     await scope.home.setReference(getWalletName(user), wallet, { replace: true });
     await wallet.getId();
   });
+  // This ends the user's logins. The next one gets a wallet with the new purse.
+  await scope.home.deleteWallet(user).catch((error: KenvatError) => {
+    if (error.code !== "InvalidArgument") throw error;
+  });
 }
 
 interface Books {

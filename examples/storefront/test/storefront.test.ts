@@ -3,7 +3,7 @@ import path from "node:path";
 import { type TestContext, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 
-import { Mint, Purse } from "kenvat-client";
+import { Client, Mint, Purse, Wallet } from "kenvat-client";
 
 import { CREDIT_MINT, RequestScope, getWalletName } from "../src/names.js";
 import { replaceMint, replaceWallet } from "../src/staff.js";
@@ -148,6 +148,23 @@ test("leaked references are revoked, and no order stays locked", TEST_OPTIONS, a
   const reasons = (await Promise.all(orders)).map(([, order]) => order.reason);
   assert.deepEqual(reasons, ["declined: the operator refunded the offer", `declined: agent ${sale} was deleted`]);
   await assertHoldings(backend, "alice", 200);
+});
+
+test("a device buys with a login, which replace-wallet ends", TEST_OPTIONS, async (context) => {
+  const { deployment, backend, token } = await startShop(context);
+  const logIn = async () => {
+    const [, login] = await backend.sendRequest<{ token: string }>("POST /alice/logins", undefined, token);
+    const session = await new Client({ urls: deployment.urls }).openSession(login.token);
+    return new Wallet(session.root).getContents<{ credits: bigint; tickets: bigint[] }>();
+  };
+  const [{ purses, references }] = await Promise.all([logIn(), logIn()]);
+  const terms = { give: 60n, want: [7n, 8n], timeout_us: 600_000_000 };
+  await purses.credits.spending.makeOffer(references.sale!, purses.tickets.deposit, terms).receipt;
+  await assertHoldings(backend, "alice", 50, [7, 8]);
+  assert.equal(await (await logIn()).purses.credits.spending.getSpendingLimit(), 450n);
+  await deployment.runCommand("replace-wallet", "alice");
+  await assert.rejects(purses.credits.read_only.getBalance(), { code: "SessionEnded" });
+  assert.equal(await (await logIn()).purses.credits.read_only.getBalance(), 50n);
 });
 
 test("a payment during replace-mint gets 503, and its repeat pays", TEST_OPTIONS, async (context) => {

@@ -10,6 +10,7 @@ from .reference import Reference, RemoteObject, SavedReference
 from .rights import Auditor, IdempotencyKey, Ledger, Mint, Offer, Purse, StatementStream
 from .session import Event, MessageEvent, ReplyEvent, Session
 from .values import MapEntries, OwnObject, Tagged
+from .wallet import Wallet
 
 __all__ = [
     "Administration",
@@ -38,6 +39,7 @@ __all__ = [
     "Stream",
     "Tagged",
     "VatControl",
+    "Wallet",
     "records",
     "retry_while_overloaded",
 ]

@@ -55,6 +55,14 @@ class Administration(TokenIssuer):
     def list_accounts(self) -> Stream[AccountSummary]:
         return self._list_items("list_accounts")
 
+    def set_account_disabled(self, account: str | int, is_disabled: bool) -> Future[None]:
+        """Stops or resumes the account's calls and debits, on every shard."""
+        return self._call_method("set_account_disabled", account, is_disabled)
+
+    def delete_account(self, account: str | int, *, sweep_to: str | int) -> Future[None]:
+        """Deletes the account and its contracts. Its purses and mints become those of the account `sweep_to`."""
+        return self._call_method("delete_account", account, sweep_to)
+
     def get_usage(self, account: str | int) -> Future[Usage]:
         return self._call_method("get_usage", account)
 

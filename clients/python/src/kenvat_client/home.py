@@ -2,25 +2,29 @@
 
 import hashlib
 import secrets
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import Any, NamedTuple, overload
 
 from .futures import Future, Stream
 from .records import (
     AccountInfo,
+    AccountPurse,
     AmountT,
     DirectoryEntry,
     ItemRange,
     LogEntry,
     NamedReference,
+    OfferInfo,
     TokenSummary,
     Upload,
     Usage,
     VatDescription,
     VatSummary,
+    WalletSummary,
 )
 from .reference import Reference, RemoteObject, omit_absent_fields
 from .rights import Ledger, Mint, Purse, Target
+from .wallet import Allowance, Wallet
 
 
 class VatControl(RemoteObject):
@@ -49,9 +53,12 @@ class SpawnedVat(NamedTuple):
 class TokenIssuer(RemoteObject):
     """The methods that a home and the administration object share."""
 
-    def export_token(self, target: Target, label: str | None = None) -> Future[str]:
-        """Returns a new token for `target`. Its secret never leaves this process."""
-        return self._create_token("export_token", lambda token_hash: [target, token_hash, label])
+    def export_token(self, target: Target, label: str | None = None, *, expiry_us: int | None = None) -> Future[str]:
+        """Returns a new token for `target`, which ends with its sessions at the Unix time `expiry_us`.
+
+        Its secret never leaves this process.
+        """
+        return self._create_token("export_token", lambda token_hash: [target, token_hash, label, expiry_us])
 
     def revoke_token(self, token_hash: str) -> Future[None]:
         return self._call_method("revoke_token", token_hash)
@@ -168,6 +175,36 @@ class Home(TokenIssuer):
     def revoke_purse(self, purse: Purse[AmountT]) -> Future[Purse[AmountT]]:
         """Invalidates every reference to a purse that this account created, and returns a new one."""
         return self._call_method("revoke_purse", purse, convert=Purse)
+
+    def list_purses(self) -> Stream[AccountPurse]:
+        """Lists the account's purses in all ledgers."""
+        return self._list_items("list_purses")
+
+    def list_offers(self) -> Stream[OfferInfo]:
+        """Lists the account's open offers at all agents."""
+        return self._list_items("list_offers")
+
+    def create_wallet(
+        self,
+        subject: str,
+        purses: Mapping[str, Allowance],
+        references: Mapping[str, Target] | None = None,
+        *,
+        replace: bool = False,
+    ) -> Future[Wallet]:
+        """Fails if `subject` has a wallet, unless `replace` is true. A replaced wallet keeps its tokens."""
+        options = omit_absent_fields(subject=subject, purses=purses, references=references)
+        return self._call_method("create_wallet", options, replace, convert=Wallet)
+
+    def get_wallet(self, subject: str) -> Future[Wallet]:
+        return self._call_method("get_wallet", subject, convert=Wallet)
+
+    def delete_wallet(self, subject: str) -> Future[None]:
+        """Closes the wallet's spending facets, and revokes its tokens. Its purses stay."""
+        return self._call_method("delete_wallet", subject)
+
+    def list_wallets(self) -> Stream[WalletSummary]:
+        return self._list_items("list_wallets")
 
     def describe(self, target: Target) -> Future[VatDescription]:
         return self._call_method("describe", target)

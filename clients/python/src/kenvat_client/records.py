@@ -82,6 +82,7 @@ class OfferInfo(TypedDict):
     deadline_us: NotRequired[int]
     account: NotRequired[int]
     is_agent_suspended: NotRequired[bool]
+    subject: NotRequired[str]
 
 
 class Hold(TypedDict, Generic[AmountT]):
@@ -268,6 +269,19 @@ class TokenSummary(TypedDict):
     token_hash: str
     label: str
     vat: int
+    expiry_us: int | None
+
+
+class AccountPurse(TypedDict):
+    ledger: int
+    ledger_name: str
+    purse: int
+    #: Absent in a ledger of items.
+    balance: NotRequired[int]
+
+
+class WalletSummary(TypedDict):
+    subject: str
 
 
 class DirectoryEntry(TypedDict):

@@ -264,8 +264,11 @@ class Purse(RemoteObject, Generic[AmountT]):
     def get_read_only_facet(self) -> Future[Purse[AmountT]]:
         return self._call_method("get_read_only_facet", convert=Purse)
 
-    def create_spending_facet(self, limit: int) -> Future[Purse[AmountT]]:
-        return self._call_method("create_spending_facet", limit, convert=Purse)
+    def create_spending_facet(
+        self, limit: int, *, period_us: int | None = None, subject: str | None = None
+    ) -> Future[Purse[AmountT]]:
+        """The limit is renewed after each `period_us`. Agents and policies see `subject`."""
+        return self._call_method("create_spending_facet", limit, period_us, subject, convert=Purse)
 
     def get_spending_limit(self) -> Future[int]:
         return self._call_method("get_spending_limit")

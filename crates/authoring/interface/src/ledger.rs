@@ -212,4 +212,6 @@ pub struct PolicyRequest {
     pub agent: Option<u64>,
     /// The purse that a transfer credits.
     pub destination: Option<PurseId>,
+    /// The end user for whom `account` acts, if the call came through that user's wallet.
+    pub subject: Option<String>,
 }

@@ -31,6 +31,7 @@ mod nullable;
 mod offer;
 mod settlements;
 mod values;
+mod wallet;
 
 pub use amount::Amount;
 pub use decoder::{Decode, DecodeOwned, Decoder, decode_payload};
@@ -53,3 +54,4 @@ pub use offer::{
 };
 pub use settlements::{SettledFee, SettledOffer, SettlementEntry, SettlementPage};
 pub use values::{ByteString, NoArguments};
+pub use wallet::{AccountPurse, Allowance, WalletContents, WalletOptions, WalletPurse, check_facet_terms};

@@ -31,3 +31,10 @@ pub const DEFAULT_POLICY_TIMEOUT_US: u64 = 30_000_000;
 pub const MAX_PARTITION_COUNT: u32 = 256;
 /// The items of one ledger outside its treasury.
 pub const ISSUED_ITEM_CAPACITY: u32 = 1 << 23;
+
+/// The text that names an end user to agents and policies.
+pub const MAX_SUBJECT_BYTES: usize = 64;
+/// The shortest period of a spending limit: 1 second.
+pub const MIN_LIMIT_PERIOD_US: u64 = 1_000_000;
+/// The purses of one wallet, and separately its other references.
+pub const MAX_WALLET_ENTRY_COUNT: usize = 16;

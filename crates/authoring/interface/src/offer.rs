@@ -87,6 +87,8 @@ pub struct OfferView {
     pub want: Amount,
     pub deadline_us: u64,
     pub is_cancellable: bool,
+    /// The end user for whom `account` acts, if the offer came through that user's wallet.
+    pub subject: Option<String>,
 }
 
 /// Why an offer ended without its agent's decision.
@@ -159,6 +161,7 @@ pub struct OfferInfo {
     pub account: Option<u64>,
     /// A suspended agent decides nothing until the operator resumes it.
     pub is_agent_suspended: Option<bool>,
+    pub subject: Option<String>,
 }
 
 /// Selects the offers that match every field which is present.

@@ -94,6 +94,16 @@ pub trait Ledger {
 }
 
 impl PurseRef {
+    /// As [`Self::create_spending_facet`]. The limit is renewed after each `period_us`, and agents and policies see `subject`.
+    pub fn create_spending_facet_with_terms(
+        &self,
+        limit: u64,
+        period_us: Option<u64>,
+        subject: Option<&str>,
+    ) -> Request<'_, impl Encode, Self> {
+        self.0.create_request("create_spending_facet", (limit, period_us, subject))
+    }
+
     /// As [`Self::withdraw`], into a new purse in `partition`, which is below the ledger's `partition_count`.
     pub fn withdraw_to_partition(
         &self,

@@ -11,6 +11,7 @@ use kenvat_protocol::ShardId;
 use kenvat_protocol::problem::format_ids;
 use serde_json::{Map, Value, json};
 
+use super::offer::summarize_offer;
 use crate::connection::{Authority, ConnectionArguments};
 use crate::objects::{call_method, describe_partial_failure, find_account, list_items};
 use crate::output::{Output, format_records, format_scalar, format_table};
@@ -40,6 +41,28 @@ enum Command {
     },
     /// List all accounts
     List,
+    /// Refuse all calls of an account's tokens and all debits of its purses. Its contracts and its open offers continue
+    Disable {
+        /// The account's name or id
+        name: String,
+    },
+    /// Undo `disable`
+    Enable {
+        /// The account's name or id
+        name: String,
+    },
+    /// Delete an account with its contracts, tokens and names, for good
+    Delete {
+        /// The account's name or id
+        name: String,
+        /// The account that gets its purses and mints
+        #[arg(long, value_name = "ACCOUNT")]
+        sweep_to: String,
+    },
+    /// List the purses of the token's own account, in all ledgers
+    Purses,
+    /// List the open offers of the token's own account
+    Offers,
     /// Show what an account uses, and its quotas
     Usage {
         /// An account's name or id, for administrators [default: the token's own account]
@@ -67,8 +90,9 @@ struct TokenArguments {
 pub async fn run(Arguments { command, connection }: Arguments, output: Output) -> Result<()> {
     let is_new = matches!(command, Command::Create(_));
     let keeps_sessions = matches!(command, Command::Rotate { keep_sessions: true, .. });
-    let is_own_usage = matches!(command, Command::Usage { name: None });
-    let authority = if is_own_usage { Authority::Account } else { Authority::Administrator };
+    let is_disabled = matches!(command, Command::Disable { .. });
+    let is_own_account = matches!(command, Command::Usage { name: None } | Command::Purses | Command::Offers);
+    let authority = if is_own_account { Authority::Account } else { Authority::Administrator };
     let run_command = async |root: &Reference| match command {
         Command::Create(arguments) | Command::Rotate { arguments, .. } => {
             deliver_token(&Administration(root.clone()), (is_new, keeps_sessions), arguments, &connection, output).await
@@ -76,6 +100,34 @@ pub async fn run(Arguments { command, connection }: Arguments, output: Output) -
         Command::List => {
             let accounts = list_items(root, "list_accounts", None).await?;
             output.print_result(&accounts, format_records(["name", "account", "shard"], &accounts))
+        }
+        Command::Disable { name } | Command::Enable { name } => {
+            let administration = Administration(root.clone());
+            let AccountInfo { account, name, .. } = find_account(&administration, &name).await?;
+            administration.set_account_disabled(account, is_disabled).await?;
+            let text = format!("Account {name} is {}.", if is_disabled { "disabled" } else { "enabled" });
+            output.print_result(&json!({ "account": convert_integer(account), "is_disabled": is_disabled }), text)
+        }
+        Command::Delete { name, sweep_to } => {
+            let administration = Administration(root.clone());
+            let (account, heir) =
+                (find_account(&administration, &name).await?, find_account(&administration, &sweep_to).await?);
+            administration.delete_account(account.account, heir.account).await?;
+            let result =
+                json!({ "account": convert_integer(account.account), "sweep_to": convert_integer(heir.account) });
+            output.print_result(
+                &result,
+                format!("Deleted account {}. Its purses and mints belong to {}.", account.name, heir.name),
+            )
+        }
+        Command::Purses => {
+            let purses = list_items(root, "list_purses", None).await?;
+            output.print_result(&purses, format_records(["ledger", "ledger_name", "purse", "balance"], &purses))
+        }
+        Command::Offers => {
+            let offers = list_items(root, "list_offers", None).await?;
+            let columns = ["purse", "offer_key", "give_ledger", "give", "want_ledger", "want", "agent", "subject"];
+            output.print_result(&offers, format_records(columns, &Vec::from_iter(offers.iter().map(summarize_offer))))
         }
         Command::Usage { name: None } => print_usage(root, None, output).await,
         Command::Usage { name: Some(name) } => {

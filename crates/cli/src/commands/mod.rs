@@ -22,6 +22,7 @@ mod settlements;
 mod status;
 mod top;
 mod vat;
+mod wallet;
 
 use anyhow::Result;
 
@@ -69,6 +70,8 @@ pub enum Command {
     Offer(offer::Arguments),
     /// Manage accounts, their tokens and their quotas
     Account(account::Arguments),
+    /// Give end users wallets, with expiring tokens and spending limits
+    Wallet(wallet::Arguments),
     /// Create a cluster, or change its membership
     #[command(subcommand)]
     Cluster(cluster::Command),
@@ -107,6 +110,7 @@ impl Command {
             Self::Settlements(arguments) => block_on(settlements::run(arguments, output)),
             Self::Offer(arguments) => block_on(offer::run(arguments, output)),
             Self::Account(arguments) => block_on(account::run(arguments, output)),
+            Self::Wallet(arguments) => block_on(wallet::run(arguments, output)),
             Self::Cluster(command) => block_on(cluster::run(command, output)),
             Self::Backup(command) => block_on(backup::run(command, output)),
             Self::Restore(arguments) => block_on(backup::restore(arguments, output)),

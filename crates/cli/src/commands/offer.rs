@@ -148,7 +148,7 @@ async fn list_shard_offers(
 }
 
 /// Returns the row of an offer, in which an amount of many items is their count.
-fn summarize_offer(offer: &Value) -> Value {
+pub fn summarize_offer(offer: &Value) -> Value {
     const MAX_SHOWN_ITEM_COUNT: usize = 4;
     let mut row = offer.clone();
     for field in ["give", "want"] {

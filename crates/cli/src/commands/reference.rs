@@ -41,6 +41,9 @@ enum Command {
         /// A description for the list of tokens
         #[arg(long)]
         label: Option<String>,
+        /// The time until the token and its sessions end [default: as long as the reference lasts]
+        #[arg(long, value_name = "SECONDS")]
+        lifetime_s: Option<u32>,
     },
     /// List the account's tokens
     Tokens,
@@ -61,19 +64,16 @@ async fn run_command(root: &Reference, command: Command, output: Output) -> Resu
         Command::Attenuate { target, name, methods, lifetime_s } => {
             check_name_is_free(&home, &name).await?;
             let methods = methods.map(|methods| methods.iter().map(|method| method.trim().to_owned()).collect());
-            let time_us = SystemTime::now().duration_since(UNIX_EPOCH)?.as_micros() as u64;
-            let expiry_us = lifetime_s.map(|seconds| time_us + u64::from(seconds) * 1_000_000);
+            let expiry_us = lifetime_s.map(compute_expiry_us).transpose()?;
             home.set_reference(&name, &resolve_name(root, &target).await?.attenuate(methods, expiry_us).await?).await?;
             output.print_result(&json!({ "name": name, "expiry_us": expiry_us }), format!("Saved {name}."))
         }
-        Command::Export { target, label } => {
-            let token = home.create_token(&resolve_name(root, &target).await?, label.as_deref()).await?;
-            let result = json!({ "token": token.expose_secret(), "token_hash": hash_secret(&token.secret) });
-            output.print_result(&result, token.expose_secret())
+        Command::Export { target, label, lifetime_s } => {
+            export_token(&home, &resolve_name(root, &target).await?, label.as_deref(), lifetime_s, output).await
         }
         Command::Tokens => {
             let tokens = list_items(root, "list_tokens", None).await?;
-            output.print_result(&tokens, format_records(["token_hash", "vat", "label"], &tokens))
+            output.print_result(&tokens, format_records(["token_hash", "vat", "expiry_us", "label"], &tokens))
         }
         Command::Revoke { token_or_hash } => {
             let text = token_or_hash.trim();
@@ -82,4 +82,26 @@ async fn run_command(root: &Reference, command: Command, output: Output) -> Resu
             output.print_result(&json!({ "token_hash": token_hash }), "The token is revoked.")
         }
     }
+}
+
+fn compute_expiry_us(lifetime_s: u32) -> Result<u64> {
+    Ok(SystemTime::now().duration_since(UNIX_EPOCH)?.as_micros() as u64 + u64::from(lifetime_s) * 1_000_000)
+}
+
+/// Prints a new token for `target`.
+pub async fn export_token(
+    home: &Home,
+    target: &Reference,
+    label: Option<&str>,
+    lifetime_s: Option<u32>,
+    output: Output,
+) -> Result<()> {
+    let expiry_us = lifetime_s.map(compute_expiry_us).transpose()?;
+    let token = match expiry_us {
+        Some(expiry_us) => home.create_expiring_token(target, label, expiry_us).await?,
+        None => home.create_token(target, label).await?,
+    };
+    let result =
+        json!({ "token": token.expose_secret(), "token_hash": hash_secret(&token.secret), "expiry_us": expiry_us });
+    output.print_result(&result, token.expose_secret())
 }

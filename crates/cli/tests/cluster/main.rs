@@ -35,3 +35,4 @@ mod top;
 mod tutorial;
 mod unlisted_ledgers;
 mod unreachable_nodes;
+mod users;

@@ -99,6 +99,7 @@ fn convert_offer(id: OfferId, exported: ExportedOffer, take_slot: &mut SlotTaker
     let (hold_vat, account, is_refusal_sent) = (VatId(ledger), AccountId(account), exported.is_refusal_sent);
     let is_agent_deleted = false;
     Ok(Offer {
+        extension: None,
         id,
         hold_vat,
         hold,

@@ -73,7 +73,7 @@ impl Operation<'_> {
         Ok(())
     }
 
-    fn create_info(&mut self, offer: Offer) -> Result<OfferInfo, StateError> {
+    pub fn create_info(&mut self, offer: Offer) -> Result<OfferInfo, StateError> {
         Ok(OfferInfo {
             state: OfferState::Open,
             waiting_for: offer.agent.vat.0,
@@ -85,6 +85,7 @@ impl Operation<'_> {
             deadline_us: Some(offer.deadline_us),
             account: Some(offer.account.0),
             is_agent_suspended: Some(self.host.get_vat_status(offer.agent.vat)? == VatStatus::Suspended),
+            subject: offer.get_subject().map(Into::into),
             give: offer.give,
             want: Some(offer.want),
         })

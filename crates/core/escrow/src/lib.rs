@@ -7,10 +7,12 @@
 //! that hold. The right to reply to `make_offer` travels with those messages. `docs/rights.md` has the methods, and
 //! `journal/native-escrow.md` the reasons for the storage layout.
 
+mod account_offers;
 mod arguments;
 mod conversion;
 mod deleted_agents;
 mod expiry;
+mod extension;
 mod feed;
 mod inspection;
 mod lifecycle;
@@ -27,6 +29,7 @@ use kenvat_protocol::state::{StateError, StateReader, WriteBatch};
 use kenvat_protocol::{BatchId, Role, ShardId, VatId};
 use kenvat_shard_state::Host;
 
+pub use self::account_offers::OfferPosition;
 pub use self::feed::MAX_FEED_BYTES;
 use self::feed::SettlementFeed;
 pub use self::offer::BYTES_PER_WEIGHT;

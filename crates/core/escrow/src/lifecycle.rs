@@ -1,6 +1,6 @@
 //! Opens offers, and refunds them.
 
-use kenvat_interface::{CloseReason, Decoder, Error, Handle, OfferId, Terms};
+use kenvat_interface::{Amount, CloseReason, Decoder, Encode, Error, Handle, OfferId, Terms};
 use kenvat_ledger::settlement::{HoldId, build_refund, create_opening_notice};
 use kenvat_protocol::abi::{PEER_OBJECT, ROOT_OBJECT};
 use kenvat_protocol::message::{Message, MessageKind, ObjectReference, ReplyTarget};
@@ -10,11 +10,27 @@ use kenvat_shard_state::outgoing::{Call, NEXT_REFERENCE};
 use kenvat_shard_state::{OFFER_METHOD, truncate_reason};
 
 use crate::arguments::{decode_arguments, resolve_object};
+use crate::extension::Extension;
 use crate::offer::{HoldKey, Offer, Origin, ShardTimes, create_hold_id};
 use crate::operation::{ARCHIVE_FUEL, MethodResult, Operation, get_reply_target};
 use crate::store::StoredOffer;
 
 pub const RESTRICTION_REASON: &str = "declined: the agent's reference does not permit handle_offer";
+
+/// Encodes as an `OfferView`.
+#[derive(Encode)]
+#[value(crate = kenvat_interface, positional)]
+struct BorrowedView<'a> {
+    id: OfferId,
+    account: u64,
+    give_ledger: u64,
+    give: &'a Amount,
+    want_ledger: u64,
+    want: &'a Amount,
+    deadline_us: u64,
+    is_cancellable: bool,
+    subject: Option<&'a str>,
+}
 
 impl Offer {
     /// Returns the reference through which the escrow calls the agent. An offer that could be announced must also end with
@@ -43,7 +59,7 @@ impl Operation<'_> {
 
     #[inline]
     pub fn add_offer(&mut self, message: &Message, has_journal: bool) -> MethodResult {
-        decode_arguments!(message, "add", id: OfferId, hold: HoldKey, account: u64, agent: Handle, destination: Handle, terms: Terms, origin: Option<(u64, bool)>, cut_number: Option<u64>);
+        decode_arguments!(message, "add", id: OfferId, hold: HoldKey, account: u64, agent: Handle, destination: Handle, terms: Terms, origin: Option<(u64, bool)>, cut_number: Option<u64>, subject: Option<&str>);
         self.escrow.observe_cut(cut_number.unwrap_or(0));
         let Terms { give, want, data, deadline_us, timeout_us, is_cancellable } = terms;
         let timeout_start_us = self.time_us.saturating_add(self.host.get_max_clock_lag_us());
@@ -65,6 +81,7 @@ impl Operation<'_> {
             is_agent_deleted: false,
             has_journal,
             origin: origin.map(|origin| Origin::new(origin, self.get_times())),
+            extension: Extension::from_terms(subject),
         };
         if let Some(reason) = self.prepare_offer(&offer)? {
             self.send_refund(&offer, &reason);
@@ -77,10 +94,17 @@ impl Operation<'_> {
         {
             self.send_message(notice);
         }
-        // The fields of `OfferView`.
-        let (give_ledger, want_ledger) = (offer.get_give_ledger().0, offer.get_want_ledger().0);
-        let is_cancellable = is_cancellable != Some(false);
-        let view = (id, account, give_ledger, &offer.give, want_ledger, &offer.want, offer.deadline_us, is_cancellable);
+        let view = BorrowedView {
+            id,
+            account,
+            give_ledger: offer.get_give_ledger().0,
+            give: &offer.give,
+            want_ledger: offer.get_want_ledger().0,
+            want: &offer.want,
+            deadline_us: offer.deadline_us,
+            is_cancellable: is_cancellable != Some(false),
+            subject,
+        };
         let call = Call::new(offer.get_agent_target(), OFFER_METHOD, &(NEXT_REFERENCE, view, &offer.data));
         let call = call.with_object(ObjectReference::new(self.escrow.id, ROOT_OBJECT));
         self.send_call(offer.account, Call { is_pre_admitted: false, ..call });

@@ -8,6 +8,8 @@ use kenvat_protocol::message::{ObjectReference, ReplyTarget};
 use kenvat_protocol::settlement_feed::decode_amount;
 use kenvat_protocol::{AccountId, VatId};
 
+use crate::extension::Extension;
+
 /// An offer weighs 1 for each started multiple of this many bytes of its record.
 pub const BYTES_PER_WEIGHT: usize = 256;
 
@@ -89,6 +91,7 @@ pub struct Offer {
     pub has_journal: bool,
     /// A ledger up to 0.2.0 sends none, and would refuse those of the offers that it pays.
     pub origin: Option<Origin>,
+    pub extension: Option<Box<Extension>>,
 }
 
 #[inline]
@@ -109,6 +112,11 @@ impl Offer {
     /// Returns the attested id of the ledger from which `want` must come.
     pub fn get_want_ledger(&self) -> VatId {
         self.destination.vat.get_ledger_vat()
+    }
+
+    #[inline]
+    pub fn get_subject(&self) -> Option<&str> {
+        self.extension.as_ref()?.subject.as_deref()
     }
 
     pub fn is_delegated(&self) -> bool {
@@ -157,6 +165,7 @@ impl Offer {
         self.origin.inspect(|origin| origin.encode(output));
         encode_amount(&self.give, output);
         encode_amount(&self.want, output);
+        self.extension.iter().for_each(|extension| extension.encode(output));
         output.extend_from_slice(self.data.as_bytes());
     }
 
@@ -178,6 +187,7 @@ impl Offer {
             origin: has_flag(FLAG_HAS_ORIGIN).then(|| Origin::decode(reader)).transpose()?,
             give: decode_amount(has_flag(FLAG_GIVES_ITEMS), reader)?,
             want: decode_amount(has_flag(FLAG_WANTS_ITEMS), reader)?,
+            extension: Extension::decode(reader)?,
             data: decode_payload(reader.remaining(), &mut []).map_err(create_data_error)?,
             is_refusal_sent: has_flag(FLAG_IS_REFUSAL_SENT),
             is_agent_deleted: has_flag(FLAG_IS_AGENT_DELETED),

@@ -279,6 +279,7 @@ impl Shard {
             self.renew_input_count(context.runtime, now);
             if !self.services.vats.is_paused() {
                 self.sessions.run_maintenance(&mut self.services, context)?;
+                self.deliver_immediate_messages(context)?;
             }
             let is_congested = !self.queued_packets.is_empty()
                 || MAX_SLICE_INPUT_COUNT - remaining_input_count > LONG_SLICE_INPUT_COUNT as i64;

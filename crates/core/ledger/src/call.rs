@@ -55,6 +55,8 @@ pub enum Method {
     GetFacet(Facet),
     CreateSpendingFacet {
         limit: u64,
+        period_us: Option<u64>,
+        subject: Option<String>,
     },
     GetSpendingLimit,
     SetListener(Option<ObjectReference>),
@@ -346,7 +348,7 @@ impl Call {
         }
     }
 
-    pub fn create_policy_request(&self, source: Option<PurseKey>) -> Option<PolicyRequest> {
+    pub fn create_policy_request(&self, source: Option<PurseKey>, subject: Option<String>) -> Option<PolicyRequest> {
         Some(PolicyRequest {
             operation: self.get_policy_operation()?,
             account: self.owner.account.0,
@@ -354,6 +356,7 @@ impl Call {
             amount: self.get_debit_amount().cloned(),
             agent: if let Method::Offer(offer) = &self.method { Some(offer.agent.vat.0) } else { None },
             destination: self.get_route().destination.map(|purse| purse.id),
+            subject,
         })
     }
 

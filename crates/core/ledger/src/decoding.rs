@@ -4,7 +4,7 @@ use kenvat_interface::limits::{MAX_MEMO_BYTES, MAX_METADATA_BYTES, MAX_TIMEOUT_U
 use kenvat_interface::{
     Amount, Decode, Decoder, Error, Handle, IdempotencyKey, Placement as Location, PurseId, Result, Schema, Terms,
 };
-use kenvat_interface::{ensure, format_error};
+use kenvat_interface::{check_facet_terms, ensure, format_error};
 use kenvat_protocol::message::{Message, ObjectReference, Reference, ShardTime};
 use kenvat_protocol::{Role, VatId};
 use smallvec::SmallVec;
@@ -196,9 +196,12 @@ impl<'a> CallDecoder<'a> {
             b"get_read_only_facet" => {
                 with_arguments!(self, "get_read_only_facet" => (ReadOnly, Method::GetFacet(ReadOnly)))
             }
-            b"create_spending_facet" => {
-                with_arguments!(self, "create_spending_facet", limit: u64 => (Full, Method::CreateSpendingFacet { limit }))
-            }
+            b"create_spending_facet" => with_arguments!(
+                self, "create_spending_facet", limit: u64, period_us: Option<u64>, subject: Option<&str> => {
+                    check_facet_terms(period_us, subject)?;
+                    (Full, Method::CreateSpendingFacet { limit, period_us, subject: subject.map(Into::into) })
+                }
+            ),
             b"get_spending_limit" => {
                 with_arguments!(self, "get_spending_limit" => (Spending, Method::GetSpendingLimit))
             }

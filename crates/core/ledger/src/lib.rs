@@ -9,6 +9,7 @@
 //!
 //! Nothing is undone, so every method checks everything before its first change.
 
+mod accounts;
 mod audit;
 mod call;
 mod call_limits;
@@ -44,6 +45,7 @@ use kenvat_protocol::{AccountId, BatchId, OverloadCause, ShardId, VatId};
 use kenvat_shard_state::{Failure, Host};
 use serde::{Deserialize, Serialize};
 
+pub use self::accounts::PursePosition;
 use self::audit::Audit;
 use self::entry::Entry;
 use self::journal::{CongestedFlows, Journals};

@@ -206,7 +206,8 @@ impl Operation<'_> {
             let get_waiting_weight = |scope| self.service.verdicts.get_weight(ledger, scope);
             self.service.store.check_offer_weight(ledger, owner, weight, get_waiting_weight, self.host)?;
         }
-        let request = match call.create_policy_request(purse) {
+        let subject = self.service.store.read_subject(call.get_spending_facet(), account, self.host)?;
+        let request = match call.create_policy_request(purse, subject) {
             Some(request) => {
                 check_restriction(policy, APPROVE_METHOD.as_bytes(), self.host.get_time())?;
                 outgoing::Call::new(policy.clone(), APPROVE_METHOD, &(request,))
@@ -251,8 +252,15 @@ impl Operation<'_> {
             return;
         }
         let operation = PolicyOperation::CreatePurse;
-        let request =
-            PolicyRequest { operation, account: account.0, source: None, amount: None, agent: None, destination: None };
+        let request = PolicyRequest {
+            operation,
+            account: account.0,
+            source: None,
+            amount: None,
+            agent: None,
+            destination: None,
+            subject: None,
+        };
         let (call_id, request) =
             (self.service.allocate_number(), outgoing::Call::new(policy.clone(), APPROVE_METHOD, &(request,)));
         let slot =

@@ -105,12 +105,14 @@ define_tables! {
     ARCHIVED_HOLDS = 131;
     /// `[0, slot index]`: a resident hold.
     RESIDENT_HOLDS = 132;
-    /// `[ledger, account, purse]`: the purse's vat and its token, unless those are the ledger and 0.
+    /// `[account, ledger, purse]`: the purse's vat and its token, unless those are the ledger and 0.
     PURSES_BY_OWNER = 133;
     /// `[vat, (purse % 2^25) / 128]`: nothing, for each page with a purse of that vat.
     LEDGER_PAGES = 134;
     /// `[vat, spending facet]`: its account.
     FACET_ACCOUNTS = 135;
+    /// `[vat, spending facet]`: its period and its subject, if it has either.
+    FACET_TERMS = 200;
     /// `[vat, purse]`: its listener, and who is charged for that.
     PURSE_LISTENERS = 136;
     /// `[ledger, account]`: the account's last overflow purse.
@@ -201,6 +203,8 @@ define_tables! {
     LAST_SERIAL = 35;
     /// `[token hash; 3]`: a token's target.
     TOKENS = 40;
+    /// `[expiry_us, token serial]`: a token whose target expires.
+    TOKEN_EXPIRIES = 201;
     /// `[]`: the last serial of each shard, in the backup whose tokens the last restore has revoked.
     REVOKED_SERIALS = 121;
     /// `[token serial]`: a revoked token whose sessions have not all ended.
@@ -244,6 +248,14 @@ define_tables! {
     EXPORTED_TOKENS = 54;
     /// The entries of [`EXPORTED_TOKENS`] that point to the account's home.
     HOME_TOKENS = 55;
+    /// `[wallet serial, token hash; 2]`: the entries of [`EXPORTED_TOKENS`] that point to a wallet of their account.
+    WALLET_TOKENS = 202;
+    /// `[wallet serial]`: a wallet of an account whose home is on this shard.
+    WALLETS = 203;
+    /// `[account, subject hash; 2]`: the subject and the serial of a wallet.
+    WALLET_SUBJECTS = 204;
+    /// On the root shard, `[account]`: the heir of an account whose deletion has begun.
+    ACCOUNT_HEIRS = 205;
     /// `[call id]`: a built-in method that waits for replies.
     PENDING_CALLS = 56;
     /// On the root shard, `[0, name hash; 2]`: an account's id.

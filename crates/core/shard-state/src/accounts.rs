@@ -11,7 +11,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::keys::GRANTED_BYTES_KEY;
 use crate::storage_allowance::get_granted_bytes;
-use crate::{AccountQuotas, NamedValues, QUEUED_MESSAGE_BYTES, QuotaOverrides, Quotas, StateOverlay, StorageAllowance};
+use crate::{
+    AccountQuotas, AccountStatus, NamedValues, QUEUED_MESSAGE_BYTES, QuotaOverrides, Quotas, StateOverlay,
+    StorageAllowance,
+};
 
 /// Owns the escrows, and is charged for the memory of all system contracts. No real account has this id.
 pub const SYSTEM_ACCOUNT: AccountId = AccountId(0);
@@ -177,6 +180,18 @@ impl Accounts {
     ) -> Result<QuotaOverrides, StateError> {
         self.load_overrides(account, state)?;
         Ok(self.accounts[&account].quotas.as_ref().map(|custom| custom.0.clone()).unwrap_or_default())
+    }
+
+    #[inline]
+    pub fn read_status(
+        &mut self,
+        account: AccountId,
+        state: &mut dyn StateReader,
+    ) -> Result<AccountStatus, StateError> {
+        let Some(record) = self.accounts.get(&account) else {
+            return self.read_account(account, state).and_then(|()| self.read_status(account, state));
+        };
+        Ok(record.quotas.as_ref().map_or(AccountStatus::Enabled, |custom| custom.0.get_status()))
     }
 
     /// Replaces the overrides of the loaded `account`.

@@ -8,7 +8,7 @@ use kenvat_protocol::operator::OrphanedPayout;
 use kenvat_protocol::state::{StateError, StateKey, StateReader};
 use kenvat_protocol::{AccountId, VatId};
 
-use crate::{AccountQuotas, Admission, Quotas, Usage};
+use crate::{AccountQuotas, AccountStatus, Admission, Quotas, Usage};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum VatStatus {
@@ -72,6 +72,10 @@ pub trait Host {
 
     /// Like [`Self::get_quotas`], for [`check_quota`](crate::check_quota).
     fn get_account_quotas(&mut self, account: AccountId) -> Result<AccountQuotas, StateError>;
+
+    fn get_account_status(&mut self, _account: AccountId) -> Result<AccountStatus, StateError> {
+        Ok(AccountStatus::Enabled)
+    }
 
     fn get_usage(&mut self, account: AccountId) -> Result<&Usage, StateError>;
 

@@ -3,6 +3,7 @@
 //! A service runs ahead of the disk. It reaches the rest of its shard only through [`Host`], [`Admission`] and [`MessageSink`],
 //! so it depends on no other service.
 
+mod account_status;
 mod accounts;
 mod admission;
 pub mod batch_limits;
@@ -25,6 +26,7 @@ mod storage_allowance;
 pub mod testing;
 mod value;
 
+pub use self::account_status::AccountStatus;
 pub use self::accounts::{Accounts, SYSTEM_ACCOUNT, Usage, get_account_key, get_overrides_key};
 pub use self::admission::{Admission, MessageSink};
 pub use self::call_checks::{check_restriction, send_attestation};

@@ -7,7 +7,7 @@ use kenvat_protocol::message::{Message, ShardTime};
 use kenvat_protocol::operator::OrphanedPayout;
 use kenvat_protocol::state::{StateError, StateKey, StateReader};
 use kenvat_protocol::{AccountId, Role, Timestamp, VatId, tables};
-use kenvat_shard_state::{AccountQuotas, Admission, Host, MessageSink, Quotas, Usage, VatStatus};
+use kenvat_shard_state::{AccountQuotas, AccountStatus, Admission, Host, MessageSink, Quotas, Usage, VatStatus};
 use rand::Rng;
 
 use crate::execution::turn::TURN_OVERHEAD_FUEL;
@@ -169,6 +169,10 @@ impl Host for ShardHost<'_, '_> {
 
     fn get_account_quotas(&mut self, account: AccountId) -> Result<AccountQuotas, StateError> {
         self.shared.accounts.get_account_quotas(account, self.context.state)
+    }
+
+    fn get_account_status(&mut self, account: AccountId) -> Result<AccountStatus, StateError> {
+        self.shared.accounts.read_status(account, self.context.state)
     }
 
     fn get_usage(&mut self, account: AccountId) -> Result<&Usage, StateError> {

@@ -35,3 +35,4 @@ mod sdk_edge_cases;
 mod seeds;
 mod settlement;
 mod upgrade;
+mod users;

@@ -10,7 +10,12 @@ use kenvat_interface::{
     Amount, AuditReport, Data, Decode, DecodeOwned, Handle, ItemRange, LedgerOptions, NoArguments, OfferView, Outcome,
     Page, Receipt, Result, Status, Supply, Terms,
 };
+use kenvat_kernel::restore::{build_final_batch, read_last_serial};
+use kenvat_protocol::TokenHash;
+use kenvat_protocol::cluster::AdminToken;
 use kenvat_test_market::{HarnessClient, run_audit};
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
 
 pub const FIXTURE: &[u8] = kenvat_modules::SDK_FIXTURE;
 /// The test itself as an agent.
@@ -95,6 +100,27 @@ impl Market {
     pub fn new(options: HarnessOptions) -> Self {
         let mut harness = Harness::new(options);
         Self { home: harness.create_account("alice"), harness, last_offer_key: 0 }
+    }
+
+    /// Does to every shard what a restore does, and opens the home again. All other references of the test end.
+    pub fn restore_all_shards(&mut self) {
+        self.run_until_idle();
+        let cluster = self.harness.cluster();
+        let shards = Vec::from_iter(cluster.shard_ids());
+        shards.iter().for_each(|&shard| cluster.stop_shard(shard));
+        let serials = Vec::from_iter(shards.iter().map(|&shard| read_last_serial(cluster.get_state(shard)).unwrap()));
+        for shard in shards {
+            let mut rng = ChaCha8Rng::seed_from_u64(shard.0.into());
+            let batch = build_final_batch(Some(&serials), cluster.get_state(shard), &mut rng).unwrap();
+            cluster.get_state(shard).apply_batch(&batch.into_bytes()).unwrap();
+            cluster.start_shard(shard);
+        }
+        let admin_token = AdminToken { generation: 1, hash: TokenHash::from_secret(&cluster.admin_token().secret) };
+        cluster.set_admin_token(admin_token);
+        let token = self.harness.cluster().admin_token();
+        let administration = self.open_session(token).unwrap();
+        let token = self.request_token(administration, "rotate_token", &"alice").unwrap();
+        self.home = self.open_session(token).unwrap();
     }
 
     /// Calls a method that has no arguments and must succeed.

@@ -61,6 +61,7 @@ fn cancel_ends_an_offer_before_its_hold_and_a_late_approval_is_ignored() -> Resu
     market.run_until_idle();
     assert_eq!(market.audit_ledger(ledger).hold_count, 0);
     let expected_request = PolicyRequest {
+        subject: None,
         operation: Operation::Offer,
         account: market.get_vat_id(market.home).0,
         source: Some(0),

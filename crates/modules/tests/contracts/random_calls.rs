@@ -75,6 +75,7 @@ enum Parameter {
     SpawnOptions,
     UpgradeOptions,
     CreationOptions,
+    WalletOptions,
     Terms,
     /// Mostly that of an offer to the calling session.
     OfferId,
@@ -121,6 +122,12 @@ const METHODS: &[Method] = &[
     (Home, "lookup", &[Path(Purse)], Some(Purse)),
     (Home, "lookup", &[Path(Contract)], Some(Contract)),
     (Home, "list_directory", &[], None),
+    (Home, "list_purses", &[], None),
+    (Home, "list_offers", &[], None),
+    (Home, "create_wallet", &[WalletOptions, Flag], None),
+    (Home, "get_wallet", &[Name(Home)], None),
+    (Home, "delete_wallet", &[Name(Home)], None),
+    (Home, "list_wallets", &[], None),
     (Control, "describe", &[], None),
     (Control, "get_logs", &[], None),
     (Control, "upgrade", &[UpgradeOptions], None),
@@ -179,6 +186,8 @@ const METHODS: &[Method] = &[
     (Administration, "rotate_token", &[SpareAccountName, TokenHash, Flag], None),
     (Administration, "find_account", &[PredictedId(Role::Account)], None),
     (Administration, "list_accounts", &[], None),
+    (Administration, "set_account_disabled", &[SpareAccountName, Flag], None),
+    (Administration, "delete_account", &[SpareAccountName, SpareAccountName], None),
     (Administration, "get_usage", &[AccountName], None),
     (Administration, "list_vats", &[AccountName, PredictedId(Role::Contract)], None),
     (Administration, "get_vat_logs", &[PredictedId(Role::Contract)], None),
@@ -390,6 +399,11 @@ impl Run {
                 let options =
                     LedgerOptions { policy, ..LedgerOptions::new("test", if number == 0 { ITEMS } else { UNITS }) };
                 Box::new(options.with_partition_count(number.max(1) as u32))
+            }
+            WalletOptions => {
+                let allowance = create_map(vec![("purse", Box::new(self.choose_reference(client, Purse, None)))]);
+                let subject = self.create_value(client, vat, Name(Home));
+                create_map(vec![("subject", subject), ("purses", create_map(vec![("cash", allowance)]))])
             }
             OfferId => Box::new(self.choose_offer(client).map_or(number, |offer| offer.id)),
             Allocations => Box::new(Vec::from_iter((0..=number / 2).filter_map(|_| {

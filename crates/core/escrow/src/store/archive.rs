@@ -194,6 +194,20 @@ impl Archive {
         decode_entries(&host.scan_values(get_id_key(first_id)..=get_id_key(OfferId::MAX), limit)?)
     }
 
+    /// Returns the positions of the first `limit` offers of `account`, from `first` on.
+    pub fn read_account_positions(
+        &self,
+        account: AccountId,
+        first: Position,
+        limit: usize,
+        host: &mut dyn Host,
+    ) -> Result<Vec<Position>, StateError> {
+        let Some(summary) = self.summaries.get(&account) else { return Ok(Vec::new()) };
+        let [first_key, last_key] = [first.max(summary.first_position), (u64::MAX, OfferId::MAX)]
+            .map(|position| get_deadline_key(account, position));
+        Ok(host.scan_values(first_key..=last_key, limit)?.iter().map(|(key, _)| (key.parts[1], key.parts[2])).collect())
+    }
+
     /// Returns the first `limit` ids of the offers to `agent`, from `first_id` on.
     pub fn read_agent_ids(
         &self,

@@ -99,6 +99,12 @@ impl ResidentOffers {
         ids
     }
 
+    /// Returns the deadline and the id of each offer of `account`.
+    pub fn iterate_account_positions(&self, account: AccountId) -> impl Iterator<Item = (u64, OfferId)> {
+        let slots = self.slots.iter().filter(move |slot| slot.account == account && !slot.record.is_empty());
+        slots.map(|slot| (slot.deadline_us, slot.id))
+    }
+
     /// Returns the first offer to `agent` in a slot from `first_index` on, and the index of that slot.
     pub fn find_agent_offer(&self, agent: VatId, first_index: usize) -> Option<(usize, OfferId)> {
         let mut slots = self.slots.iter().enumerate().skip(first_index);

@@ -8,7 +8,6 @@ use kenvat_shard_state::object_ids::{ADMINISTRATION, OPERATOR_ACCOUNT};
 
 use super::BuiltInObjects;
 use crate::home_record::HomeRecord;
-use crate::sessions::insert_token;
 
 const ADMIN_TOKEN_KEY: StateKey = create_key(ADMIN_TOKEN, 0);
 
@@ -41,7 +40,7 @@ impl BuiltInObjects<'_, '_> {
             administration = ObjectReference { object_id, ..administration };
             self.sessions.end_retired_home_sessions(&administration, self.services);
         }
-        insert_token(token.hash, OPERATOR_ACCOUNT, administration, self.services);
+        self.sessions.insert_token((token.hash, 0), OPERATOR_ACCOUNT, administration, self.services);
         self.services.overlay.put_record(ADMIN_TOKEN_KEY, &token);
         Ok(())
     }

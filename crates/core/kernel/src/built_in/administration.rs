@@ -1,7 +1,8 @@
 //! The methods of the administration object. It is also the home of the operator's uploads and tokens.
 
 use super::{
-    Method, accounts, code, control, exported_tokens, ledger_recovery, registry, system_contracts, usage, vat_listing,
+    Method, account_closure, accounts, code, control, exported_tokens, ledger_recovery, registry, system_contracts,
+    usage, vat_listing,
 };
 
 pub const METHODS: &[Method] = &[
@@ -9,6 +10,8 @@ pub const METHODS: &[Method] = &[
     ("find_account", "account", accounts::find_account),
     ("list_accounts", "cursor?", accounts::list_accounts),
     ("rotate_token", "account, token_hash, keep_sessions?", accounts::rotate_token),
+    ("set_account_disabled", "account, is_disabled", account_closure::set_account_disabled),
+    ("delete_account", "account, sweep_to", account_closure::delete_account),
     ("get_usage", "account", usage::get_account_usage),
     ("set_quotas", "account, quotas", usage::set_quotas),
     ("list_vats", "account, cursor?", vat_listing::list_account_vats),
@@ -25,7 +28,7 @@ pub const METHODS: &[Method] = &[
     ("get_escrow", "shard", system_contracts::get_escrow),
     ("set_settlement_retention", "size_bytes", system_contracts::set_settlement_retention),
     ("remove_upload", "code_hash", code::remove_upload),
-    ("export_token", "reference, token_hash, label?", exported_tokens::export_token),
+    ("export_token", "reference, token_hash, label?, expiry_us?", exported_tokens::export_token),
     ("revoke_token", "token_hash", exported_tokens::revoke_token),
     ("list_tokens", "cursor?", exported_tokens::list_tokens),
 ];

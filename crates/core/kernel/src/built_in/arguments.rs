@@ -89,6 +89,7 @@ decode_tuple!();
 decode_tuple!(A);
 decode_tuple!(A B);
 decode_tuple!(A B C);
+decode_tuple!(A B C D);
 
 impl<T: Argument> Argument for Option<T> {
     fn decode(reader: &mut ArgumentReader<'_>) -> Result<Self, Error> {
@@ -204,14 +205,20 @@ impl Argument for VatId {
 /// The name of an account, a named reference or a directory entry.
 pub struct Name(pub String);
 
+impl Name {
+    pub fn check_text(name: &str) -> Result<(), String> {
+        let has_valid_characters = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"._-".contains(&byte));
+        if has_valid_characters && (1..=MAX_NAME_LENGTH).contains(&name.len()) {
+            return Ok(());
+        }
+        Err(format!("name {name:?} must have 1 to {MAX_NAME_LENGTH} characters from A-Z a-z 0-9 . _ -"))
+    }
+}
+
 impl Argument for Name {
     fn decode(reader: &mut ArgumentReader<'_>) -> Result<Self, Error> {
         let name: String = reader.read_argument()?;
-        let has_valid_characters = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"._-".contains(&byte));
-        if has_valid_characters && (1..=MAX_NAME_LENGTH).contains(&name.len()) {
-            return Ok(Self(name));
-        }
-        Err(Error::message(format!("name {name:?} must have 1 to {MAX_NAME_LENGTH} characters from A-Z a-z 0-9 . _ -")))
+        Self::check_text(&name).map(|()| Self(name)).map_err(Error::message)
     }
 }
 

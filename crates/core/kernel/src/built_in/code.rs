@@ -96,8 +96,8 @@ pub enum CodeUse {
 }
 
 #[derive(Serialize, Deserialize)]
-struct UploadRecord {
-    hash: CodeHash,
+pub(super) struct UploadRecord {
+    pub hash: CodeHash,
     size_bytes: u64,
     /// A bitmap by shard id of the shards that keep the module for this upload.
     shard_bitmap: Vec<u8>,
@@ -322,7 +322,7 @@ impl BuiltInObjects<'_, '_> {
         self.delete_upload(account, hash)
     }
 
-    fn delete_upload(&mut self, account: AccountId, hash: CodeHash) -> Result<(), Failure> {
+    pub(super) fn delete_upload(&mut self, account: AccountId, hash: CodeHash) -> Result<(), Failure> {
         let (key, upload) = self.read_upload(account, hash)?;
         let mut record = self.read_account(account)?;
         record.uploaded_bytes -= upload.size_bytes + UPLOAD_OVERHEAD_BYTES;

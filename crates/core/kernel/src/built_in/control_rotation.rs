@@ -95,6 +95,7 @@ impl BuiltInObjects<'_, '_> {
     pub(super) fn resolve_control(&mut self, control: &ObjectReference) -> Result<VatId, Failure> {
         let (vat, generation) = find_controlled_vat(control).expect("only a control facet has these methods");
         let account = self.get_vat_description(vat)?.account;
+        self.services.check_account_enabled(account, self.context)?;
         if generation != self.read_control_generation(account)? {
             let reason = "the control reference was revoked by a rotation of its account's token, or by a forced \
                           salvage; the account's home returns a new one from recover_control";

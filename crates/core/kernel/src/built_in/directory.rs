@@ -63,7 +63,7 @@ impl BuiltInObjects<'_, '_> {
         Ok(())
     }
 
-    fn get_directory_path(&mut self, account: AccountId, name: &str) -> Result<String, Failure> {
+    pub(super) fn get_directory_path(&mut self, account: AccountId, name: &str) -> Result<String, Failure> {
         Ok(format!("{}/{name}", self.read_account(account)?.name))
     }
 
@@ -78,7 +78,11 @@ impl BuiltInObjects<'_, '_> {
     }
 
     pub(super) fn read_directory_entry(&mut self, path: &str) -> MethodResult {
-        Ok(Outcome::Reply(Value::Reference(self.read_named_reference(DIRECTORY, 0, path)?.1)))
+        let (_, reference) = self.read_named_reference(DIRECTORY, 0, path)?;
+        if let Some(owner) = self.find_named_account(path.split('/').next().unwrap_or_default())? {
+            self.services.check_account_enabled(owner.account, self.context)?;
+        }
+        Ok(Outcome::Reply(Value::Reference(reference)))
     }
 
     pub(super) fn list_directory_entries(&mut self, cursor: Cursor) -> MethodResult {

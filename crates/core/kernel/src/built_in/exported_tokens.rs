@@ -2,38 +2,45 @@
 
 use kenvat_ledger::ids::locate_object;
 use kenvat_protocol::abi::ROOT_OBJECT;
-use kenvat_protocol::message::ObjectReference;
+use kenvat_protocol::message::{Message, ObjectReference};
 use kenvat_protocol::state::{StateError, StateKey};
-use kenvat_protocol::tables::{EXPORTED_TOKENS, HOME_TOKENS, TOKEN_REVOCATIONS, create_hash_key};
+use kenvat_protocol::tables::{EXPORTED_TOKENS, HOME_TOKENS, TOKEN_REVOCATIONS, WALLET_TOKENS, create_hash_key};
 use kenvat_protocol::{AccountId, ShardId, TokenHash, VatId};
 use kenvat_shard_state::{Failure, check_quota, check_size};
 use serde::{Deserialize, Serialize};
 
 use super::accounts::AccountRecord;
-use super::peer::Continuation;
+use super::peer::{Caller, Continuation, create_request_message};
 use super::{BuiltInObjects, Call, MethodResult, Outcome, PeerRequest, REPLY_NULL, data_map};
 use crate::home_record::{HomeRecord, create_retired_home_refusal};
-use crate::sessions::{find_token, insert_token};
+use crate::sessions::find_token;
 use crate::work_budget::SCAN_COST;
 
-/// Bounds the work of a rotation, which revokes all of them in one batch.
+/// Bounds the work of a rotation, which revokes all of them in one batch. It applies to the tokens of a wallet too.
 const MAX_HOME_TOKEN_COUNT: usize = 1024;
 /// The label of the token that the operator issues. An account can use it too.
 pub const ISSUED_TOKEN_LABEL: &str = "account";
 
 #[derive(Serialize, Deserialize)]
-struct ExportedToken {
-    hash: TokenHash,
+pub(super) struct ExportedToken {
+    pub hash: TokenHash,
     label: String,
     vat: VatId,
     /// Tells this export from an earlier one with the same hash.
     serial: u64,
     /// The shard that stores the token. Up to version 0.3.0, the record ends before it, and that is the shard of `vat`.
-    #[serde(deserialize_with = "decode_trailing_shard")]
+    #[serde(deserialize_with = "decode_trailing_field")]
     shard: Option<ShardId>,
+    #[serde(deserialize_with = "decode_trailing_field")]
+    expiry_us: Option<u64>,
+    /// The serial number of the target, if that is a wallet of the account.
+    #[serde(deserialize_with = "decode_trailing_field")]
+    wallet: Option<u64>,
 }
 
-fn decode_trailing_shard<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<Option<ShardId>, D::Error> {
+fn decode_trailing_field<'de, D: serde::Deserializer<'de>, T: Deserialize<'de>>(
+    deserializer: D,
+) -> Result<Option<T>, D::Error> {
     Ok(Option::deserialize(deserializer).unwrap_or(None))
 }
 
@@ -46,6 +53,12 @@ struct Revocation {
 
 pub(super) fn create_duplicate_error(hash: TokenHash) -> Failure {
     Failure::new_invalid_argument(format!("token hash {} is already in use", hex::encode(hash.0)))
+}
+
+/// Returns the message with which `shard` tells the home of `account` that a token has expired.
+pub fn create_unlist_message(shard: ShardId, account: AccountId, hash: TokenHash, serial: u64) -> Message {
+    let request = PeerRequest::UnlistRefusedToken { account, hash, serial };
+    create_request_message(shard, Caller { account, reply: None }, account.home_vat().shard(), &request)
 }
 
 impl BuiltInObjects<'_, '_> {
@@ -71,12 +84,16 @@ impl BuiltInObjects<'_, '_> {
         target: ObjectReference,
         label: String,
     ) -> Result<u64, Failure> {
-        let serial = self.services.allocate_serial();
+        let (serial, wallet) = (self.services.allocate_serial(), self.find_own_wallet(account, &target)?);
+        let expiry_us = target.restriction.as_ref().and_then(|restriction| restriction.expiry.get_time_us());
         let (overlay, vat, shard) = (&mut self.services.overlay, target.vat, locate_object(&target));
         overlay.put_record(
             create_hash_key(EXPORTED_TOKENS, account.0, &hash.0),
-            &ExportedToken { hash, label, vat, serial, shard: Some(shard) },
+            &ExportedToken { hash, label, vat, serial, shard: Some(shard), expiry_us, wallet },
         );
+        if let Some(wallet) = wallet {
+            overlay.put_record(create_hash_key(WALLET_TOKENS, wallet, &hash.0), &hash);
+        }
         if vat == account.home_vat() {
             overlay.put_record(create_hash_key(HOME_TOKENS, account.0, &hash.0), &hash);
         }
@@ -106,26 +123,54 @@ impl BuiltInObjects<'_, '_> {
             self.send_request(account, account.home_vat().shard(), &request, None);
             return Err(failure);
         }
-        insert_token(hash, account, target, self.services);
+        self.sessions.insert_token((hash, serial), account, target, self.services);
         Ok(Outcome::Reply(data_map!(shard: self.services.shard.0)))
     }
 
-    /// Does nothing if the token has meanwhile been revoked, or revoked and exported again.
+    /// Unlists a token that its shard has refused, or that has expired. Does nothing if it has meanwhile been revoked, or revoked
+    /// and exported again.
     pub(super) fn unlist_refused_token(&mut self, account: AccountId, hash: TokenHash, serial: u64) -> MethodResult {
         let token = self.read_record::<ExportedToken>(create_hash_key(EXPORTED_TOKENS, account.0, &hash.0))?;
         if token.is_some_and(|token| token.serial == serial) {
             let mut record = self.read_account(account)?;
-            self.unlist_token(account, &mut record, hash);
+            self.unlist_token(account, &mut record, hash)?;
         }
         REPLY_NULL
     }
 
-    fn unlist_token(&mut self, account: AccountId, record: &mut AccountRecord, hash: TokenHash) {
-        for table in [EXPORTED_TOKENS, HOME_TOKENS] {
-            self.services.overlay.delete(create_hash_key(table, account.0, &hash.0));
+    /// Returns the shard of the token, if that was listed.
+    fn unlist_token(
+        &mut self,
+        account: AccountId,
+        record: &mut AccountRecord,
+        hash: TokenHash,
+    ) -> Result<Option<ShardId>, StateError> {
+        let key = create_hash_key(EXPORTED_TOKENS, account.0, &hash.0);
+        let Some(ExportedToken { vat, shard, wallet, .. }) = self.read_record(key)? else { return Ok(None) };
+        let wallet_key = wallet.map(|wallet| create_hash_key(WALLET_TOKENS, wallet, &hash.0));
+        for key in [key, create_hash_key(HOME_TOKENS, account.0, &hash.0)].into_iter().chain(wallet_key) {
+            self.services.overlay.delete(key);
         }
         record.token_count -= 1;
         self.save_account(account, record);
+        Ok(Some(shard.unwrap_or(vat.shard())))
+    }
+
+    /// Unlists the tokens, and has their shards revoke them ahead of this shard's later requests.
+    pub(super) fn revoke_listed_tokens(&mut self, account: AccountId, hashes: Vec<TokenHash>) -> Result<(), Failure> {
+        let mut record = self.read_account(account)?;
+        for hash in hashes {
+            if let Some(shard) = self.unlist_token(account, &mut record, hash)? {
+                self.send_request(account, shard, &PeerRequest::RevokeToken { account, hash }, None);
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn list_wallet_tokens(&mut self, wallet: u64) -> Result<Vec<TokenHash>, StateError> {
+        let range = StateKey::get_prefix_range(WALLET_TOKENS, &[wallet]);
+        let entries = self.services.overlay.scan_records(self.context.state, range, usize::MAX)?;
+        Ok(entries.into_iter().map(|(_, hash)| hash).collect())
     }
 
     fn read_home_tokens(&mut self, account: AccountId) -> Result<Vec<ExportedToken>, StateError> {
@@ -189,7 +234,7 @@ impl BuiltInObjects<'_, '_> {
         record: &mut AccountRecord,
     ) -> Result<(), StateError> {
         for (_, hash) in self.list_home_tokens(account)? {
-            self.unlist_token(account, record, hash);
+            self.unlist_token(account, record, hash)?;
             self.sessions.revoke_token(hash, account, self.services, self.context)?;
         }
         Ok(())
@@ -197,7 +242,17 @@ impl BuiltInObjects<'_, '_> {
 }
 
 pub fn export_token(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> MethodResult {
-    let (target, hash, label): (ObjectReference, TokenHash, Option<String>) = call.decode_arguments()?;
+    let (mut target, hash, label, expiry_us): (ObjectReference, TokenHash, Option<String>, Option<u64>) =
+        call.decode_arguments()?;
+    if let Some(expiry_us) = expiry_us {
+        let time = objects.services.vats.get_time(objects.context.clock);
+        if expiry_us <= time.time_us {
+            let reason =
+                format!("`expiry_us` {expiry_us} is not after the current Unix time of {} microseconds", time.time_us);
+            return Err(Failure::new_invalid_argument(reason));
+        }
+        target = target.attenuate(None, Some(time.create_limit(expiry_us))).expect("only methods can exceed a limit");
+    }
     let account = call.owner_account();
     let mut record = objects.read_account(account)?;
     objects.check_rotated_since_restore(account)?;
@@ -211,6 +266,10 @@ pub fn export_token(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> Me
         // The new token must not be taken for the operator's.
         objects.load_home_record(account)?;
     }
+    if let Some(wallet) = objects.find_own_wallet(account, &target)? {
+        objects.charge_work(call, SCAN_COST);
+        check_size("token count of the wallet", objects.list_wallet_tokens(wallet)?.len() + 1, MAX_HOME_TOKEN_COUNT)?;
+    }
     objects.issue_token(call, account, &mut record, hash, target, label.unwrap_or_default())?;
     Ok(Outcome::Deferred)
 }
@@ -220,15 +279,15 @@ pub fn revoke_token(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> Me
     let account = call.owner_account();
     let mut record = objects.read_account(account)?;
     let revocation_key = create_hash_key(TOKEN_REVOCATIONS, account.0, &hash.0);
-    let (shard, hash) = if let Some(ExportedToken { vat, hash, shard, .. }) =
-        objects.read_record(create_hash_key(EXPORTED_TOKENS, account.0, &hash.0))?
-    {
-        objects.unlist_token(account, &mut record, hash);
-        (shard.unwrap_or(vat.shard()), hash)
+    // The list has only a prefix of each hash as its key.
+    let listed_token = objects.read_record::<ExportedToken>(create_hash_key(EXPORTED_TOKENS, account.0, &hash.0))?;
+    let hash = listed_token.map_or(hash, |token| token.hash);
+    let shard = if let Some(shard) = objects.unlist_token(account, &mut record, hash)? {
+        shard
     } else if let Some(Revocation { shard, .. }) = objects.read_record(revocation_key)? {
         // The token may still work, so a repeat waits for its shard too.
         objects.admit_request(call, shard)?;
-        (shard, hash)
+        shard
     } else {
         return Err(Failure::new_invalid_argument(format!(
             "the account has no token with hash {}",
@@ -250,6 +309,6 @@ pub fn list_tokens(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> Met
         EXPORTED_TOKENS,
         call.owner_account().0,
         cursor,
-        |token: ExportedToken| data_map!(token_hash: hex::encode(token.hash.0), label: token.label, vat: token.vat.get_ledger_vat().0),
+        |token: ExportedToken| data_map!(token_hash: hex::encode(token.hash.0), label: token.label, vat: token.vat.get_ledger_vat().0, expiry_us: token.expiry_us),
     )
 }

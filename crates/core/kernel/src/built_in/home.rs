@@ -1,6 +1,9 @@
 //! The methods of an account's home.
 
-use super::{Method, accounts, code, control, directory, exported_tokens, ledger_recovery, spawn, usage, vat_listing};
+use super::holdings::{HoldingKind, list_holdings};
+use super::{
+    Method, accounts, code, control, directory, exported_tokens, ledger_recovery, spawn, usage, vat_listing, wallets,
+};
 
 pub const METHODS: &[Method] = &[
     ("get_account", "", accounts::get_account),
@@ -20,8 +23,14 @@ pub const METHODS: &[Method] = &[
     ("recover_mint", "ledger", ledger_recovery::request_mint),
     ("revoke_mint", "ledger", ledger_recovery::request_mint),
     ("revoke_purse", "purse", ledger_recovery::revoke_purse),
+    ("list_purses", "cursor?", |objects, call| list_holdings(objects, call, HoldingKind::Purses)),
+    ("list_offers", "cursor?", |objects, call| list_holdings(objects, call, HoldingKind::Offers)),
+    ("create_wallet", "{subject, purses, references?}, replace?", wallets::create_wallet),
+    ("get_wallet", "subject", wallets::get_wallet),
+    ("delete_wallet", "subject", wallets::delete_wallet),
+    ("list_wallets", "cursor?", wallets::list_wallets),
     ("describe", "reference", control::describe_reference),
-    ("export_token", "reference, token_hash, label?", exported_tokens::export_token),
+    ("export_token", "reference, token_hash, label?, expiry_us?", exported_tokens::export_token),
     ("revoke_token", "token_hash", exported_tokens::revoke_token),
     ("list_tokens", "cursor?", exported_tokens::list_tokens),
     ("publish", "name, reference, replace?", directory::publish_reference),

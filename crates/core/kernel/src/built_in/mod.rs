@@ -3,6 +3,7 @@
 //! A method runs when its call is delivered. If it needs another shard, it passes the call on, with the right to reply,
 //! as a [`PeerRequest`]. A method that fails must do so before its first write, because nothing is undone.
 
+mod account_closure;
 mod accounts;
 mod admin_token;
 mod administration;
@@ -12,6 +13,7 @@ mod control;
 mod control_rotation;
 mod directory;
 mod exported_tokens;
+mod holdings;
 mod home;
 mod ledger_creation;
 mod ledger_interface;
@@ -30,6 +32,7 @@ mod system_contracts;
 mod upgrade_requests;
 mod usage;
 mod vat_listing;
+mod wallets;
 
 use std::time::Duration;
 
@@ -44,6 +47,7 @@ use serde::de::DeserializeOwned;
 
 use self::arguments::{Argument, ArgumentReader};
 pub use self::control_rotation::{LOSS_COUNT_KEY, write_control_revocation};
+pub use self::exported_tokens::create_unlist_message;
 use self::peer::{Caller, PeerRequest};
 pub use self::registry::{create_stale_shard_key, register_converted_ledger};
 pub use self::restored_tokens::write_token_revocations;
@@ -182,6 +186,7 @@ impl BuiltInObjects<'_, '_> {
         let methods = match (call.target.vat.role(), call.target.object_id) {
             _ if is_home(call.target) => self.get_home_methods(call.target)?,
             (Some(Role::Kernel), vat_id) if Role::from_vat_id(vat_id) == Some(Role::Contract) => control::METHODS,
+            _ if wallets::is_wallet(call.target) => wallets::METHODS,
             _ => return Err(Failure::new_refusal(Status::InvalidReference, "the target is not a built-in object")),
         };
         let Some(&(name, parameters, handler)) = methods.iter().find(|(name, ..)| name.as_bytes() == method) else {
@@ -208,6 +213,7 @@ impl BuiltInObjects<'_, '_> {
         if self.services.is_retired_home(home, self.context.state)? {
             return Err(create_retired_home_refusal().into());
         }
+        self.services.check_account_enabled(AccountId(home.vat.0), self.context)?;
         Ok(if is_administration { administration::METHODS } else { home::METHODS })
     }
 

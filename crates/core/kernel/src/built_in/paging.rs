@@ -10,7 +10,7 @@ use super::arguments::{Argument, ArgumentReader};
 use super::{BuiltInObjects, Call, MethodResult, Outcome};
 use crate::work_budget::SCAN_COST;
 
-const PAGE_ITEM_COUNT: usize = 256;
+pub(super) const PAGE_ITEM_COUNT: usize = 256;
 
 /// The last two key parts of a page's first entry. Callers see it as hexadecimal text.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]

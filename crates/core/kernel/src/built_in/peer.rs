@@ -9,17 +9,19 @@ use kenvat_protocol::tables::{PENDING_CALLS, create_key};
 use kenvat_protocol::{AccountId, CodeHash, ShardId, Status, TokenHash, VatId};
 use kenvat_shard_state::object_ids::{KERNEL_PEER_OBJECT, get_kernel_vat};
 use kenvat_shard_state::{
-    Admission, Failure, Flow, MessageSink, NamedValues, QuotaOverrides, References, SYSTEM_ACCOUNT, Value,
-    get_content_bytes,
+    AccountStatus, Admission, Failure, Flow, MessageSink, NamedValues, QuotaOverrides, References, SYSTEM_ACCOUNT,
+    Value, get_content_bytes,
 };
 use kenvat_vats::{DrainPolicy, VatCode};
 use serde::{Deserialize, Serialize};
 
+use super::account_closure::Deletion;
 use super::accounts::retry_account;
 use super::code::{CodeSource, CodeTransfer, CodeUse, PendingUpload};
 use super::control::VatOperation;
 use super::control_rotation::PendingRotation;
 use super::directory::NamedReference;
+use super::holdings::{HoldingPage, HoldingRequest};
 use super::paging::Cursor;
 use super::partitions::{PartitionRequest, PartitionTask};
 use super::quota_copy::QuotaCopyRequest;
@@ -27,6 +29,7 @@ use super::registry::RegistryRequest;
 use super::restored_tokens::RequestedToken;
 use super::spawn::VatParameters;
 use super::usage::{QueryScope, UsageQuery};
+use super::wallets::{WalletRequest, WalletTask};
 use super::{BuiltInObjects, Call, MethodResult, Outcome, REPLY_NULL};
 use crate::work_budget::WRITTEN_BYTE_COST;
 
@@ -67,6 +70,10 @@ pub enum PeerRequest {
     Registry(RegistryRequest),
     QuotaCopy(QuotaCopyRequest),
     RetireControls(AccountId),
+    Wallet(WalletRequest),
+    Holdings(HoldingRequest),
+    SetAccountDisabled { account: AccountId, is_disabled: bool },
+    DeleteAccount(Deletion),
 }
 
 /// Returns whether no shard has changed anything for `request` yet. The homes of all shards can send an account's requests
@@ -126,12 +133,16 @@ pub enum Continuation {
     /// Waits for the first turn of a vat of this account, whose control facet gets this generation.
     SpawnWithGeneration(AccountId, u32),
     Rotation(PendingRotation),
+    Wallet(WalletTask),
+    Holdings(HoldingPage),
+    /// Like `UsageQueryWithScope`, but the caller gets null.
+    StatusChange(UsageQuery, QueryScope),
 }
 
 /// A built-in method that waits for replies.
 #[derive(Serialize, Deserialize)]
 pub struct PendingCall {
-    caller: Caller,
+    pub caller: Caller,
     pub continuation: Continuation,
 }
 
@@ -320,6 +331,13 @@ impl BuiltInObjects<'_, '_> {
                 retry_account(self, call, (existing_account, existing_name), name, token_hash)
             }
             PeerRequest::CancelAccount { name, token_hash } => self.cancel_account(&name, token_hash),
+            PeerRequest::Wallet(request) => self.handle_wallet_request(call, request),
+            PeerRequest::Holdings(request) => self.handle_holding_request(call, request),
+            PeerRequest::SetAccountDisabled { account, is_disabled } => {
+                let status = if is_disabled { AccountStatus::Disabled } else { AccountStatus::Enabled };
+                self.set_account_status(call, account, status)
+            }
+            PeerRequest::DeleteAccount(deletion) => self.run_deletion_stage(call, deletion),
             PeerRequest::ReleaseReply(_) => REPLY_NULL,
         }
     }
@@ -372,6 +390,20 @@ impl BuiltInObjects<'_, '_> {
             Continuation::LedgerRecovery(home) => {
                 self.services.pending_pages.remove_call(call_id);
                 self.finish_ledger_recovery(home, pending_call.caller, status, reply)?
+            }
+            Continuation::Wallet(task) => self.continue_wallet_task(task, pending_call.caller, status, reply)?,
+            Continuation::Holdings(page) => {
+                if !self.continue_holding_page(page, pending_call.caller, reply) {
+                    self.save_pending_call(call_id, &pending_call);
+                }
+            }
+            Continuation::StatusChange(query, scope) => {
+                self.extend_usage_query(query, scope, pending_call.caller, (target, &reply.payload))?;
+                if self.continue_usage_query(query, Caller { reply: None, ..pending_call.caller }, &reply.payload) {
+                    self.answer_caller(pending_call.caller, &Value::Null);
+                } else {
+                    self.save_pending_call(call_id, &pending_call);
+                }
             }
             Continuation::OneWayCall(encoded_call) => self.report_one_way_outcome(encoded_call, status, reply)?,
             Continuation::UsageQueryWithScope(query, scope) => {

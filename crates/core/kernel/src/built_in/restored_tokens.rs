@@ -2,7 +2,9 @@
 
 use kenvat_protocol::codec::{decode_value, encode_value};
 use kenvat_protocol::state::{StateError, StateKey, StateReader, WriteBatch};
-use kenvat_protocol::tables::{ACCOUNTS, EXPORTED_TOKENS, HOME_TOKENS, REVOKED_SERIALS, TOKENS, create_key};
+use kenvat_protocol::tables::{
+    ACCOUNTS, EXPORTED_TOKENS, HOME_TOKENS, REVOKED_SERIALS, TOKEN_EXPIRIES, TOKENS, WALLET_TOKENS, create_key,
+};
 use kenvat_protocol::{AccountId, Status, TokenHash};
 use kenvat_shard_state::Failure;
 use kenvat_shard_state::keys::scan_keys;
@@ -39,7 +41,7 @@ pub fn write_token_revocations(
         return Ok(());
     };
     batch.put(REVOKED_SERIALS_KEY, &encode_value(&revoked_serials));
-    for table in [TOKENS, EXPORTED_TOKENS, HOME_TOKENS] {
+    for table in [TOKENS, TOKEN_EXPIRIES, EXPORTED_TOKENS, HOME_TOKENS, WALLET_TOKENS] {
         scan_keys(state, StateKey::get_prefix_range(table, &[]), usize::MAX, |key, _| {
             batch.delete(key);
             Ok(())

@@ -78,7 +78,7 @@ impl BuiltInObjects<'_, '_> {
             ("name_count".into(), record.name_count),
             ("uploaded_bytes".into(), record.uploaded_bytes),
         ];
-        self.start_usage_query(call, account, Some(usage.into()))
+        self.start_usage_query(call, account, Some(usage.into()), false)
     }
 
     pub(super) fn change_quotas(&mut self, call: &Call<'_>, account: AccountId, changes: NamedValues) -> MethodResult {
@@ -91,19 +91,29 @@ impl BuiltInObjects<'_, '_> {
         }
         quotas.0.extend(changes);
         self.set_overrides(account, &quotas)?;
-        self.start_usage_query(call, account, None)
+        self.start_usage_query(call, account, None, false)
     }
 
-    fn start_usage_query(&mut self, call: &Call<'_>, account: AccountId, usage: Option<NamedValues>) -> MethodResult {
+    /// Sends the account's overrides, which contain its status, to every shard. The answer is null.
+    pub(super) fn distribute_status(&mut self, call: &Call<'_>, account: AccountId) -> MethodResult {
+        self.start_usage_query(call, account, None, true)
+    }
+
+    fn start_usage_query(
+        &mut self,
+        call: &Call<'_>,
+        account: AccountId,
+        usage: Option<NamedValues>,
+        is_status_change: bool,
+    ) -> MethodResult {
         self.charge_work(call, MESSAGE_COST * call.shard_count);
         let (quotas, target) = (self.get_overrides(account)?, self.allocate_reply_target());
         let mut query = UsageQuery { missing_reply_count: 0, usage, quotas };
         let mut scope = QueryScope { account, shard_count: 0 };
         self.query_further_shards(&mut query, &mut scope, call.caller, target)?;
-        self.save_pending_call(
-            target.call_id,
-            &PendingCall::new(call, Continuation::UsageQueryWithScope(query, scope)),
-        );
+        let continuation =
+            if is_status_change { Continuation::StatusChange } else { Continuation::UsageQueryWithScope };
+        self.save_pending_call(target.call_id, &PendingCall::new(call, continuation(query, scope)));
         Ok(Outcome::Deferred)
     }
 

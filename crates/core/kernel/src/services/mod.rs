@@ -15,8 +15,8 @@ use kenvat_ledger::LedgerService;
 use kenvat_protocol::message::{Message, ObjectReference};
 use kenvat_protocol::state::{StateError, StateKey, WriteBatch};
 use kenvat_protocol::tables::{KNOWN_SHARD_COUNT, LAST_SERIAL, create_key};
-use kenvat_protocol::{Clock, ShardId, Status};
-use kenvat_shard_state::{OutputGate, Refusal, StateOverlay};
+use kenvat_protocol::{AccountId, Clock, ShardId, Status};
+use kenvat_shard_state::{Failure, OutputGate, Refusal, StateOverlay};
 use kenvat_vats::{Standby, Vats};
 use rand::Rng;
 
@@ -117,6 +117,12 @@ impl Services {
         }
         let method = String::from_utf8_lossy(method);
         Err(Refusal::new(Status::Forbidden, format!("the reference has expired or does not permit method {method:?}")))
+    }
+
+    /// Fails if the operator has disabled or deleted `account`.
+    #[inline]
+    pub fn check_account_enabled(&mut self, account: AccountId, context: &mut Context<'_>) -> Result<(), Failure> {
+        Ok(self.vats.get_account_status(account, &mut context.as_vat_context())?.check_enabled(account)?)
     }
 
     /// Estimates all writes of the open batch.

@@ -110,6 +110,7 @@ impl ActiveSession<'_, '_> {
         handles: &[ClientHandle],
         is_urgent: bool,
     ) -> Result<(), Failure> {
+        self.services.check_account_enabled(self.session.record.token.account, self.context)?;
         let target = self.get_reference(target_slot)?;
         let is_built_in = matches!(target.vat.role(), Some(Role::Kernel | Role::Account));
         check_size(

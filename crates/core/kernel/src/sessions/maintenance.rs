@@ -72,7 +72,11 @@ impl Sessions {
     }
 
     pub fn next_deadline(&self) -> Timestamp {
-        if self.is_cleanup_due() { Timestamp::ZERO } else { self.maintenance.next_sweep_step }
+        if self.is_cleanup_due() {
+            Timestamp::ZERO
+        } else {
+            self.maintenance.next_sweep_step.min(self.token_expiries.next_step)
+        }
     }
 
     pub(super) fn schedule_cleanup(&mut self, services: &Services) {
@@ -88,6 +92,9 @@ impl Sessions {
             let has_written =
                 self.end_revoked_sessions(services, context)? | self.delete_ended_sessions(services, context)?;
             self.maintenance.cleanup_batch = has_written.then_some(services.gate.open_batch()).or(uncommitted_batch);
+        }
+        if self.token_expiries.next_step <= now {
+            self.delete_expired_tokens(services, context)?;
         }
         if self.maintenance.next_sweep_step <= now {
             self.end_expired_sessions(services, context)?;

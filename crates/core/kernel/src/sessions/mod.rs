@@ -10,6 +10,7 @@ mod ownership;
 mod requests;
 mod session;
 mod slots;
+mod token_expiry;
 mod token_usage;
 mod tokens;
 mod usage;
@@ -34,7 +35,8 @@ use self::requests::Sender;
 pub use self::session::send_saved_events;
 use self::session::{EVENT_OVERHEAD_BYTES, Progress, Session, SessionRecord, create_index_key};
 use self::slots::Slots;
-pub use self::tokens::{find_token, insert_token};
+use self::token_expiry::TokenExpiries;
+pub use self::tokens::find_token;
 use crate::Context;
 use crate::services::Services;
 use crate::work_budget::WorkBudget;
@@ -57,6 +59,7 @@ pub struct Sessions {
     last_ended_index: u64,
     committed_batch: BatchId,
     maintenance: Maintenance,
+    token_expiries: TokenExpiries,
     overflows: Overflows,
     /// Slot lookups, refused commands and reads of saved events. An account that exceeds it waits, and is not refused.
     work_budget: WorkBudget,
@@ -100,6 +103,7 @@ impl Sessions {
             revoked_tokens: revoked_tokens.iter().map(|(key, _)| key.parts[0]).collect(),
             committed_batch: BatchId(0),
             maintenance: Maintenance::new(context.clock.now, is_sweep_due),
+            token_expiries: TokenExpiries::default(),
             overflows: Overflows::default(),
             work_budget: WorkBudget::default(),
             buffer: Vec::new(),
@@ -142,7 +146,8 @@ impl Sessions {
         }
         let Self { resident, slots, dirty_indexes, work_budget, buffer, revoked_tokens, .. } = self;
         let Some(session) = resident.get_mut(&id.index()) else { return Ok(None) };
-        let is_valid = !revoked_tokens.contains(&session.record.token.serial);
+        let token = &session.record.token;
+        let is_valid = !revoked_tokens.contains(&token.serial) && !token.has_expired(services, context.clock);
         Ok(is_valid.then_some(ActiveSession { session, slots, dirty_indexes, work_budget, buffer, services, context }))
     }
 
@@ -212,7 +217,11 @@ impl Sessions {
         context: &mut Context<'_>,
     ) -> Result<(VatId, VatId, Party), Failure> {
         let token = find_token(TokenHash::from_secret(token_secret), services, context)?
-            .ok_or_else(|| Failure::new_refusal(Status::Forbidden, "the token is unknown or revoked"))?;
+            .filter(|token| !token.has_expired(services, context.clock))
+            .ok_or_else(|| {
+                Failure::new_refusal(Status::Forbidden, "the token is unknown or revoked, or has expired")
+            })?;
+        services.check_account_enabled(token.account, context)?;
         let (root_vat, party, index_key) =
             (token.target.vat.get_ledger_vat(), token.get_party(), create_index_key(token.serial, key));
         match services.overlay.read_record(context.state, index_key)? {

@@ -50,13 +50,20 @@ pub fn find_token(
     Ok((!services.is_retired_home(&token.target, context.state)?).then_some(token))
 }
 
-/// Saves a token. The caller has checked with [`find_token`] that `hash` is unused.
-pub fn insert_token(hash: TokenHash, account: AccountId, target: ObjectReference, services: &mut Services) {
-    let serial = services.allocate_serial();
-    services.overlay.put_record(create_token_key(hash), &TokenRecord { serial, account, target });
-}
-
 impl Sessions {
+    /// Saves a token that its home has listed under `listed_serial`. The caller has checked with [`find_token`] that `hash` is unused.
+    pub fn insert_token(
+        &mut self,
+        (hash, listed_serial): (TokenHash, u64),
+        account: AccountId,
+        target: ObjectReference,
+        services: &mut Services,
+    ) {
+        let token = TokenRecord { serial: services.allocate_serial(), account, target };
+        services.overlay.put_record(create_token_key(hash), &token);
+        self.schedule_expiry(&token, (hash, listed_serial), services);
+    }
+
     /// Returns a nonzero number that no other token in the cluster shares with that of session `id`, unless that has ended.
     pub fn find_token_id(
         &mut self,
@@ -93,6 +100,7 @@ impl Sessions {
         let token = services.overlay.read_record::<TokenRecord>(context.state, key)?;
         if let Some(token) = token.filter(|token| token.account == account) {
             services.overlay.delete(key);
+            token.get_expiry_key().into_iter().for_each(|key| services.overlay.delete(key));
             self.end_token_sessions(token.serial, services);
         }
         Ok(())

@@ -96,7 +96,8 @@ fn restriction_on_a_home_travels_with_it_and_never_widens() {
     get_usage(&mut harness, root);
     assert_error(harness.call::<()>(root, "spawn", &NoArguments), Status::Forbidden, "spawn");
     harness.advance_time(Duration::from_secs(60));
-    assert_error(harness.call::<()>(root, "get_usage", &NoArguments), Status::Forbidden, "expired");
+    assert_error(harness.call::<()>(widened, "get_usage", &NoArguments), Status::Forbidden, "expired");
+    assert_error(harness.call::<()>(root, "get_usage", &NoArguments), Status::Abandoned, "session");
 }
 
 #[test]

@@ -498,6 +498,7 @@ impl ExportDecoder {
             offer_id,
             owner: AccountId(account).into(),
             spending_facet,
+            period_index: 0,
             is_cancellable,
             is_cancel_sent,
             is_released: false,

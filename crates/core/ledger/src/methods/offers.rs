@@ -5,7 +5,8 @@
 
 use kenvat_interface::limits::MAX_PAGE_ENTRY_COUNT;
 use kenvat_interface::{
-    Amount, EntryKind, Handle, HoldInfo, OfferInfo, OfferState, Outcome, Page, Receipt, SubmittedOffer,
+    Amount, Encode, EntryKind, Handle, HoldInfo, OfferId, OfferInfo, OfferState, Outcome, Page, PurseId, Receipt,
+    SubmittedOffer, Terms,
 };
 use kenvat_protocol::message::{ObjectReference, ReplyTarget};
 use kenvat_protocol::state::StateError;
@@ -32,6 +33,21 @@ const MAX_CANCELLED_OFFER_COUNT: usize = 256;
 
 /// The shard of an offer's escrow, and its id.
 pub type OfferLocation = (ShardId, u64);
+
+/// The arguments of the escrow's `add`. An absent `subject` takes no space.
+#[derive(Encode)]
+#[value(crate = kenvat_interface, positional)]
+struct AddArguments<'a> {
+    id: OfferId,
+    hold: (PurseId, u64),
+    account: u64,
+    agent: Handle,
+    destination: Handle,
+    terms: &'a Terms,
+    origin: (u64, bool),
+    cut_number: u64,
+    subject: Option<String>,
+}
 
 /// Returns the offer key of a `submit_offer`, unless its purse has another offer with that key.
 fn get_keyed_offer_key(id: KeyId) -> u64 {
@@ -144,6 +160,7 @@ impl Operation<'_> {
             offer_id,
             owner,
             spending_facet: source.spending_facet,
+            period_index: source.period_index,
             is_cancellable: terms.is_cancellable != Some(false),
             is_cancel_sent: false,
             is_released: false,
@@ -164,8 +181,17 @@ impl Operation<'_> {
             _ => destination.clone(),
         };
         let (hold, origin) = ((key.purse.id, key.offer_key), (self.host.get_time_us(), owner.is_delegated()));
-        let arguments =
-            (offer_id, hold, owner.account.0, NEXT_REFERENCE, NEXT_REFERENCE, terms, origin, self.service.cut_number());
+        let arguments = AddArguments {
+            id: offer_id,
+            hold,
+            account: owner.account.0,
+            agent: NEXT_REFERENCE,
+            destination: NEXT_REFERENCE,
+            terms,
+            origin,
+            cut_number: self.service.cut_number(),
+            subject: self.service.store.read_subject(source.facet_key(), owner.account, self.host)?,
+        };
         let method = if settings.has_journal() { "add_journaled" } else { "add" };
         let add = outgoing::Call::to_peer(get_escrow_vat(escrow), method, &arguments);
         let add = add.with_object(agent.clone()).with_object(destination).with_reply(reply);
@@ -313,6 +339,7 @@ impl Operation<'_> {
             deadline_us: None,
             account: None,
             is_agent_suspended: None,
+            subject: None,
         };
         if let Some(Hold { amount, escrow, offer_id, is_released, .. }) =
             self.service.store.find_hold(key, self.host)?

@@ -9,6 +9,7 @@ use crate::ids::{Facet, HoldKey, LedgerObject, PurseObject};
 use crate::operation::{Answer, Operation};
 use crate::settings::Settings;
 use crate::steps::{Viewer, Wait};
+use crate::store::require;
 
 impl Operation<'_> {
     /// The decoder has checked that the facet of `target` permits the method.
@@ -53,7 +54,13 @@ impl Operation<'_> {
                 return self.cancel_offer(call, (access, offer_key), settings, clearance);
             }
             Method::GetFacet(facet) => Answer::from_reference(PurseObject { facet, ..target }.to_reference()),
-            Method::CreateSpendingFacet { limit } => {
+            Method::CreateSpendingFacet { limit, period_us, ref subject } => {
+                let may_name_subject = subject.is_none() || !call.owner.is_delegated();
+                require!(
+                    may_name_subject,
+                    Forbidden,
+                    "a token for less than its whole account cannot name a `subject`"
+                );
                 let (account, count) = (call.owner.account, settings.partition_count());
                 if !self.is_registered(call.ledger, account, self.shard())? {
                     return Ok(Progress::Wait(Wait::Registration(call.ledger, account, self.shard())));
@@ -61,6 +68,7 @@ impl Operation<'_> {
                 let partition = purse.get_partition(count);
                 let key =
                     self.service.store.create_spending_facet(purse, limit, partition, count, call.owner, self.host)?;
+                self.service.store.set_facet_terms(key, period_us, subject.clone(), call.owner, self.host)?;
                 Answer::from_reference(PurseObject { key, epoch: 0, facet: Facet::Spending }.to_reference())
             }
             Method::GetSpendingLimit => {

@@ -70,7 +70,7 @@ impl Operation<'_> {
             {
                 Ok(Some(Wait::Balance(source.purse)))
             }
-            result => result.map(|()| None),
+            result => self.check_accounts_enabled(call, result?).map(|()| None),
         }
     }
 

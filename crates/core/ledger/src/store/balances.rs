@@ -2,11 +2,13 @@
 
 use kenvat_interface::limits::{ISSUED_ITEM_CAPACITY, MAX_ITEM_COUNT, MAX_PAGE_ENTRY_COUNT};
 use kenvat_interface::{Amount, ItemRange, Page};
+use kenvat_protocol::AccountId;
 use kenvat_protocol::state::{StateError, StateKey};
 use kenvat_protocol::tables::{ISSUED_ITEM_COUNTS, create_key};
 use kenvat_shard_state::{Failure, Host};
 
 use super::Store;
+use super::facet_terms::{advance_period, read_allowance};
 use super::failures::{FinalFailure, create_closed_refusal, require};
 use super::ids::Access;
 use super::items::{CHUNK_BYTES, ChunkChange, plan_insertion, plan_removal, read_ranges};
@@ -16,7 +18,7 @@ use crate::ids::Owner;
 use crate::ids::{PurseKey, TREASURY};
 
 /// What the issuer pays in advance for each item outside the treasury. It bounds what payouts add beyond their payees' quotas.
-const ISSUED_ITEM_BYTES: u64 = 64;
+pub(super) const ISSUED_ITEM_BYTES: u64 = 64;
 
 /// A debit that has passed all checks.
 struct DebitPlan {
@@ -45,7 +47,7 @@ fn create_shortfall(count: u64, limit_name: &str, limit: Option<u64>) -> Failure
         .into()
 }
 
-fn get_issued_count_key(treasury: PurseKey) -> StateKey {
+pub(super) fn get_issued_count_key(treasury: PurseKey) -> StateKey {
     create_key(ISSUED_ITEM_COUNTS, treasury.vat.0)
 }
 
@@ -75,7 +77,8 @@ impl Store {
         let (row, count) = (self.get_purse_row(source.purse, host)?, amount.count());
         let mut plan = DebitPlan { row, facet: None, chunk_changes: Vec::new() };
         if let Some(facet) = source.facet_key() {
-            plan.facet = Some((facet, self.find_facet_row(facet, host)?.ok_or_else(create_closed_refusal)?));
+            let facet_row = self.find_facet_row(facet, host)?.ok_or_else(create_closed_refusal)?;
+            plan.facet = Some((facet, Row { value: read_allowance((facet, &facet_row), host)?.1, ..facet_row }));
         }
         check_amount_type(row.kind == RowKind::UnitPurse, amount)?;
         if let Some((_, facet_row)) = plan.facet.filter(|(_, facet_row)| count > facet_row.value) {
@@ -97,15 +100,13 @@ impl Store {
         Ok(plan)
     }
 
-    /// Succeeds if [`Self::debit`] would, and the issuer's limits permit it.
-    pub fn check_debit(&mut self, source: Access, amount: &Amount, host: &mut dyn Host) -> Result<(), Failure> {
+    /// Returns the account of the purse if [`Self::debit`] would succeed, and the issuer's limits permit it.
+    pub fn check_debit(&mut self, source: Access, amount: &Amount, host: &mut dyn Host) -> Result<AccountId, Failure> {
         let DebitPlan { row, .. } = self.plan_debit(source, amount, host)?;
-        match amount.items().len() as u64 {
-            item_count @ 1.. if source.purse.id == TREASURY => {
-                check_issued_items((source.purse, &row), item_count, host)
-            }
-            _ => Ok(()),
+        if source.purse.id == TREASURY && !amount.items().is_empty() {
+            check_issued_items((source.purse, &row), amount.count(), host)?;
         }
+        Ok(row.account())
     }
 
     /// Takes `amount` from an open purse, and from the limit of the spending facet. The caller must credit, hold or reserve it.
@@ -115,6 +116,7 @@ impl Store {
     pub fn debit(&mut self, source: Access, amount: &Amount, host: &mut dyn Host) -> Result<(), Failure> {
         let DebitPlan { row, facet, chunk_changes } = self.plan_debit(source, amount, host)?;
         if let Some((facet, facet_row)) = facet {
+            advance_period((facet, &facet_row), host)?;
             self.write_row(facet.into(), &Row { value: facet_row.value - amount.count(), ..facet_row }, host)?;
         }
         match amount {
@@ -186,11 +188,12 @@ impl Store {
         }
     }
 
-    /// Returns all or part of a debit to its purse, and to the limit of the spending facet unless that is closed.
+    /// Returns all or part of a debit to its purse, and to the limit of the spending facet unless that is closed or in a later period.
     #[inline]
     pub fn reverse_debit(&mut self, source: Access, amount: &Amount, host: &mut dyn Host) -> Result<(), StateError> {
         if let Some(facet) = source.facet_key()
             && let Some(row) = self.find_facet_row(facet, host)?
+            && read_allowance((facet, &row), host)?.0 == source.period_index
         {
             self.write_row(facet.into(), &Row { value: row.value.saturating_add(amount.count()), ..row }, host)?;
         }

@@ -45,6 +45,8 @@ pub struct Hold {
     pub offer_id: OfferId,
     pub owner: Owner,
     pub spending_facet: Option<PurseId>,
+    /// See [`Access::period_index`].
+    pub period_index: u32,
     pub is_cancellable: bool,
     pub is_cancel_sent: bool,
     /// Whether `amount` has been paid out or returned, so that it no longer counts in the [totals](super::Totals).
@@ -82,7 +84,7 @@ impl Hold {
     /// Returns the purse and the spending facet that a refund or change returns to.
     #[inline]
     pub fn get_source(&self) -> Access {
-        Access { purse: self.key.purse, spending_facet: self.spending_facet }
+        Access { purse: self.key.purse, spending_facet: self.spending_facet, period_index: self.period_index }
     }
 }
 
@@ -105,6 +107,9 @@ impl SlotRecord for Hold {
         for value in [Some(self.owner.token).filter(|&token| token != 0), self.spending_facet].into_iter().flatten() {
             write_varint(output, value);
         }
+        if self.spending_facet.is_some() {
+            write_varint(output, self.period_index.into());
+        }
         write_amount(output, &self.amount);
         output.extend_from_slice(&self.extension);
     }
@@ -119,6 +124,7 @@ impl SlotRecord for Hold {
         let mut read_optional = |flag| (flags & flag != 0).then(|| reader.read_varint()).transpose();
         let owner = Owner { account, token: read_optional(HAS_TOKEN)?.unwrap_or(0) };
         let spending_facet = read_optional(HAS_SPENDING_FACET)?;
+        let period_index = read_optional(HAS_SPENDING_FACET)?.unwrap_or(0) as u32;
         Ok(Self {
             key,
             amount: read_amount(&mut reader)?,
@@ -126,6 +132,7 @@ impl SlotRecord for Hold {
             offer_id,
             owner,
             spending_facet,
+            period_index,
             is_cancellable: flags & IS_CANCELLABLE != 0,
             is_cancel_sent: flags & IS_CANCEL_SENT != 0,
             is_released: flags & IS_RELEASED != 0,

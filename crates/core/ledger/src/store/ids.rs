@@ -17,6 +17,8 @@ pub const LIST_START_GENERATION: u32 = (1 << GENERATION_BITS) - 1;
 pub struct Access {
     pub purse: PurseKey,
     pub spending_facet: Option<PurseId>,
+    /// The period of the facet's limit that a debit counts against. A refund restores no other.
+    pub period_index: u32,
 }
 
 #[inline]
@@ -53,6 +55,6 @@ impl Access {
 impl From<PurseKey> for Access {
     #[inline]
     fn from(purse: PurseKey) -> Self {
-        Self { purse, spending_facet: None }
+        Self { purse, spending_facet: None, period_index: 0 }
     }
 }

@@ -1,5 +1,7 @@
 //! The purses of an account, and those of a ledger.
 
+use std::ops::RangeInclusive;
+
 use bytes::Bytes;
 use kenvat_interface::{PurseId, PurseInfo};
 use kenvat_protocol::codec::{decode_value, encode_value};
@@ -32,7 +34,7 @@ pub struct OwnedPurse {
 }
 
 fn get_owner_key(ledger: VatId, account: AccountId, id: PurseId) -> StateKey {
-    StateKey::new(PURSES_BY_OWNER, [ledger.0, account.0, id])
+    StateKey::new(PURSES_BY_OWNER, [account.0, ledger.0, id])
 }
 
 /// Returns the vat and the token in the entry `value` of `ledger`. Most entries have the ledger's vat and no token, and are empty.
@@ -104,8 +106,29 @@ impl Store {
         limit: usize,
         host: &mut dyn Host,
     ) -> Result<Vec<OwnedPurse>, StateError> {
-        let entries = host.scan_values(get_range_from(get_owner_key(ledger, account, first_id), 2), limit)?;
+        self.read_owner_entries(get_range_from(get_owner_key(ledger, account, first_id), 2), limit, host)
+    }
+
+    /// As [`Self::list_account_purses`] for all ledgers, by ledger and id from `first` on.
+    pub fn list_all_account_purses(
+        &mut self,
+        account: AccountId,
+        first: (VatId, PurseId),
+        limit: usize,
+        host: &mut dyn Host,
+    ) -> Result<Vec<OwnedPurse>, StateError> {
+        self.read_owner_entries(get_range_from(get_owner_key(first.0, account, first.1), 1), limit, host)
+    }
+
+    fn read_owner_entries(
+        &mut self,
+        range: RangeInclusive<StateKey>,
+        limit: usize,
+        host: &mut dyn Host,
+    ) -> Result<Vec<OwnedPurse>, StateError> {
+        let entries = host.scan_values(range, limit)?;
         let describe_entry = |(owner_key, value): (StateKey, Bytes)| {
+            let ledger = VatId(owner_key.parts[1]);
             let key = PurseKey::new(decode_owner_entry(ledger, &value)?.0, owner_key.parts[2]);
             let create_error = || StateError(format!("the owner index has closed purse {} of vat {}", key.id, key.vat));
             let row = self.find_row(key, host)?.ok_or_else(create_error)?;

@@ -9,11 +9,13 @@
 mod allocation;
 mod balances;
 mod chunk_cache;
+mod facet_terms;
 mod failures;
 mod holds;
 mod ids;
 mod import;
 mod indexes;
+mod inheritance;
 mod items;
 mod keys;
 mod metadata;

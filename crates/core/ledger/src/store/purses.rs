@@ -6,16 +6,17 @@ use kenvat_protocol::message::ObjectReference;
 use kenvat_protocol::state::{StateError, StateKey};
 use kenvat_protocol::tables::{FACET_ACCOUNTS, OVERFLOW_PURSES, PURSE_LISTENERS};
 use kenvat_protocol::{AccountId, VatId};
-use kenvat_shard_state::{Failure, Host};
+use kenvat_shard_state::{AccountStatus, Failure, Host};
 
 use super::Store;
 use super::allocation::count_account_rows;
+use super::facet_terms::{FACET_TERMS_BYTES, get_terms_key, read_allowance};
 use super::failures::{create_closed_refusal, create_revoked_refusal, require};
 use super::ids::Access;
 use super::import::FixedPurse;
 use super::items::CHUNK_BYTES;
 use super::records::{put_record, read_record};
-use super::rows::{HAS_JOURNAL_ENTRIES, HAS_LISTENER, IS_UNAPPROVED, Row, RowKind};
+use super::rows::{HAS_FACET_TERMS, HAS_JOURNAL_ENTRIES, HAS_LISTENER, IS_UNAPPROVED, Row, RowKind};
 use crate::ids::Owner;
 use crate::ids::{
     Epoch, MAX_FIXED_EPOCH, MAX_LOCAL_EPOCH, MAX_REVOCABLE_FIXED_PURSE, PurseKey, TREASURY, is_local_purse,
@@ -76,7 +77,7 @@ pub(super) fn get_purse_kind(is_fungible: bool) -> RowKind {
 }
 
 /// A purse of items also pays for its first chunk, so that a swap of items usually changes no usage.
-fn get_row_bytes(kind: RowKind) -> u64 {
+pub(super) fn get_row_bytes(kind: RowKind) -> u64 {
     if kind == RowKind::ItemPurse { PURSE_BYTES + CHUNK_BYTES } else { PURSE_BYTES }
 }
 
@@ -101,6 +102,10 @@ impl Store {
 
     /// Succeeds if `owner` can have one more purse or spending facet of `ledger` on this shard.
     pub fn check_purse_quota(&mut self, ledger: VatId, owner: Owner, host: &mut dyn Host) -> Result<(), Failure> {
+        // The deletion of an account visits each shard once, so no purse may follow it.
+        if let status @ AccountStatus::Deleted { .. } = host.get_account_status(owner.account)? {
+            status.check_enabled(owner.account)?;
+        }
         let quotas = host.get_quotas(owner.account)?;
         owner.check_bytes_against(PURSE_BYTES, quotas.max_shard_ledger_bytes, host)?;
         owner.check_ledger_quota((ledger, "purses"), (1, quotas.max_purses), |scope| {
@@ -160,6 +165,10 @@ impl Store {
         self.free_row(key.into(), row, host)?;
         count_account_rows(account, key.id, -1, host)?;
         let owner = self.remove_index_entries(key, row, account, host)?;
+        if row.kind == RowKind::SpendingFacet && row.has_flag(HAS_FACET_TERMS) {
+            host.delete_value(get_terms_key(key));
+            owner.charge_bytes(-FACET_TERMS_BYTES.cast_signed(), host)?;
+        }
         owner.charge_usage(key.ledger(), |usage| &mut usage.purse_count, (-1, get_row_bytes(row.kind)), host)
     }
 
@@ -238,15 +247,19 @@ impl Store {
         facet: PurseKey,
         host: &mut dyn Host,
     ) -> Result<Option<SpendingFacet>, StateError> {
-        let row = self.find_facet_row(facet, host)?;
-        Ok(row.map(|row| SpendingFacet { purse: row.get_facet_purse(), epoch: row.epoch, remaining_count: row.value }))
+        let Some(row) = self.find_facet_row(facet, host)? else { return Ok(None) };
+        let (_, remaining_count) = read_allowance((facet, &row), host)?;
+        Ok(Some(SpendingFacet { purse: row.get_facet_purse(), epoch: row.epoch, remaining_count }))
     }
 
     #[inline]
     pub fn resolve_spending_facet(&mut self, facet: PurseKey, host: &mut dyn Host) -> Result<(Access, Purse), Failure> {
-        let SpendingFacet { purse, epoch, .. } =
-            self.find_spending_facet(facet, host)?.ok_or_else(create_closed_refusal)?;
-        Ok((Access { purse, spending_facet: Some(facet.id) }, self.resolve_purse(purse, epoch, host)?))
+        let row = self.find_facet_row(facet, host)?.ok_or_else(create_closed_refusal)?;
+        let (purse, (period_index, _)) = (row.get_facet_purse(), read_allowance((facet, &row), host)?);
+        Ok((
+            Access { purse, spending_facet: Some(facet.id), period_index },
+            self.resolve_purse(purse, row.epoch, host)?,
+        ))
     }
 
     /// Frees a spending facet, also one whose purse is closed or revoked.

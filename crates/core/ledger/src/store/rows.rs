@@ -16,6 +16,8 @@ pub const HAS_LISTENER: u8 = 1 << 2;
 pub const MAY_HAVE_ARCHIVED_HOLDS: u8 = 1 << 3;
 pub const IS_UNAPPROVED: u8 = 1 << 4;
 pub const HAS_JOURNAL_ENTRIES: u8 = 1 << 5;
+/// Only a spending facet has it, and none has [`HAS_LISTENER`].
+pub const HAS_FACET_TERMS: u8 = HAS_LISTENER;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum RowKind {

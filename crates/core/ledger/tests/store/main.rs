@@ -99,6 +99,7 @@ fn create_hold(purse: PurseKey, offer_key: u64, amount: Amount, owner: Owner) ->
         offer_id: offer_key ^ 0x1234_5678_9abc_def0,
         owner,
         spending_facet: None,
+        period_index: 0,
         is_cancellable: true,
         is_cancel_sent: false,
         is_released: false,

@@ -164,14 +164,14 @@ impl Run {
                 Amount::from_items(items)
             }
         };
-        (Access { purse, spending_facet }, amount)
+        (Access { purse, spending_facet, period_index: 0 }, amount)
     }
 
     fn debit(&mut self, source: Access, amount: &Amount) -> bool {
         let Fixture { store, host, .. } = &mut self.fixture;
         let check_result = into_refusal(store.check_debit(source, amount, host));
         let result = into_refusal(store.debit(source, amount, host));
-        assert_eq!(check_result, result);
+        assert_eq!(check_result.map(drop), result);
         assert_eq!(result.clone().map_err(|refusal| refusal.status), self.model.debit(source, amount));
         result.is_ok()
     }

@@ -2,7 +2,9 @@
 
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::{AccountId, Timestamp};
-use kenvat_shard_state::{AccountQuotas, QuotaOverrides, Quotas, StorageAllowance, Usage, get_overrides_key};
+use kenvat_shard_state::{
+    AccountQuotas, AccountStatus, QuotaOverrides, Quotas, StorageAllowance, Usage, get_overrides_key,
+};
 
 use crate::{Shared, VatContext, Vats};
 
@@ -47,6 +49,15 @@ impl Vats {
         let range = get_overrides_key(first_account)..=get_overrides_key(AccountId(u64::MAX));
         let records = self.shared.overlay.scan_records(context.state, range, limit)?;
         Ok(Vec::from_iter(records.into_iter().map(|(key, overrides)| (AccountId(key.parts[0]), overrides))))
+    }
+
+    #[inline]
+    pub fn get_account_status(
+        &mut self,
+        account: AccountId,
+        context: &mut VatContext,
+    ) -> Result<AccountStatus, StateError> {
+        self.shared.accounts.read_status(account, context.state)
     }
 
     pub fn get_quota_overrides(

@@ -60,6 +60,10 @@ define_object! {
         fn list_accounts(cursor: Option<Cursor>) -> ListPage<AccountInfo>;
         /// See also [`Self::replace_token`].
         fn rotate_token(account: u64, token_hash: &str) -> AccountInfo;
+        /// Stops or resumes the account's calls and debits, on every shard.
+        fn set_account_disabled(account: u64, is_disabled: bool) -> ();
+        /// Deletes the account and its contracts. Its purses and mints become those of the account `sweep_to`.
+        fn delete_account(account: u64, sweep_to: u64) -> ();
         fn get_usage(account: u64) -> AccountUsage;
         /// Changes the named quotas, and returns all of them.
         fn set_quotas(account: u64, quotas: &BTreeMap<String, u64>) -> BTreeMap<String, u64>;

@@ -3,7 +3,10 @@
 use std::collections::BTreeMap;
 
 use futures_util::TryFutureExt;
-use kenvat_interface::{ByteString, Decode, Decoder, Encode, Encoder, LedgerOptions, Page};
+use kenvat_interface::{
+    AccountPurse, ByteString, Decode, Decoder, Encode, Encoder, LedgerOptions, OfferInfo, Page, WalletContents,
+    WalletOptions,
+};
 pub use kenvat_protocol::drain::DrainOptions;
 use kenvat_protocol::{ShardId, Token};
 
@@ -142,6 +145,13 @@ pub struct TokenEntry {
     pub token_hash: String,
     pub label: Option<String>,
     pub vat: u64,
+    pub expiry_us: Option<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Decode)]
+#[value(crate = kenvat_interface, extensible)]
+pub struct WalletEntry {
+    pub subject: String,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Decode)]
@@ -176,6 +186,16 @@ define_object! {
         fn revoke_mint(ledger: u64) -> Mint;
         /// Invalidates every reference to a purse that the account created, and returns a new one.
         fn revoke_purse(purse: &Purse) -> Purse;
+        /// Lists the account's purses in all ledgers.
+        fn list_purses(cursor: Option<Cursor>) -> ListPage<AccountPurse>;
+        /// Lists the account's open offers at all agents.
+        fn list_offers(cursor: Option<Cursor>) -> ListPage<OfferInfo>;
+        /// Fails if the subject has a wallet, unless `replace` is true. A replaced wallet keeps its tokens.
+        fn create_wallet(options: &WalletOptions<Reference>, replace: bool) -> Wallet;
+        fn get_wallet(subject: &str) -> Wallet;
+        /// Closes the wallet's spending facets, and revokes its tokens. Its purses stay.
+        fn delete_wallet(subject: &str) -> ();
+        fn list_wallets(cursor: Option<Cursor>) -> ListPage<WalletEntry>;
         fn describe(reference: &Reference) -> VatDescription;
         /// See also [`Self::create_token`].
         fn export_token(reference: &Reference, token_hash: &str, label: Option<&str>) -> ExportedToken;
@@ -186,6 +206,11 @@ define_object! {
         fn unpublish(name: &str) -> ();
         fn lookup(path: &str) -> Reference;
         fn list_directory(cursor: Option<Cursor>) -> ListPage<DirectoryEntry>;
+    }
+
+    /// What an account has given to one end user.
+    pub struct Wallet {
+        fn get_contents() -> WalletContents<Purse, Reference>;
     }
 
     /// The rights of a vat's owner.
@@ -239,6 +264,19 @@ impl Home {
         let (secret, token_hash) = draw_secret();
         self.export_token(reference, &token_hash, label)
             .map_ok(move |token| Token { shard: ShardId(token.shard), secret })
+    }
+
+    /// As [`Self::create_token`]. The token and its sessions end at the Unix time `expiry_us`.
+    pub fn create_expiring_token(
+        &self,
+        reference: &Reference,
+        label: Option<&str>,
+        expiry_us: u64,
+    ) -> impl Future<Output = Result<Token, ClientError>> + Send + use<> {
+        let (secret, token_hash) = draw_secret();
+        self.0
+            .call_typed("export_token", &(reference, token_hash, label, expiry_us))
+            .map_ok(move |token: ExportedToken| Token { shard: ShardId(token.shard), secret })
     }
 }
 

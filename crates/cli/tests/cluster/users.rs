@@ -1,0 +1,48 @@
+//! Wallets and the closure of accounts, through the command line and the Rust client.
+
+use anyhow::Result;
+use kenvat_client::interface::{Amount, LedgerOptions, Supply, Terms, WalletPurse};
+use kenvat_client::objects::Wallet;
+use serde_json::{Value, json};
+
+use crate::fixture::{Fixture, RunCommand, connect_client, create_account};
+
+#[tokio::test(flavor = "multi_thread")]
+async fn wallet_survives_a_failover_and_its_account_is_swept() -> Result<()> {
+    let fixture = Fixture::start(3).await?;
+    let shards = fixture.wait_until_healthy()?;
+    let run_command = |arguments: &str| fixture.build_account_command(arguments).capture_output(true);
+    let treasury =
+        fixture.home.create_ledger(&LedgerOptions::new("coin", Supply::Units(1000))).await?.root.get_treasury().await?;
+    fixture.home.set_reference("ann-coins", &treasury.withdraw(&Amount::Units(100)).await?.0).await?;
+    fixture.home.set_reference("agent", &fixture.spawn_vat(kenvat_modules::SWAP_AGENT, None).await?).await?;
+    let create = "wallet create ann --purse cash=ann-coins --reference sale=agent";
+    fixture.build_account_command(&format!("{create} --limit cahs=1")).assert_fails_with("no --purse does");
+    fixture.build_account_command(&format!("{create} --limit cash=1/day")).assert_fails_with("SECONDS must be");
+    run_command(&format!("{create} --limit cash=30/86400"))?;
+    let (client, token) = (connect_client(&fixture.cluster)?, run_command("wallet token ann")?.trim().parse()?);
+    let wallet = Wallet(client.open_session(&token).await?.root());
+
+    let contents = wallet.get_contents().await?;
+    let WalletPurse { spending, read_only, deposit } = &contents.purses["cash"];
+    let terms = Terms::new(20, 1).with_data(&1).with_timeout(std::time::Duration::from_secs(3600));
+    let offer = spending.submit_offer("1".into(), &contents.references["sale"], deposit, &terms);
+    fixture.cluster.kill_node(shards[wallet.0.vat().shard().0 as usize].leader)?;
+    offer.await?;
+    assert_eq!((spending.get_spending_limit().await?, read_only.get_balance().await?), (10, Amount::Units(80)));
+    let offers: Value = serde_json::from_str(&run_command("account offers --json")?)?;
+    assert_eq!([&offers[0]["subject"], &offers[0]["give"]], [&json!("ann"), &json!(20)]);
+    assert!(run_command("account purses")?.contains("900") && run_command("wallet list")?.contains("ann"));
+
+    let (name, (heir, _)) =
+        (fixture.home.get_account().await?.name, create_account(&fixture.cluster, &client, "estate").await?);
+    fixture.build_admin_command(&format!("account disable {name}")).capture_output(true)?;
+    fixture.build_account_command("wallet list").assert_fails_with("has disabled account");
+    fixture.build_admin_command(&format!("account enable {name}")).capture_output(true)?;
+    run_command("wallet delete ann")?;
+    fixture.build_admin_command(&format!("account delete {name} --sweep-to estate")).capture_output(true)?;
+    let sum_balances =
+        async || anyhow::Ok(heir.list_purses(None).await?.items.iter().filter_map(|purse| purse.balance).sum::<u64>());
+    crate::fixture::wait_until(async || Ok(sum_balances().await? == 1000)).await?;
+    fixture.build_admin_command("audit").capture_output(true).map(drop)
+}

@@ -1,0 +1,49 @@
+//! Lists the open offers of one account, for its home.
+
+use kenvat_interface::{OfferId, OfferInfo};
+use kenvat_protocol::AccountId;
+use kenvat_protocol::state::StateError;
+use kenvat_shard_state::Host;
+
+use crate::Escrow;
+use crate::operation::Operation;
+
+/// A deadline and an offer id, by which the offers of an account are ordered.
+pub type OfferPosition = (u64, OfferId);
+
+impl Escrow {
+    /// The result can still be true for an offer whose end has not committed.
+    pub fn may_have_offers(&self, account: AccountId) -> bool {
+        self.offers.get_usage(account) > 0
+    }
+
+    /// Describes the offers of `account` from `first` on, until they weigh `max_weight`. Returns the position of the next.
+    pub fn list_account_offers(
+        &mut self,
+        (account, first): (AccountId, OfferPosition),
+        max_weight: usize,
+        host: &mut dyn Host,
+    ) -> Result<(Vec<OfferInfo>, Option<OfferPosition>), StateError> {
+        let mut positions = self.offers.archive.read_account_positions(account, first, max_weight + 1, host)?;
+        positions.extend(self.offers.resident.iterate_account_positions(account).filter(|&position| position >= first));
+        if positions.len() > max_weight + 1 {
+            positions.select_nth_unstable(max_weight);
+            positions.truncate(max_weight + 1);
+        }
+        positions.sort_unstable();
+        let (mut infos, mut next_position, mut weight) = (Vec::new(), None, 0);
+        Operation::run(self, host, |operation| {
+            for position @ (_, id) in positions {
+                if weight >= max_weight {
+                    next_position = Some(position);
+                    break;
+                }
+                let Some(stored) = operation.find_offer(id)? else { continue };
+                weight += stored.get_weight() as usize;
+                infos.push(operation.create_info(stored.offer)?);
+            }
+            Ok(())
+        })?;
+        Ok((infos, next_position))
+    }
+}

@@ -1,0 +1,109 @@
+//! What the kernel does with all purses of one account on this shard: it lists them, or gives them to the account's heir.
+//!
+//! A purse changes its account instead of its balance. So no unit moves, no policy or freeze can stop a deletion, and the payouts
+//! and refunds of open offers still arrive.
+
+use kenvat_interface::{AccountPurse, PurseId};
+use kenvat_protocol::state::StateError;
+use kenvat_protocol::{AccountId, VatId};
+use kenvat_shard_state::{AccountStatus, Failure, Host};
+
+use crate::LedgerService;
+use crate::call::Call;
+use crate::ids::{PurseKey, TREASURY};
+use crate::messages::Revocation;
+use crate::operation::Operation;
+use crate::settings::Settings;
+use crate::store::OwnedPurse;
+
+/// A ledger and a purse id, by which the purses of an account are ordered.
+pub type PursePosition = (VatId, PurseId);
+
+fn get_position(purse: &OwnedPurse) -> PursePosition {
+    (purse.key.ledger(), purse.key.id)
+}
+
+impl LedgerService {
+    /// Describes the purses among the next `limit` purses and spending facets of `account`, and returns the position of the next.
+    pub fn list_account_purses(
+        &mut self,
+        (account, first): (AccountId, PursePosition),
+        limit: usize,
+        host: &mut dyn Host,
+    ) -> Result<(Vec<AccountPurse>, Option<PursePosition>), StateError> {
+        let (mut operation, mut entries) = (Operation::new(self, host), Vec::new());
+        let purses = operation.service.store.list_all_account_purses(account, first, limit + 1, operation.host)?;
+        for &OwnedPurse { key, .. } in purses.iter().take(limit) {
+            if let Some(purse) = operation.service.store.find_purse(key, operation.host)? {
+                let (ledger, ledger_name) = (key.ledger().0, operation.get_settings(key.ledger())?.name.clone());
+                entries.push(AccountPurse { ledger, ledger_name, purse: key.id, balance: purse.unit_balance });
+            }
+        }
+        Ok((entries, purses.get(limit).map(get_position)))
+    }
+
+    /// Closes the spending facets and the unused purses among the next `limit` of the deleted `account`, and gives the others to
+    /// its heir. Returns the position of the next. After a refusal, the earlier purses stay swept.
+    pub fn sweep_account_purses(
+        &mut self,
+        (account, first): (AccountId, PursePosition),
+        limit: usize,
+        host: &mut dyn Host,
+    ) -> Result<Option<PursePosition>, Failure> {
+        let mut operation = Operation::new(self, host);
+        let heir = operation.resolve_heir(account)?;
+        let purses = operation.service.store.list_all_account_purses(account, first, limit + 1, operation.host)?;
+        let result = purses.iter().take(limit).try_for_each(|purse| operation.sweep_purse(purse, heir));
+        operation.finish()?;
+        result.map(|()| purses.get(limit).map(get_position))
+    }
+}
+
+impl Operation<'_> {
+    /// Returns `account` unless it is deleted, and otherwise the account that now has its purses. Heirs form no cycle.
+    pub fn resolve_heir(&mut self, mut account: AccountId) -> Result<AccountId, StateError> {
+        while let AccountStatus::Deleted { heir } = self.host.get_account_status(account)? {
+            account = heir;
+        }
+        Ok(account)
+    }
+
+    /// Fails if the operator has disabled the caller's account, or `purse_account`.
+    #[inline]
+    pub fn check_accounts_enabled(&mut self, call: &Call, purse_account: AccountId) -> Result<(), Failure> {
+        let caller = call.owner.account;
+        self.host.get_account_status(caller)?.check_enabled(caller)?;
+        if purse_account != caller {
+            self.host.get_account_status(purse_account)?.check_enabled(purse_account)?;
+        }
+        Ok(())
+    }
+
+    fn sweep_purse(&mut self, &OwnedPurse { key, facet_of, .. }: &OwnedPurse, heir: AccountId) -> Result<(), Failure> {
+        self.service.steps.wake_source(key);
+        if facet_of.is_some() {
+            return self.service.store.close_spending_facet(key, self.host);
+        }
+        if !self.service.steps.has_reservation(key) {
+            match self.service.store.close_purse(key, self.host) {
+                Err(Failure::Refused(_)) => {}
+                result => return result,
+            }
+        }
+        self.inherit_purse(key, heir)
+    }
+
+    /// The old references are revoked, or their holders could spend the heir's purse. A treasury takes its mint along.
+    fn inherit_purse(&mut self, purse: PurseKey, heir: AccountId) -> Result<(), Failure> {
+        let epoch = self.service.store.revoke_purse(purse, self.host)?;
+        self.register_payee(purse.ledger(), heir)?;
+        self.service.store.reassign_purse(purse, heir, self.host)?;
+        let mut settings = self.get_settings(purse.ledger())?;
+        if purse.id == TREASURY {
+            settings = Settings { issuer: heir, mint_epoch: settings.mint_epoch + 1, ..(*settings).clone() }.into();
+            self.store_settings(settings.clone());
+        }
+        let revocation = Revocation { purse, epoch, mint_epoch: settings.mint_epoch };
+        Ok(self.end_revoked_calls(revocation, (heir, self.shard()))?)
+    }
+}
