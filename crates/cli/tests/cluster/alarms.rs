@@ -1,9 +1,12 @@
 //! Problems that leave every shard available, and that `kenvat status` must nevertheless name and fail for.
 
+use std::time::Duration;
+
 use anyhow::Result;
 use serde_json::Value;
+use tokio::time::sleep;
 
-use crate::fixture::{Fixture, RunCommand, wait_until};
+use crate::fixture::{Fixture, RunCommand, ShardHealth, wait_until};
 use crate::swaps::Market;
 
 const DAY_US: i64 = 86_400_000_000;
@@ -68,4 +71,28 @@ async fn names_a_crash_loop_also_while_the_node_is_down() -> Result<()> {
         Ok(problem.is_some_and(|problem| problem["summary"] == "Node 1 is in a crash loop"))
     })
     .await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn node_with_a_flapping_link_leads_nothing_and_status_says_why() -> Result<()> {
+    let fixture = Fixture::start(3).await?;
+    let (cluster, node_index) = (&fixture.cluster, fixture.wait_until_healthy()?[1].leader);
+    let node = cluster.get_node_id(node_index).expect("the node has been ready");
+    wait_until(async || {
+        let partition = cluster.partition_nodes(&[node_index], false)?;
+        sleep(Duration::from_millis(1_200)).await;
+        cluster.heal_partition(partition)?;
+        sleep(Duration::from_millis(1_200)).await;
+        let Some(problem) = find_problem(&fixture, "excluded_leader")? else { return Ok(false) };
+        assert_eq!(problem["summary"], format!("Node {node} leads no shard that another node can lead"));
+        assert!(problem["cause"].to_string().contains("lost contact with it"), "{problem}");
+        Ok(true)
+    })
+    .await?;
+    // A healthy node would have its shards back by now.
+    sleep(Duration::from_secs(3)).await;
+    let is_led_elsewhere = |shard: &ShardHealth| shard.leader.is_some_and(|leader| leader.node() != node);
+    wait_until(async || Ok(fixture.get_shard_health()?.iter().all(is_led_elsewhere))).await?;
+    assert!(find_problem(&fixture, "excluded_leader")?.is_some());
+    Ok(())
 }

@@ -10,6 +10,7 @@ mod control_leader;
 mod cut_clock;
 mod elections;
 mod frame;
+mod liveness;
 mod options;
 mod recurrence;
 mod rounds;
@@ -18,6 +19,7 @@ mod worker;
 
 pub use kenvat_control::{ControlOptions, create_founding_map};
 pub use kenvat_kernel::{JobLane, JobQueues};
+pub use liveness::{HostProbe, MonitorEvent, NodeMonitor};
 pub use options::{RoutingOptions, WorkerOptions};
 pub use recurrence::Recurrence;
 pub use rounds::Round;

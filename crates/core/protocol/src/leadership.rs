@@ -12,6 +12,9 @@ pub enum LeaderExclusion {
     OutsideLeaderZones,
     Cordoned,
     Maintenance,
+    PacketLoss,
+    CpuStarvation,
+    RepeatedOutages,
 }
 
 impl LeaderExclusion {
@@ -26,6 +29,15 @@ impl LeaderExclusion {
             Self::OutsideLeaderZones => "add its zone with `kenvat cluster leader-zones`",
             Self::Cordoned => "when it should lead again, run `kenvat cluster uncordon NODE`",
             Self::Maintenance => "wait until that ends, or run `kenvat cluster maintenance NODE --end`",
+            Self::PacketLoss => {
+                "check its network interface and its switch; it leads again by itself once it has recovered"
+            }
+            Self::CpuStarvation => {
+                "check its CPU quota and what else runs on its machine; it leads again by itself once it has recovered"
+            }
+            Self::RepeatedOutages => {
+                "check its network link, and whether its process is paused; it leads again by itself once it has recovered"
+            }
         }
     }
 }
@@ -37,6 +49,9 @@ impl Display for LeaderExclusion {
             Self::OutsideLeaderZones => "it is outside the leader zones",
             Self::Cordoned => "it is cordoned",
             Self::Maintenance => "it is in maintenance",
+            Self::PacketLoss => "its links lose 2% of their packets or more",
+            Self::CpuStarvation => "it gets at most a quarter of the CPU time that it needs",
+            Self::RepeatedOutages => "most of its peers have lost contact with it three times within 20 s",
         })
     }
 }

@@ -167,6 +167,7 @@ define_metrics! {
     OpenLinks = "open_links", "Open connections to other workers";
     FailedLinks = "failed_links", "Links to other workers that count as failed";
     LinkFailuresTotal = "link_failures_total", "Failures of links to other workers";
+    NodeSilencesTotal = "node_silences_total", "Times that another node's heartbeats were overdue";
     RoundMicroseconds = "round_microseconds", "The length of a round, in which a loaded cluster does a commit and its hops";
     HopsTotal = "hops_total", "Received frames with routed records";
     HopDelayMicrosecondsTotal = "hop_delay_microseconds_total", "Time from sending those frames to reading them, beyond the shortest network delay";

@@ -42,6 +42,8 @@ pub enum LeaderEligibility {
     Healthy,
     /// It keeps its leaderships, because two followers commit without it, but takes no new ones by choice.
     SlowDisk,
+    /// Its node is short of CPU time or has bad links. It hands its leaderships over to replicas that are more eligible.
+    Degraded,
     /// It hands over its leaderships, because it is shutting down or its disk has stalled.
     Resigning,
 }

@@ -1,20 +1,26 @@
-//! The failure detector, which works per pair of workers and serves all their groups.
+//! Which workers are reachable, by their own heartbeats and by those of their nodes. It serves all groups of a pair of workers.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use kenvat_protocol::replica_storage::DiskId;
-use kenvat_protocol::{NodeId, WorkerId};
+use kenvat_protocol::{NodeId, Timestamp, WorkerId};
 
 use crate::Urgency;
 use crate::fencing::Fencing;
 use crate::message::{Heartbeat, LeaderEligibility, Message};
+
+/// A worker of a silent node is unreachable once it has sent nothing for this long itself. Only the link between the
+/// monitors may have failed.
+const CONFIRMATION_DELAY: Duration = Duration::from_millis(50);
 
 /// The workers with which this one shares a group. Any other worker counts as reachable and healthy.
 pub struct Peers {
     timeout: Duration,
     peers: BTreeMap<WorkerId, Peer>,
     lost_nodes: BTreeSet<NodeId>,
+    /// The workers of silent nodes that have sent nothing since that report, and when each becomes unreachable.
+    suspicions: BTreeMap<WorkerId, Timestamp>,
     /// The members of a group have changed, so [`Self::set_peers`] is due.
     pub is_stale: bool,
     /// A peer's reachability or eligibility has changed, so every replica must advance.
@@ -27,6 +33,7 @@ struct Peer {
     silent_duration: Duration,
     /// The time since it was last unreachable.
     reachable_duration: Duration,
+    last_message_at: Timestamp,
     is_link_closed: bool,
     has_sent_message: bool,
     has_partial_message: bool,
@@ -38,6 +45,7 @@ impl Peer {
     const NEW: Self = Self {
         silent_duration: Duration::ZERO,
         reachable_duration: Duration::MAX,
+        last_message_at: Timestamp::ZERO,
         is_link_closed: false,
         has_sent_message: false,
         has_partial_message: false,
@@ -64,6 +72,7 @@ impl Peers {
             timeout,
             peers: BTreeMap::new(),
             lost_nodes: BTreeSet::new(),
+            suspicions: BTreeMap::new(),
             is_stale: false,
             has_changed: false,
             is_heartbeat_due: false,
@@ -135,11 +144,12 @@ impl Peers {
         }
     }
 
-    pub fn record_message(&mut self, from: WorkerId, message: &Message) {
+    pub fn record_message(&mut self, from: WorkerId, message: &Message, now: Timestamp) {
+        self.suspicions.remove(&from);
         // The peer ignores this worker until it learns that its messages arrive again.
         self.is_heartbeat_due |= self.get_peer(from).silent_duration >= self.timeout;
         self.update_peer(from, |peer| {
-            peer.silent_duration = Duration::ZERO;
+            (peer.silent_duration, peer.last_message_at) = (Duration::ZERO, now);
             (peer.is_link_closed, peer.has_sent_message, peer.has_partial_message) = (false, true, false);
             if let Message::Heartbeat(heartbeat) = message {
                 peer.last_heartbeat = *heartbeat;
@@ -147,8 +157,29 @@ impl Peers {
         });
     }
 
-    pub fn record_partial_message(&mut self, from: WorkerId) {
-        self.update_peer(from, |peer| (peer.silent_duration, peer.has_partial_message) = (Duration::ZERO, true));
+    pub fn record_partial_message(&mut self, from: WorkerId, now: Timestamp) {
+        self.suspicions.remove(&from);
+        self.update_peer(from, |peer| {
+            (peer.silent_duration, peer.last_message_at, peer.has_partial_message) = (Duration::ZERO, now, true)
+        });
+    }
+
+    pub fn suspect_node(&mut self, node: NodeId) {
+        let peers = self.peers.iter().filter(|(id, _)| id.node() == node);
+        self.suspicions.extend(peers.map(|(&id, peer)| (id, peer.last_message_at + CONFIRMATION_DELAY)));
+    }
+
+    pub fn next_deadline(&self) -> Timestamp {
+        self.suspicions.values().copied().min().unwrap_or(Timestamp::MAX)
+    }
+
+    /// Makes the suspected peers reach their timeout. The heartbeat tells a peer that can only send.
+    pub fn confirm_suspicions(&mut self, now: Timestamp) {
+        let timeout = self.timeout;
+        for (id, _) in Vec::from_iter(self.suspicions.extract_if(.., |_, deadline| *deadline <= now)) {
+            self.update_peer(id, |peer| peer.silent_duration = peer.silent_duration.max(timeout));
+            self.is_heartbeat_due = true;
+        }
     }
 
     pub fn set_link_closed(&mut self, id: WorkerId, is_closed: bool) {

@@ -32,6 +32,7 @@ pub struct Replicator {
     next_tick: Timestamp,
     has_started: bool,
     is_shutting_down: bool,
+    is_node_degraded: bool,
     has_new_lost_node: bool,
     header_buffer: Vec<u8>,
 }
@@ -73,6 +74,7 @@ impl Replicator {
             active_shards: ShardQueue::default(),
             has_started: false,
             is_shutting_down: false,
+            is_node_degraded: false,
             has_new_lost_node: false,
             header_buffer: Vec::new(),
         }
@@ -182,7 +184,7 @@ impl Replicator {
             Ok((_, Message::Fencing(message))) => self.worker.fencing.handle_message(from, message, now),
             Ok((stamp, _)) if !self.worker.fencing.admit_message(from, stamp, now) => {}
             Ok((_, message)) => {
-                self.worker.peers.record_message(from, &message);
+                self.worker.peers.record_message(from, &message, now);
                 match message {
                     Message::Heartbeat(heartbeat) => {
                         self.worker.fencing.handle_heartbeat(from, heartbeat, storage);
@@ -209,13 +211,24 @@ impl Replicator {
     }
 
     /// Reports that a part of a long message has arrived, behind which the heartbeats of `peer` wait.
-    pub fn handle_link_progress(&mut self, peer: WorkerId) {
-        self.worker.peers.record_partial_message(peer);
+    pub fn handle_link_progress(&mut self, peer: WorkerId, now: Timestamp) {
+        self.worker.peers.record_partial_message(peer, now);
     }
 
     /// Treats `peer` as failed until its link opens or a message from it arrives.
     pub fn handle_link_closed(&mut self, peer: WorkerId) {
         self.worker.peers.set_link_closed(peer, true);
+    }
+
+    /// Reports that the heartbeats of `node` are overdue. Its workers then need not reach the election timeout to be unreachable.
+    /// Pass in the messages that have arrived first, because any later one disproves the report.
+    pub fn handle_silent_node(&mut self, node: NodeId) {
+        self.worker.peers.suspect_node(node);
+    }
+
+    /// While `is_degraded`, this worker leads only groups that have no more eligible replica in sync.
+    pub fn set_node_degraded(&mut self, is_degraded: bool) {
+        self.is_node_degraded = is_degraded;
     }
 
     pub fn next_deadline(&self) -> Timestamp {
@@ -224,7 +237,7 @@ impl Replicator {
             return Timestamp::ZERO;
         }
         let next_timer = self.worker.timers.peek().map_or(Timestamp::MAX, |Reverse((deadline, _))| *deadline);
-        self.next_tick.min(next_timer).min(self.worker.budget.next_deadline())
+        self.next_tick.min(next_timer).min(self.worker.budget.next_deadline()).min(peers.next_deadline())
     }
 
     /// Queues the encoded write batch `data`. It commits after all earlier ones, unless [`Event::LostLeadership`] follows.
@@ -423,7 +436,9 @@ impl Replicator {
         self.worker.fencing.handle_tick(tick_interval, now);
         let disk_eligibility = self.worker.disk.handle_tick(tick_interval);
         if !self.is_shutting_down {
-            self.set_eligibility(disk_eligibility);
+            let node_eligibility =
+                if self.is_node_degraded { LeaderEligibility::Degraded } else { LeaderEligibility::Healthy };
+            self.set_eligibility(disk_eligibility.max(node_eligibility));
         }
         while let Some(shard) = self.active_shards.pop() {
             let context = &mut Context { shard, now, storage, worker: &mut self.worker };
@@ -451,6 +466,7 @@ impl Replicator {
         if peers.is_stale {
             peers.set_peers(self.replicas.values().flat_map(Replica::list_peers).filter(|peer| peer != id).collect());
         }
+        peers.confirm_suspicions(now);
         if std::mem::take(&mut peers.has_changed) {
             self.replicas.keys().for_each(|&shard| self.ready_shards.push(shard));
         }

@@ -103,7 +103,7 @@ impl EventLoop {
             match event {
                 NetworkEvent::LinkOpened(peer) => self.worker.handle_link_opened(peer),
                 NetworkEvent::LinkClosed(peer) => self.worker.handle_link_closed(peer, clock),
-                NetworkEvent::LinkProgress(peer) => self.worker.handle_link_progress(peer),
+                NetworkEvent::LinkProgress(peer) => self.worker.handle_link_progress(peer, clock),
                 NetworkEvent::PeerFrame(peer, frame) => self.worker.handle_peer_frame(peer, frame, clock),
                 NetworkEvent::ClientFrame(connection, frame) => {
                     self.worker.handle_client_frame(connection, frame, clock)
@@ -111,6 +111,7 @@ impl EventLoop {
                 NetworkEvent::ClientClosed(connection) => self.worker.handle_client_closed(connection),
             }
         }
+        self.worker.apply_node_silences();
         Ok(self.worker.check_identity()?)
     }
 
@@ -187,6 +188,7 @@ impl EventLoop {
             Input::DiskCompletion(completion) => self.worker.handle_disk_completion(completion)?,
             Input::JobCompletion => {}
             Input::Call(call) => call(&mut self.worker),
+            Input::Monitor(event) => self.worker.handle_monitor_event(event),
             Input::BeginShutdown => {
                 self.readiness.begin_shutdown();
                 self.worker.begin_shutdown();

@@ -16,6 +16,7 @@ mod mailbox;
 mod membership;
 mod memory_holder;
 mod memory_limit;
+mod monitor;
 mod network;
 mod node;
 mod pacer;

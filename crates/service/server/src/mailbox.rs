@@ -3,6 +3,7 @@
 use std::{io, mem};
 
 use bytes::Bytes;
+use kenvat_node::MonitorEvent;
 use kenvat_node::Worker;
 use kenvat_protocol::WorkerId;
 use kenvat_storage::DiskCompletion;
@@ -26,6 +27,7 @@ pub(crate) enum Input {
     JobCompletion,
     /// Runs on the worker's thread, for another service of the process.
     Call(Box<dyn FnOnce(&mut Worker) + Send>),
+    Monitor(MonitorEvent),
     BeginShutdown,
 }
 

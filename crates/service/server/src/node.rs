@@ -26,6 +26,7 @@ use crate::faults::SlowDisk;
 use crate::mailbox::{Input, Mailbox};
 use crate::membership::{describe_node, join_cluster, update_descriptor};
 use crate::memory_limit::MemoryLimit;
+use crate::monitor::{MonitorInput, MonitorThread};
 use crate::network::{Acceptor, Network};
 use crate::pacer::LoopPacer;
 use crate::process::{get_file_limit, read_clock};
@@ -44,6 +45,7 @@ const LISTEN_BACKLOG: i32 = 4096;
 pub struct Node {
     handle: NodeHandle,
     lifecycle_events: mpsc::Receiver<LifecycleEvent>,
+    monitor_inputs: mpsc::Sender<MonitorInput>,
     config: NodeConfig,
     identity: Identity,
     join_token_hashes: Vec<TokenHash>,
@@ -127,9 +129,11 @@ impl Node {
         let engine = Engine::new(EngineOptions::default());
         let join_token_hashes =
             join_token.derive_request_secrets().map(|secret| TokenHash::from_secret(&secret)).collect();
+        let (monitor_inputs, monitor_receiver) = mpsc::channel();
         let node = Self {
             handle,
             lifecycle_events,
+            monitor_inputs,
             config,
             identity,
             join_token_hashes,
@@ -141,7 +145,7 @@ impl Node {
             reclaims_address,
             faults,
         };
-        node.spawn_threads(socket.into(), polls)?;
+        node.spawn_threads(socket.into(), polls, monitor_receiver)?;
         if has_moved || reclaims_address {
             let (seeds, secrets) = (node.config.seeds.clone(), join_token.derive_request_secrets().collect());
             let (mailboxes, descriptor) = (node.handle.mailboxes.clone(), node.identity.descriptor.clone());
@@ -174,8 +178,11 @@ impl Node {
             let timeout =
                 shutdown_start.map_or(Duration::MAX, |start| shutdown_timeout.saturating_sub(start.elapsed()));
             match self.lifecycle_events.recv_timeout(timeout) {
-                // The send fails only if the saver has panicked, which it reports.
-                Ok(LifecycleEvent::MapChanged(map)) => unsaved_map_count += usize::from(map_sender.send(map).is_ok()),
+                // A send fails only if its receiver has panicked, which that reports.
+                Ok(LifecycleEvent::MapChanged(map)) => {
+                    _ = self.monitor_inputs.send(MonitorInput::Map(map.clone()));
+                    unsaved_map_count += usize::from(map_sender.send(map).is_ok());
+                }
                 Ok(LifecycleEvent::MapsSaved { map_count }) => unsaved_map_count -= map_count,
                 Ok(LifecycleEvent::ShutdownRequested) if shutdown_start.is_none() => {
                     info!("shutting down");
@@ -218,7 +225,12 @@ impl Node {
         Ok(sender)
     }
 
-    fn spawn_threads(&self, listener: TcpListener, polls: Vec<Poll>) -> Result<()> {
+    fn spawn_threads(
+        &self,
+        listener: TcpListener,
+        polls: Vec<Poll>,
+        monitor_inputs: mpsc::Receiver<MonitorInput>,
+    ) -> Result<()> {
         let NodeHandle { id, address, listen_address, tls_material, mailboxes, supervisor, .. } = &self.handle;
         let memory_limit_mib = MemoryLimit::read().map_or(0, |limit| limit.size_bytes) >> 20;
         info!(node = %id, cluster = %self.identity.cluster_id, %address, %listen_address, worker_count = polls.len(), memory_limit_mib, "starting");
@@ -227,12 +239,25 @@ impl Node {
         for ((poll, spare_core), worker_index) in polls.into_iter().zip(spare_cores).zip(0..=u8::MAX) {
             self.spawn_worker(WorkerId::new(*id, worker_index), incarnation, poll, spare_core)?;
         }
-        let acceptor = Acceptor::new(*id, listener, tls_material.build_acceptor_config()?, mailboxes.clone())?;
+        let monitor_mailboxes = self.spawn_monitor(incarnation, monitor_inputs)?;
+        let acceptor =
+            Acceptor::new(*id, listener, tls_material.build_acceptor_config()?, mailboxes.clone(), monitor_mailboxes)?;
         supervisor.spawn_thread("acceptor", || acceptor.run())?;
         [CompileLane::Simple, CompileLane::Complex].into_iter().try_for_each(|lane| {
             let engine = self.engine.clone();
             supervisor.spawn_thread(&format!("compiler-{}", lane as u8), move || run_compile_jobs(&engine, lane))
         })
+    }
+
+    fn spawn_monitor(&self, incarnation: u64, inputs: mpsc::Receiver<MonitorInput>) -> Result<Arc<[Mailbox]>> {
+        let NodeHandle { id, tls_material, mailboxes: worker_mailboxes, supervisor, .. } = self.handle.clone();
+        let (poll, tls_config) = (Poll::new()?, tls_material.build_dialer_config()?);
+        let mailboxes: Arc<[Mailbox]> = Arc::new([Mailbox::new(&poll)?]);
+        let network =
+            Network::new(WorkerId::new(id, 0), poll, mailboxes.clone(), tls_config, self.faults.clone(), &self.config)?;
+        let map = self.identity.initial_map.clone();
+        let thread = MonitorThread::new(network.into_monitor_network(), map, inputs, worker_mailboxes);
+        supervisor.spawn_thread("monitor", move || thread.run(id, incarnation)).map(|()| mailboxes)
     }
 
     fn spawn_worker(&self, id: WorkerId, incarnation: u64, poll: Poll, spare_core: SpareCore) -> Result<()> {
@@ -262,7 +287,7 @@ impl Node {
             .map(|period_us| LoopPacer::new(Duration::from_micros(period_us.into())));
         let readiness = Readiness::new(worker_readiness[usize::from(id.index())].clone());
         let (engine, faults) = (self.engine.clone(), self.faults.clone());
-        let crash_loop = self.crash_loop.clone();
+        let (crash_loop, monitor_inputs) = (self.crash_loop.clone(), self.monitor_inputs.clone());
         let reported_engine = (id.index() == 0).then(|| engine.clone());
         let (address, reclaims_address) = (self.identity.descriptor.address.clone(), self.reclaims_address);
         let saved_map_version = (id.index() == 0).then_some(self.identity.initial_map.version);
@@ -271,6 +296,7 @@ impl Node {
             if let Err(error) = avoid_disk_interrupt_core() {
                 warn!(%error, "cannot set the worker's core affinity");
             }
+            MonitorInput::describe_current_worker().into_iter().for_each(|input| _ = monitor_inputs.send(input));
             // Each worker recovers its log on its own thread, in parallel with the others.
             let mut worker = Worker::new(worker_config, file_system, engine.clone(), read_clock(faults.as_deref()))?;
             if let Some((alarm, duration)) = crash_loop {

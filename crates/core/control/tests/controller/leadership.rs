@@ -128,3 +128,14 @@ fn node_outside_the_leader_zones_leads_in_place_of_a_cordoned_one() {
     cluster.run_seconds(60);
     assert_eq!([1, 2, 3].map(|node| cluster.count_led_shards(NodeId(node))), [0, 6, 6]);
 }
+
+#[test]
+fn unhealthy_node_is_the_last_choice_as_a_leader_until_it_has_recovered() {
+    let mut cluster = TestCluster::with_zones(&[3, 3, 3]);
+    cluster.exclusions.insert(NodeId(1), kenvat_protocol::leadership::LeaderExclusion::PacketLoss);
+    cluster.run_seconds(3);
+    assert_eq!(cluster.count_led_shards(NodeId(1)), 0);
+    cluster.exclusions.clear();
+    cluster.run_seconds(120);
+    assert!(cluster.count_led_shards(NodeId(1)) > 0);
+}

@@ -6,6 +6,6 @@ use super::Worker;
 
 impl Worker {
     pub(super) fn get_leader_exclusion(&self) -> Option<LeaderExclusion> {
-        self.cluster_map().get_leader_exclusion(self.id.node())
+        self.liveness.diagnosis.or_else(|| self.cluster_map().get_leader_exclusion(self.id.node()))
     }
 }

@@ -10,6 +10,7 @@ mod dispatch;
 mod kept_files;
 mod leader_exclusion;
 mod leadership;
+mod liveness;
 mod membership;
 mod operator;
 mod readiness;
@@ -40,6 +41,7 @@ use kenvat_replication::{FencingError, Replicator};
 use kenvat_sandbox::Engine;
 use kenvat_storage::{DiskCompletion, DiskJob, FileSystem, Storage, StorageError};
 use leadership::LedShard;
+use liveness::Liveness;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 use restore::RestoringShard;
@@ -151,6 +153,7 @@ pub struct Worker {
     corrected_senders: HashSet<(WorkerId, ShardId)>,
     disk_reports: DiskReports,
     elections: ElectionHistory,
+    liveness: Liveness,
     /// The alarm of this node's process and those of its peers', each with its end.
     process_alarms: BTreeMap<NodeId, (Alarm, Timestamp)>,
     /// Since when the replicas have been rebuilt, while storage keeps damaged files.
@@ -207,6 +210,7 @@ impl Worker {
             corrected_senders: HashSet::default(),
             disk_reports: DiskReports::default(),
             elections: ElectionHistory::default(),
+            liveness: Liveness::default(),
             process_alarms: BTreeMap::new(),
             rebuilt_since: None,
             next_tick_at: clock.now,
@@ -260,8 +264,8 @@ impl Worker {
     }
 
     /// Reports that a part of a frame has arrived.
-    pub fn handle_link_progress(&mut self, peer: WorkerId) {
-        self.replicator.handle_link_progress(peer);
+    pub fn handle_link_progress(&mut self, peer: WorkerId, clock: Clock) {
+        self.replicator.handle_link_progress(peer, clock.now);
     }
 
     /// Reports a closed connection or a failed attempt to connect.

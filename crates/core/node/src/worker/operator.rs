@@ -18,6 +18,7 @@ impl Worker {
         self.replicator.collect_metrics(&mut metrics);
         self.standby_shards.values().for_each(|shard| shard.standby.collect_metrics(&mut metrics));
         self.router.links.collect_metrics(&mut metrics);
+        metrics.add(Metric::NodeSilencesTotal, self.liveness.silence_count);
         metrics.add(Metric::LedShards, self.led_shards.len() as u64);
         let mut shards = Vec::from_iter(self.led_shards.values().map(|shard| ShardStatus {
             recent_load: shard.kernel.get_recent_load(self.clock.now),

@@ -175,13 +175,16 @@ impl Leader {
         }
     }
 
-    /// A resigning leader cannot wait. An outgoing one waits for the preparation, and any other for stability too.
+    /// A resigning leader cannot wait, and a degraded one only briefly. An outgoing one waits for the preparation, and any
+    /// other for stability too.
     fn is_handover_due(&mut self, successor: WorkerId, log: &ReplicaLog, context: &Context) -> bool {
         let (worker, follower) = (&context.worker, self.find_follower(successor).expect("a successor is a follower"));
         let is_prepared = !follower.confirmation_lifetime.is_zero()
             || follower.preparation_duration >= worker.options.preparation_timeout;
         let is_stable = follower.in_sync_duration >= worker.options.handover_delay;
         worker.eligibility == LeaderEligibility::Resigning
+            || worker.eligibility == LeaderEligibility::Degraded
+                && (is_prepared || follower.preparation_duration >= PREPARATION_INTERVAL)
             || is_prepared && (is_replaced(log.membership(), worker.id) || is_stable && !worker.has_started_handover)
     }
 
@@ -202,6 +205,11 @@ impl Leader {
                 candidates.map(|follower| follower.id).filter(|id| is_resigning || membership.target.contains(id));
             return ids.min_by_key(|&id| (worker.peers.get_eligibility(id), membership.get_preference(id)));
         }
+        if worker.eligibility == LeaderEligibility::Degraded {
+            let ranks = candidates
+                .map(|Follower { id, .. }| (worker.peers.get_eligibility(*id), membership.get_preference(*id), *id));
+            return ranks.min().filter(|rank| rank.0 < worker.eligibility).map(|(.., id)| id);
+        }
         let preferred = candidates.find(|follower| membership.get_preference(follower.id) == 0)?;
         (worker.peers.get_eligibility(preferred.id) == LeaderEligibility::Healthy).then_some(preferred.id)
     }
@@ -215,6 +223,6 @@ fn is_replaced(membership: &Membership, id: WorkerId) -> bool {
 /// Returns whether the group has its target members and its preferred leader, which is willing to stay.
 fn is_settled(membership: &Membership, context: &Context) -> bool {
     membership.get_preference(context.worker.id) == 0
-        && context.worker.eligibility != LeaderEligibility::Resigning
+        && context.worker.eligibility < LeaderEligibility::Degraded
         && membership.is_target_reached()
 }

@@ -36,6 +36,50 @@ fn paused_leader_is_replaced_and_commits_nothing_when_resumed() {
 }
 
 #[test]
+fn leader_on_a_silent_node_is_replaced_before_the_election_timeout() {
+    for can_send in [false, true] {
+        let mut cluster = Cluster::with_one_shard(3);
+        cluster.machines[0].is_paused = !can_send;
+        [1, 2].into_iter().for_each(|index| cluster.block_link(index, 0));
+        cluster.run_for(milliseconds(100));
+        for index in [1, 2] {
+            if can_send { cluster.report_silent_node(0, index) } else { cluster.report_silent_node(index, 0) }
+        }
+        assert!(cluster.measure_stall(seconds(1)) < milliseconds(20), "can_send {can_send}");
+        assert_eq!(cluster.history().election_count(), 2);
+        cluster.machines[0].is_paused = false;
+        cluster.heal_network();
+        cluster.assert_recovery();
+    }
+}
+
+#[test]
+fn silent_node_whose_worker_still_sends_causes_no_election() {
+    let mut cluster = Cluster::with_one_shard(3);
+    for _ in 0..100 {
+        [(0, 1), (0, 2), (1, 0), (2, 0)]
+            .into_iter()
+            .for_each(|(index, silent)| cluster.report_silent_node(index, silent));
+        assert!(cluster.measure_stall(milliseconds(33)) < milliseconds(10));
+    }
+    assert_eq!(cluster.sum_metric("replication_campaigns_total"), 1);
+}
+
+#[test]
+fn degraded_node_leads_only_while_no_other_replica_is_healthy() {
+    let mut cluster = Cluster::with_one_shard(3);
+    for (degraded_indexes, expected_leader) in [(&[0, 1, 2][..], 0), (&[0, 1], 2), (&[0, 2], 1), (&[2], 0)] {
+        cluster.environment.confirms_successors = degraded_indexes == [2];
+        for (index, machine) in cluster.machines.iter_mut().enumerate() {
+            machine.process.as_mut().unwrap().replicator.set_node_degraded(degraded_indexes.contains(&index));
+        }
+        assert!(cluster.measure_stall(milliseconds(1_500)) < milliseconds(30));
+        assert_eq!(cluster.find_leader(SHARD), Some(expected_leader), "{degraded_indexes:?}");
+    }
+    assert_eq!(cluster.history().election_count(), 4);
+}
+
+#[test]
 fn leader_in_a_one_way_partition_is_replaced() {
     for blocked_links in [[(0, 1), (0, 2)], [(1, 0), (2, 0)], [(0, 1), (2, 0)]] {
         let mut cluster = Cluster::with_one_shard(3);
@@ -196,7 +240,13 @@ fn long_message_on_a_slow_link_causes_no_election_and_no_demotion() {
         receivers.iter().for_each(|&index| cluster.block_link(0, index));
         for _ in 0..400 {
             for &index in receivers {
-                cluster.machines[index].process.as_mut().unwrap().replicator.handle_link_progress(get_worker_id(0));
+                let now = cluster.environment.now;
+                cluster.machines[index]
+                    .process
+                    .as_mut()
+                    .unwrap()
+                    .replicator
+                    .handle_link_progress(get_worker_id(0), now);
             }
             cluster.run_for(milliseconds(20));
         }

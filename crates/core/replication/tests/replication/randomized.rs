@@ -55,6 +55,11 @@ impl Scenario {
     fn inject_fault(&mut self) {
         let [worker, peer] = [(); 2].map(|()| self.cluster.random.random_range(0..WORKER_COUNT));
         let shard = ShardId(self.cluster.random.random_range(1..=SHARD_COUNT as u32));
+        // The monitors' results are hints, so any may be wrong.
+        self.cluster.report_silent_node(worker, peer);
+        if let Some(process) = &mut self.cluster.machines[peer].process {
+            process.replicator.set_node_degraded(worker == 0);
+        }
         match self.cluster.random.random_range(0..28) {
             0 | 1 => self.cluster.kill_worker(worker),
             2 => self.cluster.cut_power(worker),
@@ -99,6 +104,7 @@ impl Scenario {
     fn restore_communication(&mut self) {
         self.cluster.heal_network();
         for machine in &mut self.cluster.machines {
+            machine.process.iter_mut().for_each(|process| process.replicator.set_node_degraded(false));
             (machine.is_paused, machine.receives_placements) = (false, true);
             machine.sync_duration = machine.sync_duration.min(milliseconds(200));
         }

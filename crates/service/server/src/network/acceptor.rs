@@ -49,6 +49,8 @@ pub(crate) struct Acceptor {
     listener: TcpListener,
     tls_config: Arc<ServerConfig>,
     mailboxes: Arc<[Mailbox]>,
+    /// It has one element.
+    monitor_mailboxes: Arc<[Mailbox]>,
     /// Tokens only increase, so the first entry is the oldest.
     handshakes: BTreeMap<Token, Handshake>,
     max_handshake_count: usize,
@@ -64,6 +66,7 @@ impl Acceptor {
         listener: std::net::TcpListener,
         tls_config: Arc<ServerConfig>,
         mailboxes: Arc<[Mailbox]>,
+        monitor_mailboxes: Arc<[Mailbox]>,
     ) -> io::Result<Self> {
         listener.set_nonblocking(true)?;
         let mut listener = TcpListener::from_std(listener);
@@ -75,6 +78,7 @@ impl Acceptor {
             listener,
             tls_config,
             mailboxes,
+            monitor_mailboxes,
             handshakes: BTreeMap::new(),
             max_handshake_count: MAX_HANDSHAKE_COUNT.min(get_file_limit() / 8),
             last_token: LISTENER_TOKEN,
@@ -159,7 +163,7 @@ impl Acceptor {
     fn answer_announcement(&mut self, mut stream: FrameStream, frame: &[u8]) -> Result<()> {
         ensure!(stream.tls().peer_certificates().is_some(), "a node must present a certificate of this cluster");
         let Announcement { node, address, .. } = decode_hello(frame)?;
-        for mailbox in self.mailboxes.iter() {
+        for mailbox in self.mailboxes.iter().chain(&*self.monitor_mailboxes) {
             mailbox.send(NetworkInput::AnnouncedAddresses(vec![(node, address.clone())]));
         }
         self.announced_addresses.insert(node, address);
@@ -182,7 +186,7 @@ impl Acceptor {
         ensure!(stream.tls().peer_certificates().is_some(), "a peer must present a certificate of this cluster");
         let hello: PeerHello = decode_hello(hello_frame)?;
         ensure!(hello.to.node() == self.node, "this is node {}, not node {}", self.node, hello.to.node());
-        Ok((hello, self.get_mailbox(hello.to.index())?))
+        Ok((hello, if hello.is_monitor { &self.monitor_mailboxes[0] } else { self.get_mailbox(hello.to.index())? }))
     }
 
     fn hand_over_client(&mut self, mut stream: FrameStream, hello_frame: &[u8]) -> Result<()> {

@@ -33,6 +33,7 @@ pub(super) struct Dialer {
     worker: WorkerId,
     tls_config: Arc<ClientConfig>,
     mailboxes: Arc<[Mailbox]>,
+    pub is_monitor: bool,
     last_dial: DialId,
     lookups: HashMap<String, Lookup>,
     /// Each with its expiry.
@@ -46,6 +47,7 @@ impl Dialer {
             worker,
             tls_config,
             mailboxes,
+            is_monitor: false,
             last_dial,
             lookups: HashMap::default(),
             announced_addresses: HashMap::default(),
@@ -77,7 +79,13 @@ impl Dialer {
         let mut stream =
             FrameStream::new(socket, ClientConnection::new(self.tls_config.clone(), SERVER_NAME.try_into()?)?)?;
         self.last_dial.sequence += 1;
-        let hello = PeerHello { wire_version: WIRE_VERSION, from: self.worker, to: peer, dial: self.last_dial };
+        let hello = PeerHello {
+            wire_version: WIRE_VERSION,
+            from: self.worker,
+            to: peer,
+            dial: self.last_dial,
+            is_monitor: self.is_monitor,
+        };
         stream.queue_frame(&encode_value(&hello));
         Ok(Some(stream))
     }

@@ -18,6 +18,8 @@ pub(crate) struct PeerHello {
     pub from: WorkerId,
     pub to: WorkerId,
     pub dial: DialId,
+    /// Whether the connection is between the monitors of the two nodes.
+    pub is_monitor: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

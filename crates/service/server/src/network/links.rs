@@ -168,7 +168,7 @@ impl Links {
         self.unflushed = unflushed;
     }
 
-    fn get_stream(&mut self, peer: WorkerId) -> Option<&mut FrameStream> {
+    pub fn get_stream(&mut self, peer: WorkerId) -> Option<&mut FrameStream> {
         self.links.get_mut(&peer)?.stream.as_mut()
     }
 
@@ -267,7 +267,7 @@ impl Links {
         link.queued_bytes = 0;
         link.is_open = true;
         self.peer_last_dials.insert(peer, peer_last_dial);
-        if mem::take(&mut link.failure_count) > 0 {
+        if mem::take(&mut link.failure_count) > 0 && !self.dialer.is_monitor {
             info!(%peer, "link restored");
         }
         self.events.push(NetworkEvent::LinkOpened(peer));
@@ -277,7 +277,7 @@ impl Links {
     /// the peer is back.
     fn fail_link(&mut self, peer: WorkerId, error: &Error, now: Timestamp) {
         let link = self.links.entry(peer).or_default();
-        if link.failure_count == 0 {
+        if link.failure_count == 0 && !self.dialer.is_monitor {
             warn!(%peer, %error, "link failed");
         } else {
             debug!(%peer, %error, "cannot connect");

@@ -134,6 +134,17 @@ impl Network {
         })
     }
 
+    /// Makes the links lead to the other nodes' monitors instead of their workers.
+    pub fn into_monitor_network(mut self) -> Self {
+        self.links.dialer.is_monitor = true;
+        self
+    }
+
+    /// Returns how many packets the current connection to `peer` has retransmitted.
+    pub fn get_retransmission_count(&mut self, peer: WorkerId) -> u32 {
+        self.links.get_stream(peer).map_or(0, |stream| stream.get_retransmission_count())
+    }
+
     pub fn mailbox(&self) -> &Mailbox {
         &self.mailboxes[usize::from(self.worker.index())]
     }

@@ -1,6 +1,7 @@
 //! Frames over TLS over a non-blocking, edge-triggered socket.
 
 use std::io::{self, BufRead, ErrorKind, IoSlice, Read, Write};
+use std::os::fd::AsRawFd;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -65,6 +66,17 @@ impl FrameStream {
         socket
             .set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_IDLE_TIME).with_interval(KEEPALIVE_INTERVAL))?;
         socket.set_tcp_user_timeout(Some(timeout))
+    }
+
+    #[allow(unsafe_code)]
+    pub fn get_retransmission_count(&self) -> u32 {
+        let (socket, mut size_bytes) = (self.socket.as_raw_fd(), size_of::<libc::tcp_info>() as libc::socklen_t);
+        // SAFETY: `tcp_info` holds only integers, and the call writes at most `size_bytes` of it. A failure leaves it zero.
+        unsafe {
+            let mut info: libc::tcp_info = std::mem::zeroed();
+            libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, (&raw mut info).cast(), &raw mut size_bytes);
+            info.tcpi_total_retrans
+        }
     }
 
     pub fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()> {

@@ -85,7 +85,8 @@ impl TestCluster {
         let poll = Poll::new().unwrap();
         let mailboxes: Arc<[Mailbox]> = Arc::new([Mailbox::new(&poll).unwrap()]);
         let acceptor_config = self.tls_material.build_acceptor_config().unwrap();
-        let acceptor = Acceptor::new(id.node(), listener, acceptor_config, mailboxes.clone()).unwrap();
+        let acceptor =
+            Acceptor::new(id.node(), listener, acceptor_config, mailboxes.clone(), mailboxes.clone()).unwrap();
         thread::spawn(|| acceptor.run());
         let dialer_config = self.tls_material.build_dialer_config().unwrap();
         let network = Network::new(id, poll, mailboxes, dialer_config, None, &self.config).unwrap();
@@ -165,7 +166,13 @@ fn build_config(link_timeout: Duration) -> NodeConfig {
 }
 
 fn build_peer_hello() -> PeerHello {
-    PeerHello { wire_version: WIRE_VERSION, from: SECOND, to: FIRST, dial: DialId { incarnation: 1, sequence: 1 } }
+    PeerHello {
+        wire_version: WIRE_VERSION,
+        from: SECOND,
+        to: FIRST,
+        dial: DialId { incarnation: 1, sequence: 1 },
+        is_monitor: false,
+    }
 }
 
 #[test]

@@ -148,6 +148,13 @@ impl Cluster {
         }
     }
 
+    /// Tells worker `index` that the heartbeats of the node of `silent_index` are overdue.
+    pub fn report_silent_node(&mut self, index: usize, silent_index: usize) {
+        if let Some(process) = &mut self.machines[index].process {
+            process.replicator.handle_silent_node(get_worker_id(silent_index).node());
+        }
+    }
+
     pub fn block_link(&mut self, from: usize, to: usize) {
         self.environment.network.blocked_links.insert((get_worker_id(from), get_worker_id(to)));
     }

@@ -1,0 +1,127 @@
+//! The thread of the node's failure detector. It has a connection of its own to each peer, which no other frame delays.
+
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+use std::{fs, iter, mem};
+
+use anyhow::Result;
+use kenvat_node::{FrameSink, HostProbe, MonitorEvent, NodeMonitor};
+use kenvat_protocol::cluster::ClusterMap;
+use kenvat_protocol::{NodeId, WorkerId};
+use procfs::FromRead;
+use procfs::process::Schedstat;
+use tracing::{debug, info, warn};
+
+use crate::mailbox::{Input, Mailbox, Wakeup};
+use crate::network::{Network, NetworkEvent};
+use crate::process::read_monotonic_time;
+use crate::scheduling::request_short_time_slice;
+
+/// The thread reads these at its next heartbeat.
+pub(crate) enum MonitorInput {
+    Map(ClusterMap),
+    /// The file with the scheduler's statistics of a worker thread.
+    WorkerStatistics(PathBuf),
+}
+
+impl MonitorInput {
+    pub fn describe_current_worker() -> Option<Self> {
+        let task = fs::read_link("/proc/thread-self").ok()?;
+        Some(Self::WorkerStatistics(Path::new("/proc").join(task).join("schedstat")))
+    }
+}
+
+pub(crate) struct MonitorThread {
+    /// The monitors address each other as the first workers of their nodes.
+    network: Network,
+    map: ClusterMap,
+    inputs: mpsc::Receiver<MonitorInput>,
+    worker_mailboxes: Arc<[Mailbox]>,
+    statistics_paths: Vec<PathBuf>,
+    /// The workers' total nanoseconds of running and of waiting for a core, at the last sample.
+    scheduling_times_ns: (u64, u64),
+}
+
+impl MonitorThread {
+    pub fn new(
+        network: Network,
+        map: ClusterMap,
+        inputs: mpsc::Receiver<MonitorInput>,
+        worker_mailboxes: Arc<[Mailbox]>,
+    ) -> Self {
+        Self { network, map, inputs, worker_mailboxes, statistics_paths: Vec::new(), scheduling_times_ns: (0, 0) }
+    }
+
+    /// Returns only if polling fails.
+    pub fn run(mut self, node: NodeId, incarnation: u64) -> Result<()> {
+        if let Err(error) = request_short_time_slice() {
+            warn!(%error, "cannot shorten the time slice of the monitor thread");
+        }
+        let mut monitor = NodeMonitor::new(node, incarnation, read_monotonic_time());
+        monitor.set_map(&self.map);
+        loop {
+            // The clock comes first, so that a stall after the poll is not taken for the peers' silence.
+            let now = read_monotonic_time();
+            self.network.wait_for_events(Duration::ZERO, Wakeup::ForPeers)?;
+            self.read_inputs(&mut monitor);
+            for event in self.network.read_sockets(now) {
+                if let NetworkEvent::PeerFrame(peer, frame) = event {
+                    monitor.handle_heartbeat(peer.node(), &frame, now);
+                }
+            }
+            monitor.advance(now, &mut self);
+            while let Some((peer, frame)) = monitor.poll_heartbeat() {
+                self.network.send_peer_frame(WorkerId::new(peer, 0), &frame);
+            }
+            self.network.flush(&self.map, |_| unreachable!("the monitor has no clients"));
+            iter::from_fn(|| monitor.poll_event()).for_each(|event| self.report_event(&event));
+            let deadline = monitor.next_deadline().min(self.network.next_deadline());
+            self.network.wait_for_events(deadline - read_monotonic_time(), Wakeup::ForPeers)?;
+        }
+    }
+
+    fn read_inputs(&mut self, monitor: &mut NodeMonitor) {
+        let mut inputs = Vec::new();
+        self.network.mailbox().take_inputs(&mut inputs);
+        for input in inputs {
+            if let Input::Network(input) = input {
+                self.network.handle_input(input, read_monotonic_time());
+            }
+        }
+        for input in self.inputs.try_iter() {
+            match input {
+                MonitorInput::Map(map) => {
+                    monitor.set_map(&map);
+                    self.map = map;
+                }
+                MonitorInput::WorkerStatistics(path) => self.statistics_paths.push(path),
+            }
+        }
+    }
+
+    fn report_event(&self, event: &MonitorEvent) {
+        match *event {
+            MonitorEvent::Silence { node, is_silent: true } => info!(%node, "a node's heartbeats are overdue"),
+            MonitorEvent::Silence { node, is_silent: false } => debug!(%node, "a node's heartbeats have resumed"),
+            MonitorEvent::Diagnosis(Some(reason)) => warn!(%reason, "this node hands over its leaderships"),
+            MonitorEvent::Diagnosis(None) => info!("this node has recovered, and may lead again"),
+        }
+        self.worker_mailboxes.iter().for_each(|mailbox| mailbox.send(Input::Monitor(event.clone())));
+    }
+}
+
+impl HostProbe for MonitorThread {
+    /// Both are zero on a kernel without scheduler statistics.
+    fn take_scheduling_times(&mut self) -> (Duration, Duration) {
+        let statistics = self.statistics_paths.iter().filter_map(|path| Schedstat::from_file(path).ok());
+        let totals = statistics.fold((0, 0), |sum, worker| (sum.0 + worker.sum_exec_runtime, sum.1 + worker.run_delay));
+        let previous = mem::replace(&mut self.scheduling_times_ns, totals);
+        let get_mean = |total_ns| Duration::from_nanos(total_ns) / self.worker_mailboxes.len() as u32;
+        (get_mean(totals.0.saturating_sub(previous.0)), get_mean(totals.1.saturating_sub(previous.1)))
+    }
+
+    fn get_retransmission_count(&mut self, node: NodeId) -> u32 {
+        self.network.get_retransmission_count(WorkerId::new(node, 0))
+    }
+}
