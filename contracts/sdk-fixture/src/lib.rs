@@ -11,7 +11,7 @@ use core::sync::atomic::{AtomicBool, Ordering};
 use core::time::Duration;
 
 use kenvat::rights::{
-    Agent, CloseReason, MintRef, Offer, OfferId, PolicyRequest, PurseRef, Receipt, RecoveryHomeRef, Terms,
+    Agent, CloseReason, MintRef, Offer, OfferId, Placement, PolicyRequest, PurseRef, Receipt, RecoveryHomeRef, Terms,
 };
 use kenvat::{
     Attestation, CallSet, Contract, Data, Decode, Decoder, Encode, Exported, Forwarder, NoArguments, Reference, Reply,
@@ -236,6 +236,19 @@ impl Fixture {
         purse.submit_offer("offer".into(), &agent, &purse, &terms).await?;
         let receipt = purse.wait_for_receipt("offer".into()).await?;
         Ok((purse, receipt))
+    }
+
+    /// Sends every request that has optional arguments. Returns purses near `neighbor` and at index 1, and a facet of the first.
+    pub async fn use_request_builders(_this: Shared<Self>, mint: MintRef, neighbor: Reference) -> Result<(PurseRef, PurseRef, PurseRef)> {
+        mint.set_policy_exempt(true).await?;
+        let treasury = mint.get_treasury().await?;
+        let near_purse = treasury.withdraw_to(Some("purse".into()), 100, Placement::Near(&neighbor)).await?;
+        let spread_purse = treasury.get_ledger().await?.create_purse_at(Placement::Spread(1)).await?;
+        mint.issue_with_memo(Some("issue".into()), &near_purse, 4, None, "top-up").await?;
+        mint.redeem_with_memo(Some("redeem".into()), &near_purse, 1, "payout").await?;
+        mint.issue_with_memo(None, &spread_purse, 2, None, "bonus").await?;
+        let facet = near_purse.create_spending_facet_with_terms(7, Some(60_000_000), Some("carol")).await?;
+        Ok((near_purse, spread_purse, facet))
     }
 
     /// Revokes `purse` and the mint of its ledger, and returns their replacements.

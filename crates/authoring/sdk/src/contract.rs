@@ -2,7 +2,7 @@
 
 use core::cell::{Cell, OnceCell};
 
-use kenvat_abi::{InputKind, ROOT_OBJECT};
+use kenvat_abi::{InputKind, ROOT_OBJECT, Syscall};
 use kenvat_interface::decode_payload;
 
 use crate::call_id::{Route, decode_id};
@@ -12,6 +12,7 @@ use crate::local::VatLocal;
 use crate::log::{abort_turn, install_panic_hook};
 use crate::object::{call_exported_object, call_object};
 use crate::reply::fail_call;
+use crate::syscall::{get_address, invoke_syscall};
 use crate::waiter;
 use crate::{Call, DecodeOwned, Error, Object, Reply, Response, Result, Shared, Status, task};
 
@@ -175,7 +176,9 @@ fn handle_call<T: Contract>(this: &Shared<T>, input: Input<'_>) {
 #[inline(never)]
 fn reject_call(call: &mut Call<'_>, error: Error) {
     if input::is_in_heap() && error.status() != Status::Application {
-        crate::system::reject_turn(&error);
+        // The kernel undoes the turn and answers the call, unless it has guaranteed that call.
+        let text = error.message().as_bytes();
+        invoke_syscall(Syscall::Reject, &[error.status() as u64, get_address(text), text.len() as u64]);
     }
     fail_call(&mut call.take_reply::<()>(), error);
 }

@@ -2,14 +2,25 @@
 
 use core::cell::Cell;
 
+use crate::input::get_header;
 use crate::local::VatLocal;
 use crate::object::LAST_OBJECT_ID;
-use crate::system::{count_skipped_ids, get_id_epoch};
 use crate::waiter::LAST_ID;
 use crate::{Call, Result, Shared};
 
 /// The epoch of the id counters. An upgrade resets it, so new code skips ids once more on a shard that has had a loss.
 pub static ID_EPOCH: VatLocal<Cell<u32>> = VatLocal::new(Cell::new(0));
+
+/// Returns a random number that changes when the shard is restored or has lost data, and is 0 before that.
+#[inline(always)]
+fn get_id_epoch() -> u32 {
+    get_header().id_epoch
+}
+
+/// Returns how many ids a counter skips at the start of `id_epoch`. It is at most 2^41.
+fn count_skipped_ids(id_epoch: u32) -> u64 {
+    (1 << 32) + (u64::from(id_epoch) << 8)
+}
 
 /// Must precede every new object id and call id.
 #[inline(always)]

@@ -104,12 +104,3 @@ pub fn inspect_payload<T>(function: impl FnOnce(&[u8]) -> T) -> T {
     // SAFETY: see `CURRENT_INPUT`. The payload is only ever borrowed immutably.
     function(unsafe { slice::from_raw_parts(payload, header.payload_length as usize) })
 }
-
-/// Calls `function` while `header` describes the turn's input, which then has no payload to inspect.
-pub fn run_with_header(header: InputHeader, function: impl FnOnce()) {
-    let mut header = InputHeader { handle_count: 0, method_length: 0, payload_length: 0, ..header };
-    let turn_input = CURRENT_INPUT.replace(&raw mut header);
-    // A panic undoes the turn, and with it the change of the pointer.
-    function();
-    CURRENT_INPUT.set(turn_input);
-}

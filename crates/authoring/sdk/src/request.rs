@@ -17,7 +17,7 @@ pub struct Request<'a, A, T> {
     target: &'a Reference,
     method: &'a str,
     arguments: A,
-    pub(crate) flags: u64,
+    flags: u64,
     result_type: PhantomData<fn() -> T>,
 }
 

@@ -1,9 +1,7 @@
 //! The one import of a contract.
 #![allow(unsafe_code)]
 
-use core::mem::MaybeUninit;
-
-use kenvat_abi::{Handle, MAX_READ_RECORD_COUNT, MAX_RECORD_BYTES, OverloadCause, Status, Syscall};
+use kenvat_abi::{Handle, OverloadCause, Status, Syscall};
 
 use crate::cleanup::try_defer_slot;
 use crate::{Error, Result};
@@ -55,16 +53,6 @@ pub fn resolve_own(handle: Handle, method: &str) -> Result<u64> {
     Ok(object_id)
 }
 
-/// Panics outside a system contract.
-pub fn get_object_id(handle: Handle) -> u64 {
-    let mut object_id = 0_u64;
-    let arguments = [handle.kind, handle.value, (&raw mut object_id).expose_provenance() as u64];
-    // SAFETY: the kernel writes one `u64` to the last argument.
-    let result = unsafe { syscall(Syscall::GetObjectId as u32, arguments.as_ptr()) };
-    assert!(result == 0, "the kernel refused to identify an object");
-    object_id
-}
-
 pub fn get_random(output: &mut [u8]) -> i64 {
     let arguments = [output.as_mut_ptr().expose_provenance() as u64, output.len() as u64];
     // SAFETY: the kernel writes within `output`.
@@ -109,38 +97,5 @@ pub fn drop_handle(handle: Handle) {
     }
     if handle.kind == Handle::SLOT {
         drop_slot(handle.value);
-    }
-}
-
-/// Consecutive records of a ledger.
-pub struct RecordBuffer {
-    lengths: [u16; MAX_READ_RECORD_COUNT],
-    /// The first `lengths[index]` bytes of each are initialized. Clearing the rest would cost more than a read.
-    records: [[MaybeUninit<u8>; MAX_RECORD_BYTES]; MAX_READ_RECORD_COUNT],
-}
-
-impl Default for RecordBuffer {
-    #[inline(always)]
-    fn default() -> Self {
-        let records = [const { [MaybeUninit::uninit(); MAX_RECORD_BYTES] }; MAX_READ_RECORD_COUNT];
-        Self { lengths: [0; MAX_READ_RECORD_COUNT], records }
-    }
-}
-
-impl RecordBuffer {
-    /// Reads `count` records from `first_index`, which is at most [`MAX_READ_RECORD_COUNT`].
-    pub fn read_records(&mut self, first_index: u64, count: usize) -> Result {
-        let (lengths, records) = (self.lengths.as_mut_ptr(), self.records.as_mut_ptr());
-        let arguments =
-            [first_index, count as u64, lengths.expose_provenance() as u64, records.expose_provenance() as u64];
-        // SAFETY: the kernel refuses a larger `count`, and writes within the first `count` elements of both arrays.
-        check_result(unsafe { syscall(Syscall::ReadRecords as u32, arguments.as_ptr()) }, "read_records").map(drop)
-    }
-
-    /// Returns the record at `offset` in the last read. It is empty if the record is absent.
-    pub fn get_record(&self, offset: usize) -> &[u8] {
-        let record = &self.records[offset][..self.lengths[offset].into()];
-        // SAFETY: the kernel has initialized as many bytes as it wrote to `lengths`.
-        unsafe { core::slice::from_raw_parts(record.as_ptr().cast(), record.len()) }
     }
 }

@@ -13,7 +13,7 @@ use kenvat_modules::SWAP_AGENT;
 use crate::market::{ITEMS, Ledger, Market, UNITS, assert_error, create_terms};
 
 /// Returns the entries of `purse`, oldest first, and whether older ones are missing.
-fn read_statement(market: &mut Market, purse: Handle) -> (Vec<JournalEntry>, bool) {
+pub fn read_statement(market: &mut Market, purse: Handle) -> (Vec<JournalEntry>, bool) {
     let mut statement: Statement = market.query(purse, "get_statement");
     while let Some(cursor) = statement.next {
         let page: Statement = market.call(purse, "get_statement", &(cursor,)).unwrap();

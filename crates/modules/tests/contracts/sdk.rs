@@ -1,9 +1,11 @@
 use std::time::Duration;
 
-use kenvat_interface::{Data, Decode, Handle, NoArguments, Result, Status};
+use kenvat_interface::{Data, Decode, Handle, NoArguments, Placement, PolicyRequest, Result, Status};
 
+use crate::history::read_statement;
 use crate::ledger_conversion::RELEASED_LEDGERS;
 use crate::market::{FIXTURE, Market, UNITS, assert_error, create_terms};
+use crate::policy::answer_request;
 
 #[derive(Decode)]
 #[value(crate = kenvat_interface, extensible)]
@@ -305,4 +307,39 @@ fn module_says_whether_its_object_ids_can_recur() {
         let module = engine.load_module(code).unwrap();
         assert_eq!(module.find_custom_section(ID_EPOCH_SECTION) == Some(ID_EPOCH_MARKER), is_marked);
     }
+}
+
+#[test]
+fn request_builders_send_keys_placements_memos_and_facet_terms() -> Result {
+    let mut market = Market::default();
+    let contract = market.spawn_fixture().root;
+    // The contract approves nothing, so its own calls only succeed if it has exempted them.
+    let ledger = market.open_ledger_with_policy(UNITS, Some(contract));
+    market.call::<()>(ledger.mint, "enable_journal", &(1000,))?;
+    let creation = market.start_call(ledger.public_facet, "create_purse", &(Placement::<Handle>::Spread(2),));
+    answer_request(&mut market, contract, 0, None);
+    let neighbor: Handle = market.wait_for_reply(creation)?;
+    for request_index in 1..3 {
+        let (near_purse, spread_purse, facet): (Handle, Handle, Handle) =
+            market.call(contract, "use_request_builders", &(ledger.mint, neighbor))?;
+        // The keys make the second round repeat the first.
+        market.assert_balance(near_purse, 103);
+        market.assert_balance(spread_purse, 2);
+        let memos = [near_purse, spread_purse].map(|purse| {
+            Vec::from_iter(read_statement(&mut market, purse).0.into_iter().filter_map(|entry| entry.memo))
+        });
+        assert_eq!(memos, [vec!["top-up", "payout"], vec!["bonus"]]);
+        // A purse id has the index of its shard from bit 39.
+        let indexes = [near_purse, spread_purse].map(|purse| market.query::<u64>(purse, "get_id") >> 39);
+        assert_eq!(indexes, [2, 1]);
+        let transfer = market.start_call(facet, "transfer", &(near_purse, 7));
+        answer_request(&mut market, contract, request_index, None);
+        let requests: Vec<PolicyRequest> = market.query(contract, "list_policy_requests");
+        assert_eq!(requests[request_index].subject.as_deref(), Some("carol"));
+        market.wait_for_reply::<()>(transfer)?;
+        assert_eq!(market.query::<u64>(facet, "get_spending_limit"), 0);
+        market.advance_time(Duration::from_secs(60));
+        assert_eq!(market.query::<u64>(facet, "get_spending_limit"), 7);
+    }
+    Ok(())
 }
