@@ -45,12 +45,20 @@ An offer that was open at a revocation must reach the purse, and a later one mus
 | Broadcast revocations, and stamp offers with the count | A later offer reaches the purse while the broadcast is delayed. |
 | Check the destination in parallel with `add` | An earlier offer is diverted if the check is delayed. |
 | Answer a revocation only when all shards know of it | Exact and free for offers, but any outage delays the recovery from a leak. |
-| **Ask the destination's shard before the offer opens** | Exact. It is free if the destination is on the caller's or the source's shard, and otherwise takes two more commits. |
+| The source's shard asks the destination's before it funds the offer. | Exact, and free if the destination is on the caller's or the source's shard. Otherwise a swap took seven commits, against five with Wasm. This was the first version. |
+| Route the step through the destination's shard | Six commits, and not for pipelined calls. Not built. |
+| **The entry asks in parallel with `Submit`, and the escrow joins both** | Exact for open offers, in five commits |
 
-While the two shards cannot reach each other, either the offer or the revocation has to wait, or one of them errs. The last option
-makes the rare layout pay. A swap between converted purses of two other shards therefore takes seven commits, against five with Wasm.
-Routing the step through the destination's shard would save one, but not for pipelined calls, and was not built. A fee has no such
-step, so it is checked when it is credited.
+While the two shards cannot reach each other, either the offer or the revocation has to wait, or one of them errs. Here the offer waits. It
+does so with a hold, which `list_holds` shows, so a revocation after that sight can still divert it. The promise is about offers that their agent,
+`submit_offer` or `inspect_offer` has shown as open. A fee has no such step, so it is checked when it is credited.
+
+A report can precede its `add`, and the `add` may never come, as for an uncovered offer. Storing reports would need a protocol to delete them.
+They are a bounded cache instead, and the escrow repeats a check whose report it lacks. Any check between the call and the opening is valid.
+
+The first join kept a waiting offer in the escrow's store, hidden from its agent. The reference model rejected that at once: a pipelined
+`inspect_offer` found no open offer, and an offer with a short timeout expired without its agent's knowledge. Postponing the messages themselves, in
+order, is the same as a slow channel, and needs no rule in the rest of the escrow.
 
 ## `set_policy_exempt`
 

@@ -65,8 +65,14 @@ impl Operation<'_> {
     /// Answers a ledger's caller with the offer, or with the ledger's `fallback` if it is already decided.
     pub fn describe_offer(&mut self, message: &Message) -> MethodResult {
         decode_arguments!(message, "describe_offer", id: OfferId, fallback: OfferInfo);
+        if self.postpone_behind_source(message, id)? {
+            return Ok(());
+        }
         let info = match self.find_offer(id)?.filter(|stored| stored.offer.hold_vat == message.sender) {
             Some(stored) => self.create_info(stored.offer)?,
+            None if self.escrow.postponed.contains_offer(id) => {
+                OfferInfo { state: OfferState::AwaitingPolicy, ..fallback }
+            }
             None => fallback,
         };
         self.send_result(message, &info);

@@ -18,6 +18,7 @@ mod inspection;
 mod lifecycle;
 mod offer;
 mod operation;
+mod postponed;
 mod settlement;
 mod store;
 mod time_reset;
@@ -34,6 +35,7 @@ pub use self::feed::MAX_FEED_BYTES;
 use self::feed::SettlementFeed;
 pub use self::offer::BYTES_PER_WEIGHT;
 use self::operation::Operation;
+use self::postponed::PostponedMessages;
 use self::{deleted_agents::DeletedAgents, expiry::ExpiryQueue, store::OfferStore, time_reset::TimeoutScan};
 
 /// The object that the kernel gives to the operator.
@@ -45,6 +47,7 @@ pub const DEFAULT_RESIDENT_OFFER_COUNT: usize = 32_768;
 pub struct Escrow {
     id: VatId,
     offers: OfferStore,
+    postponed: PostponedMessages,
     expiries: ExpiryQueue,
     deleted_agents: DeletedAgents,
     timeout_scan: Option<TimeoutScan>,
@@ -61,6 +64,7 @@ impl Escrow {
         Ok(Self {
             id: VatId::new(shard, Role::Escrow, 0),
             offers: OfferStore::open(max_resident_count, state)?,
+            postponed: PostponedMessages::open(state)?,
             expiries: ExpiryQueue::default(),
             deleted_agents: DeletedAgents::open(state)?,
             timeout_scan: TimeoutScan::open(state)?,
@@ -100,6 +104,8 @@ impl Escrow {
     /// Refunds expired offers and those of deleted agents, and maintains the settlement feed, for about `max_fuel`.
     pub fn run_step(&mut self, max_fuel: u64, host: &mut dyn Host) -> Result<(), StateError> {
         Operation::run(self, host, |operation| {
+            operation.resume_ready_messages(max_fuel / 4 + 1)?;
+            operation.run_postponement_timers(max_fuel / 3 + 1)?;
             operation.is_expiring = true;
             operation.mark_orphaned_offers(max_fuel / 2)?;
             operation.correct_timeouts(max_fuel / 2)?;
@@ -125,14 +131,22 @@ impl Escrow {
         self.feed.read_records(query, state)
     }
 
+    /// Like [`Self::next_deadline_us`], for the work that is due at a steady time.
+    pub fn next_steady_deadline_us(&self) -> Option<u64> {
+        self.postponed.next_deadline_us()
+    }
+
     /// Estimates what [`Self::write_changes`] would add. It is zero only if there is nothing to add.
     pub fn estimate_unwritten_bytes(&self) -> usize {
-        self.offers.estimate_unwritten_bytes() + self.feed.estimate_unwritten_bytes()
+        self.offers.estimate_unwritten_bytes()
+            + self.postponed.estimate_unwritten_bytes()
+            + self.feed.estimate_unwritten_bytes()
     }
 
     /// Adds the net changes of the resident offers, and the settlements, since the last call to `batch`.
     pub fn write_changes(&mut self, batch: &mut WriteBatch, batch_id: BatchId) {
         self.offers.write_changes(batch, batch_id);
+        self.postponed.write_changes(batch);
         self.feed.write_changes(batch, batch_id);
     }
 

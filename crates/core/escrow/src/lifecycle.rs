@@ -1,9 +1,10 @@
 //! Opens offers, and refunds them.
 
 use kenvat_interface::{Amount, CloseReason, Decoder, Encode, Error, Handle, OfferId, Terms};
+use kenvat_ledger::escrow_messages::FundedOffer;
 use kenvat_ledger::settlement::{HoldId, build_refund, create_opening_notice};
 use kenvat_protocol::abi::{PEER_OBJECT, ROOT_OBJECT};
-use kenvat_protocol::message::{Message, MessageKind, ObjectReference, ReplyTarget};
+use kenvat_protocol::message::{Message, MessageKind, ObjectReference, Reference, ReplyTarget};
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::{AccountId, Role};
 use kenvat_shard_state::outgoing::{Call, NEXT_REFERENCE};
@@ -16,6 +17,8 @@ use crate::operation::{ARCHIVE_FUEL, MethodResult, Operation, get_reply_target};
 use crate::store::StoredOffer;
 
 pub const RESTRICTION_REASON: &str = "declined: the agent's reference does not permit handle_offer";
+/// Each ledger counts from a random base, so ids collide only by a very rare accident.
+pub const ID_COLLISION_REASON: &str = "declined: the offer's id is in use; retry";
 
 /// Encodes as an `OfferView`.
 #[derive(Encode)]
@@ -57,10 +60,44 @@ impl Operation<'_> {
         (self.time_us, self.host.get_steady_time_us())
     }
 
+    /// Handles the `add` of a Wasm ledger.
+    #[cold]
+    pub fn add_wasm_offer(&mut self, message: &Message, has_journal: bool) -> MethodResult {
+        decode_arguments!(message, "add", id: OfferId, hold: HoldKey, account: u64, agent: Handle, destination: Handle, terms: Terms, origin: Option<(u64, bool)>);
+        let references = [resolve_object(message, agent)?, resolve_object(message, destination)?];
+        let message = Message {
+            account: AccountId(account),
+            references: references.map(Reference::Object).into(),
+            ..message.clone()
+        };
+        let offer = FundedOffer {
+            id,
+            hold,
+            terms,
+            is_delegated: false,
+            has_journal,
+            cut_number: 0,
+            check: None,
+            subject: None,
+        };
+        Ok(self.add_offer(&message, offer, origin)?)
+    }
+
+    /// Opens an offer, or declines it. `origin` is the time and the `is_delegated` that a Wasm ledger of 0.3.0 has sent.
     #[inline]
-    pub fn add_offer(&mut self, message: &Message, has_journal: bool) -> MethodResult {
-        decode_arguments!(message, "add", id: OfferId, hold: HoldKey, account: u64, agent: Handle, destination: Handle, terms: Terms, origin: Option<(u64, bool)>, cut_number: Option<u64>, subject: Option<&str>);
-        self.escrow.observe_cut(cut_number.unwrap_or(0));
+    pub fn add_offer(
+        &mut self,
+        message: &Message,
+        offer: FundedOffer,
+        origin: Option<(u64, bool)>,
+    ) -> Result<(), StateError> {
+        let FundedOffer { id, hold, terms, is_delegated, has_journal, cut_number, check: _, subject } = offer;
+        let subject = subject.as_deref();
+        let [Reference::Object(agent), Reference::Object(destination)] = &message.references[..] else {
+            return Err(StateError(format!("offer {id} of vat {} lacks its agent or its destination", message.sender)));
+        };
+        self.escrow.observe_cut(cut_number);
+        let (account, origin) = (message.account.0, origin.or(is_delegated.then_some((self.time_us, true))));
         let Terms { give, want, data, deadline_us, timeout_us, is_cancellable } = terms;
         let timeout_start_us = self.time_us.saturating_add(self.host.get_max_clock_lag_us());
         let timeout_deadline_us = timeout_start_us.saturating_add(timeout_us.unwrap_or(u64::MAX));
@@ -68,9 +105,9 @@ impl Operation<'_> {
             id,
             hold_vat: message.sender,
             hold,
-            account: AccountId(account),
-            agent: resolve_object(message, agent)?,
-            destination: resolve_object(message, destination)?,
+            account: message.account,
+            agent: agent.clone(),
+            destination: destination.clone(),
             receipt: get_reply_target(message),
             give,
             want,
@@ -111,7 +148,7 @@ impl Operation<'_> {
         Ok(())
     }
 
-    /// Refunds the hold of `message`, if that is a ledger's `add`. Returns `message` without the right to reply that the
+    /// Refunds the hold of `message`, if that is a Wasm ledger's `add`. Returns `message` without the right to reply that the
     /// refund has taken.
     #[cold]
     pub fn refund_refused_add(&mut self, mut message: Message, error: &Error) -> Message {
@@ -143,8 +180,7 @@ impl Operation<'_> {
         } else if offer.is_announcement_forbidden() {
             RESTRICTION_REASON.into()
         } else if offers.contains_id(offer.id, self.host)? {
-            // Each ledger counts from a random base, so ids collide only by a very rare accident.
-            "declined: the offer's id is in use; retry".into()
+            ID_COLLISION_REASON.into()
         } else if offers.get_usage(account) + weight > limit {
             let vat = self.escrow.id;
             format!("declined: account {account} would exceed its limit of {limit} open offers in vat {vat}")
@@ -165,7 +201,7 @@ impl Operation<'_> {
         self.refund_hold(create_hold_id(offer.hold_vat, offer.hold, offer.id), offer.account, offer.receipt, reason);
     }
 
-    fn refund_hold(&mut self, hold: HoldId, account: AccountId, reply: Option<ReplyTarget>, reason: &str) {
+    pub fn refund_hold(&mut self, hold: HoldId, account: AccountId, reply: Option<ReplyTarget>, reason: &str) {
         if !self.escrow.is_ledger_native {
             let call = Call::to_peer(hold.key.purse.vat, "refund", &((hold.key.purse.id, hold.key.offer_key), reason));
             return self.send_call(account, call.with_reply(reply));
@@ -193,6 +229,10 @@ impl Operation<'_> {
 
     pub fn cancel_offer(&mut self, message: &Message) -> MethodResult {
         decode_arguments!(message, "cancel", id: OfferId);
+        if self.postpone_behind_source(message, id)? {
+            return Ok(());
+        }
+        self.cancel_postponed_offer(message.sender, id);
         if let Some(stored) = self.find_offer(id)?.filter(|stored| stored.offer.hold_vat == message.sender) {
             self.close_offer(&stored, "cancelled", CloseReason::Cancelled);
         }

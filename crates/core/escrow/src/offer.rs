@@ -89,7 +89,8 @@ pub struct Offer {
     pub is_agent_deleted: bool,
     /// Whether the ledger of the hold wants the keys of the offers that it pays. A ledger of 0.1.0 would refuse them.
     pub has_journal: bool,
-    /// A ledger up to 0.2.0 sends none, and would refuse those of the offers that it pays.
+    /// A ledger up to 0.2.0 sends none, and would refuse those of the offers that it pays. The offers of a
+    /// ledger service have one only if they are delegated.
     pub origin: Option<Origin>,
     pub extension: Option<Box<Extension>>,
 }

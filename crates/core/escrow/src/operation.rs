@@ -1,9 +1,11 @@
 //! One step of the escrow: selects the method of a call, answers it, and counts the work.
 
 use kenvat_interface::{Encode, Error, OfferId, format_error};
+use kenvat_ledger::escrow_messages::EscrowMessage;
 use kenvat_ledger::settlement::Apply;
 use kenvat_protocol::ShardId;
 use kenvat_protocol::abi::{PEER_OBJECT, ROOT_OBJECT};
+use kenvat_protocol::codec::decode_value;
 use kenvat_protocol::message::{Message, MessageKind, Reference, ReplyTarget};
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::{AccountId, Role, Status, VatId};
@@ -18,6 +20,8 @@ const MESSAGE_FUEL: u64 = 1_500;
 pub const BYTE_FUEL: u64 = 10;
 /// Reading an archived offer, or writing or deleting its keys.
 pub const ARCHIVE_FUEL: u64 = 10_000;
+/// Once a message has cost this much, the postponed ones that it lets run wait for [`Escrow::run_step`].
+const MAX_RESUMPTION_FUEL: u64 = 100_000;
 
 /// The method by which the escrow sends itself a message that must wait for a commit. Its payload is that message.
 const DEFER_METHOD: &str = "defer";
@@ -63,6 +67,8 @@ pub struct Operation<'a> {
     pub fuel_used: u64,
     /// Whether [`Escrow::run_step`] is running, whose only calls to ledgers are the refunds of expired offers.
     pub is_expiring: bool,
+    /// Whether the running method has been postponed before.
+    pub is_resuming: bool,
 }
 
 pub fn get_reply_target(message: &Message) -> Option<ReplyTarget> {
@@ -80,13 +86,40 @@ impl Operation<'_> {
         host: &mut dyn Host,
         function: impl FnOnce(&mut Operation<'_>) -> Result<(), StateError>,
     ) -> Result<u64, StateError> {
-        let mut operation = Operation { escrow, time_us: host.get_time_us(), host, fuel_used: 0, is_expiring: false };
+        let mut operation = Operation {
+            escrow,
+            time_us: host.get_time_us(),
+            host,
+            fuel_used: 0,
+            is_expiring: false,
+            is_resuming: false,
+        };
         function(&mut operation).map(|()| operation.fuel_used)
     }
 
     #[inline]
     pub fn dispatch_message(&mut self, message: Message) -> Result<(), StateError> {
         self.fuel_used += MESSAGE_FUEL + message.payload.len() as u64 * BYTE_FUEL;
+        match &message.kind {
+            MessageKind::Call { target, method, .. }
+                if method.is_empty()
+                    && target.object_id == PEER_OBJECT
+                    && message.sender.role() == Some(Role::Ledger) =>
+            {
+                match decode_value(&message.payload)? {
+                    EscrowMessage::Add(offer) => self.receive_offer(message, offer)?,
+                    EscrowMessage::DestinationChecked(id, is_revoked) => {
+                        self.escrow.postponed.record_report(id, is_revoked)
+                    }
+                }
+            }
+            _ => self.run_method(message)?,
+        }
+        self.resume_ready_messages(MAX_RESUMPTION_FUEL)
+    }
+
+    #[inline]
+    pub fn run_method(&mut self, message: Message) -> Result<(), StateError> {
         match self.call_method(&message) {
             Ok(()) => Ok(()),
             Err(Failure::Refused(error)) => {
@@ -107,14 +140,14 @@ impl Operation<'_> {
         require!(!has_reply_right, InvalidArgument, "the escrow takes no right to reply as an argument");
         let is_from_ledger = message.sender.role() == Some(Role::Ledger);
         match (target.object_id, &method[..]) {
-            (PEER_OBJECT, b"add") if is_from_ledger => self.add_offer(message, false),
-            (PEER_OBJECT, b"add_journaled") if is_from_ledger => self.add_offer(message, true),
             (ROOT_OBJECT, b"swap") => self.swap_offers(message),
             (ROOT_OBJECT, b"settle") => self.settle_offers(message),
             (ROOT_OBJECT, b"reject") => self.reject_offer(message),
             (ROOT_OBJECT, _) => Err(create_method_error(method, "swap, settle, reject")),
             (PEER_OBJECT, b"cancel") if is_from_ledger => self.cancel_offer(message),
             (PEER_OBJECT, b"describe_offer") if is_from_ledger => self.describe_offer(message),
+            (PEER_OBJECT, b"add") if is_from_ledger => self.add_wasm_offer(message, false),
+            (PEER_OBJECT, b"add_journaled") if is_from_ledger => self.add_wasm_offer(message, true),
             (PEER_OBJECT, b"is_open") if is_from_ledger => self.confirm_open_offer(message),
             (PEER_OBJECT, b"check_holds") if is_from_ledger => self.check_holds(message),
             (PEER_OBJECT, b"relay_receipt") if is_from_ledger => self.relay_receipt(message),

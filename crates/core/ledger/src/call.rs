@@ -5,6 +5,7 @@ use kenvat_protocol::message::{ObjectReference, ReplyTarget};
 use kenvat_protocol::{ShardId, VatId};
 use serde::{Deserialize, Serialize};
 
+use crate::destination_check::DestinationCheck;
 use crate::encoding::{AmountEncoding, EncodedRefusal, TermsEncoding};
 use crate::ids::{Facet, LedgerObject, Owner, PurseKey, PurseObject, locate_recovery_page};
 
@@ -140,8 +141,7 @@ pub struct Offer {
     pub destination: ObjectReference,
     #[serde(with = "TermsEncoding")]
     pub terms: Terms,
-    /// Whether `destination` had been revoked, if it is on the entry's shard.
-    pub is_destination_revoked: Option<bool>,
+    pub destination_check: DestinationCheck,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

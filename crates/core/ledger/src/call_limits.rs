@@ -17,7 +17,7 @@ const RESERVE_WEIGHT: u64 = 4_096;
 /// From this number of waiting calls of all accounts on, each has only [`RESERVE_WEIGHT`], unless its quota permits more calls.
 const CONGESTED_CALL_COUNT: u64 = 1 << 17;
 
-pub fn get_weight(call: &Call) -> u64 {
+pub(crate) fn get_weight(call: &Call) -> u64 {
     call.estimate_bytes().div_ceil(BYTES_PER_WEIGHT) as u64
 }
 
@@ -29,7 +29,7 @@ pub fn get_weight_limit(max_pending_calls: u64, call_count: usize) -> u64 {
 
 /// Succeeds if the account of `call` may have `weight`, which includes that call, beside `call_count` waiting calls. Returns the
 /// account's `max_pending_calls`.
-pub fn check_weight(call: &Call, weight: u64, call_count: usize, host: &mut dyn Host) -> Result<u64, Failure> {
+pub(crate) fn check_weight(call: &Call, weight: u64, call_count: usize, host: &mut dyn Host) -> Result<u64, Failure> {
     let quota = host.get_quotas(call.owner.account)?.max_pending_calls;
     let limit = get_weight_limit(quota, call_count);
     if weight <= limit + u64::from(call.can_overtake()) * RESERVE_WEIGHT || call.is_converted {

@@ -10,6 +10,7 @@ use kenvat_protocol::{Role, VatId};
 use smallvec::SmallVec;
 
 use crate::call::{Key, Method, Offer, OfferName, Placement, Query, Setting, Transfer, TransferKind, Withdrawal};
+use crate::destination_check::DestinationCheck;
 use crate::ids::{Facet, LedgerObject, PurseObject, is_purse_object, locate_object};
 
 const PURSE_METHODS: &str = "get_id, get_ledger, get_balance, list_items, list_holds, inspect_offer, transfer, deposit, \
@@ -388,7 +389,7 @@ impl<'a> CallDecoder<'a> {
     fn create_offer(&mut self, name: OfferName, agent: Handle, destination: PurseRef, terms: Terms) -> Result<Method> {
         let agent = trim_restriction(self.get_reference(agent)?.clone(), &AGENT_METHODS);
         let destination = trim_restriction(self.get_reference(destination)?.clone(), &["deposit"]);
-        let offer = Offer { name, agent, destination, terms, is_destination_revoked: None };
+        let offer = Offer { name, agent, destination, terms, destination_check: DestinationCheck::Unsent };
         self.record_check(self.check_offer(&offer));
         Ok(Method::Offer(offer))
     }

@@ -56,6 +56,11 @@ pub const fn get_service_vat(shard: ShardId) -> VatId {
     VatId::new(shard, Role::Ledger, 0)
 }
 
+#[inline]
+pub const fn get_escrow_vat(shard: ShardId) -> VatId {
+    VatId::new(shard, Role::Escrow, 0)
+}
+
 /// Names a purse, or the record of a spending facet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct PurseKey {

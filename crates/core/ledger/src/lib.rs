@@ -12,14 +12,16 @@
 mod accounts;
 mod audit;
 mod call;
-mod call_limits;
+pub mod call_limits;
 pub mod conversion;
 mod decoding;
+pub mod destination_check;
 mod encoding;
 mod entry;
+pub mod escrow_messages;
 pub mod ids;
 pub mod journal;
-mod lanes;
+pub mod lanes;
 pub mod messages;
 mod methods;
 mod operation;

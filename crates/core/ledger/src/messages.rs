@@ -11,8 +11,9 @@ use serde::{Deserialize, Serialize};
 use crate::audit::AuditMessage;
 use crate::call::Call;
 use crate::conversion::ConversionMessage;
+use crate::destination_check::CheckRequest;
 use crate::encoding::{EncodedRefusal, encode_peer_payload};
-use crate::ids::{Epoch, LedgerObject, PurseKey, PurseObject, get_service_vat};
+use crate::ids::{Epoch, LedgerObject, PurseKey, get_service_vat};
 use crate::journal::JournalMessage;
 use crate::queries::QueryMessage;
 use crate::receipts::Notice;
@@ -20,7 +21,6 @@ use crate::registration::RegistrationMessage;
 use crate::repair::RepairMessage;
 use crate::settings::Settings;
 use crate::settlement::{Apply, HoldId};
-use crate::steps::StepId;
 
 /// The payload of every call of a service's vat.
 #[derive(Debug, Serialize, Deserialize)]
@@ -57,10 +57,10 @@ pub enum PeerMessage {
     ResolveFacet(PurseKey),
     /// With the facet and its purse. A closed facet stands for itself.
     FacetResolved(PurseKey, PurseKey),
-    /// From the shard of an offer's step to that of its destination.
-    CheckDestination(StepId, PurseObject),
-    /// With whether the destination had been revoked.
-    DestinationChecked(StepId, bool),
+    /// From an escrow to the shard of an offer's destination.
+    CheckDestination(CheckRequest),
+    /// The same from the offer's entry, which may get no report.
+    CheckDestinationEarly(CheckRequest),
 
     Audit(AuditMessage),
     /// To the entries that are likely to have the owner's own calls. No answer depends on it, only how long a call waits.

@@ -172,11 +172,8 @@ impl<'a> Operation<'a> {
                 self.send_peer(origin, account, PeerMessage::FacetResolved(facet, purse));
             }
             PeerMessage::FacetResolved(facet, purse) => self.handle_resolved_facet(facet, purse),
-            PeerMessage::CheckDestination(step, destination) => {
-                let is_revoked = self.is_revoked(destination)?;
-                self.send_peer(origin, account, PeerMessage::DestinationChecked(step, is_revoked));
-            }
-            PeerMessage::DestinationChecked(step, is_revoked) => self.record_destination_check(step, is_revoked),
+            PeerMessage::CheckDestination(request) => self.handle_check_request(request, account, false)?,
+            PeerMessage::CheckDestinationEarly(request) => self.handle_check_request(request, account, true)?,
             PeerMessage::Audit(message) => self.handle_audit_message(origin, message)?,
             PeerMessage::Revoked(revocation) => self.handle_revoked_destination(revocation),
             PeerMessage::Registration(message) => self.handle_registration_message(origin, account, message)?,

@@ -14,7 +14,8 @@ use kenvat_shard_state::{Failure, Flow, Refusal, check_restriction, outgoing, tr
 use serde::{Deserialize, Serialize};
 
 use crate::call::{Call, Method};
-use crate::encoding::{EncodedRefusal, implement_slot_record};
+use crate::encoding::EncodedRefusal;
+use crate::encoding::implement_slot_record;
 use crate::ids::{Owner, PurseKey, get_service_vat};
 use crate::lanes::Slot;
 use crate::operation::Operation;

@@ -20,11 +20,11 @@ pub struct DecidedOffer<'a> {
     pub hold: HoldKey,
     pub account: AccountId,
     pub is_delegated: bool,
-    /// Whether the offer came with `add_journaled`.
+    /// Whether the ledger of the hold had a journal when it funded the offer.
     pub has_journal: bool,
     pub give: &'a Amount,
     pub destination: &'a ObjectReference,
-    /// When the hold was created, by its shard. A ledger up to 0.2.0 has not said so.
+    /// When a Wasm ledger of 0.3.0 created the hold, by its shard.
     pub funding_time_us: Option<u64>,
     /// The right to reply that came with `add`.
     pub reply: Option<ReplyTarget>,

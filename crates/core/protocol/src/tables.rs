@@ -93,6 +93,8 @@ define_tables! {
     SETTLEMENT_FEED = 105;
     /// `[0]`: the numbers and the size of [`SETTLEMENT_FEED`]. `[1, index]`: a call that waits for a settlement.
     SETTLEMENT_READERS = 106;
+    /// `[0, slot index]`: a message that awaits the check of an offer's destination.
+    POSTPONED_ESCROW_MESSAGES = 119;
 
     // Ledger storage. `vat` is that of a purse's references, and `purse` also stands for a spending facet.
     /// `[0]`: the state of the row allocator. `[1]`: the weight of all archived holds. `[2]`: the next serial number of a waiter.

@@ -116,6 +116,11 @@ impl ShardClock {
         self.updated_at + Duration::from_micros(time_us.saturating_sub(self.time.time_us))
     }
 
+    /// Estimates when the steady time reaches `steady_time_us`.
+    pub fn estimate_steady_timestamp(&self, steady_time_us: u64) -> Timestamp {
+        Timestamp(self.updated_at.0.saturating_add(steady_time_us.saturating_sub(self.get_steady_time_us())))
+    }
+
     /// Starts `generation`, and sets the shard's time to the cluster's if it is more than `max_lead` ahead.
     pub fn reset_time(
         &mut self,

@@ -105,14 +105,7 @@ fn count_swap_commits(source_index: usize, destination_index: usize) -> u64 {
 #[test]
 fn swap_takes_the_documented_commits_for_each_placement() {
     let layouts = [(0, 0), (1, 0), (1, 1), (0, 1), (1, 2)];
-    assert_eq!(layouts.map(|(source, destination)| count_swap_commits(source, destination)), [3, 4, 5, 6, 7]);
-}
-
-#[test]
-#[should_panic(expected = "the swap took 7 commits")]
-fn known_issue_swap_between_two_other_shards_takes_five_commits() {
-    let commit_count = count_swap_commits(1, 2);
-    assert!(commit_count <= 5, "the swap took {commit_count} commits");
+    assert_eq!(layouts.map(|(source, destination)| count_swap_commits(source, destination)), [3, 4, 5, 5, 5]);
 }
 
 #[test]

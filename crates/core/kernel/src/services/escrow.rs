@@ -47,12 +47,14 @@ impl EscrowRunner {
 
     /// Returns when [`Services::run_escrow`] next has work.
     pub fn next_deadline(&self, vats: &Vats) -> Timestamp {
-        match self.escrow.next_deadline_us().filter(|_| !vats.is_paused()) {
+        let deadlines = [
+            self.escrow.next_deadline_us().map(|time_us| vats.clock().estimate_timestamp(time_us)),
+            self.escrow.next_steady_deadline_us().map(|time_us| vats.clock().estimate_steady_timestamp(time_us)),
+        ];
+        match deadlines.into_iter().flatten().min().filter(|_| !vats.is_paused()) {
             _ if vats.has_wasm_escrow() => Timestamp::MAX,
             _ if self.has_backlog => Timestamp::ZERO,
-            deadline_us => {
-                deadline_us.map_or(Timestamp::MAX, |deadline_us| vats.clock().estimate_timestamp(deadline_us))
-            }
+            deadline => deadline.unwrap_or(Timestamp::MAX),
         }
     }
 

@@ -92,8 +92,7 @@ impl Services {
     }
 
     pub fn find_ledger_timeout(&self) -> Option<Timestamp> {
-        let (deadline_us, clock) = (self.router.ledger.as_ref()?.next_deadline_us()?, self.vats.clock());
-        Some(Timestamp(clock.updated_at().0.saturating_add(deadline_us.saturating_sub(clock.get_steady_time_us()))))
+        Some(self.vats.clock().estimate_steady_timestamp(self.router.ledger.as_ref()?.next_deadline_us()?))
     }
 
     pub fn collect_ledger_status(&self, status: &mut ShardStatus) {

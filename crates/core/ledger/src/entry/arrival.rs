@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use kenvat_protocol::message::{Message, MessageKind, Reference};
 use kenvat_protocol::state::StateError;
-use kenvat_protocol::{Role, ShardId, Status, VatId};
+use kenvat_protocol::{ShardId, Status};
 use kenvat_shard_state::object_ids::OPERATOR_ACCOUNT;
 use kenvat_shard_state::{Failure, Flow, Refusal, check_restriction, refuse_message};
 
@@ -16,7 +16,7 @@ use super::{EntryCall, KeyCheck, Lane, Phase, get_caller_key, get_key_lane, is_b
 use crate::call::{Call, Method, Offer, OfferName, Order, Placement, Query, Route, Setting, Withdrawal};
 use crate::call_limits::{check_weight, get_weight};
 use crate::decoding::CallDecoder;
-use crate::ids::{LedgerObject, Owner, PurseKey, get_service_vat};
+use crate::ids::{LedgerObject, Owner, PurseKey, get_escrow_vat, get_service_vat};
 use crate::lanes::Slot;
 use crate::messages::{Mode, PeerMessage, StepRequest};
 use crate::operation::{Operation, convert_error};
@@ -35,7 +35,7 @@ fn get_flow(call: &Call, route: &Route, own_shard: ShardId) -> Option<Flow> {
     let mut shards = [route.shard].into_iter().chain(route.destination.map(PurseKey::shard));
     let target = match (shards.find(|&shard| shard != own_shard), &call.method) {
         (Some(shard), _) => get_service_vat(shard),
-        (None, Method::Offer(offer)) => VatId::new(offer.agent.vat.shard(), Role::Escrow, 0),
+        (None, Method::Offer(offer)) => get_escrow_vat(offer.agent.vat.shard()),
         (None, _) => return None,
     };
     Some(Flow { target, account: call.owner.account })
@@ -77,11 +77,6 @@ impl Operation<'_> {
         }
         let (caller, ledger) = (message.sender, reference.vat.get_ledger_vat());
         let (mut method, error) = CallDecoder::new(message, ledger, self.host.get_time()).decode_method(target, method);
-        if let (Method::Offer(offer), None) = (&mut method, &error)
-            && locate_source(target) != Some(self.shard())
-        {
-            offer.is_destination_revoked = self.check_local_destination(&offer.destination)?;
-        }
         if let Method::CreatePurse(placement) | Method::Withdraw(Withdrawal { placement, .. }) = &mut method
             && *placement == Placement::CallerShard
             && !self.service.store.has_free_row(message.account, self.host)?
@@ -97,7 +92,7 @@ impl Operation<'_> {
     }
 
     #[inline]
-    fn enter_call(&mut self, call: Call) -> Result<(), StateError> {
+    fn enter_call(&mut self, mut call: Call) -> Result<(), StateError> {
         let (mut route, shard) = (call.get_route(), self.shard());
         if matches!(call.method, Method::CreatePurse(_)) && self.find_settings(call.ledger)?.is_some() {
             route.shard = shard;
@@ -138,6 +133,7 @@ impl Operation<'_> {
             return Ok(());
         }
         let (number, arrival_time_us) = (self.service.allocate_number(), self.host.get_steady_time_us());
+        self.plan_destination_check(&mut call, route.shard, number)?;
         let slot = self.service.entry.insert_call(EntryCall {
             number,
             route,
@@ -352,8 +348,4 @@ impl Operation<'_> {
             (*source, earlier_key) == (Some(purse), offer_key)
         })
     }
-}
-
-fn locate_source(target: LedgerObject) -> Option<ShardId> {
-    if let LedgerObject::Purse(purse) = target { Some(purse.key.shard()) } else { None }
 }

@@ -49,6 +49,7 @@ impl Operation<'_> {
         let follows_approval = entry.get_counts(&call).approvable_count > 0;
         entry.set_phase(slot, Phase::Parked);
         let mode = self.start_step(slot);
+        self.send_planned_check(&call);
         self.send_step_request(slot, StepRequest::Submit { call, mode, follows_approval });
     }
 

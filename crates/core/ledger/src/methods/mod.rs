@@ -23,7 +23,7 @@ use crate::messages::Debit;
 use crate::operation::{Answer, Operation};
 use crate::policy::Verdict;
 use crate::settings::Settings;
-use crate::steps::{DestinationCheck, Reservation, StepId, Wait};
+use crate::steps::{Reservation, StepId, Wait};
 use crate::store::{Access, create_revoked_refusal};
 
 /// What the waits of a call have established.
@@ -31,7 +31,6 @@ pub struct Clearance<'a> {
     /// Without a step, a method ends at once or has no effect.
     pub step: Option<StepId>,
     pub verdict: &'a Verdict,
-    pub destination_check: DestinationCheck,
     /// Whether no earlier step waits for the reservations of the call's source.
     pub is_first_at_balance: bool,
 }

@@ -5,24 +5,24 @@
 
 use kenvat_interface::limits::MAX_PAGE_ENTRY_COUNT;
 use kenvat_interface::{
-    Amount, Encode, EntryKind, Handle, HoldInfo, OfferId, OfferInfo, OfferState, Outcome, Page, PurseId, Receipt,
-    SubmittedOffer, Terms,
+    Amount, EntryKind, Handle, HoldInfo, OfferInfo, OfferState, Outcome, Page, Receipt, SubmittedOffer,
 };
-use kenvat_protocol::message::{ObjectReference, ReplyTarget};
+use kenvat_protocol::message::{Reference, ReplyTarget};
 use kenvat_protocol::state::StateError;
-use kenvat_protocol::{AccountId, Role, ShardId, Status, VatId};
+use kenvat_protocol::{AccountId, ShardId, Status};
 use kenvat_shard_state::Failure;
-use kenvat_shard_state::outgoing::{self, NEXT_REFERENCE};
+use kenvat_shard_state::outgoing;
 
 use super::keys::NewKey;
 use super::waiters::create_key_reply;
 use super::{Clearance, Progress, return_if_waiting};
 use crate::call::{Call, Method, Offer, OfferName};
-use crate::ids::{Facet, HoldKey, PurseKey, PurseObject};
+use crate::escrow_messages::{EscrowMessage, FundedOffer};
+use crate::ids::{HoldKey, PurseKey, get_escrow_vat};
 use crate::journal::Details;
 use crate::operation::{Answer, Operation};
 use crate::settings::Settings;
-use crate::steps::{DestinationCheck, StepId, Viewer, Wait};
+use crate::steps::{StepId, Viewer, Wait};
 use crate::store::{Access, Hold, KeyId, KeyState, KeyedResult, StoredReceipt};
 
 /// JSON has the offer keys that the ledger chooses as plain numbers.
@@ -34,28 +34,9 @@ const MAX_CANCELLED_OFFER_COUNT: usize = 256;
 /// The shard of an offer's escrow, and its id.
 pub type OfferLocation = (ShardId, u64);
 
-/// The arguments of the escrow's `add`. An absent `subject` takes no space.
-#[derive(Encode)]
-#[value(crate = kenvat_interface, positional)]
-struct AddArguments<'a> {
-    id: OfferId,
-    hold: (PurseId, u64),
-    account: u64,
-    agent: Handle,
-    destination: Handle,
-    terms: &'a Terms,
-    origin: (u64, bool),
-    cut_number: u64,
-    subject: Option<String>,
-}
-
 /// Returns the offer key of a `submit_offer`, unless its purse has another offer with that key.
 fn get_keyed_offer_key(id: KeyId) -> u64 {
     id.checksum & OFFER_KEY_MASK
-}
-
-const fn get_escrow_vat(shard: ShardId) -> VatId {
-    VatId::new(shard, Role::Escrow, 0)
 }
 
 impl Operation<'_> {
@@ -69,21 +50,6 @@ impl Operation<'_> {
             }
             _ => None,
         })
-    }
-
-    /// Returns whether `destination` is a revoked reference to an open purse of this shard.
-    #[inline]
-    pub fn is_revoked(&mut self, destination: PurseObject) -> Result<bool, StateError> {
-        let purse = self.service.store.find_purse(destination.key, self.host)?;
-        Ok(purse.is_some_and(|purse| purse.epoch != destination.epoch))
-    }
-
-    /// Returns whether an offer's `destination` is revoked, if it is on this shard.
-    #[inline]
-    pub fn check_local_destination(&mut self, destination: &ObjectReference) -> Result<Option<bool>, StateError> {
-        let purse = PurseObject::parse(destination.vat, destination.object_id)
-            .filter(|purse| purse.key.shard() == self.shard());
-        purse.map(|purse| self.is_revoked(purse)).transpose()
     }
 
     #[inline]
@@ -104,16 +70,11 @@ impl Operation<'_> {
         }
         return_if_waiting!(wait?);
         self.service.store.check_hold(hold_key, give, call.owner, self.host)?;
-        let is_revoked = match (offer.is_destination_revoked, clearance.destination_check) {
-            (Some(is_revoked), _) | (_, DestinationCheck::Done { is_revoked }) => Some(is_revoked),
-            _ => self.check_local_destination(&offer.destination)?,
-        };
-        let Some(is_revoked) = is_revoked else { return Ok(Progress::Wait(Wait::Clearance)) };
         let reply = match key {
             Some(key) => Some(self.open_offer_key(call, key, hold_key.offer_key)?),
             None => call.reply,
         };
-        self.create_hold(call, offer, (source, hold_key), (is_revoked, reply), settings)?;
+        self.create_hold(call, offer, (source, hold_key), reply, settings)?;
         Ok(Progress::ReplyPassed)
     }
 
@@ -145,9 +106,9 @@ impl Operation<'_> {
     fn create_hold(
         &mut self,
         call: &Call,
-        Offer { agent, destination, terms, .. }: &Offer,
+        offer @ Offer { agent, terms, .. }: &Offer,
         (source, key): (Access, HoldKey),
-        (is_destination_revoked, reply): (bool, Option<ReplyTarget>),
+        reply: Option<ReplyTarget>,
         settings: &Settings,
     ) -> Result<(), StateError> {
         let (offer_id, escrow, owner) =
@@ -175,27 +136,20 @@ impl Operation<'_> {
         };
         self.record_entry(settings, EntryKind::Hold, key.purse, &terms.give, details)?;
 
-        // A payout ignores epochs, so that a revocation leaves open offers intact. A read-only facet can never receive one.
-        let destination = match PurseObject::parse(destination.vat, destination.object_id) {
-            Some(purse) if is_destination_revoked => PurseObject { facet: Facet::ReadOnly, ..purse }.to_reference(),
-            _ => destination.clone(),
-        };
-        let (hold, origin) = ((key.purse.id, key.offer_key), (self.host.get_time_us(), owner.is_delegated()));
-        let arguments = AddArguments {
+        let (destination, check) = self.resolve_destination(call, offer)?;
+        let add = EscrowMessage::Add(FundedOffer {
             id: offer_id,
-            hold,
-            account: owner.account.0,
-            agent: NEXT_REFERENCE,
-            destination: NEXT_REFERENCE,
-            terms,
-            origin,
+            hold: (key.purse.id, key.offer_key),
+            terms: terms.clone(),
+            is_delegated: owner.is_delegated(),
+            has_journal: settings.has_journal(),
             cut_number: self.service.cut_number(),
+            check,
             subject: self.service.store.read_subject(source.facet_key(), owner.account, self.host)?,
-        };
-        let method = if settings.has_journal() { "add_journaled" } else { "add" };
-        let add = outgoing::Call::to_peer(get_escrow_vat(escrow), method, &arguments);
-        let add = add.with_object(agent.clone()).with_object(destination).with_reply(reply);
-        self.send_message(add.into_message(key.purse.vat, owner.account));
+        });
+        let mut message = add.to_message((key.purse.vat, owner.account), escrow, reply);
+        message.references = [agent.clone(), destination].map(Reference::Object).into();
+        self.send_message(message);
         Ok(())
     }
 

@@ -18,7 +18,7 @@ use crate::messages::{CreditResult, Debit};
 use crate::operation::{Answer, Operation};
 use crate::policy::Verdict;
 use crate::settings::Settings;
-use crate::steps::{DestinationCheck, Reservation, Wait};
+use crate::steps::{Reservation, Wait};
 use crate::store::{Access, check_amount_type, is_final_failure};
 
 const LISTENER_METHOD: &str = "handle_deposit";
@@ -145,12 +145,7 @@ impl Operation<'_> {
                 }
                 KeyStatus::Stored(..) | KeyStatus::Reserved(_) => return Ok(None),
             };
-            let clearance = Clearance {
-                step: None,
-                verdict,
-                destination_check: DestinationCheck::Unsent,
-                is_first_at_balance: true,
-            };
+            let clearance = Clearance { step: None, verdict, is_first_at_balance: true };
             let Ok(source) = self.check_transfer(call, transfer, &settings, &clearance)? else { return Ok(None) };
             self.take_amount(call, source, Some(destination.id), &settings)?;
             let reservation = Reservation { source: Some(source), key, is_early: true };

@@ -66,7 +66,7 @@ enum Lane {
 /// What keeps a call from ending. Its method has had no effect.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Wait {
-    /// The verdict, the check of an offer's destination, or an earlier call of the caller.
+    /// The verdict, or an earlier call of the caller.
     Clearance,
     /// The reservations of a purse, or the earlier steps that wait for them.
     Balance(PurseKey),
@@ -108,13 +108,6 @@ enum State {
     Unconfirmed(u64, BTreeSet<ShardId>),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum DestinationCheck {
-    Unsent,
-    Sent,
-    Done { is_revoked: bool },
-}
-
 #[derive(Serialize, Deserialize)]
 struct Step {
     id: StepId,
@@ -130,7 +123,6 @@ struct Step {
     follows_approval: bool,
     state: State,
     verdict: Verdict,
-    destination_check: DestinationCheck,
     /// The fields of the last [`crate::messages::StepResult::Waiting`].
     reported_wait: (bool, bool),
 }

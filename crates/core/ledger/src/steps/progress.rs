@@ -7,10 +7,10 @@ use kenvat_protocol::state::StateError;
 use kenvat_protocol::{AccountId, ShardId, VatId};
 use kenvat_shard_state::{Failure, Refusal};
 
-use super::{DestinationCheck, Lane, State, Step, StepId, Viewer, Wait};
-use crate::call::{Call, Method, Order, Route};
+use super::{Lane, State, Step, StepId, Viewer, Wait};
+use crate::call::{Call, Order, Route};
 use crate::call_limits::{check_weight, get_weight};
-use crate::ids::{LedgerObject, PurseKey, PurseObject};
+use crate::ids::{LedgerObject, PurseKey};
 use crate::lanes::Slot;
 use crate::messages::{Debit, Mode, PeerMessage, Revocation, StepRequest, StepResult};
 use crate::methods::{Clearance, Progress};
@@ -25,12 +25,7 @@ impl Operation<'_> {
     pub fn run_without_step(&mut self, call: &Call, route: &Route) -> Result<bool, StateError> {
         let lanes = &self.service.steps.lanes;
         let is_first_at_balance = route.source.is_none_or(|purse| lanes.is_empty(Lane::Wait(Wait::Balance(purse))));
-        let clearance = Clearance {
-            step: None,
-            verdict: &Verdict::Unrequested,
-            destination_check: DestinationCheck::Unsent,
-            is_first_at_balance,
-        };
+        let clearance = Clearance { step: None, verdict: &Verdict::Unrequested, is_first_at_balance };
         if call.has_remote_key() {
             return Ok(false);
         }
@@ -99,7 +94,6 @@ impl Operation<'_> {
             follows_approval,
             state: State::Parked,
             verdict: Verdict::Unrequested,
-            destination_check: DestinationCheck::Unsent,
             reported_wait: (false, false),
         });
         match limit_check {
@@ -160,10 +154,10 @@ impl Operation<'_> {
 
     fn run_step_call(&mut self, slot: Slot, call: &Call, settings: &Settings) -> Result<Progress, Failure> {
         let steps = &self.service.steps;
-        let Step { id, purse, ref verdict, destination_check, .. } = *steps.get_step(slot);
+        let Step { id, purse, ref verdict, .. } = *steps.get_step(slot);
         let first_slot = purse.and_then(|purse| steps.lanes.get_first(Lane::Wait(Wait::Balance(purse))));
         let is_first_at_balance = first_slot.is_none_or(|first_slot| first_slot == slot);
-        let clearance = Clearance { step: Some(id), verdict: &verdict.clone(), destination_check, is_first_at_balance };
+        let clearance = Clearance { step: Some(id), verdict: &verdict.clone(), is_first_at_balance };
         self.run_call(call, settings, &clearance)
     }
 
@@ -193,24 +187,15 @@ impl Operation<'_> {
         self.check_out_of_turn(call, settings, veto)
     }
 
-    /// Sends the requests that the step needs and has not sent.
+    /// Asks the policy, if the step needs its verdict and has not asked.
     fn request_clearance(&mut self, slot: Slot, call: &Call, settings: &Settings) -> Result<(), Failure> {
-        let Step { id, sequence, purse, ref verdict, destination_check, .. } = *self.service.steps.get_step(slot);
+        let Step { id, sequence, purse, ref verdict, .. } = *self.service.steps.get_step(slot);
         if matches!(verdict, Verdict::Unrequested)
             && settings.needs_verdict(call)
             && !self.may_end_without_verdict(call, settings)?
         {
             let verdict = self.request_verdict((id, sequence), call, purse, settings)?;
             self.service.steps.modify_step(slot).verdict = verdict;
-        }
-        if let (Method::Offer(offer), DestinationCheck::Unsent, None) =
-            (&call.method, destination_check, &call.argument_error)
-            && let Some(destination) = PurseObject::parse(offer.destination.vat, offer.destination.object_id)
-            && offer.is_destination_revoked.is_none()
-            && destination.key.shard() != self.shard()
-        {
-            self.send_peer(destination.key.shard(), call.owner.account, PeerMessage::CheckDestination(id, destination));
-            self.service.steps.modify_step(slot).destination_check = DestinationCheck::Sent;
         }
         Ok(())
     }
@@ -267,18 +252,7 @@ impl Operation<'_> {
         if wait != Wait::Clearance {
             steps.lanes.push(Lane::Wait(wait), slot);
         }
-        let Step { id, ref state, ref verdict, destination_check, reported_wait, .. } = *steps.get_step(slot);
-        // The check of a destination never waits, so the entry need not release any early debit for it.
-        let awaits_only_check = wait == Wait::Clearance
-            && destination_check == DestinationCheck::Sent
-            && !matches!(verdict, Verdict::Awaited { .. })
-            && steps
-                .lanes
-                .iterate_neighbors(slot)
-                .all(|(lane, previous, _)| previous.is_none() || !matches!(lane, Lane::Caller(..)));
-        if awaits_only_check && reported_wait == (false, false) {
-            return;
-        }
+        let Step { id, ref state, ref verdict, reported_wait, .. } = *steps.get_step(slot);
         let (is_blocked, awaits_verdict) =
             (matches!(state, State::Executing(_)), matches!(verdict, Verdict::Awaited { .. }));
         if (is_blocked, awaits_verdict) != reported_wait {
@@ -386,12 +360,6 @@ impl Operation<'_> {
             step.verdict = create_verdict(&step.call, policy);
             self.service.steps.ready_slots.push_back(slot);
         }
-    }
-
-    pub fn record_destination_check(&mut self, id: StepId, is_revoked: bool) {
-        let Some(&slot) = self.service.steps.slots_by_id.get(&id) else { return };
-        self.service.steps.modify_step(slot).destination_check = DestinationCheck::Done { is_revoked };
-        self.service.steps.ready_slots.push_back(slot);
     }
 
     /// Fails the change that has created `version` of the settings of `ledger`, unless it has been answered.

@@ -96,6 +96,11 @@ impl<T: SlotRecord> SlotTable<T> {
         self.slots[index as usize].record.as_mut()
     }
 
+    /// Returns a record for a change of fields that its encoding omits.
+    pub fn get_unstored_fields(&mut self, index: u32) -> Option<&mut T> {
+        self.slots.get_mut(index as usize)?.record.as_mut()
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = (u32, &T)> {
         (0..).zip(&self.slots).filter_map(|(index, slot)| Some((index, slot.record.as_ref()?)))
     }

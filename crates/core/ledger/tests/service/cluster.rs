@@ -7,9 +7,12 @@ use kenvat_interface::{
     encode_payload,
 };
 use kenvat_ledger::LedgerService;
+use kenvat_ledger::destination_check::{CheckId, disable_destination};
+use kenvat_ledger::escrow_messages::{EscrowMessage, FundedOffer};
 use kenvat_ledger::ids::{HoldKey, LedgerObject, PurseKey};
 use kenvat_ledger::settlement::{DecidedOffer, HoldId, build_refund, create_opening_notice};
 use kenvat_ledger::store::StoreOptions;
+use kenvat_protocol::codec::decode_value;
 use kenvat_protocol::message::{Message, MessageKind, ObjectReference, Reference, ReplyTarget};
 use kenvat_protocol::tables::{ACCEPTED_LOSSES, create_key};
 use kenvat_protocol::{AccountId, Role, ShardId, Status, VatId};
@@ -107,6 +110,10 @@ pub struct Cluster {
     /// The unanswered requests to the policy.
     pub requests: VecDeque<(ReplyTarget, PolicyRequest)>,
     pub offers: Vec<OpenOffer>,
+    /// Each with the check that it awaits.
+    unopened_offers: VecDeque<(OpenOffer, Option<CheckId>)>,
+    /// Whether the destination of each check was revoked.
+    reports: BTreeMap<CheckId, bool>,
     pub cancelled_offer_ids: Vec<u64>,
     /// The account of the next calls.
     pub account: AccountId,
@@ -308,18 +315,35 @@ impl Cluster {
             MessageKind::Call { method, .. } if method == "cancel" => {
                 self.cancelled_offer_ids.push(decode_payload::<(u64,)>(&message.payload, &mut []).unwrap().0);
             }
-            MessageKind::Call { method, reply, .. } if method.starts_with(b"add") => {
-                type Arguments = (u64, (u64, u64), u64, Handle, Handle, Terms, (u64, bool), u64);
-                let (id, (purse, offer_key), _, _, _, terms, ..): Arguments =
-                    decode_payload(&message.payload, &mut [REFERENCE; 2]).unwrap();
-                let hold = HoldKey { purse: PurseKey { vat: message.sender, id: purse }, offer_key };
-                let offer = OpenOffer { id, hold, give: terms.give, destination: references[1].clone(), reply };
-                create_opening_notice(&offer.to_decided_offer(), ESCROW, 0)
-                    .into_iter()
-                    .for_each(|notice| self.send_message(shard, notice));
-                self.offers.push(offer);
+            MessageKind::Call { method, reply, .. } if method.is_empty() => {
+                match decode_value(&message.payload).unwrap() {
+                    EscrowMessage::Add(FundedOffer { id, hold: (purse, offer_key), terms, check, .. }) => {
+                        let hold = HoldKey { purse: PurseKey { vat: message.sender, id: purse }, offer_key };
+                        let destination = references[1].clone();
+                        self.unopened_offers
+                            .push_back((OpenOffer { id, hold, give: terms.give, destination, reply }, check));
+                    }
+                    EscrowMessage::DestinationChecked(check, is_revoked) => _ = self.reports.insert(check, is_revoked),
+                }
+                self.open_checked_offers();
             }
             MessageKind::Call { method, .. } => panic!("unexpected call of {method:?}"),
+        }
+    }
+
+    fn open_checked_offers(&mut self) {
+        let is_checked =
+            |check: &Option<CheckId>, reports: &BTreeMap<_, _>| check.is_none_or(|check| reports.contains_key(&check));
+        while let Some((mut offer, check)) =
+            self.unopened_offers.pop_front_if(|(_, check)| is_checked(check, &self.reports))
+        {
+            if check.is_some_and(|check| self.reports[&check]) {
+                disable_destination(&mut offer.destination);
+            }
+            if let Some(notice) = create_opening_notice(&offer.to_decided_offer(), ESCROW, 0) {
+                self.send_message(ESCROW.shard(), notice);
+            }
+            self.offers.push(offer);
         }
     }
 

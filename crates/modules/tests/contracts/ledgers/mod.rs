@@ -1,6 +1,7 @@
 //! The order of a ledger's calls, its failures, and its limits for tokens.
 
 mod call_order;
+mod destination_checks;
 mod keys;
 mod lost_turns;
 mod outages;

@@ -1,0 +1,155 @@
+//! Finds out whether the `destination` of an offer is a revoked reference, between the call and the opening of the offer.
+//!
+//! The caller's and the source's shard check their own purses. Any other shard gets a request from the entry, while the source
+//! funds the offer, and reports to the escrow. That early request only saves time: a congested flow omits it or its report, and a new
+//! leader of the escrow has forgotten the report. The escrow then sends a request itself, which is always answered.
+
+use kenvat_protocol::message::{Message, ObjectReference};
+use kenvat_protocol::state::StateError;
+use kenvat_protocol::{AccountId, ShardId, VatId};
+use kenvat_shard_state::Flow;
+use serde::{Deserialize, Serialize};
+
+use crate::call::{Call, Method, Offer};
+use crate::escrow_messages::EscrowMessage;
+use crate::ids::{Facet, PurseObject, get_escrow_vat, get_service_vat, locate_object};
+use crate::messages::{Envelope, PeerMessage};
+use crate::operation::Operation;
+
+/// Names the check of one offer: a shard, and a number that its service has allocated.
+pub type CheckId = (ShardId, u64);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DestinationCheck {
+    /// The source's shard makes or requests it.
+    Unsent,
+    /// The entry requests it when it submits the call with this number.
+    Requested(u64),
+    Done {
+        is_revoked: bool,
+    },
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct CheckRequest {
+    id: CheckId,
+    /// The vat and the object id.
+    destination: (VatId, u64),
+    escrow: ShardId,
+}
+
+impl CheckRequest {
+    fn new(id: CheckId, destination: &ObjectReference, escrow: ShardId) -> Self {
+        Self { id, destination: (destination.vat, destination.object_id), escrow }
+    }
+}
+
+/// Returns the message in which `escrow` requests check `id` of `destination`.
+pub fn create_check_request(
+    id: CheckId,
+    destination: &ObjectReference,
+    (escrow, account): (VatId, AccountId),
+    cut_number: u64,
+) -> Message {
+    let message = PeerMessage::CheckDestination(CheckRequest::new(id, destination, escrow.shard()));
+    Envelope { cut_number, message }.to_message(escrow, account, locate_object(destination))
+}
+
+/// Replaces a revoked `destination` by its read-only facet, which can receive no payout. That keeps the size of its encoding.
+///
+/// A payout ignores epochs, so that a revocation leaves open offers intact.
+pub fn disable_destination(destination: &mut ObjectReference) {
+    if let Some(purse) = PurseObject::parse(destination.vat, destination.object_id) {
+        destination.object_id = PurseObject { facet: Facet::ReadOnly, ..purse }.to_reference().object_id;
+    }
+}
+
+impl Operation<'_> {
+    /// Returns whether `destination` is a revoked reference to an open purse of this shard.
+    #[inline]
+    pub fn is_revoked(&mut self, destination: PurseObject) -> Result<bool, StateError> {
+        let purse = self.service.store.find_purse(destination.key, self.host)?;
+        Ok(purse.is_some_and(|purse| purse.epoch != destination.epoch))
+    }
+
+    /// Returns whether `destination` is revoked, if it is on this shard.
+    #[inline]
+    fn check_local_destination(&mut self, destination: &ObjectReference) -> Result<Option<bool>, StateError> {
+        let purse = PurseObject::parse(destination.vat, destination.object_id)
+            .filter(|purse| purse.key.shard() == self.shard());
+        purse.map(|purse| self.is_revoked(purse)).transpose()
+    }
+
+    /// At the entry, decides who checks the destination of call `number`, if that is an offer whose source is on another shard.
+    pub fn plan_destination_check(&mut self, call: &mut Call, source: ShardId, number: u64) -> Result<(), StateError> {
+        if let (Method::Offer(offer), None) = (&mut call.method, &call.argument_error)
+            && source != self.shard()
+            && source != locate_object(&offer.destination)
+        {
+            let is_revoked = self.check_local_destination(&offer.destination)?;
+            offer.destination_check = is_revoked
+                .map_or(DestinationCheck::Requested(number), |is_revoked| DestinationCheck::Done { is_revoked });
+        }
+        Ok(())
+    }
+
+    /// At the entry, sends the request that [`Self::plan_destination_check`] has planned.
+    pub fn send_planned_check(&mut self, call: &Call) {
+        if let Method::Offer(offer @ Offer { destination_check: DestinationCheck::Requested(number), .. }) =
+            &call.method
+        {
+            self.send_early_request((self.shard(), *number), offer, call.owner.account);
+        }
+    }
+
+    /// At the source of a funded offer, returns the destination for the escrow, and the check that it must await.
+    #[inline]
+    pub fn resolve_destination(
+        &mut self,
+        call: &Call,
+        offer: &Offer,
+    ) -> Result<(ObjectReference, Option<CheckId>), StateError> {
+        let mut destination = offer.destination.clone();
+        let is_revoked = match offer.destination_check {
+            DestinationCheck::Requested(number) => return Ok((destination, Some((call.caller.shard(), number)))),
+            DestinationCheck::Done { is_revoked } => Some(is_revoked),
+            DestinationCheck::Unsent => self.check_local_destination(&destination)?,
+        };
+        let Some(is_revoked) = is_revoked else {
+            let id = (self.shard(), self.service.allocate_number());
+            self.send_early_request(id, offer, call.owner.account);
+            return Ok((destination, Some(id)));
+        };
+        if is_revoked {
+            disable_destination(&mut destination);
+        }
+        Ok((destination, None))
+    }
+
+    fn send_early_request(&mut self, id: CheckId, Offer { agent, destination, .. }: &Offer, account: AccountId) {
+        let shard = locate_object(destination);
+        if self.has_flow_space(get_service_vat(shard), account) {
+            let request = CheckRequest::new(id, destination, agent.vat.shard());
+            self.send_peer(shard, account, PeerMessage::CheckDestinationEarly(request));
+        }
+    }
+
+    pub fn handle_check_request(
+        &mut self,
+        CheckRequest { id, destination: (vat, object_id), escrow }: CheckRequest,
+        account: AccountId,
+        is_early: bool,
+    ) -> Result<(), StateError> {
+        if !is_early || self.has_flow_space(get_escrow_vat(escrow), account) {
+            let is_revoked = PurseObject::parse(vat, object_id).map_or(Ok(false), |purse| self.is_revoked(purse))?;
+            let report = EscrowMessage::DestinationChecked(id, is_revoked);
+            self.send_message(report.to_message((get_service_vat(self.shard()), account), escrow, None));
+        }
+        Ok(())
+    }
+
+    fn has_flow_space(&mut self, target: VatId, account: AccountId) -> bool {
+        let sender = get_service_vat(self.shard());
+        self.host.get_admission().admit_call(sender, Flow { target, account }, false).is_ok()
+    }
+}

@@ -1,0 +1,53 @@
+//! The frequent messages from a service to an escrow. Their method name is empty, and their payload is not CBOR.
+
+use kenvat_interface::{OfferId, PurseId, Terms};
+use kenvat_protocol::abi::PEER_OBJECT;
+use kenvat_protocol::message::{Message, MessageKind, MethodName, ObjectReference, ReplyTarget};
+use kenvat_protocol::{AccountId, ShardId, VatId};
+use serde::{Deserialize, Serialize};
+
+use crate::destination_check::CheckId;
+use crate::encoding::{TermsEncoding, encode_peer_payload};
+use crate::ids::get_escrow_vat;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum EscrowMessage {
+    /// From the vat of the offer's source, with the right to send its receipt. The references are its agent and its destination.
+    Add(FundedOffer),
+    /// With whether the destination had been revoked.
+    DestinationChecked(CheckId, bool),
+}
+
+/// An offer that has a hold.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct FundedOffer {
+    #[serde(with = "postcard::fixint::le")]
+    pub id: OfferId,
+    /// The source and the offer key.
+    pub hold: (PurseId, u64),
+    #[serde(with = "TermsEncoding")]
+    pub terms: Terms,
+    /// Whether a token for less than the whole account has made the offer.
+    pub is_delegated: bool,
+    pub has_journal: bool,
+    /// The sender's latest audit cut.
+    pub cut_number: u64,
+    /// The offer must not open before the report of this check.
+    pub check: Option<CheckId>,
+    /// The user for whom the offer is made.
+    pub subject: Option<String>,
+}
+
+impl EscrowMessage {
+    #[inline]
+    pub(crate) fn to_message(
+        &self,
+        (sender, account): (VatId, AccountId),
+        escrow: ShardId,
+        reply: Option<ReplyTarget>,
+    ) -> Message {
+        let (target, method) = (ObjectReference::new(get_escrow_vat(escrow), PEER_OBJECT), MethodName::new());
+        let kind = MessageKind::Call { target, method, reply, is_pre_admitted: true, is_urgent: false };
+        Message { sender, account, kind, references: Default::default(), payload: encode_peer_payload(self) }
+    }
+}
