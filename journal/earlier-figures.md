@@ -109,7 +109,7 @@ With 2 million open offers, no node uses more than 1.2 GiB. Upgrading the ledger
 which that contract serves nothing. Both answer 2.1 s after a restart of every node. With 4 million purses on three
 two-worker nodes beside other work, an earlier commit took 3.7 to 6.8 s and 5.5 to 8.5 s for the upgrades.
 
-The [HTTP API](../docs/http-api.md#speed) page compares the Rust client, curl and the TypeScript client.
+The [HTTP API](../docs/performance.md#calls-through-each-client) page compares the Rust client, curl and the TypeScript client.
 
 ## Overload and hostile contracts
 

@@ -93,7 +93,7 @@ impl Cluster {
         for _ in 1..NODE_COUNT {
             cluster.start_worker(cluster.workers[0].cluster_map().clone());
         }
-        let request = SessionRequest::Open { request_id: 0, token_secret: SECRET, key: KEY };
+        let request = SessionRequest::Open { request_id: 0, token_secret: SECRET, key: KEY, idle_timeout_ms: None };
         let request = ClientRequest::Session { shard: ShardId::ROOT, request };
         cluster.repeat_until(&request, |cluster| cluster.network.opened_session.is_some());
         cluster

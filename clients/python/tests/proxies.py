@@ -26,6 +26,9 @@ class TcpProxy:
         self.has_held_data = asyncio.Event()
         #: Limits each direction of each connection.
         self.bytes_per_s = None
+        #: `lose_requests`, `lose_answers` or `answer_with_notice`. A connection that it has affected never recovers.
+        self.fault = None
+        self.has_injected_fault = asyncio.Event()
 
     async def start(self, addresses):
         for index, address in enumerate(addresses):
@@ -40,14 +43,23 @@ class TcpProxy:
                 node_reader, node_writer = await asyncio.open_connection(host, port)
                 self.writers |= {client_writer, node_writer}
                 await asyncio.gather(
-                    self.copy_bytes(client_reader, node_writer, index), self.copy_bytes(node_reader, client_writer)
+                    self.copy_bytes(client_reader, node_writer, client_writer, index),
+                    self.copy_bytes(node_reader, client_writer),
                 )
 
         return serve_connection
 
-    async def copy_bytes(self, reader, writer, node_index=None):
+    async def copy_bytes(self, reader, writer, reply_writer=None, node_index=None):
         with contextlib.closing(writer), contextlib.suppress(OSError):
             while chunk := await reader.read(CHUNK_BYTES):
+                if self.fault and (self.fault == "lose_answers") == (reply_writer is None):
+                    self.has_injected_fault.set()
+                    if self.fault == "answer_with_notice":
+                        reply_writer.write(b"HTTP/1.1 200 OK\r\ncontent-length: 11\r\n\r\nMaintenance")
+                        return
+                    while await reader.read(CHUNK_BYTES):
+                        pass
+                    return
                 if node_index is not None:
                     self.current_index = node_index
                     if not self.is_forwarding.is_set():

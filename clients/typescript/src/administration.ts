@@ -1,7 +1,7 @@
 // The operator's recovery methods. `docs/built-in-objects.md` describes them, and the others that `reference.call` reaches.
 
 import { Escrow } from "./escrow.js";
-import { createToken } from "./home.js";
+import { type SessionSummary, createToken } from "./home.js";
 import { SystemObject } from "./rights.js";
 
 /** Bits 4 to 23 of a vat's id are its shard. */
@@ -27,6 +27,15 @@ export class Administration extends SystemObject {
   /** Deletes the account and its contracts. Its purses and mints become those of the account `sweepTo`. */
   deleteAccount(account: string | bigint, { sweepTo }: { sweepTo: string | bigint }): Promise<null> {
     return this.call("delete_account", account, sweepTo);
+  }
+
+  /** As a home's. With null as `account`, they are the operator's own sessions. */
+  listSessions(account: string | bigint | null, { minIdleMs = 0 } = {}): AsyncGenerator<SessionSummary, void> {
+    return this.listPages("list_sessions", account, minIdleMs);
+  }
+
+  closeSession(account: string | bigint | null, session: bigint, { minIdleMs = 0 } = {}): Promise<boolean> {
+    return this.call("close_session", account, session, minIdleMs);
   }
 
   /** Stops or resumes all new debits of a ledger, whatever its issuer does. */

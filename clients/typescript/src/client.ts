@@ -10,6 +10,14 @@ export interface ClientOptions extends NodeOptions {
   timeoutMs?: number;
 }
 
+export interface OpenOptions extends SessionOptions {
+  /**
+   * The session ends after this long without a request: from a minute to the default of 100 days. It makes requests while it
+   * awaits a reply or an event.
+   */
+  idleTimeoutMs?: number;
+}
+
 export interface ResumeOptions extends SessionOptions {
   /** Calls whose replies are unconfirmed. `Session.getReply` returns them; other replies arrive as events. */
   sequences?: readonly number[];
@@ -31,7 +39,7 @@ export class Client {
   }
 
   /** Opens a session whose root is the token's target. */
-  async openSession(token: string, options: SessionOptions = {}): Promise<Session> {
+  async openSession(token: string, { idleTimeoutMs, ...options }: OpenOptions = {}): Promise<Session> {
     if (!TOKEN_PATTERN.test(token.trim())) refuseArgument("a token has the form kv1_<shard>_<64 hexadecimal digits>");
     const idempotencyKey = crypto.getRandomValues(new Uint8Array(24)).join("-");
     const request = {
@@ -39,6 +47,7 @@ export class Client {
       path: "/v1/sessions",
       secret: token.trim(),
       idempotencyKey,
+      body: idleTimeoutMs === undefined ? undefined : `{"idle_timeout_ms":${idleTimeoutMs}}`,
       isAnswer: isOpenedSession,
     };
     const { secret } = await this.#nodes.sendWithRetries(request, this.#timeoutMs);

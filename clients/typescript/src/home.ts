@@ -67,6 +67,17 @@ export async function createToken(
   return `kv1_${shard}_${formatHex(secret)}`;
 }
 
+export interface SessionSummary {
+  session: bigint;
+  /** The vat of its token's target. */
+  vat: bigint;
+  /** It is up to 10 s less than the time since its last request. */
+  idle_ms: bigint;
+  idle_timeout_ms: bigint;
+  pending_call_count: bigint;
+  event_bytes: bigint;
+}
+
 /** The target of an account's token. */
 export class Home extends SystemObject {
   getAccount(): Promise<{ account: bigint; name: string; shard: bigint; shard_count: bigint }> {
@@ -135,6 +146,16 @@ export class Home extends SystemObject {
   /** Invalidates every reference to a purse that this account created, and returns a new one. */
   async revokePurse<A extends Amount>(purse: Purse<A>): Promise<Purse<A>> {
     return new Purse(await this.call("revoke_purse", purse));
+  }
+
+  /** Lists the sessions of all of the account's tokens. */
+  listSessions({ minIdleMs = 0 } = {}): AsyncGenerator<SessionSummary, void> {
+    return this.listPages("list_sessions", minIdleMs);
+  }
+
+  /** Returns false, and has no effect, unless `listSessions` would list `session`. */
+  closeSession(session: bigint, { minIdleMs = 0 } = {}): Promise<boolean> {
+    return this.call("close_session", session, minIdleMs);
   }
 
   /** Lists the account's purses in all ledgers. A purse of items has no `balance`. */

@@ -1,6 +1,6 @@
 export * from "./administration.js";
 export type { BackupSummary } from "./answers.js";
-export { Client, type ClientOptions, type ResumeOptions } from "./client.js";
+export { Client, type ClientOptions, type OpenOptions, type ResumeOptions } from "./client.js";
 export { KenvatError, type Outcome, retryWhileOverloaded, withTimeout } from "./errors.js";
 export * from "./escrow.js";
 export * from "./home.js";

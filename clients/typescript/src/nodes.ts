@@ -217,7 +217,7 @@ export class NodePool {
     }
   }
 
-  /** Throws a `KenvatError` only for an answer that a repeat cannot change: an error of the API, or a proxy's 413. */
+  /** Throws a `KenvatError` only for an answer that a repeat cannot change: an error of the API, or a proxy's 413 for a body. */
   async #exchange<Body>(url: string, request: ApiRequest<Body>, signal: AbortSignal): Promise<Body> {
     const { method, path, secret, idempotencyKey, body, onProgress } = request;
     const headers: HttpRequest["headers"] = { authorization: `Bearer ${secret}`, "content-type": "application/json" };
@@ -233,7 +233,7 @@ export class NodePool {
     if (status < 300 && request.isAnswer(answer, status)) return answer as Body;
     const { error } = answer as { error?: ErrorBody };
     if (error?.outcome && status >= 400 && status < 500) throw new KenvatError(error);
-    if (status !== 413) throw new StatusError(status, error?.message);
+    if (status !== 413 || body === undefined) throw new StatusError(status, error?.message);
     const message = `${url} refused a body of ${new TextEncoder().encode(body).length} bytes with HTTP status 413`;
     throw new KenvatError({ outcome: "not_submitted", code: "LimitExceeded", message });
   }

@@ -242,11 +242,8 @@ export class Session {
         await this.#nodes.sendRequest({ method: "GET", path, secret: this.#secret, isAnswer: isPosition });
       } catch (error) {
         if (isPossibleProxyRefusal(error)) this.#shortenConfirmations(sentIndexes.length);
-        // A proxy may refuse a long URL with 413.
-        if ((error as KenvatError).code !== "LimitExceeded") {
-          if ((error as KenvatError).code !== "Unavailable" || performance.now() >= deadlineMs) throw error;
-          continue;
-        }
+        if ((error as KenvatError).code !== "Unavailable" || performance.now() >= deadlineMs) throw error;
+        continue;
       }
       this.#recordConfirmationSuccess(sentIndexes.length);
       indexes.splice(0, sentIndexes.length);

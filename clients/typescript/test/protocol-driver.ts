@@ -10,6 +10,7 @@ interface Operation {
   token: string;
   secret: string;
   retains_replies?: boolean;
+  idle_timeout_ms?: number;
   sequences?: number[];
   sequence: number;
   target: number;
@@ -30,7 +31,8 @@ function useSession(newSession: Session): string {
 }
 
 const handlers: Record<string, (operation: Operation) => Value | Promise<Value | void>> = {
-  open: ({ token, retains_replies }) => client.openSession(token, { retainsReplies: retains_replies }).then(useSession),
+  open: ({ token, retains_replies, idle_timeout_ms }) =>
+    client.openSession(token, { retainsReplies: retains_replies, idleTimeoutMs: idle_timeout_ms }).then(useSession),
   resume: ({ secret, sequences, retains_replies }) =>
     client.resumeSession(secret, { sequences, retainsReplies: retains_replies }).then(useSession),
   call: (call) => bindSlot(call.target).call(call.method, ...(decodeValue(call.arguments, session) as Value[])),

@@ -3,6 +3,7 @@
 use anyhow::{Result, bail};
 use kenvat_client::Reference;
 use kenvat_client::json::{InputValue, parse_json};
+use kenvat_client::names::list_named_references;
 use serde_json::{Value, json};
 
 use crate::objects::resolve_name;
@@ -18,16 +19,9 @@ impl CallArguments {
     /// Returns the JSON array of arguments, with each named reference replaced by its slot in the session of `root`.
     pub async fn resolve_references(self, root: &Reference) -> Result<Value> {
         let mut arguments = Value::Array(self.values);
-        let mut pending = vec![&mut arguments];
-        while let Some(value) = pending.pop() {
-            if let Some(name) = value.get("$ref").and_then(Value::as_str) {
-                value["$ref"] = resolve_name(root, name).await?.slot().into();
-                continue;
-            }
-            match value {
-                Value::Array(elements) => pending.extend(elements),
-                Value::Object(fields) => pending.extend(fields.values_mut()),
-                _ => {}
+        for reference in list_named_references(&mut arguments) {
+            if let Some(name) = reference.as_str() {
+                *reference = resolve_name(root, name).await?.slot().into();
             }
         }
         Ok(arguments)

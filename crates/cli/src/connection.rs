@@ -16,6 +16,8 @@ pub const DEVELOPER_PROFILE_PATH: &str = "profile.toml";
 const OPERATOR_REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 /// Several nodes of a profile may be on the small side of a partition. A worker's timeout lasts for this many attempts.
 const OPERATOR_GATEWAY_COUNT: usize = 6;
+/// Ends the session of a killed command. An idle client makes a request once a day.
+const SESSION_IDLE_TIMEOUT: Duration = Duration::from_secs(2 * 24 * 3600);
 const SESSION_CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Selects which of the profiles of `kenvat dev` is the default.
@@ -79,8 +81,8 @@ impl ConnectionArguments {
     ) -> Result<T> {
         let (profile, token) = self.load_profile_for_connection(authority)?;
         let client = Client::connect(&profile).await?;
-        let session =
-            self.limit_duration(async { Ok(client.open_session(&token).await?) }, "no session was opened").await?;
+        let open_session = async { Ok(client.open_session_with_timeout(&token, SESSION_IDLE_TIMEOUT).await?) };
+        let session = self.limit_duration(open_session, "no session was opened").await?;
         let root = session.root();
         let run_body = async {
             let is_administrator = root.vat().role() == Some(kenvat_protocol::Role::Kernel);

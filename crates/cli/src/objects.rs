@@ -7,7 +7,7 @@ use std::str::FromStr;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use kenvat_client::audit::check_ledger_role;
 use kenvat_client::json::parse_integer;
-use kenvat_client::names::find_names;
+use kenvat_client::names::{self, TOKEN_TARGET_NAME, find_names};
 use kenvat_client::objects::{AccountInfo, Administration, Home, LedgerEntry};
 use kenvat_client::{ClientError, Reference, Reply, Status};
 use kenvat_protocol::problem::format_ids;
@@ -15,9 +15,6 @@ use kenvat_protocol::{Role, ShardId};
 use serde_json::{Value, json};
 
 use crate::connection::Authority;
-
-/// Names the target of the token itself, usually the account's home.
-const TOKEN_TARGET_NAME: &str = ".";
 
 /// Returns the name under which `kenvat deploy` saves the control reference of the vat `name`.
 pub fn get_control_name(name: &str) -> String {
@@ -39,16 +36,11 @@ pub fn describe_partial_failure(effect: impl fmt::Display, error: impl Into<anyh
 
 /// Resolves `.`, a directory path (`account/name`) or a name in the account's home.
 pub async fn resolve_name(root: &Reference, name: &str) -> Result<Reference> {
-    if name == TOKEN_TARGET_NAME {
-        return Ok(root.clone());
-    }
     ensure!(
-        root.vat().role() != Some(Role::Kernel),
+        name == TOKEN_TARGET_NAME || root.vat().role() != Some(Role::Kernel),
         "cannot resolve {name:?}: the administrator token has no names; use an account's profile, or a vat id if the command takes one"
     );
-    let method = if name.contains('/') { "lookup" } else { "get_reference" };
-    let reply = root.call_json(method, &json!([name])).await.with_context(|| format!("cannot resolve {name:?}"))?;
-    Ok(reply.get_reference(0)?)
+    names::resolve_name(root, name).await.with_context(|| format!("cannot resolve {name:?}"))
 }
 
 /// Like [`resolve_name`], for an object of a genuine ledger.

@@ -19,9 +19,9 @@ use kenvat_interface::{
     Allocation, Allowance, Amount, ByteString, Decode, Decoder, Encode, LedgerOptions, NoArguments, Status,
     WalletOptions, encode_payload,
 };
-use kenvat_protocol::CodeHash;
 use kenvat_protocol::codec::write_bytes;
 use kenvat_protocol::message::MAX_PAYLOAD_BYTES;
+use kenvat_protocol::{CodeHash, Role, ShardId, VatId};
 
 use crate::market::{FIXTURE, ITEMS, Market, TEST_AGENT, create_terms};
 
@@ -243,6 +243,8 @@ impl Meter {
                     "account" if method == "rotate_token" => Rc::new(create_name(1)),
                     "account" if method == "delete_account" => Rc::new(create_name(2)),
                     "account" | "sweep_to" => Rc::new("alice"),
+                    "session" => Rc::new(VatId::new(ShardId::ROOT, Role::Session, 1 << 30).0),
+                    "size_bytes" => Rc::new(1 << 30),
                     "is_disabled" => Rc::new(false),
                     "subject" => Rc::new("x".repeat(MAX_SUBJECT_BYTES)),
                     _ if method == "create_wallet" => Rc::new(create_wallet_options(ledger.treasury, reference)),

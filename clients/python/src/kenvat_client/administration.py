@@ -9,6 +9,7 @@ from .records import (
     LedgerSummary,
     LogEntry,
     OfferInfo,
+    SessionSummary,
     SettlementPage,
     Usage,
     VatDescription,
@@ -72,6 +73,13 @@ class Administration(TokenIssuer):
 
     def list_vats(self, account: str | int) -> Stream[VatSummary]:
         return self._list_items("list_vats", account)
+
+    def list_sessions(self, account: str | int | None, *, min_idle_ms: int = 0) -> Stream[SessionSummary]:
+        """As a home's. With `None` as `account`, they are the operator's own sessions."""
+        return self._list_items("list_sessions", account, min_idle_ms)
+
+    def close_session(self, account: str | int | None, session: int, *, min_idle_ms: int = 0) -> Future[bool]:
+        return self._call_method("close_session", account, session, min_idle_ms)
 
     def describe_vat(self, vat: int) -> Future[VatDescription]:
         return self._call_method("describe_vat", vat)

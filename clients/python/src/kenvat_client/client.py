@@ -1,6 +1,7 @@
 """The entry point: opens and resumes sessions, and requests backups."""
 
 import asyncio
+import json
 import re
 import secrets
 import weakref
@@ -38,15 +39,19 @@ class Client:
         #: A session with work in progress is held by its tasks.
         self._sessions: weakref.WeakSet[Session] = weakref.WeakSet()
 
-    def open_session(self, token: str, *, retains_replies: bool = False) -> Future[Session]:
+    def open_session(
+        self, token: str, *, retains_replies: bool = False, idle_timeout_ms: int | None = None
+    ) -> Future[Session]:
         """Opens a session whose root is the token's target.
 
         With `retains_replies`, the cluster keeps each reply until `Session.confirm_reply`, so that a crash cannot lose
-        one that was being handled.
+        one that was being handled. The session ends after `idle_timeout_ms` without a request: from a minute to the default
+        of 100 days. It makes requests while it awaits a reply or an event.
         """
 
         async def open_session() -> Session:
-            request = Request("POST", "/v1/sessions", is_opened_session, idempotency_key=secrets.token_hex(24))
+            body = b"" if idle_timeout_ms is None else json.dumps({"idle_timeout_ms": idle_timeout_ms}).encode()
+            request = Request("POST", "/v1/sessions", is_opened_session, body, idempotency_key=secrets.token_hex(24))
             answer = await self._create_requester(token).send_with_retries(request)
             return self._create_session(answer["secret"], retains_replies)
 

@@ -15,6 +15,7 @@ from .records import (
     LogEntry,
     NamedReference,
     OfferInfo,
+    SessionSummary,
     TokenSummary,
     Upload,
     Usage,
@@ -118,6 +119,14 @@ class Home(TokenIssuer):
         return self._call_method(
             "spawn", options, convert=lambda vat: SpawnedVat(vat["root"], VatControl(vat["control"]))
         )
+
+    def list_sessions(self, *, min_idle_ms: int = 0) -> Stream[SessionSummary]:
+        """Lists the sessions of all of the account's tokens."""
+        return self._list_items("list_sessions", min_idle_ms)
+
+    def close_session(self, session: int, *, min_idle_ms: int = 0) -> Future[bool]:
+        """Returns false, and has no effect, unless `list_sessions` would list `session`."""
+        return self._call_method("close_session", session, min_idle_ms)
 
     def list_vats(self) -> Stream[VatSummary]:
         return self._list_items("list_vats")

@@ -284,6 +284,17 @@ class WalletSummary(TypedDict):
     subject: str
 
 
+class SessionSummary(TypedDict):
+    session: int
+    #: The vat of its token's target.
+    vat: int
+    #: It is up to 10 s less than the time since its last request.
+    idle_ms: int
+    idle_timeout_ms: int
+    pending_call_count: int
+    event_bytes: int
+
+
 class DirectoryEntry(TypedDict):
     path: str
     vat: int

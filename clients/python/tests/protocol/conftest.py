@@ -17,12 +17,12 @@ def start_driver(cluster, cleanups):
 
 @pytest.fixture
 def start_behind_tcp_proxy(cluster, cleanups, start_driver):
-    async def start(name):
+    async def start(name, **overrides):
         addresses = cluster.addresses if name == "rust" else [url.removeprefix("https://") for url in cluster.urls]
         proxy = await TcpProxy().start(addresses)
         cleanups.push_async_callback(proxy.close)
         urls = [f"https://{address}" for address in proxy.addresses]
-        return await start_driver(name, urls=urls, addresses=proxy.addresses), proxy
+        return await start_driver(name, urls=urls, addresses=proxy.addresses, **overrides), proxy
 
     return start
 

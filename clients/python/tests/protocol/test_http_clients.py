@@ -1,4 +1,7 @@
-"""The HTTP clients behind a load balancer that loses, replaces and refuses requests."""
+"""The HTTP clients behind a load balancer that loses, replaces and refuses requests.
+
+The Rust client does not speak HTTP. `test_connections.py` has the faults that a proxy can cause for it too.
+"""
 
 import asyncio
 import itertools
@@ -146,10 +149,13 @@ async def test_session_ends_if_its_shard_has_lost_admitted_commands(name, counte
     assert (error.outcome, error.code) == ("unknown", "SessionEnded")
 
 
+@pytest.mark.parametrize("status", [413, 414])
 async def test_replies_behind_a_retained_one_are_confirmed_despite_a_url_limit(
-    name, client, counter_token, start_behind_http_proxy
+    name, status, client, counter_token, start_behind_http_proxy
 ):
-    driver = await start_behind_http_proxy(name, refuse_matches(lambda exchange: len(exchange.url) > 400, (414, b"")))
+    driver = await start_behind_http_proxy(
+        name, refuse_matches(lambda exchange: len(exchange.url) > 400, (status, b""))
+    )
     secret = await driver.send_operation("open", token=counter_token, retains_replies=True)
     await asyncio.gather(*(driver.call_method("add", 1) for _ in range(600)))
     await asyncio.gather(*(driver.send_operation("confirm_reply", sequence=sequence) for sequence in range(2, 600)))

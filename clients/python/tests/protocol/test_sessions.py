@@ -149,3 +149,19 @@ async def test_full_session_admits_a_call_once_its_events_are_handled(name, full
     assert len((await driver.send_operation("receive_event"))["result"]) == 2
     driver.send_operation("receive_event")
     assert await call is None
+
+
+async def test_session_has_the_idle_timeout_of_its_creator_and_its_account_can_close_it(
+    name, home, administration, account_name, counter, counter_token, start_driver
+):
+    driver = await start_driver(name)
+    assert (
+        await get_error(driver.send_operation("open", token=counter_token, idle_timeout_ms=5))
+    ).code == "InvalidArgument"
+    await driver.send_operation("open", token=counter_token, idle_timeout_ms=3_600_000)
+    open_call = driver.call_method("add_later", 1, 600_000)
+    await driver.call_method("get_count")
+    [entry] = [entry async for entry in administration.list_sessions(account_name) if entry["vat"] == counter.vat]
+    assert (entry["idle_timeout_ms"], entry["pending_call_count"]) == (3_600_000, 1)
+    assert [await home.close_session(entry["session"], min_idle_ms=idle_ms) for idle_ms in [10**6, 0]] == [False, True]
+    assert (await get_error(open_call)).outcome == "unknown"

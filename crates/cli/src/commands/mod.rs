@@ -18,6 +18,7 @@ mod new;
 mod node;
 mod offer;
 mod reference;
+mod session;
 mod settlements;
 mod status;
 mod top;
@@ -72,6 +73,8 @@ pub enum Command {
     Account(account::Arguments),
     /// Give end users wallets, with expiring tokens and spending limits
     Wallet(wallet::Arguments),
+    /// List an account's sessions, or close abandoned ones
+    Session(session::Arguments),
     /// Create a cluster, or change its membership
     #[command(subcommand)]
     Cluster(cluster::Command),
@@ -111,6 +114,7 @@ impl Command {
             Self::Offer(arguments) => block_on(offer::run(arguments, output)),
             Self::Account(arguments) => block_on(account::run(arguments, output)),
             Self::Wallet(arguments) => block_on(wallet::run(arguments, output)),
+            Self::Session(arguments) => block_on(session::run(arguments, output)),
             Self::Cluster(command) => block_on(cluster::run(command, output)),
             Self::Backup(command) => block_on(backup::run(command, output)),
             Self::Restore(arguments) => block_on(backup::restore(arguments, output)),

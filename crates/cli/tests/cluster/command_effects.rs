@@ -261,3 +261,19 @@ fn local_cluster_keeps_its_data_after_a_start_without_its_profile() -> Result<()
     assert!(fs::read_to_string(&profile_path)? == profile, "the cluster was created again");
     result.map(drop)
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn session_commands_list_and_close_only_the_selected_sessions() -> Result<()> {
+    let fixture = Fixture::start(3).await?;
+    let abandoned_id = fixture.client.open_session(&fixture.token).await?.id();
+    let count_sessions = |mut command: std::process::Command| anyhow::Ok(command.get_json()?.as_array().map(Vec::len));
+    assert_eq!(count_sessions(fixture.build_account_command("session list"))?, Some(2));
+    fixture.build_account_command("session close").assert_fails_with("select them with --idle");
+    fixture.build_account_command("session close --idle 1h").assert_prints("Closed 0 sessions");
+    fixture.build_admin_command(&format!("session close {abandoned_id}")).assert_fails_with("are another account's");
+    fixture.build_account_command(&format!("session close {abandoned_id}")).assert_prints("Closed 1 sessions");
+    assert_eq!(count_sessions(fixture.build_admin_command("session list --account tester"))?, Some(1));
+    fixture.build_admin_command("session close --account tester --idle 0s").assert_prints("Closed 1 sessions");
+    assert!(fixture.home.get_account().await.is_err());
+    Ok(())
+}

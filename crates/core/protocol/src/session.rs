@@ -38,6 +38,8 @@ pub const MAX_FENCED_SEQUENCE_COUNT: u64 = 1 << 22;
 pub const MAX_RESUME_BYTES: usize = 1 << 20;
 /// A session expires after this time without a request.
 pub const SESSION_IDLE_TIMEOUT: Duration = Duration::from_secs(100 * 24 * 3600);
+/// What a session's creator may choose instead. A client that waits for a reply makes a request at least every 20 s.
+pub const SESSION_IDLE_TIMEOUTS: RangeInclusive<Duration> = Duration::from_secs(60)..=SESSION_IDLE_TIMEOUT;
 
 /// The first part of every period of the wall clock. Under overload, only the calls made within it are admitted, so that
 /// simultaneous calls get the same answer wherever they are made.
@@ -155,7 +157,7 @@ impl ReplylessSequences {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SessionRequest {
     /// Opens a session. While it exists, a repeat with the same `key` returns the same session.
-    Open { request_id: u64, token_secret: [u8; 32], key: SessionKey },
+    Open { request_id: u64, token_secret: [u8; 32], key: SessionKey, idle_timeout_ms: Option<u64> },
     /// Submits command `sequence`, confirms the events through `confirmed_event`, and directs events to this
     /// connection. A duplicate is ignored.
     Submit { credential: SessionCredential, epoch: Option<u64>, sequence: u64, confirmed_event: u64, command: Command },

@@ -258,6 +258,8 @@ define_tables! {
     WALLET_SUBJECTS = 204;
     /// On the root shard, `[account]`: the heir of an account whose deletion has begun.
     ACCOUNT_HEIRS = 205;
+    /// `[0, session]`: the idle timeout that its creator has chosen. `[1, steady time, session]`: it can expire then.
+    SESSION_TIMEOUTS = 220;
     /// `[call id]`: a built-in method that waits for replies.
     PENDING_CALLS = 56;
     /// On the root shard, `[0, name hash; 2]`: an account's id.

@@ -23,7 +23,7 @@ struct Options {
 #[derive(Deserialize)]
 #[serde(tag = "operation", rename_all = "snake_case")]
 enum Operation {
-    Open { token: String },
+    Open { token: String, idle_timeout_ms: Option<u64> },
     Resume { secret: String },
     Call { target: u64, method: String, arguments: Value },
     Release { target: u64 },
@@ -65,7 +65,13 @@ async fn start_operation(
 ) -> Result<BoxFuture<'static, Answer>, ClientError> {
     let get_session = || current_session.clone().expect("an open or a resume comes first");
     let session = match operation {
-        Operation::Open { token } => client.open_session(&token.parse().expect("the token is well-formed")).await?,
+        Operation::Open { token, idle_timeout_ms } => {
+            let token = token.parse().expect("the token is well-formed");
+            match idle_timeout_ms.map(Duration::from_millis) {
+                Some(idle_timeout) => client.open_session_with_timeout(&token, idle_timeout).await?,
+                None => client.open_session(&token).await?,
+            }
+        }
         Operation::Resume { secret } => {
             client.resume_session(&secret.parse().expect("the secret is well-formed")).await?
         }

@@ -22,7 +22,7 @@ use kenvat_protocol::abi::REFERENCE_TAG;
 use kenvat_protocol::session::{ClientHandle, ReceivedReference};
 use minicbor::Encoder;
 use minicbor::data::{Int, Tag};
-use serde::Deserialize;
+use serde::{Deserialize, Serialize, Serializer};
 use serde_json::value::RawValue;
 use serde_json::{Map, Value, json};
 use smallvec::SmallVec;
@@ -72,9 +72,17 @@ pub fn decode_json_text(payload: &[u8], references: &[ReceivedReference]) -> Res
     Ok(RawValue::from_string(transcode_payload(payload, references)?).expect("the transcoder writes JSON"))
 }
 
-/// Appends the text of a payload without references to `output`.
-pub fn write_json_text(payload: &[u8], output: &mut Vec<u8>) -> Result<(), JsonError> {
-    transcode_payload(payload, &[]).map(|text| output.extend_from_slice(text.as_bytes()))
+/// Serializes as [`convert_integer`] does, without a [`Value`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct JsonInteger(pub u64);
+
+impl Serialize for JsonInteger {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match self.0 {
+            integer @ ..=MAX_SAFE_INTEGER => serializer.serialize_u64(integer),
+            integer => serializer.collect_map([("$int", format_args!("{integer}"))]),
+        }
+    }
 }
 
 /// Returns `integer` as a number if that is exact in every JSON implementation, and otherwise as `$int`.

@@ -1,4 +1,4 @@
-//! The names of accounts and ledgers, for display beside their ids.
+//! The names of references, and those of accounts and ledgers for display beside their ids.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -6,14 +6,44 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use kenvat_protocol::{Role, VatId};
+use serde_json::{Value, json};
 use tokio::time::timeout;
 
 use crate::audit::list_ledgers;
 use crate::objects::Administration;
+use crate::{ClientError, Reference};
 
+/// Names the target of the token itself, usually the account's home.
+pub const TOKEN_TARGET_NAME: &str = ".";
 /// An unavailable shard or a blocked ledger must not delay the view that would show it.
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(2);
 const LOOKUP_BATCH_SIZE: usize = 256;
+
+/// Resolves `.`, a directory path (`account/name`) or a name in the home `root`.
+pub async fn resolve_name(root: &Reference, name: &str) -> Result<Reference, ClientError> {
+    if name == TOKEN_TARGET_NAME {
+        return Ok(root.clone());
+    }
+    let method = if name.contains('/') { "lookup" } else { "get_reference" };
+    root.call_json(method, &json!([name])).await?.get_reference(0)
+}
+
+/// Returns the content of each `$ref` in `arguments`.
+pub fn list_named_references(arguments: &mut Value) -> Vec<&mut Value> {
+    let (mut pending, mut references) = (vec![arguments], Vec::new());
+    while let Some(value) = pending.pop() {
+        match value {
+            Value::Array(elements) => pending.extend(elements),
+            Value::Object(fields) => {
+                for (key, field) in fields {
+                    if key == "$ref" { references.push(field) } else { pending.push(field) }
+                }
+            }
+            _ => {}
+        }
+    }
+    references
+}
 
 /// Returns the name of each of `ids` that is an account or a ledger, and whose shard answers in time. A ledger's name
 /// is its issuer's text, and need not be unique.

@@ -12,6 +12,7 @@ use kenvat_client::names::find_names;
 use kenvat_client::objects::Administration;
 use kenvat_client::{Operator, Token};
 use kenvat_protocol::ShardId;
+use kenvat_protocol::session::SESSION_IDLE_TIMEOUTS;
 use kenvat_protocol::status::{Metric, ShardStatus, WorkerStatus};
 use kenvat_server::health::ClusterHealth;
 use serde::Deserialize;
@@ -79,7 +80,7 @@ impl Administrator {
         &self,
         query: impl FnOnce(Administration) -> Answer,
     ) -> ApiResult<Json<Value>> {
-        let session = self.0.client.open_session(&self.0.token).await?;
+        let session = self.0.client.open_session_with_timeout(&self.0.token, *SESSION_IDLE_TIMEOUTS.start()).await?;
         let session = scopeguard::guard(session, |session| drop(tokio::spawn(async move { session.close().await })));
         let query_timeout = 3 * CLUSTER_TIMEOUT;
         let answer = timeout(query_timeout, query(Administration(session.root()))).await;

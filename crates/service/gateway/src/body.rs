@@ -64,13 +64,13 @@ impl RequestBody {
         receiver.await.map_err(ApiError::new_unavailable)?
     }
 
-    /// Parses a JSON object of at most `max_bytes`, for which an empty body has all defaults.
+    /// Parses a JSON object of at most `max_bytes`, for which an empty body or null has all defaults.
     pub async fn read_options<T: DeserializeOwned + Default>(self, max_bytes: usize) -> ApiResult<T> {
         let bytes = self.read_bytes().await?;
         if bytes.len() > max_bytes {
             return Err(ApiError::new_limit_exceeded(format!("body size {} exceeds {max_bytes}", bytes.len())));
         }
-        if bytes.trim_ascii().is_empty() { Ok(T::default()) } else { parse_body(&bytes) }
+        if bytes.trim_ascii().is_empty() { Ok(T::default()) } else { parse_body(&bytes).map(Option::unwrap_or_default) }
     }
 }
 

@@ -212,6 +212,15 @@ impl TestGateway {
         ] {
             let TestSession { path, secret } = self.open_session();
             self.measure_request(name, &format!("PUT {path}/calls/1"), &secret, command.clone(), 0, expected_status);
+            let single_call = command.replacen(r#""target":99,"#, "", 1);
+            let status = if single_call.len() > 2 << 20 {
+                413
+            } else if expected_status == 204 {
+                400
+            } else {
+                422
+            };
+            self.measure_request(name, "POST /v1/calls", &self.token.expose_secret(), single_call, 0, status);
             let batch = format!(r#"{{"first_sequence":2,"commands":[{command}]}}"#);
             let status = if matches!(expected_status, 204 | 422) { 200 } else { expected_status };
             self.measure_request(name, &format!("POST {path}/calls?wait_ms=0"), &secret, batch, 0, status);

@@ -4,18 +4,15 @@ use std::time::Duration;
 
 use axum::Extension;
 use axum::extract::State;
-use axum::http::{StatusCode, header};
-use axum::response::IntoResponse;
-use kenvat_client::settlements::{
-    SettlementBatch, SettlementError, SettlementOptions, SettlementReader, SettlementStart,
-};
+use axum::http::StatusCode;
+use axum::response::Response;
+use kenvat_client::settlements::{SettlementError, SettlementOptions, SettlementReader, SettlementStart};
 use serde::Deserialize;
-use serde_json::json;
 use tokio::time::{Instant, timeout_at};
 
 use crate::SharedState;
 use crate::administration::Administrator;
-use crate::body::RequestBody;
+use crate::body::{RequestBody, build_json_response};
 use crate::error::{ApiError, ApiResult};
 use crate::requester::Requester;
 
@@ -56,7 +53,7 @@ pub async fn read_settlements(
     Administrator(operator): Administrator,
     Extension(requester): Extension<Requester>,
     Extension(body): Extension<RequestBody>,
-) -> ApiResult<impl IntoResponse> {
+) -> ApiResult<Response> {
     let SettlementQuery { cursor, recent_count, max_count, wait_ms, accept_gaps } =
         body.read_options(MAX_QUERY_BYTES).await?;
     let max_count = max_count.unwrap_or(DEFAULT_SETTLEMENT_COUNT);
@@ -86,11 +83,7 @@ pub async fn read_settlements(
         return Err(ApiError::new_unavailable("no shard has answered this node"));
     }
     drop(reader);
-    let SettlementBatch { gaps, settlements, cursor, unavailable_shards, is_caught_up } = batch;
-    let fields =
-        json!({ "cursor": cursor.to_string(), "unavailable_shards": unavailable_shards, "is_caught_up": is_caught_up });
-    let size_bytes = settlements.len() * SETTLEMENT_BYTES;
-    let format_body = move || Ok(SettlementBatch::format_json(&gaps, &settlements, fields));
-    let body = state.conversions.run_conversion(requester.holder.party(), size_bytes, format_body).await?;
-    Ok(([(header::CONTENT_TYPE, "application/json")], body))
+    let size_bytes = batch.settlements.len() * SETTLEMENT_BYTES;
+    let build_response = move || build_json_response(StatusCode::OK, &batch);
+    state.conversions.run_conversion(requester.holder.party(), size_bytes, build_response).await
 }

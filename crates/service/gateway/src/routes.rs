@@ -34,6 +34,7 @@ pub fn list_api_routes() -> Vec<(&'static str, MethodRouter<SharedState>)> {
         ("/v1/sessions/{id}/calls/{sequence}/state", get(sessions::get_call_state)),
         ("/v1/sessions/{id}/claims", post(sessions::claim_session)),
         ("/v1/sessions/{id}/events", get(sessions::list_events)),
+        ("/v1/calls", post(sessions::run_single_call)),
         ("/v1/cluster", get(administration::get_cluster)),
         ("/v1/names", get(administration::get_names)),
         ("/v1/audits", get(administration::audit_ledgers)),

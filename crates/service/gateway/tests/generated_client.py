@@ -52,7 +52,11 @@ class GeneratedClientTest(unittest.TestCase):
 
     def test_every_operation(self):
         models, admin_token = self.models, read_token(self.summary["admin_profile"])
-        session = self.send_request("open_session", read_token(self.summary["profile"]), expected_status=201)
+        token, settings = read_token(self.summary["profile"]), models.SessionSettings(3_600_000)
+        session = self.send_request("open_session", token, body=settings, expected_status=201)
+        self.assertEqual(
+            self.send_request("run_call", token, body=models.SingleCall("get_account")).result["name"], "developer"
+        )
         sequences = iter(range(1, 100))
 
         def send_in_session(operation, *arguments, **options):

@@ -159,7 +159,8 @@ impl Harness {
         let (id, root_vat) = self.wait_until("the session opens", |harness| {
             if next_attempt <= harness.cluster.clock().now {
                 next_attempt = harness.cluster.clock().now + RESUME_INTERVAL;
-                let request = SessionRequest::Open { request_id, token_secret: token.secret, key };
+                let request =
+                    SessionRequest::Open { request_id, token_secret: token.secret, key, idle_timeout_ms: None };
                 harness.cluster.send_request(token.shard, request);
             }
             harness.open_results.remove(&request_id)

@@ -61,7 +61,7 @@ impl Destination {
     async fn deliver_batch(&mut self, batch: &SettlementBatch) -> Result<()> {
         let bytes = match self {
             Self::Webhook(webhook) => return webhook.post_batch(batch).await,
-            Self::Stdout { format: RecordFormat::Jsonl, .. } => rows::format_json_lines(&batch.settlements),
+            Self::Stdout { format: RecordFormat::Jsonl, .. } => rows::format_json_lines(&batch.settlements)?,
             Self::Stdout { needs_header, .. } => rows::format_csv(&batch.settlements, std::mem::take(needs_header))?,
         };
         // A slow consumer must not stall the connections to the cluster.

@@ -35,13 +35,13 @@ impl Serialize for AmountCell<'_> {
     }
 }
 
-pub fn format_json_lines(settlements: &[Settlement]) -> Vec<u8> {
+pub fn format_json_lines(settlements: &[Settlement]) -> Result<Vec<u8>> {
     let mut output = Vec::new();
     for settlement in settlements {
-        settlement.write_json(&mut output);
+        serde_json::to_writer(&mut output, settlement)?;
         output.push(b'\n');
     }
-    output
+    Ok(output)
 }
 
 pub fn format_csv(settlements: &[Settlement], has_header: bool) -> Result<Vec<u8>> {
@@ -109,7 +109,7 @@ mod tests {
             "fees": [{"ledger": 5, "destination": 13, "amount": 14}],
         });
         assert_eq!(
-            serde_json::from_slice::<serde_json::Value>(&format_json_lines(&settlements)).unwrap(),
+            serde_json::from_slice::<serde_json::Value>(&format_json_lines(&settlements).unwrap()).unwrap(),
             expected_value
         );
     }

@@ -7,15 +7,22 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::{Context, Result, anyhow, ensure};
 use base64::prelude::{BASE64_STANDARD, BASE64_URL_SAFE_NO_PAD, Engine};
 use bytes::Bytes;
-use kenvat_client::settlements::SettlementBatch;
+use kenvat_client::settlements::{FeedGap, Settlement, SettlementBatch};
 use reqwest::{StatusCode, Url, header, redirect};
 use ring::{digest, hmac};
-use serde_json::json;
+use serde::Serialize;
 
 const KEY_LENGTHS: RangeInclusive<usize> = 24..=64;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
+
+#[derive(Serialize)]
+#[serde(tag = "type", rename = "settlements")]
+struct Payload<'a> {
+    gaps: &'a [FeedGap],
+    settlements: &'a [Settlement],
+}
 
 pub struct Webhook {
     client: reqwest::Client,
@@ -46,7 +53,7 @@ impl Webhook {
         let (mut gaps, mut settlements) = (&batch.gaps[..], &batch.settlements[..]);
         while !gaps.is_empty() || !settlements.is_empty() {
             let count = settlements.len().min(self.max_settlement_count);
-            let body = SettlementBatch::format_json(gaps, &settlements[..count], json!({ "type": "settlements" }));
+            let body = serde_json::to_vec(&Payload { gaps, settlements: &settlements[..count] })?;
             if self.post_until_answered(body.into(), count > 1).await? {
                 (gaps, settlements) = (&[], &settlements[count..]);
             } else {

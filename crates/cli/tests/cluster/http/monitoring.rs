@@ -42,6 +42,12 @@ fn use_every_operation(api: &Api) -> Result<()> {
         session.send_request(0, request_line, "", expected_status)?;
     }
 
+    api.create_caller(api.fixture.token.expose_secret()).send_request(
+        1,
+        "POST /v1/calls",
+        json!({ "method": "get_account" }),
+        200,
+    )?;
     let administrator =
         api.create_caller(api.fixture.cluster.admin_profile().token.context("no token")?.expose_secret());
     let get_path = |path: &str| administrator.send_request(2, &format!("GET {path}"), "", 200);

@@ -1,8 +1,8 @@
 //! The methods of the administration object. It is also the home of the operator's uploads and tokens.
 
 use super::{
-    Method, account_closure, accounts, code, control, exported_tokens, ledger_recovery, registry, system_contracts,
-    usage, vat_listing,
+    Method, account_closure, accounts, code, control, exported_tokens, ledger_recovery, registry, session_listing,
+    system_contracts, usage, vat_listing,
 };
 
 pub const METHODS: &[Method] = &[
@@ -15,6 +15,8 @@ pub const METHODS: &[Method] = &[
     ("get_usage", "account", usage::get_account_usage),
     ("set_quotas", "account, quotas", usage::set_quotas),
     ("list_vats", "account, cursor?", vat_listing::list_account_vats),
+    ("list_sessions", "account?, min_idle_ms?, cursor?", session_listing::list_account_sessions),
+    ("close_session", "account?, session, min_idle_ms?", session_listing::close_account_session),
     ("describe_vat", "vat", control::describe_vat),
     ("get_vat_logs", "vat, after_index?", control::get_vat_logs),
     ("suspend_vat", "vat", |objects, call| control::set_vat_suspended(objects, call, true)),

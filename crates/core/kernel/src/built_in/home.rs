@@ -2,7 +2,8 @@
 
 use super::holdings::{HoldingKind, list_holdings};
 use super::{
-    Method, accounts, code, control, directory, exported_tokens, ledger_recovery, spawn, usage, vat_listing, wallets,
+    Method, accounts, code, control, directory, exported_tokens, ledger_recovery, session_listing, spawn, usage,
+    vat_listing, wallets,
 };
 
 pub const METHODS: &[Method] = &[
@@ -33,6 +34,8 @@ pub const METHODS: &[Method] = &[
     ("export_token", "reference, token_hash, label?, expiry_us?", exported_tokens::export_token),
     ("revoke_token", "token_hash", exported_tokens::revoke_token),
     ("list_tokens", "cursor?", exported_tokens::list_tokens),
+    ("list_sessions", "min_idle_ms?, cursor?", session_listing::list_own_sessions),
+    ("close_session", "session, min_idle_ms?", session_listing::close_own_session),
     ("publish", "name, reference, replace?", directory::publish_reference),
     ("unpublish", "name", directory::unpublish_reference),
     ("lookup", "path", directory::look_up_path),

@@ -26,6 +26,7 @@ mod quota_copy;
 mod quota_distribution;
 mod registry;
 mod restored_tokens;
+mod session_listing;
 mod shard_count;
 mod spawn;
 mod system_contracts;

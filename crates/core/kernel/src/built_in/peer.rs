@@ -27,6 +27,7 @@ use super::partitions::{PartitionRequest, PartitionTask};
 use super::quota_copy::QuotaCopyRequest;
 use super::registry::RegistryRequest;
 use super::restored_tokens::RequestedToken;
+use super::session_listing::SessionTask;
 use super::spawn::VatParameters;
 use super::usage::{QueryScope, UsageQuery};
 use super::wallets::{WalletRequest, WalletTask};
@@ -74,6 +75,7 @@ pub enum PeerRequest {
     Holdings(HoldingRequest),
     SetAccountDisabled { account: AccountId, is_disabled: bool },
     DeleteAccount(Deletion),
+    Sessions(SessionTask),
 }
 
 /// Returns whether no shard has changed anything for `request` yet. The homes of all shards can send an account's requests
@@ -83,6 +85,7 @@ fn is_refusable(request: &PeerRequest) -> bool {
         request,
         PeerRequest::LookUp { .. }
             | PeerRequest::ListDirectory(_)
+            | PeerRequest::Sessions(_)
             | PeerRequest::ListVats { .. }
             | PeerRequest::ListVatsWithShardCount { .. }
             | PeerRequest::GrantControl { .. }
@@ -338,6 +341,7 @@ impl BuiltInObjects<'_, '_> {
                 self.set_account_status(call, account, status)
             }
             PeerRequest::DeleteAccount(deletion) => self.run_deletion_stage(call, deletion),
+            PeerRequest::Sessions(task) => self.run_session_task(call, task),
             PeerRequest::ReleaseReply(_) => REPLY_NULL,
         }
     }

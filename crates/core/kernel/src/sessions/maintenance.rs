@@ -18,7 +18,7 @@ use crate::Context;
 use crate::services::Services;
 use crate::services::session_usage::SessionUsage;
 
-const SECONDS_PER_DAY: u64 = 24 * 3600;
+pub const SECONDS_PER_DAY: u64 = 24 * 3600;
 const STEP_KEY_COUNT: usize = 256;
 /// A record counts as one more key for each multiple of this size.
 const BYTES_PER_KEY: usize = 16 << 10;
@@ -75,7 +75,7 @@ impl Sessions {
         if self.is_cleanup_due() {
             Timestamp::ZERO
         } else {
-            self.maintenance.next_sweep_step.min(self.token_expiries.next_step)
+            self.maintenance.next_sweep_step.min(self.token_expiries.next_step).min(self.idle_timeouts.next_step)
         }
     }
 
@@ -95,6 +95,9 @@ impl Sessions {
         }
         if self.token_expiries.next_step <= now {
             self.delete_expired_tokens(services, context)?;
+        }
+        if self.idle_timeouts.next_step <= now {
+            self.end_idle_sessions(services, context)?;
         }
         if self.maintenance.next_sweep_step <= now {
             self.end_expired_sessions(services, context)?;
@@ -125,6 +128,7 @@ impl Sessions {
         for key in [record_key, record.index_key(), progress_key, create_key(SESSION_NUMBERING, index)] {
             overlay.delete(key);
         }
+        self.remove_timeout(index, services, context)?;
         services.vats.modify_usage(record.token.account, &mut context.as_vat_context())?.session_count -= 1;
         replace_charged_usage(&record.token, [charged_usage, SessionUsage::default()], services, context)?;
         record

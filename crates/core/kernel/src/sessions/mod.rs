@@ -4,6 +4,7 @@ mod call_log;
 mod commands;
 mod early_commands;
 mod early_replies;
+mod idle_timeouts;
 mod maintenance;
 mod overflow;
 mod ownership;
@@ -29,6 +30,7 @@ use kenvat_shard_state::{Failure, Flow, GatedOutput, Refusal, SYSTEM_ACCOUNT, ch
 
 use self::commands::ActiveSession;
 use self::early_commands::EarlyCommands;
+use self::idle_timeouts::{IdleTimeouts, check_idle_timeout, get_request_period};
 use self::maintenance::{Maintenance, ROTATION_SWEEP_KEY, get_current_day};
 use self::overflow::Overflows;
 use self::requests::Sender;
@@ -60,6 +62,7 @@ pub struct Sessions {
     committed_batch: BatchId,
     maintenance: Maintenance,
     token_expiries: TokenExpiries,
+    idle_timeouts: IdleTimeouts,
     overflows: Overflows,
     /// Slot lookups, refused commands and reads of saved events. An account that exceeds it waits, and is not refused.
     work_budget: WorkBudget,
@@ -104,6 +107,7 @@ impl Sessions {
             committed_batch: BatchId(0),
             maintenance: Maintenance::new(context.clock.now, is_sweep_due),
             token_expiries: TokenExpiries::default(),
+            idle_timeouts: IdleTimeouts::new(context.clock.now),
             overflows: Overflows::default(),
             work_budget: WorkBudget::default(),
             buffer: Vec::new(),
@@ -161,11 +165,12 @@ impl Sessions {
         handle_request: impl FnOnce(&mut ActiveSession<'_, '_>) -> Result<R, StateError>,
     ) -> Result<Option<R>, StateError> {
         let SessionCredential { session, key } = credential;
-        let day = get_current_day(services, context.clock);
+        let period = get_request_period(services, context.clock);
         if let Some(mut active) = self.find_session(session, services, context)?
             && active.session.verify_key(key)
         {
-            if std::mem::replace(&mut active.session.progress.last_request_day, day) != day {
+            if std::mem::replace(&mut active.session.last_request_period, period) != period {
+                active.session.progress.last_request_day = get_current_day(active.services, active.context.clock);
                 active.mark_dirty();
             }
             return handle_request(&mut active).map(Some);
@@ -193,8 +198,8 @@ impl Sessions {
             if is_close && is_served == Some(true) {
                 self.end_session(credential.session.index(), "the session was closed", services, context)?;
             }
-        } else if let SessionRequest::Open { request_id, token_secret, key } = request {
-            let response = match self.open_session(from, &token_secret, key, services, context) {
+        } else if let SessionRequest::Open { request_id, token_secret, key, idle_timeout_ms } = request {
+            let response = match self.open_session(from, &token_secret, (key, idle_timeout_ms), services, context) {
                 Ok((session, root_vat, party)) => SessionResponse::Opened { request_id, session, root_vat, party },
                 Err(failure) => {
                     let Refusal { status, reason } = failure.into_refusal()?;
@@ -212,7 +217,7 @@ impl Sessions {
         &mut self,
         from: ClientAddress,
         token_secret: &[u8],
-        key: SessionKey,
+        (key, idle_timeout_ms): (SessionKey, Option<u64>),
         services: &mut Services,
         context: &mut Context<'_>,
     ) -> Result<(VatId, VatId, Party), Failure> {
@@ -222,6 +227,7 @@ impl Sessions {
                 Failure::new_refusal(Status::Forbidden, "the token is unknown or revoked, or has expired")
             })?;
         services.check_account_enabled(token.account, context)?;
+        idle_timeout_ms.map(check_idle_timeout).transpose()?;
         let (root_vat, party, index_key) =
             (token.target.vat.get_ledger_vat(), token.get_party(), create_index_key(token.serial, key));
         match services.overlay.read_record(context.state, index_key)? {
@@ -246,6 +252,15 @@ impl Sessions {
         services.vats.modify_usage(record.token.account, &mut context.as_vat_context())?.session_count = session_count;
         services.overlay.put_record(index_key, &id.index());
         services.overlay.put_record(create_key(SESSIONS, id.index()), &record);
+        if let Some(timeout_ms) = idle_timeout_ms {
+            self.schedule_timeout(
+                id.index(),
+                timeout_ms,
+                get_request_period(services, context.clock),
+                services,
+                context.clock,
+            );
+        }
         let session = Session::new(id, record, Progress::default());
         self.resident_weight += session.get_resident_weight();
         self.resident.insert(id.index(), session);

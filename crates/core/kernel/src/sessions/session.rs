@@ -88,6 +88,8 @@ pub struct Session {
     /// The index of the newest call to one of the client's objects.
     pub last_message_event: u64,
     pub message_backlog: MessageBacklog,
+    /// See [`super::idle_timeouts::get_request_period`]. It is 0 if the last request was made to version 0.3.0 or earlier.
+    pub last_request_period: u64,
     pub replyless: ReplylessSequences,
     pub ownership: Ownership,
     /// Whether `replyless` or `ownership` has changed.
@@ -121,6 +123,7 @@ impl Session {
             call_log: CallLog::default(),
             last_message_event: 0,
             message_backlog: MessageBacklog::default(),
+            last_request_period: 0,
             replyless: ReplylessSequences::default(),
             ownership: Ownership::default(),
             is_numbering_dirty: false,
@@ -157,6 +160,9 @@ impl Session {
         } else {
             reader.read_value()?
         };
+        if !reader.is_empty() {
+            session.last_request_period = reader.read_varint()?;
+        }
         if let Some(numbering) = overlay.read_bytes(state, create_key(SESSION_NUMBERING, id.index()))? {
             let mut reader = Reader::new(&numbering);
             session.replyless = reader.read_value()?;
@@ -179,7 +185,10 @@ impl Session {
     }
 
     pub fn write_progress(&self, output: &mut Vec<u8>) {
-        write_value(output, &(&self.progress, &self.call_log, self.last_message_event, self.message_backlog));
+        write_value(
+            output,
+            &(&self.progress, &self.call_log, self.last_message_event, self.message_backlog, self.last_request_period),
+        );
     }
 
     /// Advances `admitted_sequence` to `sequence`, over numbers that have no reply. The caller saves the session's progress.

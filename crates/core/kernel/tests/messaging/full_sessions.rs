@@ -39,7 +39,7 @@ fn is_call_answered(harness: &mut Harness, home: Handle, credential: SessionCred
 
 fn open_session(harness: &mut Harness, home: Handle, root: Handle, index: u8) -> SessionCredential {
     let (token, key) = (harness.export_token(home, root).unwrap(), SessionKey([index; 16]));
-    let request = SessionRequest::Open { request_id: 1, token_secret: token.secret, key };
+    let request = SessionRequest::Open { request_id: 1, token_secret: token.secret, key, idle_timeout_ms: None };
     let session = exchange_request(harness, home, request).into_iter().find_map(|response| match response {
         SessionResponse::Opened { session, .. } => Some(session),
         _ => None,

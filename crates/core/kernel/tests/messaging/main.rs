@@ -7,6 +7,7 @@ mod control_rotation;
 mod delivery;
 mod early_replies;
 mod full_sessions;
+mod idle_sessions;
 mod large_replies;
 mod module_wait;
 mod old_cluster_maps;

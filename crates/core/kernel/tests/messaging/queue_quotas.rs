@@ -52,7 +52,7 @@ pub fn call_without_confirming(
         }
         std::iter::from_fn(|| cluster.poll_response()).collect::<Vec<_>>()
     };
-    let request = SessionRequest::Open { request_id: 1, token_secret: token.secret, key };
+    let request = SessionRequest::Open { request_id: 1, token_secret: token.secret, key, idle_timeout_ms: None };
     let Some(SessionResponse::Opened { session, .. }) = send_request(harness, request).pop() else {
         panic!("the session did not open");
     };

@@ -99,7 +99,12 @@ fn rotation_ends_an_idle_session_that_is_not_resident() {
         [shared_home, other_home].map(|target| harness.export_token(other_home, target).unwrap());
     // The harness would resume a session of its own, which loads it.
     for (request_id, token) in (1..).zip([revoked_token, valid_token]) {
-        let request = SessionRequest::Open { request_id, token_secret: token.secret, key: SessionKey([7; 16]) };
+        let request = SessionRequest::Open {
+            request_id,
+            token_secret: token.secret,
+            key: SessionKey([7; 16]),
+            idle_timeout_ms: None,
+        };
         harness.cluster().send_request(token.shard, request);
     }
     harness.advance_time(Duration::from_secs(1));
@@ -122,9 +127,10 @@ fn new_leader_completes_the_sweep_of_a_rotation() {
     for request_id in 0..=VALID_SESSION_COUNT {
         let token = if request_id < VALID_SESSION_COUNT { valid_token } else { revoked_token };
         let key = SessionKey(u128::from(request_id).to_le_bytes());
-        harness
-            .cluster()
-            .send_request(token.shard, SessionRequest::Open { request_id, token_secret: token.secret, key });
+        harness.cluster().send_request(
+            token.shard,
+            SessionRequest::Open { request_id, token_secret: token.secret, key, idle_timeout_ms: None },
+        );
         collect_responses(&mut harness, Duration::from_millis(1));
     }
     collect_responses(&mut harness, Duration::from_secs(1));

@@ -49,7 +49,8 @@ impl Client {
     }
 
     fn open_session_with_secret(&mut self, token_secret: [u8; 32]) -> VatId {
-        match self.send_request(SessionRequest::Open { request_id: 1, token_secret, key: KEY })[..] {
+        match self.send_request(SessionRequest::Open { request_id: 1, token_secret, key: KEY, idle_timeout_ms: None })[..]
+        {
             [SessionResponse::Opened { session, party, .. }] => {
                 self.party = party;
                 session
@@ -300,7 +301,12 @@ fn wrong_key_id_or_token_gets_nothing() {
         client.cluster.crash_shard(ShardId::ROOT);
         assert_ended(&client.send_request(SessionRequest::Close { credential: client.credential, epoch: Some(0) }));
     }
-    let responses = client.send_request(SessionRequest::Open { request_id: 2, token_secret: [0; 32], key: KEY });
+    let responses = client.send_request(SessionRequest::Open {
+        request_id: 2,
+        token_secret: [0; 32],
+        key: KEY,
+        idle_timeout_ms: None,
+    });
     assert!(matches!(responses[..], [SessionResponse::OpenRefused { request_id: 2, .. }]));
     client.credential = valid;
     assert_eq!(client.resume_session(0).len(), 2, "the saved reply is untouched");
@@ -312,7 +318,15 @@ fn leader_without_a_quorum_answers_nothing() {
     client.submit_command(1, create_call("list_accounts", &NoArguments));
     client.cluster.set_commits_paused(ShardId::ROOT, true);
     assert_eq!(client.resume_session(0), []);
-    assert_eq!(client.send_request(SessionRequest::Open { request_id: 2, token_secret: [0; 32], key: KEY }), []);
+    assert_eq!(
+        client.send_request(SessionRequest::Open {
+            request_id: 2,
+            token_secret: [0; 32],
+            key: KEY,
+            idle_timeout_ms: None
+        }),
+        []
+    );
     assert_eq!(client.submit_command(2, create_call("unknown", &NoArguments)), []);
     assert_eq!(client.submit_command(3, create_account_command()), []);
     assert_eq!(client.cluster.sum_metric("channel_packets_total"), 0);
@@ -431,7 +445,10 @@ fn new_leader_loads_sessions_only_when_they_are_used() {
     for request_ids in [0..50_000, 50_000..100_000] {
         for request_id in request_ids {
             let key = SessionKey(u128::from(request_id).to_le_bytes());
-            client.cluster.send_request(ShardId::ROOT, SessionRequest::Open { request_id, token_secret, key });
+            client.cluster.send_request(
+                ShardId::ROOT,
+                SessionRequest::Open { request_id, token_secret, key, idle_timeout_ms: None },
+            );
         }
         responses.extend(client.collect_responses(Duration::from_secs(1)));
     }

@@ -3,15 +3,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use kenvat_protocol::Token;
 use kenvat_protocol::operator::{OperatorRequest, OperatorResponse};
 use kenvat_protocol::session::{ClaimAnswer, ClaimMode, SessionCredential, SessionKey};
-use kenvat_protocol::{Timestamp, Token};
 use scopeguard::defer;
 
 use super::connection::create_connector;
-use super::shared::{ReplySender, Shared};
+use super::shared::Shared;
 use super::{SavedSession, Session};
-use crate::sans_io::{RoutingOptions, SessionOptions, SessionTable};
+use crate::sans_io::{RoutingOptions, SessionOptions};
 use crate::{ClientError, Profile};
 
 #[derive(Clone, Debug)]
@@ -69,25 +69,46 @@ impl Client {
 
     /// Opens a session whose root is the token's target.
     pub async fn open_session(&self, token: &Token) -> Result<Session, ClientError> {
-        let saved = self.request_session(token, SessionKey(rand::random()), SessionTable::open_session).await?;
+        let saved = self.request_session(token, (SessionKey(rand::random()), None), true).await?;
+        Session::register(&self.shared, saved, |_, _| {})
+    }
+
+    /// As [`Self::open_session`]. The session ends once it has made no request for `idle_timeout`, from a minute to 100 days.
+    /// It makes requests while it awaits a reply or an event.
+    pub async fn open_session_with_timeout(
+        &self,
+        token: &Token,
+        idle_timeout: Duration,
+    ) -> Result<Session, ClientError> {
+        let saved = self.request_session(token, (SessionKey(rand::random()), Some(idle_timeout)), true).await?;
         Session::register(&self.shared, saved, |_, _| {})
     }
 
     /// Creates a session for [`Self::resume_session`]. While it exists, a repeat with the same `token` and `key` returns
     /// it again, in any process. `key` must be unpredictable.
     pub async fn create_session(&self, token: &Token, key: SessionKey) -> Result<SavedSession, ClientError> {
-        self.request_session(token, key, SessionTable::create_session).await
+        self.create_session_with_timeout(token, key, None).await
+    }
+
+    /// As [`Self::create_session`], with the `idle_timeout` of [`Self::open_session_with_timeout`]. A repeat does not change it.
+    pub async fn create_session_with_timeout(
+        &self,
+        token: &Token,
+        key: SessionKey,
+        idle_timeout: Option<Duration>,
+    ) -> Result<SavedSession, ClientError> {
+        self.request_session(token, (key, idle_timeout), false).await
     }
 
     async fn request_session(
         &self,
         token: &Token,
-        key: SessionKey,
-        start_open: fn(&mut SessionTable<ReplySender>, &Token, SessionKey, Timestamp) -> u64,
+        (key, idle_timeout): (SessionKey, Option<Duration>),
+        is_owner: bool,
     ) -> Result<SavedSession, ClientError> {
         let (sender, receiver) = tokio::sync::oneshot::channel();
         let request_id = self.shared.update_state(|state, now| {
-            let request_id = start_open(state.endpoint.sessions_mut(), token, key, now);
+            let request_id = state.endpoint.sessions_mut().start_open(token, (key, idle_timeout), is_owner, now);
             state.open_waiters.insert(request_id, sender);
             request_id
         });

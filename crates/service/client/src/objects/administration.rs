@@ -7,7 +7,7 @@ use kenvat_interface::Decode;
 use kenvat_protocol::{ShardId, Token, VatId};
 
 use super::home::draw_secret;
-use super::{AccountUsage, Auditor, Cursor, EscrowInspector, ListPage, LogEntry, VatDescription};
+use super::{AccountUsage, Auditor, Cursor, EscrowInspector, ListPage, LogEntry, SessionEntry, VatDescription};
 use crate::{ClientError, define_object};
 
 #[derive(Clone, Debug, PartialEq, Eq, Decode)]
@@ -67,6 +67,9 @@ define_object! {
         fn get_usage(account: u64) -> AccountUsage;
         /// Changes the named quotas, and returns all of them.
         fn set_quotas(account: u64, quotas: &BTreeMap<String, u64>) -> BTreeMap<String, u64>;
+        /// As a home's. Without `account`, they are the operator's own sessions.
+        fn list_sessions(account: Option<u64>, min_idle_ms: u64, cursor: Option<Cursor>) -> ListPage<SessionEntry>;
+        fn close_session(account: Option<u64>, session: u64, min_idle_ms: u64) -> bool;
         fn describe_vat(vat: u64) -> VatDescription;
         fn get_vat_logs(vat: u64, after_index: Option<u64>) -> Vec<LogEntry>;
         fn suspend_vat(vat: u64) -> ();

@@ -150,6 +150,19 @@ pub struct TokenEntry {
 
 #[derive(Clone, Debug, PartialEq, Eq, Decode)]
 #[value(crate = kenvat_interface, extensible)]
+pub struct SessionEntry {
+    pub session: u64,
+    /// The vat of its token's target.
+    pub vat: u64,
+    /// It is up to 10 s less than the time since its last request.
+    pub idle_ms: u64,
+    pub idle_timeout_ms: u64,
+    pub pending_call_count: u64,
+    pub event_bytes: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Decode)]
+#[value(crate = kenvat_interface, extensible)]
 pub struct WalletEntry {
     pub subject: String,
 }
@@ -201,6 +214,10 @@ define_object! {
         fn export_token(reference: &Reference, token_hash: &str, label: Option<&str>) -> ExportedToken;
         fn revoke_token(token_hash: &str) -> ();
         fn list_tokens(cursor: Option<Cursor>) -> ListPage<TokenEntry>;
+        /// Lists the sessions of all of the account's tokens. A page can be empty and still have a successor.
+        fn list_sessions(min_idle_ms: u64, cursor: Option<Cursor>) -> ListPage<SessionEntry>;
+        /// Returns false, and has no effect, unless [`Self::list_sessions`] would list `session`.
+        fn close_session(session: u64, min_idle_ms: u64) -> bool;
         /// Returns the path for [`Self::lookup`].
         fn publish(name: &str, reference: &Reference) -> String;
         fn unpublish(name: &str) -> ();

@@ -8,7 +8,7 @@ mod rights;
 pub use administration::{AccountInfo, Administration, EscrowEntry, LedgerEntry};
 pub use home::{
     AccountUsage, Code, CreatedLedger, Cursor, DirectoryEntry, DrainOptions, ExportedToken, Home, ListPage, LogEntry,
-    NamedReference, SpawnOptions, SpawnedVat, TokenEntry, UpgradeOptions, VatControl, VatDescription, Wallet,
-    WalletEntry, hash_secret,
+    NamedReference, SessionEntry, SpawnOptions, SpawnedVat, TokenEntry, UpgradeOptions, VatControl, VatDescription,
+    Wallet, WalletEntry, hash_secret,
 };
 pub use rights::{Auditor, EscrowInspector, Ledger, Mint, Purse, audit_ledger};

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use kenvat_protocol::client::Party;
 use kenvat_protocol::session::{
     AdmissionWindow, CallState, ClaimAnswer, ClaimMode, Command, Event, EventKind, MAX_BUILT_IN_PAYLOAD_BYTES,
     MAX_DROPPED_SLOT_COUNT, MAX_FENCED_SEQUENCE_COUNT, ReplyReport, SessionCredential, SessionKey, SessionRequest,
@@ -149,17 +150,21 @@ impl<T> SessionTable<T> {
 
     /// Starts to open a session with epoch 0, and returns the `request_id` of its event. `key` must be random.
     pub fn open_session(&mut self, token: &Token, key: SessionKey, now: Timestamp) -> u64 {
-        self.start_open(token, key, true, now)
+        self.start_open(token, (key, None), true, now)
     }
 
-    /// As [`Self::open_session`], but the table does not keep the session. Other clients may therefore use the same `key`.
-    pub fn create_session(&mut self, token: &Token, key: SessionKey, now: Timestamp) -> u64 {
-        self.start_open(token, key, false, now)
-    }
-
-    fn start_open(&mut self, token: &Token, key: SessionKey, is_owner: bool, now: Timestamp) -> u64 {
+    /// As [`Self::open_session`], with an idle timeout. Unless `is_owner`, the table does not keep the session, and other clients may
+    /// use the same `key`.
+    pub fn start_open(
+        &mut self,
+        token: &Token,
+        (key, idle_timeout): (SessionKey, Option<Duration>),
+        is_owner: bool,
+        now: Timestamp,
+    ) -> u64 {
+        let idle_timeout_ms = idle_timeout.map(|timeout| timeout.as_millis().try_into().unwrap_or(u64::MAX));
         let (request_id, token_secret) = (self.context.allocate_request_id(), token.secret);
-        let request = SessionRequest::Open { request_id, token_secret, key };
+        let request = SessionRequest::Open { request_id, token_secret, key, idle_timeout_ms };
         self.start_handshake(token.shard, request_id, Handshake { request, is_owner }, now)
     }
 
@@ -436,8 +441,8 @@ impl<T> SessionTable<T> {
             SessionResponse::EventsSkipped { session, indexes } => {
                 self.update_session(session, now, |state, context| state.handle_skipped_events(indexes, context));
             }
-            SessionResponse::Opened { request_id, session, root_vat, .. } => {
-                self.handle_opened(request_id, session, root_vat, now);
+            SessionResponse::Opened { request_id, session, root_vat, party } => {
+                self.handle_opened(request_id, (session, party), root_vat, now);
             }
             SessionResponse::OpenRefused { request_id, status, reason } => {
                 if self.shards.values_mut().any(|waiters| waiters.handshakes.remove(&request_id).is_some()) {
@@ -569,7 +574,7 @@ impl<T> SessionTable<T> {
         }
     }
 
-    fn handle_opened(&mut self, request_id: u64, session: VatId, root_vat: VatId, now: Timestamp) {
+    fn handle_opened(&mut self, request_id: u64, (session, party): (VatId, Party), root_vat: VatId, now: Timestamp) {
         let handshake = self.take_handshake(session.shard(), request_id);
         let Some(Handshake { request: SessionRequest::Open { key, .. }, is_owner }) = handshake else { return };
         if is_owner {
@@ -578,7 +583,7 @@ impl<T> SessionTable<T> {
             let create_state =
                 || SessionState::new(credential, access, Some(SessionPosition::default()), &self.context);
             self.sessions.entry(session).or_insert_with(|| Box::new(create_state()));
-            self.update_session(session, now, |_, _| {});
+            self.update_session(session, now, |state, _| state.party = party);
         }
         self.context.events.push_back(SessionEvent::Opened { request_id, session, root_vat });
     }

@@ -5,6 +5,7 @@ use std::fmt;
 use std::str::FromStr;
 
 use kenvat_protocol::settlement_feed::FeedPosition;
+use serde::{Serialize, Serializer};
 
 const PREFIX: &str = "kvc1";
 /// Reveals a truncated copy.
@@ -33,6 +34,12 @@ impl fmt::Display for SettlementCursor {
             write!(formatter, "_{shard}.{number}.{feed_tag}")?;
         }
         formatter.write_str(SUFFIX)
+    }
+}
+
+impl Serialize for SettlementCursor {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(self)
     }
 }
 

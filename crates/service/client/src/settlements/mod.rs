@@ -1,20 +1,18 @@
 //! The settlements of all shards as one feed, for the command line, the HTTP API and Rust programs.
 
 mod cursor;
+mod encoding;
 mod page;
 mod reader;
 
 use std::fmt;
-use std::io::Write;
 
-use kenvat_interface::{SettlementEntry, SettlementId, encode_payload};
+use kenvat_interface::{SettlementEntry, SettlementId};
 use serde::Serialize;
-use serde_json::json;
 
 pub use self::cursor::SettlementCursor;
 pub use self::reader::SettlementReader;
 use crate::ClientError;
-use crate::json::write_json_text;
 
 #[derive(Clone, Debug, Default)]
 pub struct SettlementOptions {
@@ -41,7 +39,7 @@ pub struct Settlement {
     pub entry: SettlementEntry,
 }
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize)]
 pub struct SettlementBatch {
     /// Each precedes the batch's settlements of its shard.
     pub gaps: Vec<FeedGap>,
@@ -91,30 +89,5 @@ impl fmt::Display for FeedGap {
 impl Settlement {
     pub fn id(&self) -> SettlementId {
         SettlementId { shard: self.shard, number: self.entry.number }
-    }
-
-    /// Appends one JSON object: the entry's fields, its `shard`, and both numbers as the text `id`.
-    pub fn write_json(&self, output: &mut Vec<u8>) {
-        let (shard, number) = (self.shard, self.entry.number);
-        write!(output, r#"{{"id":"{shard}-{number}","shard":{shard}"#).expect("a Vec accepts all bytes");
-        let entry_start = output.len();
-        write_json_text(&encode_payload(&self.entry).0, output).expect("an entry has no reference");
-        output[entry_start] = b',';
-    }
-}
-
-impl SettlementBatch {
-    /// Returns a JSON object with `gaps`, `settlements` and the fields of the object `further_fields`.
-    pub fn format_json(gaps: &[FeedGap], settlements: &[Settlement], mut further_fields: serde_json::Value) -> Vec<u8> {
-        further_fields["gaps"] = json!(gaps);
-        let mut output = further_fields.to_string().into_bytes();
-        output.pop();
-        output.extend_from_slice(br#","settlements":["#);
-        for (index, settlement) in settlements.iter().enumerate() {
-            output.extend((index > 0).then_some(b','));
-            settlement.write_json(&mut output);
-        }
-        output.extend_from_slice(b"]}");
-        output
     }
 }

@@ -102,10 +102,15 @@ fn estimate_tree_bytes(json: &[u8]) -> usize {
     size_bytes
 }
 
-pub fn parse_command(body: &[u8]) -> ApiResult<Command> {
+pub fn check_tree_size(body: &[u8]) -> ApiResult<()> {
     if body.len() > MAX_UNCHECKED_BODY_BYTES {
         check_limit("size in bytes of the parsed objects and arrays", estimate_tree_bytes(body), MAX_TREE_BYTES)?;
     }
+    Ok(())
+}
+
+pub fn parse_command(body: &[u8]) -> ApiResult<Command> {
+    check_tree_size(body)?;
     let CommandBody { target: Slot(slot), method, arguments, urgent, attenuate, drop, fence } = parse_body(body)?;
     match (method, arguments, attenuate, drop, fence) {
         (Some(method), arguments, None, None, false) => {

@@ -4,6 +4,7 @@
 mod claims;
 mod commands;
 mod events;
+mod single_calls;
 
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
@@ -25,6 +26,7 @@ use tokio::time::{sleep, timeout};
 pub use self::claims::claim_session;
 use self::commands::{Sequence, parse_batch, parse_command};
 use self::events::{Advised, EventBody, EventPage, is_full_page, list_page_events, measure_event, verify_page_events};
+pub use self::single_calls::run_single_call;
 use crate::SharedState;
 use crate::body::{RequestBody, build_json_response};
 use crate::cluster::{CLUSTER_TIMEOUT, SessionLease};
@@ -34,6 +36,8 @@ use crate::requester::Requester;
 
 const IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static("idempotency-key");
 const IDEMPOTENCY_KEY_LENGTHS: RangeInclusive<usize> = 32..=255;
+/// The body is read before the shard has verified the token.
+const MAX_SETTINGS_BYTES: usize = 1 << 10;
 const DEFAULT_WAIT_MS: u64 = 20_000;
 const MAX_WAIT_MS: u64 = 60_000;
 const MAX_CONFIRMED_REPLY_COUNT: usize = 256;
@@ -52,6 +56,12 @@ pub struct SessionRequest {
     wait_duration: Duration,
     /// Whether a batch may be answered before its commands are admitted.
     is_pipelined: bool,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields, expecting = "an object with `idle_timeout_ms`")]
+struct SessionSettings {
+    idle_timeout_ms: Option<u64>,
 }
 
 #[derive(Deserialize)]
@@ -86,10 +96,6 @@ impl FromRequestParts<SharedState> for SessionRequest {
         if saved.credential.session.0 != id {
             return Err(ApiError::new_unauthorized(format!("the secret is not that of session {id}")));
         }
-        let wait_ms = wait_ms.unwrap_or(DEFAULT_WAIT_MS);
-        if wait_ms > MAX_WAIT_MS {
-            return Err(ApiError::new_invalid_request(format!("wait_ms {wait_ms} exceeds {MAX_WAIT_MS}")));
-        }
         let parse_index = |text: &str| {
             text.trim().parse().map_err(|_| {
                 ApiError::new_invalid_request(format!("confirm_replies lists {text:?}, which is not an event index"))
@@ -101,7 +107,7 @@ impl FromRequestParts<SharedState> for SessionRequest {
             let message = format!("confirm_replies lists more than {MAX_CONFIRMED_REPLY_COUNT} indexes");
             return Err(ApiError::new_invalid_request(message));
         }
-        let (state, wait_duration) = (state.clone(), Duration::from_millis(wait_ms));
+        let (state, wait_duration) = (state.clone(), check_wait_ms(wait_ms)?);
         let Checked(Extension(requester)) = Checked::from_request_parts(parts, &state).await?;
         Ok(Self {
             state,
@@ -260,20 +266,35 @@ fn derive_session_key(token: &Token, idempotency_key: &[u8]) -> ApiResult<Sessio
     Ok(SessionKey(hash.0.as_chunks().0[0]))
 }
 
+fn check_wait_ms(wait_ms: Option<u64>) -> ApiResult<Duration> {
+    match wait_ms.unwrap_or(DEFAULT_WAIT_MS) {
+        wait_ms @ ..=MAX_WAIT_MS => Ok(Duration::from_millis(wait_ms)),
+        wait_ms => Err(ApiError::new_invalid_request(format!("wait_ms {wait_ms} exceeds {MAX_WAIT_MS}"))),
+    }
+}
+
+fn check_token_shard(token: &Token) -> ApiResult<()> {
+    let create_error =
+        || ApiError::new_unauthorized(format!("the token names shard {}, which cannot exist", token.shard));
+    (ShardId::ROOT..=ShardId::MAX).contains(&token.shard).then_some(()).ok_or_else(create_error)
+}
+
 pub async fn open_session(
     State(state): State<SharedState>,
     Bearer(token): Bearer<Token>,
     headers: HeaderMap,
+    Extension(body): Extension<RequestBody>,
 ) -> ApiResult<Response> {
-    if !(ShardId::ROOT..=ShardId::MAX).contains(&token.shard) {
-        return Err(ApiError::new_unauthorized(format!("the token names shard {}, which cannot exist", token.shard)));
-    }
+    check_token_shard(&token)?;
+    let SessionSettings { idle_timeout_ms } = body.read_options(MAX_SETTINGS_BYTES).await?;
+    let idle_timeout = idle_timeout_ms.map(Duration::from_millis);
     let client = state.cluster.get_client()?;
-    let result = match headers.get(IDEMPOTENCY_KEY) {
-        Some(value) => client.create_session(&token, derive_session_key(&token, value.as_bytes())?).await,
-        None => client.open_session(&token).await.map(|session| session.save()),
+    let key = match headers.get(IDEMPOTENCY_KEY) {
+        Some(value) => derive_session_key(&token, value.as_bytes())?,
+        None => SessionKey(rand::random()),
     };
-    let saved = result.map_err(ApiError::from_open_error)?;
+    let saved =
+        client.create_session_with_timeout(&token, key, idle_timeout).await.map_err(ApiError::from_open_error)?;
     let root = convert_reference(ReceivedReference { slot: ROOT_SLOT, vat: saved.root_vat });
     let body = json!({ "id": saved.credential.session.to_string(), "secret": saved.expose_secret(), "root": root });
     Ok((StatusCode::CREATED, Json(body)).into_response())
