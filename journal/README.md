@@ -71,6 +71,7 @@ current figures.
 | [write-ahead-log](write-ahead-log.md) | The layout of recycled segments |
 | [damaged-files](damaged-files.md) | Why the files of a damaged replica are kept |
 | [disk-ids](disk-ids.md) | How a lost replica is told from one that never had data |
+| [continuous-archive](continuous-archive.md) | How cuts are numbered, and what is uploaded |
 | [online-backup](online-backup.md) | How a backup gets one point in time, and how it is restored |
 | [page-store](page-store.md) | Why state is in a log-structured store |
 | [background-disk-writes](background-disk-writes.md) | How flushes avoid delaying the log |

@@ -14,6 +14,8 @@ use serde_json::json;
 use tokio::signal::unix::{SignalKind, signal};
 
 use super::account::issue_token;
+use super::backup::archive::{describe_cut, parse_time};
+use super::backup::find_archive;
 use crate::connection::{DEVELOPER_PROFILE_PATH, create_operator, get_development_directory};
 use crate::output::{Output, format_records};
 
@@ -34,9 +36,12 @@ pub struct Arguments {
     /// Replace the existing development cluster by a new one
     #[arg(long)]
     reset: bool,
-    /// Fill a new cluster from this backup: a directory, or s3://BUCKET/PREFIX
+    /// Fill a new cluster from this backup or archive: a directory, or s3://BUCKET/PREFIX
     #[arg(long, value_name = "LOCATION")]
     restore_from: Option<String>,
+    /// Restore every turn of the archive before this time, such as 2027-01-08T14:30:00Z [default: the newest]
+    #[arg(long, value_name = "TIME", requires = "restore_from", value_parser = parse_time)]
+    to_time: Option<u64>,
     /// Keep the backup's tokens, including any that were revoked after it
     #[arg(long, requires = "restore_from")]
     keep_tokens: bool,
@@ -59,7 +64,11 @@ pub async fn run(arguments: Arguments, output: Output) -> Result<()> {
         let directory = fs::canonicalize(&directory)?;
         let is_inside = fs::canonicalize(location).is_ok_and(|path| path.starts_with(&directory));
         ensure!(!is_inside, "{location} is inside {}, which --reset erases; move it first", directory.display());
-        verify_backup(&BackupStore::open(location)?, &Progress::default()).await?;
+        let (store, progress) = (BackupStore::open(location)?, &Progress::default());
+        match find_archive(&store, arguments.to_time).await? {
+            Some(archive) => _ = archive.verify_cut(arguments.to_time, progress).await?,
+            None => _ = verify_backup(&store, progress).await?,
+        }
     }
 
     let progress = output.start_progress("Starting the nodes", None);
@@ -130,7 +139,14 @@ async fn start_cluster(directory: &Path, arguments: &Arguments) -> Result<LocalC
         let profile = cluster.admin_profile();
         let operator = create_operator(&profile, profile.token.context("the administrator's profile has no token")?)?;
         let token_policy = if arguments.keep_tokens { TokenPolicy::Keep } else { TokenPolicy::Revoke };
-        restore_backup(&operator, &BackupStore::open(location)?, token_policy, &Progress::default()).await?;
+        let (store, progress) = (BackupStore::open(location)?, &Progress::default());
+        match find_archive(&store, arguments.to_time).await? {
+            Some(archive) => {
+                let summary = archive.restore_cut(&operator, arguments.to_time, token_policy, progress).await?;
+                eprintln!("{}", describe_cut(&summary, "Restored").1);
+            }
+            None => _ = restore_backup(&operator, &store, token_policy, progress).await?,
+        }
     }
     create_developer_profile(&cluster).await?;
     Ok(cluster)

@@ -81,7 +81,9 @@ pub enum Command {
     /// Copy a running cluster to a directory or an object store, verify such a copy, or salvage one from stopped nodes
     #[command(subcommand)]
     Backup(backup::Command),
-    /// Form a new cluster, and write a backup into it
+    /// Archive the cluster continuously, so that any recent time can be restored
+    Archive(backup::archive::Arguments),
+    /// Form a new cluster, and write a backup or a time of an archive into it
     Restore(backup::RestoreArguments),
     /// Run one node of a cluster
     Node(node::Arguments),
@@ -117,6 +119,7 @@ impl Command {
             Self::Session(arguments) => block_on(session::run(arguments, output)),
             Self::Cluster(command) => block_on(cluster::run(command, output)),
             Self::Backup(command) => block_on(backup::run(command, output)),
+            Self::Archive(arguments) => block_on(backup::archive::run(arguments, output)),
             Self::Restore(arguments) => block_on(backup::restore(arguments, output)),
             Self::Node(arguments) => node::run(arguments, output),
             Self::CompileModule => Ok(kenvat_sandbox::serve_compilation()?),

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use futures_util::future::select_all;
 use indicatif::HumanBytes;
+use kenvat_backup::archive::ArchiveHealth;
 use kenvat_client::{ClientError, Operator, Profile};
 use kenvat_protocol::problem::format_ids;
 use kenvat_server::health::{ClusterHealth, Condition};
@@ -176,6 +177,7 @@ fn format_health(health: &ClusterHealth, includes_shards: bool) -> String {
         sections.push(format!("Leader zones: {}", format_ids(&health.leader_zones)));
     }
     sections.push(format_summary(health));
+    sections.extend(health.archive.as_ref().map(ArchiveHealth::describe_restorable_time));
     sections.extend(health.problems.iter().map(|problem| {
         escape_control_characters(&format!("{}\nwhy: {}\nfix: {}", problem.summary, problem.cause, problem.remedy))
     }));

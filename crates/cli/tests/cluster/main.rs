@@ -1,6 +1,7 @@
 //! Tests of real `kenvat` processes on loopback, through the public client and the command line.
 
 mod alarms;
+mod archive;
 mod audit;
 mod backup;
 mod backup_stores;

@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use kenvat_protocol::defect::{Defect, is_injected};
 use kenvat_protocol::{Clock, Timestamp};
 
 /// It stays at zero in a cluster that has never had an archive.
@@ -21,6 +22,12 @@ impl CutClock {
 
     /// Adopts the number of a frame or of a shard's state.
     pub fn observe_cut(&mut self, cut: u64, now: Timestamp) {
+        if !is_injected(Defect::UnorderedCuts) {
+            self.raise_cut(cut, now);
+        }
+    }
+
+    fn raise_cut(&mut self, cut: u64, now: Timestamp) {
         if cut > self.cut {
             (self.cut, self.changed_at) = (cut, now);
         }
@@ -32,7 +39,7 @@ impl CutClock {
         let (interval_s, is_started) = (u64::from(interval_s), self.cut > 0);
         let is_overdue = is_started && self.changed_at + Duration::from_secs(2 * interval_s) <= clock.now;
         let interval_start_s = clock.unix_time_us / 1_000_000 / interval_s * interval_s;
-        self.observe_cut(interval_start_s.max(self.cut + u64::from(is_overdue)), clock.now);
+        self.raise_cut(interval_start_s.max(self.cut + u64::from(is_overdue)), clock.now);
     }
 }
 

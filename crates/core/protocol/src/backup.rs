@@ -1,4 +1,4 @@
-//! Operator requests that copy a shard's state out of a cluster, and into a new one. `docs/backup.md` has the protocol.
+//! Operator requests that copy a shard's state out of a cluster, and into a new one. `docs/internals/backup.md` has the protocol.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -8,12 +8,17 @@ use crate::state::StateKey;
 
 /// The most data in one request or response. One batch, and even one value, can be larger than a client's frame.
 pub const MAX_FRAGMENT_BYTES: usize = 512 << 10;
+/// The most fragments of one shard that are in flight at once.
+pub const MAX_FRAGMENT_WINDOW: usize = 16;
 
 /// On a restored shard, `[]`: its [`RestoreProgress`].
 pub const RESTORE_PROGRESS_KEY: StateKey = StateKey::new(u8::MAX, [0; 3]);
 
 /// On a restored shard, `[1]`: the [`TokenPolicy`] with which it was started.
 pub const TOKEN_POLICY_KEY: StateKey = StateKey::new(u8::MAX, [1, 0, 0]);
+
+/// On a shard that is restored from an archive, `[3]`: the `source` of [`RestoreStep::Begin`].
+pub const RESTORE_SOURCE_KEY: StateKey = StateKey::new(u8::MAX, [3, 0, 0]);
 
 /// Returns whether `key` belongs in a backup. The others describe one cluster's replicas, or its own restore.
 pub fn is_portable_key(key: StateKey) -> bool {
@@ -44,7 +49,7 @@ pub enum BackupRequest {
     /// Ends the hold. Succeeds if the hold was still in force, once a commit has proved that the leader was too.
     /// A repetition keeps the snapshot from expiring.
     Release { attempt: u64, snapshot: u64 },
-    /// Reads the next fragment, or the last one again.
+    /// Reads a fragment that is less than [`MAX_FRAGMENT_WINDOW`] from the highest one so far.
     ReadFragment { attempt: u64, snapshot: u64, fragment_index: u64 },
     /// Ends the hold, and discards the snapshot.
     Close { attempt: u64 },
@@ -56,7 +61,12 @@ pub enum BackupRequest {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RestoreStep {
     GetProgress,
-    /// A chunk is an encoded write batch of `size_bytes`. It is committed once all its fragments have arrived.
+    /// Stores a description of the chunks that follow, unless the shard has one.
+    Begin {
+        source: Bytes,
+    },
+    /// A chunk is an encoded write batch of `size_bytes`. It is committed once all its fragments have arrived. The next
+    /// chunks need not wait for that.
     WriteChunk {
         chunk_index: u64,
         size_bytes: u64,
@@ -94,5 +104,6 @@ pub enum BackupResponse {
         received_bytes: u64,
         /// Known once the shard has started.
         token_policy: Option<TokenPolicy>,
+        source: Option<Bytes>,
     },
 }

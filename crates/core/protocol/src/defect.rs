@@ -13,6 +13,8 @@ pub enum Defect {
     RejoinOfTwoEmptyDisks,
     /// A message that crosses an audit's cut counts only if it adds units.
     UnsignedCut,
+    /// A worker numbers the archive's cuts by its own clock alone.
+    UnorderedCuts,
     /// The import of a Wasm ledger omits its holds.
     DroppedImportedHold,
     /// A contract gets every answer of its shard's ledger service in the same batch.

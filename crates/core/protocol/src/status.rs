@@ -135,6 +135,7 @@ pub struct ShardStatus {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ArchiveStatus {
+    pub archive_id: u64,
     /// The archive has every turn that the shard saved before this time.
     pub restorable_time_us: Option<u64>,
     pub is_writing_base: bool,

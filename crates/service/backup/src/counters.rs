@@ -1,6 +1,6 @@
 //! Reads the counters of a backup's shards, and checks that they agree on every channel, as the states of one point in time must.
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use kenvat_kernel::restore::{ChannelPosition, is_counter_key, read_channel_positions, read_last_serial};
 use kenvat_protocol::ShardId;
 use kenvat_protocol::codec::Reader;
@@ -73,6 +73,12 @@ impl ChannelSides {
 }
 
 pub(crate) fn check_channels(counters: &[ShardCounters]) -> Result<()> {
+    for (shard, ShardCounters { positions, .. }) in (1..).zip(counters) {
+        let mut unknown_peers = (1..).zip(positions).skip(counters.len());
+        if let Some((peer, _)) = unknown_peers.find(|(_, position)| position.accepted_sequence > 0) {
+            bail!("shard {shard} has accepted messages from shard {peer}, which is missing");
+        }
+    }
     for channel @ ChannelSides { sender, receiver, sent, received } in ChannelSides::list_all(counters) {
         // Version 0.3.0 and earlier made backups of stopped channels, which stay stopped after a restore.
         ensure!(

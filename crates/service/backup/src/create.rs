@@ -6,20 +6,26 @@ use std::pin::pin;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Error, Result};
-use futures_util::future::{Either, join, select};
+use bytes::Bytes;
+use futures_util::future::{Either, join, select, try_join};
+use futures_util::stream::FuturesOrdered;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use kenvat_protocol::cluster::ClusterMap;
 use kenvat_protocol::{ShardId, WorkerId};
+use tokio::sync::mpsc;
 
 use crate::counters::{ShardCounters, check_channels};
 use crate::manifest::{Manifest, ShardManifest, convert_to_unix_time_s};
 use crate::parts::PartWriter;
 use crate::snapshots::{Snapshot, close_snapshots, find_leaders, renew_snapshots, take_snapshots};
-use crate::transport::{RETRY_DELAY, get_current_map};
+use crate::transport::{RETRY_DELAY, Replica, get_current_map};
+use crate::window::RequestWindow;
 use crate::{BackupStore, MAX_CONCURRENT_SHARD_COUNT, Progress, Transport};
 
 /// The longest stall that each attempt may cause. Only a cluster that is too slow for the short ones gets a long one.
 const HOLD_TIMEOUTS_MS: [u64; 10] = [250, 250, 250, 250, 250, 250, 500, 500, 1000, 1000];
+/// About one part, so that the reads continue during its upload.
+const READ_AHEAD_FRAGMENT_COUNT: usize = 32;
 
 #[derive(Clone, Debug)]
 pub struct BackupOptions {
@@ -111,8 +117,9 @@ impl<T: Transport> Attempt<'_, T> {
         self.progress.start_copy(snapshots.iter().map(|snapshot| snapshot.size_bytes).sum());
         let mut workers: BTreeMap<WorkerId, Vec<&Snapshot>> = BTreeMap::new();
         snapshots.iter().for_each(|snapshot| workers.entry(snapshot.leader.worker).or_default().push(snapshot));
-        let copies = stream::iter(workers.into_values()).map(|snapshots| {
-            stream::iter(snapshots).then(|snapshot| self.copy_snapshot(snapshot)).try_collect::<Vec<_>>()
+        let copies = stream::iter(workers.into_values()).map(async |snapshots| {
+            let (sender, fragments) = mpsc::channel(READ_AHEAD_FRAGMENT_COUNT);
+            Ok(try_join(self.read_snapshots(&snapshots, sender), self.write_snapshots(&snapshots, fragments)).await?.1)
         });
         let shards = copies.buffer_unordered(MAX_CONCURRENT_SHARD_COUNT).try_concat().await?;
         let (shards, counters): (Vec<_>, Vec<_>) = BTreeMap::from_iter(shards).into_values().unzip();
@@ -127,18 +134,45 @@ impl<T: Transport> Attempt<'_, T> {
         })
     }
 
-    async fn copy_snapshot(&self, snapshot: &Snapshot) -> Result<(ShardId, (ShardManifest, ShardCounters)), Failure> {
-        let (shard, bytes_per_s) = (snapshot.leader.shard, u64::from(self.options.max_worker_mib_per_s.get()) << 20);
-        let (mut writer, mut delay) = (PartWriter::new(self.store, self.id.to_be_bytes(), shard), Duration::ZERO);
-        for fragment_index in 0.. {
-            let (fragment, ()) =
-                join(snapshot.read_fragment(self.transport, fragment_index), self.transport.sleep(delay)).await;
-            let Some(fragment) = fragment.map_err(Failure::Cluster)? else { break };
-            writer.write_fragment(&fragment).await.map_err(Failure::Permanent)?;
-            self.progress.add_bytes(fragment.len());
-            delay = Duration::from_secs_f64(fragment.len() as f64 / bytes_per_s as f64);
+    /// Sends the fragments of each snapshot, and then `None`.
+    async fn read_snapshots(
+        &self,
+        snapshots: &[&Snapshot],
+        output: mpsc::Sender<Option<Bytes>>,
+    ) -> Result<(), Failure> {
+        let (transport, bytes_per_s) = (self.transport, u64::from(self.options.max_worker_mib_per_s.get()) << 20);
+        let (window, mut delay) = (RequestWindow::new(), Duration::ZERO);
+        for snapshot in snapshots {
+            let mut requests =
+                (0..).map(|index| window.observe_request(transport, snapshot.read_fragment(transport, index)));
+            let (mut reads, mut is_complete) = (FuturesOrdered::new(), false);
+            while !is_complete {
+                reads.extend(requests.by_ref().take(window.size().saturating_sub(reads.len())));
+                let (fragment, ()) = join(reads.select_next_some(), transport.sleep(delay)).await;
+                let fragment = fragment.map_err(Failure::Cluster)?;
+                delay = Duration::from_secs_f64(fragment.as_ref().map_or(0, Bytes::len) as f64 / bytes_per_s as f64);
+                is_complete = fragment.is_none();
+                output.send(fragment).await.map_err(|error| Failure::Permanent(error.into()))?;
+            }
         }
-        let (parts, counters) = writer.finish_parts().await.map_err(Failure::Permanent)?;
-        Ok((shard, (ShardManifest { position: snapshot.position, parts }, counters)))
+        Ok(())
+    }
+
+    async fn write_snapshots(
+        &self,
+        snapshots: &[&Snapshot],
+        mut fragments: mpsc::Receiver<Option<Bytes>>,
+    ) -> Result<Vec<(ShardId, (ShardManifest, ShardCounters))>, Failure> {
+        let mut shards = Vec::new();
+        for &&Snapshot { leader: Replica { shard, .. }, position, .. } in snapshots {
+            let mut writer = PartWriter::new(self.store, self.id.to_be_bytes(), shard);
+            while let Some(fragment) = fragments.recv().await.expect("a failed reader cancels its writer") {
+                writer.write_fragment(&fragment).await.map_err(Failure::Permanent)?;
+                self.progress.add_bytes(fragment.len());
+            }
+            let (parts, counters) = writer.finish_parts().await.map_err(Failure::Permanent)?;
+            shards.push((shard, (ShardManifest { position, parts }, counters)));
+        }
+        Ok(shards)
     }
 }

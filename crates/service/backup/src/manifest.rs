@@ -17,7 +17,7 @@ const FORMAT_VERSION: u32 = 3;
 /// Versions 1 and 2 have the same layout, without `loss`. Their shard states lack the records that later releases added.
 const OLDEST_FORMAT_VERSION: u32 = 1;
 /// Exceeds the rotations that the root shard has adopted, and that the cluster map has lost without starting an era.
-const SKIPPED_TOKEN_GENERATION_COUNT: u64 = 1 << 10;
+pub(crate) const SKIPPED_TOKEN_GENERATION_COUNT: u64 = 1 << 10;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Manifest {
@@ -55,6 +55,9 @@ pub(crate) struct Part {
     pub size_bytes: u64,
     #[serde(with = "hex")]
     pub sha256: [u8; 32],
+    /// The size and the checksum are those of the stored bytes. Omitting `false` keeps the checksums of the earlier versions.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_encrypted: bool,
 }
 
 /// What operators are told about a backup.
@@ -65,6 +68,8 @@ pub struct Summary {
     pub unix_time_s: u64,
     pub shard_count: u32,
     pub size_bytes: u64,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_encrypted: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -83,6 +88,7 @@ impl Manifest {
             unix_time_s: self.unix_time_s,
             shard_count: self.shards.len() as u32,
             size_bytes: self.shards.iter().flat_map(|shard| &shard.parts).map(|part| part.size_bytes).sum(),
+            is_encrypted: self.shards.iter().flat_map(|shard| &shard.parts).any(|part| part.is_encrypted),
         }
     }
 

@@ -1,8 +1,9 @@
-//! The objects of one backup or one collection, in a directory or an S3-compatible store.
+//! The objects of one backup, collection or archive, in a directory or an S3-compatible store.
 
 use std::collections::BTreeSet;
 use std::io::ErrorKind;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
@@ -17,6 +18,7 @@ use sha2::{Digest, Sha256};
 
 use crate::directory::{create_directory, create_file};
 use crate::directory_writer::DirectoryWriter;
+use crate::encryption::{EncryptionKey, KEY_FILE_VARIABLE};
 use crate::manifest::{Manifest, Part, ShardManifest, decode_file, encode_file};
 use crate::retry::{RESPONSE_TIMEOUT, is_not_implemented, retry_request, upload_object};
 use crate::{MAX_CONCURRENT_SHARD_COUNT, NodeCopy};
@@ -28,29 +30,42 @@ const CANDIDATE_NAME: &str = "candidate";
 const LOCK_NAME: &str = "lock";
 /// In a collection, the directory with one description for each copy of a node.
 const COPIES_NAME: &str = "copies";
+/// Marks a location as an archive.
+pub(crate) const ARCHIVE_DESCRIPTOR_NAME: &str = "archive.json";
+
+/// The names directly under one directory. Each object has its size.
+pub(crate) struct Listing {
+    pub objects: Vec<(String, u64)>,
+    pub directories: Vec<String>,
+}
 
 pub struct BackupStore {
     objects: Arc<dyn ObjectStore>,
     prefix: Path,
     location: String,
     writer: Writer,
+    /// Encrypts what is written, and decrypts what was encrypted.
+    key: Option<EncryptionKey>,
 }
 
 enum Writer {
     Directory(DirectoryWriter),
     /// A client without a read timeout, because that would include the time to send a request.
     Bucket(Arc<dyn ObjectStore>),
-    Memory,
+    Memory {
+        has_outage: AtomicBool,
+    },
 }
 
 impl BackupStore {
-    /// Opens a directory, or `s3://BUCKET/PREFIX` with the settings in the `AWS_*` environment variables. It blocks on
-    /// the file system.
+    /// Opens a directory, or `s3://BUCKET/PREFIX` with the settings in the `AWS_*` environment variables, and with the
+    /// key in [`KEY_FILE_VARIABLE`] if that is set. It blocks on the file system.
     pub fn open(location: &str) -> Result<Self> {
         let open_objects = || -> Result<(Arc<dyn ObjectStore>, Path, Writer)> {
             match location.split_once("://") {
                 None => {
-                    let objects = Arc::new(LocalFileSystem::new_with_prefix(location)?.with_fsync(true));
+                    let objects = LocalFileSystem::new_with_prefix(location)?;
+                    let objects = Arc::new(objects.with_fsync(true).with_automatic_cleanup(true));
                     Ok((objects, Path::default(), Writer::Directory(DirectoryWriter::new(location.into()))))
                 }
                 Some((scheme, path)) if scheme.eq_ignore_ascii_case("s3") => {
@@ -75,7 +90,13 @@ impl BackupStore {
             }
         };
         let (objects, prefix, writer) = open_objects().with_context(|| format!("cannot open {location}"))?;
-        Ok(Self { objects, prefix, location: location.to_owned(), writer })
+        Ok(Self {
+            objects,
+            prefix,
+            location: location.to_owned(),
+            writer,
+            key: EncryptionKey::load_from_environment()?,
+        })
     }
 
     /// Like [`Self::open`], but creates a missing directory, which only its owner can read.
@@ -103,7 +124,57 @@ impl BackupStore {
 
     pub fn new_in_memory() -> Self {
         let (objects, location) = (Arc::new(InMemory::new()), "memory".to_owned());
-        Self { objects, prefix: Path::default(), location, writer: Writer::Memory }
+        Self {
+            objects,
+            prefix: Path::default(),
+            location,
+            writer: Writer::Memory { has_outage: false.into() },
+            key: None,
+        }
+    }
+
+    /// Makes the requests to a store in memory fail, or succeed again.
+    pub fn simulate_outage(&self, is_unavailable: bool) {
+        if let Writer::Memory { has_outage } = &self.writer {
+            has_outage.store(is_unavailable, Ordering::Relaxed);
+        }
+    }
+
+    fn check_simulated_outage(&self) -> Result<(), Error> {
+        match &self.writer {
+            Writer::Memory { has_outage } if has_outage.load(Ordering::Relaxed) => {
+                Err(Error::Generic { store: "memory", source: "simulated outage".into() })
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Replaces the key of the environment.
+    pub fn with_key(self, key: Option<EncryptionKey>) -> Self {
+        Self { key, ..self }
+    }
+
+    pub(crate) fn key(&self) -> Option<&EncryptionKey> {
+        self.key.as_ref()
+    }
+
+    pub fn location(&self) -> &str {
+        &self.location
+    }
+
+    /// Returns the location in a form that does not depend on the working directory.
+    pub(crate) fn resolve_location(&self) -> Result<String> {
+        let Writer::Directory(_) = self.writer else { return Ok(self.location.clone()) };
+        let path = std::path::absolute(&self.location)?;
+        path.to_str().map(str::to_owned).with_context(|| format!("{} is not valid UTF-8", path.display()))
+    }
+
+    /// Runs `compute` on another thread, except for a store in memory, whose simulation must be deterministic.
+    pub(crate) async fn run_computation<T: Send + 'static>(&self, compute: impl FnOnce() -> T + Send + 'static) -> T {
+        match self.writer {
+            Writer::Memory { .. } => compute(),
+            _ => tokio::task::spawn_blocking(compute).await.expect("the computation does not panic"),
+        }
     }
 
     pub async fn read_manifest(&self) -> Result<Manifest> {
@@ -124,6 +195,8 @@ impl BackupStore {
 
     pub(crate) async fn check_unused(&self) -> Result<()> {
         ensure!(self.read_object(MANIFEST_NAME).await?.is_none(), self.describe_conflict());
+        let is_archive = self.read_object(ARCHIVE_DESCRIPTOR_NAME).await?.is_some();
+        ensure!(!is_archive, "{} holds an archive; choose another location", self.location);
         Ok(())
     }
 
@@ -193,7 +266,7 @@ impl BackupStore {
     }
 
     /// Returns false, and writes nothing, if the object exists.
-    async fn create_object(&self, name: &str, contents: Bytes) -> Result<bool> {
+    pub(crate) async fn create_object(&self, name: &str, contents: Bytes) -> Result<bool> {
         match (self.write_object(name, contents.clone(), PutMode::Create).await, &self.writer) {
             (Ok(()), _) => Ok(true),
             (Err(Error::AlreadyExists { .. }), _) => Ok(false),
@@ -227,20 +300,79 @@ impl BackupStore {
         index: usize,
         contents: Vec<u8>,
     ) -> Result<Part> {
-        let (part, name) = (describe_part(&contents), get_part_name(id, shard, index));
-        let result = match &self.writer {
-            Writer::Directory(writer) => writer.write_file(&name, contents).await.map_err(anyhow::Error::from),
-            _ => self.write_object(&name, contents.into(), PutMode::Overwrite).await.map_err(anyhow::Error::from),
+        let name = get_part_name(id, shard, index);
+        let contents = match &self.key {
+            Some(key) => key.encrypt_object(&name, contents),
+            None => contents,
         };
-        result.map(|()| part).with_context(|| format!("cannot write {}", self.describe_object(&name)))
+        let part = describe_part(&contents, self.key.is_some());
+        self.write_large_object(&name, contents).await.map(|()| part)
+    }
+
+    /// In a directory, it leaves the disk to the nodes' logs, and a failure may leave a part of the object.
+    pub(crate) async fn write_large_object(&self, name: &str, contents: Vec<u8>) -> Result<()> {
+        let result = match &self.writer {
+            Writer::Directory(writer) => writer.write_file(name, contents).await.map_err(anyhow::Error::from),
+            _ => self.write_object(name, contents.into(), PutMode::Overwrite).await.map_err(anyhow::Error::from),
+        };
+        result.with_context(|| format!("cannot write {}", self.describe_object(name)))
+    }
+
+    /// Writes an object atomically, in one attempt without a timeout.
+    pub(crate) async fn put_archive_object(&self, name: &str, contents: Bytes) -> Result<()> {
+        let put_object = async {
+            self.check_simulated_outage()?;
+            match &self.writer {
+                Writer::Bucket(objects) => return objects.put(&self.get_path(name), contents.into()).await,
+                // The write would create an unmounted or deleted directory again.
+                Writer::Directory(_) => _ = self.objects.head(&self.get_path(ARCHIVE_DESCRIPTOR_NAME)).await?,
+                Writer::Memory { .. } => {}
+            }
+            self.objects.put(&self.get_path(name), contents.into()).await
+        };
+        put_object.await.map(drop).with_context(|| format!("cannot write {}", self.describe_object(name)))
     }
 
     pub(crate) async fn read_part(&self, id: [u8; 8], shard: ShardId, index: usize, expected: &Part) -> Result<Bytes> {
         let name = get_part_name(id, shard, index);
         let object = self.describe_object(&name);
         let contents = self.read_object(&name).await?.with_context(|| format!("{object} is missing"))?;
-        ensure!(describe_part(&contents) == *expected, "{object} is damaged: its checksum is not the manifest's");
-        Ok(contents)
+        let is_intact = describe_part(&contents, expected.is_encrypted) == *expected;
+        ensure!(is_intact, "{object} is damaged: its checksum is not the manifest's");
+        if !expected.is_encrypted {
+            return Ok(contents);
+        }
+        let location = &self.location;
+        let key = self
+            .key()
+            .with_context(|| format!("{location} is encrypted; set {KEY_FILE_VARIABLE} to the file with its key"))?;
+        let contents = key.decrypt_object(&name, contents.into()).map(Bytes::from);
+        contents.with_context(|| format!("{object} is encrypted with another key than that in {KEY_FILE_VARIABLE}"))
+    }
+
+    /// A directory that does not exist is empty.
+    pub(crate) async fn list_directory(&self, name: &str) -> Result<Listing> {
+        let path = &self.get_path(name);
+        let result = self.send_request(path, || self.objects.list_with_delimiter(Some(path))).await;
+        let list = result.with_context(|| format!("cannot list {}", self.describe_object(name)))?;
+        let get_name = |path: &Path| path.filename().map(str::to_owned);
+        Ok(Listing {
+            objects: list
+                .objects
+                .iter()
+                .filter_map(|object| Some((get_name(&object.location)?, object.size)))
+                .collect(),
+            directories: list.common_prefixes.iter().filter_map(get_name).collect(),
+        })
+    }
+
+    /// Succeeds if the object does not exist.
+    pub(crate) async fn delete_object(&self, name: &str) -> Result<()> {
+        let path = &self.get_path(name);
+        match self.send_request(path, || self.objects.delete(path)).await {
+            Err(Error::NotFound { .. }) => Ok(()),
+            result => result.with_context(|| format!("cannot delete {}", self.describe_object(name))),
+        }
     }
 
     pub(crate) async fn write_node_copy(&self, copy: &NodeCopy) -> Result<()> {
@@ -273,7 +405,7 @@ impl BackupStore {
         }
     }
 
-    async fn read_object(&self, name: &str) -> Result<Option<Bytes>> {
+    pub(crate) async fn read_object(&self, name: &str) -> Result<Option<Bytes>> {
         let path = &self.get_path(name);
         self.interpret_download(name, self.send_request(path, || self.download_object(path)).await)
     }
@@ -288,6 +420,7 @@ impl BackupStore {
         path: &Path,
         send_request: impl Fn() -> F,
     ) -> Result<T, Error> {
+        self.check_simulated_outage()?;
         match self.writer {
             Writer::Bucket(_) => retry_request(path, send_request).await,
             _ => send_request().await,
@@ -309,6 +442,7 @@ impl BackupStore {
     }
 
     async fn write_object(&self, name: &str, contents: Bytes, mode: PutMode) -> Result<(), Error> {
+        self.check_simulated_outage()?;
         match &self.writer {
             Writer::Bucket(objects) => upload_object(&**objects, &self.get_path(name), contents, mode).await,
             _ => self.objects.put_opts(&self.get_path(name), contents.into(), mode.into()).await.map(drop),
@@ -323,7 +457,7 @@ impl BackupStore {
         self.prefix.parts().chain(name.split('/').map(Into::into)).collect()
     }
 
-    fn describe_object(&self, name: &str) -> String {
+    pub(crate) fn describe_object(&self, name: &str) -> String {
         format!("{}/{name}", self.location.trim_end_matches('/'))
     }
 }
@@ -332,8 +466,8 @@ fn get_part_name(id: [u8; 8], shard: ShardId, index: usize) -> String {
     format!("{}/shard-{:05}.{index:06}", hex::encode(id), shard.0)
 }
 
-fn describe_part(contents: &[u8]) -> Part {
-    Part { size_bytes: contents.len() as u64, sha256: Sha256::digest(contents).into() }
+fn describe_part(contents: &[u8], is_encrypted: bool) -> Part {
+    Part { size_bytes: contents.len() as u64, sha256: Sha256::digest(contents).into(), is_encrypted }
 }
 
 /// Without any credentials, `object_store` asks the instance metadata service, which only some machines have. Elsewhere

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::{self, Display};
 
+use kenvat_backup::archive::ArchiveHealth;
 use kenvat_protocol::cluster::{ClusterMap, ClusterSettings, NodeRecord, NodeState, Placement};
 use kenvat_protocol::eras::ERA_VERSION_COUNT;
 use kenvat_protocol::leadership::LeaderExclusion;
@@ -39,6 +40,9 @@ pub struct ClusterHealth {
     pub shards: Vec<ShardHealth>,
     /// Worst first.
     pub problems: Vec<Problem>,
+    /// Only while an archive is running.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub archive: Option<ArchiveHealth>,
 }
 
 #[derive(Debug, Serialize)]
@@ -157,6 +161,8 @@ impl ClusterHealth {
         let under_replicated_shard_count =
             shards.iter().filter(|shard| shard.healthy_replica_count < shard.replicas.len()).count();
         let map_version = map.version % ERA_VERSION_COUNT;
+        let is_archiving = map.archive.as_ref().is_some_and(|settings| settings.is_running);
+        let archive = is_archiving.then(|| ArchiveHealth::from_statuses(map, statuses));
         Self {
             condition,
             map_version,
@@ -165,6 +171,7 @@ impl ClusterHealth {
             nodes,
             shards,
             problems,
+            archive,
         }
     }
 }

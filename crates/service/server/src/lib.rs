@@ -3,6 +3,7 @@
 //! `docs/architecture.md` lists the threads.
 
 mod address;
+mod archiver;
 mod config;
 mod crash_activity;
 mod credentials;

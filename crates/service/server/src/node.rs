@@ -19,6 +19,7 @@ use mio::Poll;
 use socket2::{Domain, Socket, Type};
 use tracing::{error_span, info, warn};
 
+use crate::archiver::run_archiver;
 use crate::crash_activity::{CrashEvidence, record_activity, start_recording, stop_recording};
 use crate::data_directory::{DataDirectory, Identity};
 use crate::event_loop::EventLoop;
@@ -243,6 +244,8 @@ impl Node {
         let acceptor =
             Acceptor::new(*id, listener, tls_material.build_acceptor_config()?, mailboxes.clone(), monitor_mailboxes)?;
         supervisor.spawn_thread("acceptor", || acceptor.run())?;
+        let archived_workers = mailboxes.clone();
+        supervisor.spawn_thread("archive", move || run_archiver(&archived_workers))?;
         [CompileLane::Simple, CompileLane::Complex].into_iter().try_for_each(|lane| {
             let engine = self.engine.clone();
             supervisor.spawn_thread(&format!("compiler-{}", lane as u8), move || run_compile_jobs(&engine, lane))

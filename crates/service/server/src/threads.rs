@@ -186,7 +186,7 @@ impl ExtendedThreads {
     }
 }
 
-fn lower_thread_priority() {
+pub(crate) fn lower_thread_priority() {
     // On Linux the nice value belongs to the calling thread.
     if let Err(error) = rustix::process::nice(LOW_PRIORITY_NICE_INCREMENT) {
         warn!(%error, thread = thread::current().name(), "cannot lower the priority of the thread");

@@ -3,6 +3,7 @@
 //! A run has one or more processes, each with a supervising thread (`supervisor`) and some generator threads (`generator`).
 //! Every generator has its own client and its own share of the vats, so generators exchange nothing under load.
 
+mod archive;
 mod contracts;
 mod deployment;
 mod faults;

@@ -192,6 +192,7 @@ fn check_options(options: &RunOptions, target: &Target) -> Result<()> {
     let local_flags = [
         ("--faults", options.faults.is_some()),
         ("--random-faults", options.random_faults.is_some()),
+        ("--archive", options.archive.is_some()),
         ("--sync-delay-ms", options.sync_delay_ms.is_some()),
         ("--local-zones", options.local_zones.is_some()),
         ("--workers-per-node", options.workers_per_node.is_some()),

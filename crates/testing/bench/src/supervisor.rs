@@ -15,6 +15,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::sync::{Barrier, SetOnce, oneshot};
 
+use crate::archive::start_archive_if_requested;
 use crate::deployment::{Deployment, Store};
 use crate::faults::{FaultInjector, FaultPlan, RECOVERY_PERIOD_US};
 use crate::generator::Generator;
@@ -177,6 +178,7 @@ impl Supervisor {
         let run = &self.run;
         run.barrier.wait().await;
         let setup_s = self.start_time.elapsed().as_secs_f64();
+        start_archive_if_requested(run).await?;
         self.injector.prepare_nodes().await?;
         let start_delay_us = if run.options.process_count > 1 { START_DELAY_US } else { 0 };
         let start_us = (get_unix_time_us() + start_delay_us).max(run.earliest_start_us.load(Ordering::Relaxed));
@@ -239,8 +241,10 @@ impl Supervisor {
         let external_fault_shards = self.run.affected_shards.as_ref().filter(|_| self.run.options.external_faults);
         let interval_s =
             if external_fault_shards.is_some() { 1 } else { self.run.worker_count.div_ceil(WORKERS_PER_SAMPLE_SECOND) };
+        // An archive's lag has a period of one second, whose every phase is sampled.
+        let shift = Duration::from_millis(if self.run.options.archive.is_some() { 130 } else { 0 });
         loop {
-            tokio::time::sleep(Duration::from_secs(interval_s as u64)).await;
+            tokio::time::sleep(Duration::from_secs(interval_s as u64) - shift).await;
             for shard in self.observer.sample_workers(&self.injector.list_stopped_nodes()).await {
                 external_fault_shards
                     .inspect(|shards| shards.mark_shard(shard, clock.get_time_us() + RECOVERY_PERIOD_US));

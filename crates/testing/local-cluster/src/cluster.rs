@@ -46,6 +46,8 @@ pub struct LocalClusterOptions {
     pub restore_location: Option<String>,
     /// The text of every node's TOML configuration file.
     pub node_configuration: String,
+    /// Variables that are set for every node and for `kenvat cluster create`.
+    pub environment: Vec<(String, String)>,
     /// Is added to every node's wall clock.
     pub clock_offset_us: i64,
     /// How long nodes may take to become ready, or to shut down.
@@ -65,6 +67,7 @@ impl LocalClusterOptions {
             shards_per_worker: None,
             restore_location: None,
             node_configuration: String::new(),
+            environment: Vec::new(),
             clock_offset_us: 0,
             timeout: Duration::from_secs(120),
         }
@@ -347,7 +350,7 @@ fn create_cluster(options: &LocalClusterOptions, layout: &Layout) -> Result<()> 
 /// Returns `subcommand` with the flags that describe one node.
 fn build_command(subcommand: &[&str], options: &LocalClusterOptions, layout: &Layout, node_index: usize) -> Command {
     let mut command = Command::new(&options.binary);
-    command.args(subcommand).env_remove("KENVAT_JOIN_TOKEN");
+    command.args(subcommand).env_remove("KENVAT_JOIN_TOKEN").envs(options.environment.clone());
     command.arg("--address").arg(layout.addresses[node_index].to_string());
     command.arg("--machine").arg(format!("local-{node_index}"));
     if let Some(zone_count) = options.zone_count {

@@ -20,6 +20,8 @@ pub struct RunOptions {
     /// `None` draws 3 to 6 nodes with very small limits. A given count runs with the product's default timeouts.
     pub node_count: Option<usize>,
     pub defect: Option<Defect>,
+    /// `Simulator::run_seed` gives every fourth seed an archive anyway.
+    pub has_archive: bool,
 }
 
 pub struct Configuration {
@@ -40,6 +42,8 @@ pub struct Configuration {
     pub max_fault_duration_us: u64,
     /// Whether faults start with the first node instead of after the workload's set-up.
     pub has_early_faults: bool,
+    /// Whether the cluster archives itself from the end of the set-up.
+    pub has_archive: bool,
     pub load_duration: Duration,
     pub monitor_interval: Duration,
 }
@@ -66,6 +70,12 @@ impl Configuration {
         if is_small {
             reduce_limits(&mut worker_options, random);
         }
+        // The small logs are truncated within a second of load, which leaves an archive nothing but gaps.
+        if options.has_archive && random.random_ratio(7, 8) {
+            let storage = &mut worker_options.storage;
+            (storage.max_log_bytes, storage.log_retention) =
+                (16 << 20, Duration::from_secs(random.choose_value(&[3, 10])));
+        }
         Self {
             settings: ClusterSettings {
                 initial_node_count: node_count as u32,
@@ -83,6 +93,7 @@ impl Configuration {
             max_fault_interval_us: random.choose_value(&[200_000, 2_000_000]),
             max_fault_duration_us: random.choose_value(&[1_500_000, 8_000_000]),
             has_early_faults: is_small && random.random_ratio(1, 8),
+            has_archive: options.has_archive,
             load_duration: Duration::from_secs(if is_small { random.choose_value(&[3, 6, 12]) } else { 10 }),
             monitor_interval: Duration::from_millis(node_count.max(100) as u64),
         }

@@ -2,6 +2,7 @@
 //!
 //! One seed determines the cluster, its options, the workload and the faults. See `docs/internals/simulator.md`.
 
+mod archive;
 mod client;
 mod cluster;
 mod configuration;
@@ -56,6 +57,7 @@ impl Default for Simulator {
 impl Simulator {
     pub fn run_seed(&self, seed: u64, options: &RunOptions) -> Report {
         inject_defect(options.defect);
+        let options = &RunOptions { has_archive: options.has_archive || seed % 4 == 3, ..options.clone() };
         let run = || Simulation::new(seed, options, self.engine.clone()).run_to_end(scenario::run_scenario);
         let result = catch_unwind(AssertUnwindSafe(run));
         inject_defect(None);

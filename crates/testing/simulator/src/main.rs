@@ -16,7 +16,7 @@ use kenvat_simulator::{Report, RunOptions, Simulator};
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const DEFECTS: [(&str, Defect); 11] = [
+const DEFECTS: [(&str, Defect); 12] = [
     ("skipped-sync", Defect::SkippedSync),
     ("skipped-sync-and-rejoin", Defect::SkippedSyncAndRejoinOfTwoEmptyDisks),
     ("output-before-commit", Defect::OutputBeforeCommit),
@@ -25,6 +25,7 @@ const DEFECTS: [(&str, Defect); 11] = [
     ("dropped-payout", Defect::DroppedPayout),
     ("repeated-payout", Defect::RepeatedPayout),
     ("unsigned-cut", Defect::UnsignedCut),
+    ("unordered-cuts", Defect::UnorderedCuts),
     ("immediate-balance", Defect::ImmediateBalance),
     ("fencing-disabled", Defect::FencingDisabled),
     ("rejoin-of-two-empty-disks", Defect::RejoinOfTwoEmptyDisks),
@@ -48,6 +49,9 @@ struct Arguments {
     /// Injects a deliberate defect, which the checks should report.
     #[arg(long, value_parser = PossibleValuesParser::new(DEFECTS.map(|(name, _)| name)).map(find_defect))]
     defect: Option<Defect>,
+    /// Archives the cluster in every run, instead of every fourth.
+    #[arg(long)]
+    archive: bool,
     /// Logs faults and the workers' events at this level (info, debug or trace), in simulated time.
     #[arg(long)]
     log: Option<tracing::Level>,
@@ -78,7 +82,7 @@ impl Summary {
 }
 
 fn run_seeds(arguments: &Arguments) -> Summary {
-    let options = &RunOptions { node_count: arguments.nodes, defect: arguments.defect };
+    let options = &RunOptions { node_count: arguments.nodes, defect: arguments.defect, has_archive: arguments.archive };
     let thread_count = arguments.threads.or(std::thread::available_parallelism().ok()).map_or(1, NonZeroUsize::get);
     let (next_index, progress) = (&AtomicU64::new(0), indicatif::ProgressBar::new(arguments.count));
     let mut summary = Summary::default();

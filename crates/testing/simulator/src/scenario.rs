@@ -4,11 +4,12 @@ use std::cell::{Cell, OnceCell};
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{select_all, try_join, try_join_all};
+use futures::future::{OptionFuture, select_all, try_join, try_join_all, try_join3};
 use kenvat_protocol::Timestamp;
 use kenvat_protocol::operator::{ControlRequest, OperatorRequest, OperatorResponse};
 use rand::Rng;
 
+use crate::archive::SimulatedArchive;
 use crate::cluster::Cluster;
 use crate::configuration::{ADMIN_TOKEN, JOIN_SECRET};
 use crate::faults::{self, MAX_ADDED_NODE_COUNT};
@@ -25,7 +26,12 @@ const FORMATION_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const EARLY_FAULT_DURATION: Duration = Duration::from_secs(3);
 
 pub async fn run_scenario(simulation: &Simulation) -> Result {
-    run_supervised(simulation, run_phases(simulation)).await
+    let archive = simulation.configuration.has_archive.then(|| SimulatedArchive::new(simulation));
+    let phases = run_phases(simulation, archive.as_ref());
+    match &archive {
+        Some(archive) => run_supervised(simulation, archive.run_beside(phases)).await,
+        None => run_supervised(simulation, phases).await,
+    }
 }
 
 /// Runs `script` while the nodes are started and monitored.
@@ -39,7 +45,7 @@ pub async fn run_supervised(simulation: &Simulation, script: impl Future<Output 
     first_alarm.into_inner().map_or(Ok(()), Err)
 }
 
-async fn run_phases(simulation: &Simulation) -> Result {
+async fn run_phases(simulation: &Simulation, archive: Option<&SimulatedArchive<'_>>) -> Result {
     let configuration = &simulation.configuration;
     let injector = faults::FaultInjector::new(simulation);
     let early_fault_duration = if configuration.has_early_faults { EARLY_FAULT_DURATION } else { Duration::ZERO };
@@ -47,12 +53,19 @@ async fn run_phases(simulation: &Simulation) -> Result {
     simulation.is_overload_permitted.set(false);
     let set_up = try_join(set_up_workloads(simulation), injector.inject_faults());
     let (workloads, ()) = run_phase(simulation, "set-up", set_up).await?;
+    if let Some(archive) = archive {
+        run_phase(simulation, "start of the archive", archive.start(archive.draw_retention_s())).await?;
+        if simulation.random().random_ratio(3, 4) {
+            run_phase(simulation, "first bases", archive.wait_until_current()).await?;
+        }
+    }
 
     simulation.load_end.set(simulation.now() + configuration.load_duration);
     simulation.is_overload_permitted.set(true);
     let open_offer_count = Cell::new(0);
     let load = run_concurrently(workloads.iter().map(|workload| workload.run_load(&open_offer_count)));
-    match run_phase(simulation, "load", try_join(load, injector.inject_faults())).await {
+    let outages = OptionFuture::from(archive.map(SimulatedArchive::inject_outages)).map(Ok);
+    match run_phase(simulation, "load", try_join3(load, injector.inject_faults(), outages)).await {
         Err(Violation { check: Check::Liveness, .. })
             if open_offer_count.get() > 0 && simulation.cluster.borrow().is_ready() =>
         {
@@ -69,6 +82,10 @@ async fn run_phases(simulation: &Simulation) -> Result {
     run_phase(simulation, "verification", run_concurrently(workloads.iter().map(Workload::verify_final_state))).await?;
     run_phase(simulation, "recovery", simulation.wait_until(Cluster::is_ready).map(Ok)).await?;
     run_phase(simulation, "release of replies", wait_for_empty_reply_windows(simulation).map(Ok)).await?;
+    if let Some(archive) = archive {
+        run_phase(simulation, "archive", archive.wait_until_current()).await?;
+        archive.verify_cuts().await?;
+    }
     run_phase(simulation, "output gate", workloads[0].check_output_gate()).await?;
     check_availability(simulation, &workloads).await
 }

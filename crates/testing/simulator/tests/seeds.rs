@@ -27,6 +27,8 @@ fn keeps_the_promises_and_reaches_the_recovery_paths() {
         "ledger_messages_total",
         "audits under load",
         "availability checks",
+        "verified archive cuts",
+        "archive gaps",
         "superseded processes",
         "fault TwoUnmountedDisks",
         "replication_installed_snapshots_total",
@@ -47,6 +49,11 @@ fn catches_a_repeated_payout() {
 #[test]
 fn catches_an_unsigned_cut() {
     assert_caught(Defect::UnsignedCut, Check::Conservation);
+}
+
+#[test]
+fn catches_unordered_cuts() {
+    assert_caught(Defect::UnorderedCuts, Check::Delivery);
 }
 
 #[test]

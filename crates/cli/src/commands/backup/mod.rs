@@ -1,17 +1,20 @@
 //! `kenvat backup` and `kenvat restore`.
 
+pub mod archive;
 mod salvage;
 
 use std::num::NonZeroU32;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
+use kenvat_backup::archive::{Archive, format_time_us};
 use kenvat_backup::{
     BackupOptions, BackupStore, Manifest, Progress, TokenPolicy, check_restore_target, create_backup, restore_backup,
     verify_backup,
 };
 use serde_json::{Value, json};
 
+use self::archive::{describe_cut, parse_time};
 use super::cluster::reconciliation::LedgerRepairs;
 use super::cluster::wait_for_formation;
 use crate::connection::ConnectionArguments;
@@ -32,10 +35,13 @@ pub enum Command {
         #[command(flatten)]
         connection: ConnectionArguments,
     },
-    /// Read a whole backup, and check that it is intact and consistent. It needs no cluster
+    /// Read a whole backup or archive, and check that it is intact and consistent. It needs no cluster
     Verify {
         /// A directory, or s3://BUCKET/PREFIX
         location: String,
+        /// Read only what a restore of an archive to this time needs
+        #[arg(long, value_name = "TIME", value_parser = parse_time)]
+        to_time: Option<u64>,
     },
     /// Copy the replicas of stopped nodes to a shared location, for `kenvat backup salvage`
     Collect(salvage::CollectArguments),
@@ -45,8 +51,11 @@ pub enum Command {
 
 #[derive(clap::Args)]
 pub struct RestoreArguments {
-    /// The backup that was given to `kenvat cluster create --restore-from`
+    /// The backup or archive that was given to `kenvat cluster create --restore-from`
     location: String,
+    /// Restore every turn of an archive before this time, such as 2027-01-08T14:30:00Z [default: the newest]
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    to_time: Option<u64>,
     /// Keep the accounts' tokens, including any that were revoked after the backup
     #[arg(long, conflicts_with = "revoke_tokens")]
     keep_tokens: bool,
@@ -67,9 +76,18 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
             let copy = connection.limit_duration(copy, "the backup is incomplete");
             describe_backup(&show_progress(copy, progress, output).await?, "Wrote")
         }
-        Command::Verify { location } => {
+        Command::Verify { location, to_time } => {
             let store = BackupStore::open(&location)?;
-            describe_backup(&show_progress(verify_backup(&store, progress), progress, output).await?, "Verified")
+            let verify = async {
+                anyhow::Ok(match find_archive(&store, to_time).await? {
+                    Some(archive) if to_time.is_none() => {
+                        describe_cut(&archive.verify_all(progress).await?, "Verified")
+                    }
+                    Some(archive) => describe_cut(&archive.verify_cut(to_time, progress).await?, "Verified"),
+                    None => describe_backup(&verify_backup(&store, progress).await?, "Verified"),
+                })
+            };
+            show_progress(verify, progress, output).await?
         }
         Command::Collect(arguments) => return salvage::collect_nodes(arguments, output).await,
         Command::Salvage(arguments) => return salvage::salvage_cluster(arguments, output).await,
@@ -78,7 +96,7 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
 }
 
 pub async fn restore(arguments: RestoreArguments, output: Output) -> Result<()> {
-    let RestoreArguments { location, keep_tokens, revoke_tokens, connection } = arguments;
+    let RestoreArguments { location, to_time, keep_tokens, revoke_tokens, connection } = arguments;
     let (token_policy, token_text) = match (keep_tokens, revoke_tokens) {
         (true, _) => (TokenPolicy::Keep, "The backup's tokens are valid. Revoke again any that was revoked after it."),
         (_, true) => {
@@ -91,6 +109,17 @@ pub async fn restore(arguments: RestoreArguments, output: Output) -> Result<()> 
     };
     let (operator, store, progress) =
         (connection.connect_operator()?, BackupStore::open(&location)?, &Progress::default());
+    if let Some(archive) = find_archive(&store, to_time).await? {
+        archive.check_restore_target(&operator).await?;
+        wait_for_formation(&connection, output).await?;
+        let copy = archive.restore_cut(&operator, to_time, token_policy, progress);
+        let copy = connection.limit_duration(copy, "repeat the command to continue the restore");
+        let (document, text) = describe_cut(&show_progress(copy, progress, output).await?, "Restored");
+        return output.print_result(
+            &document,
+            format!("{text}\n{token_text}\nStart a new archive with `kenvat archive start`."),
+        );
+    }
     check_restore_target(&operator, &store.read_manifest().await?).await?;
     wait_for_formation(&connection, output).await?;
     let copy = restore_backup(&operator, &store, token_policy, progress);
@@ -112,6 +141,17 @@ pub async fn restore(arguments: RestoreArguments, output: Output) -> Result<()> 
     result
 }
 
+/// Returns `None` for a backup, which has only one time.
+pub async fn find_archive(store: &BackupStore, to_time_us: Option<u64>) -> Result<Option<Archive<'_>>> {
+    let archive = Archive::find(store).await?;
+    ensure!(
+        archive.is_some() || to_time_us.is_none(),
+        "--to-time needs an archive, and {} holds none",
+        store.location()
+    );
+    Ok(archive)
+}
+
 /// Shows `progress` until `copy` ends.
 async fn show_progress<T>(copy: impl Future<Output = T>, progress: &Progress, output: Output) -> T {
     let mut bar = output.start_byte_progress();
@@ -128,14 +168,15 @@ async fn show_progress<T>(copy: impl Future<Output = T>, progress: &Progress, ou
 }
 
 fn format_time(unix_time_s: u64) -> String {
-    humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + Duration::from_secs(unix_time_s)).to_string()
+    format_time_us(unix_time_s.saturating_mul(1_000_000))
 }
 
 /// Returns the JSON and the text, which starts with `verb`.
 fn describe_backup(manifest: &Manifest, verb: &str) -> (Value, String) {
     let summary = manifest.to_summary();
     let (id, shard_count, size) = (&summary.id, summary.shard_count, indicatif::HumanBytes(summary.size_bytes));
-    let mut text = format!("{verb} backup {id} of {}: {shard_count} shards, {size}.", format_time(summary.unix_time_s));
+    let (time, encryption) = (format_time(summary.unix_time_s), if summary.is_encrypted { ", encrypted" } else { "" });
+    let mut text = format!("{verb} backup {id} of {time}: {shard_count} shards, {size}{encryption}.");
     let mut document = json!(summary);
     if let Some(loss) = &manifest.loss {
         document["loss"] = json!(loss);

@@ -12,7 +12,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use kenvat_backup::BackupStore;
+use kenvat_backup::{BackupStore, read_restore_settings};
 use kenvat_client::ClientError;
 use kenvat_protocol::NodeId;
 use kenvat_protocol::cluster::{ClusterMap, ClusterSettings, NodeState, Placement};
@@ -67,7 +67,7 @@ pub struct CreateArguments {
     /// Shards that each worker of those nodes leads
     #[arg(long, value_name = "COUNT", default_value_t = 2, value_parser = clap::value_parser!(u32).range(1..=64))]
     shards_per_worker: u32,
-    /// Give the cluster the shards of this backup, which `kenvat restore` then writes into it
+    /// Give the cluster the shards of this backup or archive, which `kenvat restore` then writes into it
     #[arg(long, value_name = "LOCATION", conflicts_with = "shards_per_worker")]
     restore_from: Option<String>,
     /// Directory for admin.toml, join-token and ca.pem
@@ -120,10 +120,10 @@ async fn create_cluster(arguments: &CreateArguments, output: Output) -> Result<(
         ClusterSettings { initial_node_count: *nodes, shards_per_worker: *shards_per_worker, restore: None };
     let (mut token_generation, mut formation_command) = (0, "cluster form".to_owned());
     if let Some(location) = restore_from {
-        let manifest = BackupStore::open(location)?.read_manifest().await?;
-        settings.restore = Some(manifest.to_restore_settings());
+        let (restore, generation) = read_restore_settings(&BackupStore::open(location)?).await?;
+        settings.restore = Some(restore);
         (token_generation, formation_command) =
-            (manifest.get_next_token_generation(), format!("restore {location} <--keep-tokens|--revoke-tokens>"));
+            (generation, format!("restore {location} <--keep-tokens|--revoke-tokens>"));
     }
     let credentials = kenvat_server::create_cluster(&config, settings, token_generation, output_directory)?;
     let (profile, token_file) = (credentials.admin_profile.display(), credentials.join_token_file.display());

@@ -25,11 +25,18 @@ const BASE_TIMEOUT: Duration = Duration::from_secs(60);
 pub(super) struct Archiving {
     /// The archive that `shards` describes.
     id: u64,
-    /// For each led shard, since when it is watched, and its uploader's last report.
-    shards: BTreeMap<ShardId, (Timestamp, ArchiveProgress)>,
+    shards: BTreeMap<ShardId, ArchivedShard>,
     base_expiries: BTreeMap<SnapshotId, Timestamp>,
     uploaded_bytes: u64,
     gap_count: u64,
+}
+
+struct ArchivedShard {
+    /// When this worker began to lead or to archive it.
+    start: Timestamp,
+    last_report: ArchiveProgress,
+    /// Since when every report has had an error.
+    error_start: Option<Timestamp>,
 }
 
 impl Worker {
@@ -48,7 +55,13 @@ impl Worker {
         self.router.links.cut_clock.handle_tick(self.clock, interval_s);
         let is_same_archive = std::mem::replace(id, current_id) == current_id;
         shards.retain(|shard, _| is_same_archive && self.led_shards.contains_key(shard));
-        self.led_shards.keys().for_each(|&shard| _ = shards.entry(shard).or_insert((now, ArchiveProgress::default())));
+        self.led_shards.keys().for_each(|&shard| {
+            _ = shards.entry(shard).or_insert(ArchivedShard {
+                start: now,
+                last_report: ArchiveProgress::default(),
+                error_start: None,
+            })
+        });
     }
 
     /// Returns the cut of the last batch of `shard`. Call it before a new kernel repeats the output of that batch.
@@ -75,15 +88,25 @@ impl Worker {
         };
         let mut max_lag = Duration::ZERO;
         for shard_status in &mut status.shards {
-            let Some((start, progress)) = self.archiving.shards.get(&shard_status.shard) else { continue };
-            let &ArchiveProgress { restorable_time_us, is_writing_base, ref error, .. } = progress;
+            let Some(ArchivedShard { start, last_report, error_start }) =
+                self.archiving.shards.get(&shard_status.shard)
+            else {
+                continue;
+            };
+            let &ArchiveProgress { restorable_time_us, is_writing_base, ref error, .. } = last_report;
             let lag = restorable_time_us.map_or(self.clock.now - *start, |time_us| {
                 Duration::from_micros(self.clock.unix_time_us.saturating_sub(time_us))
             });
             max_lag = max_lag.max(lag);
-            shard_status.archive = Some(ArchiveStatus { restorable_time_us, is_writing_base, error: error.clone() });
+            shard_status.archive = Some(ArchiveStatus {
+                archive_id: settings.id,
+                restorable_time_us,
+                is_writing_base,
+                error: error.clone(),
+            });
             let is_starting = restorable_time_us.is_none() && is_writing_base && error.is_none();
-            if lag > settings.get_max_lag() && !is_starting {
+            let has_lasting_error = error_start.is_some_and(|start| self.clock.now - start > settings.get_max_lag());
+            if has_lasting_error || lag > settings.get_max_lag() && !is_starting {
                 let cause = match error {
                     Some(error) => error,
                     None if is_writing_base => "it has a gap, and waits for a new base",
@@ -91,7 +114,7 @@ impl Worker {
                 };
                 status.alarms.push(Alarm::new(
                     ProblemKind::ArchiveBehind,
-                    format!("The archive of node {} is behind", self.id.node()),
+                    format!("The archive of node {} is behind or has an error", self.id.node()),
                     format!("shard {} lacks its last {}: {cause}", shard_status.shard, format_duration(lag)),
                     format!("check that the node can write to {}; `kenvat archive status` has more", settings.location),
                 ));
@@ -157,8 +180,9 @@ impl ShardLogs for Worker {
     fn report_archive_progress(&mut self, shard: ShardId, progress: ArchiveProgress) {
         self.archiving.uploaded_bytes += progress.uploaded_bytes;
         self.archiving.gap_count += progress.gap_count;
-        if let Some((_, last_progress)) = self.archiving.shards.get_mut(&shard) {
-            *last_progress = progress;
+        if let Some(shard) = self.archiving.shards.get_mut(&shard) {
+            shard.error_start = progress.error.as_ref().map(|_| shard.error_start.unwrap_or(self.clock.now));
+            shard.last_report = progress;
         }
     }
 }

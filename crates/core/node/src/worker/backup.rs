@@ -3,11 +3,11 @@
 //! The kernel is not involved. A hold only delays the news of commits, as a slow disk would, so it covers every kind of
 //! output that waits for one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use kenvat_protocol::backup::{BackupRequest, BackupResponse, MAX_FRAGMENT_BYTES};
+use kenvat_protocol::backup::{BackupRequest, BackupResponse, MAX_FRAGMENT_BYTES, MAX_FRAGMENT_WINDOW};
 use kenvat_protocol::client::ClientAddress;
 use kenvat_protocol::cluster::ClusterMap;
 use kenvat_protocol::codec::DecodeError;
@@ -60,7 +60,8 @@ struct Snapshot {
     size_bytes: u64,
     phase: Phase,
     fragment_count: u64,
-    last_fragment: Option<Bytes>,
+    /// Their requests may be repeated or reordered.
+    last_fragments: VecDeque<Option<Bytes>>,
     /// The rest of the last chunk from storage, none of which is empty.
     unsent: Bytes,
 }
@@ -177,7 +178,7 @@ impl Worker {
                 size_bytes,
                 phase,
                 fragment_count: 0,
-                last_fragment: None,
+                last_fragments: VecDeque::new(),
                 unsent: Bytes::new(),
             });
             self.backups.attempts.insert((shard, attempt), Attempt { expiry: Timestamp::MAX, snapshot });
@@ -200,9 +201,13 @@ impl Worker {
     }
 
     fn read_fragment(&mut self, shard: ShardId, attempt: u64, snapshot: u64, fragment_index: u64) -> BackupResult {
-        let snapshot = self.renew_snapshot(shard, attempt, Some(snapshot))?;
-        let (id, fragment_count, mut unsent) = (snapshot.id, snapshot.fragment_count, snapshot.unsent.clone());
-        if fragment_index == fragment_count {
+        let &mut Snapshot { id, fragment_count, .. } = self.renew_snapshot(shard, attempt, Some(snapshot))?;
+        let window = MAX_FRAGMENT_WINDOW as u64;
+        if !(fragment_count.saturating_sub(window)..fragment_count + window).contains(&fragment_index) {
+            return Err(format!("fragment_index {fragment_index} is too far from the next one, {fragment_count}"));
+        }
+        for _ in fragment_count..=fragment_index {
+            let mut unsent = self.renew_snapshot(shard, attempt, None)?.unsent.clone();
             if unsent.is_empty() {
                 let chunk = self.storage.read_snapshot_operations(id, MAX_FRAGMENT_BYTES / 2).map_err(|error| {
                     self.close_attempt(shard, attempt);
@@ -212,11 +217,12 @@ impl Worker {
             }
             let fragment = (!unsent.is_empty()).then(|| unsent.split_to(unsent.len().min(MAX_FRAGMENT_BYTES)));
             let snapshot = self.renew_snapshot(shard, attempt, None)?;
-            (snapshot.fragment_count, snapshot.last_fragment, snapshot.unsent) = (fragment_count + 1, fragment, unsent);
-        } else if Some(fragment_index) != fragment_count.checked_sub(1) {
-            return Err(format!("fragment_index {fragment_index} is not the next one, {fragment_count}"));
+            snapshot.last_fragments.push_front(fragment);
+            snapshot.last_fragments.truncate(MAX_FRAGMENT_WINDOW);
+            (snapshot.fragment_count, snapshot.unsent) = (snapshot.fragment_count + 1, unsent);
         }
-        Ok(Some(BackupResponse::Fragment(self.renew_snapshot(shard, attempt, None)?.last_fragment.clone())))
+        let Snapshot { fragment_count, last_fragments, .. } = self.renew_snapshot(shard, attempt, None)?;
+        Ok(Some(BackupResponse::Fragment(last_fragments[(*fragment_count - 1 - fragment_index) as usize].clone())))
     }
 
     /// Returns the open snapshot of `attempt`, and postpones its expiry. `expected_snapshot` is from its `Held` response.

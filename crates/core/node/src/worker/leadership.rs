@@ -139,7 +139,7 @@ impl Worker {
     }
 
     fn handle_shard_commit(&mut self, shard: ShardId, batch: BatchId) {
-        let Some(led_shard) = self.led_shards.get_mut(&shard) else { return self.handle_restore_commit(shard) };
+        let Some(led_shard) = self.led_shards.get_mut(&shard) else { return self.handle_restore_commit(shard, batch) };
         led_shard.working_set_deadline.get_or_insert(self.clock.now + WORKING_SET_INTERVAL);
         while let Some((_, proposed_at)) = led_shard.proposal_times.pop_front_if(|(proposed, _)| *proposed <= batch) {
             self.commit_latency.record_duration(self.clock.now - proposed_at);

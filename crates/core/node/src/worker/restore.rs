@@ -1,9 +1,12 @@
 //! A shard leader's part in a restore: it commits the chunks of a backup like any batches, and then opens the kernel.
 //! The ids of a shard that a restored cluster adds need one such batch too.
 
+use std::collections::VecDeque;
+
 use kenvat_kernel::restore::{build_final_batch, build_id_skip_batch};
 use kenvat_protocol::backup::{
-    BackupResponse, RESTORE_PROGRESS_KEY, RestoreProgress, RestoreStep, TOKEN_POLICY_KEY, TokenPolicy, is_portable_key,
+    BackupResponse, MAX_FRAGMENT_WINDOW, RESTORE_PROGRESS_KEY, RESTORE_SOURCE_KEY, RestoreProgress, RestoreStep,
+    TOKEN_POLICY_KEY, TokenPolicy, is_portable_key,
 };
 use kenvat_protocol::codec::{Reader, decode_value, encode_value};
 use kenvat_protocol::replica_storage::ReplicaStorage;
@@ -26,15 +29,18 @@ pub(super) struct RestoringShard {
     /// The fragments of the next chunk.
     received: Vec<u8>,
     last_batch: BatchId,
-    /// Waits for the commit of `last_batch`.
-    requester: Option<Requester>,
+    /// The progress after `last_batch`.
+    proposed: RestoreProgress,
+    /// Each waits for the commit of its batch. There is one for each uncommitted batch, and further ones for repetitions.
+    requesters: VecDeque<(BatchId, Requester)>,
 }
 
 impl Worker {
     /// Takes over the restore or the preparation of `shard`, and returns false if it needs neither.
     pub(super) fn resume_restore(&mut self, shard: ShardId, term: u64) -> Result<bool, StateError> {
         let Some(restore) = self.settings.restore else { return Ok(false) };
-        if self.read_restore_progress(shard)?.is_finished {
+        let proposed = self.read_restore_progress(shard)?;
+        if proposed.is_finished {
             return Ok(false);
         }
         // The cluster of the backup may have added a shard with this id too.
@@ -44,8 +50,8 @@ impl Worker {
         let progress = encode_value(&RestoreProgress { chunk_count: 0, is_finished: true });
         preparation.iter_mut().for_each(|batch| batch.put(RESTORE_PROGRESS_KEY, &progress));
         let is_preparing = preparation.is_some();
-        let restoring_shard =
-            RestoringShard { term, is_preparing, received: Vec::new(), last_batch: BatchId(0), requester: None };
+        let (received, last_batch, requesters) = Default::default();
+        let restoring_shard = RestoringShard { term, is_preparing, received, last_batch, proposed, requesters };
         self.restoring_shards.insert(shard, restoring_shard);
         if let Some(batch) = preparation {
             self.replicator.propose(shard, BatchId(1), batch.into_bytes());
@@ -71,6 +77,8 @@ impl Worker {
             return Err(format!("the cluster was not created to restore backup {backup_id:016x}"));
         }
         let progress = self.read_restore_progress(shard).map_err(|error| error.to_string())?;
+        let has_source =
+            self.storage.read_state(shard, RESTORE_SOURCE_KEY).map_err(|error| error.to_string())?.is_some();
         let rng = &mut self.create_id_rng(shard);
         let Some(restoring_shard) = self.restoring_shards.get_mut(&shard).filter(|shard| !shard.is_preparing) else {
             if !progress.is_finished {
@@ -78,17 +86,22 @@ impl Worker {
             }
             return self.describe_restore(shard, progress, 0);
         };
-        if restoring_shard.requester.is_some() {
-            restoring_shard.requester = Some(requester);
+        let RestoringShard { received, proposed, requesters, last_batch, .. } = restoring_shard;
+        // The client repeats the request.
+        if requesters.len() >= 2 * MAX_FRAGMENT_WINDOW {
             return Ok(None);
         }
-        let received = &mut restoring_shard.received;
         let (batch, next_progress) = match step {
+            RestoreStep::Begin { source } if !has_source && requesters.is_empty() => {
+                let mut batch = WriteBatch::default();
+                batch.put(RESTORE_SOURCE_KEY, &source);
+                (Ok(batch), progress)
+            }
             RestoreStep::WriteChunk { size_bytes, .. } if size_bytes > MAX_CHUNK_BYTES => {
                 return Err(format!("chunk size {size_bytes} exceeds the limit of {MAX_CHUNK_BYTES} bytes"));
             }
             RestoreStep::WriteChunk { chunk_index, size_bytes, offset, fragment }
-                if (chunk_index, offset) == (progress.chunk_count, received.len() as u64) =>
+                if (chunk_index, offset) == (proposed.chunk_count, received.len() as u64) && !proposed.is_finished =>
             {
                 received.extend_from_slice(&fragment[..fragment.len().min(size_bytes.saturating_sub(offset) as usize)]);
                 if (received.len() as u64) < size_bytes {
@@ -97,12 +110,18 @@ impl Worker {
                 }
                 (decode_chunk(&std::mem::take(received)), RestoreProgress { chunk_count: chunk_index + 1, ..progress })
             }
-            RestoreStep::Finish { chunk_count, revoked_serials } if chunk_count == progress.chunk_count => {
+            RestoreStep::Finish { chunk_count, revoked_serials }
+                if chunk_count == progress.chunk_count && requesters.is_empty() =>
+            {
                 let mut batch =
                     build_final_batch(revoked_serials.as_deref(), &mut self.storage.state_reader(shard), rng);
                 let token_policy = revoked_serials.map_or(TokenPolicy::Keep, |_| TokenPolicy::Revoke);
                 batch.iter_mut().for_each(|batch| batch.put(TOKEN_POLICY_KEY, &encode_value(&token_policy)));
                 (batch, RestoreProgress { is_finished: true, ..progress })
+            }
+            _ if !requesters.is_empty() => {
+                requesters.push_back((*last_batch, requester));
+                return Ok(None);
             }
             _ => {
                 let received_bytes = received.len();
@@ -111,15 +130,17 @@ impl Worker {
         };
         let mut batch = batch.map_err(|error| error.to_string())?;
         batch.put(RESTORE_PROGRESS_KEY, &encode_value(&next_progress));
-        restoring_shard.requester = Some(requester);
-        restoring_shard.last_batch.0 += 1;
-        self.replicator.propose(shard, restoring_shard.last_batch, batch.into_bytes());
+        (*last_batch, *proposed) = (BatchId(last_batch.0 + 1), next_progress);
+        requesters.push_back((*last_batch, requester));
+        self.replicator.propose(shard, *last_batch, batch.into_bytes());
         Ok(None)
     }
 
-    pub(super) fn handle_restore_commit(&mut self, shard: ShardId) {
+    pub(super) fn handle_restore_commit(&mut self, shard: ShardId, batch: BatchId) {
         let Some(restoring_shard) = self.restoring_shards.get_mut(&shard) else { return };
-        let (term, requester) = (restoring_shard.term, restoring_shard.requester.take());
+        let answered_count = restoring_shard.requesters.partition_point(|(awaited, _)| *awaited <= batch);
+        let (term, requesters) =
+            (restoring_shard.term, Vec::from_iter(restoring_shard.requesters.drain(..answered_count)));
         if restoring_shard.is_preparing {
             self.restoring_shards.remove(&shard);
             return self.start_leading(shard, term);
@@ -131,7 +152,7 @@ impl Worker {
             self.restoring_shards.remove(&shard);
             self.start_leading(shard, term);
         }
-        if let Some(requester) = requester {
+        for (_, requester) in requesters {
             let result = self.describe_restore(shard, progress, 0);
             self.send_backup_result(requester, result);
         }
@@ -141,7 +162,8 @@ impl Worker {
         let encoded = self.storage.read_state(shard, TOKEN_POLICY_KEY).map_err(|error| error.to_string())?;
         let token_policy =
             encoded.map(|encoded| decode_value(&encoded)).transpose().map_err(|error| error.to_string())?;
-        Ok(Some(BackupResponse::Progress { committed, received_bytes: received_bytes as u64, token_policy }))
+        let source = self.storage.read_state(shard, RESTORE_SOURCE_KEY).map_err(|error| error.to_string())?;
+        Ok(Some(BackupResponse::Progress { committed, received_bytes: received_bytes as u64, token_policy, source }))
     }
 
     fn read_restore_progress(&mut self, shard: ShardId) -> Result<RestoreProgress, StateError> {

@@ -1,11 +1,11 @@
-//! Turns applied batches into a table.
+//! Turns applied batches into a table, or into one batch.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use kenvat_protocol::HashMap;
 use kenvat_protocol::codec::{DecodeError, Reader};
-use kenvat_protocol::state::{Operation, StateKey, read_operation};
+use kenvat_protocol::state::{Operation, StateKey, WriteBatch, read_operation};
 
 use super::combiner::{Combiner, wrap_value};
 use super::filter::Probe;
@@ -42,34 +42,45 @@ impl Flush {
     /// Returns `None` if the batches change nothing.
     pub fn run(&self, disk: &Disk) -> Result<Option<Arc<Table>>, StorageError> {
         let batch_bytes: usize = self.batches.iter().map(Bytes::len).sum();
-        let mut grouped = self.group_by_key(batch_bytes).map_err(super::describe_malformed_batch)?;
-        let concatenated = grouped.concatenate_patches();
-        let mut remaining = concatenated.as_slice();
-        let (mut writer, mut combiner) = (TableWriter::new(self.table_number, batch_bytes / 2), Combiner::new());
-        for (key, group_index) in grouped.keys {
-            let Group { first_operation: mut operation, patch_bytes, .. } = grouped.groups[group_index];
-            if patch_bytes > 0 {
-                let patch;
-                (patch, remaining) = remaining.split_at(operation.value().len() + patch_bytes);
-                operation = wrap_value(operation, combiner.compact_patches([patch].into_iter()));
-            }
-            writer.add_operation(key, operation);
-        }
+        let grouped = GroupedOperations::new(&self.batches, |key| self.may_be_stored(key));
+        let mut writer = TableWriter::new(self.table_number, batch_bytes / 2);
+        grouped
+            .map_err(super::describe_malformed_batch)?
+            .visit_operations(|key, operation| writer.add_operation(key, operation));
         writer.finish_table(disk)
     }
 
-    /// A key that is deleted and in no older table is dropped at once, so short-lived keys are never sorted or written.
-    fn group_by_key(&self, batch_bytes: usize) -> Result<GroupedOperations<'_>, DecodeError> {
+    fn may_be_stored(&self, key: &StateKey) -> bool {
+        let probe = Probe::for_key(key);
+        self.older_tables.iter().any(|table| table.may_contain(key, probe))
+    }
+}
+
+/// Returns one write batch with the effect that `batches` have on any state, for the keys that pass `is_needed`.
+pub fn compact_batches(batches: &[Bytes], is_needed: fn(StateKey) -> bool) -> Result<Bytes, DecodeError> {
+    let mut batch = WriteBatch::with_capacity(batches.iter().map(Bytes::len).sum::<usize>() / 2);
+    GroupedOperations::new(batches, |_| true)?.visit_operations(|key, operation| {
+        if is_needed(key) {
+            batch.push(key, operation);
+        }
+    });
+    Ok(batch.into_bytes())
+}
+
+impl<'a> GroupedOperations<'a> {
+    /// A key that is deleted and not stored is dropped at once, so short-lived keys are never sorted or written.
+    fn new(batches: &'a [Bytes], may_be_stored: impl Fn(&StateKey) -> bool) -> Result<Self, DecodeError> {
+        let batch_bytes: usize = batches.iter().map(Bytes::len).sum();
         let (mut group_indexes, mut groups) = (HashMap::default(), Vec::<Group<'_>>::new());
         // Reusing the groups of short-lived keys keeps the working set within the core's cache.
         let mut free_indexes = Vec::new();
         let mut patches = Vec::with_capacity(batch_bytes / 128);
-        for batch in &self.batches {
+        for batch in batches {
             super::load_into_cache(batch);
             let mut reader = Reader::new(batch);
             while !reader.is_empty() {
                 let (key, operation) = read_operation(&mut reader)?;
-                if matches!(operation, Operation::Delete) && !self.may_be_stored(&key) {
+                if matches!(operation, Operation::Delete) && !may_be_stored(&key) {
                     let group_index = group_indexes.remove(&key);
                     free_indexes.extend(group_index.filter(|&index: &usize| groups[index].patch_bytes == 0));
                     continue;
@@ -99,16 +110,24 @@ impl Flush {
         }
         let mut keys: Vec<_> = group_indexes.into_iter().collect();
         keys.sort_unstable_by_key(|&(key, _)| key);
-        Ok(GroupedOperations { keys, groups, patches })
+        Ok(Self { keys, groups, patches })
     }
 
-    fn may_be_stored(&self, key: &StateKey) -> bool {
-        let probe = Probe::for_key(key);
-        self.older_tables.iter().any(|table| table.may_contain(key, probe))
+    /// Visits one operation for each key, in key order.
+    fn visit_operations(mut self, mut visit: impl FnMut(StateKey, Operation<'_>)) {
+        let (concatenated, mut combiner) = (self.concatenate_patches(), Combiner::new());
+        let mut remaining = concatenated.as_slice();
+        for (key, group_index) in self.keys {
+            let Group { first_operation: mut operation, patch_bytes, .. } = self.groups[group_index];
+            if patch_bytes > 0 {
+                let patch;
+                (patch, remaining) = remaining.split_at(operation.value().len() + patch_bytes);
+                operation = wrap_value(operation, combiner.compact_patches([patch].into_iter()));
+            }
+            visit(key, operation);
+        }
     }
-}
 
-impl GroupedOperations<'_> {
     /// Returns, in key order, the concatenated values of each group that has patches.
     ///
     /// Copying in log order makes every read sequential. Following a list per key would miss the cache at each patch.

@@ -15,7 +15,7 @@ mod table_writer;
 use std::ops::{ControlFlow, RangeInclusive};
 use std::sync::Arc;
 
-pub use flush::Flush;
+pub use flush::{Flush, compact_batches};
 pub use install::{Install, Installer};
 use kenvat_protocol::state::{Operation, ScanVisitor, StateKey};
 use memtable::Memtable;

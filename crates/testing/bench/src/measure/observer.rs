@@ -23,6 +23,8 @@ pub struct Usage {
     pub gauges: Metrics,
     pub vat_turn_counts: HashMap<VatId, u64>,
     pub max_resident_bytes: BTreeMap<NodeId, u64>,
+    /// `None` without an archive.
+    pub max_archive_lag_us: Option<u64>,
 }
 
 /// Every worker of a node reports the same process figures, so only the first worker's count.
@@ -41,6 +43,8 @@ impl Usage {
     fn add_sample(&mut self, previous: &WorkerStatus, current: &WorkerStatus) {
         let previous = Some(previous).filter(|previous| previous.incarnation == current.incarnation);
         self.add_counters(previous.map(|previous| &previous.metrics), list_worker_metrics(current));
+        self.max_archive_lag_us =
+            self.max_archive_lag_us.max(current.metrics.find_value(Metric::ArchiveLagMicroseconds));
         let max_bytes = self.max_resident_bytes.entry(current.worker.node()).or_default();
         *max_bytes = current.metrics.get_value(Metric::ProcessResidentBytes).max(*max_bytes);
         for shard in &current.shards {

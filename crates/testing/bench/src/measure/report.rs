@@ -98,6 +98,13 @@ impl Report {
             unaffected_p99_ms: max_stall_us.map(|_| interval.unaffected_latencies.get_quantile_ms(0.99)),
         };
         let log_bytes = usage.counters.get_value(Metric::LogBytesTotal) as f64;
+        if let Some(lag_us) = usage.max_archive_lag_us {
+            let archived_bytes = usage.counters.get_value(Metric::ArchiveUploadedBytesTotal) as f64;
+            measurements.figures.insert("max_archive_lag_s".to_owned(), (lag_us / 10_000) as f64 / 100.0);
+            measurements
+                .figures
+                .insert("archived_bytes_per_swap".to_owned(), compute_ratio(archived_bytes, settled_count));
+        }
         let hottest_turn_count = usage.vat_turn_counts.into_values().max().unwrap_or_default();
         Self {
             timeline: timeline.iter().map(summarize_interval).collect(),

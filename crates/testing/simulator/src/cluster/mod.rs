@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kenvat_node::{Worker, WorkerConfig, WorkerError};
+use kenvat_protocol::archive::ShardLogs;
 use kenvat_protocol::cluster::{ClusterMap, NodeDescriptor};
 use kenvat_protocol::status::Metrics;
 use kenvat_protocol::{ConnectionId, HashMap, NodeId, Timestamp, TokenHash, WorkerId};
@@ -120,6 +121,20 @@ impl Cluster {
     fn find_thread(&mut self, worker: WorkerId) -> Option<&mut WorkerThread> {
         let node_index = self.find_node_index(worker)?;
         self.nodes[node_index].threads.get_mut(usize::from(worker.index()))
+    }
+
+    /// Runs `call` between two iterations of a worker, unless its process is no longer that of `start_time`.
+    pub fn call_worker<T>(
+        &mut self,
+        node_index: usize,
+        worker_index: usize,
+        start_time: Timestamp,
+        call: impl FnOnce(&mut dyn ShardLogs) -> T,
+    ) -> Option<T> {
+        let node = Some(&mut self.nodes[node_index]).filter(|node| node.find_start_time() == Some(start_time))?;
+        let (result, id) = (call(&mut node.threads[worker_index].worker), node.list_workers().nth(worker_index)?);
+        self.schedule_worker(id, self.now);
+        Some(result)
     }
 
     pub fn iter_workers(&self) -> impl Iterator<Item = (&Node, &Worker)> {

@@ -70,6 +70,11 @@ impl Node {
         !self.threads.is_empty()
     }
 
+    /// Identifies the running process.
+    pub fn find_start_time(&self) -> Option<Timestamp> {
+        self.is_running().then_some(self.start_time)
+    }
+
     /// Returns whether a replica may be unreadable, or not yet rebuilt after it was.
     pub fn may_lack_replicas(&self) -> bool {
         let is_ready = self.is_running() && self.threads.iter().all(|thread| thread.worker.is_ready());

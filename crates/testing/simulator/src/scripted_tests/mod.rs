@@ -1,5 +1,6 @@
 //! Fixed scenarios that random runs reach too rarely or never. The seed varies only the delays.
 
+mod archive;
 mod clocks;
 mod fencing;
 mod idle_cost;
@@ -22,9 +23,16 @@ fn run_script_with_seed(node_count: usize, seed: u64, script: impl AsyncFnOnce(&
 }
 
 fn simulate_script(node_count: usize, seed: u64, script: impl AsyncFnOnce(&Simulation) -> Result) -> Report {
-    let (simulator, options) =
-        (Simulator::default(), RunOptions { node_count: Some(node_count), ..RunOptions::default() });
-    Simulation::new(seed, &options, simulator.engine.clone()).run_to_end(async |simulation| {
+    simulate_script_with_options(&RunOptions { node_count: Some(node_count), ..RunOptions::default() }, seed, script)
+}
+
+fn simulate_script_with_options(
+    options: &RunOptions,
+    seed: u64,
+    script: impl AsyncFnOnce(&Simulation) -> Result,
+) -> Report {
+    let simulator = Simulator::default();
+    Simulation::new(seed, options, simulator.engine.clone()).run_to_end(async |simulation| {
         simulation.load_end.set(Timestamp::ZERO);
         run_supervised(simulation, run_phase(simulation, "script", script(simulation))).await
     })

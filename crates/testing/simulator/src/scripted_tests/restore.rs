@@ -3,7 +3,9 @@
 use std::cell::Cell;
 use std::time::Duration;
 
-use kenvat_backup::{BackupStore, Progress, TokenPolicy, restore_backup};
+use futures::executor::block_on;
+use kenvat_backup::archive::Archive;
+use kenvat_backup::{BackupStore, Progress, TokenPolicy, read_restore_settings, restore_backup};
 use kenvat_interface::{Audit, Decode, Handle, NoArguments};
 use kenvat_protocol::Timestamp;
 use rand::Rng;
@@ -63,7 +65,7 @@ async fn wait_until_balanced_without_holds(simulation: &Simulation, auditor: Obj
     }
 }
 
-async fn restore_with_crashes(simulation: &Simulation, store: &BackupStore) {
+async fn restore_with_crashes(simulation: &Simulation, store: &BackupStore, to_time_us: Option<u64>) {
     form_cluster(simulation).await;
     let crash_nodes = async {
         for _ in 0..3 {
@@ -74,7 +76,13 @@ async fn restore_with_crashes(simulation: &Simulation, store: &BackupStore) {
         }
     };
     let progress = Progress::default();
-    futures::join!(restore_backup(simulation, store, TokenPolicy::Keep, &progress), crash_nodes).0.unwrap();
+    let restore = async {
+        match Archive::find(store).await? {
+            Some(archive) => archive.restore_cut(simulation, to_time_us, TokenPolicy::Keep, &progress).await.map(drop),
+            None => restore_backup(simulation, store, TokenPolicy::Keep, &progress).await.map(drop),
+        }
+    };
+    futures::join!(restore, crash_nodes).0.unwrap();
 }
 
 pub(super) async fn audit_ledgers(simulation: &Simulation) -> Result {
@@ -89,16 +97,27 @@ pub(super) async fn audit_ledgers(simulation: &Simulation) -> Result {
 
 /// Runs `script` in a new cluster into which `store` has been restored.
 pub(super) fn run_after_restore(seed: u64, store: &BackupStore, script: impl AsyncFnOnce(&Simulation) -> Result) {
-    let manifest = futures::executor::block_on(store.read_manifest()).unwrap();
+    run_after_restore_to_time(seed, store, None, script);
+}
+
+pub(super) fn run_after_restore_to_time(
+    seed: u64,
+    store: &BackupStore,
+    to_time_us: Option<u64>,
+    script: impl AsyncFnOnce(&Simulation) -> Result,
+) {
+    let (settings, _) = block_on(read_restore_settings(store)).unwrap();
     let options = RunOptions { node_count: Some([3, 5][seed as usize % 2]), ..RunOptions::default() };
-    let (engine, restore) = (Simulator::default().engine.clone(), Some(manifest.to_restore_settings()));
+    let (engine, restore) = (Simulator::default().engine.clone(), Some(settings));
     let simulation = Simulation::new_with_restore(seed, &options, engine, restore);
     simulation.cluster.borrow_mut().nodes.iter_mut().for_each(|node| node.clock_offset_us = RESTORE_DELAY_US);
     simulation.load_end.set(Timestamp::ZERO);
-    simulation.is_loss_accepted.set(manifest.loss.is_some());
+    simulation
+        .is_loss_accepted
+        .set(block_on(store.find_manifest()).unwrap().is_some_and(|manifest| manifest.loss.is_some()));
     let report = simulation.run_to_end(async |simulation| {
         let restore = async {
-            restore_with_crashes(simulation, store).await;
+            restore_with_crashes(simulation, store, to_time_us).await;
             script(simulation).await
         };
         run_supervised(simulation, run_phase(simulation, "restore", restore)).await

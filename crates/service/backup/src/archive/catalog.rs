@@ -1,0 +1,300 @@
+//! Finds the cuts that an archive can restore, from the names of its objects.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, UNIX_EPOCH};
+
+use anyhow::{Result, bail};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use kenvat_protocol::ShardId;
+use kenvat_protocol::archive::{CutStamp, MAX_INTERVAL_S};
+use kenvat_protocol::problem::format_ids;
+use serde::Serialize;
+
+use super::Archive;
+use super::layout::{Base, Segment};
+
+const MAX_CONCURRENT_LIST_COUNT: usize = 32;
+/// Times are shown in whole seconds, and each shown time must select its cut.
+const SECOND_US: u64 = 1_000_000;
+/// The last second of the year 9999, which is the last that RFC 3339 can show.
+const MAX_SHOWN_TIME_S: u64 = 253_402_300_799;
+
+pub fn format_time_us(unix_time_us: u64) -> String {
+    let time_s = (unix_time_us / SECOND_US).min(MAX_SHOWN_TIME_S);
+    humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(time_s)).to_string()
+}
+
+/// A cut for which every shard has a base and the log after it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Cut {
+    pub number: u64,
+    /// The first number at which some shard has another state.
+    next_number: u64,
+    /// The cut has every turn that was saved before this time.
+    pub unix_time_us: u64,
+    pub shard_count: u32,
+}
+
+/// Every time from the first to the last can be restored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct RestorableRange {
+    pub first_unix_time_s: u64,
+    pub last_unix_time_s: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Target {
+    Newest,
+    /// The first cut with every turn before this time.
+    UnixTimeUs(u64),
+    Number(u64),
+}
+
+/// What restores one shard's state of a cut.
+pub(super) struct ShardPlan {
+    pub base: Base,
+    pub segments: Vec<Segment>,
+}
+
+/// The state on which a segment can be applied.
+#[derive(Clone, Copy)]
+enum Predecessor {
+    Base(Base),
+    /// An index of [`ShardCatalog::usable_segments`].
+    Segment(usize),
+}
+
+/// Why a log does not continue, other than a gap that its uploader has left.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Interruption {
+    /// A later segment continues one that is not there.
+    Missing,
+    /// Two different segments cover one cut, so a restore could mix two histories.
+    Forked,
+}
+
+/// Some or all of one shard's objects.
+#[derive(Default)]
+pub(super) struct ShardCatalog {
+    pub bases: Vec<Base>,
+    pub segments: Vec<Segment>,
+    /// Those that follow a base without a gap, oldest first.
+    usable_segments: Vec<(Segment, Predecessor)>,
+    /// Each with the start of its segment.
+    interruptions: Vec<(CutStamp, Interruption)>,
+}
+
+impl ShardCatalog {
+    /// Both lists are oldest first.
+    pub fn new(bases: Vec<Base>, segments: Vec<Segment>) -> Self {
+        let mut predecessors = BTreeMap::from_iter(bases.iter().map(|&base| (base.stamp, Predecessor::Base(base))));
+        let (mut usable_segments, mut interruptions) = (Vec::new(), Vec::new());
+        let mut last_end = bases.first().map(|base| base.stamp);
+        // Two leaders may both have written a segment.
+        let mut groups =
+            segments.chunk_by(|first, second| (first.start, first.end) == (second.start, second.end)).peekable();
+        while let Some(&[segment, ..]) = groups.next() {
+            let missing_start = last_end.filter(|end| end.cut < segment.start.cut && !segment.is_first);
+            interruptions.extend(missing_start.map(|start| (start, Interruption::Missing)));
+            let is_forked = last_end.is_some_and(|end| segment.start.cut < end.cut)
+                || groups.peek().is_some_and(|next| next[0].start.cut < segment.end.cut);
+            last_end = last_end.map(|end| end.max(segment.end));
+            if is_forked {
+                interruptions.push((segment.start, Interruption::Forked));
+            } else if let Some(predecessor) = predecessors.remove(&segment.start) {
+                predecessors.entry(segment.end).or_insert(Predecessor::Segment(usable_segments.len()));
+                usable_segments.push((segment, predecessor));
+            }
+        }
+        Self { bases, segments, usable_segments, interruptions }
+    }
+
+    pub fn find_last_usable_segment(&self) -> Option<Segment> {
+        self.usable_segments.last().map(|(segment, _)| *segment)
+    }
+
+    fn find_segment_index(&self, cut: u64) -> Option<usize> {
+        let index = self.usable_segments.partition_point(|(segment, _)| segment.start.cut <= cut).checked_sub(1)?;
+        (cut < self.usable_segments[index].0.end.cut).then_some(index)
+    }
+
+    pub fn find_plan(&self, cut: u64) -> Option<ShardPlan> {
+        let (mut predecessor, mut segments) = (Predecessor::Segment(self.find_segment_index(cut)?), Vec::new());
+        loop {
+            match predecessor {
+                Predecessor::Segment(index) => {
+                    segments.push(self.usable_segments[index].0);
+                    predecessor = self.usable_segments[index].1;
+                }
+                Predecessor::Base(base) => {
+                    segments.reverse();
+                    return Some(ShardPlan { base, segments });
+                }
+            }
+        }
+    }
+}
+
+pub(super) struct Catalog {
+    pub shards: BTreeMap<ShardId, ShardCatalog>,
+    /// Oldest first.
+    pub cuts: Vec<Cut>,
+    /// Whether it has all segments that any base needs.
+    is_whole: bool,
+}
+
+impl Catalog {
+    fn new(shards: BTreeMap<ShardId, ShardCatalog>, is_whole: bool) -> Self {
+        let segments = shards.values().flat_map(|shard| &shard.usable_segments);
+        let numbers = BTreeSet::from_iter(segments.map(|(segment, _)| segment.start.cut));
+        let find_cut = |number| {
+            let mut cut = Cut { number, next_number: u64::MAX, unix_time_us: u64::MAX, shard_count: 0 };
+            let mut covered_count = 0;
+            for (shard, catalog) in &shards {
+                let Some(index) = catalog.find_segment_index(number) else { continue };
+                let end = catalog.usable_segments[index].0.end;
+                cut.next_number = cut.next_number.min(end.cut);
+                cut.unix_time_us = cut.unix_time_us.min(end.unix_time_us);
+                cut.shard_count = cut.shard_count.max(end.shard_count).max(shard.0);
+                covered_count += 1;
+            }
+            (covered_count == cut.shard_count).then_some(cut)
+        };
+        Self { cuts: numbers.into_iter().filter_map(find_cut).collect(), shards, is_whole }
+    }
+
+    /// Lists each shard's segments from `base_count` bases before `target` to as many after it.
+    async fn load(archive: &Archive<'_>, target: Target, base_count: usize) -> Result<Self> {
+        let load_shard = async |shard| {
+            let mut bases = archive.list_bases(shard).await?;
+            let is_before = |base: &Base| match target {
+                Target::Newest => true,
+                Target::UnixTimeUs(time_us) => base.stamp.unix_time_us < time_us,
+                Target::Number(number) => base.stamp.cut <= number,
+            };
+            let earlier_count = bases.iter().rposition(is_before).map_or(0, |index| index + 1);
+            let last_base = bases.get(earlier_count.saturating_add(base_count - 1));
+            let last_cut = last_base.map_or(u64::MAX, |base| base.stamp.cut);
+            bases.drain(..earlier_count.saturating_sub(base_count));
+            let segments = match bases.first() {
+                Some(base) => archive.list_segments(shard, base.stamp.cut..=last_cut).await?,
+                None => Vec::new(),
+            };
+            let is_whole = earlier_count <= base_count && last_cut == u64::MAX;
+            anyhow::Ok(((shard, ShardCatalog::new(bases, segments)), is_whole))
+        };
+        let loads = stream::iter(archive.list_shards().await?).map(&load_shard);
+        let (shards, whole_flags): (_, Vec<bool>) = loads.buffered(MAX_CONCURRENT_LIST_COUNT).try_collect().await?;
+        Ok(Self::new(shards, !whole_flags.contains(&false)))
+    }
+
+    pub async fn load_whole(archive: &Archive<'_>) -> Result<Self> {
+        Self::load(archive, Target::Newest, usize::MAX).await
+    }
+
+    /// Lists only as much as it takes to find `target`. The cut is `None` if the whole archive lacks it.
+    pub async fn search_cut(archive: &Archive<'_>, target: Target) -> Result<(Self, Option<Cut>)> {
+        let mut base_count = 1_usize;
+        loop {
+            let catalog = Self::load(archive, target, base_count).await?;
+            let cut = catalog.find_cut(target);
+            // A much later time can be that of a wrong clock, after which the unlisted segments go back in time.
+            let is_close = |cut: Cut| match target {
+                Target::UnixTimeUs(time_us) => cut.unix_time_us - time_us <= 2 * u64::from(MAX_INTERVAL_S) * SECOND_US,
+                Target::Newest | Target::Number(_) => true,
+            };
+            if catalog.is_whole || cut.is_some_and(is_close) {
+                return Ok((catalog, cut));
+            }
+            base_count = base_count.saturating_mul(4);
+        }
+    }
+
+    pub fn find_cut(&self, target: Target) -> Option<Cut> {
+        match target {
+            Target::Newest => self.cuts.last().copied(),
+            Target::Number(number) => self.cuts.iter().find(|cut| cut.number == number).copied(),
+            Target::UnixTimeUs(time_us) => {
+                // Searching from the newest skips the cuts of a period in which the clocks were ahead.
+                let previous_index = self.cuts.iter().rposition(|cut| cut.unix_time_us < time_us);
+                let cut = *self.cuts.get(previous_index.map_or(0, |index| index + 1))?;
+                let is_adjacent = previous_index.is_some_and(|index| self.cuts[index].next_number == cut.number);
+                (is_adjacent || cut.unix_time_us - time_us < SECOND_US).then_some(cut)
+            }
+        }
+    }
+
+    /// Fails with the reason why `target` has no cut, or why the newest one is older than the archive once was.
+    pub fn check_cut(&self, archive: &Archive<'_>, target: Target, cut: Option<Cut>) -> Result<Cut> {
+        let location = archive.store.location();
+        let is_earlier = |cut: &&Cut| !matches!(target, Target::UnixTimeUs(time_us) if cut.unix_time_us >= time_us);
+        let previous = self.cuts.iter().rfind(is_earlier);
+        let next = self.cuts.iter().find(|cut| previous.is_none_or(|previous| previous.number < cut.number));
+        let is_in_gap = |start: &CutStamp| {
+            previous.is_none_or(|cut| cut.number < start.cut) && next.is_none_or(|cut| start.cut < cut.number)
+        };
+        let interruption = self.list_interruptions(archive).find(|(_, start, _)| is_in_gap(start));
+        let cause = match (cut, target, interruption) {
+            (Some(cut), Target::UnixTimeUs(_) | Target::Number(_), _) | (Some(cut), _, None) => return Ok(cut),
+            (.., Some((.., description))) => description,
+            (_, Target::Number(number), _) => bail!("{location} no longer has the cut {number}"),
+            (_, Target::UnixTimeUs(time_us), _) if !self.cuts.is_empty() => {
+                format!("{location} cannot restore {}", format_time_us(time_us))
+            }
+            _ => format!("{location} has no restorable time: {}", self.explain_lack_of_cuts()),
+        };
+        bail!("{cause}{}{}", suggest_cut(previous, "newest time before"), suggest_cut(next, "oldest time after"))
+    }
+
+    /// Returns the shard, the start and a description of each segment that is missing or forked.
+    pub fn list_interruptions(&self, archive: &Archive<'_>) -> impl Iterator<Item = (ShardId, CutStamp, String)> {
+        let shards = self.shards.iter();
+        let interruptions =
+            shards.flat_map(|(&shard, catalog)| catalog.interruptions.iter().map(move |item| (shard, item)));
+        interruptions.map(|(shard, &(start, interruption))| {
+            let name = archive.store.describe_object(&Segment::get_name_prefix(shard, start));
+            let description = match interruption {
+                Interruption::Missing => format!("{name}* is missing"),
+                Interruption::Forked => {
+                    format!("{name}* overlaps another history, as from a running copy of the cluster")
+                }
+            };
+            (shard, start, description)
+        })
+    }
+
+    fn explain_lack_of_cuts(&self) -> String {
+        let bases = self.shards.values().flat_map(|shard| &shard.bases);
+        let shards = (1..=bases.map(|base| base.stamp.shard_count).max().unwrap_or(1)).map(ShardId);
+        let lacks_base = |shard: &ShardId| self.shards.get(shard).is_none_or(|shard| shard.usable_segments.is_empty());
+        match format_ids(shards.filter(lacks_base)) {
+            ids if ids.is_empty() => "the logs of its shards do not overlap".to_owned(),
+            ids => format!("shards {ids} have no base"),
+        }
+    }
+
+    /// Returns the shards whose logs end at `cut`, and the latest time that any other reaches.
+    pub fn find_limiting_shards(&self, cut: Cut) -> (Vec<ShardId>, u64) {
+        let ends = self.shards.values().filter_map(ShardCatalog::find_last_usable_segment).map(|segment| segment.end);
+        let shards = (1..=ends.clone().map(|end| end.shard_count).max().unwrap_or(0)).map(ShardId);
+        let latest_time_us = ends.map(|end| end.unix_time_us).max().unwrap_or(0);
+        let lacks_next_cut = |shard: &ShardId| {
+            self.shards.get(shard).and_then(|shard| shard.find_segment_index(cut.next_number)).is_none()
+        };
+        (shards.filter(lacks_next_cut).collect(), latest_time_us)
+    }
+
+    pub fn list_ranges(&self) -> Vec<RestorableRange> {
+        let runs = self.cuts.chunk_by(|cut, next| cut.next_number == next.number);
+        Vec::from_iter(runs.map(|cuts| RestorableRange {
+            first_unix_time_s: cuts[0].unix_time_us / SECOND_US,
+            last_unix_time_s: cuts[cuts.len() - 1].unix_time_us / SECOND_US,
+        }))
+    }
+}
+
+pub(super) fn suggest_cut(cut: Option<&Cut>, description: &str) -> String {
+    cut.map_or_else(String::new, |cut| {
+        format!("; the {description} it is --to-time {}", format_time_us(cut.unix_time_us))
+    })
+}

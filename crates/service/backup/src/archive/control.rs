@@ -1,0 +1,136 @@
+//! Starts and stops a cluster's archive, and combines what its leaders report.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use kenvat_protocol::ShardId;
+use kenvat_protocol::archive::ArchiveSettings;
+use kenvat_protocol::cluster::ClusterMap;
+use kenvat_protocol::operator::{ControlRequest, OperatorRequest, OperatorResponse};
+use kenvat_protocol::problem::format_duration;
+use kenvat_protocol::status::WorkerStatus;
+use serde::Serialize;
+
+use super::{Archive, format_time_us};
+use crate::{BackupStore, Transport};
+
+const DEFAULT_INTERVAL_S: u32 = 1;
+const DEFAULT_RETENTION_S: u64 = 86_400;
+
+/// `None` keeps the value of an archive that continues, and is the default for a new one.
+#[derive(Clone, Copy, Debug)]
+pub struct ArchiveOptions {
+    /// Random. An archive that continues keeps its id.
+    pub new_id: u64,
+    pub interval_s: Option<u32>,
+    pub retention_s: Option<u64>,
+}
+
+impl Default for ArchiveOptions {
+    fn default() -> Self {
+        Self { new_id: rand::random(), interval_s: None, retention_s: None }
+    }
+}
+
+/// Makes the nodes archive the cluster to `store`, which is empty or holds the cluster's current archive.
+pub async fn start_archive(
+    transport: &impl Transport,
+    store: &BackupStore,
+    options: ArchiveOptions,
+) -> Result<ArchiveSettings> {
+    let (location, current) = (store.resolve_location()?, get_archive_settings(transport).await?);
+    let archive = Archive::find(store).await?;
+    let continued = current.as_ref().filter(|current| archive.as_ref().map(Archive::id) == Some(current.id));
+    if let Some(current) = current.as_ref().filter(|current| current.is_running && continued.is_none()) {
+        bail!("the cluster is archived to {}; run `kenvat archive stop` first", current.location);
+    }
+    let settings = ArchiveSettings {
+        id: continued.map_or(options.new_id, |continued| continued.id),
+        version: current.as_ref().map_or(0, |current| current.version + 1),
+        interval_s: options
+            .interval_s
+            .or(continued.map(|continued| continued.interval_s))
+            .unwrap_or(DEFAULT_INTERVAL_S),
+        retention_s: options
+            .retention_s
+            .or(continued.map(|continued| continued.retention_s))
+            .unwrap_or(DEFAULT_RETENTION_S),
+        location,
+        is_running: true,
+    };
+    settings.check_limits().map_err(anyhow::Error::msg)?;
+    if continued.is_some() {
+        Archive::open(store, settings.id).await?;
+    } else {
+        ensure!(archive.is_none(), "{} holds another archive; choose another location, or delete it", store.location());
+        store.check_unused().await?;
+        Archive::create(store, settings.id).await?;
+    }
+    set_archive_settings(transport, settings).await
+}
+
+/// Keeps the stored objects. Repeating it changes nothing.
+pub async fn stop_archive(transport: &impl Transport) -> Result<ArchiveSettings> {
+    let current = get_archive_settings(transport).await?.context("the cluster has no archive")?;
+    set_archive_settings(transport, ArchiveSettings { version: current.version + 1, is_running: false, ..current })
+        .await
+}
+
+async fn get_archive_settings(transport: &impl Transport) -> Result<Option<ArchiveSettings>> {
+    match transport.send_request(OperatorRequest::Control(ControlRequest::GetCurrentMap)).await? {
+        OperatorResponse::ClusterMap { map, .. } if map.is_formed() => Ok(map.archive),
+        OperatorResponse::ClusterMap { .. } => bail!("the cluster is not formed"),
+        _ => bail!("the response is not a cluster map"),
+    }
+}
+
+async fn set_archive_settings(transport: &impl Transport, settings: ArchiveSettings) -> Result<ArchiveSettings> {
+    transport.send_request(OperatorRequest::Control(ControlRequest::SetArchive(settings.clone()))).await?;
+    Ok(settings)
+}
+
+/// What the shards' leaders report about a running archive.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct ArchiveHealth {
+    /// Every shard is archived up to this time.
+    pub restorable_time_us: Option<u64>,
+    pub cluster_time_us: u64,
+    /// Those without a reachable leader that knows of the archive.
+    pub silent_shards: Vec<ShardId>,
+    pub shards_writing_bases: Vec<ShardId>,
+    /// The last error of each shard that has one.
+    pub errors: BTreeMap<ShardId, String>,
+}
+
+impl ArchiveHealth {
+    pub fn get_lag(&self) -> Option<Duration> {
+        self.restorable_time_us.map(|time_us| Duration::from_micros(self.cluster_time_us.saturating_sub(time_us)))
+    }
+
+    pub fn describe_restorable_time(&self) -> String {
+        match self.restorable_time_us.map(format_time_us).zip(self.get_lag().map(format_duration)) {
+            Some((time, lag)) => format!("The archive's newest restorable time is {time}, {lag} ago."),
+            None => "The archive's newest restorable time is unknown, since not every shard reports one.".to_owned(),
+        }
+    }
+
+    pub fn from_statuses(map: &ClusterMap, statuses: &[WorkerStatus]) -> Self {
+        let shards = statuses.iter().flat_map(|status| &status.shards);
+        let reports = shards.filter_map(|status| Some((status.shard, status.archive.as_ref()?)));
+        let archive_id = map.archive.as_ref().map(|settings| settings.id);
+        let reports = BTreeMap::from_iter(reports.filter(|(_, report)| Some(report.archive_id) == archive_id));
+        let shards = (1..=map.shard_count()).map(ShardId);
+        Self {
+            restorable_time_us: shards.clone().map(|shard| reports.get(&shard)?.restorable_time_us).min().flatten(),
+            cluster_time_us: statuses.iter().map(|status| status.cluster_time_us).max().unwrap_or(0),
+            silent_shards: shards.filter(|shard| !reports.contains_key(shard)).collect(),
+            shards_writing_bases: reports
+                .iter()
+                .filter(|(_, report)| report.is_writing_base)
+                .map(|(&shard, _)| shard)
+                .collect(),
+            errors: reports.iter().filter_map(|(&shard, report)| Some((shard, report.error.clone()?))).collect(),
+        }
+    }
+}

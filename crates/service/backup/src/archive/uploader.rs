@@ -1,0 +1,120 @@
+//! Runs an uploader for each shard that a node leads, for as long as the cluster has an archive.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::pin::pin;
+use std::rc::Rc;
+use std::time::Duration;
+
+use anyhow::{Result, anyhow};
+use futures_util::future::{Either, select};
+use futures_util::stream::{FuturesUnordered, StreamExt};
+use kenvat_protocol::archive::{ArchiveAssignment, ArchiveProgress, ShardLogs};
+use tokio::sync::Semaphore;
+
+use super::shard_uploader::ShardUploader;
+use crate::BackupStore;
+
+/// How soon a new leader's uploader starts.
+const ASSIGNMENT_INTERVAL: Duration = Duration::from_millis(250);
+/// How often a node without an archive looks for one.
+const IDLE_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The owner of some shards' logs, a clock, and the way to a store. The server and the simulator implement it.
+pub trait ArchiveSource {
+    fn call_logs<T: Send + 'static>(
+        &self,
+        call: impl FnOnce(&mut dyn ShardLogs) -> T + Send + 'static,
+    ) -> impl Future<Output = T>;
+
+    fn sleep(&self, duration: Duration) -> impl Future<Output = ()>;
+
+    fn open_store(&self, location: &str) -> Result<Rc<BackupStore>>;
+}
+
+/// What all uploaders of one node share.
+pub struct UploadLimits {
+    /// One permit for each byte of the segments that wait for the store.
+    pub(super) queued_bytes: Semaphore,
+    pub(super) max_queued_bytes: u32,
+    pub(super) bases: Semaphore,
+}
+
+impl UploadLimits {
+    pub fn new(max_queued_bytes: u32, max_base_count: usize) -> Self {
+        let (queued_bytes, bases) = (Semaphore::new(max_queued_bytes as usize), Semaphore::new(max_base_count));
+        Self { queued_bytes, max_queued_bytes, bases }
+    }
+}
+
+/// What the uploaders of one source share.
+pub(super) struct UploadContext<'a, S> {
+    pub source: &'a S,
+    pub limits: &'a UploadLimits,
+    pub store: Rc<BackupStore>,
+    pub assignment: RefCell<ArchiveAssignment>,
+}
+
+impl<S: ArchiveSource> UploadContext<'_, S> {
+    pub async fn run_with_timeout<T>(&self, timeout: Duration, request: impl Future<Output = Result<T>>) -> Result<T> {
+        match select(pin!(request), pin!(self.source.sleep(timeout))).await {
+            Either::Left((result, _)) => result,
+            Either::Right(_) => Err(anyhow!("{} has not answered within {timeout:?}", self.store.location())),
+        }
+    }
+
+    /// Returns when the archive is stopped or replaced.
+    async fn upload_shards(&self) {
+        let (mut uploaders, mut uploaded_shards) = (FuturesUnordered::new(), BTreeSet::new());
+        loop {
+            for shard in
+                self.assignment.borrow().led_shards.iter().copied().filter(|&shard| uploaded_shards.insert(shard))
+            {
+                uploaders.push(async move {
+                    ShardUploader::new(self, shard).upload_while_leading().await;
+                    shard
+                });
+            }
+            let mut next_assignment = pin!(async {
+                self.source.sleep(ASSIGNMENT_INTERVAL).await;
+                self.source.call_logs(|logs| logs.get_archive_assignment()).await
+            });
+            let assignment = loop {
+                match select(next_assignment.as_mut(), uploaders.next()).await {
+                    Either::Left((assignment, _)) => break assignment,
+                    Either::Right((Some(shard), _)) => _ = uploaded_shards.remove(&shard),
+                    Either::Right((None, _)) => break next_assignment.await,
+                }
+            };
+            let current = &mut *self.assignment.borrow_mut();
+            let is_same_archive = |next: &ArchiveAssignment| {
+                (next.settings.id, &next.settings.location) == (current.settings.id, &current.settings.location)
+            };
+            let Some(assignment) = assignment.filter(is_same_archive) else { return };
+            *current = assignment;
+        }
+    }
+}
+
+/// Archives the shards that `source` leads. It only reads their logs, so nothing in the cluster waits for it.
+pub async fn run_uploader(source: &impl ArchiveSource, limits: &UploadLimits) -> Infallible {
+    loop {
+        if let Some(assignment) = source.call_logs(|logs| logs.get_archive_assignment()).await {
+            match source.open_store(&assignment.settings.location) {
+                Ok(store) => {
+                    UploadContext { source, limits, store, assignment: assignment.into() }.upload_shards().await
+                }
+                Err(error) => {
+                    let progress = ArchiveProgress { error: Some(format!("{error:#}")), ..ArchiveProgress::default() };
+                    let shards = assignment.led_shards.into_iter();
+                    let report = move |logs: &mut dyn ShardLogs| {
+                        shards.for_each(|shard| logs.report_archive_progress(shard, progress.clone()))
+                    };
+                    source.call_logs(report).await;
+                }
+            }
+        }
+        source.sleep(IDLE_INTERVAL).await;
+    }
+}

@@ -1,0 +1,134 @@
+//! Random times of an archive that was written under faults are restored, and compared with what clients had been told.
+
+use std::cell::{Cell, RefCell};
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::try_join_all;
+use kenvat_interface::Decode;
+use rand::seq::IndexedRandom;
+
+use super::restore::{audit_ledgers, run_after_restore_to_time};
+use super::simulate_script_with_options;
+use crate::RunOptions;
+use crate::archive::SimulatedArchive;
+use crate::client::Object;
+use crate::configuration::ADMIN_TOKEN;
+use crate::faults::FaultInjector;
+use crate::monitor::MAX_TIME_ERROR;
+use crate::scenario::set_up_workloads;
+use crate::simulation::Simulation;
+use crate::violation::Result;
+use crate::workload::Account;
+
+/// Checker `n` sends stream `n` to the next one.
+const CHECKER_COUNT: usize = 3;
+const RESTORED_TIME_COUNT: usize = 2;
+
+#[derive(Decode)]
+#[value(crate = kenvat_interface, extensible)]
+struct Counts {
+    sent_count: u64,
+    received_count: u64,
+    violation_count: u64,
+}
+
+/// The true time at which each message of one stream was confirmed as sent.
+type ConfirmationTimes = RefCell<Vec<u64>>;
+
+async fn send_messages(
+    simulation: &Simulation,
+    checkers: &[Object<'_>],
+    stream: usize,
+    times_us: &ConfirmationTimes,
+) -> Result {
+    while simulation.is_load_running() {
+        let arguments = (checkers[(stream + 1) % CHECKER_COUNT], stream, 1_u64, 0_u64);
+        let sent_count: usize = checkers[stream].call_until_admitted("send_messages", &arguments).await?;
+        times_us.borrow_mut().extend(vec![simulation.cluster.borrow().get_true_time_us(); sent_count]);
+        simulation.sleep_randomly(1000..100_000).await;
+    }
+    Ok(())
+}
+
+/// Returns the number of messages that the restored sender has sent, once the receiver has exactly those.
+async fn wait_for_delivery(simulation: &Simulation, home: Object<'_>, stream: usize) -> Result<u64> {
+    let get_counts = async |index: usize| -> Result<Counts> {
+        let checker = home.fetch_object("get_reference", &(index.to_string(),)).await?;
+        Ok(checker.call_until_admitted("get_counts", &(stream,)).await?)
+    };
+    let sent_count = get_counts(stream).await?.sent_count;
+    loop {
+        let Counts { received_count, violation_count, .. } = get_counts((stream + 1) % CHECKER_COUNT).await?;
+        assert!(violation_count == 0 && received_count <= sent_count, "{received_count} of {sent_count} arrived");
+        if received_count == sent_count {
+            return Ok(sent_count);
+        }
+        simulation.sleep(Duration::from_millis(200)).await;
+    }
+}
+
+#[test]
+fn restored_time_has_every_confirmed_turn_and_each_message_once() {
+    let mut truncated_stream_count = 0;
+    for seed in 0..6 {
+        let (mut result, confirmations) = (None, <[ConfirmationTimes; CHECKER_COUNT]>::default());
+        let options = RunOptions { node_count: Some(4), has_archive: true, ..RunOptions::default() };
+        let report = simulate_script_with_options(&options, seed, async |simulation| {
+            let (workloads, archive) = (set_up_workloads(simulation).await?, SimulatedArchive::new(simulation));
+            let administration = simulation.open_session(&ADMIN_TOKEN).await?;
+            let account = Account::create(simulation, administration, "streams".to_owned()).await?;
+            let mut checkers = Vec::new();
+            for index in 0..CHECKER_COUNT {
+                checkers.push(account.spawn_vat(kenvat_modules::SEQUENCE_CHECKER).await?);
+                account.home.call::<()>("set_reference", &(index.to_string(), checkers[index])).await?;
+            }
+            let run_load = async {
+                archive.start(None).await?;
+                archive.wait_until_current().await?;
+                simulation.load_end.set(simulation.now() + simulation.configuration.load_duration);
+                let (injector, open_offer_count) = (FaultInjector::new(simulation), Cell::new(0));
+                simulation.cluster.borrow_mut().wrong_clock_index.get_or_insert(0);
+                let streams = (0..CHECKER_COUNT)
+                    .map(|stream| send_messages(simulation, &checkers, stream, &confirmations[stream]));
+                let outages = archive.inject_outages().map(Ok);
+                futures::try_join!(
+                    workloads[0].run_load(&open_offer_count),
+                    try_join_all(streams),
+                    injector.inject_faults(),
+                    outages
+                )?;
+                archive.wait_until_current().await
+            };
+            archive.run_beside(run_load).await?;
+            let (mut times_s, load_times_us) = (archive.list_restorable_times_s().await?, confirmations[0].borrow());
+            let newest_s = times_s.pop();
+            times_s.retain(|time_s| {
+                (load_times_us[0]..load_times_us[load_times_us.len() - 1]).contains(&(time_s * 1_000_000))
+            });
+            let times_s = times_s.choose_multiple(&mut *simulation.random(), RESTORED_TIME_COUNT).copied();
+            result = Some((archive.store.clone(), account.token, Vec::from_iter(times_s.chain(newest_s))));
+            Ok(())
+        });
+        assert_eq!(report.violation, None, "seed {seed}");
+        let confirmations = confirmations.map(RefCell::into_inner);
+        let (store, token, times_s) = result.expect("the script has ended");
+        for time_us in times_s.into_iter().map(|time_s| time_s * 1_000_000) {
+            run_after_restore_to_time(seed, &store, Some(time_us), async |simulation| {
+                let home = simulation.open_session(&token).await?;
+                for (stream, times_us) in confirmations.iter().enumerate() {
+                    let confirmed_count =
+                        times_us.partition_point(|&at_us| at_us + (MAX_TIME_ERROR.as_micros() as u64) < time_us);
+                    let sent_count = wait_for_delivery(simulation, home, stream).await? as usize;
+                    assert!(
+                        sent_count >= confirmed_count,
+                        "seed {seed}: {sent_count} of {confirmed_count} are restored"
+                    );
+                    truncated_stream_count += usize::from(sent_count < times_us.len());
+                }
+                audit_ledgers(simulation).await
+            });
+        }
+    }
+    assert!(truncated_stream_count > 0, "no restored time was during the load");
+}

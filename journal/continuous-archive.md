@@ -1,0 +1,48 @@
+# The continuous archive
+
+## Problem
+
+The recovery point was the last full backup: up to 216 million confirmed swaps with hourly backups at 60,000 per second. The target is 10 s, for at most 10% of
+CPU time and p99, and 500 bytes per swap. No transaction spans two shards, so there is no global log to ship, and a hold every second would show in the p99.
+
+## Numbering the cuts
+
+| Option | Outcome |
+|---|---|
+| The backup's hold, once a second | Not built. Output pauses for a round trip to the slowest leader, and one missing leader fails the attempt. |
+| A number in every channel packet, and the time in units of 100 ms | The first design, not built. The kernel has three kinds of packet, and each future kind would have to remember the number. After a clock had been a day ahead, no cut would end for a day. |
+| The audit's rounds | They mark only one ledger's messages, and a home drives them. |
+| A Lamport clock of the worker, in the frame header | Chosen. It covers every record, relayed or local, in about ten lines outside the kernel. |
+
+The worker's clock orders more than it must, which costs nothing: all workers change their number at about the same moment anyway. The number follows the Unix second only so that
+cuts are aligned, and so that a cluster that was rolled back reuses none. A cut's time comes from the stamps that end it.
+
+A first sketch stamped batches only while the map had an archive. A shard that had not heard of it could then consume a stamped message, restart, and stamp a lower number. Stamping now
+depends on the number alone.
+
+With the frames' numbers ignored (`--defect unordered-cuts`), the simulator finds cuts whose channels disagree.
+
+## Uploads
+
+| Decision | Alternative | Reason |
+|---|---|---|
+| The leader uploads. | A follower | An idle follower learns of a commit 500 ms later, and the followers would need to agree on one of them. The work is on another thread either way. |
+| One object per shard and cut | One per node | Fewer requests, but every read and deletion would need an index. `--interval-s` lowers the count instead. |
+| Each shard takes its own bases. | Ordinary backups | A gap in one shard would copy all of them, and a base would need every leader at once. |
+| The queue is in memory, and the log is never pinned. | A spool on disk | No outage can fill a disk or delay a truncation. |
+| The names hold the metadata. | Manifests | A new leader and a search need only listings, and nothing is overwritten. |
+
+A base was first listed as soon as its parts were stored. A small one is complete before the segment around it, so a failover in that second found no log to continue, and left a gap.
+
+The search for a time first stopped at the next base with a later time. A unit test with clocks that had been a day ahead then got a cut from before the requested time.
+
+## Libraries
+
+| Need | Tried | Outcome |
+|---|---|---|
+| Encryption | `age` 0.13 | Nodes would need only a public key. It adds about 95 crates, with second versions of `sha2`, `p256` and `toml`, and a localization framework. |
+| | `ring`, AES-256-GCM | Chosen. TLS uses it already. The nodes hold the key, but they also hold the plain data. |
+| Compression | `zstd` | Not measured. It adds a C build, and DEFLATE was already far below the goal. |
+| | `flate2` with `zlib-rs`, level 2 | Chosen |
+
+Compaction uses the code of storage's flush. Within a second, the channel log, holds, offers and session events are mostly created and deleted again, so only their deletions remain.
