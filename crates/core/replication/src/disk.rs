@@ -47,7 +47,7 @@ impl DiskMonitor {
         self.get_oldest_write_age() >= OVERDUE_WRITE_AGE
     }
 
-    fn get_oldest_write_age(&self) -> Duration {
+    pub fn get_oldest_write_age(&self) -> Duration {
         self.pending_writes.front().map_or(Duration::ZERO, |write| self.time - write.time)
     }
 

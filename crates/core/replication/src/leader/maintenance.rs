@@ -155,7 +155,12 @@ impl Leader {
         let is_unreachable = next.transitional.is_some_and(|voter| !context.worker.peers.is_reachable(voter));
         let agrees =
             |follower: &Follower| follower.has_responded_since_tick && (follower.misses_voter || !is_unreachable);
-        let is_confirmed = |voter| self.followers.iter().all(|follower| follower.id != voter || agrees(follower));
+        // The same holds for the own disk, whose stall may even be why the voter is silent.
+        let is_own_disk_working =
+            context.worker.disk.get_oldest_write_age() < context.worker.options.demotion_timeout / 2;
+        let is_confirmed = |voter| {
+            is_own_disk_working && self.followers.iter().all(|follower| follower.id != voter || agrees(follower))
+        };
         let loses_redundancy = next.voters.len() == MIN_VOTER_COUNT && membership.voters.len() > MIN_VOTER_COUNT;
         (!loses_redundancy || next.has_quorum(is_confirmed)).then_some(next)
     }

@@ -123,6 +123,11 @@ impl ReplicaLog {
             if end.leadership.term == term {
                 return Ok(Some(EndedLeadership { end, previous_term: previous.leadership.term }));
             }
+            if previous.index >= end.index {
+                return Err(StateError(format!(
+                    "the leadership that ends at {end:?} follows one that ends at {previous:?}"
+                )));
+            }
             end = previous;
         }
         let value = context.storage.read_state(context.shard, get_ended_leadership_key(term))?;

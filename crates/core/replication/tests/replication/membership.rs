@@ -203,3 +203,16 @@ fn slow_voter_is_behind_until_it_has_caught_up() {
     cluster.wait_until(|cluster| !cluster.get_status(2).is_behind);
     assert!(cluster.get_status(2).last_index >= backlog_index);
 }
+
+#[test]
+fn leader_with_a_stalled_disk_demotes_no_voter_that_waits_for_its_report() {
+    let mut cluster = Cluster::new(1, 3, 1);
+    cluster.options.demotion_timeout = milliseconds(600);
+    cluster.start_all();
+    cluster.wait_until_converged();
+    cluster.machines[0].sync_duration = seconds(100);
+    cluster.kill_worker(2);
+    cluster.start_worker(2);
+    cluster.run_for(seconds(4));
+    assert!(cluster.measure_stall(seconds(1)) < milliseconds(30));
+}
