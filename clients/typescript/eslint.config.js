@@ -1,4 +1,4 @@
-// ESLint runs from the repository's root, so that it also covers the web console and the storefront.
+// ESLint runs from the repository's root, so that it also covers the web console, the storefront and the contracts.
 
 import javascript from "@eslint/js";
 import { defineConfig, globalIgnores } from "eslint/config";
@@ -6,7 +6,7 @@ import globals from "globals";
 import typescript from "typescript-eslint";
 
 export default defineConfig(
-  globalIgnores(["**/dist"]),
+  globalIgnores(["**/dist", "**/typescript/build", "sdk/typescript/src/globals.d.ts"]),
   javascript.configs.recommended,
   { files: ["**/console/*.js"], languageOptions: { globals: globals.browser } },
   {

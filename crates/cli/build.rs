@@ -2,12 +2,14 @@
 //!
 //! A project therefore builds without a checkout or a published crate, against the SDK of the installed version.
 //! The copy has every crate at `crates/NAME`, without this repository's groups, because projects' manifests name those paths.
+//! It also embeds the TypeScript SDK.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::{env, fs};
 
 use anyhow::{Context, Result};
+use kenvat_toolchain::TypeScriptTools;
 use toml::{Table, Value};
 use walkdir::WalkDir;
 
@@ -31,7 +33,17 @@ fn main() -> Result<()> {
             pending_directories.extend(embed_crate(&directory, &mut files)?);
         }
     }
-    let output_path = Path::new(&env::var("OUT_DIR")?).join("sdk_files.rs");
+    write_file_list("sdk_files.rs", &files)?;
+
+    let (sdk_directory, mut typescript_files) = (root.join("sdk/typescript"), BTreeMap::new());
+    for name in TypeScriptTools::SDK_PATHS {
+        embed_path(&sdk_directory, name, "", &mut typescript_files)?;
+    }
+    write_file_list("typescript_files.rs", &typescript_files)
+}
+
+fn write_file_list(name: &str, files: &BTreeMap<String, String>) -> Result<()> {
+    let output_path = Path::new(&env::var("OUT_DIR")?).join(name);
     let entries: String = files.iter().map(|(path, expression)| format!("({path:?}, {expression}),\n")).collect();
     Ok(fs::write(output_path, format!("&[{entries}]"))?)
 }
@@ -52,18 +64,25 @@ fn embed_crate(crate_directory: &Path, files: &mut BTreeMap<String, String>) -> 
     }
     files.insert(format!("{embedded_directory}/Cargo.toml"), format_manifest(&manifest));
 
-    let directories = ["src", "wasm"].map(|name| crate_directory.join(name));
-    for directory in directories.into_iter().filter(|directory| directory.exists()) {
-        println!("cargo::rerun-if-changed={}", directory.display());
-        for entry in WalkDir::new(directory) {
-            let path = entry?.into_path();
-            if path.is_file() {
-                let embedded_path = format!("{embedded_directory}/{}", path.strip_prefix(crate_directory)?.display());
-                files.insert(embedded_path, format!("include_bytes!({path:?})"));
-            }
-        }
+    for name in ["src", "wasm"].into_iter().filter(|name| crate_directory.join(name).exists()) {
+        embed_path(crate_directory, name, &format!("{embedded_directory}/"), files)?;
     }
     Ok(dependency_directories)
+}
+
+/// Adds the file or the directory `name` of `base_directory` to `files`, with `prefix` before each path.
+fn embed_path(base_directory: &Path, name: &str, prefix: &str, files: &mut BTreeMap<String, String>) -> Result<()> {
+    println!("cargo::rerun-if-changed={}", base_directory.join(name).display());
+    for entry in WalkDir::new(base_directory.join(name)) {
+        let path = entry?.into_path();
+        if path.is_file() {
+            files.insert(
+                format!("{prefix}{}", path.strip_prefix(base_directory)?.display()),
+                format!("include_bytes!({path:?})"),
+            );
+        }
+    }
+    Ok(())
 }
 
 fn get_crate_name(crate_directory: &Path) -> Result<&str> {

@@ -8,6 +8,7 @@ mod known_nodes;
 mod logging;
 mod objects;
 mod output;
+mod typescript;
 mod vat_listing;
 
 use std::process::ExitCode;

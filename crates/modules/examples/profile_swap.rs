@@ -1,7 +1,7 @@
 //! Measures each turn of a swap in the sandbox alone, with a minimal stand-in for the kernel and the escrow.
 //! The module of 0.3.0 stands in for the ledger.
 //!
-//! `cargo run --release -p kenvat-modules --example profile_swap [MARKET_COUNT] [MODULE_DIRECTORY] [TRADER_METHOD]`
+//! `cargo run --release -p kenvat-modules --example profile_swap [MARKET_COUNT] [MODULE_DIRECTORY] [TRADER_METHOD] [AGENT_MODULE]`
 //!
 //! The swaps rotate through independent markets, each with its own agent module. With a few hundred, every turn finds
 //! its vat outside the processor's caches, as on a node.
@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use kenvat_interface::{
-    Encode, LedgerOptions, NoArguments, Outcome, Receipt, Supply, Terms, decode_payload, encode_payload,
+    Data, Encode, LedgerOptions, NoArguments, Outcome, Receipt, Supply, Terms, decode_payload, encode_payload,
 };
 use kenvat_protocol::abi::{Handle, InputKind, PEER_OBJECT, Role, Syscall};
 use kenvat_protocol::{ShardId, VatId};
@@ -26,7 +26,7 @@ const TRADER_PURSE_COUNT: u64 = 54;
 const LEDGER_PURSE_COUNT: u64 = 2_000;
 const SWAP_COUNT: u64 = 20_000;
 const LIMITS: TurnLimits =
-    TurnLimits { max_fuel: 10_000_000, is_fuel_scaled: false, max_heap_bytes: 1 << 30, max_written_bytes: 1 << 20 };
+    TurnLimits { max_fuel: 100_000_000, is_fuel_scaled: false, max_heap_bytes: 1 << 30, max_written_bytes: 1 << 20 };
 const CLIENT: u64 = VatId::new(ShardId(1), Role::Session, 1).0;
 const ESCROW: u64 = VatId::new(ShardId(1), Role::Escrow, 0).0;
 const ACCOUNT: u64 = VatId::new(ShardId(1), Role::Account, 1).0;
@@ -72,6 +72,12 @@ impl Host for Kernel {
             }
             Some(Syscall::GetRandom) => {
                 return guest.write(guest.read_words::<1>(address.into())?[0], &self.time_us.to_be_bytes()).map(|()| 0);
+            }
+            Some(Syscall::ReadSection) => {
+                let [name, name_length, output, length] = guest.read_words(address.into())?;
+                let name = String::from_utf8_lossy(guest.read(name, name_length)?);
+                let section = guest.module().find_custom_section(&name).expect("the script has the section");
+                return guest.write(output, &section[..length as usize]).map(|()| section.len() as i64);
             }
             Some(Syscall::GetQuota) => return Ok(1_000_000),
             _ => return Ok(0),
@@ -185,7 +191,7 @@ impl Profiler {
                 create_call(ledger, payee.receipt, "pay", &(payer.hold, payee.destination, ACCOUNT))
             }));
         }
-        let (id, hold, account, agent, destination, terms): (u64, _, u64, Handle, Handle, Terms) =
+        let (id, hold, account, agent, destination, terms, _): (u64, _, u64, Handle, Handle, Terms, Data) =
             decode_payload(&call.payload, &mut call.handles).expect("the offer is valid");
         self.offers.insert(id, OpenOffer { ledger: call.sender, hold, destination, receipt: call.reply });
         let view = (id, account, call.sender, terms.give, destination.kind, terms.want, u64::MAX, true);
@@ -194,9 +200,10 @@ impl Profiler {
 
     fn spawn_vat(&mut self, name: &'static str, role: Role, arguments: &dyn Encode) -> Handle {
         let directory = std::env::args().nth(2).unwrap_or(concat!(env!("CARGO_MANIFEST_DIR"), "/wasm").into());
+        let file_name = std::env::args().nth(4).filter(|_| name == "swap-agent").unwrap_or(name.into());
         let mut code = match role {
             Role::Ledger => include_bytes!("../tests/released/ledger-0.3.0.wasm").to_vec(),
-            _ => std::fs::read(format!("{directory}/{name}.wasm")).expect("MODULE_DIRECTORY has the module"),
+            _ => std::fs::read(format!("{directory}/{file_name}.wasm")).expect("MODULE_DIRECTORY has the module"),
         };
         if name == "swap-agent" {
             // A custom section without a name makes the module distinct.
@@ -270,6 +277,9 @@ fn profile_swaps(mode: ExecutionMode) -> Vec<Sample> {
         });
         let reply = profiler.run_calls(&[(traders[0], &method, &left), (traders[1], &method, &right)]);
         assert_eq!(decode_payload(&reply.payload, &mut []).map(|receipt: Receipt| receipt.outcome), Ok(Outcome::Paid));
+    }
+    if mode == ExecutionMode::Tiered {
+        println!("An agent's heap takes {} bytes.", profiler.vats[&markets[0].0.kind].1.resident_bytes());
     }
     let turn_count = profiler.samples.len() / SWAP_COUNT as usize;
     Vec::from_iter((0..turn_count).map(|turn| {

@@ -32,6 +32,16 @@ pub const CLASSIC_EXCHANGE: &[u8] = include_bytes!("../wasm/classic-exchange.was
 pub const SDK_FIXTURE: &[u8] = include_bytes!("../wasm/sdk-fixture.wasm");
 /// Misbehaves on request, for tests and benchmarks.
 pub const HOSTILE: &[u8] = include_bytes!("../wasm/hostile.wasm");
+/// [`COUNTER`] in TypeScript.
+pub const TYPESCRIPT_COUNTER: &[u8] = include_bytes!("../wasm/typescript-counter.wasm");
+/// [`SWAP_AGENT`] in TypeScript.
+pub const TYPESCRIPT_SWAP_AGENT: &[u8] = include_bytes!("../wasm/typescript-swap-agent.wasm");
+/// [`AUCTION`] in TypeScript.
+pub const TYPESCRIPT_AUCTION: &[u8] = include_bytes!("../wasm/typescript-auction.wasm");
+/// A ledger's policy with a daily limit for each account. It is upgradable.
+pub const TYPESCRIPT_POLICY: &[u8] = include_bytes!("../wasm/typescript-policy.wasm");
+/// Abuses the script engine. Its only behavior is `typescript`.
+pub const TYPESCRIPT_HOSTILE: &[u8] = include_bytes!("../wasm/typescript-hostile.wasm");
 /// What `start_behavior` of [`HOSTILE`] accepts.
 pub const HOSTILE_BEHAVIORS: [&str; 11] = [
     "endless_loop",

@@ -1,7 +1,9 @@
 //! `cargo xtask`: builds and checks the contracts that kenvat embeds.
 
 mod modules;
+mod quickjs;
 mod rustc_wrapper;
+mod script_modules;
 
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -21,7 +23,7 @@ enum Task {
     InstallToolchain,
     /// Build contracts into crates/modules/wasm.
     BuildModules {
-        /// Package names. The default is all contracts.
+        /// Package names, or `typescript` for the script engine and its contracts. The default is all.
         names: Vec<String>,
     },
     /// Fail if a committed module differs from a fresh build.
@@ -51,7 +53,7 @@ impl Checkout {
             let arguments = ["clippy", "--quiet", "--locked", selection, "--", "-D", "warnings"];
             run_command(self.create_cargo_command(workspace, &[])?.args(arguments))
         };
-        for workspace in CONTRACT_WORKSPACES {
+        for workspace in CONTRACT_WORKSPACES.into_iter().chain([script_modules::ENGINE_WORKSPACE]) {
             run_command(self.create_cargo_command(workspace, &[])?.args(["fmt", "--check"]))?;
             run_clippy(workspace, "--workspace")?;
         }

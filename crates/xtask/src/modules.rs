@@ -2,16 +2,18 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Stdio;
 
 use anyhow::{Context, Result, ensure};
 use kenvat_toolchain::{TARGET, run_command};
 use serde::Deserialize;
 
+use crate::script_modules::build_script_modules;
 use crate::{CONTRACT_WORKSPACES, Checkout, rustc_wrapper};
 
-const MODULE_DIRECTORY: &str = "crates/modules/wasm";
+pub const MODULE_DIRECTORY: &str = "crates/modules/wasm";
+const SCRIPT_MODULES_NAME: &str = "typescript";
 
 #[derive(Deserialize)]
 struct Metadata {
@@ -46,14 +48,21 @@ fn list_contracts(checkout: &Checkout) -> Result<BTreeMap<String, &'static str>>
 }
 
 /// Builds one package at a time, because Cargo would otherwise unify the SDK's features across contracts.
-fn build_module(checkout: &Checkout, workspace: &str, name: &str, cargo_options: &[&str]) -> Result<Vec<u8>> {
+pub fn build_module(
+    checkout: &Checkout,
+    workspace: &str,
+    name: &str,
+    linker_arguments: &[String],
+    cargo_options: &[&str],
+) -> Result<Vec<u8>> {
     let library_sources = checkout.toolchain.directory().join("lib/rustlib/src/rust");
     let commit_hash = checkout.toolchain.get_version_field("commit-hash")?;
-    let rustc_flags = [
+    let mut rustc_flags = vec![
         "-Clink-arg=--compress-relocations".to_owned(),
         format!("--remap-path-prefix={}/=", checkout.root_directory.display()),
         format!("--remap-path-prefix={}=/rustc/{commit_hash}", library_sources.display()),
     ];
+    rustc_flags.extend(linker_arguments.iter().map(|argument| format!("-Clink-arg={argument}")));
     let mut command = checkout.create_cargo_command(workspace, &rustc_flags)?;
     rustc_wrapper::enable_wrapper(&mut command)?;
     // A profile in the user's Cargo configuration or environment overrides the manifest's, but not that of `--config`.
@@ -64,36 +73,46 @@ fn build_module(checkout: &Checkout, workspace: &str, name: &str, cargo_options:
     fs::read(&path).with_context(|| format!("cannot read {}", path.display()))
 }
 
-fn get_module_path(checkout: &Checkout, name: &str) -> PathBuf {
-    checkout.root_directory.join(MODULE_DIRECTORY).join(format!("{name}.wasm"))
+/// Returns the path and the content of the modules in `names`, or of all if it is empty.
+fn build_modules(checkout: &Checkout, names: &[String], cargo_options: &[&str]) -> Result<Vec<(PathBuf, Vec<u8>)>> {
+    let contracts = list_contracts(checkout)?;
+    for name in names.iter().filter(|&name| name != SCRIPT_MODULES_NAME) {
+        let known_names = contracts.keys();
+        ensure!(
+            contracts.contains_key(name),
+            "unknown contract {name}; expected {SCRIPT_MODULES_NAME} or one of {known_names:?}"
+        );
+    }
+    let is_selected = |name: &str| names.is_empty() || names.iter().any(|selected_name| selected_name == name);
+    let mut modules = Vec::new();
+    for (name, workspace) in contracts.iter().filter(|(name, _)| is_selected(name)) {
+        let module = build_module(checkout, workspace, name, &[], cargo_options)?;
+        modules.push((Path::new(MODULE_DIRECTORY).join(format!("{name}.wasm")), module));
+    }
+    if is_selected(SCRIPT_MODULES_NAME) {
+        modules.extend(build_script_modules(checkout, cargo_options)?);
+    }
+    Ok(modules)
 }
 
 /// Rebuilds the modules in `names`, or all if it is empty.
 pub fn update_modules(checkout: &Checkout, names: &[String]) -> Result<()> {
-    let contracts = list_contracts(checkout)?;
-    for name in names {
-        ensure!(contracts.contains_key(name), "unknown contract {name}; expected one of {:?}", contracts.keys());
-    }
-    for (name, workspace) in contracts.iter().filter(|(name, _)| names.is_empty() || names.contains(name)) {
-        let (module, path) = (build_module(checkout, workspace, name, &[])?, get_module_path(checkout, name));
+    for (relative_path, module) in build_modules(checkout, names, &[])? {
+        let path = checkout.root_directory.join(&relative_path);
         // An untouched file does not make Cargo rebuild the crates that embed it.
         let is_changed = fs::read(&path).ok().as_ref() != Some(&module);
         if is_changed {
             fs::write(&path, &module).with_context(|| format!("cannot write {}", path.display()))?;
         }
-        println!("{name}.wasm: {} bytes{}", module.len(), if is_changed { ", updated" } else { "" });
+        println!("{}: {} bytes{}", relative_path.display(), module.len(), if is_changed { ", updated" } else { "" });
     }
     Ok(())
 }
 
 pub fn check_modules(checkout: &Checkout) -> Result<()> {
-    let mut stale_names = Vec::new();
-    for (name, workspace) in list_contracts(checkout)? {
-        let module = build_module(checkout, workspace, &name, &["--locked"])?;
-        if fs::read(get_module_path(checkout, &name)).ok() != Some(module) {
-            stale_names.push(name);
-        }
-    }
-    ensure!(stale_names.is_empty(), "stale modules: {}; run `cargo xtask build-modules`", stale_names.join(", "));
+    let mut modules = build_modules(checkout, &[], &["--locked"])?;
+    modules.retain(|(path, module)| fs::read(checkout.root_directory.join(path)).ok().as_ref() != Some(module));
+    let stale_paths = Vec::from_iter(modules.iter().map(|(path, _)| path.display().to_string()));
+    ensure!(stale_paths.is_empty(), "stale modules: {}; run `cargo xtask build-modules`", stale_paths.join(", "));
     Ok(())
 }

@@ -15,6 +15,12 @@ pub const NO_UPGRADE_SECTION: &str = "kenvat.no_upgrade";
 /// [`InputHeader::id_epoch`] changes.
 pub const ID_EPOCH_SECTION: &str = "kenvat.id_epoch";
 pub const ID_EPOCH_MARKER: &[u8] = &[1];
+/// The first section of a script module: the SHA-256 hash of the engine that runs it.
+pub const ENGINE_SECTION: &str = "kenvat.engine";
+/// The JavaScript of a script module.
+pub const SCRIPT_SECTION: &str = "kenvat.script";
+/// The types against which the engine checks what a script receives.
+pub const SCHEMA_SECTION: &str = "kenvat.schema";
 pub const MEMORY_EXPORT: &str = "memory";
 
 /// Memory below this address holds the stack. It is not checkpointed, and is unspecified when a turn starts.
@@ -329,6 +335,9 @@ define_codes! {
         /// `[is_new_chain]`: requests one [`InputKind::Continue`] turn before any other input. Consecutive such turns form a
         /// chain, whose next turn fails once it has used the fuel of one turn. System contracts cannot use it.
         Continue = 32,
+        /// `[name slice, output slice]`: returns the length of a custom section of the vat's script module, and copies as
+        /// much of it as fits.
+        ReadSection = 33,
     }
 }
 

@@ -1,13 +1,16 @@
-//! Finds, installs and runs the Rust toolchain that builds contracts.
+//! Finds, installs and runs the tools that build contracts.
 
 mod project;
+mod typescript;
 
 use std::env;
+use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, bail, ensure};
 pub use project::build_project;
+pub use typescript::{TypeScriptTools, write_files};
 
 pub const TARGET: &str = "wasm32-unknown-unknown";
 /// The version that builds the committed modules.
@@ -30,7 +33,7 @@ pub fn run_command(command: &mut Command) -> Result<()> {
 }
 
 /// Returns the trimmed output of `command`, or `None` if it is missing or fails. It never lets rustup download.
-fn read_output(command: &mut Command) -> Option<String> {
+pub fn read_output(command: &mut Command) -> Option<String> {
     let output = command.env("RUSTUP_AUTO_INSTALL", "0").stderr(Stdio::null()).output().ok()?;
     output.status.success().then(|| String::from_utf8_lossy(&output.stdout).trim().to_owned())
 }
@@ -45,13 +48,28 @@ fn get_cache_directory() -> Result<PathBuf> {
     Ok(cache_home.context("neither XDG_CACHE_HOME nor HOME is set")?.join("kenvat"))
 }
 
+/// Returns the user's cache directory, and a lock that keeps concurrent builds from using a half-installed `tool_name`.
+pub fn lock_cache_directory(tool_name: &str) -> Result<(PathBuf, File)> {
+    let directory = get_cache_directory()?;
+    let lock_file = std::fs::create_dir_all(&directory)
+        .and_then(|()| File::create(directory.join(format!("{tool_name}.lock"))))
+        .with_context(|| format!("cannot write to {}", directory.display()))?;
+    lock_file.lock()?;
+    Ok((directory, lock_file))
+}
+
+/// Installs conda-forge's `packages` in `directory`.
+pub fn install_conda_packages(directory: &Path, packages: &[String]) -> Result<()> {
+    let options = ["create", "--yes", "--quiet", "--override-channels", "--channel", "conda-forge", "--prefix"];
+    run_command(Command::new("micromamba").args(options).arg(directory).args(packages).stdout(std::io::stderr()))
+}
+
 fn install_pinned_toolchain(directory: &Path) -> Result<()> {
     let is_installed = |program: &str| read_output(Command::new(program).arg("--version")).is_some();
     eprintln!("Installing Rust {PINNED_VERSION} with the target {TARGET}");
     if is_installed("micromamba") {
         let packages = [format!("rust={PINNED_VERSION}"), format!("rust-std-{TARGET}={PINNED_VERSION}")];
-        let options = ["create", "--yes", "--quiet", "--override-channels", "--channel", "conda-forge", "--prefix"];
-        run_command(Command::new("micromamba").args(options).arg(directory).args(packages).stdout(std::io::stderr()))
+        install_conda_packages(directory, &packages)
     } else if is_installed("rustup") {
         let options = ["--profile", "minimal", "--component", "clippy,rustfmt", "--target", TARGET, "--no-self-update"];
         let mut command = Command::new("rustup");
@@ -88,12 +106,7 @@ impl Toolchain {
                 format!("{TOOLCHAIN_VARIABLE}={} lacks bin/cargo or the target {TARGET}", directory.display());
             return Self::open(std::path::absolute(directory)?).context(message);
         }
-        let cache_directory = get_cache_directory()?;
-        // The lock keeps a concurrent build from using a half-installed toolchain.
-        let lock_file = std::fs::create_dir_all(&cache_directory)
-            .and_then(|()| std::fs::File::create(cache_directory.join("toolchain.lock")))
-            .with_context(|| format!("cannot write to {}", cache_directory.display()))?;
-        lock_file.lock()?;
+        let (cache_directory, _lock_file) = lock_cache_directory("toolchain")?;
         let directory = cache_directory.join("toolchain");
         let find_toolchain = || Self::open(&directory).or_else(|| Self::open_sysroot(&[&format!("+{PINNED_VERSION}")]));
         if find_toolchain().is_none() {

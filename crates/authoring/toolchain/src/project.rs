@@ -12,7 +12,7 @@ use crate::{Toolchain, list_stack_flags};
 pub fn build_project(directory: &Path) -> Result<PathBuf> {
     ensure!(
         directory.join("Cargo.toml").exists(),
-        "{} has no Cargo.toml; create a project with `kenvat new`",
+        "{} has no Cargo.toml and no src/contract.ts; create a project with `kenvat new`",
         directory.display()
     );
     let toolchain = Toolchain::find_or_install()?;

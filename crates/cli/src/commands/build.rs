@@ -10,16 +10,17 @@ use kenvat_toolchain::build_project;
 use serde_json::json;
 
 use crate::output::Output;
+use crate::typescript::{build_contract, find_entry};
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The contract's project directory
+    /// The contract's project directory, or its .ts file
     #[arg(default_value = ".")]
-    directory: PathBuf,
+    source: PathBuf,
 }
 
-pub fn run(Arguments { directory }: Arguments, output: Output) -> Result<()> {
-    let path = build_project(&directory)?;
+pub fn run(Arguments { source }: Arguments, output: Output) -> Result<()> {
+    let path = build_source(&source)?;
     let code = load_module(&path)?;
     Engine::new(EngineOptions::default()).load_module(&code).context("a node would refuse this module")?;
     let (size_bytes, code_hash) = (code.len(), CodeHash::from_code(&code).to_string());
@@ -27,8 +28,12 @@ pub fn run(Arguments { directory }: Arguments, output: Output) -> Result<()> {
     output.print_result(&json!({ "module": path, "size_bytes": size_bytes, "code_hash": code_hash }), text)
 }
 
-/// Reads a module file, or builds a project directory.
+fn build_source(source: &Path) -> Result<PathBuf> {
+    find_entry(source).map_or_else(|| build_project(source), |entry_path| build_contract(&entry_path))
+}
+
+/// Reads a module file, or builds a project directory or a TypeScript file.
 pub fn load_module(source: &Path) -> Result<Vec<u8>> {
-    let path = if source.is_dir() { &build_project(source)? } else { source };
+    let path = if source.is_dir() || find_entry(source).is_some() { &build_source(source)? } else { source };
     fs::read(path).with_context(|| format!("cannot read module {}", path.display()))
 }

@@ -20,7 +20,7 @@ use crate::output::Output;
 pub struct Arguments {
     /// Name for the vat's root object in the account's home
     name: String,
-    /// A project directory to build, or a .wasm file
+    /// A project directory or a .ts file to build, or a .wasm file
     #[arg(default_value = ".")]
     source: PathBuf,
     #[command(flatten)]

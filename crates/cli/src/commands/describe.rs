@@ -30,6 +30,17 @@ struct Method {
     doc: String,
 }
 
+/// A line that defines a type which the methods name: by its fields, or by its alternatives.
+#[derive(Deserialize)]
+struct TypeDefinition {
+    r#type: String,
+    fields: Option<Vec<Parameter>>,
+    #[serde(default)]
+    variants: Vec<String>,
+    #[serde(default)]
+    doc: String,
+}
+
 #[derive(Deserialize)]
 struct Parameter {
     name: String,
@@ -61,8 +72,15 @@ fn format_description(description: &Value) -> String {
 /// each type that serves it.
 fn format_interface(section: &str) -> Vec<String> {
     let (mut lines, mut current_interface) = (Vec::new(), String::new());
-    let mut shown_lines = HashSet::new();
+    let (mut shown_lines, mut type_lines) = (HashSet::new(), Vec::new());
     for line in section.lines().filter(|&line| shown_lines.insert(line)) {
+        if let Ok(TypeDefinition { r#type, fields, variants, doc }) = serde_json::from_str(line) {
+            let body =
+                fields.map_or_else(|| variants.join(" | "), |fields| format!("{{ {} }}", format_parameters(&fields)));
+            type_lines.push(format!("type {type} = {body}"));
+            type_lines.extend((!doc.is_empty()).then(|| format!("      {doc}")));
+            continue;
+        }
         let Ok(Method { interface, method, parameters, result, doc }) = serde_json::from_str(line) else {
             lines.push(format!("  {line}"));
             continue;
@@ -71,11 +89,15 @@ fn format_interface(section: &str) -> Vec<String> {
             lines.extend([String::new(), format!("interface {interface}")]);
             current_interface = interface;
         }
-        let parameters: Vec<_> = parameters.iter().map(|entry| format!("{}: {}", entry.name, entry.r#type)).collect();
-        lines.push(format!("  {method}({}) -> {result}", parameters.join(", ")));
+        lines.push(format!("  {method}({}) -> {result}", format_parameters(&parameters)));
         lines.extend((!doc.is_empty()).then(|| format!("      {doc}")));
     }
-    lines
+    lines.extend((!type_lines.is_empty()).then(String::new));
+    [lines, type_lines].concat()
+}
+
+fn format_parameters(parameters: &[Parameter]) -> String {
+    Vec::from_iter(parameters.iter().map(|entry| format!("{}: {}", entry.name, entry.r#type))).join(", ")
 }
 
 #[cfg(test)]

@@ -21,6 +21,8 @@ mod reference;
 mod session;
 mod settlements;
 mod status;
+mod test;
+mod test_kernel;
 mod top;
 mod vat;
 mod wallet;
@@ -41,6 +43,8 @@ pub enum Command {
     New(new::Arguments),
     /// Compile a contract project to a module
     Build(build::Arguments),
+    /// Run the tests of a TypeScript contract
+    Test(test::Arguments),
     /// Start a contract in a new vat
     Deploy(deploy::Arguments),
     /// Call a method, and print its result
@@ -90,6 +94,9 @@ pub enum Command {
     /// Compile one module for the node that started this process
     #[command(name = kenvat_sandbox::COMPILER_SUBCOMMAND, hide = true)]
     CompileModule,
+    /// Run a cluster with virtual time for the test that started this process
+    #[command(hide = true)]
+    TestKernel(test_kernel::Arguments),
 }
 
 impl Command {
@@ -100,6 +107,8 @@ impl Command {
             Self::Dev(arguments) => block_on(dev::run(arguments, output)),
             Self::New(arguments) => new::run(arguments, output),
             Self::Build(arguments) => build::run(arguments, output),
+            Self::Test(arguments) => test::run(arguments),
+            Self::TestKernel(arguments) => test_kernel::run(arguments),
             Self::Deploy(arguments) => block_on(deploy::run(arguments, output)),
             Self::Call(arguments) => block_on(call::run(arguments, output)),
             Self::Describe(arguments) => block_on(describe::run(arguments, output)),

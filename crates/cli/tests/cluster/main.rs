@@ -34,6 +34,7 @@ mod swaps;
 mod token_rotation;
 mod top;
 mod tutorial;
+mod typescript_contracts;
 mod unlisted_ledgers;
 mod unreachable_nodes;
 mod users;

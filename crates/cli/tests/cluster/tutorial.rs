@@ -34,12 +34,15 @@ fn convert_command(line: &str) -> String {
         .unwrap_or_else(|| format!("{line}\n"))
 }
 
-fn convert_tutorial() -> Result<String> {
+/// Of the contract's two versions, the script writes that in `contract_language`.
+fn convert_tutorial(contract_language: &str) -> Result<String> {
     let mut script = PRELUDE.to_owned();
     for block in TUTORIAL.split("```").skip(1).step_by(2) {
         let (language, text) = block.split_once('\n').context("a code block is empty")?;
-        match language.strip_prefix("rust,file=") {
-            Some(path) => script += &format!("cat > {path} <<'END_OF_FILE'\n{text}END_OF_FILE\n"),
+        let text = text.replace("--language rust", &format!("--language {contract_language}"));
+        match language.split_once(",file=") {
+            Some(("rust" | "typescript", _)) if !language.starts_with(contract_language) => {}
+            Some((_, path)) => script += &format!("cat > {path} <<'END_OF_FILE'\n{text}END_OF_FILE\n"),
             None if language == "sh" => script.extend(text.lines().map(convert_command)),
             None => bail!("a code block has language {language:?}, which this test cannot run"),
         }
@@ -49,8 +52,17 @@ fn convert_tutorial() -> Result<String> {
 
 #[test]
 fn tutorial_commands_print_what_it_shows() -> Result<()> {
+    run_tutorial("rust")
+}
+
+#[test]
+fn tutorial_commands_print_the_same_in_typescript() -> Result<()> {
+    run_tutorial("typescript")
+}
+
+fn run_tutorial(contract_language: &str) -> Result<()> {
     let directory = tempfile::tempdir()?;
-    fs::write(directory.path().join("tutorial.sh"), convert_tutorial()?)?;
+    fs::write(directory.path().join("tutorial.sh"), convert_tutorial(contract_language)?)?;
     let binary_directory = Path::new(BINARY).parent().context("the binary has no directory")?;
     let mut shell = Command::new("bash");
     shell.arg("tutorial.sh").current_dir(&directory);

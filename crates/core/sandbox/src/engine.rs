@@ -6,10 +6,12 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use kenvat_protocol::status::{Metric, Metrics};
 use kenvat_protocol::{AccountId, CodeHash};
+use kenvat_script_engines::is_engine;
 
 use crate::compile_queue::{CompileLane, CompileQueue};
 use crate::memory::get_mapping_count;
 use crate::native::{CompileError, CompileLimits, CompiledCode, compile_artifact, compile_in_child_process};
+use crate::script::find_script_engine;
 use crate::{Module, ModuleError};
 
 /// Which engines run turns. The outcome of a turn does not depend on it. journal/engine-tiers.md compares the modes.
@@ -75,24 +77,43 @@ impl Engine {
         if let Some(module) = self.find_module(hash) {
             return Ok(module);
         }
-        let module = Module::new(hash, code, self.options.mode)?;
-        if self.options.mode == ExecutionMode::Compiled {
+        let module = match find_script_engine(code)? {
+            Some((engine_hash, engine_code)) => self
+                .find_module(engine_hash)
+                .map_or_else(|| self.load_module(engine_code), Ok)?
+                .attach_script(hash, code),
+            None => Module::new(hash, code, self.options.mode)?,
+        };
+        if self.options.mode == ExecutionMode::Compiled && !module.is_compiled() {
             let result = compile_artifact(code).and_then(|artifact| self.install_artifact(&module, &artifact));
             result.map_err(|error| ModuleError::Invalid(error.to_string()))?;
         }
         let evicted_modules = self.lock_cache().evict_modules(module.resident_bytes(), self.options.module_cache_bytes);
         // Freeing them takes milliseconds, for which workers must not wait on the lock.
         drop(evicted_modules);
-        Ok(self.lock_cache().insert_module(&module))
+        let module = self.lock_cache().insert_module(&module);
+        // All scripts share their engine, so no account pays for its compilation, or can delay it.
+        if is_engine(code) {
+            self.queue_system_module(&module);
+        }
+        Ok(module)
+    }
+
+    /// Returns the size of the code that [`Self::load_module`] would have to validate for `code`.
+    pub fn get_load_bytes(&self, code: &[u8]) -> usize {
+        let engine = find_script_engine(code).ok().flatten().filter(|&(hash, _)| self.find_module(hash).is_none());
+        code.len() + engine.map_or(0, |(_, engine_code)| engine_code.len())
     }
 
     /// Loads a trusted module, and puts it at the front of the compile queue.
     pub fn load_system_module(&self, code: &[u8]) -> Result<Module, ModuleError> {
-        let module = self.load_module(code)?;
+        self.load_module(code).inspect(|module| self.queue_system_module(module))
+    }
+
+    fn queue_system_module(&self, module: &Module) {
         if self.options.mode == ExecutionMode::Tiered && module.record_interpreted_fuel(u64::MAX) {
-            self.lock_cache().compile_queue.push_system_module(module.clone());
+            self.lock_cache().compile_queue.push_system_module(module.get_executable());
         }
-        Ok(module)
     }
 
     pub fn find_module(&self, hash: CodeHash) -> Option<Module> {
@@ -130,10 +151,13 @@ impl Engine {
     }
 
     pub(crate) fn record_interpreted_fuel(&self, module: &Module, account: AccountId, fuel: u64) {
-        if self.options.mode == ExecutionMode::Tiered
-            && module.record_interpreted_fuel(fuel)
-            && !self.lock_cache().compile_queue.push_module(module, account)
-        {
+        if self.options.mode != ExecutionMode::Tiered || !module.record_interpreted_fuel(fuel) {
+            return;
+        }
+        if module.is_script() {
+            // An earlier compilation of its engine has failed.
+            self.lock_cache().compile_queue.push_system_module(module.get_executable());
+        } else if !self.lock_cache().compile_queue.push_module(module, account) {
             module.reset_promotion();
         }
     }
@@ -183,7 +207,7 @@ impl ModuleCache {
             if total_bytes > limit_bytes - limit_bytes / 8 {
                 self.modules.remove(&module.hash());
                 self.compile_queue.release_module(module.hash());
-                self.compiled_count -= usize::from(module.is_compiled());
+                self.compiled_count -= usize::from(module.is_compiled() && !module.is_script());
                 evicted_modules.push(module);
             }
         }

@@ -22,6 +22,7 @@ mod memory;
 mod module;
 mod native;
 mod runner;
+mod script;
 mod turn;
 mod undo_log;
 mod workspace;

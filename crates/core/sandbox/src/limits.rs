@@ -19,6 +19,8 @@ pub const MAX_GLOBAL_COUNT: usize = 64;
 pub const MAX_EXPORT_COUNT: usize = 1_000;
 /// Applies to data segments, to element segments and to custom sections.
 pub const MAX_SEGMENT_COUNT: usize = 1_000;
+pub const MAX_SCRIPT_SECTION_COUNT: usize = 16;
+pub const MAX_SCRIPT_SECTION_NAME_BYTES: usize = 64;
 pub const MAX_TABLE_LENGTH: usize = 10_000;
 pub const MAX_INITIAL_PAGE_COUNT: usize = 256;
 /// The distance from the first to the last byte that the data segments initialize.

@@ -26,7 +26,16 @@ static NEXT_MODULE_ID: AtomicU64 = AtomicU64::new(0);
 
 /// A valid contract module. Clones share it.
 #[derive(Clone)]
-pub struct Module(Arc<ModuleData>);
+pub struct Module {
+    /// For a script module, that of its engine.
+    data: Arc<ModuleData>,
+    script: Option<Arc<Script>>,
+}
+
+struct Script {
+    hash: CodeHash,
+    code: Box<[u8]>,
+}
 
 struct ModuleData {
     /// Unique in the process.
@@ -51,7 +60,7 @@ impl Module {
         let parsed = ParsedModule::parse(code)?;
         let code_bytes: usize = parsed.functions.iter().map(|function| function.get_body_range().len()).sum();
         let promotion_fuel = MIN_PROMOTION_FUEL + code_bytes as u64 * PROMOTION_FUEL_PER_CODE_BYTE;
-        Ok(Self(Arc::new(ModuleData {
+        let data = Arc::new(ModuleData {
             id: NEXT_MODULE_ID.fetch_add(1, Ordering::Relaxed),
             hash,
             code: code.into(),
@@ -64,21 +73,36 @@ impl Module {
             fuel_until_promotion: AtomicU64::new(promotion_fuel),
             promotion_fuel,
             instance_bytes: MIN_INSTANCE_BYTES + parsed.table.len() * TABLE_ENTRY_BYTES,
-        })))
+        });
+        Ok(Self { data, script: None })
+    }
+
+    /// Returns the script module `code`, which this module runs.
+    pub(crate) fn attach_script(&self, hash: CodeHash, code: &[u8]) -> Self {
+        Self { data: self.data.clone(), script: Some(Arc::new(Script { hash, code: code.into() })) }
+    }
+
+    /// Returns the module whose instructions run: the engine of a script module, and otherwise this one.
+    pub(crate) fn get_executable(&self) -> Self {
+        Self { data: self.data.clone(), script: None }
+    }
+
+    pub fn is_script(&self) -> bool {
+        self.script.is_some()
     }
 
     pub fn hash(&self) -> CodeHash {
-        self.0.hash
+        self.script.as_ref().map_or(self.data.hash, |script| script.hash)
     }
 
     /// The module as it was uploaded.
     pub fn code(&self) -> &[u8] {
-        &self.0.code
+        self.script.as_ref().map_or(&self.data.code, |script| &script.code)
     }
 
     /// Returns the content of the first custom section that is called `name`.
     pub fn find_custom_section(&self, name: &str) -> Option<&[u8]> {
-        find_custom_section(&self.0.code, name)
+        find_custom_section(self.code(), name)
     }
 
     /// Returns whether the module's turns run as native code.
@@ -86,9 +110,13 @@ impl Module {
         self.compiled_code().is_some()
     }
 
-    /// The memory that loading the module has allocated or reserved. Cranelift's code has its own budget.
+    /// The memory that loading the module has allocated or reserved. Cranelift's code has its own budget, and all scripts
+    /// share their engine.
     pub fn resident_bytes(&self) -> usize {
-        let ModuleData { code, image, program, initial_header, .. } = &*self.0;
+        if let Some(script) = &self.script {
+            return size_of::<Script>() + script.code.len();
+        }
+        let ModuleData { code, image, program, initial_header, .. } = &*self.data;
         size_of::<ModuleData>()
             + code.len()
             + image.size_bytes()
@@ -98,65 +126,65 @@ impl Module {
 
     /// Bounds the memory of one instance of the native code.
     pub(crate) fn get_instance_bytes(&self) -> usize {
-        self.0.instance_bytes
+        self.data.instance_bytes
     }
 
     #[inline]
     pub(crate) fn prefetch_fields(&self) {
-        crate::cpu::prefetch_value(&*self.0);
+        crate::cpu::prefetch_value(&*self.data);
     }
 
     pub(crate) fn has_stack_pointer(&self) -> bool {
-        self.0.has_stack_pointer
+        self.data.has_stack_pointer
     }
 
     pub(crate) fn id(&self) -> u64 {
-        self.0.id
+        self.data.id
     }
 
     pub(crate) fn image(&self) -> &Image {
-        &self.0.image
+        &self.data.image
     }
 
     pub(crate) fn initial_header(&self) -> &HeapHeader {
-        &self.0.initial_header
+        &self.data.initial_header
     }
 
     pub(crate) fn max_page_count(&self) -> u32 {
-        self.0.max_page_count
+        self.data.max_page_count
     }
 
     pub(crate) fn program(&self) -> &Program {
-        &self.0.program
+        &self.data.program
     }
 
     pub(crate) fn compiled_code(&self) -> Option<&CompiledCode> {
-        self.0.compiled_code.get()
+        self.data.compiled_code.get()
     }
 
     pub(crate) fn set_compiled_code(&self, code: CompiledCode) {
-        _ = self.0.compiled_code.set(code);
+        _ = self.data.compiled_code.set(code);
     }
 
     pub(crate) fn is_shared(&self) -> bool {
-        Arc::strong_count(&self.0) > 1
+        self.script.as_ref().map_or(Arc::strong_count(&self.data), Arc::strong_count) > 1
     }
 
     /// Counts `fuel` towards promotion. Returns `true` once, when the module has earned its compilation.
     pub(crate) fn record_interpreted_fuel(&self, fuel: u64) -> bool {
         let subtract_fuel = |remaining: u64| (remaining > 0).then(|| remaining.saturating_sub(fuel));
-        let previous = self.0.fuel_until_promotion.fetch_update(Ordering::Relaxed, Ordering::Relaxed, subtract_fuel);
+        let previous = self.data.fuel_until_promotion.fetch_update(Ordering::Relaxed, Ordering::Relaxed, subtract_fuel);
         previous.is_ok_and(|remaining| remaining <= fuel)
     }
 
     /// Makes the module earn its compilation again, after that was refused.
     pub(crate) fn reset_promotion(&self) {
-        self.0.fuel_until_promotion.store(self.0.promotion_fuel, Ordering::Relaxed);
+        self.data.fuel_until_promotion.store(self.data.promotion_fuel, Ordering::Relaxed);
     }
 }
 
 impl fmt::Debug for Module {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "Module({})", self.0.hash)
+        write!(formatter, "Module({})", self.hash())
     }
 }

@@ -63,11 +63,14 @@ pub struct Guest<'a> {
     limits: TurnLimits,
     /// The fuel register counts in units of `1 << fuel_shift`, so the host's charges are not scaled.
     fuel_shift: u32,
-    /// The maximum that the module declares.
-    max_page_count: u32,
+    module: &'a Module,
 }
 
-impl Guest<'_> {
+impl<'a> Guest<'a> {
+    pub fn module(&self) -> &'a Module {
+        self.module
+    }
+
     /// Returns guest memory. It charges no fuel.
     #[inline]
     pub fn read(&self, address: u64, length: u64) -> Result<&[u8], TurnFailure> {
@@ -132,7 +135,7 @@ impl Guest<'_> {
     fn grow_memory(&mut self, added_page_count: u32) -> Result<i64, TurnFailure> {
         let previous_page_count = self.memory.guest.page_count();
         let page_count = previous_page_count.saturating_add(added_page_count);
-        if page_count > self.max_page_count {
+        if page_count > self.module.max_page_count() {
             return Ok(u32::MAX.into());
         }
         if added_page_count > 0 {
@@ -186,7 +189,7 @@ impl Turn<'_> {
             memory.set_register(register, bits.cast_signed());
         }
 
-        let guest = Guest { memory, undo_log, limits, fuel_shift, max_page_count: module.max_page_count() };
+        let guest = Guest { memory, undo_log, limits, fuel_shift, module };
         let mut turn = Turn { guest, host, host_failure: None };
         let result = runner.call_entry(module, &mut turn, input_length);
         let result = turn.resolve_result(result).map_err(|failure| turn.detect_stack_overflow(module, failure));

@@ -135,8 +135,11 @@ impl Harness {
 
     /// Creates an account and returns its home, in a new session. Panics if `name` is invalid or taken.
     pub fn create_account(&mut self, name: &str) -> Handle {
-        let token = self.request_token(self.administration, "create_account", &name);
-        token.and_then(|token| self.open_session(token)).unwrap_or_else(|error| panic!("account {name:?}: {error}"))
+        self.try_create_account(name).unwrap_or_else(|error| panic!("account {name:?}: {error}"))
+    }
+
+    pub fn try_create_account(&mut self, name: &str) -> Result<Handle> {
+        self.request_token(self.administration, "create_account", &name).and_then(|token| self.open_session(token))
     }
 
     /// Exports a token for `reference` through `home`.
@@ -281,9 +284,14 @@ impl Harness {
 
     /// Takes the reply to `call` if it has arrived. The end of the session gives [`Status::Abandoned`].
     pub fn poll_reply<T: for<'a> Decode<'a>>(&mut self, call: PendingCall) -> Option<Result<T>> {
+        Some(self.poll_payload(call)?.and_then(Payload::decode))
+    }
+
+    /// As [`Self::poll_reply`], without decoding.
+    pub fn poll_payload(&mut self, call: PendingCall) -> Option<Result<Payload>> {
         let session = self.sessions.get_mut(&call.session)?;
         let create_end_error = || session.end_reason.as_ref().map(|reason| Err(Error::new(Status::Abandoned, reason)));
-        Some(session.replies.remove(&call.sequence).or_else(create_end_error)?.and_then(Payload::decode))
+        session.replies.remove(&call.sequence).or_else(create_end_error)
     }
 
     pub fn wait_for_reply<T: for<'a> Decode<'a>>(&mut self, call: PendingCall) -> Result<T> {

@@ -75,6 +75,8 @@ fn create_programs(syscall: Syscall) -> Vec<Program> {
         Syscall::ReadRecords => {
             vec![call(&[&[REPETITION, Literal(32), Literal(HEAP_ADDRESS), Literal(BUFFER_ADDRESS)]]).repeat(1000)]
         }
+        // It is refused, because only a script engine can use it.
+        Syscall::ReadSection => vec![call(&[&create_slice("kenvat.script"), &BUFFER]).repeat(10_000)],
         Syscall::GetOverloadCause | Syscall::GetSteadyTime | Syscall::RepeatCleanup => vec![call(&[]).repeat(10_000)],
     }
 }

@@ -22,6 +22,8 @@ use crate::{Module, TurnFailure, TurnOutcome};
 
 /// Above this, copying the blocks for each turn costs more than a mapping's cache misses (journal/heap-storage.md).
 const MAX_COMPACT_BLOCK_COUNT: usize = 256;
+/// The same for a script, whose mapping would also hold a copy of its engine's large image (journal/typescript-contracts.md).
+const MAX_COMPACT_SCRIPT_BLOCK_COUNT: usize = 2_048;
 /// Above this size a heap gets a mapping however few blocks it has.
 const MAX_COMPACT_PAGE_COUNT: u32 = 32;
 /// With this many mappings in the process, heaps of up to `MAX_COMPACT_PAGE_COUNT` pages stay compact.
@@ -233,8 +235,10 @@ impl Heap {
     #[inline]
     pub fn map_if_large(&mut self) {
         let is_large = self.is_large();
+        let max_block_count =
+            if self.module.is_script() { MAX_COMPACT_SCRIPT_BLOCK_COUNT } else { MAX_COMPACT_BLOCK_COUNT };
         if let Storage::Compact(heap) = &mut self.storage
-            && (is_large || heap.block_count() > MAX_COMPACT_BLOCK_COUNT)
+            && (is_large || heap.block_count() > max_block_count)
             && get_mapping_count() < if is_large { MAX_LARGE_MAPPING_COUNT } else { MAX_SMALL_MAPPING_COUNT }
             && let Ok(mapped_heap) = MappedHeap::new(&self.module, self.header.page_count, heap)
         {

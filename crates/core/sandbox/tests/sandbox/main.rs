@@ -15,4 +15,5 @@ mod oracle;
 mod path_code;
 mod properties;
 mod repeated_forms;
+mod scripts;
 mod validation;

@@ -171,18 +171,19 @@ impl Shared {
             return Ok(Some(Err(ModuleError::Invalid(format!("module {hash} is not stored on shard {}", self.shard)))));
         };
         let (held_bytes, is_system) = (code.len(), account == SYSTEM_ACCOUNT);
-        let estimated_fuel = held_bytes as u64 * LOADED_BYTE_FUEL;
+        let load_bytes = context.runtime.executor.engine().get_load_bytes(&code);
+        let estimated_fuel = load_bytes as u64 * LOADED_BYTE_FUEL;
         let recorder = context.runtime.options.record_activity.filter(|_| !is_system);
         let load_module = move |engine: &Engine| {
             Activity::from_module(hash).run_recorded(recorder, || load_account_module(engine, account, &code))
         };
-        if held_bytes <= context.runtime.options.max_inline_module_bytes {
+        if load_bytes <= context.runtime.options.max_inline_module_bytes {
             *fuel_used += estimated_fuel;
             return Ok(Some(load_module(context.runtime.executor.engine())));
         }
         *fuel_used += held_bytes as u64 * READ_BYTE_FUEL;
         self.module_loads.waiters.insert(hash, vec![waiter]);
-        let lane = if is_system || held_bytes <= MAX_SHORT_JOB_BYTES { JobLane::Short } else { JobLane::Long };
+        let lane = if is_system || load_bytes <= MAX_SHORT_JOB_BYTES { JobLane::Short } else { JobLane::Long };
         self.jobs.start_job(JobCost { lane, account, estimated_fuel, held_bytes }, move |executor| {
             JobOutcome::Module(hash, load_module(executor.engine()))
         });

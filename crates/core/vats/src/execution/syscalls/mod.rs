@@ -11,6 +11,7 @@ use kenvat_protocol::abi::{Handle, InputKind, MAX_LOG_BYTES, MAX_PAYLOAD_BYTES, 
 use kenvat_protocol::message::{Message, ObjectReference, ShardTime};
 use kenvat_protocol::state::{StateError, StateKey, StateReader};
 use kenvat_protocol::{AccountId, OverloadCause, Status, VatId};
+use kenvat_sandbox::limits::MAX_SCRIPT_SECTION_NAME_BYTES;
 use kenvat_sandbox::{Guest, Host, TurnFailure};
 use kenvat_shard_state::batch_limits::{MAX_TURN_EFFECT_BYTES, MESSAGE_OVERHEAD_BYTES};
 use kenvat_shard_state::{
@@ -34,6 +35,7 @@ const PAYLOAD_BYTE_FUEL: u64 = 2;
 const TIMER_FUEL: u64 = 2000;
 const LOG_FUEL: u64 = 10_000;
 const RANDOM_BYTE_FUEL: u64 = 8;
+const SECTION_SEARCH_FUEL: u64 = 2000;
 
 /// The stored size of a timer or a c-list slot.
 pub const ENTRY_BYTES: u64 = 48;
@@ -280,6 +282,7 @@ impl TurnHost<'_> {
             Syscall::Reject => self.reject_call(guest.read_words(arguments)?, guest),
             Syscall::RepeatCleanup => self.request_repeat(),
             Syscall::Continue => self.request_continuation(guest.read_words(arguments)?, guest),
+            Syscall::ReadSection => read_section(guest.read_words(arguments)?, guest),
             Syscall::ReportError => self.report_error(guest.read_words(arguments)?, guest),
         }
     }
@@ -419,6 +422,18 @@ fn charge_reference(object: Option<&ObjectReference>, guest: &mut Guest) -> Resu
     let weight = get_weight(object.and_then(|object| object.restriction.as_deref()));
     guest.charge_fuel(weight * REFERENCE_FUEL)?;
     Ok(weight * BYTES_PER_WEIGHT)
+}
+
+/// Only a script module has so few sections that the search has a fixed cost.
+fn read_section([name_pointer, name_length, pointer, length]: [u64; 4], guest: &mut Guest) -> SyscallResult {
+    let module = guest.module();
+    check_condition(module.is_script(), Status::Forbidden)?;
+    check_condition(name_length <= MAX_SCRIPT_SECTION_NAME_BYTES as u64, Status::LimitExceeded)?;
+    guest.charge_fuel(SECTION_SEARCH_FUEL)?;
+    let name = str::from_utf8(guest.read(name_pointer, name_length)?).ok();
+    let section = name.and_then(|name| module.find_custom_section(name)).ok_or(Status::InvalidArgument)?;
+    guest.write(pointer, &section[..length.min(section.len() as u64) as usize])?;
+    Ok(section.len() as u64)
 }
 
 fn read_error([status, text @ ..]: [u64; 3], guest: &Guest) -> SyscallResult<Refusal> {

@@ -1,0 +1,104 @@
+// The functions of engine/src/host.rs, and the constants of docs/abi.md. Scripts cannot reach `host`.
+
+import type { Reference } from "../src/types.js";
+
+/** A bigint only beyond 2^53. */
+export type Word = number | bigint;
+/** An offset in the script's schema. */
+export type Schema = number;
+/** A reference takes two words, and so do a string and bytes. `null` stands for the four words of a payload and its handles. */
+type SyscallArgument = Word | Reference | string | Uint8Array | null;
+
+interface Host {
+  install(hooks: unknown[], referencePrototype: object): void;
+  /** A negative result is a negated status. */
+  invokeSyscall(operation: Syscall, ...words: SyscallArgument[]): Word;
+  invokeWithPayload(operation: Syscall, payload: unknown, ...words: SyscallArgument[]): Word;
+  describeOverload(): string;
+  readHeader(field: HeaderField): bigint;
+  /** Fails the turn unless the input's payload has these parameters. */
+  readArguments(parameters: Schema): unknown[];
+  /** Throws unless the input's payload has this type. */
+  readResult(type: Schema): unknown;
+  readText(): string;
+  readSection(name: string): string | undefined;
+  /** Returns the call's right to reply, until its method returns or awaits. */
+  getReply(): [kind: HandleKind, value: Word] | undefined;
+  consumeReply(): void;
+  countOpenReplies(): number;
+  getRoot(index: number): Schema;
+  /** The object takes over the slot. */
+  createReference(kind: HandleKind, value: Word, methods: Schema): Reference;
+  isReference(value: unknown): value is Reference;
+  inspectReference(reference: Reference): [kind: HandleKind, value: Word, methods: Schema];
+  /** Records that the slot was freed. */
+  clearReference(reference: Reference): void;
+  findMethod(reference: Reference, name: string): RemoteMethod | undefined;
+  /** Without `methods`, the object forwards to `target`. Without `target`, it is removed. Returns whether `id` was in use. */
+  setObject(id: Word, target?: object, methods?: Schema): boolean;
+  getObject(id: Word): object | undefined;
+  evaluateContract(): void;
+  beginExport(states: unknown[]): void;
+  writeChunk(): void;
+  /** Returns the states after the last chunk. */
+  readChunk(types: Schema): unknown[] | undefined;
+  collectGarbage(): void;
+  encodeText(text: string): Uint8Array;
+  decodeText(bytes: Uint8Array): string;
+}
+
+export type RemoteMethod = [wireName: string, result: Schema, flags: number];
+
+export const host = (globalThis as unknown as { host: Host }).host;
+Reflect.deleteProperty(globalThis, "host");
+
+export const ANY_TYPE = 0;
+export const NO_METHODS = 0;
+
+export const enum Syscall {
+  Send = 2,
+  Reply = 3,
+  Drop = 4,
+  SetTimer = 5,
+  CancelTimer = 6,
+  Log = 7,
+  Abort = 8,
+  GetVatId = 9,
+  Attenuate = 10,
+  ResolveOwn = 11,
+  GetRandom = 12,
+  ReportTasks = 16,
+  Reject = 17,
+  RepeatCleanup = 31,
+}
+
+export const enum InputKind {
+  Start = 1,
+  Call,
+  Reply,
+  Timer,
+  Cleanup,
+  Export,
+  Import,
+}
+
+export const enum HeaderField {
+  Kind,
+  SenderVat,
+  TimeUs,
+  OwnVat,
+  IdEpoch,
+}
+
+export const enum HandleKind {
+  None,
+  Slot,
+  Own,
+}
+
+export const enum LogLevel {
+  Error = 1,
+  Warning,
+  Info,
+  Debug,
+}

@@ -1,0 +1,130 @@
+// The calls and timers that promises are waiting for.
+
+import { createId, getTimeUs } from "./context.js";
+import { checkSyscall, getStatusName, KenvatError } from "./errors.js";
+import { host, type Schema, Syscall, type Word } from "./host.js";
+
+interface Waiter {
+  resolve(value: unknown): void;
+  reject(error: unknown): void;
+  /** For a call. */
+  method?: string;
+  resultType?: Schema;
+}
+
+/** The kernel counts a call or timer as a task if its id is a multiple of this. */
+const ID_FACTOR = 4;
+const EXPLICIT_TIMER_TAG = 2n;
+const MAX_WORD = 2n ** 64n - 1n;
+/** What each repeat adds to the status of a `Cleanup` turn. */
+const CLEANUP_REPEAT = 256;
+/** The property of a call's promise that holds its id. */
+const CALL_ID = Symbol();
+
+const waiters = new Map<Word, Waiter>();
+
+export function hasWaiters(): boolean {
+  return waiters.size > 0;
+}
+
+/** `sendCall` gets the call id, and throws if the call is refused. */
+export function waitForReply(method: string, resultType: Schema, sendCall: (id: number) => void): Promise<unknown> {
+  const id = ID_FACTOR * createId();
+  const promise: Promise<unknown> & { [CALL_ID]?: number } = new Promise((resolve, reject) => {
+    sendCall(id);
+    waiters.set(id, { resolve, reject, method, resultType });
+  });
+  promise[CALL_ID] = id;
+  return promise;
+}
+
+function takeWaiter(id: Word): Waiter | undefined {
+  const waiter = waiters.get(id);
+  waiters.delete(id);
+  return waiter;
+}
+
+export function handleReply(id: Word, status: number): void {
+  const waiter = takeWaiter(id);
+  if (!waiter) return;
+  if (status) return waiter.reject(new KenvatError(host.readText(), getStatusName(status)));
+  try {
+    waiter.resolve(host.readResult(waiter.resultType!));
+  } catch (error) {
+    waiter.reject(new KenvatError(`the result of ${waiter.method}: ${(error as Error).message}`, "UnexpectedReply"));
+  }
+}
+
+/** Returns the id that `setTimer` was given, unless a promise waits for the timer. */
+export function handleTimer(id: Word): bigint | undefined {
+  takeWaiter(id)?.resolve(undefined);
+  return (BigInt(id) & 3n) === EXPLICIT_TIMER_TAG ? BigInt(id) >> 2n : undefined;
+}
+
+/** Follows a failed turn of the reply or timer `id`. Its `await` throws, and if that fails too, its task is dropped. */
+export function cleanUpTask(id: Word, status: number): void {
+  if (status >= CLEANUP_REPEAT) return void (waiters.delete(id) && host.collectGarbage());
+  host.invokeSyscall(Syscall.RepeatCleanup);
+  takeWaiter(id)?.reject(new KenvatError(host.readText(), "ReplyLost"));
+}
+
+export function clampTime(timeUs: bigint): bigint {
+  return timeUs < 0n ? 0n : timeUs > MAX_WORD ? MAX_WORD : timeUs;
+}
+
+function getDeadlineUs(delayMs: number): bigint {
+  return getTimeUs() + BigInt(Math.ceil(Math.min(1000 * delayMs, Number(MAX_WORD))));
+}
+
+/** Returns a function that cancels the timer. */
+function startTimer(deadlineUs: bigint, waiter: Waiter): () => void {
+  const id = ID_FACTOR * createId();
+  checkSyscall(host.invokeSyscall(Syscall.SetTimer, id, clampTime(deadlineUs)), "a timer");
+  waiters.set(id, waiter);
+  return () => void (waiters.delete(id) && host.invokeSyscall(Syscall.CancelTimer, id, clampTime(deadlineUs)));
+}
+
+/** Waits until `deadlineUs`, in microseconds since the Unix epoch. */
+export function sleepUntil(deadlineUs: bigint): Promise<void> {
+  return new Promise((resolve, reject) => startTimer(deadlineUs, { resolve, reject }));
+}
+
+export function sleep(delayMs: number): Promise<void> {
+  return sleepUntil(getDeadlineUs(delayMs));
+}
+
+/** Throws `Timeout`, whose outcome is `unknown`, if `promise` takes longer than `timeoutMs`. It cannot cancel a call. */
+export function withTimeout<T>(promise: Promise<T>, timeoutMs: number): Promise<T> {
+  return new Promise((resolve, reject) => {
+    const stopWaiting = (message: string) => {
+      const error = new KenvatError(message, "Timeout");
+      // A call that is never answered would otherwise count as a task for ever.
+      takeWaiter((promise as { [CALL_ID]?: number })[CALL_ID] ?? 0)?.reject(error);
+      reject(error);
+    };
+    const handleError = (error: unknown) => stopWaiting(`the timeout has failed: ${(error as Error).message}`);
+    let cancelTimeout = () => {};
+    void promise.then(resolve, reject).then(() => cancelTimeout());
+    try {
+      const handleDeadline = () => stopWaiting(`no result within ${timeoutMs} ms`);
+      cancelTimeout = startTimer(getDeadlineUs(timeoutMs), { resolve: handleDeadline, reject: handleError });
+    } catch (error) {
+      handleError(error);
+    }
+  });
+}
+
+function updateTimer(operation: Syscall, timerId: bigint, deadlineUs: bigint): void {
+  if (timerId < 0n || timerId >= 2n ** 62n) throw new RangeError(`timerId ${timerId} is not from 0 to 2^62 - 1`);
+  checkSyscall(host.invokeSyscall(operation, (timerId << 2n) | EXPLICIT_TIMER_TAG, clampTime(deadlineUs)), "a timer");
+}
+
+/** Calls the contract's `handleTimer(timerId)` once at `deadlineUs`. Unlike `sleep`, it survives an upgrade. */
+export function setTimer(timerId: bigint, deadlineUs: bigint): void {
+  updateTimer(Syscall.SetTimer, timerId, deadlineUs);
+}
+
+/** Cancels the timer that `setTimer` has set with the same two arguments. */
+export function cancelTimer(timerId: bigint, deadlineUs: bigint): void {
+  updateTimer(Syscall.CancelTimer, timerId, deadlineUs);
+}

@@ -1,0 +1,36 @@
+// The API for writing kenvat contracts, which they import as "kenvat". docs/typescript-contracts.md is its manual.
+
+export {
+  attenuate,
+  attestCode,
+  callMethod,
+  cancelTimer,
+  castReference,
+  createForwarder,
+  ensure,
+  exportObject,
+  findOwnObject,
+  forward,
+  getOwnVat,
+  getRandomBytes,
+  getRootReference,
+  getSenderVat,
+  getTimeUs,
+  getVat,
+  hasRole,
+  isSentBy,
+  KenvatError,
+  rejectOffer,
+  restoreObject,
+  retireObject,
+  send,
+  setTimer,
+  settleSwap,
+  sleep,
+  sleepUntil,
+  withTimeout,
+} from "../runtime/api.js";
+export type { ErrorCode, Outcome, Status } from "../runtime/errors.js";
+export * from "./offers.js";
+export type * from "./rights.js";
+export type { Attestation, Integer, Reference, Remote, Role, Unsigned } from "./types.js";

@@ -1,0 +1,4 @@
+export function readMissingField(): bigint {
+  const rows: { total: bigint }[] = [];
+  return rows[0]!.total;
+}

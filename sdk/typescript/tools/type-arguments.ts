@@ -1,0 +1,65 @@
+// Finds the calls of the SDK's functions that need types at run time, and appends the roots of those types as arguments.
+
+import { join, resolve } from "node:path";
+
+import ts from "typescript";
+
+import { listExports, resolveAlias, SDK_DIRECTORY } from "./program.js";
+
+export interface TypeRoot {
+  /** Whether the vat serves the methods of `type`, or calls them. */
+  isServed: boolean;
+  type: ts.Type;
+  node: ts.Node;
+}
+
+/** For each function, whether it takes an object to serve as its last argument. Each returns a reference. */
+const FUNCTIONS = { exportObject: true, restoreObject: true, castReference: false, getRootReference: false };
+
+export interface TypeArguments {
+  /** They are numbered from the `firstRoot` of `appendTypeArguments`. */
+  roots: TypeRoot[];
+  /** The new text of each changed file, by its absolute path. Its lines are the same. */
+  sources: Map<string, string>;
+}
+
+export function appendTypeArguments(program: ts.Program, firstRoot: number): TypeArguments {
+  const checker = program.getTypeChecker();
+  const sdkExports = listExports(program, join(SDK_DIRECTORY, "runtime/api.ts"));
+  const functions = new Map(
+    Object.entries(FUNCTIONS).map(([name, servesArgument]) => [sdkExports.get(name), servesArgument]),
+  );
+  const [roots, sources] = [[] as TypeRoot[], new Map<string, string>()];
+  const addRoot = (root: TypeRoot) => firstRoot + roots.push(root) - 1;
+
+  const findCalls = (node: ts.Node, insertions: [position: number, text: string][]): void => {
+    node.forEachChild((child) => findCalls(child, insertions));
+    if (!ts.isCallExpression(node)) return;
+    const symbol = checker.getSymbolAtLocation(node.expression);
+    const servesArgument = symbol && functions.get(resolveAlias(checker, symbol));
+    if (servesArgument === undefined) return;
+    const signature = checker.getResolvedSignature(node)!;
+    const servedType = servesArgument && checker.getTypeOfSymbol(signature.parameters.at(-1)!);
+    const indexes = servedType ? [addRoot({ isServed: true, type: servedType, node })] : [];
+    indexes.push(addRoot({ isServed: false, type: signature.getReturnType(), node }));
+    const needsComma = node.arguments.length > 0 && !node.arguments.hasTrailingComma;
+    insertions.push([node.end - 1, `${needsComma ? ", " : ""}${indexes.join(", ")}`]);
+  };
+
+  const mentionsFunction = new RegExp(Object.keys(FUNCTIONS).join("|"));
+  for (const file of program.getSourceFiles()) {
+    const path = resolve(file.fileName);
+    if (file.isDeclarationFile || path.startsWith(join(SDK_DIRECTORY, "runtime/")) || !mentionsFunction.test(file.text))
+      continue;
+    const insertions: [number, string][] = [];
+    findCalls(file, insertions);
+    sources.set(
+      path,
+      insertions.reduceRight(
+        (text, [position, inserted]) => text.slice(0, position) + inserted + text.slice(position),
+        file.text,
+      ),
+    );
+  }
+  return { roots, sources };
+}
