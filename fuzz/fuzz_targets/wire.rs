@@ -72,7 +72,12 @@ fn get_worker_id(index: usize) -> WorkerId {
 }
 
 fn describe_node(index: usize) -> NodeDescriptor {
-    NodeDescriptor { address: format!("{index}.invalid:1"), machine: index.to_string(), zone: String::new(), worker_count: 1 }
+    NodeDescriptor {
+        address: format!("{index}.invalid:1"),
+        machine: index.to_string(),
+        zone: String::new(),
+        worker_count: 1,
+    }
 }
 
 impl Cluster {

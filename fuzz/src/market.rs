@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use arbitrary::Arbitrary;
-use kenvat_harness::interface::{Amount, Decode, Decoder, Encode, Encoder, ItemRange, LedgerOptions, Supply, Terms};
+use kenvat_harness::interface::{
+    Amount, Decode, Decoder, Encode, Encoder, Group, ItemRange, LedgerOptions, Supply, Terms,
+};
 use kenvat_harness::{Handle, Harness, HarnessOptions, NoArguments, Result, create_own_handle};
 use kenvat_test_market::{HarnessClient, Ledger, run_audit};
 
@@ -38,6 +40,8 @@ pub enum Value {
         want: u8,
         is_item: [bool; 2],
         timeout_ms: u16,
+        min_fill: Option<u8>,
+        group_size: Option<u8>,
     },
     Number(u64),
     Null,
@@ -65,8 +69,11 @@ impl Encode for Arguments<'_> {
                 Value::SmallNumber(number) => encoder.write_u64((number % 8).into()),
                 Value::Reference(index) => encoder.write_handle(select_element(self.1, *index)),
                 Value::Array(values) => Self(values, self.1).encode(encoder),
-                &Value::Terms { give, want, is_item, timeout_ms } => {
-                    Terms::new(create_amount(give % 8, is_item[0]), create_amount(want % 8, is_item[1]))
+                &Value::Terms { give, want, is_item, timeout_ms, min_fill, group_size } => {
+                    let terms = Terms::new(create_amount(give % 8, is_item[0]), create_amount(want % 8, is_item[1]));
+                    let min_fill = min_fill.map(|count| (count % 8).into());
+                    let group = group_size.map(|size| Group { id: 0, size: (size % 4).into() });
+                    Terms { min_fill, group, ..terms }
                         .with_timeout(Duration::from_millis(timeout_ms.into()))
                         .encode(encoder);
                 }

@@ -1,7 +1,7 @@
 // The operator's facet of an escrow. `docs/escrow.md` describes the methods.
 
 import type { Reference } from "./reference.js";
-import { type Amount, type OfferInfo, SystemObject } from "./rights.js";
+import { type Amount, type Group, type OfferInfo, SystemObject } from "./rights.js";
 
 /** An offer that waits for its agent. */
 export type OpenOffer = OfferInfo &
@@ -29,6 +29,10 @@ export interface Settlement {
     payout_ledger: bigint;
     destination: bigint;
     payout: Amount;
+    /** What the offer still gives, if it has stayed open after this fill. */
+    remainder_count?: bigint;
+    subject?: string;
+    group?: Group;
   }[];
   fees: { ledger: bigint; destination: bigint; amount: Amount }[];
 }

@@ -16,7 +16,14 @@ export type Terms<Give extends Amount = bigint, Want extends Amount = bigint> = 
   /** A value without references, for the agent. */
   data?: Value;
   is_cancellable?: boolean;
+  /** Lets the offer settle in parts, each of which pays at least this much of `want`, at the offer's price. */
+  min_fill?: number | bigint;
+  /** Lets the offer settle only together with the others of this group. */
+  group?: { id: number | bigint; size: number | bigint };
 } & ({ timeout_us: number | bigint; deadline_us?: number | bigint } | { deadline_us: number | bigint });
+
+/** `size` offers of one user to one agent that settle together or not at all. */
+export type Group = { id: bigint; size: bigint };
 
 /** The agent's shard and the number in its feed. It is equal in all ledgers that the settlement concerns. */
 export type SettlementId = [shard: bigint, number: bigint];
@@ -71,6 +78,10 @@ export interface OfferInfo {
   want?: Amount;
   deadline_us?: bigint;
   subject?: string;
+  min_fill?: bigint;
+  /** The sum of the payouts of an offer with `min_fill`. Its `give` and `want` are what remains. */
+  received?: Amount;
+  group?: Group;
 }
 
 export interface AuditReport {

@@ -3,6 +3,7 @@
 
 extern crate alloc;
 
+mod pool;
 mod probe;
 
 use alloc::string::String;
@@ -18,6 +19,7 @@ use kenvat::{
 };
 use kenvat::{Response, Result, Shared, StateReader, StateWriter, Upgrade, ensure, format_error};
 
+use crate::pool::Pool;
 use crate::probe::{Probe, export_probe, import_probe};
 
 #[kenvat::interface]
@@ -86,6 +88,7 @@ struct Fixture {
     total: u64,
     ring: Option<Exported<Link>>,
     probe: Option<Exported<Probe>>,
+    pool: Option<Exported<Pool>>,
     policy_requests: Vec<(PolicyRequest, Reply)>,
 }
 
@@ -177,6 +180,12 @@ impl Fixture {
 
     pub fn create_probe(&mut self) -> Exported<Probe> {
         self.probe.insert(Exported::new(Probe::default())).clone()
+    }
+
+    /// With `terms`, the pool sells from a standing offer that has the key `stock`.
+    pub async fn create_pool(this: Shared<Self>, stock: PurseRef, proceeds: PurseRef, terms: Option<Terms>) -> Result<Exported<Pool>> {
+        let pool = Exported::new(Pool::open(stock, proceeds, terms).await?);
+        Ok(this.borrow_mut().pool.insert(pool).clone())
     }
 
     pub fn create_forwarder(&self, target: Reference) -> Exported<Forwarder> {
@@ -304,7 +313,7 @@ impl Contract for Fixture {
     fn start((total,): Self::Arguments) -> Result<Self> {
         let total = total.unwrap_or(0);
         ensure!(total < 1000, "total {total} is too large");
-        Ok(Self { total, ring: None, probe: None, policy_requests: Vec::new() })
+        Ok(Self { total, ring: None, probe: None, pool: None, policy_requests: Vec::new() })
     }
 
     fn handle_relayed_reply(&mut self, response: Response<'_>, reply: Reply) {
@@ -321,6 +330,9 @@ impl Upgrade for Fixture {
         if self.ring.is_some() {
             writer.write_objects::<Link>().await;
         }
+        if self.pool.is_some() {
+            writer.write_objects::<Pool>().await;
+        }
         if let Some(probe) = &self.probe {
             export_probe(probe.take(), writer).await;
         }
@@ -333,6 +345,9 @@ impl Upgrade for Fixture {
         ensure!(fixture.total != UNIMPORTABLE_TOTAL, "cannot import total {UNIMPORTABLE_TOTAL}");
         if fixture.ring.is_some() {
             reader.read_objects::<Link>().await?;
+        }
+        if fixture.pool.is_some() {
+            reader.read_objects::<Pool>().await?;
         }
         if let Some(probe) = &fixture.probe {
             let state = import_probe(reader).await?;

@@ -16,7 +16,7 @@ use kenvat_interface::limits::{
     MAX_SETTLEMENT_ENTRY_COUNT, MAX_SUBJECT_BYTES, MAX_WALLET_ENTRY_COUNT,
 };
 use kenvat_interface::{
-    Allocation, Allowance, Amount, ByteString, Decode, Decoder, Encode, LedgerOptions, NoArguments, Status,
+    Allocation, Allowance, Amount, ByteString, Decode, Decoder, Encode, Fill, LedgerOptions, NoArguments, Status,
     WalletOptions, encode_payload,
 };
 use kenvat_protocol::codec::write_bytes;
@@ -308,6 +308,17 @@ impl Meter {
             payout: offer.view.want.clone(),
             change: None,
         }));
+        // Each of the largest offers with `min_fill` gets one item of the other, and an empty offer ends.
+        let item_count = MAX_ITEM_COUNT / 2;
+        let fills = [(1000, 1001), (1001, 1000)].map(|(give_index, want_index)| {
+            let [give, want] = [give_index, want_index].map(|index| create_items(index, item_count));
+            let (spent, payout) = ([give.items()[0]], [want.items()[0]]);
+            let terms = create_terms(give, want).with_min_fill(1);
+            Fill::new(self.market.open_offer(ledger.treasury, ledger.treasury, terms).view.id, payout, spent)
+        });
+        let empty_offer = self.market.open_offer(ledger.treasury, ledger.treasury, create_terms([], []));
+        let fills = [&fills[..], &[Fill::new(empty_offer.view.id, [], [])]].concat();
+        self.measure_call(empty_offer.escrow, "settle", &(NoArguments, NoArguments, fills));
         let inspection = self.market.get_escrow_inspection(pair[0].escrow);
         let names = self.read_method_list(inspection, "expected one of: ");
         self.measure_methods(

@@ -68,6 +68,13 @@ class SubmittedOffer(TypedDict, Generic[AmountT, WantT]):
     receipt: NotRequired[Receipt[AmountT, WantT]]
 
 
+class Group(TypedDict):
+    """`size` offers of one user to one agent that settle together or not at all."""
+
+    id: int
+    size: int
+
+
 class OfferInfo(TypedDict):
     state: Literal["awaiting_policy", "open", "awaiting_payout"]
     #: The vat that acts next.
@@ -83,6 +90,10 @@ class OfferInfo(TypedDict):
     account: NotRequired[int]
     is_agent_suspended: NotRequired[bool]
     subject: NotRequired[str]
+    min_fill: NotRequired[int]
+    #: The sum of the payouts of an offer with `min_fill`. Its `give` and `want` are what remains.
+    received: NotRequired[Amount]
+    group: NotRequired[Group]
 
 
 class Hold(TypedDict, Generic[AmountT]):
@@ -180,6 +191,10 @@ class SettledOffer(TypedDict):
     payout_ledger: int
     destination: int
     payout: Amount
+    #: What the offer still gives, if it has stayed open after this fill.
+    remainder_count: NotRequired[int]
+    subject: NotRequired[str]
+    group: NotRequired[Group]
 
 
 class SettledFee(TypedDict):

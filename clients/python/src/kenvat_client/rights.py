@@ -14,6 +14,7 @@ from .futures import Future, Stream, get_io_thread, retry_while_overloaded
 from .records import (
     AmountT,
     AuditReport,
+    Group,
     Hold,
     ItemRange,
     JournalEntry,
@@ -203,14 +204,19 @@ class Purse(RemoteObject, Generic[AmountT]):
         timeout_us: int | None = None,
         deadline_us: int | None = None,
         is_cancellable: bool | None = None,
+        min_fill: int | None = None,
+        group: Group | None = None,
         offer_key: int | None = None,
     ) -> Offer[AmountT, WantT]:
         """Offers `give` to `agent`. It needs `timeout_us`, `deadline_us` (Unix time) or both.
 
         `offer_key` must differ from that of every other open offer of this purse, and is random by default.
+        With `min_fill`, the offer can settle in parts of at least that much of `want`, at its price. With `group`, it
+        settles only together with the other offers of that group.
         """
         offer_key = secrets.randbits(64) if offer_key is None else offer_key
-        terms = _create_terms(give, want, data, timeout_us, deadline_us, is_cancellable)
+        terms = omit_absent_fields(give=give, want=want, data=data, timeout_us=timeout_us, deadline_us=deadline_us)
+        terms |= omit_absent_fields(is_cancellable=is_cancellable, min_fill=min_fill, group=group)
         return Offer(self, offer_key, self._call_method("make_offer", offer_key, agent, destination, terms))
 
     def submit_offer(
@@ -225,9 +231,12 @@ class Purse(RemoteObject, Generic[AmountT]):
         timeout_us: int | None = None,
         deadline_us: int | None = None,
         is_cancellable: bool | None = None,
+        min_fill: int | None = None,
+        group: Group | None = None,
     ) -> Future[SubmittedOffer[AmountT, WantT]]:
         """Makes an offer once for each `key`, and returns as soon as it is open at `agent` or has ended."""
-        terms = _create_terms(give, want, data, timeout_us, deadline_us, is_cancellable)
+        terms = omit_absent_fields(give=give, want=want, data=data, timeout_us=timeout_us, deadline_us=deadline_us)
+        terms |= omit_absent_fields(is_cancellable=is_cancellable, min_fill=min_fill, group=group)
         return self._call_method("submit_offer", _require_key(key), agent, destination, terms)
 
     def wait_for_receipt(self, key: IdempotencyKey) -> Future[Receipt[AmountT, Any]]:
@@ -279,19 +288,6 @@ class Purse(RemoteObject, Generic[AmountT]):
 
     def close(self) -> Future[None]:
         return self._call_method("close")
-
-
-def _create_terms(
-    give: object,
-    want: object,
-    data: object,
-    timeout_us: int | None,
-    deadline_us: int | None,
-    is_cancellable: bool | None,
-) -> dict[str, object]:
-    return omit_absent_fields(
-        give=give, want=want, data=data, timeout_us=timeout_us, deadline_us=deadline_us, is_cancellable=is_cancellable
-    )
 
 
 @dataclass(frozen=True)

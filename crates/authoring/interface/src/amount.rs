@@ -52,6 +52,38 @@ impl Amount {
             (_, Self::Items(other_items)) => other_items.iter().all(|item| self.items().binary_search(item).is_ok()),
         }
     }
+
+    /// Returns what `other` leaves of this amount. An amount of the other kind takes nothing.
+    pub fn saturating_sub(&self, other: &Self) -> Self {
+        match (self, other) {
+            (Self::Units(unit_count), Self::Units(other_count)) => Self::Units(unit_count.saturating_sub(*other_count)),
+            (Self::Units(_), Self::Items(_)) => self.clone(),
+            (Self::Items(items), _) => {
+                Self::Items(items.iter().copied().filter(|item| other.items().binary_search(item).is_err()).collect())
+            }
+        }
+    }
+
+    /// Returns `None` unless this amount covers `other`.
+    pub fn checked_sub(&self, other: &Self) -> Option<Self> {
+        self.covers(other).then(|| self.saturating_sub(other))
+    }
+
+    /// Returns the sum of units or the union of items. Returns `None` if the kinds differ, or if one amount cannot hold it.
+    pub fn checked_add(&self, other: &Self) -> Option<Self> {
+        match (self, other) {
+            _ if other.is_empty() => Some(self.clone()),
+            _ if self.is_empty() => Some(other.clone()),
+            (Self::Units(unit_count), Self::Units(other_count)) => {
+                unit_count.checked_add(*other_count).map(Self::Units)
+            }
+            (Self::Items(items), Self::Items(other_items)) => {
+                let union = Self::from_items(items.iter().chain(other_items).copied());
+                (union.items().len() <= MAX_ITEM_COUNT).then_some(union)
+            }
+            _ => None,
+        }
+    }
 }
 
 /// A heapsort, which adds under 1 KB of code to a module.

@@ -49,8 +49,8 @@ pub use ledger::{
 };
 pub use nullable::refuse_option;
 pub use offer::{
-    Allocation, CloseReason, Fee, HoldInfo, OfferFilter, OfferId, OfferInfo, OfferState, OfferView, Outcome, Receipt,
-    Terms,
+    Allocation, CloseReason, Fee, Fill, Group, HoldInfo, OfferFilter, OfferId, OfferInfo, OfferState, OfferView,
+    Outcome, Receipt, Terms,
 };
 pub use settlements::{SettledFee, SettledOffer, SettlementEntry, SettlementPage};
 pub use values::{ByteString, NoArguments};

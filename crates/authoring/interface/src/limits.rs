@@ -1,6 +1,6 @@
 //! The limits of the ledger and the escrow.
 
-/// Items in one amount, and in everything that the offers of one settlement give.
+/// Items in one amount, and in everything that the offers of one settlement give, or want with a `min_fill`.
 pub const MAX_ITEM_COUNT: usize = 4096;
 /// The encoded size of the value that an offer carries to its agent.
 pub const MAX_DATA_BYTES: usize = 1024;

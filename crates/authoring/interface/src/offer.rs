@@ -23,12 +23,36 @@ pub struct Terms {
     pub timeout_us: Option<u64>,
     /// Whether the offer may be cancelled before its deadline. The default is true.
     pub is_cancellable: Option<bool>,
+    /// Lets the offer settle in parts, each of which pays at least this many units or items of `want`, at the offer's price.
+    pub min_fill: Option<u64>,
+    /// Lets the offer settle only together with the other offers of this group.
+    pub group: Option<Group>,
+}
+
+/// Offers of one user to one agent that settle together or not at all.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[value(crate = crate)]
+pub struct Group {
+    /// The user chooses a new one for each group.
+    pub id: u64,
+    /// The number of its offers.
+    pub size: u32,
 }
 
 impl Terms {
     pub fn new(give: impl Into<Amount>, want: impl Into<Amount>) -> Self {
         let (give, want) = (give.into(), want.into());
-        Self { give, want, data: Data::default(), deadline_us: None, timeout_us: None, is_cancellable: None }
+        let data = Data::default();
+        Self {
+            give,
+            want,
+            data,
+            deadline_us: None,
+            timeout_us: None,
+            is_cancellable: None,
+            min_fill: None,
+            group: None,
+        }
     }
 
     pub fn with_data(self, data: &(impl Encode + ?Sized)) -> Self {
@@ -47,6 +71,14 @@ impl Terms {
     pub fn forbid_cancel(self) -> Self {
         Self { is_cancellable: Some(false), ..self }
     }
+
+    pub fn with_min_fill(self, min_fill: u64) -> Self {
+        Self { min_fill: Some(min_fill), ..self }
+    }
+
+    pub fn with_group(self, id: u64, size: u32) -> Self {
+        Self { group: Some(Group { id, size }), ..self }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
@@ -61,15 +93,15 @@ pub enum Outcome {
 #[value(crate = crate, extensible)]
 pub struct Receipt<R = Handle> {
     pub outcome: Outcome,
-    /// The payout to the destination purse, or the refund to the source purse.
+    /// The payout to the destination purse, summed over all fills, or the refund to the source purse.
     pub amount: Amount,
     /// The part of a paid offer's `give` that returned to the source purse.
     pub change: Option<Amount>,
-    /// Why the offer was refunded: `cancelled`, `expired`, `rejected: ...` or `declined: ...`.
+    /// Why the offer, or its rest after a fill, was refunded: `cancelled`, `expired`, `rejected: ...` or `declined: ...`.
     pub reason: Option<String>,
     /// The new purse that holds the payout, if the destination was unusable.
     pub purse: Option<R>,
-    /// The entry of the operator's feed that has paid the offer. A refund has none.
+    /// The last entry of the operator's feed that has paid the offer. A refund has none.
     pub settlement: Option<SettlementId>,
 }
 
@@ -89,6 +121,8 @@ pub struct OfferView {
     pub is_cancellable: bool,
     /// The end user for whom `account` acts, if the offer came through that user's wallet.
     pub subject: Option<String>,
+    pub min_fill: Option<u64>,
+    pub group: Option<Group>,
 }
 
 /// Why an offer ended without its agent's decision.
@@ -108,6 +142,29 @@ pub struct Allocation {
     pub payout: Amount,
     /// The part of the offer's `give` that returns to its source purse.
     pub change: Option<Amount>,
+}
+
+/// One offer's share of a settlement, relative to its earlier fills. An offer without `min_fill` has only one.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+#[value(crate = crate, compact)]
+pub struct Fill {
+    pub offer_id: OfferId,
+    /// What the offer receives from the ledger that it names.
+    pub payout: Amount,
+    /// The part of the offer's `give` that pays for it.
+    pub spent: Amount,
+    /// Whether the offer ends, and the rest of its `give` returns as change. It also ends if there is no rest.
+    pub is_last: Option<bool>,
+}
+
+impl Fill {
+    pub fn new(offer_id: OfferId, payout: impl Into<Amount>, spent: impl Into<Amount>) -> Self {
+        Self { offer_id, payout: payout.into(), spent: spent.into(), is_last: None }
+    }
+
+    pub fn end_offer(self) -> Self {
+        Self { is_last: Some(true), ..self }
+    }
 }
 
 /// A share of a settlement that goes to a purse of the agent's choice.
@@ -162,6 +219,10 @@ pub struct OfferInfo {
     /// A suspended agent decides nothing until the operator resumes it.
     pub is_agent_suspended: Option<bool>,
     pub subject: Option<String>,
+    pub min_fill: Option<u64>,
+    /// The sum of the payouts of an offer with `min_fill`. Its `give` and `want` are what remains.
+    pub received: Option<Amount>,
+    pub group: Option<Group>,
 }
 
 /// Selects the offers that match every field which is present.

@@ -1,8 +1,9 @@
 //! The entries of an escrow's settlement feed.
 
+use alloc::string::String;
 use alloc::vec::Vec;
 
-use crate::{Amount, Decode, Encode, PurseId};
+use crate::{Amount, Decode, Encode, Group, PurseId};
 
 /// One page of a shard's settlements, oldest first.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -38,7 +39,7 @@ pub struct SettledOffer {
     /// The purse that funded the offer.
     pub purse: PurseId,
     pub offer_key: u64,
-    /// The whole offered amount, including `change`.
+    /// What has left the offer's hold in this settlement, including `change`.
     pub give: Amount,
     /// What returned to `purse`.
     pub change: Option<Amount>,
@@ -46,6 +47,10 @@ pub struct SettledOffer {
     /// The purse that the offer named. If that was unusable, the offer's receipt has the purse that was paid instead.
     pub destination: PurseId,
     pub payout: Amount,
+    /// The units or items that the offer still gives, if it has stayed open after this fill.
+    pub remainder_count: Option<u64>,
+    pub subject: Option<String>,
+    pub group: Option<Group>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]

@@ -5,7 +5,7 @@ use alloc::vec::Vec;
 use core::cell::OnceCell;
 use core::ops::Deref;
 
-use kenvat_interface::{Allocation, CloseReason, OfferId, OfferView};
+use kenvat_interface::{Allocation, CloseReason, Fill, OfferId, OfferView};
 
 use crate::local::VatLocal;
 use crate::object::run_method;
@@ -191,4 +191,9 @@ pub fn settle_offers<'a>(
     fees: &'a [Fee],
 ) -> Result<crate::Request<'a, impl Encode, ()>> {
     Ok(get_escrow()?.settle(allocations, fees))
+}
+
+/// As [`settle_offers`], for fills. At least one of them must end its offer.
+pub fn settle_fills<'a>(fills: &'a [Fill], fees: &'a [Fee]) -> Result<crate::Request<'a, impl Encode, ()>> {
+    Ok(get_escrow()?.0.create_request("settle", (crate::NoArguments, fees, fills)))
 }

@@ -36,6 +36,7 @@ mod cleanup;
 mod context;
 mod contract;
 mod forwarder;
+mod groups;
 mod id_epoch;
 mod id_map;
 mod input;

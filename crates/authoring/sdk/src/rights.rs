@@ -4,13 +4,15 @@ use alloc::string::String;
 use alloc::vec::Vec;
 
 pub use kenvat_interface::{
-    AccountUsage, Allocation, Amount, Audit, AuditReport, CloseReason, Deposit, EntryKind, HoldInfo, IdempotencyKey,
-    ItemRange, JournalEntry, JournalPage, LedgerInfo, OfferId, OfferInfo, OfferState, OfferView, Operation, Outcome,
-    OutcomeSearch, PolicyRequest, PurseId, PurseInfo, SettlementId, Statement, Supply, Terms, choose_partition, limits,
+    AccountUsage, Allocation, Amount, Audit, AuditReport, CloseReason, Deposit, EntryKind, Fill, Group, HoldInfo,
+    IdempotencyKey, ItemRange, JournalEntry, JournalPage, LedgerInfo, OfferId, OfferInfo, OfferState, OfferView,
+    Operation, Outcome, OutcomeSearch, PolicyRequest, PurseId, PurseInfo, SettlementId, Statement, Supply, Terms,
+    choose_partition, limits,
 };
 
-pub use crate::agent::{Agent, Offer, propose_settlement, reject_offer, settle_offers, settle_swap};
-pub use crate::sale::fill_offer;
+pub use crate::agent::{Agent, Offer, propose_settlement, reject_offer, settle_fills, settle_offers, settle_swap};
+pub use crate::groups::OfferGroups;
+pub use crate::sale::{StandingOffer, fill_offer, fill_offer_with_payout};
 use crate::{Encode, EncodeAs, Page, Reference, Reply, Request, Result};
 
 pub type Receipt = kenvat_interface::Receipt<PurseRef>;

@@ -4,9 +4,12 @@ use alloc::vec::Vec;
 use core::time::Duration;
 
 use crate::rights::{
-    Agent, Allocation, Amount, CloseReason, Offer, OfferId, Outcome, PurseRef, Terms, propose_settlement,
+    Agent, Allocation, Amount, CloseReason, Fill, IdempotencyKey, Offer, OfferId, Outcome, PurseRef, Terms,
+    propose_settlement, settle_fills,
 };
-use crate::{Call, Exported, Object, Result, Shared, ensure};
+use crate::{
+    Call, Decode, Encode, Exported, Object, Result, Shared, ensure, format_error, get_target_object, retire_object,
+};
 
 /// Bounds the time for which an overloaded escrow holds the seller's goods.
 const COUNTEROFFER_TIMEOUT: Duration = Duration::from_secs(60);
@@ -16,24 +19,96 @@ const COUNTEROFFER_TIMEOUT: Duration = Duration::from_secs(60);
 /// The seller makes an offer too, with the id of `offer` as its key, so the exchange is atomic. After an error nothing
 /// was sold, and `offer` is rejected with the error's text.
 pub async fn fill_offer(offer: Offer, stock: &PurseRef, proceeds: &PurseRef, price: u64) -> Result {
-    let result = make_counteroffer(&offer, stock, proceeds, price).await;
+    let payout = offer.want.clone();
+    fill_offer_with_payout(offer, stock, proceeds, price, payout).await
+}
+
+/// As [`fill_offer`], with a `payout` that exceeds the offer's `want`, or that its `min_fill` permits.
+pub async fn fill_offer_with_payout(
+    offer: Offer,
+    stock: &PurseRef,
+    proceeds: &PurseRef,
+    price: u64,
+    payout: Amount,
+) -> Result {
+    let result = make_counteroffer(&offer, (stock, proceeds), price, payout).await;
     result.inspect_err(|error| offer.reject(error.message()))
 }
 
-async fn make_counteroffer(offer: &Offer, stock: &PurseRef, proceeds: &PurseRef, price: u64) -> Result {
-    let (stock_ledger, price_ledger) = (stock.get_vat(), proceeds.get_vat());
+fn check_purchase(offer: &Offer, stock_ledger: u64, price_ledger: u64, price: u64) -> Result {
     ensure!(offer.want_ledger == stock_ledger, "the destination must be a purse of ledger {stock_ledger}");
     let is_funded = offer.give_ledger == price_ledger && matches!(offer.give, Amount::Units(units) if units >= price);
     ensure!(is_funded, "the price is {price} units of ledger {price_ledger}");
+    Ok(())
+}
 
+async fn make_counteroffer(
+    offer: &Offer,
+    (stock, proceeds): (&PurseRef, &PurseRef),
+    price: u64,
+    payout: Amount,
+) -> Result {
+    check_purchase(offer, stock.get_vat(), proceeds.get_vat(), price)?;
+    let terms = Terms::new(payout.clone(), price).with_timeout(COUNTEROFFER_TIMEOUT);
     let change = Some(Amount::Units(offer.give.count() - price));
-    let agent = Exported::new(CounterofferAgent(Allocation { offer_id: offer.id, payout: offer.want.clone(), change }));
-    let terms = Terms::new(offer.want.clone(), price).with_timeout(COUNTEROFFER_TIMEOUT);
+    let agent = Exported::new(CounterofferAgent(Allocation { offer_id: offer.id, payout, change }));
     let receipt = stock.make_offer(offer.id, &agent, proceeds, &terms).await;
     agent.retire();
     let receipt = receipt?;
     ensure!(receipt.outcome == Outcome::Paid, "the seller's offer was {}", receipt.reason.unwrap_or_default());
     Ok(())
+}
+
+/// The agent's own offer, whose `give` it sells in parts. A sale involves no ledger before its decision, so its result arrives
+/// without a commit. An agent whose price depends on its earlier sales can therefore await each one.
+#[derive(Clone, Encode, Decode)]
+#[value(crate = crate, extensible)]
+pub struct StandingOffer {
+    pub id: OfferId,
+    /// Names the offer in the `cancel_offer` and the `inspect_offer` of its purse.
+    pub offer_key: u64,
+    pub stock_ledger: u64,
+    pub price_ledger: u64,
+}
+
+impl StandingOffer {
+    /// Escrows `terms.give` from `stock`. The terms have the lowest price, and a `min_fill` of 1 by default.
+    ///
+    /// `stock.wait_for_receipt(key)` returns when the offer has been sold out, cancelled or has expired.
+    pub async fn open(key: IdempotencyKey<'_>, stock: &PurseRef, proceeds: &PurseRef, terms: Terms) -> Result<Self> {
+        let (agent, terms) = (Exported::new(StandingAgent), Terms { min_fill: terms.min_fill.or(Some(1)), ..terms });
+        let submitted = stock.submit_offer(key, &agent, proceeds, &terms).await.inspect_err(|_| agent.retire())?;
+        if let Some(receipt) = submitted.receipt {
+            agent.retire();
+            return Err(format_error!("the standing offer was {}", receipt.reason.unwrap_or_default()));
+        }
+        let (offer_key, stock_ledger, price_ledger) = (submitted.offer_key, stock.get_vat(), proceeds.get_vat());
+        let id =
+            stock.inspect_offer(offer_key).await?.and_then(|info| info.id).ok_or("the standing offer has ended")?;
+        Ok(Self { id, offer_key, stock_ledger, price_ledger })
+    }
+
+    /// As [`fill_offer_with_payout`], from this offer. Many sales can be in progress at once.
+    pub async fn fill_offer(&self, offer: Offer, price: u64, payout: Amount) -> Result {
+        let result = async {
+            check_purchase(&offer, self.stock_ledger, self.price_ledger, price)?;
+            let fills = [Fill::new(offer.id, payout.clone(), price).end_offer(), Fill::new(self.id, price, payout)];
+            settle_fills(&fills, &[])?.await
+        };
+        result.await.inspect_err(|error| offer.reject(error.message()))
+    }
+}
+
+/// Accepts a standing offer. The escrow lets any object of the same vat decide it.
+struct StandingAgent;
+
+impl Object for StandingAgent {
+    const METHOD_LISTS: &'static [&'static str] = &[];
+
+    fn dispatch_call(_: &Shared<Self>, _: &mut Call<'_>) -> Result<bool> {
+        retire_object(get_target_object());
+        Ok(true)
+    }
 }
 
 /// Holds the buyer's allocation. No third party has a reference to it, so the only offer that it receives is the seller's.

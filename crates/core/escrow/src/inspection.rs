@@ -92,6 +92,9 @@ impl Operation<'_> {
             account: Some(offer.account.0),
             is_agent_suspended: Some(self.host.get_vat_status(offer.agent.vat)? == VatStatus::Suspended),
             subject: offer.get_subject().map(Into::into),
+            min_fill: offer.get_fills().map(|fills| fills.min_fill),
+            received: offer.get_fills().map(|fills| fills.received.clone()),
+            group: offer.get_group(),
             give: offer.give,
             want: Some(offer.want),
         })

@@ -1,8 +1,9 @@
 //! Opens offers, and refunds them.
 
-use kenvat_interface::{Amount, CloseReason, Decoder, Encode, Error, Handle, OfferId, Terms};
+use kenvat_interface::{Amount, CloseReason, Decoder, Encode, Error, Group, Handle, OfferId, Terms};
 use kenvat_ledger::escrow_messages::FundedOffer;
-use kenvat_ledger::settlement::{HoldId, build_refund, create_opening_notice};
+use kenvat_ledger::offer_extension::OfferExtension;
+use kenvat_ledger::settlement::{HoldId, build_refund, build_remainder_refund, create_opening_notice};
 use kenvat_protocol::abi::{PEER_OBJECT, ROOT_OBJECT};
 use kenvat_protocol::message::{Message, MessageKind, ObjectReference, Reference, ReplyTarget};
 use kenvat_protocol::state::StateError;
@@ -11,7 +12,6 @@ use kenvat_shard_state::outgoing::{Call, NEXT_REFERENCE};
 use kenvat_shard_state::{OFFER_METHOD, truncate_reason};
 
 use crate::arguments::{decode_arguments, resolve_object};
-use crate::extension::Extension;
 use crate::offer::{HoldKey, Offer, Origin, ShardTimes, create_hold_id};
 use crate::operation::{ARCHIVE_FUEL, MethodResult, Operation, get_reply_target};
 use crate::store::StoredOffer;
@@ -33,6 +33,8 @@ struct BorrowedView<'a> {
     deadline_us: u64,
     is_cancellable: bool,
     subject: Option<&'a str>,
+    min_fill: Option<u64>,
+    group: Option<Group>,
 }
 
 impl Offer {
@@ -70,16 +72,8 @@ impl Operation<'_> {
             references: references.map(Reference::Object).into(),
             ..message.clone()
         };
-        let offer = FundedOffer {
-            id,
-            hold,
-            terms,
-            is_delegated: false,
-            has_journal,
-            cut_number: 0,
-            check: None,
-            subject: None,
-        };
+        let offer =
+            FundedOffer { id, hold, terms, is_delegated: false, has_journal, cut_number: 0, check: None, user: None };
         Ok(self.add_offer(&message, offer, origin)?)
     }
 
@@ -91,14 +85,14 @@ impl Operation<'_> {
         offer: FundedOffer,
         origin: Option<(u64, bool)>,
     ) -> Result<(), StateError> {
-        let FundedOffer { id, hold, terms, is_delegated, has_journal, cut_number, check: _, subject } = offer;
-        let subject = subject.as_deref();
+        let FundedOffer { id, hold, terms, is_delegated, has_journal, cut_number, check: _, user } = offer;
         let [Reference::Object(agent), Reference::Object(destination)] = &message.references[..] else {
             return Err(StateError(format!("offer {id} of vat {} lacks its agent or its destination", message.sender)));
         };
         self.escrow.observe_cut(cut_number);
         let (account, origin) = (message.account.0, origin.or(is_delegated.then_some((self.time_us, true))));
-        let Terms { give, want, data, deadline_us, timeout_us, is_cancellable } = terms;
+        let extension = OfferExtension::from_terms(&terms, user);
+        let Terms { give, want, data, deadline_us, timeout_us, is_cancellable, min_fill, group } = terms;
         let timeout_start_us = self.time_us.saturating_add(self.host.get_max_clock_lag_us());
         let timeout_deadline_us = timeout_start_us.saturating_add(timeout_us.unwrap_or(u64::MAX));
         let offer = Offer {
@@ -118,7 +112,7 @@ impl Operation<'_> {
             is_agent_deleted: false,
             has_journal,
             origin: origin.map(|origin| Origin::new(origin, self.get_times())),
-            extension: Extension::from_terms(subject),
+            extension,
         };
         if let Some(reason) = self.prepare_offer(&offer)? {
             self.send_refund(&offer, &reason);
@@ -140,7 +134,9 @@ impl Operation<'_> {
             want: &offer.want,
             deadline_us: offer.deadline_us,
             is_cancellable: is_cancellable != Some(false),
-            subject,
+            subject: offer.get_subject(),
+            min_fill,
+            group,
         };
         let call = Call::new(offer.get_agent_target(), OFFER_METHOD, &(NEXT_REFERENCE, view, &offer.data));
         let call = call.with_object(ObjectReference::new(self.escrow.id, ROOT_OBJECT));
@@ -198,6 +194,11 @@ impl Operation<'_> {
     }
 
     fn send_refund(&mut self, offer: &Offer, reason: &str) {
+        let decided_offer = offer.to_decided_offer();
+        if let Some(fills) = decided_offer.get_past_fills() {
+            let (shard, apply) = build_remainder_refund(&decided_offer, fills, reason);
+            return self.send_apply(shard, apply);
+        }
         self.refund_hold(create_hold_id(offer.hold_vat, offer.hold, offer.id), offer.account, offer.receipt, reason);
     }
 

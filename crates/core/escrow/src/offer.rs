@@ -1,14 +1,13 @@
 //! An open offer and its stored record.
 
-use kenvat_interface::{Amount, Data, OfferId, decode_payload};
+use kenvat_interface::{Amount, Data, Group, OfferId, decode_payload};
 use kenvat_ledger::ids::{self, PurseKey};
+use kenvat_ledger::offer_extension::{Fills, OfferExtension};
 use kenvat_ledger::settlement::{DecidedOffer, HoldId};
-use kenvat_protocol::codec::{DecodeError, Reader, write_varint};
+use kenvat_protocol::codec::{DecodeError, Reader, write_value, write_varint};
 use kenvat_protocol::message::{ObjectReference, ReplyTarget};
 use kenvat_protocol::settlement_feed::decode_amount;
 use kenvat_protocol::{AccountId, VatId};
-
-use crate::extension::Extension;
 
 /// An offer weighs 1 for each started multiple of this many bytes of its record.
 pub const BYTES_PER_WEIGHT: usize = 256;
@@ -21,6 +20,8 @@ const FLAG_IS_AGENT_DELETED: u8 = 1 << 4;
 const FLAG_HAS_JOURNAL: u8 = 1 << 5;
 const FLAG_HAS_ORIGIN: u8 = 1 << 6;
 const FLAG_HAS_TIMEOUT: u8 = 1 << 7;
+/// Precedes the extension, at the position of the offer's `data`. No CBOR value starts with it.
+const EXTENSION_MARKER: u8 = 0xff;
 
 /// A purse id and an offer key, which name a hold within its vat.
 pub type HoldKey = (u64, u64);
@@ -92,7 +93,7 @@ pub struct Offer {
     /// A ledger up to 0.2.0 sends none, and would refuse those of the offers that it pays. The offers of a
     /// ledger service have one only if they are delegated.
     pub origin: Option<Origin>,
-    pub extension: Option<Box<Extension>>,
+    pub extension: Option<Box<OfferExtension>>,
 }
 
 #[inline]
@@ -117,7 +118,17 @@ impl Offer {
 
     #[inline]
     pub fn get_subject(&self) -> Option<&str> {
-        self.extension.as_ref()?.subject.as_deref()
+        self.extension.as_ref()?.get_subject()
+    }
+
+    #[inline]
+    pub fn get_fills(&self) -> Option<&Fills> {
+        self.extension.as_ref()?.get_fills()
+    }
+
+    #[inline]
+    pub fn get_group(&self) -> Option<Group> {
+        self.extension.as_ref()?.get_group()
     }
 
     pub fn is_delegated(&self) -> bool {
@@ -136,6 +147,7 @@ impl Offer {
             destination: &self.destination,
             funding_time_us: self.origin.map(|origin| origin.time_us),
             reply: self.receipt,
+            extension: self.extension.as_deref(),
         }
     }
 
@@ -166,7 +178,7 @@ impl Offer {
         self.origin.inspect(|origin| origin.encode(output));
         encode_amount(&self.give, output);
         encode_amount(&self.want, output);
-        self.extension.iter().for_each(|extension| extension.encode(output));
+        self.extension.iter().for_each(|extension| write_value(output, &(EXTENSION_MARKER, extension)));
         output.extend_from_slice(self.data.as_bytes());
     }
 
@@ -188,7 +200,7 @@ impl Offer {
             origin: has_flag(FLAG_HAS_ORIGIN).then(|| Origin::decode(reader)).transpose()?,
             give: decode_amount(has_flag(FLAG_GIVES_ITEMS), reader)?,
             want: decode_amount(has_flag(FLAG_WANTS_ITEMS), reader)?,
-            extension: Extension::decode(reader)?,
+            extension: decode_extension(reader)?,
             data: decode_payload(reader.remaining(), &mut []).map_err(create_data_error)?,
             is_refusal_sent: has_flag(FLAG_IS_REFUSAL_SENT),
             is_agent_deleted: has_flag(FLAG_IS_AGENT_DELETED),
@@ -199,6 +211,15 @@ impl Offer {
 
 fn read_word(reader: &mut Reader<'_>) -> Result<u64, DecodeError> {
     reader.read_exact(size_of::<u64>())?.try_into().map(u64::from_le_bytes).map_err(|_| DecodeError::Truncated)
+}
+
+#[inline]
+fn decode_extension(reader: &mut Reader<'_>) -> Result<Option<Box<OfferExtension>>, DecodeError> {
+    if reader.remaining().first() != Some(&EXTENSION_MARKER) {
+        return Ok(None);
+    }
+    reader.read_u8()?;
+    reader.read_value().map(Some)
 }
 
 fn decode_reply_target(reader: &mut Reader<'_>) -> Result<ReplyTarget, DecodeError> {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use kenvat_interface::limits::{MAX_ITEM_COUNT, MAX_SETTLEMENT_ENTRY_COUNT};
-use kenvat_interface::{Allocation, Amount, Fee, OfferId, format_error};
+use kenvat_interface::{Allocation, Amount, Fee, Fill, OfferId, format_error};
 use kenvat_ledger::ids::is_purse_object;
 use kenvat_ledger::settlement::{FeeShare, OfferShare, build_settlement};
 use kenvat_protocol::VatId;
@@ -13,6 +13,8 @@ use kenvat_protocol::state::StateError;
 use kenvat_shard_state::outgoing::Call;
 
 use crate::arguments::{decode_arguments, resolve_object};
+use crate::fills::{FillEffect, PartialFill, check_fill, resolve_fill};
+use crate::groups::check_groups;
 use crate::offer::Offer;
 use crate::operation::{Failure, MethodResult, Operation, get_reply_target, require};
 use crate::store::StoredOffer;
@@ -54,23 +56,31 @@ impl Balance {
 /// A settlement that has passed every check.
 #[derive(Default)]
 pub struct Settlement {
-    /// One for each allocation.
+    /// The offers that end, one for each allocation.
     pub offers: Vec<StoredOffer>,
+    partial_fills: Vec<PartialFill>,
     /// Each with its destination.
     pub fees: Vec<(ObjectReference, Amount)>,
     /// By the attested id of the ledger.
     balances: BTreeMap<VatId, Balance>,
+    given_item_count: usize,
+    /// Of the original `want` of the offers with `min_fill`, all of which each fill reads.
+    wanted_item_count: usize,
 }
 
 #[cold]
-fn create_offer_error(offer_id: OfferId, cause: &str) -> Failure {
+pub fn create_offer_error(offer_id: OfferId, cause: &str) -> Failure {
     format_error!(InvalidArgument, "offer {offer_id} {cause}").into()
 }
 
+/// Succeeds if `offer` may end with `payout` from `ledger`, and pay `spent_count` for it.
 #[inline]
-fn check_payout(offer: &Offer, ledger: VatId, payout: &Amount) -> MethodResult {
-    let is_satisfied = ledger == offer.get_want_ledger() && payout.covers(&offer.want);
-    if is_satisfied { Ok(()) } else { Err(create_offer_error(offer.id, "would not receive what it wants")) }
+fn check_payout(offer: &Offer, (ledger, payout): (VatId, &Amount), spent_count: u64) -> MethodResult {
+    match offer.get_fills() {
+        None if ledger == offer.get_want_ledger() && payout.covers(&offer.want) => Ok(()),
+        Some(fills) if ledger == offer.get_want_ledger() => check_fill(offer, fills, (payout, spent_count), true),
+        _ => Err(create_offer_error(offer.id, "would not receive what it wants")),
+    }
 }
 
 impl Operation<'_> {
@@ -102,6 +112,7 @@ impl Operation<'_> {
                 payout: &payer.offer.give,
                 change: None,
                 payer_index: Some(payer_index),
+                remainder_count: None,
             });
             self.send_settlement(message, &shares, &[]);
         } else {
@@ -121,8 +132,9 @@ impl Operation<'_> {
     ) -> MethodResult<(StoredOffer, StoredOffer)> {
         require!(left_id != right_id, InvalidArgument, "a swap needs two different offers");
         let (left, right) = (self.get_decidable_offer(left_id, agent)?, self.get_decidable_offer(right_id, agent)?);
-        check_payout(&left.offer, right.offer.get_give_ledger(), &right.offer.give)?;
-        check_payout(&right.offer, left.offer.get_give_ledger(), &left.offer.give)?;
+        check_payout(&left.offer, (right.offer.get_give_ledger(), &right.offer.give), left.offer.give.count())?;
+        check_payout(&right.offer, (left.offer.get_give_ledger(), &left.offer.give), right.offer.give.count())?;
+        check_groups([&left.offer, &right.offer].into_iter())?;
         Ok((left, right))
     }
 
@@ -141,26 +153,30 @@ impl Operation<'_> {
     }
 
     pub fn settle_offers(&mut self, message: &Message) -> MethodResult {
-        decode_arguments!(message, "settle", allocations: Vec<Allocation>, fees: Vec<Fee>);
-        let settlement = match self.check_settlement(message, &allocations, &fees) {
+        decode_arguments!(message, "settle", allocations: Vec<Allocation>, fees: Vec<Fee>, fills: Option<Vec<Fill>>);
+        let (mut allocations, fills) = (allocations, fills.unwrap_or_default());
+        let allocation_count = allocations.len();
+        let settlement = match self.check_settlement(message, &mut allocations, &fills, &fees) {
             Ok(settlement) => settlement,
             Err(failure) => {
+                let offer_ids = allocations[..allocation_count].iter().map(|allocation| allocation.offer_id);
                 return self.refuse_settlement(
                     message,
-                    allocations.iter().map(|allocation| allocation.offer_id),
+                    offer_ids.chain(fills.iter().map(|fill| fill.offer_id)),
                     failure,
                 );
             }
         };
         settlement.offers.iter().for_each(|stored| self.remove_offer(stored));
         if self.escrow.is_ledger_native {
-            let shares =
-                Vec::from_iter(settlement.offers.iter().zip(&allocations).map(|(stored, allocation)| OfferShare {
-                    offer: stored.offer.to_decided_offer(),
-                    payout: &allocation.payout,
-                    change: allocation.change.as_ref(),
-                    payer_index: None,
-                }));
+            let shares = settlement.offers.iter().zip(&allocations).map(|(stored, allocation)| OfferShare {
+                offer: stored.offer.to_decided_offer(),
+                payout: &allocation.payout,
+                change: allocation.change.as_ref(),
+                payer_index: None,
+                remainder_count: None,
+            });
+            let shares = Vec::from_iter(shares.chain(settlement.partial_fills.iter().map(PartialFill::to_share)));
             let (account, is_delegated) = (message.account, is_delegated_session_id(message.sender.0));
             let fees = settlement.fees.iter().map(|(destination, amount)| FeeShare {
                 destination,
@@ -172,31 +188,49 @@ impl Operation<'_> {
         } else {
             self.send_distributions(message, &settlement, &allocations);
         }
+        settlement.partial_fills.into_iter().for_each(|fill| self.record_fill(fill));
         self.send_result(message, &());
         Ok(())
     }
 
+    /// Appends an allocation for each of `fills` that ends its offer.
     fn check_settlement(
         &mut self,
         message: &Message,
-        allocations: &[Allocation],
+        allocations: &mut Vec<Allocation>,
+        fills: &[Fill],
         fees: &[Fee],
     ) -> MethodResult<Settlement> {
-        let (offer_count, fee_count, limit) = (allocations.len(), fees.len(), MAX_SETTLEMENT_ENTRY_COUNT);
+        let (offer_count, fee_count, limit) = (allocations.len() + fills.len(), fees.len(), MAX_SETTLEMENT_ENTRY_COUNT);
         require!(
             offer_count <= limit && fee_count <= limit,
             LimitExceeded,
             "a settlement of {offer_count} offers and {fee_count} fees exceeds the limit of {limit} of each"
         );
-        let (mut settlement, mut item_count) = (Settlement::default(), 0);
-        for allocation @ Allocation { offer_id, .. } in allocations {
-            let is_first = settlement.offers.iter().all(|earlier| earlier.offer.id != *offer_id);
-            require!(is_first, InvalidArgument, "offer {offer_id} is listed twice");
-            let stored = self.get_decidable_offer(*offer_id, message.sender)?;
-            item_count += stored.offer.give.items().len();
+        let mut settlement = Settlement::default();
+        for allocation in &*allocations {
+            let stored = self.get_decidable_offer(allocation.offer_id, message.sender)?;
+            settlement.admit_offer(&stored.offer)?;
             settlement.add_allocation(stored, allocation)?;
-            require!(item_count <= MAX_ITEM_COUNT, LimitExceeded, "a settlement is limited to {MAX_ITEM_COUNT} items");
         }
+        for fill in fills {
+            let stored = self.get_decidable_offer(fill.offer_id, message.sender)?;
+            settlement.admit_offer(&stored.offer)?;
+            match resolve_fill(stored, fill)? {
+                FillEffect::Last(stored, allocation) => {
+                    settlement.add_allocation(stored, &allocation)?;
+                    allocations.push(allocation);
+                }
+                FillEffect::Partial(fill) => settlement.add_partial_fill(fill),
+            }
+        }
+        // Each settlement thus uses up an admitted offer, which bounds the messages that an agent can cause.
+        require!(
+            fills.is_empty() || !allocations.is_empty(),
+            InvalidArgument,
+            "a settlement must end at least one offer"
+        );
+        check_groups(settlement.offers.iter().map(|stored| &stored.offer))?;
         for Fee { destination, amount } in fees {
             // Only attested ledgers have a balance, so this also refuses a fake purse.
             let destination = resolve_object(message, *destination)?;
@@ -249,10 +283,35 @@ impl Operation<'_> {
 }
 
 impl Settlement {
+    /// Succeeds if the settlement does not have `offer` yet, and has room for its items.
+    fn admit_offer(&mut self, offer: &Offer) -> MethodResult {
+        let mut offers = self.offers.iter().chain(self.partial_fills.iter().map(|fill| &fill.stored));
+        require!(
+            offers.all(|earlier| earlier.offer.id != offer.id),
+            InvalidArgument,
+            "offer {} is listed twice",
+            offer.id
+        );
+        self.given_item_count += offer.give.items().len();
+        self.wanted_item_count +=
+            offer.get_fills().map_or(0, |fills| offer.want.items().len() + fills.received.items().len());
+        let item_count = self.given_item_count.max(self.wanted_item_count);
+        require!(item_count <= MAX_ITEM_COUNT, LimitExceeded, "a settlement is limited to {MAX_ITEM_COUNT} items");
+        Ok(())
+    }
+
+    fn add_partial_fill(&mut self, fill: PartialFill) {
+        let offer = &fill.stored.offer;
+        self.balances.entry(offer.get_give_ledger()).or_default().given.add_amount(&fill.spent);
+        self.balances.entry(offer.get_want_ledger()).or_default().allocated.add_amount(&fill.payout);
+        self.partial_fills.push(fill);
+    }
+
     /// Checks one offer's share, and adds it to the balances of its two ledgers.
     fn add_allocation(&mut self, stored: StoredOffer, Allocation { payout, change, .. }: &Allocation) -> MethodResult {
         let offer = &stored.offer;
-        check_payout(offer, offer.get_want_ledger(), payout)?;
+        let spent_count = offer.give.count().saturating_sub(change.as_ref().map_or(0, Amount::count));
+        check_payout(offer, (offer.get_want_ledger(), payout), spent_count)?;
         let is_covered = change.as_ref().is_none_or(|change| offer.give.covers(change));
         require!(is_covered, InvalidArgument, "the change of offer {} exceeds what it gives", offer.id);
         let balance = self.balances.entry(offer.get_give_ledger()).or_default();

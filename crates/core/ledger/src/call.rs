@@ -6,7 +6,7 @@ use kenvat_protocol::{ShardId, VatId};
 use serde::{Deserialize, Serialize};
 
 use crate::destination_check::DestinationCheck;
-use crate::encoding::{AmountEncoding, EncodedRefusal, TermsEncoding};
+use crate::encoding::{AmountEncoding, EncodedRefusal, terms_encoding};
 use crate::ids::{Facet, LedgerObject, Owner, PurseKey, PurseObject, locate_recovery_page};
 
 /// An upper bound of the encoded size of a call without items, text or data.
@@ -139,7 +139,7 @@ pub struct Offer {
     pub name: OfferName,
     pub agent: ObjectReference,
     pub destination: ObjectReference,
-    #[serde(with = "TermsEncoding")]
+    #[serde(with = "terms_encoding")]
     pub terms: Terms,
     pub destination_check: DestinationCheck,
 }

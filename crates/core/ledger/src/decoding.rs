@@ -12,6 +12,7 @@ use smallvec::SmallVec;
 use crate::call::{Key, Method, Offer, OfferName, Placement, Query, Setting, Transfer, TransferKind, Withdrawal};
 use crate::destination_check::DestinationCheck;
 use crate::ids::{Facet, LedgerObject, PurseObject, is_purse_object, locate_object};
+use crate::offer_extension::check_settlement_rule;
 
 const PURSE_METHODS: &str = "get_id, get_ledger, get_balance, list_items, list_holds, inspect_offer, transfer, deposit, \
     withdraw, make_offer, cancel_offer, get_deposit_facet, get_read_only_facet, create_spending_facet, \
@@ -408,7 +409,7 @@ impl<'a> CallDecoder<'a> {
             InvalidArgument,
             "`terms` needs a `timeout_us` or a `deadline_us` that is at most {MAX_TIMEOUT_US} microseconds away"
         );
-        Ok(())
+        check_settlement_rule(terms)
     }
 
     fn get_placement(&self, partition: Option<Partition>) -> Result<Placement> {

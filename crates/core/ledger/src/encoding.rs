@@ -1,6 +1,6 @@
 //! `serde` encodings of the types of other crates that the service stores or sends to its peers.
 
-use kenvat_interface::{Amount, Data, ItemRange, Supply, Terms};
+use kenvat_interface::{Amount, Group, ItemRange, Supply};
 use kenvat_protocol::Status;
 use kenvat_protocol::codec::encode_value;
 use kenvat_protocol::message::Payload;
@@ -29,29 +29,75 @@ pub enum SupplyEncoding {
 }
 
 #[derive(Serialize, Deserialize)]
-#[serde(remote = "Terms")]
-pub struct TermsEncoding {
-    #[serde(with = "AmountEncoding")]
-    give: Amount,
-    #[serde(with = "AmountEncoding")]
-    want: Amount,
-    #[serde(with = "data_encoding")]
-    data: Data,
-    deadline_us: Option<u64>,
-    timeout_us: Option<u64>,
-    is_cancellable: Option<bool>,
+#[serde(remote = "Group")]
+pub struct GroupEncoding {
+    id: u64,
+    size: u32,
 }
 
-mod data_encoding {
-    use kenvat_interface::{Data, decode_payload};
-    use serde::{Deserialize, Deserializer, Serializer, de};
+/// The rare fields share one byte with `is_cancellable`.
+pub mod terms_encoding {
+    use std::borrow::Cow;
 
-    pub fn serialize<S: Serializer>(data: &Data, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.serialize_bytes(data.as_bytes())
+    use kenvat_interface::{Amount, Group, Terms, decode_payload};
+    use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+
+    use super::AmountEncoding;
+
+    #[derive(Serialize, Deserialize)]
+    struct StoredAmount<'a>(
+        #[serde(serialize_with = "AmountEncoding::serialize", deserialize_with = "deserialize_amount")] Cow<'a, Amount>,
+    );
+
+    #[derive(Serialize, Deserialize)]
+    enum Options {
+        Default,
+        Other { is_cancellable: Option<bool>, min_fill: Option<u64>, group: Option<(u64, u32)> },
     }
 
-    pub fn deserialize<'a, D: Deserializer<'a>>(deserializer: D) -> Result<Data, D::Error> {
-        decode_payload(<&[u8]>::deserialize(deserializer)?, &mut []).map_err(de::Error::custom)
+    #[derive(Serialize, Deserialize)]
+    struct StoredTerms<'a> {
+        give: StoredAmount<'a>,
+        want: StoredAmount<'a>,
+        #[serde(serialize_with = "serialize_bytes")]
+        data: &'a [u8],
+        deadline_us: Option<u64>,
+        timeout_us: Option<u64>,
+        options: Options,
+    }
+
+    fn serialize_bytes<S: Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(bytes)
+    }
+
+    fn deserialize_amount<'a, 'b, D: Deserializer<'a>>(deserializer: D) -> Result<Cow<'b, Amount>, D::Error> {
+        AmountEncoding::deserialize(deserializer).map(Cow::Owned)
+    }
+
+    #[inline]
+    pub fn serialize<S: Serializer>(terms: &Terms, serializer: S) -> Result<S::Ok, S::Error> {
+        let Terms { ref give, ref want, ref data, deadline_us, timeout_us, is_cancellable, min_fill, group } = *terms;
+        let options = match (is_cancellable, min_fill, group) {
+            (None, None, None) => Options::Default,
+            _ => Options::Other { is_cancellable, min_fill, group: group.map(|group| (group.id, group.size)) },
+        };
+        let [give, want] = [give, want].map(|amount| StoredAmount(Cow::Borrowed(amount)));
+        StoredTerms { give, want, data: data.as_bytes(), deadline_us, timeout_us, options }.serialize(serializer)
+    }
+
+    #[inline]
+    pub fn deserialize<'a, D: Deserializer<'a>>(deserializer: D) -> Result<Terms, D::Error> {
+        let StoredTerms { give, want, data, deadline_us, timeout_us, options } =
+            Deserialize::deserialize(deserializer)?;
+        let (is_cancellable, min_fill, group) = match options {
+            Options::Default => (None, None, None),
+            Options::Other { is_cancellable, min_fill, group } => {
+                (is_cancellable, min_fill, group.map(|(id, size)| Group { id, size }))
+            }
+        };
+        let (give, want) = (give.0.into_owned(), want.0.into_owned());
+        let data = decode_payload(data, &mut []).map_err(de::Error::custom)?;
+        Ok(Terms { give, want, data, deadline_us, timeout_us, is_cancellable, min_fill, group })
     }
 }
 

@@ -7,10 +7,12 @@ use kenvat_protocol::{AccountId, ShardId, VatId};
 use serde::{Deserialize, Serialize};
 
 use crate::destination_check::CheckId;
-use crate::encoding::{TermsEncoding, encode_peer_payload};
+use crate::encoding::{encode_peer_payload, terms_encoding};
 use crate::ids::get_escrow_vat;
+use crate::offer_extension::User;
 
 #[derive(Debug, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "the large variant is the frequent one")]
 pub enum EscrowMessage {
     /// From the vat of the offer's source, with the right to send its receipt. The references are its agent and its destination.
     Add(FundedOffer),
@@ -25,7 +27,7 @@ pub struct FundedOffer {
     pub id: OfferId,
     /// The source and the offer key.
     pub hold: (PurseId, u64),
-    #[serde(with = "TermsEncoding")]
+    #[serde(with = "terms_encoding")]
     pub terms: Terms,
     /// Whether a token for less than the whole account has made the offer.
     pub is_delegated: bool,
@@ -34,8 +36,7 @@ pub struct FundedOffer {
     pub cut_number: u64,
     /// The offer must not open before the report of this check.
     pub check: Option<CheckId>,
-    /// The user for whom the offer is made.
-    pub subject: Option<String>,
+    pub user: Option<User>,
 }
 
 impl EscrowMessage {

@@ -24,6 +24,7 @@ pub mod journal;
 pub mod lanes;
 pub mod messages;
 mod methods;
+pub mod offer_extension;
 mod operation;
 mod payouts;
 mod policy;

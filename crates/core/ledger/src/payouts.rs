@@ -76,6 +76,9 @@ impl Operation<'_> {
                     let change = receipt.as_ref().map_or(&Amount::Units(0), |receipt| &receipt.change);
                     hold.amount.covers(change) && hold.amount.count() - change.count() == *paid_count
                 }
+                ReleaseOutcome::Filled { spent, remainder_count } => {
+                    hold.amount.covers(spent) && hold.amount.count() - spent.count() == *remainder_count
+                }
             };
             hold.escrow == escrow && hold.offer_id == id.offer_id && !hold.is_released && is_accounted
         };
@@ -103,6 +106,8 @@ impl Operation<'_> {
                 let Some(hold) = self.service.store.find_hold(id.key, self.host)?.filter(is_releasable) else {
                     return Ok(false);
                 };
+                let details =
+                    Details { memo: receipt.as_ref().and_then(|receipt| receipt.reason.as_deref()), ..details };
                 if !awaits_payee {
                     self.record_release(&hold, details)?;
                 }
@@ -110,6 +115,14 @@ impl Operation<'_> {
                     self.return_to_source(&hold, EntryKind::Change, &receipt.change, details)?;
                 }
                 self.start_settling(hold, settlement, *awaits_payee, receipt.as_deref().cloned())?;
+            }
+            ReleaseOutcome::Filled { spent, .. } => {
+                let Some(hold) = self.service.store.remove_hold_if(id.key, is_releasable, self.host)? else {
+                    return Ok(false);
+                };
+                let settings = self.get_settings(id.key.purse.ledger())?;
+                self.record_entry(&settings, EntryKind::Release, id.key.purse, spent, details)?;
+                self.store_remainder(hold, spent, settlement)?;
             }
         }
         Ok(true)
@@ -250,6 +263,7 @@ impl Operation<'_> {
         let (method, reply) = match outcome {
             ReleaseOutcome::Refunded { reply, .. } => ("refund", *reply),
             ReleaseOutcome::Paid { receipt, .. } => ("release", receipt.as_ref().and_then(|receipt| receipt.reply)),
+            ReleaseOutcome::Filled { .. } => ("fill", None),
         };
         let HoldKey { purse, offer_key } = hold.key;
         self.report_orphan(

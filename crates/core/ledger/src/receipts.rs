@@ -1,6 +1,6 @@
 //! Sends each receipt once, after every purse that it mentions was credited.
 //!
-//! The receipt of an offer with change, with a key, or with a fee on a third shard leaves from the shard of its hold. Each shard
+//! The receipt of an offer with change, a key, several fills or a fee on a third shard leaves from the shard of its hold. Each shard
 //! that credits a part of it sends a [`Notice`] there. A notice can precede the release, so the hold counts both, and stays until
 //! nothing is missing. Every other receipt leaves from the shard of its payout.
 
@@ -56,14 +56,14 @@ pub struct PaidOffer {
     pub settlement: Option<SettlementId>,
 }
 
-/// The [`Hold::extension`] of a hold whose offer is paid.
+/// The [`Hold::extension`] of a hold whose offer is paid in whole or in part.
 #[derive(Default, Serialize, Deserialize)]
 struct Settling {
     /// The next three fields come with the release. The last two are cleared once they are done.
     settlement: Option<SettlementId>,
     receipt: Option<AwaitedReceipt>,
     awaits_payee: bool,
-    notice_count: u32,
+    notice_count: u64,
     payout_result: PayoutResult,
     payee: Option<Option<PurseId>>,
 }
@@ -127,10 +127,10 @@ impl Operation<'_> {
         let Some(hold) = hold.filter(|hold| hold.offer_id == id.offer_id) else { return Ok(()) };
         let mut settling = Settling::from_hold(&hold)?;
         match notice {
+            Notice::Fee | Notice::Payout(PayoutResult::Named) => settling.notice_count += 1,
             Notice::Payout(result) => {
                 (settling.payout_result, settling.notice_count) = (result, settling.notice_count + 1)
             }
-            Notice::Fee => settling.notice_count += 1,
             Notice::Payee(purse) => settling.payee = Some(purse),
         }
         self.advance_settling(hold, settling)
@@ -144,8 +144,20 @@ impl Operation<'_> {
         awaits_payee: bool,
         receipt: Option<AwaitedReceipt>,
     ) -> Result<(), StateError> {
-        let settling = Settling { settlement, receipt, awaits_payee, ..Settling::from_hold(&hold)? };
+        let settling = Settling::from_hold(&hold)?;
+        let settling = Settling { settlement: settlement.or(settling.settlement), receipt, awaits_payee, ..settling };
         self.advance_settling(Hold { is_released: true, ..hold }, settling)
+    }
+
+    /// Stores what a fill has left of a hold that is not in the store.
+    pub fn store_remainder(
+        &mut self,
+        hold: Hold,
+        spent: &Amount,
+        settlement: Option<SettlementId>,
+    ) -> Result<(), StateError> {
+        let extension = encode_value(&Settling { settlement, ..Settling::from_hold(&hold)? });
+        self.service.store.insert_hold(Hold { amount: hold.amount.saturating_sub(spent), extension, ..hold }, self.host)
     }
 
     fn advance_settling(&mut self, hold: Hold, mut settling: Settling) -> Result<(), StateError> {
@@ -165,9 +177,10 @@ impl Operation<'_> {
                 self.host,
             )?;
         }
-        let Some(AwaitedReceipt { reply, payout, change, .. }) = receipt else { return Ok(()) };
+        let Some(AwaitedReceipt { reply, payout, change, reason, .. }) = receipt else { return Ok(()) };
         let change = Some(change).filter(|change| !change.is_empty());
-        let receipt = create_paid_receipt(payout, change, settling.payout_result, settling.settlement);
+        let mut receipt = create_paid_receipt(payout, change, settling.payout_result, settling.settlement);
+        receipt.reason = [reason, receipt.reason].into_iter().flatten().reduce(|first, second| first + "; " + &second);
         self.deliver_receipt((hold.key, hold.owner.account), reply, receipt)
     }
 

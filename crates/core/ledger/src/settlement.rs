@@ -12,6 +12,7 @@ use smallvec::SmallVec;
 use crate::encoding::AmountEncoding;
 use crate::ids::{HoldKey, is_local_purse, locate_object};
 use crate::messages::{Envelope, PeerMessage};
+use crate::offer_extension::{Fills, OfferExtension};
 
 /// An offer as its escrow has recorded it.
 #[derive(Clone, Copy, Debug)]
@@ -28,6 +29,7 @@ pub struct DecidedOffer<'a> {
     pub funding_time_us: Option<u64>,
     /// The right to reply that came with `add`.
     pub reply: Option<ReplyTarget>,
+    pub extension: Option<&'a OfferExtension>,
 }
 
 /// One offer's part of a settlement.
@@ -38,6 +40,8 @@ pub struct OfferShare<'a> {
     pub change: Option<&'a Amount>,
     /// In a swap, the index of the share whose whole hold is `payout`.
     pub payer_index: Option<usize>,
+    /// The units or items that stay in the hold, if the offer stays open. `offer.give` is then the part that it spends.
+    pub remainder_count: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -89,6 +93,13 @@ pub enum ReleaseOutcome {
         /// Absent if there is no change, and the payout's shard sends the receipt.
         receipt: Option<Box<AwaitedReceipt>>,
     },
+    /// Other purses get a part of the hold, and the offer stays open.
+    Filled {
+        #[serde(with = "AmountEncoding")]
+        spent: Amount,
+        /// It decreases with each fill, so a repeated one matches no hold.
+        remainder_count: u64,
+    },
 }
 
 /// A receipt that the hold's shard sends, once it has `notice_count` notices of credits.
@@ -100,8 +111,10 @@ pub struct AwaitedReceipt {
     /// Empty if there is none.
     #[serde(with = "AmountEncoding")]
     pub change: Amount,
-    /// One for the payout, and one for each shard with a fee that must precede the receipt.
-    pub notice_count: u32,
+    /// One for each payout, and one for each shard with a fee that must precede the receipt.
+    pub notice_count: u64,
+    /// Why `change` has returned, if the offer has ended without a settlement after a fill.
+    pub reason: Option<String>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -151,6 +164,12 @@ impl DecidedOffer<'_> {
         HoldId { key: self.hold, offer_id: self.id }
     }
 
+    /// Returns nothing before the first fill.
+    #[inline]
+    pub fn get_past_fills(&self) -> Option<&Fills> {
+        self.extension?.get_fills().filter(|fills| fills.fill_count > 0)
+    }
+
     /// The right to reply of a keyed offer leads to the key, which is on the hold's shard.
     fn is_keyed(&self) -> bool {
         self.reply.is_some_and(|reply| reply.vat.role() == Some(Role::Ledger))
@@ -180,9 +199,12 @@ impl Apply {
     /// Calls `visit` with each ledger and each amount by which the message changes the sum of its purses and holds.
     pub fn visit_unit_effects(&self, mut visit: impl FnMut(VatId, i128)) {
         for Release { hold, outcome } in &self.releases {
-            if let ReleaseOutcome::Paid { paid_count, .. } = outcome {
-                visit(hold.key.purse.ledger(), -i128::from(*paid_count));
-            }
+            let paid_count = match outcome {
+                ReleaseOutcome::Paid { paid_count, .. } => *paid_count,
+                ReleaseOutcome::Filled { spent, .. } => spent.count(),
+                ReleaseOutcome::Refunded { .. } => continue,
+            };
+            visit(hold.key.purse.ledger(), -i128::from(paid_count));
         }
         for credit in &self.credits {
             visit(credit.destination.vat.get_ledger_vat(), credit.amount.count().into());
@@ -197,6 +219,21 @@ pub fn build_refund(hold: HoldId, account: AccountId, reply: Option<ReplyTarget>
     (hold.key.purse.shard(), apply)
 }
 
+/// As [`build_refund`], for an offer that has had `fills`. Its receipt is that of a paid offer, with the rest as change.
+pub fn build_remainder_refund(offer: &DecidedOffer<'_>, fills: &Fills, reason: &str) -> (ShardId, Apply) {
+    let receipt = AwaitedReceipt {
+        reply: offer.reply,
+        payout: fills.received.clone(),
+        change: offer.give.clone(),
+        notice_count: fills.fill_count,
+        reason: Some(reason.into()),
+    };
+    let outcome = ReleaseOutcome::Paid { paid_count: 0, awaits_payee: false, receipt: Some(Box::new(receipt)) };
+    let mut apply = Apply::new(None, offer.account);
+    apply.releases.push(Release { hold: offer.get_hold_id(), outcome });
+    (offer.hold.purse.shard(), apply)
+}
+
 /// Returns the message that tells the shard of an accepted offer's hold that the offer is open, if it is a keyed one.
 pub fn create_opening_notice(offer: &DecidedOffer<'_>, escrow: VatId, cut_number: u64) -> Option<Message> {
     let message = PeerMessage::OfferOpened(offer.reply.filter(|_| offer.is_keyed())?);
@@ -207,7 +244,8 @@ pub fn create_opening_notice(offer: &DecidedOffer<'_>, escrow: VatId, cut_number
 ///
 /// # Panics
 ///
-/// If the payouts, change and fees of a ledger do not add up to what the offers give. The escrow has checked that.
+/// If the payouts, change and fees of a ledger do not add up to what the offers give, or if one amount cannot hold the payouts
+/// of an offer. The escrow has checked that.
 pub fn build_settlement(
     escrow_shard: ShardId,
     number: u64,
@@ -215,14 +253,17 @@ pub fn build_settlement(
     fees: &[FeeShare<'_>],
 ) -> ShardMessages {
     let (mut messages, mut fee_notice_counts) =
-        (ShardMessages::new(), SmallVec::<[u32; 2]>::from_elem(0, shares.len()));
+        (ShardMessages::new(), SmallVec::<[u64; 2]>::from_elem(0, shares.len()));
     let locate_fee = |fee: &FeeShare<'_>| (fee.destination.vat.get_ledger_vat(), locate_object(fee.destination));
     for (index, fee) in fees.iter().enumerate() {
         let ((ledger, shard), mut holds) = (locate_fee(fee), Vec::new());
         // The escrow's shard credits its fees in the batch of the decision, and the payout's shard before the payout.
         if shard != escrow_shard && fees[index + 1..].iter().all(|later| locate_fee(later) != (ledger, shard)) {
-            for (OfferShare { offer, .. }, notice_count) in shares.iter().zip(&mut fee_notice_counts) {
-                if offer.destination.vat.get_ledger_vat() == ledger && locate_object(offer.destination) != shard {
+            for (OfferShare { offer, remainder_count, .. }, notice_count) in shares.iter().zip(&mut fee_notice_counts) {
+                if remainder_count.is_none()
+                    && offer.destination.vat.get_ledger_vat() == ledger
+                    && locate_object(offer.destination) != shard
+                {
                     holds.push(offer.get_hold_id());
                     *notice_count += 1;
                 }
@@ -254,18 +295,32 @@ fn open_message(messages: &mut ShardMessages, shard: ShardId, number: u64, accou
 fn add_share(
     messages: &mut ShardMessages,
     number: u64,
-    &OfferShare { ref offer, payout, change, .. }: &OfferShare<'_>,
+    &OfferShare { ref offer, payout, change, remainder_count, .. }: &OfferShare<'_>,
     payer: Option<&DecidedOffer<'_>>,
-    fee_notice_count: u32,
+    fee_notice_count: u64,
 ) {
     let (hold, change) = (offer.get_hold_id(), change.filter(|change| !change.is_empty()));
-    let is_direct = change.is_none() && fee_notice_count == 0 && !offer.is_keyed();
-    let receipt = (!is_direct).then(|| {
-        let (payout, change) = (payout.clone(), change.cloned().unwrap_or(Amount::Units(0)));
-        Box::new(AwaitedReceipt { reply: offer.reply, payout, change, notice_count: 1 + fee_notice_count })
-    });
-    let paid_count = offer.give.count() - change.map_or(0, Amount::count);
-    let outcome = ReleaseOutcome::Paid { paid_count, awaits_payee: offer.has_journal && payer.is_some(), receipt };
+    let past_fills = offer.get_past_fills();
+    let is_whole = change.is_none() && past_fills.is_none() && remainder_count.is_none();
+    let is_direct = is_whole && fee_notice_count == 0 && !offer.is_keyed();
+    let create_receipt = || {
+        let total = past_fills.map_or_else(|| Some(payout.clone()), |fills| fills.received.checked_add(payout));
+        Box::new(AwaitedReceipt {
+            reply: offer.reply,
+            payout: total.expect("the escrow has checked the sum of the offer's payouts"),
+            change: change.cloned().unwrap_or(Amount::Units(0)),
+            notice_count: 1 + fee_notice_count + past_fills.map_or(0, |fills| fills.fill_count),
+            reason: None,
+        })
+    };
+    let outcome = match remainder_count {
+        Some(remainder_count) => ReleaseOutcome::Filled { spent: offer.give.clone(), remainder_count },
+        None => ReleaseOutcome::Paid {
+            paid_count: offer.give.count() - change.map_or(0, Amount::count),
+            awaits_payee: offer.has_journal && payer.is_some(),
+            receipt: (!is_direct).then(create_receipt),
+        },
+    };
     let (hold_shard, payout_shard) = (offer.hold.purse.shard(), locate_object(offer.destination));
     let releases = &mut open_message(messages, hold_shard, number, offer.account).releases;
     let release_index = (hold_shard == payout_shard).then_some(releases.len() as u8);

@@ -4,7 +4,7 @@
 //! writes what this module decodes.
 
 use bytes::{Buf, Bytes};
-use kenvat_interface::{Amount, SettledFee, SettledOffer, SettlementEntry};
+use kenvat_interface::{Amount, Group, SettledFee, SettledOffer, SettlementEntry};
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{DecodeError, Reader};
@@ -19,6 +19,11 @@ const _: () = assert!(kenvat_interface::limits::MAX_SETTLEMENT_ENTRY_COUNT < SWA
 pub const FLAG_GIVES_ITEMS: u8 = 1;
 pub const FLAG_RECEIVES_ITEMS: u8 = 1 << 1;
 pub const FLAG_HAS_CHANGE: u8 = 1 << 2;
+/// The offer ends with its [`OfferDetails`].
+pub const FLAG_HAS_DETAILS: u8 = 1 << 3;
+
+/// The `remainder_count`, the `subject` and the `group` of a [`SettledOffer`].
+pub type OfferDetails<'a> = (Option<u64>, Option<&'a str>, Option<(u64, u32)>);
 
 /// The next settlement that a reader expects from one shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -110,7 +115,7 @@ fn decode_entry(number: u64, time_us: u64, reader: &mut Reader<'_>) -> Result<Se
 fn decode_offer(is_swap: bool, reader: &mut Reader<'_>) -> Result<SettledOffer, DecodeError> {
     let flags = reader.read_u8()?;
     let gives_items = flags & FLAG_GIVES_ITEMS != 0;
-    Ok(SettledOffer {
+    let mut offer = SettledOffer {
         account: reader.read_varint()?,
         give_ledger: reader.read_varint()?,
         purse: reader.read_varint()?,
@@ -120,7 +125,16 @@ fn decode_offer(is_swap: bool, reader: &mut Reader<'_>) -> Result<SettledOffer, 
         payout_ledger: if is_swap { 0 } else { reader.read_varint()? },
         payout: if is_swap { Amount::Units(0) } else { decode_amount(flags & FLAG_RECEIVES_ITEMS != 0, reader)? },
         change: (flags & FLAG_HAS_CHANGE != 0).then(|| decode_amount(gives_items, reader)).transpose()?,
-    })
+        remainder_count: None,
+        subject: None,
+        group: None,
+    };
+    if flags & FLAG_HAS_DETAILS != 0 {
+        let (remainder_count, subject, group): OfferDetails<'_> = reader.read_value()?;
+        (offer.remainder_count, offer.subject) = (remainder_count, subject.map(Into::into));
+        offer.group = group.map(|(id, size)| Group { id, size });
+    }
+    Ok(offer)
 }
 
 fn decode_fee(reader: &mut Reader<'_>) -> Result<SettledFee, DecodeError> {

@@ -20,6 +20,7 @@ mod ledgers;
 mod lost_state;
 mod market;
 mod marketplace_examples;
+mod markets;
 mod model;
 mod one_way_built_in_calls;
 mod one_way_calls;

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use kenvat_harness::{Faults, Harness, HarnessOptions, PendingCall, ShardId, VatId, create_own_handle};
 use kenvat_interface::{
-    Allocation, Audit, ByteString, Data, Decode, DecodeOwned, Encode, Fee, Handle, LedgerOptions, NoArguments,
-    OfferView, Page, Result, Status, encode_payload,
+    Allocation, Audit, ByteString, Data, Decode, DecodeOwned, Encode, Fee, Fill, Group, Handle, LedgerOptions,
+    NoArguments, OfferView, Page, Result, Status, encode_payload,
 };
 use kenvat_modules::{COUNTER, CURRENCY_ISSUER, REGISTRY, SWAP_AGENT};
 use kenvat_protocol::abi::create_partition_vat_id;
@@ -80,6 +80,7 @@ enum Parameter {
     /// Mostly that of an offer to the calling session.
     OfferId,
     Allocations,
+    Fills,
     Fees,
     Shard,
     /// That of a client's account.
@@ -178,6 +179,7 @@ const METHODS: &[Method] = &[
     (Purse, "close", &[], None),
     (Escrow, "swap", &[OfferId, OfferId], None),
     (Escrow, "settle", &[Allocations, Fees], None),
+    (Escrow, "settle", &[Allocations, Fees, Fills], None),
     (Escrow, "reject", &[OfferId, Key], None),
     (Inspection, "list_offers", &[], None),
     (Inspection, "inspect_offer", &[OfferId], None),
@@ -414,6 +416,10 @@ impl Run {
                 let OfferView { id, give, .. } = self.choose_offer(client)?;
                 Some(Allocation { offer_id: id, payout: if is_present { 0_u64.into() } else { give }, change: None })
             }))),
+            Fills => Box::new(Vec::from_iter((0..=number / 2).filter_map(|_| {
+                let fill = Fill::new(self.choose_offer(client)?.id, number % 2, number % 2);
+                Some(Fill { is_last: Some(is_present), ..fill })
+            }))),
             Fees => Box::new(Vec::from_iter(
                 is_present
                     .then(|| Fee { destination: self.choose_reference(client, Purse, None), amount: 5_u64.into() }),
@@ -427,6 +433,8 @@ impl Run {
                 ("data", Box::new(number % 2)),
                 ("timeout_us", Box::new(10_u64.pow(3 + number as u32))),
                 ("is_cancellable", Box::new(is_present)),
+                ("min_fill", Box::new(self.rng.random_ratio(1, 5).then_some(1))),
+                ("group", Box::new(self.rng.random_ratio(1, 8).then_some(Group { id: number % 2, size: 2 }))),
             ]),
         }
     }

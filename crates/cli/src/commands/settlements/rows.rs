@@ -5,9 +5,9 @@ use kenvat_client::interface::{Amount, SettledFee, SettledOffer};
 use kenvat_client::settlements::Settlement;
 use serde::{Serialize, Serializer};
 
-use crate::output::{format_amount, format_time};
+use crate::output::{escape_cell, format_amount, format_time};
 
-const COLUMNS: [&str; 14] = [
+const COLUMNS: [&str; 17] = [
     "settlement",
     "time",
     "agent",
@@ -22,6 +22,9 @@ const COLUMNS: [&str; 14] = [
     "payout_ledger",
     "destination",
     "payout",
+    "remainder_count",
+    "subject",
+    "group",
 ];
 
 struct AmountCell<'a>(&'a Amount);
@@ -63,12 +66,22 @@ pub fn format_csv(settlements: &[Settlement], has_header: bool) -> Result<Vec<u8
                 payout_ledger,
                 destination,
                 payout,
+                remainder_count,
+                subject,
+                group,
             } = offer;
             let source = (account, give_ledger, purse, offer_key, AmountCell(give), change.as_ref().map(AmountCell));
-            writer.serialize((&common_cells, "offer", source, (payout_ledger, destination, AmountCell(payout))))?;
+            let details = (remainder_count, subject.as_deref().map(escape_cell), group.map(|group| group.id));
+            writer.serialize((
+                &common_cells,
+                "offer",
+                source,
+                (payout_ledger, destination, AmountCell(payout)),
+                details,
+            ))?;
         }
         for SettledFee { ledger, destination, amount } in &entry.fees {
-            writer.serialize((&common_cells, "fee", [""; 6], (ledger, destination, AmountCell(amount))))?;
+            writer.serialize((&common_cells, "fee", [""; 6], (ledger, destination, AmountCell(amount)), [""; 3]))?;
         }
     }
     Ok(writer.into_inner()?)
@@ -76,7 +89,7 @@ pub fn format_csv(settlements: &[Settlement], has_header: bool) -> Result<Vec<u8
 
 #[cfg(test)]
 mod tests {
-    use kenvat_client::interface::SettlementEntry;
+    use kenvat_client::interface::{Group, SettlementEntry};
 
     use super::*;
 
@@ -92,12 +105,15 @@ mod tests {
             payout_ledger: 9,
             destination: 10,
             payout: [11, 12].into(),
+            remainder_count: Some(15),
+            subject: Some("=user".into()),
+            group: Some(Group { id: 16, size: 2 }),
         };
         let fees = vec![SettledFee { ledger: 5, destination: 13, amount: 14.into() }];
         let entry = SettlementEntry { number: 17, time_us: 1, agent: 2, account: 3, offers: vec![offer], fees };
         let settlements = [Settlement { shard: 1, entry }];
-        let expected_text = "1-17,1970-01-01T00:00:00.000001Z,2,3,offer,4,5,6,7,18446744073709551615,8,9,10,\"[11, 12]\"\n\
-            1-17,1970-01-01T00:00:00.000001Z,2,3,fee,,,,,,,5,13,14\n";
+        let expected_text = "1-17,1970-01-01T00:00:00.000001Z,2,3,offer,4,5,6,7,18446744073709551615,8,9,10,\"[11, 12]\",15,'=user,16\n\
+            1-17,1970-01-01T00:00:00.000001Z,2,3,fee,,,,,,,5,13,14,,,\n";
         let text = String::from_utf8(format_csv(&settlements, true).unwrap()).unwrap();
         assert_eq!(text, format!("{}\n{expected_text}", COLUMNS.join(",")));
         let expected_value = serde_json::json!({
@@ -105,6 +121,7 @@ mod tests {
             "offers": [{
                 "account": 4, "give_ledger": 5, "purse": 6, "offer_key": 7, "give": {"$int": "18446744073709551615"}, "change": 8,
                 "payout_ledger": 9, "destination": 10, "payout": [11, 12],
+                "remainder_count": 15, "subject": "=user", "group": {"id": 16, "size": 2},
             }],
             "fees": [{"ledger": 5, "destination": 13, "amount": 14}],
         });

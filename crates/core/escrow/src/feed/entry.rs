@@ -3,9 +3,11 @@
 use kenvat_interface::Amount;
 use kenvat_ledger::ids::PurseObject;
 use kenvat_ledger::settlement::{FeeShare, OfferShare};
-use kenvat_protocol::codec::write_varint;
+use kenvat_protocol::codec::{write_value, write_varint};
 use kenvat_protocol::message::ObjectReference;
-use kenvat_protocol::settlement_feed::{FLAG_GIVES_ITEMS, FLAG_HAS_CHANGE, FLAG_RECEIVES_ITEMS, SWAP_MARKER};
+use kenvat_protocol::settlement_feed::{
+    FLAG_GIVES_ITEMS, FLAG_HAS_CHANGE, FLAG_HAS_DETAILS, FLAG_RECEIVES_ITEMS, OfferDetails, SWAP_MARKER,
+};
 use kenvat_protocol::{AccountId, VatId};
 
 use crate::offer::encode_amount;
@@ -32,11 +34,14 @@ pub fn encode_entry(
     write_varint(output, agent.0);
     write_varint(output, account.0);
     output.push(if is_swap { SWAP_MARKER } else { shares.len() as u8 });
-    for OfferShare { offer, payout, change, .. } in shares {
+    for OfferShare { offer, payout, change, remainder_count, .. } in shares {
         let change = change.filter(|change| !change.is_empty());
-        let change_flag = change.map_or(0, |_| FLAG_HAS_CHANGE);
+        let details = offer.extension.map(|extension| -> OfferDetails<'_> {
+            (*remainder_count, extension.get_subject(), extension.get_group().map(|group| (group.id, group.size)))
+        });
+        let optional_flags = change.map_or(0, |_| FLAG_HAS_CHANGE) | details.map_or(0, |_| FLAG_HAS_DETAILS);
         output.push(
-            get_item_flag(offer.give, FLAG_GIVES_ITEMS) | get_item_flag(payout, FLAG_RECEIVES_ITEMS) | change_flag,
+            get_item_flag(offer.give, FLAG_GIVES_ITEMS) | get_item_flag(payout, FLAG_RECEIVES_ITEMS) | optional_flags,
         );
         let source = offer.hold.purse;
         for value in
@@ -50,6 +55,7 @@ pub fn encode_entry(
             encode_amount(payout, output);
             change.inspect(|change| encode_amount(change, output));
         }
+        details.inspect(|details| write_value(output, details));
     }
     if !is_swap {
         output.push(fees.len() as u8);

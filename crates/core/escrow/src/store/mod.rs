@@ -115,13 +115,19 @@ impl OfferStore {
         }
     }
 
-    /// Changes the flags or the deadline of an offer, which changes neither its size nor its tier.
+    /// Changes the flags or the deadline of an offer, or records a fill. It keeps its tier, as it grows by a few bytes at most.
     pub fn modify_offer(&mut self, mut stored: StoredOffer, modify: impl FnOnce(&mut Offer), host: &mut dyn Host) {
         if stored.is_archived() {
             self.archive.remove_offer(&stored, host);
         }
         modify(&mut stored.offer);
-        self.prepare_record(&stored.offer);
+        let (account, old_weight, weight) =
+            (stored.offer.account, stored.get_weight(), self.prepare_record(&stored.offer));
+        if weight < old_weight {
+            self.usage.release_after_commit(account, old_weight - weight);
+        } else {
+            self.usage.add_weight(account, weight - old_weight);
+        }
         match stored.slot_index {
             Some(slot_index) => self.resident.fill_slot(slot_index, &stored.offer, &self.record),
             None => self.archive.insert_offer(&stored.offer, Bytes::copy_from_slice(&self.record), host),

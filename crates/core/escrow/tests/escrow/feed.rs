@@ -152,6 +152,9 @@ fn create_offer(
 ) -> SettledOffer {
     let (account, give_ledger, payout_ledger) = (ACCOUNT.0, give_ledger.0, payout_ledger.0);
     SettledOffer {
+        remainder_count: None,
+        subject: None,
+        group: None,
         account,
         give_ledger,
         purse: SOURCE,

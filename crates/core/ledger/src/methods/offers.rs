@@ -20,6 +20,7 @@ use crate::call::{Call, Method, Offer, OfferName};
 use crate::escrow_messages::{EscrowMessage, FundedOffer};
 use crate::ids::{HoldKey, PurseKey, get_escrow_vat};
 use crate::journal::Details;
+use crate::offer_extension::User;
 use crate::operation::{Answer, Operation};
 use crate::settings::Settings;
 use crate::steps::{StepId, Viewer, Wait};
@@ -137,6 +138,8 @@ impl Operation<'_> {
         self.record_entry(settings, EntryKind::Hold, key.purse, &terms.give, details)?;
 
         let (destination, check) = self.resolve_destination(call, offer)?;
+        let subject = self.service.store.read_subject(source.facet_key(), owner.account, self.host)?;
+        let token = (terms.group.is_some() && owner.is_delegated()).then_some(owner.token);
         let add = EscrowMessage::Add(FundedOffer {
             id: offer_id,
             hold: (key.purse.id, key.offer_key),
@@ -145,7 +148,7 @@ impl Operation<'_> {
             has_journal: settings.has_journal(),
             cut_number: self.service.cut_number(),
             check,
-            subject: self.service.store.read_subject(source.facet_key(), owner.account, self.host)?,
+            user: subject.map(User::Subject).or(token.map(User::Token)),
         });
         let mut message = add.to_message((key.purse.vat, owner.account), escrow, reply);
         message.references = [agent.clone(), destination].map(Reference::Object).into();
@@ -294,6 +297,9 @@ impl Operation<'_> {
             account: None,
             is_agent_suspended: None,
             subject: None,
+            min_fill: None,
+            received: None,
+            group: None,
         };
         if let Some(Hold { amount, escrow, offer_id, is_released, .. }) =
             self.service.store.find_hold(key, self.host)?

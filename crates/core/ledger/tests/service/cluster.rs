@@ -81,6 +81,7 @@ impl OpenOffer {
     pub fn to_decided_offer(&self) -> DecidedOffer<'_> {
         let Self { id, hold, ref give, ref destination, reply } = *self;
         DecidedOffer {
+            extension: None,
             id,
             hold,
             account: ACCOUNT,

@@ -43,6 +43,7 @@ impl Trade {
         let (payouts, change) =
             ([10 - change - fee_purses.len() as u64, 10 - change].map(Amount::Units), Amount::Units(change));
         let shares = [0, 1].map(|side| OfferShare {
+            remainder_count: None,
             offer: offers[side].to_decided_offer(),
             payout: &payouts[side],
             change: Some(&change),
@@ -190,7 +191,13 @@ fn recovery_lists_the_first_purse_that_a_payout_has_created_on_a_shard() {
     // The registration of shard 3 does not reach the home yet.
     cluster.stopped_shards.insert(1);
     let offer = cluster.offers[0].clone();
-    let share = OfferShare { offer: offer.to_decided_offer(), payout: &offer.give, change: None, payer_index: None };
+    let share = OfferShare {
+        offer: offer.to_decided_offer(),
+        payout: &offer.give,
+        change: None,
+        payer_index: None,
+        remainder_count: None,
+    };
     for (shard, apply) in build_settlement(ESCROW.shard(), 1, &[share], &[]) {
         cluster.send_message(ESCROW.shard(), apply.into_message(ESCROW, shard, 0));
     }

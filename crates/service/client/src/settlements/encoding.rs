@@ -1,6 +1,6 @@
 //! Settlements as JSON, in the mapping of [`crate::json`]. A conversion of their CBOR would take most of a reader's time.
 
-use kenvat_interface::{Amount, SettledFee, SettledOffer, SettlementEntry};
+use kenvat_interface::{Amount, Group, SettledFee, SettledOffer, SettlementEntry};
 use serde::ser::SerializeStruct;
 use serde::{Serialize, Serializer};
 
@@ -33,12 +33,23 @@ impl Serialize for Settlement {
 
 impl Serialize for Json<'_, SettledOffer> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let SettledOffer { account, give_ledger, purse, offer_key, give, change, payout_ledger, destination, payout } =
-            self.0;
+        let SettledOffer {
+            account,
+            give_ledger,
+            purse,
+            offer_key,
+            give,
+            change,
+            payout_ledger,
+            destination,
+            payout,
+            ..
+        } = self.0;
+        let SettledOffer { remainder_count, subject, group, .. } = self.0;
         serialize_fields!(
             serializer,
             [account, give_ledger, purse, offer_key, give, payout_ledger, destination, payout],
-            optional[change]
+            optional[change, remainder_count, subject, group]
         )
     }
 }
@@ -47,6 +58,13 @@ impl Serialize for Json<'_, SettledFee> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let SettledFee { ledger, destination, amount } = self.0;
         serialize_fields!(serializer, [ledger, destination, amount])
+    }
+}
+
+impl Serialize for Json<'_, Group> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let (id, size) = (&self.0.id, &u64::from(self.0.size));
+        serialize_fields!(serializer, [id, size])
     }
 }
 

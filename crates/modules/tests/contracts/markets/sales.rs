@@ -1,0 +1,101 @@
+//! The SDK's sales and groups.
+
+use std::time::Duration;
+
+use kenvat_interface::{Handle, Outcome, Receipt, Result, Status, Terms};
+
+use super::{create_faulty_market, create_partial_receipt};
+use crate::market::{
+    FIXTURE, Market, UNITS, assert_error, create_payout_receipt, create_refund_receipt, create_terms, remove_settlement,
+};
+
+fn create_purchase(give: u64, want: u64, price: u64, payout: u64) -> Terms {
+    create_terms(give, want).with_data(&(price, payout))
+}
+
+#[test]
+fn agent_pays_more_than_an_offer_wants_or_a_part_of_it() -> Result {
+    for standing_terms in [None, Some(create_terms(100, 100))] {
+        let mut market = Market::default();
+        let [goods, coins] = [(); 2].map(|()| market.open_ledger(UNITS));
+        let (stock, proceeds, fixture) =
+            (market.open_purse(goods, 100), market.open_purse(coins, 0), market.spawn_fixture());
+        let pool: Handle = market.call(fixture.root, "create_pool", &(stock, proceeds, standing_terms))?;
+        let mut buy = |terms| {
+            let offer = market.make_offer(coins.treasury, pool, goods.treasury, terms);
+            market.wait_for_receipt(offer)
+        };
+        assert_eq!(buy(create_purchase(30, 10, 30, 12))?, create_payout_receipt(12));
+        assert_eq!(buy(create_purchase(30, 10, 12, 4).with_min_fill(4))?, create_partial_receipt(4, 18, None));
+        for terms in
+            [create_purchase(30, 10, 12, 4), create_purchase(30, 10, 31, 10), create_purchase(300, 10, 300, 85)]
+        {
+            assert_eq!(buy(terms)?.outcome, Outcome::Refunded);
+        }
+        market.run_until_idle();
+        market.assert_balance(proceeds, 42);
+        market.assert_no_turn_failed();
+    }
+    Ok(())
+}
+
+#[test]
+fn standing_offer_serves_concurrent_buyers_across_faults_and_an_upgrade() -> Result {
+    for seed in 0..4 {
+        let mut market = create_faulty_market(seed);
+        let [goods, coins] = [(); 2].map(|()| market.open_ledger(UNITS));
+        let (stock, proceeds, fixture) =
+            (market.open_purse(goods, 100), market.open_purse(coins, 0), market.spawn_fixture());
+        let terms = create_terms(100, 200).with_timeout(Duration::from_secs(3600));
+        let pool: Handle = market.call(fixture.root, "create_pool", &(stock, proceeds, terms))?;
+        for expected_count in [20, 13] {
+            let purchase = create_purchase(6, 3, 6, 3).with_timeout(Duration::from_secs(3600));
+            let offers = [(); 20].map(|()| market.make_offer(coins.treasury, pool, goods.treasury, purchase.clone()));
+            let receipts = offers.map(|offer| market.wait_for_receipt(offer).unwrap());
+            assert_eq!(receipts.iter().filter(|receipt| receipt.outcome == Outcome::Paid).count(), expected_count);
+            market.upgrade_vat(fixture.control, FIXTURE)?;
+        }
+        market.advance_time(Duration::from_secs(3600));
+        let receipt: Receipt = market.call(stock, "wait_for_receipt", &("stock",))?;
+        assert_eq!(remove_settlement(receipt), create_partial_receipt(198, 1, Some("expired")));
+        market.assert_balance(proceeds, 198);
+    }
+    Ok(())
+}
+
+#[test]
+fn standing_offer_reports_why_it_has_not_opened() {
+    let mut market = Market::default();
+    let (purse, fixture) = (market.open_ledger(UNITS).treasury, market.spawn_fixture().root);
+    let result = market.call::<Handle>(fixture, "create_pool", &(purse, purse, create_terms(1001, 1)));
+    assert_error(result, Status::Application, "1001");
+    let purse = market.open_ledger(UNITS).treasury;
+    let result = market.call::<Handle>(fixture, "create_pool", &(purse, purse, create_terms(1, 1).with_deadline_us(1)));
+    assert_error(result, Status::Application, "the standing offer was expired");
+}
+
+#[test]
+fn agent_collects_groups_across_an_upgrade_and_rejects_broken_ones() -> Result {
+    let mut market = Market::default();
+    let [goods, coins] = [(); 2].map(|()| market.open_ledger(UNITS));
+    let (stock, proceeds, fixture) = (market.open_purse(goods, 0), market.open_purse(coins, 0), market.spawn_fixture());
+    let pool: Handle = market.call(fixture.root, "create_pool", &(stock, proceeds))?;
+    let make_offer = |market: &mut Market, purse, give: u64, (id, size)| {
+        market.make_offer(purse, pool, purse, create_terms(give, 0).with_group(id, size))
+    };
+    let first = make_offer(&mut market, goods.treasury, 5, (1, 2));
+    let [cancelled, sibling] = [goods, coins].map(|ledger| make_offer(&mut market, ledger.treasury, 9, (2, 3)));
+    market.run_until_idle();
+    market.upgrade_vat(fixture.control, FIXTURE)?;
+    let second = make_offer(&mut market, coins.treasury, 7, (1, 2));
+    market.cancel_offer(cancelled)?;
+    assert_eq!(
+        market.wait_for_receipt(sibling)?,
+        create_refund_receipt(9, "rejected: another offer of its group has ended")
+    );
+    for (offer, purse, expected_balance) in [(first, stock, 5), (second, proceeds, 7)] {
+        assert_eq!(market.wait_for_receipt(offer)?, create_payout_receipt(0));
+        market.assert_balance(purse, expected_balance);
+    }
+    Ok(())
+}
