@@ -123,6 +123,7 @@ current figures.
 | [rounds](rounds.md) | Why loaded workers run their turns at the same instants |
 | [profile-guided-build](profile-guided-build.md) | How a release build is optimized with a committed profile |
 | [cache-misses](cache-misses.md) | Why a swap waits for memory, and how its misses overlap |
+| [where-the-time-goes](where-the-time-goes.md) | What 200 machines compute and wait for, beside the limit |
 | [one-host-speed](one-host-speed.md) | The roofline and the profile of one host |
 | [kernel-turn-cost](kernel-turn-cost.md) | What the kernel's side of a turn costs |
 | [earlier-fleet-figures](earlier-fleet-figures.md) | 200 and 1,000 nodes, and their faults, in version 0.1.0 |

@@ -9,3 +9,72 @@ One host cannot answer these, because its frames are full and its links cost a t
 1. Does the native ledger settle 600,000 swaps/s on 200 two-core machines in three zones, without partitions? If not, are the machines busy, or do they wait?
 2. What is its capacity there, and which machines limit it?
 3. What does the loss of a zone do at that load?
+
+## First table: commit `e2092c0b`
+
+200 two-core machines in three zones, 2 ms apart, and ten eight-core load machines. `bench swap --scale 1` with default settings and no partitions. The
+execution profile was stale. Traffic is tunnelled in software on the same cores, and processors differ by up to a factor of two. Each row is one run, and none had a violation.
+
+| Load | Duration | Settled/s | p50, ms | p99, ms | Rejected | Node CPU per swap |
+|---|---|---|---|---|---|---|
+| `--rate 66500` | 16 s | 61,098 | 64 | 177 | 0 | 1,062 µs |
+| `--rate 660000` | 20 s | 604,705 | 110 | 393 | 0 | 174 µs |
+| `--in-flight 250000` | 14 s | 939,036 | 177 | 2,425 | 68,442 | 133 µs |
+| `--rate 660000`, one zone without power for 60 s | 105 s | 513,873 | 277 | Over 1% rejected | 8.7 million, and 274,299 unfinished 40 s later | 186 µs |
+| The limit | | About 10 million | 13 | 17 | | 25 µs |
+
+The limit of the CPU time counts a swap's warm guest code (3.5 µs), deliveries (4), cold cache lines (10) and eight passes over its log bytes (8). The limit of the rate is the
+280 cores that the tunnel leaves, divided by that and rounded down; the tunnel's cost for more bytes was not measured. The limit of the latency is three commits of a 2 ms round trip and a 0.3 ms sync, two messages of two 1 ms hops, and
+the client's round trip. A swap with a policy, which sets the p99, has one more commit and message.
+
+At 604,705 swaps/s, over 8 s. 100% is one of a machine's two cores:
+
+| | Median machine | 90% | Last | Mean of the last tenth by Commit, p99, ms |
+|---|---|---|---|---|
+| Commit, p50, ms | 3.8 | 7.7 | 50.1 | 13.9 |
+| Commit, p99, ms | 15.6 | 52.3 | 223 | 85.8 |
+| Hop, mean, ms | 2.9 | 5.3 | 22.9 | 8.9 |
+| Round, ms | 13.9 | 13.9 | 15.0 | 14.0 |
+| Turns per second | 18,905 | 25,872 | 54,107 | 15,783 |
+| Frames sent per second | 3,291 | 3,877 | 4,288 | 2,579 |
+| MB sent per second | 13.4 | 16.3 | 29.6 | 13.2 |
+| Syncs per second | 456 | 641 | 782 | 189 |
+| Workers run, % of a core | 44.4 | 51.6 | 65.4 | 46.4 |
+| Workers wait for a core, % | 23.0 | 33.3 | 38.8 | 33.5 |
+| Log and disk threads run, % | 6.0 | 7.1 | 8.5 | 5.3 |
+| Other threads run, % | 1.4 | 1.9 | 2.7 | 2.0 |
+| Other processes and interrupts, % | 60.1 | 67.3 | 75.1 | 46.3 |
+| Stolen by the hypervisor, % | 4.9 | 44.0 | 105 | 59.8 |
+| Idle with disk I/O pending, % | 9.2 | 11.5 | 13.0 | 4.2 |
+| Idle, % | 64.7 | 77.6 | 97.1 | 33.5 |
+| Workers: system calls and page faults, % | 12.7 | 15.6 | 23.5 | 15.0 |
+| Workers: contracts, % | 3.4 | 4.5 | 7.1 | 3.6 |
+| Workers: TLS, % | 1.1 | 1.8 | 2.4 | 1.1 |
+| Workers: copies and allocation, % | 3.7 | 4.8 | 9.0 | 3.7 |
+| Workers: ledger and escrow, % | 6.4 | 8.1 | 13.4 | 6.8 |
+| Workers: scheduling and sessions, % | 7.8 | 9.9 | 12.1 | 7.9 |
+| Workers: channels, % | 2.6 | 3.5 | 4.9 | 2.6 |
+| Workers: storage, % | 0.4 | 0.8 | 1.6 | 0.5 |
+| Workers: replication, % | 1.0 | 1.7 | 2.4 | 1.0 |
+| Workers: routing and sockets, % | 1.7 | 2.5 | 3.2 | 1.5 |
+| Workers: other, % | 3.4 | 4.4 | 6.0 | 2.8 |
+
+**The machines mostly wait.** The median one computes swaps for 0.32 of a core, spends 0.13 in its workers' system calls and 0.60 in the tunnel and interrupts, waits for its disk
+for 0.09, and is idle for 0.65. A swap's p50 is 7.9 rounds of 13.9 ms, although it has three commits, whose median takes 3.8 ms, and a hop takes 2.9 ms. At a tenth of the load it is 6.6 rounds of 9.7 ms.
+The rest is waiting for the next burst, at the client's entry and at each hop. The cost follows the frames and not the swaps: at a tenth of the load, the tunnel takes 0.73 of a core for 4,250 frames/s.
+
+**The last machines are slower machines.** The tenth with the slowest commits has less work than the median, but the hypervisor takes 0.60 of a core from it, against 0.05. The
+last one lost a whole core, committed in 50 ms, and kept both its leaderships. A swap touches three or four leaders and about eight relays, so that tenth sets the p99. The busiest machine, with 54,000 turns/s, committed in 10 ms.
+
+**The loss of a zone** kept every promise, but the cluster did not recover while the load lasted. The p99 was already over 1 s before the fault, which the saturated run
+had preceded by 30 s. In the outage:
+
+| Observation | Figure |
+|---|---|
+| On the shards of the busiest traders, ledger calls queued, and the work for each grew with the queue. | Up to 170,000 calls with 255 steps; `run_background_work` took up to half of the worker's samples. After the load, 10,000 swaps/s drained. |
+| Leaderships were uneven, and slow machines kept theirs. | 1 to 4 shards per worker. One with 0.76 of a core stolen led three, with a median commit of 311 ms. |
+| Channels retransmitted to receivers that were only slow. | 2.4 million timeouts, and 14,400 failed links. Without a fault, 27,000 and 363 in 20 s. |
+| The zone's replicas were demoted, and returned by snapshots under the full load. | 401 demotions and 497 downloads. The longest stall of a shard was 27.7 s. |
+| The second core stayed idle. | The median machine was idle for 0.75 of a core, while the busiest worker ran for 0.87 and waited for a core for 0.12. |
+
+So the order of work is: the ledger's queue; moving leaders and relays off slow machines; retransmissions and the return of a zone; fewer waits per round; and only then the CPU time of a turn.

@@ -41,8 +41,11 @@ def read_counters(pid: int, url: str, context: ssl.SSLContext) -> Values:
             bound = re.search(r'\ble="([^"]+)"', labels)
             values[f"{name}:{bound[1]}" if bound else name] += float(value)
     for task in Path(f"/proc/{pid}/task").iterdir():
-        thread = re.sub(r"-\d+$", "", (task / "comm").read_text().strip())
-        running_ns, runnable_ns, _ = (task / "schedstat").read_text().split()
+        try:
+            thread = re.sub(r"-\d+$", "", (task / "comm").read_text().strip())
+            running_ns, runnable_ns, _ = (task / "schedstat").read_text().split()
+        except (FileNotFoundError, ProcessLookupError):
+            continue  # The thread has ended.
         values[f"running:{thread}"] += int(running_ns) / 1e9
         values[f"runnable:{thread}"] += int(runnable_ns) / 1e9
     for state, ticks in zip(PROCESSOR_STATES, Path("/proc/stat").read_text().split()[1:]):
