@@ -197,7 +197,7 @@ pub enum Order {
 }
 
 /// The shard of a call's step, and the purses that the call names.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Route {
     pub shard: ShardId,
     /// The purse that the step runs on. For a spending facet it is that facet's purse, once that is known.
@@ -207,6 +207,11 @@ pub struct Route {
 }
 
 impl Route {
+    #[inline]
+    pub fn has_remote_destination(&self) -> bool {
+        self.destination.is_some_and(|purse| purse.shard() != self.shard)
+    }
+
     pub fn iterate_purses(&self) -> impl Iterator<Item = PurseKey> + use<> {
         self.source.into_iter().chain(self.destination)
     }

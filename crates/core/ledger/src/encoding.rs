@@ -131,7 +131,7 @@ pub fn encode_peer_payload(value: &impl Serialize) -> Payload {
 
 /// Lets a `SlotTable` store `$record`, whose size `$estimate` computes from `$name`.
 macro_rules! implement_slot_record {
-    ($record:ty, |$name:pat_param| $estimate:expr) => {
+    ($record:ty, |$name:pat_param| $estimate:expr $(, $other_methods:item)*) => {
         impl $crate::store::slots::SlotRecord for $record {
             fn encode(&self, output: &mut Vec<u8>) {
                 kenvat_protocol::codec::write_value(output, self);
@@ -145,6 +145,8 @@ macro_rules! implement_slot_record {
                 let $name = self;
                 $estimate
             }
+
+            $($other_methods)*
         }
     };
 }

@@ -67,6 +67,11 @@ impl<K: Copy + Eq + Hash> Lanes<K> {
         self.iterate_from(self.ends.get(&key).map(|&(first, _)| first))
     }
 
+    pub fn iterate_backwards(&self, key: K) -> impl Iterator<Item = Slot> {
+        std::iter::successors(self.ends.get(&key).map(|&(_, last)| last), |&index| self.nodes[index as usize].previous)
+            .map(|index| self.nodes[index as usize].slot)
+    }
+
     pub fn iterate_after(&self, key: K, slot: Slot) -> impl Iterator<Item = Slot> {
         self.iterate_from(self.find_node(key, slot).and_then(|node| node.next))
     }

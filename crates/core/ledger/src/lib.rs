@@ -101,11 +101,19 @@ impl LedgerService {
         let (counters, audit_counters) =
             state.read_value(COUNTERS_KEY)?.map(|value| decode_value(&value)).transpose()?.unwrap_or_default();
         let mut verdicts = Verdicts::open(state)?;
-        let steps = Steps::open(shard, &mut verdicts, state)?;
+        let (mut steps, entry) = (Steps::open(shard, &mut verdicts, state)?, Entry::open(state)?);
+        for (number, call, reservation) in entry.iterate_reservations() {
+            steps.insert_reservation(
+                (StepId { entry: shard, number }, number),
+                call.clone(),
+                reservation.clone(),
+                true,
+            );
+        }
         Ok(Self {
             shard,
             store: Store::open(shard, options, state)?,
-            entry: Entry::open(state)?,
+            entry,
             queries: Queries::open(&steps),
             steps,
             verdicts,

@@ -18,8 +18,9 @@ use crate::call_limits::{check_weight, get_weight};
 use crate::decoding::CallDecoder;
 use crate::ids::{LedgerObject, Owner, PurseKey, get_escrow_vat, get_service_vat};
 use crate::lanes::Slot;
-use crate::messages::{Mode, PeerMessage, StepRequest};
+use crate::messages::{Debit, Mode, PeerMessage, StepRequest};
 use crate::operation::{Operation, convert_error};
+use crate::steps::{Attempt, Reservation, StepId};
 
 /// How long a cancel, a setting or a query waits for calls that do not advance, and how long the last two delay later calls.
 pub const MAX_ORDER_WAIT_US: u64 = 3_000_000;
@@ -121,16 +122,28 @@ impl Operation<'_> {
             && is_facet_resolved
             && !is_barrier(&call)
             && !self.must_postpone(&call, &route, None);
-        if is_unobstructed
-            && route.shard == shard
-            && (counts.call_count == 0 || self.has_empty_lanes(&call, &route))
-            && self.run_without_step(&call, &route)?
-        {
-            return Ok(());
+        if is_unobstructed && route.shard == shard && (counts.call_count == 0 || self.has_empty_lanes(&call, &route)) {
+            let quota = match route.has_remote_destination().then(|| self.check_entry_quota(&call)) {
+                Some(Err(failure)) => failure.into_refusal().map(|_| None)?,
+                result => result.and_then(Result::ok),
+            };
+            let step = quota.map(|_| StepId { entry: shard, number: self.service.allocate_number() });
+            match (self.run_without_step(&call, &route, step)?, step) {
+                (Attempt::Ended, _) => return Ok(()),
+                (Attempt::Reserved(reservation, debit), Some(step)) => {
+                    self.service.entry.record_quota(call.owner.account, quota);
+                    self.send_first_credit(step, call, route, (reservation, debit));
+                    return Ok(());
+                }
+                _ => {}
+            }
         }
-        if let Err(failure) = self.check_entry_quota(&call) {
-            self.send_answer(&call, Err(failure.into_refusal()?));
-            return Ok(());
+        match self.check_entry_quota(&call) {
+            Ok(quota) => self.service.entry.record_quota(call.owner.account, Some(quota)),
+            Err(failure) => {
+                self.send_answer(&call, Err(failure.into_refusal()?));
+                return Ok(());
+            }
         }
         let (number, arrival_time_us) = (self.service.allocate_number(), self.host.get_steady_time_us());
         self.plan_destination_check(&mut call, route.shard, number)?;
@@ -144,6 +157,7 @@ impl Operation<'_> {
             arrival_time_us,
             deadline_us: call.can_overtake().then_some(arrival_time_us + MAX_ORDER_WAIT_US),
             call: Arc::new(call),
+            reservation: None,
         });
         if is_unobstructed {
             self.submit_call(slot);
@@ -154,20 +168,44 @@ impl Operation<'_> {
         Ok(())
     }
 
+    /// Records a transfer that has reserved its debit on this shard at once, and sends its credit, which no earlier call precedes.
+    fn send_first_credit(
+        &mut self,
+        step: StepId,
+        call: Call,
+        route: Route,
+        (reservation, debit): (Reservation, Debit),
+    ) {
+        let (call, number, shard) = (Arc::new(call), step.number, debit.shard);
+        self.service.steps.insert_reservation((step, number), call.clone(), reservation.clone(), true);
+        let slot = self.service.entry.insert_call(EntryCall {
+            number,
+            call: call.clone(),
+            route,
+            is_facet_resolved: true,
+            phase: Phase::CreditSent(shard),
+            key_check: KeyCheck::Passed,
+            awaits_verdict: false,
+            arrival_time_us: self.host.get_steady_time_us(),
+            deadline_us: None,
+            reservation: Some(reservation),
+        });
+        self.service.entry.enter_submitted_lanes(slot);
+        self.send_peer(shard, call.owner.account, PeerMessage::Credit(number, call, debit));
+    }
+
     fn has_empty_lanes(&self, call: &Call, route: &Route) -> bool {
         let mut lanes = route.iterate_purses().map(|purse| Lane::Purse(call.caller, purse)).chain(get_key_lane(call));
         lanes.all(|lane| self.service.entry.lanes.is_empty(lane))
     }
 
-    /// A delegated token can use half of what the account's other callers leave.
-    fn check_entry_quota(&mut self, call: &Call) -> Result<(), Failure> {
-        let (account, entry) = (call.owner.account, &mut self.service.entry);
+    /// A delegated token can use half of what the account's other callers leave. Returns the account's `max_pending_calls`.
+    fn check_entry_quota(&mut self, call: &Call) -> Result<u64, Failure> {
+        let (account, entry) = (call.owner.account, &self.service.entry);
         let get_usage = |owner| entry.usages.get(&owner).map_or(0, |usage| usage.weight) + get_weight(call);
         let token_usage = if call.owner.is_delegated() { get_usage(call.owner) } else { 0 };
         let account_usage = get_usage(Owner::from_account(account));
-        let quota = check_weight(call, account_usage + token_usage, entry.calls.len(), self.host)?;
-        entry.usages.entry(Owner::from_account(account)).or_default().max_pending_calls = Some(quota);
-        Ok(())
+        check_weight(call, account_usage + token_usage, entry.calls.len(), self.host)
     }
 
     /// Returns whether a call must wait for its flow, or for earlier calls that do.

@@ -7,9 +7,11 @@
 mod arrival;
 mod order;
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
+use kenvat_protocol::codec::{decode_value, write_value};
 use kenvat_protocol::state::{StateError, StateReader, WriteBatch};
 use kenvat_protocol::{AccountId, HashMap, HashSet, OverloadCause, Role, ShardId, Status, VatId, tables};
 use kenvat_shard_state::{Flow, Refusal};
@@ -17,11 +19,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::call::{Call, Order, Route};
 use crate::call_limits::{get_weight, get_weight_limit};
-use crate::encoding::implement_slot_record;
 use crate::ids::{LedgerObject, Owner, PurseKey};
 use crate::lanes::{Lanes, Slot};
 use crate::messages::Debit;
-use crate::store::slots::SlotTable;
+use crate::steps::Reservation;
+use crate::store::slots::{SlotRecord, SlotTable};
 
 /// Calls whose mint keys fall into one bucket are ordered as if they had one key.
 const KEY_BUCKET_COUNT: u32 = 1 << 16;
@@ -88,7 +90,6 @@ enum KeyCheck {
     Passed,
 }
 
-#[derive(Serialize, Deserialize)]
 struct EntryCall {
     number: u64,
     call: Arc<Call>,
@@ -100,9 +101,66 @@ struct EntryCall {
     /// Steady times.
     arrival_time_us: u64,
     deadline_us: Option<u64>,
+    /// That of a step on this shard which has sent its credit at once, and has no stored record of its own.
+    reservation: Option<Reservation>,
 }
 
-implement_slot_record!(EntryCall, |record| 64 + record.call.estimate_bytes());
+/// The stored fields of an [`EntryCall`], without a route that follows from the call.
+#[derive(Serialize, Deserialize)]
+struct StoredCall<'a> {
+    number: u64,
+    call: Cow<'a, Call>,
+    route: Option<Route>,
+    is_facet_resolved: bool,
+    phase: Cow<'a, Phase>,
+    key_check: KeyCheck,
+    awaits_verdict: bool,
+    /// Only a key can expire.
+    arrival_time_us: u64,
+    deadline_us: Option<u64>,
+    reservation: Cow<'a, Option<Reservation>>,
+}
+
+impl SlotRecord for EntryCall {
+    fn encode(&self, output: &mut Vec<u8>) {
+        let Self { number, ref call, route, is_facet_resolved, key_check, awaits_verdict, deadline_us, .. } = *self;
+        let stored = StoredCall {
+            number,
+            call: Cow::Borrowed(call),
+            route: (route != call.get_route()).then_some(route),
+            is_facet_resolved,
+            phase: Cow::Borrowed(&self.phase),
+            key_check,
+            awaits_verdict,
+            arrival_time_us: call.get_key().map_or(0, |_| self.arrival_time_us),
+            deadline_us,
+            reservation: Cow::Borrowed(&self.reservation),
+        };
+        write_value(output, &stored);
+    }
+
+    fn decode(bytes: &[u8]) -> Result<Self, StateError> {
+        let stored: StoredCall<'_> = decode_value(bytes)?;
+        let StoredCall { number, is_facet_resolved, key_check, awaits_verdict, arrival_time_us, deadline_us, .. } =
+            stored;
+        Ok(Self {
+            number,
+            route: stored.route.unwrap_or_else(|| stored.call.get_route()),
+            call: Arc::new(stored.call.into_owned()),
+            is_facet_resolved,
+            phase: stored.phase.into_owned(),
+            key_check,
+            awaits_verdict,
+            arrival_time_us,
+            deadline_us,
+            reservation: stored.reservation.into_owned(),
+        })
+    }
+
+    fn estimate_bytes(&self) -> usize {
+        64 + self.call.estimate_bytes()
+    }
+}
 
 /// Sums over the calls of one caller in one ledger.
 #[derive(Clone, Copy, Default)]
@@ -225,6 +283,11 @@ impl Entry {
         Ok(entry)
     }
 
+    /// Iterates over the reservations whose steps have no stored record, each with its call and that call's number.
+    pub fn iterate_reservations(&self) -> impl Iterator<Item = (u64, &Arc<Call>, &Reservation)> {
+        self.calls.iter().filter_map(|(_, record)| Some((record.number, &record.call, record.reservation.as_ref()?)))
+    }
+
     pub fn call_count(&self) -> usize {
         self.calls.len()
     }
@@ -272,6 +335,11 @@ impl Entry {
 
     fn get_counts(&self, call: &Call) -> CallerCounts {
         self.callers.get(&get_caller_key(call)).copied().unwrap_or_default()
+    }
+
+    /// A call of `account` must be inserted next.
+    fn record_quota(&mut self, account: AccountId, max_pending_calls: Option<u64>) {
+        self.usages.entry(Owner::from_account(account)).or_default().max_pending_calls = max_pending_calls;
     }
 
     fn insert_call(&mut self, record: EntryCall) -> Slot {

@@ -108,8 +108,12 @@ impl Operation<'_> {
     ) -> Result<Progress, Failure> {
         return_if_waiting!(clearance.step.is_none().then_some(Wait::Clearance));
         let is_operator = call.target == LedgerObject::Administration;
+        let iterate_versions = || self.service.steps.iterate_unconfirmed(call.ledger).map(|(version, _)| version);
+        // Each change has a version of its own, so the oldest one bounds their number.
+        let max_count = iterate_versions().next().map_or(0, |version| old_settings.version - version + 1);
         if !is_operator
-            && self.service.steps.iterate_unconfirmed(call.ledger).nth(MAX_UNCONFIRMED_CHANGE_COUNT - 1).is_some()
+            && max_count >= MAX_UNCONFIRMED_CHANGE_COUNT as u64
+            && iterate_versions().nth(MAX_UNCONFIRMED_CHANGE_COUNT - 1).is_some()
         {
             let reason = format!(
                 "{MAX_UNCONFIRMED_CHANGE_COUNT} changes of the ledger wait for the `unconfirmed_shards` of get_info"

@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use self::offers::OfferPosition;
 pub use self::offers::Viewer;
+pub use self::progress::Attempt;
 use crate::call::{Call, Method, Order};
 use crate::call_limits::get_weight;
 use crate::encoding::implement_slot_record;
@@ -125,12 +126,21 @@ struct Step {
     verdict: Verdict,
     /// The fields of the last [`crate::messages::StepResult::Waiting`].
     reported_wait: (bool, bool),
+    /// Whether the record of its call, at this shard's entry, contains its reservation. Both end in one operation.
+    #[serde(skip)]
+    is_stored_by_entry: bool,
 }
 
-implement_slot_record!(Step, |step| {
-    let shard_count = if let State::Unconfirmed(_, shards) = &step.state { shards.len() } else { 0 };
-    128 + step.call.estimate_bytes() + 3 * shard_count
-});
+implement_slot_record!(
+    Step,
+    |step| {
+        let shard_count = if let State::Unconfirmed(_, shards) = &step.state { shards.len() } else { 0 };
+        128 + step.call.estimate_bytes() + 3 * shard_count
+    },
+    fn needs_storage(&self) -> bool {
+        !self.is_stored_by_entry
+    }
+);
 
 pub struct Steps {
     shard: ShardId,
@@ -198,6 +208,30 @@ impl Steps {
         }
         steps.unchecked_count = steps.ready_slots.len();
         Ok(steps)
+    }
+
+    /// Adds a step that has reserved its debit without waiting.
+    #[inline]
+    pub fn insert_reservation(
+        &mut self,
+        (id, sequence): (StepId, u64),
+        call: Arc<Call>,
+        reservation: Reservation,
+        is_stored_by_entry: bool,
+    ) {
+        self.insert_step(Step {
+            id,
+            sequence,
+            call,
+            purse: reservation.source.map(|source| source.purse),
+            offer_key: None,
+            key: reservation.key.map(|key| key.id),
+            follows_approval: false,
+            state: State::Reserved(reservation),
+            verdict: Verdict::Unrequested,
+            reported_wait: (false, false),
+            is_stored_by_entry,
+        });
     }
 
     pub fn step_count(&self) -> usize {

@@ -7,7 +7,7 @@ use kenvat_protocol::state::StateError;
 use kenvat_protocol::{AccountId, ShardId, VatId};
 use kenvat_shard_state::{Failure, Refusal};
 
-use super::{Lane, State, Step, StepId, Viewer, Wait};
+use super::{Lane, Reservation, State, Step, StepId, Viewer, Wait};
 use crate::call::{Call, Order, Route};
 use crate::call_limits::{check_weight, get_weight};
 use crate::ids::{LedgerObject, PurseKey};
@@ -19,24 +19,40 @@ use crate::policy::Verdict;
 use crate::settings::Settings;
 use crate::store::create_revoked_refusal;
 
+/// The result of [`Operation::run_without_step`].
+pub enum Attempt {
+    Ended,
+    /// The caller must [insert](super::Steps::insert_reservation) its step.
+    Reserved(Reservation, Debit),
+    /// The call has had no effect.
+    MustWait,
+}
+
 impl Operation<'_> {
-    /// Runs a call that no earlier call of its caller precedes, if it can end at once. Otherwise it has no effect, and returns false.
+    /// Runs a call that no earlier call of its caller precedes, as far as it gets at once. Only with an id for its `step` can a
+    /// transfer to another shard reserve its debit.
     #[inline]
-    pub fn run_without_step(&mut self, call: &Call, route: &Route) -> Result<bool, StateError> {
+    pub fn run_without_step(
+        &mut self,
+        call: &Call,
+        route: &Route,
+        step: Option<StepId>,
+    ) -> Result<Attempt, StateError> {
         let lanes = &self.service.steps.lanes;
         let is_first_at_balance = route.source.is_none_or(|purse| lanes.is_empty(Lane::Wait(Wait::Balance(purse))));
-        let clearance = Clearance { step: None, verdict: &Verdict::Unrequested, is_first_at_balance };
+        let clearance = Clearance { step, verdict: &Verdict::Unrequested, is_first_at_balance };
         if call.has_remote_key() {
-            return Ok(false);
+            return Ok(Attempt::MustWait);
         }
         let result = self.load_settings(call.ledger).and_then(|settings| self.run_call(call, &settings, &clearance));
         match result {
             Ok(Progress::Answered(answer)) => self.send_answer(call, Ok(answer)),
             Ok(Progress::ReplyPassed) => {}
-            Ok(_) => return Ok(false),
+            Ok(Progress::Reserved(reservation, debit)) => return Ok(Attempt::Reserved(reservation, debit)),
+            Ok(_) => return Ok(Attempt::MustWait),
             Err(failure) => self.send_answer(call, Err(failure.into_refusal()?)),
         }
-        Ok(true)
+        Ok(Attempt::Ended)
     }
 
     pub fn handle_step_request(&mut self, id: StepId, request: StepRequest) -> Result<(), StateError> {
@@ -70,20 +86,27 @@ impl Operation<'_> {
         }
         let lanes = &self.service.steps.lanes;
         let is_first = route.iterate_purses().all(|purse| lanes.is_empty(Lane::Caller(call.caller, purse)));
-        let is_local = route.destination.is_none_or(|purse| purse.shard() == self.shard());
-        if mode == Mode::Execute && is_first && is_local && self.run_without_step(&call, &route)? {
-            self.send_peer(id.entry, call.owner.account, PeerMessage::Result(id.number, StepResult::Ended));
-            return Ok(());
+        if mode == Mode::Execute && is_first {
+            let may_reserve = route.has_remote_destination() && self.check_step_limit(id, &call)?.is_none();
+            let account = call.owner.account;
+            let result = match self.run_without_step(&call, &route, may_reserve.then_some(id))? {
+                Attempt::Ended => Some(StepResult::Ended),
+                Attempt::Reserved(reservation, debit) => {
+                    let sequence = self.service.allocate_number();
+                    self.service.steps.insert_reservation((id, sequence), call.clone(), reservation, false);
+                    Some(StepResult::Reserved(debit))
+                }
+                Attempt::MustWait => None,
+            };
+            if let Some(result) = result {
+                self.send_peer(id.entry, account, PeerMessage::Result(id.number, result));
+                return Ok(());
+            }
         }
         let (sequence, offer_key) = (self.service.allocate_number(), self.get_first_offer_key(&call)?);
         let key =
             call.get_key().filter(|_| !call.has_remote_key()).map(|key| self.locate_key(&call, key)).transpose()?;
-        // This shard's entry has applied the limit, and nothing may refuse a revocation.
-        let steps = &self.service.steps;
-        let limit_check = (id.entry != self.shard() && call.get_order() != Order::Privileged).then(|| {
-            let weight = steps.weights.get(&call.owner.account).unwrap_or(&0) + get_weight(&call);
-            check_weight(&call, weight, steps.step_count(), self.host)
-        });
+        let refusal = self.check_step_limit(id, &call)?;
         let slot = self.service.steps.insert_step(Step {
             id,
             sequence,
@@ -95,11 +118,23 @@ impl Operation<'_> {
             state: State::Parked,
             verdict: Verdict::Unrequested,
             reported_wait: (false, false),
+            is_stored_by_entry: false,
         });
-        match limit_check {
-            Some(Err(failure)) => self.end_step(slot, Some(Err(failure.into_refusal()?))),
-            _ => self.start_step_in_mode(slot, mode),
+        match refusal {
+            Some(refusal) => self.end_step(slot, Some(Err(refusal))),
+            None => self.start_step_in_mode(slot, mode),
         }
+    }
+
+    /// Returns the refusal of a new step whose account has too many on this shard.
+    fn check_step_limit(&mut self, id: StepId, call: &Call) -> Result<Option<Refusal>, StateError> {
+        // This shard's entry has applied the limit, and nothing may refuse a revocation.
+        if id.entry == self.shard() || call.get_order() == Order::Privileged {
+            return Ok(None);
+        }
+        let steps = &self.service.steps;
+        let weight = steps.weights.get(&call.owner.account).unwrap_or(&0) + get_weight(call);
+        check_weight(call, weight, steps.step_count(), self.host).err().map(Failure::into_refusal).transpose()
     }
 
     fn start_step_in_mode(&mut self, slot: Slot, mode: Mode) -> Result<(), StateError> {
@@ -373,7 +408,18 @@ impl Operation<'_> {
 
     /// Records that `shard` has the settings of `ledger` through `version`, and answers the changes that all shards now have.
     pub fn record_confirmation(&mut self, ledger: VatId, shard: ShardId, version: u64) -> Result<(), StateError> {
-        for slot in Vec::from_iter(self.service.steps.lanes.iterate(Lane::Unconfirmed(ledger))) {
+        let (steps, lane) = (&self.service.steps, Lane::Unconfirmed(ledger));
+        let get_change = |slot| match &steps.get_step(slot).state {
+            State::Unconfirmed(changed_version, shards) => (*changed_version, shards.contains(&shard)),
+            _ => unreachable!("a step leaves its lanes together with its state"),
+        };
+        // The home confirms the newest changes, while many older ones can wait for other shards.
+        let mut slots = match shard == self.shard() {
+            true => Vec::from_iter(steps.lanes.iterate_backwards(lane).take_while(|&slot| get_change(slot).1)),
+            false => Vec::from_iter(steps.lanes.iterate(lane).take_while(|&slot| get_change(slot).0 <= version)),
+        };
+        slots.sort_unstable_by_key(|&slot| get_change(slot).0);
+        for slot in slots {
             self.charge_transition();
             let is_awaited = matches!(
                 &self.service.steps.get_step(slot).state,

@@ -19,6 +19,11 @@ pub trait SlotRecord: Sized {
 
     /// Estimates the size of the encoding.
     fn estimate_bytes(&self) -> usize;
+
+    /// Returns false for a record that its owner rebuilds from another one.
+    fn needs_storage(&self) -> bool {
+        true
+    }
 }
 
 struct Slot<T> {
@@ -141,14 +146,15 @@ impl<T: SlotRecord> SlotTable<T> {
         self.unwritten_bytes = 0;
         for index in self.dirty_indexes.drain(..) {
             let (slot, key) = (&mut self.slots[index as usize], StateKey::new(self.table, [0, index.into(), 0]));
-            if let Some(record) = &slot.record {
+            let record = slot.record.as_ref().filter(|record| record.needs_storage());
+            if let Some(record) = record {
                 self.encoded_record.clear();
                 record.encode(&mut self.encoded_record);
                 batch.put(key, &self.encoded_record);
             } else if slot.is_stored {
                 batch.delete(key);
             }
-            (slot.is_stored, slot.is_dirty) = (slot.record.is_some(), false);
+            (slot.is_stored, slot.is_dirty) = (record.is_some(), false);
         }
     }
 }
