@@ -96,7 +96,7 @@ impl Operation<'_> {
     /// The old references are revoked, or their holders could spend the heir's purse. A treasury takes its mint along.
     fn inherit_purse(&mut self, purse: PurseKey, heir: AccountId) -> Result<(), Failure> {
         let epoch = self.service.store.revoke_purse(purse, self.host)?;
-        self.register_payee(purse.ledger(), heir)?;
+        self.mark_registered(purse.ledger(), heir)?;
         self.service.store.reassign_purse(purse, heir, self.host)?;
         let mut settings = self.get_settings(purse.ledger())?;
         if purse.id == TREASURY {

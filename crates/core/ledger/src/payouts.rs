@@ -247,7 +247,7 @@ impl Operation<'_> {
     #[cold]
     fn create_fallback_purse(&mut self, credit: &Credit, new_purse: NewPurse) -> Result<Option<Payee>, StateError> {
         let (ledger, account): (VatId, _) = (new_purse.ledger, self.resolve_heir(credit.account)?);
-        self.register_payee(ledger, account)?;
+        self.mark_registered(ledger, account)?;
         let owner = Owner { account, token: if credit.is_delegated { Owner::UNKNOWN_TOKEN } else { 0 } };
         match self.service.store.create_purse(new_purse, owner, self.host) {
             Ok(purse) => Ok(Some(Payee::NewPurse(purse))),

@@ -1,13 +1,16 @@
 //! Tells a ledger's home which shards have purses.
 //!
-//! A purse is created only on a shard that is *registered* for its ledger and account. So the home knows where to send the settings
-//! and where to look for purses, and every shard with a purse has current settings. A registration is never undone.
+//! A purse is created only on a shard that is *registered* for its ledger. So the home knows where to send the settings and where to
+//! look for purses, and every shard with a purse has current settings. Each account pays for that with its first purse there. A
+//! registration is never undone.
 
+use std::hash::Hash;
 use std::sync::Arc;
 
 use kenvat_protocol::state::{StateError, StateKey};
 use kenvat_protocol::tables::{LEDGER_ACCOUNTS, LEDGER_SHARDS};
 use kenvat_protocol::{AccountId, HashSet, ShardId, VatId};
+use kenvat_shard_state::Failure;
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::EncodedRefusal;
@@ -21,9 +24,20 @@ use crate::steps::Wait;
 pub const REGISTRATION_BYTES: u64 = 512;
 const MAX_KNOWN_REGISTRATION_COUNT: usize = 1 << 18;
 
-/// The registrations of this and of other shards that have been seen since the service was opened.
+/// The registrations that have been seen since the service was opened.
 #[derive(Default)]
-pub struct KnownRegistrations(HashSet<(VatId, AccountId, ShardId)>);
+pub struct KnownRegistrations {
+    other_shards: HashSet<(VatId, ShardId)>,
+    /// The accounts that have paid on this shard.
+    accounts: HashSet<(VatId, AccountId)>,
+}
+
+fn remember_registration<T: Eq + Hash>(registrations: &mut HashSet<T>, registration: T) {
+    if registrations.len() >= MAX_KNOWN_REGISTRATION_COUNT {
+        registrations.clear();
+    }
+    registrations.insert(registration);
+}
 
 /// The account is that of the message. `requester` is the shard whose steps wait.
 #[derive(Debug, Serialize, Deserialize)]
@@ -43,38 +57,34 @@ fn get_account_key(ledger: VatId, account: AccountId) -> StateKey {
 }
 
 impl Operation<'_> {
-    /// Returns whether `shard` is known to be registered for `ledger` and `account`.
-    pub fn is_registered(&mut self, ledger: VatId, account: AccountId, shard: ShardId) -> Result<bool, StateError> {
-        if self.service.registrations.0.contains(&(ledger, account, shard)) {
+    /// Returns whether `shard` is known to be registered for `ledger`, of which this shard has the settings.
+    pub fn is_registered(&self, ledger: VatId, shard: ShardId) -> bool {
+        shard == self.shard() || self.service.registrations.other_shards.contains(&(ledger, shard))
+    }
+
+    fn is_account_registered(&mut self, ledger: VatId, account: AccountId) -> Result<bool, StateError> {
+        if self.service.registrations.accounts.contains(&(ledger, account)) {
             return Ok(true);
         }
-        let is_stored = shard == self.shard() && self.host.read_value(get_account_key(ledger, account))?.is_some();
+        let is_stored = self.host.read_value(get_account_key(ledger, account))?.is_some();
         if is_stored {
-            self.remember_registration(ledger, account, shard);
+            remember_registration(&mut self.service.registrations.accounts, (ledger, account));
         }
         Ok(is_stored)
     }
 
-    fn remember_registration(&mut self, ledger: VatId, account: AccountId, shard: ShardId) {
-        let registrations = &mut self.service.registrations.0;
-        if registrations.len() >= MAX_KNOWN_REGISTRATION_COUNT {
-            registrations.clear();
+    /// Must precede each new purse or spending facet that `account` requests on this shard.
+    pub fn register_account(&mut self, ledger: VatId, account: AccountId) -> Result<(), Failure> {
+        if !self.is_account_registered(ledger, account)? {
+            Owner::from_account(account).check_bytes(REGISTRATION_BYTES, self.host)?;
+            self.store_account_registration(ledger, account)?;
         }
-        registrations.insert((ledger, account, shard));
+        Ok(())
     }
 
     /// Wakes or fails the steps with the [`Wait::Registration`] of these arguments, once `shard` has answered.
     pub fn request_registration(&mut self, ledger: VatId, account: AccountId, shard: ShardId) {
         self.send_peer(shard, account, PeerMessage::Registration(RegistrationMessage::Request { ledger }));
-    }
-
-    /// Registers this shard for a purse that a payout has created, and that cannot wait. The shard already has the settings.
-    pub fn register_payee(&mut self, ledger: VatId, account: AccountId) -> Result<(), StateError> {
-        if !self.is_registered(ledger, account, self.shard())? {
-            let message = RegistrationMessage::Register { ledger, requester: None };
-            self.send_peer(ledger.shard(), account, PeerMessage::Registration(message));
-        }
-        Ok(())
     }
 
     /// Repeats this shard's registrations for `ledger`, which its home may have lost.
@@ -86,11 +96,17 @@ impl Operation<'_> {
         Ok(())
     }
 
-    /// Records that the home of `ledger` has answered the registration of `account` on this shard.
+    /// Like [`Self::register_account`], for a purse that no quota may refuse.
     pub fn mark_registered(&mut self, ledger: VatId, account: AccountId) -> Result<(), StateError> {
-        if self.is_registered(ledger, account, self.shard())? {
-            return Ok(());
+        if self.is_account_registered(ledger, account)? {
+            Ok(())
+        } else {
+            self.store_account_registration(ledger, account)
         }
+    }
+
+    fn store_account_registration(&mut self, ledger: VatId, account: AccountId) -> Result<(), StateError> {
+        remember_registration(&mut self.service.registrations.accounts, (ledger, account));
         self.host.put_value(get_account_key(ledger, account), Default::default());
         Owner::from_account(account).charge_bytes(REGISTRATION_BYTES.cast_signed(), self.host)
     }
@@ -113,7 +129,7 @@ impl Operation<'_> {
         message: RegistrationMessage,
     ) -> Result<(), StateError> {
         let (shard, message) = match message {
-            RegistrationMessage::Request { ledger } if self.is_registered(ledger, account, self.shard())? => {
+            RegistrationMessage::Request { ledger } if self.find_settings(ledger)?.is_some() => {
                 (origin, RegistrationMessage::Result { ledger, failure: None })
             }
             RegistrationMessage::Request { ledger } => {
@@ -146,7 +162,7 @@ impl Operation<'_> {
                 return self.fail_waiters(Wait::Registration(ledger, account, origin), &failure.to_refusal());
             }
             RegistrationMessage::Result { ledger, failure: None } => {
-                self.remember_registration(ledger, account, origin);
+                remember_registration(&mut self.service.registrations.other_shards, (ledger, origin));
                 self.service.steps.end_wait(Wait::Registration(ledger, account, origin));
                 return Ok(());
             }

@@ -8,7 +8,7 @@ use crate::call::{Call, Method, Order};
 use crate::ids::{Facet, HoldKey, LedgerObject, PurseObject};
 use crate::operation::{Answer, Operation};
 use crate::settings::Settings;
-use crate::steps::{Viewer, Wait};
+use crate::steps::Viewer;
 use crate::store::require;
 
 impl Operation<'_> {
@@ -62,9 +62,7 @@ impl Operation<'_> {
                     "a token for less than its whole account cannot name a `subject`"
                 );
                 let (account, count) = (call.owner.account, settings.partition_count());
-                if !self.is_registered(call.ledger, account, self.shard())? {
-                    return Ok(Progress::Wait(Wait::Registration(call.ledger, account, self.shard())));
-                }
+                self.register_account(call.ledger, account)?;
                 let partition = purse.get_partition(count);
                 let key =
                     self.service.store.create_spending_facet(purse, limit, partition, count, call.owner, self.host)?;

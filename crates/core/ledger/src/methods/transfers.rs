@@ -170,7 +170,7 @@ impl Operation<'_> {
             Some(debit) => self.check_debit(call, debit, settings, clearance)?,
             None => self.check_verdict(call, settings, clearance.verdict)?,
         });
-        if !self.is_registered(call.ledger, call.owner.account, shard)? {
+        if !self.is_registered(call.ledger, shard) {
             return Ok(Progress::Wait(Wait::Registration(call.ledger, call.owner.account, shard)));
         }
         if shard != self.shard() {
@@ -179,6 +179,7 @@ impl Operation<'_> {
             let reservation = Reservation { source, key, is_early: false };
             return Ok(Progress::Reserved(reservation, Debit::new(source, shard, partition)));
         }
+        self.register_account(call.ledger, call.owner.account)?;
         let purse = self.service.store.create_purse(settings.describe_new_purse(partition), call.owner, self.host)?;
         if let Some(source) = source {
             self.take_amount(call, source, Some(purse.id), settings)?;
@@ -314,6 +315,7 @@ impl Operation<'_> {
             let (recipient, new_purse) = match &call.method {
                 Method::Transfer(transfer) => (self.check_recipient(call, &transfer.amount, &settings)?, None),
                 _ => {
+                    self.register_account(call.ledger, call.owner.account)?;
                     let new_purse = settings.describe_new_purse(debit.partition);
                     let purse = self.service.store.create_purse(new_purse, call.owner, self.host)?;
                     (Recipient { purse, listener: None }, Some(purse))
