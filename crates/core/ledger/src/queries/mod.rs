@@ -15,14 +15,14 @@ use std::collections::{BTreeSet, VecDeque};
 use kenvat_interface::{AccountUsage, OutcomeSearch, PurseId};
 use kenvat_protocol::message::Message;
 use kenvat_protocol::state::StateError;
-use kenvat_protocol::{AccountId, HashMap, HashSet, ShardId, Status, VatId};
+use kenvat_protocol::{AccountId, HashMap, ShardId, Status, VatId};
 use kenvat_shard_state::{Failure, Refusal};
 use serde::{Deserialize, Serialize};
 
 use self::flushes::{FlushMessage, PartitionFlush};
 use self::listings::{Listing, ListingScope};
 pub use self::requests::Request;
-use self::requests::{Response, create_unknown_purse_failure};
+use self::requests::{PAGE_WEIGHT, Response, create_unknown_purse_failure};
 use crate::call::{Call, Method, Query};
 use crate::ids::{HoldKey, LedgerObject, PurseKey, is_local_purse};
 use crate::journal::{StatementRequest, create_disabled_failure};
@@ -33,8 +33,9 @@ use crate::settings::Settings;
 use crate::steps::{StepId, Steps, Viewer, Wait};
 use crate::store::{create_closed_refusal, require};
 
-/// The unanswered requests of one account to one shard. A response cannot be refused, and is far larger than its request.
-const MAX_SENT_REQUEST_COUNT: usize = 32;
+/// The [weight](Request::get_weight) of the unanswered requests of one account to one shard. A response cannot be refused, and can be
+/// far larger than its request.
+const MAX_SENT_WEIGHT: usize = 32 * PAGE_WEIGHT;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum QueryMessage {
@@ -74,7 +75,9 @@ struct PendingQuery {
 /// The requests of one account to one shard.
 #[derive(Default)]
 struct RequestQueue {
-    sent_numbers: HashSet<u64>,
+    /// The weight of each unanswered request, by the number of its query.
+    sent_weights: HashMap<u64, usize>,
+    total_sent_weight: usize,
     waiting_requests: VecDeque<(u64, Request)>,
 }
 
@@ -126,9 +129,7 @@ impl Queries {
 
     /// Returns whether a new request of `account` to `shard` would have to wait.
     fn is_congested(&self, account: AccountId, shard: ShardId) -> bool {
-        self.request_queues
-            .get(&(account, shard))
-            .is_some_and(|queue| queue.sent_numbers.len() >= MAX_SENT_REQUEST_COUNT)
+        self.request_queues.get(&(account, shard)).is_some_and(|queue| queue.total_sent_weight >= MAX_SENT_WEIGHT)
     }
 }
 
@@ -254,28 +255,33 @@ impl Operation<'_> {
         let queries = &mut self.service.queries;
         let Some(account) = queries.pending.get(&number).map(|query| query.account) else { return };
         let queue = queries.request_queues.entry((account, shard)).or_default();
-        if queue.sent_numbers.len() >= MAX_SENT_REQUEST_COUNT {
+        if queue.total_sent_weight >= MAX_SENT_WEIGHT {
             return queue.waiting_requests.push_back((number, request));
         }
-        queue.sent_numbers.insert(number);
+        queue.total_sent_weight += request.get_weight();
+        queue.total_sent_weight -= queue.sent_weights.insert(number, request.get_weight()).unwrap_or(0);
         self.send_peer(shard, account, PeerMessage::Query(QueryMessage::Request(number, request)));
     }
 
-    /// Notes that `shard` has answered a request of query `number`, and sends a waiting one in its place.
+    /// Notes that `shard` has answered a request of query `number`, and sends the waiting ones that then fit.
     fn release_request(&mut self, number: u64, account: AccountId, shard: ShardId) {
-        let queries = &mut self.service.queries;
-        let Some(queue) = queries.request_queues.get_mut(&(account, shard)) else { return };
-        if !queue.sent_numbers.remove(&number) {
-            return;
-        }
-        let mut requests = std::iter::from_fn(|| queue.waiting_requests.pop_front());
-        match requests.find(|(number, _)| queries.pending.contains_key(number)) {
-            Some((number, request)) => self.send_query_request(number, shard, request),
-            None if queue.sent_numbers.is_empty() => {
-                queries.request_queues.remove(&(account, shard));
-                self.service.steps.end_wait(Wait::Responses(account, shard));
+        let Some(queue) = self.service.queries.request_queues.get_mut(&(account, shard)) else { return };
+        let Some(weight) = queue.sent_weights.remove(&number) else { return };
+        queue.total_sent_weight -= weight;
+        while let Some(queue) = self.service.queries.request_queues.get_mut(&(account, shard))
+            && queue.total_sent_weight < MAX_SENT_WEIGHT
+        {
+            match queue.waiting_requests.pop_front() {
+                Some((number, request)) => self.send_query_request(number, shard, request),
+                None if queue.sent_weights.is_empty() => {
+                    self.service.queries.request_queues.remove(&(account, shard));
+                    self.service.steps.end_wait(Wait::Responses(account, shard));
+                }
+                None => {
+                    self.service.steps.wake_first(Wait::Responses(account, shard));
+                    return;
+                }
             }
-            None => _ = self.service.steps.wake_first(Wait::Responses(account, shard)),
         }
     }
 

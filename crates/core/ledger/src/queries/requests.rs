@@ -14,6 +14,9 @@ use crate::journal::StatementRequest;
 use crate::operation::Operation;
 use crate::steps::Viewer;
 
+/// The weight of a request whose response can be a page of about 20 KiB.
+pub const PAGE_WEIGHT: usize = 64;
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Request {
     /// With an `offer_key`, it searches the page for the end of that offer.
@@ -54,6 +57,13 @@ pub enum Response {
     Usage([u32; 3]),
     /// With the position of the shard's next purse.
     Purses(Vec<ListedPurse>, Option<u64>),
+}
+
+impl Request {
+    /// Returns the size of the largest response, in multiples of that of a short message.
+    pub(super) fn get_weight(&self) -> usize {
+        if matches!(self, Self::GetUsage { .. }) { 1 } else { PAGE_WEIGHT }
+    }
 }
 
 impl Response {
