@@ -205,7 +205,8 @@ impl Operation<'_> {
         let (requester, account) = (Requester::from_step(id, call), call.owner.account);
         if let Requester::Step { ledger, owner, weight, .. } = requester {
             let get_waiting_weight = |scope| self.service.verdicts.get_weight(ledger, scope);
-            self.service.store.check_offer_weight(ledger, owner, weight, get_waiting_weight, self.host)?;
+            let quota = self.host.get_quotas(account)?.max_open_offers;
+            self.service.store.check_offer_weight(ledger, owner, (weight, quota), get_waiting_weight, self.host)?;
         }
         let subject = self.service.store.read_subject(call.get_spending_facet(), account, self.host)?;
         let request = match call.create_policy_request(purse, subject) {

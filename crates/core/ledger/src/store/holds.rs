@@ -3,7 +3,6 @@
 //! A new hold is resident: it is in memory, and in one [slot](super::slots). Most holds end there. When all slots are in use, one
 //! moves to the archive, which is on disk only and is charged to its owner's ledger bytes. A large hold starts there.
 
-use std::collections::BTreeMap;
 use std::collections::hash_map::Entry;
 
 use kenvat_interface::{Amount, OfferId, PurseId};
@@ -15,6 +14,7 @@ use kenvat_shard_state::{Failure, Host};
 
 use super::Store;
 use super::failures::require;
+use super::hold_index::HoldIndex;
 use super::ids::Access;
 use super::records::{get_range_from, put_record, read_amount, write_amount};
 use super::rows::{MAY_HAVE_ARCHIVED_HOLDS, Row};
@@ -58,10 +58,10 @@ pub struct Hold {
 pub struct Holds {
     max_resident_count: usize,
     slots: SlotTable<Hold>,
-    /// Callers choose the offer keys, so a hash table with a fixed seed would not be safe.
-    slot_indexes: BTreeMap<HoldKey, u32>,
-    /// By ledger and [scope](Owner::iterate_scopes). No entry is 0.
-    resident_weights: HashMap<(VatId, Owner), u64>,
+    slot_indexes: HoldIndex,
+    total_resident_weight: u64,
+    /// By ledger and [scope](Owner::iterate_scopes). No entry is 0. It is absent until a caller needs more than the total.
+    resident_weights: Option<HashMap<(VatId, Owner), u64>>,
     /// Passes over the slots in rotation.
     eviction_index: u32,
     /// That of all accounts. While it is 0, no function reads the archive.
@@ -149,13 +149,14 @@ impl SlotRecord for Hold {
 impl Holds {
     pub fn open(max_resident_count: usize, state: &mut dyn StateReader) -> Result<Self, StateError> {
         let slots = SlotTable::<Hold>::open(RESIDENT_HOLDS, state)?;
-        let mut resident_weights = HashMap::default();
-        slots.iter().for_each(|(_, hold)| add_resident_weight(&mut resident_weights, hold, 1));
+        let mut slot_indexes = HoldIndex::default();
+        slots.iter().for_each(|(index, hold)| _ = slot_indexes.insert(hold.key, index));
         Ok(Self {
             max_resident_count: max_resident_count.max(1),
-            slot_indexes: slots.iter().map(|(index, hold)| (hold.key, index)).collect(),
+            slot_indexes,
+            total_resident_weight: slots.iter().map(|(_, hold)| weigh_amount(&hold.amount)).sum(),
             slots,
-            resident_weights,
+            resident_weights: None,
             eviction_index: 0,
             archived_weight: state.read_value(ARCHIVED_WEIGHT_KEY)?.map_or(Ok(0), |value| decode_value(&value))?,
         })
@@ -165,9 +166,27 @@ impl Holds {
         self.slots.iter().map(|(_, hold)| hold)
     }
 
+    /// Returns an upper bound of the weight of any account's holds.
     #[inline]
-    pub fn get_resident_weight(&self, ledger: VatId, scope: Owner) -> u64 {
-        self.resident_weights.get(&(ledger, scope)).copied().unwrap_or(0)
+    pub fn get_total_weight(&self) -> u64 {
+        self.total_resident_weight + self.archived_weight
+    }
+
+    pub fn get_resident_weight(&mut self, ledger: VatId, scope: Owner) -> u64 {
+        let weights = self.resident_weights.get_or_insert_with(|| {
+            let mut weights = HashMap::default();
+            self.slots.iter().for_each(|(_, hold)| add_scope_weights(&mut weights, hold, 1));
+            weights
+        });
+        weights.get(&(ledger, scope)).copied().unwrap_or(0)
+    }
+
+    /// Adds the weight of `hold` if `sign` is 1, and subtracts it if that is -1.
+    #[inline]
+    fn add_resident_weight(&mut self, hold: &Hold, sign: i64) {
+        self.total_resident_weight =
+            self.total_resident_weight.strict_add_signed(sign * weigh_amount(&hold.amount) as i64);
+        self.resident_weights.iter_mut().for_each(|weights| add_scope_weights(weights, hold, sign));
     }
 
     #[inline]
@@ -177,16 +196,16 @@ impl Holds {
 
     #[inline]
     fn insert_resident_hold(&mut self, hold: Hold) {
-        add_resident_weight(&mut self.resident_weights, &hold, 1);
-        let previous_index = self.slot_indexes.insert(hold.key, self.slots.insert(hold));
-        assert!(previous_index.is_none(), "a hold was inserted without check_hold");
+        self.add_resident_weight(&hold, 1);
+        let is_new = self.slot_indexes.insert(hold.key, self.slots.insert(hold));
+        assert!(is_new, "a hold was inserted without check_hold");
     }
 
     /// Frees a slot whose entry the caller has removed from `slot_indexes`.
     #[inline]
     fn free_slot(&mut self, index: u32) -> Hold {
         let hold = self.slots.remove(index).expect("each entry of slot_indexes has a hold");
-        add_resident_weight(&mut self.resident_weights, &hold, -1);
+        self.add_resident_weight(&hold, -1);
         hold
     }
 
@@ -195,7 +214,7 @@ impl Holds {
         loop {
             self.eviction_index = (self.eviction_index + 1) % self.slots.slot_count();
             if let Some(hold) = self.slots.get(self.eviction_index) {
-                self.slot_indexes.remove(&hold.key);
+                self.slot_indexes.remove(hold.key);
                 return self.free_slot(self.eviction_index);
             }
         }
@@ -210,9 +229,7 @@ impl Holds {
     }
 }
 
-/// Adds the weight of `hold` if `sign` is 1, and subtracts it if that is -1.
-#[inline]
-fn add_resident_weight(weights: &mut HashMap<(VatId, Owner), u64>, hold: &Hold, sign: i64) {
+fn add_scope_weights(weights: &mut HashMap<(VatId, Owner), u64>, hold: &Hold, sign: i64) {
     let weight = weigh_amount(&hold.amount);
     for scope in hold.owner.iterate_scopes() {
         match weights.entry((hold.key.purse.ledger(), scope)) {
@@ -244,15 +261,7 @@ impl Store {
         let (ledger, weight, quotas) = (key.purse.ledger(), weigh_amount(amount), host.get_quotas(owner.account)?);
         owner.check_bytes_against(weight * BYTES_PER_WEIGHT, quotas.max_shard_ledger_bytes, host)?;
 
-        // Only an account that may be near its quota needs a read of its archived weight.
-        let (holds, quota) = (&self.holds, quotas.max_open_offers);
-        let max_weight = holds.get_resident_weight(ledger, owner.account.into()) + holds.archived_weight + weight;
-        if max_weight <= quota / 2 {
-            return Ok(());
-        }
-        owner.check_ledger_quota((ledger, "open offers"), (weight, quota), |scope| {
-            Ok(holds.get_resident_weight(ledger, scope) + scope.read_usage(ledger, host)?.archived_hold_weight)
-        })
+        self.check_offer_weight(ledger, owner, (weight, quotas.max_open_offers), |_| 0, host)
     }
 
     /// Stores a hold of an open purse under an unused key. It changes no balance.
@@ -271,12 +280,12 @@ impl Store {
 
     #[inline]
     pub fn contains_hold(&mut self, key: HoldKey, host: &mut dyn Host) -> Result<bool, StateError> {
-        Ok(self.holds.slot_indexes.contains_key(&key) || self.find_archived_hold(key, host)?.is_some())
+        Ok(self.holds.slot_indexes.get(key).is_some() || self.find_archived_hold(key, host)?.is_some())
     }
 
     pub fn find_hold(&mut self, key: HoldKey, host: &mut dyn Host) -> Result<Option<Hold>, StateError> {
-        match self.holds.slot_indexes.get(&key) {
-            Some(&index) => Ok(Some(self.holds.get_slot(index).clone())),
+        match self.holds.slot_indexes.get(key) {
+            Some(index) => Ok(Some(self.holds.get_slot(index).clone())),
             None => self.find_archived_hold(key, host),
         }
     }
@@ -289,9 +298,11 @@ impl Store {
         predicate: impl FnOnce(&Hold) -> bool,
         host: &mut dyn Host,
     ) -> Result<Option<Hold>, StateError> {
-        if let std::collections::btree_map::Entry::Occupied(entry) = self.holds.slot_indexes.entry(key) {
-            let index = self.holds.slots.get(*entry.get()).is_some_and(predicate).then(|| entry.remove());
-            return Ok(index.map(|index| self.holds.free_slot(index)));
+        if let Some(index) = self.holds.slot_indexes.get(key) {
+            return Ok(predicate(self.holds.get_slot(index)).then(|| {
+                self.holds.slot_indexes.remove(key);
+                self.holds.free_slot(index)
+            }));
         }
         let hold = self.find_archived_hold(key, host)?.filter(predicate);
         if let Some(hold) = &hold {
@@ -321,9 +332,9 @@ impl Store {
         limit: usize,
         host: &mut dyn Host,
     ) -> Result<Vec<Hold>, StateError> {
-        let [first_key, last_key] = [first_offer_key, u64::MAX].map(|offer_key| HoldKey { purse, offer_key });
-        let indexes = self.holds.slot_indexes.range(first_key..=last_key).take(limit);
-        let mut holds = Vec::from_iter(indexes.map(|(_, &index)| self.holds.get_slot(index).clone()));
+        let first_key = HoldKey { purse, offer_key: first_offer_key };
+        let indexes = self.holds.slot_indexes.iterate_from(first_key).take(limit);
+        let mut holds = Vec::from_iter(indexes.map(|index| self.holds.get_slot(index).clone()));
         if self.may_have_archived_holds(purse, host)? {
             for (_, value) in host.scan_values(get_range_from(first_key.get_archive_key(), 2), limit)? {
                 holds.push(Hold::decode(&value)?);

@@ -11,6 +11,7 @@ mod balances;
 mod chunk_cache;
 mod facet_terms;
 mod failures;
+mod hold_index;
 mod holds;
 mod ids;
 mod import;

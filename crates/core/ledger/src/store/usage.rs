@@ -142,29 +142,33 @@ impl Owner {
 }
 
 impl Store {
-    /// Succeeds if `owner` has room in `max_open_offers` for `weight`, besides its holds and its `get_waiting_weight`.
+    /// Succeeds if `owner` has room in its `quota` of `max_open_offers` for `weight`, besides its holds and its `get_waiting_weight`.
+    #[inline]
     pub fn check_offer_weight(
-        &self,
+        &mut self,
         ledger: VatId,
         owner: Owner,
-        weight: u64,
+        (weight, quota): (u64, u64),
         get_waiting_weight: impl Fn(Owner) -> u64,
         host: &mut dyn Host,
     ) -> Result<(), Failure> {
-        let (holds, quota) = (&self.holds, host.get_quotas(owner.account)?.max_open_offers);
-        let get_weight = |scope| holds.get_resident_weight(ledger, scope) + get_waiting_weight(scope);
-        // Only an account that may be near its quota needs a read of its archived weight.
-        if get_weight(owner.account.into()) + holds.archived_weight + weight <= quota / 2 {
+        // Only an account that may be near its quota needs a lookup of its resident weight, and then a read of its archived one.
+        let (holds, added_weight) = (&mut self.holds, get_waiting_weight(owner.account.into()) + weight);
+        if holds.get_total_weight() + added_weight <= quota / 2
+            || holds.get_resident_weight(ledger, owner.account.into()) + holds.archived_weight + added_weight
+                <= quota / 2
+        {
             return Ok(());
         }
         owner.check_ledger_quota((ledger, "open offers"), (weight, quota), |scope| {
-            Ok(get_weight(scope) + scope.read_usage(ledger, host)?.archived_hold_weight)
+            let weight = holds.get_resident_weight(ledger, scope) + get_waiting_weight(scope);
+            Ok(weight + scope.read_usage(ledger, host)?.archived_hold_weight)
         })
     }
 
     /// Returns what `account` uses of `ledger` on this shard.
     pub fn get_usage(
-        &self,
+        &mut self,
         ledger: VatId,
         account: AccountId,
         host: &mut dyn Host,
