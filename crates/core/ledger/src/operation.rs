@@ -156,7 +156,13 @@ impl<'a> Operation<'a> {
         message: PeerMessage,
     ) -> Result<(), StateError> {
         match message {
-            PeerMessage::Apply(apply) => self.apply_decision(origin, apply)?,
+            PeerMessage::Apply(apply) => {
+                for credit in &apply.credits {
+                    self.service.store.prefetch_purse(&credit.destination);
+                    self.service.settings.prefetch_settings(credit.destination.vat.get_ledger_vat());
+                }
+                self.apply_decision(origin, apply)?
+            }
             PeerMessage::OfferOpened(reply) => self.record_acceptance(reply)?,
             PeerMessage::Notice(hold, notice) => self.handle_notice(hold, notice)?,
             PeerMessage::Step(number, request) => {

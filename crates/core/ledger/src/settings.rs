@@ -9,6 +9,7 @@ use std::sync::Arc;
 use kenvat_interface::limits::DEFAULT_POLICY_TIMEOUT_US;
 use kenvat_interface::{LedgerOptions, Supply};
 use kenvat_protocol::message::ObjectReference;
+use kenvat_protocol::prefetch::{prefetch_line, prefetch_value};
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::tables::{LEDGER_SETTINGS, create_key};
 use kenvat_protocol::{AccountId, HashMap, ShardId, Status, VatId};
@@ -65,6 +66,17 @@ pub struct Settings {
 
 #[derive(Default)]
 pub struct SettingsCache(HashMap<VatId, Arc<Settings>>);
+
+impl SettingsCache {
+    #[inline]
+    pub fn prefetch_settings(&self, ledger: VatId) {
+        if let Some(settings) = self.0.get(&ledger) {
+            // The reference count precedes the value.
+            prefetch_line(Arc::as_ptr(settings).cast::<usize>().wrapping_sub(2));
+            prefetch_value(&**settings);
+        }
+    }
+}
 
 impl Settings {
     #[inline]

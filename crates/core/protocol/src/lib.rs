@@ -17,6 +17,7 @@ pub mod message;
 pub mod metrics;
 pub mod operator;
 pub mod patch;
+pub mod prefetch;
 pub mod problem;
 pub mod replica_storage;
 pub mod session;

@@ -4,28 +4,9 @@
 #[cfg(target_arch = "x86_64")]
 use std::arch::x86_64::*;
 
+pub use kenvat_protocol::prefetch::{prefetch_line, prefetch_value};
+
 use crate::layout::Block;
-
-/// Starts to load the cache line at `pointer`, so that the cache and TLB misses of a cold vat overlap.
-#[inline(always)]
-pub fn prefetch_line<T>(pointer: *const T) {
-    #[cfg(target_arch = "x86_64")]
-    // SAFETY: every x86-64 processor has SSE, and a prefetch of any address is harmless.
-    unsafe {
-        _mm_prefetch::<_MM_HINT_T0>(pointer.cast())
-    };
-    #[cfg(not(target_arch = "x86_64"))]
-    let _ = pointer;
-}
-
-/// Prefetches the first 8 KiB of `value`.
-#[inline(always)]
-pub fn prefetch_value<T: ?Sized>(value: &T) {
-    let (start, misalignment) = (std::ptr::from_ref(value).cast::<u8>(), std::ptr::from_ref(value).addr() % 64);
-    for offset in (0..misalignment + size_of_val(value).min(8 << 10)).step_by(64) {
-        prefetch_line(start.wrapping_sub(misalignment).wrapping_add(offset));
-    }
-}
 
 /// Starts to load machine code into the second-level cache, which holds instructions too.
 #[cfg(all(target_arch = "x86_64", target_os = "linux"))]

@@ -11,6 +11,7 @@ use kenvat_interface::OfferId;
 use kenvat_protocol::state::{StateError, StateKey, StateReader, WriteBatch};
 use kenvat_protocol::tables::RESIDENT_OFFERS;
 use kenvat_protocol::{AccountId, HashMap, VatId};
+use smallvec::SmallVec;
 
 use super::{StoredOffer, scan_table};
 use crate::offer::{Offer, get_weight};
@@ -19,11 +20,13 @@ use crate::offer::{Offer, get_weight};
 const KEY_BYTES: usize = 10;
 /// `deadlines` is rebuilt when it has this many more entries than twice the slots.
 const MIN_STALE_DEADLINE_COUNT: usize = 256;
+/// Covers an ordinary offer, whose lookup then follows no further pointer.
+const INLINE_RECORD_BYTES: usize = 96;
 
 #[derive(Default)]
 struct Slot {
     /// Empty in a free slot.
-    record: Vec<u8>,
+    record: SmallVec<[u8; INLINE_RECORD_BYTES]>,
     id: OfferId,
     account: AccountId,
     agent: VatId,

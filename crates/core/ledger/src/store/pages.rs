@@ -8,6 +8,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
 use kenvat_protocol::patch::{BLOCK_BYTES, WORD_BYTES, read_record, write_record};
+use kenvat_protocol::prefetch::prefetch_line;
 use kenvat_protocol::state::{StateError, StateKey, WriteBatch};
 use kenvat_protocol::tables::PURSE_PAGES;
 use kenvat_protocol::{BatchId, HashMap, VatId};
@@ -53,6 +54,45 @@ struct Frame {
     is_referenced: bool,
 }
 
+/// Local rows are dense, so finding their frame takes no hashing, and one cache miss.
+#[derive(Default)]
+struct Frames {
+    /// By page index.
+    local: Vec<Option<Frame>>,
+    fixed: HashMap<PageKey, Frame>,
+}
+
+impl Frames {
+    #[inline]
+    fn get(&self, key: PageKey) -> Option<&Frame> {
+        if key.table == LOCAL_TABLE { self.local.get(key.page_index as usize)?.as_ref() } else { self.fixed.get(&key) }
+    }
+
+    #[inline]
+    fn get_mut(&mut self, key: PageKey) -> Option<&mut Frame> {
+        match key.table {
+            LOCAL_TABLE => self.local.get_mut(key.page_index as usize)?.as_mut(),
+            _ => self.fixed.get_mut(&key),
+        }
+    }
+
+    fn insert(&mut self, key: PageKey, frame: Frame) -> &mut Frame {
+        if key.table != LOCAL_TABLE {
+            return self.fixed.entry(key).or_insert(frame);
+        }
+        let index = key.page_index as usize;
+        self.local.resize_with(self.local.len().max(index + 1), || None);
+        self.local[index].insert(frame)
+    }
+
+    fn remove(&mut self, key: PageKey) {
+        match key.table {
+            LOCAL_TABLE => self.local[key.page_index as usize] = None,
+            _ => _ = self.fixed.remove(&key),
+        }
+    }
+}
+
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct BlockChange {
     page_key: PageKey,
@@ -73,7 +113,7 @@ pub struct PageBudget {
 
 pub struct PageCache {
     budget: Arc<PageBudget>,
-    frames: HashMap<PageKey, Frame>,
+    frames: Frames,
     /// The key of each frame. Eviction passes over them in rotation, which approximates least-recently-used order.
     eviction_queue: VecDeque<PageKey>,
     changes: Vec<BlockChange>,
@@ -157,7 +197,7 @@ impl PageBudget {
 
 impl Drop for PageCache {
     fn drop(&mut self) {
-        self.budget.page_count.fetch_sub(self.frames.len(), Relaxed);
+        self.budget.page_count.fetch_sub(self.len(), Relaxed);
         self.budget.cache_count.fetch_sub(1, Relaxed);
     }
 }
@@ -170,7 +210,7 @@ impl PageCache {
     }
 
     pub fn len(&self) -> usize {
-        self.frames.len()
+        self.eviction_queue.len()
     }
 
     /// Calls `visit` with the frame of `key`, which it first loads if necessary.
@@ -181,7 +221,7 @@ impl PageCache {
         host: &mut dyn Host,
         visit: impl FnOnce(&mut Frame) -> T,
     ) -> Result<T, StateError> {
-        let Some(frame) = self.frames.get_mut(&key) else { return self.load_page(key, host).map(visit) };
+        let Some(frame) = self.frames.get_mut(key) else { return self.load_page(key, host).map(visit) };
         frame.is_referenced = true;
         Ok(visit(frame))
     }
@@ -193,19 +233,20 @@ impl PageCache {
         self.evict_pages();
         self.budget.page_count.fetch_add(1, Relaxed);
         self.eviction_queue.push_back(key);
-        Ok(self.frames.entry(key).or_insert(Frame { page, last_batch: BatchId(0), is_referenced: false }))
+        Ok(self.frames.insert(key, Frame { page, last_batch: BatchId(0), is_referenced: false }))
     }
 
     fn evict_pages(&mut self) {
         for _ in 0..MAX_EVICTION_CANDIDATE_COUNT {
-            let Some(key) = self.eviction_queue.pop_front_if(|_| self.budget.is_exhausted(self.frames.len())) else {
+            let is_exhausted = self.budget.is_exhausted(self.len());
+            let Some(key) = self.eviction_queue.pop_front_if(|_| is_exhausted) else {
                 return;
             };
-            let frame = self.frames.get_mut(&key).expect("each key in eviction_queue has a frame");
+            let frame = self.frames.get_mut(key).expect("each key in eviction_queue has a frame");
             if std::mem::take(&mut frame.is_referenced) || frame.last_batch > self.committed_batch {
                 self.eviction_queue.push_back(key);
             } else {
-                self.frames.remove(&key);
+                self.frames.remove(key);
                 self.budget.page_count.fetch_sub(1, Relaxed);
             }
         }
@@ -213,7 +254,15 @@ impl PageCache {
 
     pub fn read_page(&mut self, key: PageKey, host: &mut dyn Host) -> Result<&Page, StateError> {
         self.visit_frame(key, host, |_| ())?;
-        Ok(&self.frames[&key].page)
+        Ok(&self.frames.get(key).expect("the page has been loaded").page)
+    }
+
+    /// Starts to load a row into the processor's cache, if its page is in memory.
+    #[inline]
+    pub fn prefetch_row(&self, address: RowAddress) {
+        if let Some(frame) = self.frames.get(address.get_page_key()) {
+            prefetch_line(&frame.page[address.get_index_in_page() as usize * ROW_BYTES]);
+        }
     }
 
     #[inline]
@@ -251,8 +300,8 @@ impl PageCache {
 
     /// Returns the pages that differ from the committed state, in no particular order.
     pub fn iterate_uncommitted_pages(&self) -> impl Iterator<Item = (PageKey, &Page)> {
-        let frames = self.frames.iter().filter(|(_, frame)| frame.last_batch > self.committed_batch);
-        frames.map(|(&key, frame)| (key, &*frame.page))
+        let frames = self.eviction_queue.iter().filter_map(|&key| Some((key, self.frames.get(key)?)));
+        frames.filter(|(_, frame)| frame.last_batch > self.committed_batch).map(|(key, frame)| (key, &*frame.page))
     }
 
     pub fn estimate_unwritten_bytes(&self) -> usize {
@@ -263,7 +312,7 @@ impl PageCache {
         self.changes.sort_unstable();
         for page_changes in self.changes.chunk_by(|first, second| first.page_key == second.page_key) {
             let page_key = page_changes[0].page_key;
-            let frame = self.frames.get_mut(&page_key).expect("a changed page is not evicted");
+            let frame = self.frames.get_mut(page_key).expect("a changed page is not evicted");
             frame.last_batch = batch_id;
             self.patch.clear();
             for block_changes in page_changes.chunk_by(|first, second| first.block_index == second.block_index) {
