@@ -183,7 +183,12 @@ impl Fixture {
     }
 
     /// With `terms`, the pool sells from a standing offer that has the key `stock`.
-    pub async fn create_pool(this: Shared<Self>, stock: PurseRef, proceeds: PurseRef, terms: Option<Terms>) -> Result<Exported<Pool>> {
+    pub async fn create_pool(
+        this: Shared<Self>,
+        stock: PurseRef,
+        proceeds: PurseRef,
+        terms: Option<Terms>,
+    ) -> Result<Exported<Pool>> {
         let pool = Exported::new(Pool::open(stock, proceeds, terms).await?);
         Ok(this.borrow_mut().pool.insert(pool).clone())
     }
@@ -248,7 +253,11 @@ impl Fixture {
     }
 
     /// Sends every request that has optional arguments. Returns purses near `neighbor` and at index 1, and a facet of the first.
-    pub async fn use_request_builders(_this: Shared<Self>, mint: MintRef, neighbor: Reference) -> Result<(PurseRef, PurseRef, PurseRef)> {
+    pub async fn use_request_builders(
+        _this: Shared<Self>,
+        mint: MintRef,
+        neighbor: Reference,
+    ) -> Result<(PurseRef, PurseRef, PurseRef)> {
         mint.set_policy_exempt(true).await?;
         let treasury = mint.get_treasury().await?;
         let near_purse = treasury.withdraw_to(Some("purse".into()), 100, Placement::Near(&neighbor)).await?;

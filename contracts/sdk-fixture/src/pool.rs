@@ -2,7 +2,9 @@
 
 use alloc::vec::Vec;
 
-use kenvat::rights::{Agent, Amount, CloseReason, Fee, Fill, Offer, OfferGroups, OfferId, PurseRef, StandingOffer, Terms};
+use kenvat::rights::{
+    Agent, Amount, CloseReason, Fee, Fill, Offer, OfferGroups, OfferId, PurseRef, StandingOffer, Terms,
+};
 use kenvat::rights::{fill_offer_with_payout, settle_fills};
 use kenvat::{Decode, Encode, Result};
 
@@ -42,16 +44,19 @@ impl Agent for Pool {
     type Data = Option<(u64, Amount)>;
 
     fn handle_offer(&mut self, offer: Offer, purchase: Self::Data) {
-        let Some((price, payout)) = purchase else {
-            return self.groups.add_offer(offer).iter().for_each(|offers| self.take_group(offers));
-        };
-        let (stock, proceeds, standing_offer) = (self.stock.clone(), self.proceeds.clone(), self.standing_offer.clone());
+        let Some((price, payout)) = purchase else { return offer.reject("`data` is not a purchase") };
+        let (stock, proceeds, standing_offer) =
+            (self.stock.clone(), self.proceeds.clone(), self.standing_offer.clone());
         kenvat::spawn(async move {
             _ = match standing_offer {
                 Some(standing_offer) => standing_offer.fill_offer(offer, price, payout).await,
                 None => fill_offer_with_payout(offer, &stock, &proceeds, price, payout).await,
             };
         });
+    }
+
+    fn handle_group_offer(&mut self, offer: Offer, _: Self::Data) {
+        self.groups.add_offer(offer).inspect(|offers| self.take_group(offers));
     }
 
     fn handle_offer_closed(&mut self, offer_id: OfferId, _: CloseReason, _: Self::Data) {

@@ -1,18 +1,18 @@
 //! Matches limit orders for a base currency that is priced in a quote currency. The root object is safe to publish.
 //!
-//! An order is an offer whose `data` is its limit price for one base unit. An offer is decided once, so an order fills
-//! completely or not at all: a new order trades with the best resting orders whose quantities add up to its own, at their
-//! prices. Buyers pay the fee, and get back what they did not spend.
+//! An order is an offer whose `data` is its limit price for one base unit. With `min_fill` it fills in parts, and otherwise
+//! completely or not at all. A new order trades with the best resting orders, and a trade has the price of its older order.
+//! Buyers pay the fee, and get back what they did not spend.
 //!
-//! An order leaves the book while it is being settled. If a cancel beats that settlement, the other orders return, and are
-//! matched again with those that have missed them. A trade has the price of its older order.
+//! A part of an order leaves the book while it is being settled. If a cancel beats that settlement, the other parts return, and
+//! are matched again with the orders that have missed them.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use kenvat::rights::limits::MAX_SETTLEMENT_ENTRY_COUNT;
-use kenvat::rights::{Agent, Allocation, Amount, CloseReason, Fee, Offer, OfferId, PurseRef};
-use kenvat::rights::{reject_offer, settle_offers};
+use kenvat::rights::{Agent, Amount, CloseReason, Fee, Fill, Offer, OfferId, PurseRef};
+use kenvat::rights::{reject_offer, settle_fills};
 use kenvat::{Contract, Decode, Reference, Result, Role, Shared, Status, ensure, get_time_us};
 
 /// Bounds the fuel of one turn, whatever the size of the book.
@@ -21,6 +21,7 @@ const MAX_SCANNED_ORDER_COUNT: usize = 256;
 const MAX_COMBINATION_COUNT: usize = 32_768;
 /// Bounds the fuel of that search, in which each combination can be compared with every later order.
 const MAX_COMPARISON_COUNT: usize = 1 << 20;
+const MAX_MAKER_COUNT: usize = MAX_SETTLEMENT_ENTRY_COUNT - 1;
 const OVERLOAD_DELAY: Duration = Duration::from_millis(10);
 const BASIS_POINTS_PER_UNIT: u64 = 10_000;
 /// Keeps all sums and fees within 64 bits.
@@ -32,14 +33,19 @@ enum Side {
     Sell,
 }
 
+/// An order, or a part of one.
 #[derive(Clone, Copy)]
 struct Order {
     offer_id: OfferId,
     side: Side,
     price: u64,
     quantity: u64,
-    /// The units that the offer gives.
-    funds: u64,
+    /// Of any part, including what a fill leaves.
+    min_quantity: u64,
+    /// The units that the offer gives, and the quantity for which it gives them.
+    funds: (u64, u64),
+    /// Whether the book keeps another part. Otherwise this one ends the offer, even if an earlier part has failed to settle.
+    has_rest: bool,
     deadline_us: u64,
     sequence: u64,
     /// The `search_count` of the book at the last search for this order.
@@ -57,9 +63,15 @@ impl Order {
     fn accepts_price(&self, price: u64) -> bool {
         if self.side == Side::Buy { price <= self.price } else { price >= self.price }
     }
+
+    /// Returns the part with `quantity`, if the order can be split there.
+    fn get_part(&self, quantity: u64) -> Option<Self> {
+        let rest = self.quantity - quantity;
+        (rest == 0 || quantity.min(rest) >= self.min_quantity).then_some(Self { quantity, has_rest: rest > 0, ..*self })
+    }
 }
 
-/// Finds orders whose quantities add up to a total. It prefers an earlier order to all later ones.
+/// Finds whole orders whose quantities add up to a total. It prefers an earlier order to all later ones.
 #[derive(Default)]
 struct CombinationSearch {
     combination_count: usize,
@@ -131,6 +143,8 @@ impl Book {
         ensure!(side == Side::Sell || funds >= cost, "`give` must be at least {cost}, which includes the fee");
         ensure!(side == Side::Buy || want <= value, "`want` must be at most {value}");
 
+        let min_quantity =
+            offer.min_fill.map_or(quantity, |min_fill| if side == Side::Buy { min_fill } else { min_fill.div_ceil(price) });
         self.last_sequence += 1;
         let (offer_id, deadline_us, sequence) = (offer.id, offer.deadline_us, self.last_sequence);
         let order = Order {
@@ -138,7 +152,9 @@ impl Book {
             side,
             price,
             quantity,
-            funds,
+            min_quantity,
+            funds: (funds, quantity),
+            has_rest: false,
             deadline_us,
             sequence,
             search_number: 0,
@@ -152,24 +168,45 @@ impl Book {
         get_time_us() < order.deadline_us && self.open_orders.contains_key(&order.offer_id)
     }
 
-    /// Removes and returns the resting orders that fill `taker`, if there are any.
-    fn take_makers(&mut self, taker: &Order) -> Option<Vec<Order>> {
-        let resting_orders = self.resting_orders[1 - taker.side as usize].values().take(MAX_SCANNED_ORDER_COUNT);
-        let (mut candidates, mut total, time_us) = (Vec::new(), 0, get_time_us());
-        for maker in resting_orders.filter(|maker| time_us < maker.deadline_us && maker.quantity <= taker.quantity) {
-            // No later order is needed if the best ones add up.
-            if !taker.accepts_price(maker.price)
-                || total == taker.quantity && candidates.len() < MAX_SETTLEMENT_ENTRY_COUNT
-            {
+    /// Yields the best resting orders at prices that `taker` accepts.
+    fn iterate_makers(&self, taker: Order) -> impl Iterator<Item = &Order> {
+        let (makers, time_us) = (self.resting_orders[1 - taker.side as usize].values(), get_time_us());
+        let makers = makers.take(MAX_SCANNED_ORDER_COUNT).take_while(move |maker| taker.accepts_price(maker.price));
+        makers.filter(move |maker| time_us < maker.deadline_us)
+    }
+
+    /// Returns a part of `taker`, and the parts of the resting orders that fill it.
+    fn find_trade(&self, taker: &Order) -> Option<(Order, Vec<Order>)> {
+        let (mut parts, mut total) = (Vec::new(), 0);
+        for maker in self.iterate_makers(*taker) {
+            if total == taker.quantity || parts.len() == MAX_MAKER_COUNT {
                 break;
             }
-            total += maker.quantity;
-            candidates.push(*maker);
+            if let Some(part) = maker.get_part(maker.quantity.min(taker.quantity - total)) {
+                total += part.quantity;
+                parts.push(part);
+            }
         }
-        let makers =
-            CombinationSearch::default().find_orders(&candidates, taker.quantity, MAX_SETTLEMENT_ENTRY_COUNT - 1)?;
-        makers.iter().for_each(|maker| _ = self.resting_orders[maker.side as usize].remove(&maker.get_priority()));
-        Some(makers)
+        if let Some(part) = taker.get_part(total) {
+            return Some((part, parts));
+        }
+        let makers = Vec::from_iter(self.iterate_makers(*taker).filter(|maker| maker.quantity <= taker.quantity).copied());
+        Some((*taker, CombinationSearch::default().find_orders(&makers, taker.quantity, MAX_MAKER_COUNT)?))
+    }
+
+    /// Makes `part` resting, together with any other resting part of its order.
+    fn insert_part(&mut self, part: Order) {
+        let orders = &mut self.resting_orders[part.side as usize];
+        let quantity = part.quantity + orders.get(&part.get_priority()).map_or(0, |rest| rest.quantity);
+        orders.insert(part.get_priority(), Order { quantity, has_rest: false, ..part });
+    }
+
+    fn remove_part(&mut self, part: &Order) {
+        let orders = &mut self.resting_orders[part.side as usize];
+        match orders.get_mut(&part.get_priority()) {
+            Some(order) if part.has_rest => order.quantity -= part.quantity,
+            _ => _ = orders.remove(&part.get_priority()),
+        }
     }
 
     /// Puts back the open `orders` of the failed settlement of `taker`. They are matched again, and so are the orders whose
@@ -180,7 +217,7 @@ impl Book {
             let hiding_search = order.hiding_search.min(taker.search_number);
             let order = &Order { hiding_search, ..*order };
             self.last_valid_search = Some(self.last_valid_search.unwrap_or(u64::MAX).min(hiding_search));
-            self.resting_orders[order.side as usize].insert(order.get_priority(), *order);
+            self.insert_part(*order);
             self.retried_orders.insert((order.side != taker.side, order.sequence), *order);
         }
     }
@@ -220,55 +257,60 @@ impl Book {
         }
     }
 
-    /// Returns each order's share of a trade, and the fee.
-    fn allocate_trade(&self, taker: &Order, makers: &[Order]) -> (Vec<Allocation>, Fee) {
+    /// Returns the fill of each part of a trade, and the fee.
+    fn create_fills(&self, taker: &Order, makers: &[Order]) -> (Vec<Fill>, Fee) {
         let get_price = |maker: &Order| if maker.sequence < taker.sequence { maker.price } else { taker.price };
         let mut values = Vec::from_iter(makers.iter().map(|maker| (maker, maker.quantity * get_price(maker))));
         values.push((taker, values.iter().map(|(_, value)| value).sum()));
-        let (mut allocations, mut total_fee) = (Vec::new(), 0);
-        for (order, value) in values {
-            let fee = if order.side == Side::Buy { self.compute_fee(value) } else { 0 };
-            let (payout, change) = match order.side {
-                Side::Buy => (order.quantity, order.funds - value - fee),
-                Side::Sell => (value, 0),
-            };
-            allocations.push(Allocation {
-                offer_id: order.offer_id,
-                payout: payout.into(),
-                change: Some(change.into()),
-            });
-            total_fee += fee;
+        let (mut fills, mut total_fee) = (Vec::new(), 0);
+        for (&Order { offer_id, side, quantity, funds: (funds, funded_quantity), has_rest, .. }, value) in values {
+            let mut fill = Fill::new(offer_id, value, quantity);
+            if side == Side::Buy {
+                // The rounding of a part's fee must not exceed the price that the escrow checks.
+                let max_cost = u128::from(funds) * u128::from(quantity) / u128::from(funded_quantity);
+                let cost = (value + self.compute_fee(value)).min(max_cost as u64);
+                fill = Fill::new(offer_id, quantity, cost);
+                total_fee += cost - value;
+            }
+            fills.push(if has_rest { fill } else { fill.end_offer() });
         }
-        (allocations, Fee { destination: self.fee_purse.clone(), amount: total_fee.into() })
+        (fills, Fee { destination: self.fee_purse.clone(), amount: total_fee.into() })
     }
 }
 
-/// Starts to settle `taker` against resting orders, or else makes it a resting order.
-fn match_order(book: &Shared<Book>, mut taker: Order) {
-    book.borrow_mut().search_count += 1;
-    taker.search_number = book.borrow().search_count;
-    let makers = book.borrow_mut().take_makers(&taker);
-    match makers {
-        Some(makers) => kenvat::spawn(settle_trade(book.clone(), taker, makers)),
-        None => _ = book.borrow_mut().resting_orders[taker.side as usize].insert(taker.get_priority(), taker),
+/// Starts to settle `taker` against resting orders, and makes what is left of it a resting order.
+fn match_order(shared_book: &Shared<Book>, mut taker: Order) {
+    let book = &mut *shared_book.borrow_mut();
+    book.search_count += 1;
+    taker.search_number = book.search_count;
+    book.insert_part(taker);
+    if let Some((taker, makers)) = book.find_trade(&taker) {
+        makers.iter().chain([&taker]).for_each(|part| book.remove_part(part));
+        kenvat::spawn(settle_trade(shared_book.clone(), taker, makers));
     }
 }
 
 async fn settle_trade(book: Shared<Book>, taker: Order, mut orders: Vec<Order>) {
-    let (allocations, fee) = book.borrow().allocate_trade(&taker, &orders);
-    let result = async { settle_offers(&allocations, &[fee])?.await }.await;
+    let (fills, fee) = book.borrow().create_fills(&taker, &orders);
+    let result = async { settle_fills(&fills, &[fee])?.await }.await;
+    let is_continued = taker.has_rest && orders.len() == MAX_MAKER_COUNT;
     orders.push(taker);
-    let is_overloaded = result.as_ref().is_err_and(|error| error.status() == Status::Overloaded);
+    let Err(error) = result else {
+        orders.iter().filter(|order| !order.has_rest).for_each(|order| book.borrow_mut().remove_order(order.offer_id));
+        if is_continued {
+            book.borrow_mut().retried_orders.insert((false, taker.sequence), taker);
+            match_retried_orders(&book).await;
+        }
+        return;
+    };
     // The escrow reports a cancel before it answers the settlement that the cancel has beaten.
-    let is_retried = result.is_err() && !orders.iter().all(|order| book.borrow().is_open(order))
-        || is_overloaded && kenvat::sleep(OVERLOAD_DELAY).await.is_ok();
+    let is_retried = !orders.iter().all(|order| book.borrow().is_open(order))
+        || error.status() == Status::Overloaded && kenvat::sleep(OVERLOAD_DELAY).await.is_ok();
     let (open_orders, ended_orders): (Vec<_>, _) =
         orders.into_iter().partition(|order| is_retried && book.borrow().is_open(order));
     for order in ended_orders {
-        book.borrow_mut().open_orders.remove(&order.offer_id);
-        if let Err(error) = &result {
-            reject_offer(order.offer_id, error.message());
-        }
+        book.borrow_mut().remove_order(order.offer_id);
+        reject_offer(order.offer_id, error.message());
     }
     if is_retried {
         book.borrow_mut().restore_orders(&taker, &open_orders);

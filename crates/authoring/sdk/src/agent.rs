@@ -26,6 +26,11 @@ pub trait Agent: Sized + 'static {
     /// Receives a funded offer, which stays open until it is settled, rejected, cancelled or expires.
     fn handle_offer(&mut self, offer: Offer, data: Self::Data);
 
+    /// Replaces [`Self::handle_offer`] for an offer of a group. The default rejects it. See [`crate::rights::OfferGroups`].
+    fn handle_group_offer(&mut self, offer: Offer, _data: Self::Data) {
+        offer.reject("the agent does not accept groups");
+    }
+
     /// Learns that an offer was refunded without this agent's decision.
     fn handle_offer_closed(&mut self, offer_id: OfferId, reason: CloseReason, data: Self::Data);
 
@@ -61,6 +66,8 @@ pub trait Agent: Sized + 'static {
             run_method(this, call, accept_closure)
         } else if call.has_method("handle_settlement_refused") {
             run_method(this, call, accept_refusal)
+        } else if call.has_method("handle_group_offer") {
+            run_method(this, call, accept_offer)
         } else {
             Ok(false)
         }
@@ -79,6 +86,7 @@ fn accept_offer<T: Agent>(this: &Shared<T>, call: &mut Call<'_>) -> Result {
     _ = ESCROW.set(call.arguments.read()?);
     let offer: Offer = call.arguments.read()?;
     match call.arguments.read() {
+        Ok(data) if offer.group.is_some() => this.borrow_mut().handle_group_offer(offer, data),
         Ok(data) => this.borrow_mut().handle_offer(offer, data),
         Err(error) => offer.reject(error.add_context("data").message()),
     }

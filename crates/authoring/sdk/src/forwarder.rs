@@ -23,7 +23,7 @@ impl Object for Forwarder {
         let Ok(method) = str::from_utf8(call.method) else { return Ok(false) };
         // Only the vat to which an offer was made can decide it, and the target would not get the call from an escrow.
         ensure!(
-            method != "handle_offer" || !is_sent_by(Role::Escrow),
+            !matches!(method, "handle_offer" | "handle_group_offer") || !is_sent_by(Role::Escrow),
             InvalidArgument,
             "a forwarder cannot be an agent"
         );

@@ -9,7 +9,7 @@ use kenvat_protocol::message::{Message, MessageKind, ObjectReference, Reference,
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::{AccountId, Role};
 use kenvat_shard_state::outgoing::{Call, NEXT_REFERENCE};
-use kenvat_shard_state::{OFFER_METHOD, truncate_reason};
+use kenvat_shard_state::{GROUP_OFFER_METHOD, OFFER_METHOD, truncate_reason};
 
 use crate::arguments::{decode_arguments, resolve_object};
 use crate::offer::{HoldKey, Offer, Origin, ShardTimes, create_hold_id};
@@ -46,6 +46,12 @@ impl Offer {
             return self.agent.clone();
         }
         ObjectReference::new(self.agent.vat, self.agent.object_id)
+    }
+
+    /// Returns the method by which the agent learns of this offer.
+    #[inline]
+    fn get_agent_method(&self) -> &'static str {
+        if self.get_group().is_some() { GROUP_OFFER_METHOD } else { OFFER_METHOD }
     }
 
     /// Returns whether the maker's reference to the agent lacks `handle_offer`. Versions up to 0.2.0 stored such offers.
@@ -138,7 +144,7 @@ impl Operation<'_> {
             min_fill,
             group,
         };
-        let call = Call::new(offer.get_agent_target(), OFFER_METHOD, &(NEXT_REFERENCE, view, &offer.data));
+        let call = Call::new(offer.get_agent_target(), offer.get_agent_method(), &(NEXT_REFERENCE, view, &offer.data));
         let call = call.with_object(ObjectReference::new(self.escrow.id, ROOT_OBJECT));
         self.send_call(offer.account, Call { is_pre_admitted: false, ..call });
         Ok(())
@@ -255,7 +261,8 @@ impl Operation<'_> {
     pub fn decline_failed_offer(&mut self, message: &Message) -> MethodResult {
         decode_arguments!(message, "decline", id: OfferId, cause: &str);
         if let Some(stored) = self.find_decidable_offer(id, message.sender)? {
-            self.refund_offer(&stored, &format!("declined: the agent's {OFFER_METHOD} failed: {cause}"));
+            let method = stored.offer.get_agent_method();
+            self.refund_offer(&stored, &format!("declined: the agent's {method} failed: {cause}"));
         }
         Ok(())
     }

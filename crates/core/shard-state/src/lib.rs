@@ -43,8 +43,8 @@ pub use self::object_ids::{is_service_vat, is_system_contract};
 pub use self::overlay::StateOverlay;
 pub use self::quotas::{AccountQuotas, DEFAULT_TURN_FUEL, NamedValues, QuotaOverrides, Quotas, check_lowered_limit};
 pub use self::refusal::{
-    OFFER_METHOD, Refusal, create_overload_refusal, create_report_target, format_report, is_refusal_report,
-    refuse_message, report_one_way_error, truncate_reason,
+    GROUP_OFFER_METHOD, OFFER_METHOD, Refusal, create_overload_refusal, create_report_target, format_report,
+    is_refusal_report, refuse_message, report_one_way_error, truncate_reason,
 };
 pub use self::steady_clock::{ClockContinuity, MIN_CHECKPOINT_INTERVAL, SteadyClock};
 pub use self::storage_allowance::{MIN_SHARD_RESERVE_BYTES, QUEUED_MESSAGE_BYTES, StorageAllowance};

@@ -46,6 +46,8 @@ pub fn create_overload_refusal(cause: OverloadCause) -> Refusal {
 
 /// The method by which an escrow announces an offer to its agent.
 pub const OFFER_METHOD: &str = "handle_offer";
+/// Replaces [`OFFER_METHOD`] for an offer of a group, which would make the settlements of an agent that ignores groups fail.
+pub const GROUP_OFFER_METHOD: &str = "handle_group_offer";
 
 /// Shortens a third party's text to the length that a receipt may carry.
 pub fn truncate_reason(reason: &str) -> &str {
@@ -56,7 +58,7 @@ pub fn truncate_reason(reason: &str) -> &str {
 /// when the agent's turn has failed or the agent does not exist. No third party has a reference to the call's target.
 fn create_failure_report(message: &Message, cause: &str) -> Option<Message> {
     let MessageKind::Call { target, method, .. } = &message.kind else { return None };
-    if message.sender.role() != Some(Role::Escrow) || method != OFFER_METHOD {
+    if message.sender.role() != Some(Role::Escrow) || (method != OFFER_METHOD && method != GROUP_OFFER_METHOD) {
         return None;
     }
     let mut handles = [NEXT_REFERENCE];

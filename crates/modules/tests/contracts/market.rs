@@ -230,7 +230,7 @@ impl Market {
     /// Waits until [`TEST_AGENT`] gets its next offer, which must be `made`.
     pub fn receive_offer(&mut self, made: MadeOffer) -> OpenOffer {
         let message = self.wait_until("the offer arrives", |harness| {
-            std::iter::from_fn(|| harness.poll_message(made.purse)).find(|message| message.method == "handle_offer")
+            std::iter::from_fn(|| harness.poll_message(made.purse)).find(|message| message.method.ends_with("_offer"))
         });
         let (escrow, view, _): (Handle, OfferView, Data) = message.arguments.decode().unwrap();
         OpenOffer { made, escrow, view }

@@ -2,5 +2,7 @@
 
 pub mod escrow;
 pub mod escrow_batches;
+pub mod escrow_fills;
+pub mod escrow_groups;
 pub mod forks;
 pub mod rejoin;

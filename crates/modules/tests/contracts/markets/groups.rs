@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use kenvat_interface::{Fee, Group, Handle, OfferInfo, Result, Status};
 
 use super::{create_faulty_market, create_fill, open_spread_purse, read_settlements, settle_fills};
@@ -110,4 +112,29 @@ fn group_of_the_largest_size_settles() -> Result {
     assert_error(take_offers(&mut market, &offers[1..], purse), Status::InvalidArgument, "the settlement has 63");
     take_offers(&mut market, &offers, purse)?;
     offers.iter().try_for_each(|offer| market.wait_for_receipt(offer.made).map(drop))
+}
+
+/// Otherwise its settlements with other users' offers would fail.
+#[test]
+fn agent_that_ignores_groups_never_sees_their_offers() -> Result {
+    let mut market = Market::default();
+    let purse = market.open_ledger(UNITS).treasury;
+    let member_terms = create_terms(5, 5).with_data(&1).with_group(9, 2).with_timeout(Duration::from_secs(1));
+    // The first SDK does not report a one-way call of an unknown method.
+    for (module, expected_reason) in [
+        (kenvat_modules::SWAP_AGENT, "rejected: the agent does not accept groups"),
+        (include_bytes!("../../released/swap-agent-0.1.0.wasm"), "expired"),
+    ] {
+        let agent = market.spawn_example(module).root;
+        let waiting = market.make_offer(purse, agent, purse, create_terms(5, 5).with_data(&1));
+        let member = market.make_offer(purse, agent, purse, member_terms.clone());
+        assert_eq!(market.wait_for_receipt(member)?, create_refund_receipt(5, expected_reason));
+        market.make_offer(purse, agent, purse, create_terms(5, 5).with_data(&1).with_min_fill(1));
+        assert_eq!(market.wait_for_receipt(waiting)?, create_payout_receipt(5));
+    }
+    let agent = market.spawn_fixture().root;
+    let member = market.make_offer(purse, agent, purse, member_terms);
+    let reason = market.wait_for_receipt(member)?.reason.unwrap();
+    assert!(reason.starts_with("declined: the agent's handle_group_offer failed: "), "{reason}");
+    Ok(())
 }

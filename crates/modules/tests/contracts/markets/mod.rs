@@ -2,6 +2,7 @@
 
 mod fills;
 mod groups;
+mod order_book;
 mod sales;
 
 use kenvat_harness::{Faults, HarnessOptions};

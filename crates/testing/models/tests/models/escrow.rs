@@ -1,5 +1,7 @@
 use kenvat_models::escrow::{self, EscrowModel, Protocol};
 use kenvat_models::escrow_batches::{self, BatchRules};
+use kenvat_models::escrow_fills::{self, FillModel, FillRules};
+use kenvat_models::escrow_groups::{self, GroupRules};
 
 use crate::{assert_properties, assert_violation};
 
@@ -65,4 +67,32 @@ fn each_further_shortcut_within_a_batch_breaks_a_promise() {
     assert_violation(BatchRules::EarlyQuotaRelease, escrow_batches::HIDES_UNCOMMITTED_DECISION);
     assert_violation(BatchRules::ImmediateAnswer, escrow_batches::HIDES_UNCOMMITTED_DECISION);
     assert_violation(BatchRules::ImmediacyByMessage, escrow_batches::KEEPS_PAIR_ORDER);
+}
+
+#[test]
+fn no_sequence_of_fills_harms_an_offer() {
+    for (give, want, min_fill) in [(3, 5, 2), (5, 3, 1), (4, 4, 2)] {
+        assert_properties(FillModel { rules: FillRules::Complete, give, want, min_fill });
+    }
+}
+
+#[test]
+fn each_weaker_rule_for_fills_breaks_a_promise() {
+    for (rules, property) in [
+        (FillRules::PriceOfRemainder, escrow_fills::KEEPS_PRICE),
+        (FillRules::RoundedPrice, escrow_fills::KEEPS_PRICE),
+        (FillRules::SmallLastFill, escrow_fills::KEEPS_MINIMUM),
+        (FillRules::WholeRefund, escrow_fills::CONSERVES_UNITS),
+        (FillRules::ReceiptAfterLastPayout, escrow_fills::RECEIPT_IS_FINAL),
+    ] {
+        assert_violation(FillModel { rules, give: 3, want: 5, min_fill: 2 }, property);
+    }
+}
+
+#[test]
+fn only_the_complete_rules_keep_a_group_together() {
+    assert_properties(GroupRules::Complete);
+    for rules in [GroupRules::IgnoresUser, GroupRules::CountsRepeats, GroupRules::CountsOpenOffers] {
+        assert_violation(rules, escrow_groups::SETTLES_WHOLE_GROUP);
+    }
 }
