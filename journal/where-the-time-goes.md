@@ -73,8 +73,11 @@ had preceded by 30 s. In the outage:
 |---|---|
 | On the shards of the busiest traders, ledger calls queued, and the work for each grew with the queue. | Up to 170,000 calls with 255 steps; `run_background_work` took up to half of the worker's samples. After the load, 10,000 swaps/s drained. |
 | Leaderships were uneven, and slow machines kept theirs. | 1 to 4 shards per worker. One with 0.76 of a core stolen led three, with a median commit of 311 ms. |
-| Channels retransmitted to receivers that were only slow. | 2.4 million timeouts, and 14,400 failed links. Without a fault, 27,000 and 363 in 20 s. |
-| The zone's replicas were demoted, and returned by snapshots under the full load. | 401 demotions and 497 downloads. The longest stall of a shard was 27.7 s. |
+| The zone's replicas were demoted, and returned by snapshots. | 401 demotions and 497 downloads: 95 replicas downloaded twice. |
+| One shard stalled, and no gap between elections explains it. | 27.7 s |
 | The second core stayed idle. | The median machine was idle for 0.75 of a core, while the busiest worker ran for 0.87 and waited for a core for 0.12. |
 
-So the order of work is: the ledger's queue; moving leaders and relays off slow machines; retransmissions and the return of a zone; fewer waits per round; and only then the CPU time of a turn.
+Two first guesses were wrong. The 2.4 million timeouts of channels were no storm of retransmissions: they send empty probes, 1% of the packets. And the snapshots did not lower
+the throughput, which fell at the outage and not at the return.
+
+So the order of work is: the ledger's queue; moving leaders and relays off slow machines; fewer waits per round; and only then the CPU time of a turn.
