@@ -86,5 +86,5 @@ Clients then recorded each confirmed transfer, beside `kenvat bench swap` at 100
 | A replica moved to a full file system, and then another node killed | One shard waited until either ended. No transfer lost. |
 | Directories of 0.3.0 after `accept-data-loss` | Both the update and a salvage kept every transfer. |
 | Directories of 0.3.0 with partitioned ledgers, three of them rolled back | The forced restore converted all 16 ledgers, and froze the 6 that did not balance. |
-| The same, with ledgers that were created after the copies | The restore names the lost ledger, but it stays listed, so the audit of all ledgers stays incomplete. This is open, and has no test. |
+| The same, with ledgers that were created after the copies | The restore named the lost ledger, but kept it listed because other partitions might have survived, so the audit of all ledgers stayed incomplete for good. It is now unlisted, like any ledger whose home has lost it. |
 | The returning directory had a newer cluster map | [The map spread](bugs/abandoned-map-spreads.md). A salvage kept every transfer. |

@@ -105,8 +105,7 @@ impl LedgerRepairs {
     }
 }
 
-/// Returns whether the ledger that has answered with `result` exists. The list keeps one that version 0.3.0 or earlier had
-/// partitioned, even if a shard has lost it.
+/// Returns whether the ledger that has answered with `result` exists.
 pub fn check_existence(result: Result<(), ClientError>) -> Result<bool, ClientError> {
     match result {
         Err(error) if error.status() == Some(Status::VatDeleted) => Ok(false),

@@ -200,8 +200,7 @@ impl BuiltInObjects<'_, '_> {
             LEDGERS => {
                 let (vat, account): (VatId, _) = decode_value(encoded)?;
                 self.index_ledger(vat, key);
-                // The other partitions of a ledger can outlive its first, so it stays listed and fails its audit.
-                (!vat.is_partition()).then_some(Entry::Ledger(vat, account))
+                Some(Entry::Ledger(vat, account))
             }
             ACCOUNTS if key == create_key(ACCOUNTS, account.0) => self.find_home(account)?.map(Entry::Account),
             PUBLISHED_REFERENCES => {

@@ -114,6 +114,20 @@ fn root_shard_drops_the_entries_that_another_shard_has_lost() {
 }
 
 #[test]
+fn root_shard_drops_a_partitioned_ledger_whose_first_shard_has_lost_it() {
+    let mut harness = create_harness();
+    let home = harness.create_account("alice");
+    let mints = [(); 3].map(|()| harness.create_ledger(home, &create_options(2)).unwrap());
+    let mut ledgers = Vec::from_iter(mints.map(|mint| harness.get_vat_id(mint)));
+    let shard = ledgers.iter().map(|ledger| ledger.shard()).max().unwrap();
+    remove_keys(&mut harness, shard, |key| key.table == tables::VAT_RECORDS);
+    reconcile_shards(&mut harness, 1..=SHARD_COUNT);
+    ledgers.retain(|ledger| ledger.shard() != shard);
+    let listed_ledgers = read_lists(&mut harness, home).into_iter().filter_map(|item| item.vat);
+    assert_eq!(BTreeSet::from_iter(listed_ledgers), ledgers.iter().map(|ledger| ledger.0).collect());
+}
+
+#[test]
 fn recurring_ledger_id_replaces_no_partition() {
     let mut harness = create_harness();
     let home = harness.create_account("alice");
