@@ -66,3 +66,4 @@ The generator avoids the first three for the Wasm ledger, and the model accepts 
 | A transfer without funds to a retired purse | May report the destination. |
 | The `release` entry of a payout to an unusable purse of another partition | Names that purse. |
 | An empty payout from a ledger in which the settlement has no hold | Has no `offer_key`, and is recorded also for a revoked reference. |
+| The repeat of a keyed withdrawal through a spending facet, followed by that facet's `close` (seed 760) | May answer `Retired`, because it stores the first result in a later turn. |

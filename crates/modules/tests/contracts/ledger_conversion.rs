@@ -206,6 +206,35 @@ fn keys_history_revocations_and_freezes_stay() -> Result {
 }
 
 #[test]
+fn disk_without_spare_space_loses_nothing_that_exceeds_the_lowered_quotas() -> Result {
+    const OFFER_COUNT: u64 = 1_500;
+    let mut market = open_released_market(3);
+    let (ledger, items) = (market.open_ledger(kenvat_interface::Supply::Units(1 << 20)), market.open_ledger(ITEMS));
+    market.call::<()>(ledger.mint, "enable_journal", &(20_000,))?;
+    let purses = market.open_purses(ledger, (0..OFFER_COUNT).map(|_| Amount::Units(2)));
+    let item_purse = market.open_purse(items, Amount::from_items((0..4000).map(|item| 2 * item)));
+    let transfer = |market: &mut Market| market.call::<()>(purses[0], "transfer", &(purses[1], 1, NO_MEMO, "key"));
+    transfer(&mut market)?;
+    let offers = Vec::from_iter(purses.iter().map(|&purse| market.open_offer(purse, purse, create_terms(1, 2)).made));
+    let reports = [ledger, items].map(|ledger| market.audit_ledger(ledger));
+
+    market.cluster().restart_with_native_ledger();
+    market.cluster().set_spare_disk_bytes(Some(0));
+    wait_for_conversion(&mut market);
+    assert_eq!([ledger, items].map(|ledger| market.audit_ledger(ledger)), reports);
+    assert_eq!(market.query::<Amount>(item_purse, "get_balance").count(), 4000);
+    transfer(&mut market)?;
+    for offer in offers {
+        market.cancel_offer(offer)?;
+        assert_eq!(market.wait_for_receipt(offer)?.outcome, Outcome::Refunded);
+    }
+    market.assert_balance(purses[1], 3);
+    let result = market.call::<()>(items.mint, "enable_journal", &(1_000_000,));
+    assert_error(result, Status::QuotaExceeded, "disk");
+    Ok(())
+}
+
+#[test]
 fn calls_that_wait_for_a_verdict_continue_in_their_order() -> Result {
     for release in RELEASES {
         let mut market = open_market(release, 0);

@@ -142,6 +142,13 @@ fn conversion_at_any_call_keeps_the_answers_of_one_caller() {
 }
 
 #[test]
+fn released_ledger_refuses_a_repeated_withdrawal_whose_facet_a_later_call_closes() {
+    let profile =
+        Profile { implementation: Implementation::Both, placement: Placement::Local, has_several_callers: false };
+    run_program(profile, 760, |_, _| {});
+}
+
+#[test]
 fn released_ledger_conforms_to_the_model() {
     for (placement, has_several_callers) in
         [(Placement::Local, false), (Placement::Partitions, false), (Placement::Local, true)]

@@ -41,6 +41,20 @@ impl Rules {
         self.implementation != Implementation::Wasm
     }
 
+    /// Returns whether the Wasm ledger has refused the repeat of a withdrawal. It stores the first result in a later turn, and a
+    /// later `close` of the spending facet can run before that.
+    fn is_repeat_overtaken(self, id: CallId, call: &LedgerCall, phase: &Phase) -> bool {
+        let is_later_close = |other: &RecordedCall| {
+            matches!(other.call, Call::Ledger(close) if (close.target, close.method) == (call.target, Method::Close))
+                && other.id > id
+                && phase.are_concurrent(id, other.id)
+        };
+        self.implementation != Implementation::Native
+            && matches!(call.target.facet, Facet::Spending(_))
+            && phase.find_answer(id) == Some(&Answer::Failed(Failure::Retired))
+            && phase.calls.iter().any(is_later_close)
+    }
+
     /// Returns whether the repeat of a key whose result has a purse is refused, given that the purse which was called has been
     /// revoked since. A thief may have the purse in the result. A converted key does not know its epoch.
     fn is_result_withheld(self, is_converted: bool, observed: Option<&Answer>) -> bool {
@@ -263,6 +277,9 @@ impl Model {
                         .is_result_withheld(self.purses[&purse].is_converted, outputs.phase.find_answer(id)) =>
             {
                 return Ok(Some(Answer::Failed(Failure::Conflict)));
+            }
+            (Some((Method::Withdraw { .. }, _)), _) if self.rules.is_repeat_overtaken(id, call, outputs.phase) => {
+                return Ok(Some(Answer::Failed(Failure::Retired)));
             }
             (Some((fingerprint, outcome)), _) if fingerprint == create_fingerprint(method) => {
                 return Ok(self.report_outcome(id, call, outcome, outputs));
