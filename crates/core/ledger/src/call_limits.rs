@@ -9,7 +9,7 @@ use kenvat_shard_state::{Failure, Host};
 use crate::call::Call;
 
 /// A call weighs 1 for each started multiple of this size.
-const BYTES_PER_WEIGHT: usize = 256;
+pub(crate) const BYTES_PER_WEIGHT: usize = 256;
 /// The weight of an account's calls is limited to `max_pending_calls` divided by this.
 const PENDING_CALLS_PER_WEIGHT: u64 = 32;
 /// The least such limit, and what cancels and settings can use beyond it.

@@ -26,6 +26,7 @@ pub mod messages;
 mod methods;
 pub mod offer_extension;
 mod operation;
+mod outbox;
 mod payouts;
 mod policy;
 mod queries;
@@ -55,6 +56,7 @@ use self::journal::{CongestedFlows, Journals};
 use self::messages::PeerMessage;
 use self::methods::AnsweredKeys;
 use self::operation::Operation;
+use self::outbox::Outbox;
 use self::policy::Verdicts;
 use self::queries::Queries;
 use self::registration::KnownRegistrations;
@@ -79,6 +81,7 @@ pub struct LedgerService {
     store: Store,
     entry: Entry,
     steps: Steps,
+    outbox: Outbox,
     verdicts: Verdicts,
     settings: SettingsCache,
     registrations: KnownRegistrations,
@@ -116,6 +119,7 @@ impl LedgerService {
             entry,
             queries: Queries::open(&steps),
             steps,
+            outbox: Outbox::open(state)?,
             verdicts,
             settings: SettingsCache::default(),
             registrations: KnownRegistrations::default(),
@@ -190,6 +194,7 @@ impl LedgerService {
         let deadlines_us = [
             has_ready_work.then_some(0),
             self.entry.next_deadline_us(),
+            self.outbox.next_deadline_us(),
             self.verdicts.next_deadline_us(),
             self.store.next_expiry_steady_us(),
             self.journals.next_expiry_steady_us(),
@@ -200,9 +205,9 @@ impl LedgerService {
         deadlines_us.into_iter().flatten().min()
     }
 
-    /// Returns the number of unfinished calls of this shard's vats and sessions.
+    /// Returns the number of unfinished calls of this shard's vats and sessions, and of the offers that wait for their flows.
     pub fn waiting_call_count(&self) -> usize {
-        self.entry.call_count()
+        self.entry.call_count() + self.outbox.message_count()
     }
 
     /// Returns the number of calls that wait or have a reservation at this shard's purses.
@@ -227,6 +232,7 @@ impl LedgerService {
             + self.store.estimate_unwritten_bytes()
             + self.entry.estimate_unwritten_bytes()
             + self.steps.estimate_unwritten_bytes()
+            + self.outbox.estimate_unwritten_bytes()
             + self.verdicts.estimate_unwritten_bytes()
     }
 
@@ -239,6 +245,7 @@ impl LedgerService {
         self.store.write_changes(batch, batch_id);
         self.entry.write_changes(batch);
         self.steps.write_changes(batch);
+        self.outbox.write_changes(batch);
         self.verdicts.write_changes(batch);
     }
 

@@ -292,6 +292,7 @@ impl<'a> Operation<'a> {
         self.run_journal_timers()?;
         self.expire_queries(self.fuel_used + share_fuel)?;
         self.expire_verdicts(self.fuel_used + share_fuel)?;
+        self.drain_outbox(self.fuel_used + share_fuel);
         self.run_entry_timers(self.fuel_used + share_fuel);
         self.run_ready_work(max_fuel.max(self.fuel_used + share_fuel))
     }

@@ -169,6 +169,8 @@ define_tables! {
     LEDGER_ORPHANED_PAYOUTS = 166;
     /// `[]`: the service's counters. `[1, vat, record id]`: a key whose waiters are not all answered.
     LEDGER_SERVICE_VALUES = 167;
+    /// `[0, slot index]`: a message to an escrow that waits for the window of its flow.
+    LEDGER_OUTBOX = 118;
 
     // Channels and flow control
     /// `[index, sender's shard]`: an accepted message that waits for a batch with room for its effects.

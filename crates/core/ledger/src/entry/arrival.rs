@@ -13,10 +13,10 @@ use kenvat_shard_state::object_ids::OPERATOR_ACCOUNT;
 use kenvat_shard_state::{Failure, Flow, Refusal, check_restriction, refuse_message};
 
 use super::{EntryCall, KeyCheck, Lane, Phase, get_caller_key, get_key_lane, is_barrier};
-use crate::call::{Call, Method, Offer, OfferName, Order, Placement, Query, Route, Setting, Withdrawal};
+use crate::call::{Call, Method, Order, Placement, Query, Route, Setting, Withdrawal};
 use crate::call_limits::{check_weight, get_weight};
 use crate::decoding::CallDecoder;
-use crate::ids::{LedgerObject, Owner, PurseKey, get_escrow_vat, get_service_vat};
+use crate::ids::{HoldKey, LedgerObject, Owner, PurseKey, get_service_vat};
 use crate::lanes::Slot;
 use crate::messages::{Debit, Mode, PeerMessage, StepRequest};
 use crate::operation::{Operation, convert_error};
@@ -27,19 +27,13 @@ pub const MAX_ORDER_WAIT_US: u64 = 3_000_000;
 /// An account's new calls are refused while one has waited for its flow for longer than this.
 const MAX_POSTPONEMENT_US: u64 = 1_000_000;
 const POLL_INTERVAL_US: u64 = 1_000;
-const VISIT_FUEL: u64 = 100;
 const MAX_CACHED_FACET_COUNT: usize = 1 << 16;
 
-/// Returns the flow that the call's first message to another shard, or to an escrow, counts against.
+/// Returns the flow that the call's first message to another service counts against.
 #[inline]
 fn get_flow(call: &Call, route: &Route, own_shard: ShardId) -> Option<Flow> {
     let mut shards = [route.shard].into_iter().chain(route.destination.map(PurseKey::shard));
-    let target = match (shards.find(|&shard| shard != own_shard), &call.method) {
-        (Some(shard), _) => get_service_vat(shard),
-        (None, Method::Offer(offer)) => get_escrow_vat(offer.agent.vat.shard()),
-        (None, _) => return None,
-    };
-    Some(Flow { target, account: call.owner.account })
+    Some(Flow { target: get_service_vat(shards.find(|&shard| shard != own_shard)?), account: call.owner.account })
 }
 
 impl Operation<'_> {
@@ -373,17 +367,11 @@ impl Operation<'_> {
     }
 
     /// Returns whether the call cancels an offer that its purse's shard does not know yet.
-    fn follows_held_offer(&mut self, slot: Slot) -> bool {
+    fn follows_held_offer(&self, slot: Slot) -> bool {
         let entry = &self.service.entry;
-        let EntryCall { call, route, .. } = entry.get_call(slot);
+        let EntryCall { number, ref call, route, .. } = *entry.get_call(slot);
         let (&Method::CancelOffer { offer_key }, Some(purse)) = (&call.method, route.source) else { return false };
-        let lane = Lane::HeldShard(get_caller_key(call), purse.shard());
-        let mut earlier_slots = entry.lanes.iterate(lane).take_while(|&earlier| earlier != slot);
-        earlier_slots.any(|earlier| {
-            self.fuel_used += VISIT_FUEL;
-            let EntryCall { call, route: Route { source, .. }, .. } = entry.get_call(earlier);
-            let Method::Offer(Offer { name: OfferName::OfferKey(earlier_key), .. }) = call.method else { return false };
-            (*source, earlier_key) == (Some(purse), offer_key)
-        })
+        let [first, end] = [0, number].map(|number| (call.caller, HoldKey { purse, offer_key }, number));
+        entry.held_offers.range(first..end).next().is_some()
     }
 }

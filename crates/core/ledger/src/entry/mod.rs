@@ -17,9 +17,9 @@ use kenvat_protocol::{AccountId, HashMap, HashSet, OverloadCause, Role, ShardId,
 use kenvat_shard_state::{Flow, Refusal};
 use serde::{Deserialize, Serialize};
 
-use crate::call::{Call, Order, Route};
+use crate::call::{Call, Method, Offer, OfferName, Order, Route};
 use crate::call_limits::{get_weight, get_weight_limit};
-use crate::ids::{LedgerObject, Owner, PurseKey};
+use crate::ids::{HoldKey, LedgerObject, Owner, PurseKey};
 use crate::lanes::{Lanes, Slot};
 use crate::messages::Debit;
 use crate::steps::Reservation;
@@ -30,6 +30,8 @@ const KEY_BUCKET_COUNT: u32 = 1 << 16;
 
 /// A caller and a ledger.
 type CallerKey = (VatId, VatId);
+/// The caller, the future hold and the number of a held `make_offer`.
+type HeldOffer = (VatId, HoldKey, u64);
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Lane {
@@ -194,6 +196,7 @@ pub struct Entry {
     /// The calls that may be able to advance. A superfluous slot is harmless.
     ready_slots: VecDeque<Slot>,
     deadlines: BTreeSet<(u64, Slot)>,
+    held_offers: BTreeSet<HeldOffer>,
     /// The purses of other shards' spending facets, which never change.
     facet_purses: HashMap<PurseKey, PurseKey>,
     /// With the steady time since which each has had a postponed call.
@@ -219,6 +222,15 @@ fn get_key_lane(call: &Call) -> Option<Lane> {
 }
 
 impl EntryCall {
+    fn get_held_offer(&self) -> Option<HeldOffer> {
+        match (&self.phase, &self.call.method) {
+            (Phase::Held, &Method::Offer(Offer { name: OfferName::OfferKey(offer_key), .. })) => {
+                Some((self.call.caller, HoldKey { purse: self.route.source?, offer_key }, self.number))
+            }
+            _ => None,
+        }
+    }
+
     /// Returns the error of a keyed call that has waited away from its key for a whole retention period. Another call with that key
     /// may have run and been forgotten meanwhile.
     fn check_key_age(&self, steady_time_us: u64) -> Option<Refusal> {
@@ -264,6 +276,7 @@ impl Entry {
             usages: HashMap::default(),
             ready_slots: VecDeque::new(),
             deadlines: BTreeSet::new(),
+            held_offers: BTreeSet::new(),
             facet_purses: HashMap::default(),
             postponed_flows: BTreeMap::new(),
             poll_time_us: 0,
@@ -366,6 +379,7 @@ impl Entry {
     fn enter_held_lanes(&mut self, slot: Slot) {
         let EntryCall { ref call, route, is_facet_resolved, .. } = *self.get_call(slot);
         let caller = get_caller_key(call);
+        self.held_offers.extend(self.get_call(slot).get_held_offer());
         for purse in route.iterate_purses() {
             self.lanes.push(Lane::HeldShard(caller, purse.shard()), slot);
             self.lanes.push(Lane::HeldPurse(caller.0, purse), slot);
@@ -397,7 +411,9 @@ impl Entry {
         let (counts, old_deadline_us) =
             (self.callers.entry(get_caller_key(&record.call)).or_default(), record.deadline_us);
         counts.add_call(record, -1);
+        let was_indexed = record.get_held_offer().is_some_and(|offer| self.held_offers.remove(&offer));
         modify(record);
+        self.held_offers.extend(record.get_held_offer().filter(|_| was_indexed));
         counts.add_call(record, 1);
         if record.deadline_us != old_deadline_us {
             old_deadline_us.inspect(|&deadline_us| _ = self.deadlines.remove(&(deadline_us, slot)));
@@ -442,6 +458,7 @@ impl Entry {
         let was_oldest = self.lanes.get_first(Lane::All(caller)) == Some(slot);
         self.leave_lanes(slot, |_| true);
         self.slots_by_number.remove(&record.number);
+        record.get_held_offer().inspect(|offer| _ = self.held_offers.remove(offer));
         record.deadline_us.inspect(|&deadline_us| _ = self.deadlines.remove(&(deadline_us, slot)));
         let counts = self.callers.entry(caller).or_default();
         counts.add_call(&record, -1);

@@ -5,9 +5,9 @@
 
 use kenvat_interface::limits::MAX_PAGE_ENTRY_COUNT;
 use kenvat_interface::{
-    Amount, EntryKind, Handle, HoldInfo, OfferInfo, OfferState, Outcome, Page, Receipt, SubmittedOffer,
+    Amount, EntryKind, Handle, HoldInfo, OfferId, OfferInfo, OfferState, Outcome, Page, Receipt, SubmittedOffer,
 };
-use kenvat_protocol::message::{Reference, ReplyTarget};
+use kenvat_protocol::message::{Message, Reference, ReplyTarget};
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::{AccountId, ShardId, Status};
 use kenvat_shard_state::Failure;
@@ -71,11 +71,17 @@ impl Operation<'_> {
         }
         return_if_waiting!(wait?);
         self.service.store.check_hold(hold_key, give, call.owner, self.host)?;
+        let must_wait = self.check_outbox(offer.agent.vat.shard(), call.owner.account)?;
         let reply = match key {
             Some(key) => Some(self.open_offer_key(call, key, hold_key.offer_key)?),
             None => call.reply,
         };
-        self.create_hold(call, offer, (source, hold_key), reply, settings)?;
+        let (offer_id, add) = self.create_hold(call, offer, (source, hold_key), reply, settings)?;
+        if must_wait {
+            self.queue_message(add, Some(offer_id))
+        } else {
+            self.send_message(add)
+        }
         Ok(Progress::ReplyPassed)
     }
 
@@ -102,7 +108,7 @@ impl Operation<'_> {
         Ok(create_key_reply(call, key.id))
     }
 
-    /// Funds an offer, and passes it to the escrow with the right to send its receipt.
+    /// Funds an offer. Returns its id, and the message that passes it to the escrow with the right to send its receipt.
     #[inline]
     fn create_hold(
         &mut self,
@@ -111,7 +117,7 @@ impl Operation<'_> {
         (source, key): (Access, HoldKey),
         reply: Option<ReplyTarget>,
         settings: &Settings,
-    ) -> Result<(), StateError> {
+    ) -> Result<(OfferId, Message), StateError> {
         let (offer_id, escrow, owner) =
             (self.service.store.allocate_offer_id(self.host), agent.vat.shard(), call.owner);
         self.apply_checked_debit(source, &terms.give)?;
@@ -152,8 +158,7 @@ impl Operation<'_> {
         });
         let mut message = add.to_message((key.purse.vat, owner.account), escrow, reply);
         message.references = [agent.clone(), destination].map(Reference::Object).into();
-        self.send_message(message);
-        Ok(())
+        Ok((offer_id, message))
     }
 
     /// Ends the offers with `offer_key` that have no hold yet, and sends the one cancel of a hold behind its `add`.
@@ -185,10 +190,13 @@ impl Operation<'_> {
             Some(Hold { is_cancellable: false, .. }) => {
                 return create_refusal("cannot be cancelled before its deadline");
             }
-            Some(Hold { is_cancel_sent: false, escrow, offer_id, .. }) => {
+            Some(Hold { is_cancel_sent: false, escrow, offer_id, owner, .. }) => {
                 self.service.store.modify_hold(key, |hold| hold.is_cancel_sent = true, self.host)?;
                 let cancel = outgoing::Call::to_peer(get_escrow_vat(escrow), "cancel", &(offer_id,));
-                self.send_message(cancel.into_message(key.purse.vat, call.owner.account));
+                match self.service.outbox.contains_offer(offer_id) {
+                    true => self.queue_message(cancel.into_message(key.purse.vat, owner.account), None),
+                    false => self.send_message(cancel.into_message(key.purse.vat, call.owner.account)),
+                }
             }
             _ => {}
         }
@@ -304,6 +312,9 @@ impl Operation<'_> {
         if let Some(Hold { amount, escrow, offer_id, is_released, .. }) =
             self.service.store.find_hold(key, self.host)?
         {
+            if self.service.outbox.contains_offer(offer_id) {
+                return Ok((Some(create_info(OfferState::AwaitingPolicy, ledger, amount)), None));
+            }
             return Ok((
                 Some(create_info(OfferState::AwaitingPayout, ledger, amount)),
                 (!is_released).then_some((escrow, offer_id)),

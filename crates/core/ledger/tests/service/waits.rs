@@ -1,8 +1,8 @@
 //! What ends a call that waits for a verdict, a flow or an unavailable shard, and whom it delays.
 
 use kenvat_interface::{
-    EntryKind, Handle, HoldInfo, IdempotencyKey, ItemRange, LedgerInfo, NoArguments, Outcome, Page, Receipt, Statement,
-    Supply,
+    EntryKind, Handle, HoldInfo, IdempotencyKey, ItemRange, LedgerInfo, NoArguments, OfferInfo, OfferState, Outcome,
+    Page, Receipt, Statement, Supply, Terms,
 };
 use kenvat_ledger::ids::{get_service_vat, locate_object};
 use kenvat_protocol::codec::encode_value;
@@ -11,7 +11,7 @@ use kenvat_protocol::tables::{LEDGER_STORE_VALUES, create_key};
 use kenvat_protocol::{OverloadCause, ShardId, Status, VatId};
 use kenvat_shard_state::{Flow, Host};
 
-use crate::cluster::{ACCOUNT, CallId, Cluster, POLICY, REFERENCE, get_caller};
+use crate::cluster::{ACCOUNT, CallId, Cluster, ESCROW, POLICY, REFERENCE, Shard, get_caller};
 
 const ORDER_WAIT_US: u64 = 3_000_000;
 const CALLER: VatId = get_caller(1);
@@ -246,6 +246,56 @@ fn call_waits_without_effect_while_its_flow_exceeds_its_window() {
     cluster.advance_time(1_000);
     assert_eq!((cluster.get_status(transfer), cluster.replies[&reads[0]].decode::<u64>()), (Some(Status::Ok), 7));
     assert_eq!(cluster.shards[0].service.admit_call(CALLER, ACCOUNT, false), Ok(()));
+}
+
+#[test]
+fn congested_escrow_delays_only_the_offers_to_itself() {
+    let (mut cluster, _, [source, ..]) = open_purses(false);
+    cluster.shards[0].host.congested_flows.push(Flow { target: ESCROW, account: ACCOUNT });
+    for offer_key in [1, 2] {
+        cluster.start_offer(CALLER, &source, offer_key, &source, offer_key);
+    }
+    let other_agent = ObjectReference::new(get_caller(3), 0);
+    let arguments = (3, REFERENCE, REFERENCE, Terms { timeout_us: Some(1), ..Terms::new(3, 0) });
+    cluster.start_call(CALLER, &source, "make_offer", &arguments, &[&other_agent, &source]);
+    let cancel = cluster.start_call(CALLER, &source, "cancel_offer", &(2,), &[]);
+    let read = cluster.start_call(CALLER, &source, "get_balance", &NoArguments, &[]);
+    cluster.run_until_idle();
+    let list_keys = |cluster: &Cluster| Vec::from_iter(cluster.offers.iter().map(|offer| offer.hold.offer_key));
+    assert_eq!((list_keys(&cluster), cluster.get_status(cancel)), (vec![3], Some(Status::Ok)));
+    assert_eq!((cluster.replies[&read].decode::<u64>(), cluster.cancelled_offer_ids.len()), (4, 0));
+    let info: OfferInfo = cluster.call(&source, "inspect_offer", &(1,), &[]).decode();
+    assert_eq!(info.state, OfferState::AwaitingPolicy);
+
+    cluster.fail_over(1);
+    cluster.advance_time(ORDER_WAIT_US + 1);
+    let refused_offer = cluster.start_offer(CALLER, &source, 4, &source, 4);
+    cluster.run_until_idle();
+    assert_eq!((cluster.get_status(refused_offer), cluster.get_balance(&source)), (Some(Status::Overloaded), 4));
+    assert_eq!(cluster.shards[0].service.admit_call(CALLER, ACCOUNT, false), Ok(()), "other calls are admitted");
+    cluster.shards[0].host.congested_flows.clear();
+    cluster.advance_time(1_000);
+    assert_eq!((list_keys(&cluster), &cluster.cancelled_offer_ids[..]), (vec![3, 1, 2], &[cluster.offers[2].id][..]));
+    cluster.assert_nothing_waits();
+}
+
+#[test]
+fn overdue_cancels_behind_held_offers_take_linear_work() {
+    const OFFER_COUNT: u64 = 2_000;
+    let (mut cluster, _, [_, source, _]) = open_purses(false);
+    cluster.shards[0].host.congested_flows.push(Flow { target: get_service_vat(ShardId(2)), account: ACCOUNT });
+    for offer_key in 0..OFFER_COUNT {
+        cluster.start_offer(CALLER, &source, offer_key, &source, 0);
+        cluster.start_call(CALLER, &source, "cancel_offer", &(offer_key,), &[]);
+    }
+    let Shard { service, host } = &mut cluster.shards[0];
+    host.steady_time_us += ORDER_WAIT_US;
+    let mut step_count = 0;
+    while service.next_deadline_us().is_some_and(|deadline_us| deadline_us <= host.steady_time_us) {
+        service.run_step(4_000_000, host).unwrap();
+        step_count += 1;
+    }
+    assert!(step_count <= 4 && host.messages.is_empty(), "the cancels took {step_count} steps");
 }
 
 #[test]
