@@ -11,7 +11,7 @@ use kenvat_protocol::cluster::ClusterMap;
 use kenvat_protocol::{NodeId, WorkerId};
 use procfs::FromRead;
 use procfs::process::Schedstat;
-use tracing::{debug, info, warn};
+use tracing::{info, warn};
 
 use crate::mailbox::{Input, Mailbox, Wakeup};
 use crate::network::{Network, NetworkEvent};
@@ -102,8 +102,7 @@ impl MonitorThread {
 
     fn report_event(&self, event: &MonitorEvent) {
         match *event {
-            MonitorEvent::Silence { node, is_silent: true } => info!(%node, "a node's heartbeats are overdue"),
-            MonitorEvent::Silence { node, is_silent: false } => debug!(%node, "a node's heartbeats have resumed"),
+            MonitorEvent::Silence { .. } => {}
             MonitorEvent::Diagnosis(Some(reason)) => warn!(%reason, "this node hands over its leaderships"),
             MonitorEvent::Diagnosis(None) => info!("this node has recovered, and may lead again"),
         }

@@ -109,11 +109,12 @@ impl NodeMonitor {
 
     pub fn handle_heartbeat(&mut self, from: NodeId, frame: &[u8], now: Timestamp) {
         let Some(peer) = self.peers.get_mut(&from) else { return };
-        match decode_value(frame) {
-            Ok(heartbeat) if peer.handle_heartbeat(heartbeat, now) => {
+        match decode_value(frame).map(|heartbeat| peer.handle_heartbeat(heartbeat, now)) {
+            Ok(Some(silence)) => {
+                tracing::info!(node = %from, ?silence, "a node's heartbeats have resumed");
                 self.events.push_back(MonitorEvent::Silence { node: from, is_silent: false });
             }
-            Ok(_) => {}
+            Ok(None) => {}
             Err(error) => tracing::warn!(%from, %error, "dropped a malformed heartbeat"),
         }
     }
@@ -129,6 +130,7 @@ impl NodeMonitor {
             // The whole host may have stalled, and the peer with it.
             peer.excuse_silence(lateness, now);
             if peer.poll_timeout(now) {
+                tracing::info!(%node, "a node's heartbeats are overdue");
                 self.events.push_back(MonitorEvent::Silence { node, is_silent: true });
             }
         }

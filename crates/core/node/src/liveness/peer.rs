@@ -11,8 +11,8 @@ use super::Heartbeat;
 const SAMPLE_COUNT: usize = 20;
 /// The shortest timeout, in heartbeat intervals. With a round trip, it outlasts the retransmission of two lost heartbeats.
 const TIMEOUT_INTERVAL_COUNT: u32 = 4;
-/// The timeout is at least this multiple of the longest recent time between two heartbeats.
-const TIMEOUT_GAP_FACTOR: u32 = 2;
+/// The timeout grows by this multiple of the longest recent delay of a heartbeat, beyond its interval.
+const TIMEOUT_JITTER_FACTOR: u32 = 2;
 /// A longer time between two heartbeats was an outage, which the workers' election timeout finds too.
 const MAX_GAP: Duration = Duration::from_millis(500);
 
@@ -56,8 +56,9 @@ pub struct Peer {
 }
 
 impl Peer {
-    /// Returns whether the peer was silent.
-    pub fn handle_heartbeat(&mut self, heartbeat: Heartbeat, now: Timestamp) -> bool {
+    /// Returns the time since the last heartbeat, if the peer was silent.
+    pub fn handle_heartbeat(&mut self, heartbeat: Heartbeat, now: Timestamp) -> Option<Duration> {
+        let silence = self.last_heartbeat.filter(|_| self.is_silent).map(|(_, arrival)| now - arrival);
         if let Some((last, arrival)) = self.last_heartbeat.replace((heartbeat, now)) {
             if last.incarnation != heartbeat.incarnation {
                 // A restart is no fault of the link.
@@ -75,8 +76,8 @@ impl Peer {
         }
         self.sample.heartbeat_count += 1;
         self.sample.has_silence |= self.is_silent;
-        self.excused_time = Duration::ZERO;
-        std::mem::take(&mut self.is_silent)
+        (self.excused_time, self.is_silent) = (Duration::ZERO, false);
+        silence
     }
 
     /// Counts a heartbeat as sent, and returns the fields that concern its recipient.
@@ -92,9 +93,13 @@ impl Peer {
 
     pub fn get_deadline(&self) -> Timestamp {
         let Some((heartbeat, arrival)) = self.last_heartbeat.filter(|_| !self.is_silent) else { return Timestamp::MAX };
-        let min_timeout =
-            Duration::from_micros(heartbeat.interval_us.into()) * TIMEOUT_INTERVAL_COUNT + self.round_trip;
-        arrival + self.excused_time + min_timeout.max(self.max_gap.max(self.sample.max_gap) * TIMEOUT_GAP_FACTOR)
+        let interval = Duration::from_micros(heartbeat.interval_us.into());
+        let jitter = self.max_gap.max(self.sample.max_gap).saturating_sub(interval);
+        arrival
+            + self.excused_time
+            + interval * TIMEOUT_INTERVAL_COUNT
+            + self.round_trip
+            + jitter * TIMEOUT_JITTER_FACTOR
     }
 
     /// Extends the timeout by the `lateness` with which the monitor runs at `now`.
