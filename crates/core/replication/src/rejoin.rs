@@ -48,6 +48,8 @@ pub struct Rejoin {
     /// The time since the rule first allowed the rejoin to finish.
     witness_wait_duration: Option<Duration>,
     copy: Option<LogCopy>,
+    /// The sender of the last append since the last request for a snapshot, and its term.
+    pub leader: Option<(WorkerId, u64)>,
 }
 
 struct LogCopy {
@@ -108,6 +110,7 @@ impl Rejoin {
             has_unverified_end: false,
             witness_wait_duration: None,
             copy: None,
+            leader: None,
         }
     }
 
@@ -239,6 +242,18 @@ impl Rejoin {
         for &peer in &self.queried_peers {
             self.send_query(peer, context);
         }
+    }
+
+    /// Returns the leader instead of `source` if it has reported the term that is being copied. Only the sender of a snapshot
+    /// keeps the entries after it, so the leader might otherwise have to send a second one.
+    pub fn choose_snapshot_source(&mut self, source: WorkerId) -> WorkerId {
+        let (leader, copied_term) = (self.leader.take(), self.copy.as_ref().map(|copy| copy.request.target.term));
+        let is_suitable = |&(leader, term): &(WorkerId, u64)| {
+            let is_consistent =
+                |report: &Report| report.comparison == Comparison::Consistent && report.last.term == term;
+            Some(term) == copied_term && self.find_report(leader).is_some_and(is_consistent)
+        };
+        leader.filter(is_suitable).map_or(source, |(leader, _)| leader)
     }
 
     /// Restarts the copy from the end of the log, which a snapshot has replaced.

@@ -115,7 +115,12 @@ impl Replica {
                     self.handle_admitted_message(from, &envelope, context)?;
                 }
             }
-            (GroupMessage::Raft(_), Phase::Rejoining(rejoin)) => rejoin.add_peer(from, context),
+            (GroupMessage::Raft(envelope), Phase::Rejoining(rejoin)) => {
+                if let RaftMessage::Append(_) = envelope.message {
+                    rejoin.leader = Some((from, envelope.term));
+                }
+                rejoin.add_peer(from, context);
+            }
             (GroupMessage::Compare { nonce, term, evidence }, _) if term >= self.log.hard_state().term => {
                 let (comparison, last) = (self.log.compare_evidence(&evidence, context)?, self.log.last());
                 context.send_message(from, GroupMessage::Compared { nonce, comparison, last });
@@ -146,7 +151,8 @@ impl Replica {
             _ if !self.forks.is_empty() => {}
             (GroupMessage::Fetched { request, segment }, Phase::Rejoining(rejoin)) => {
                 if rejoin.handle_segment(request, &segment, &mut self.log, context)? {
-                    self.request_snapshot(from, context);
+                    let source = rejoin.choose_snapshot_source(from);
+                    self.request_snapshot(source, context);
                 }
             }
             (GroupMessage::Report { .. } | GroupMessage::Fetched { .. }, Phase::Participating(_)) => {}

@@ -1,7 +1,7 @@
 //! Formation, restarts and damaged disks.
 
 use kenvat_protocol::defect::{Defect, inject_defect};
-use kenvat_protocol::status::ReplicaRole;
+use kenvat_protocol::status::{Metrics, ReplicaRole};
 use kenvat_protocol::{BatchId, ShardId};
 
 use crate::harness::{Cluster, Input, SHARD, get_worker_id, milliseconds, seconds};
@@ -118,6 +118,25 @@ fn wiped_follower_copies_a_snapshot_without_delaying_commits() {
     assert_eq!(cluster.measure_stall(seconds(2)), milliseconds(5));
     assert_eq!(cluster.sum_metric("replication_installed_snapshots_total"), 1);
     cluster.assert_recovery();
+}
+
+/// A follower's snapshot would not keep the leader from compacting the entries after it.
+#[test]
+fn rejoin_downloads_its_snapshot_from_the_leader() {
+    let mut cluster = Cluster::with_one_shard(3);
+    cluster.run_for(seconds(3));
+    cluster.environment.proposal_interval = None;
+    cluster.wait_until_idle();
+    cluster.wipe_worker(2);
+    cluster.start_worker(2);
+    cluster.wait_until_converged();
+    assert_eq!(cluster.sum_metric("replication_installed_snapshots_total"), 1);
+    let [leader_bytes, follower_bytes] = [0, 1].map(|index| {
+        let mut metrics = Metrics::new();
+        cluster.get_process(index).replicator.collect_metrics(&mut metrics);
+        metrics["replication_catch_up_bytes_total"]
+    });
+    assert!(leader_bytes > 10 * follower_bytes, "leader_bytes {leader_bytes}, follower_bytes {follower_bytes}");
 }
 
 #[test]
