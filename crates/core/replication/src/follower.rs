@@ -138,7 +138,9 @@ impl Follower {
             self.unanswered_duration.saturating_add(tick_interval)
         };
         let is_acknowledged = progress.state == ProgressState::Replicate && progress.matched == log.last().index;
-        self.is_probe_due |= self.unanswered_duration >= if is_acknowledged { COMMIT_FLUSH_DELAY } else { PROBE_DELAY };
+        // A follower that was asked nothing must not count as silent.
+        let flush_delay = COMMIT_FLUSH_DELAY.min(context.worker.options.demotion_timeout / 2);
+        self.is_probe_due |= self.unanswered_duration >= if is_acknowledged { flush_delay } else { PROBE_DELAY };
         self.has_responded_since_tick = false;
         self.handover_backoff = self.handover_backoff.saturating_sub(tick_interval);
         let health = self.get_health(progress, log, context);
