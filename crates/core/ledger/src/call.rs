@@ -207,11 +207,6 @@ pub struct Route {
 }
 
 impl Route {
-    #[inline]
-    pub fn has_remote_destination(&self) -> bool {
-        self.destination.is_some_and(|purse| purse.shard() != self.shard)
-    }
-
     pub fn iterate_purses(&self) -> impl Iterator<Item = PurseKey> + use<> {
         self.source.into_iter().chain(self.destination)
     }
@@ -326,6 +321,18 @@ impl Call {
     pub fn has_remote_key(&self) -> bool {
         let is_mint_key = matches!(self.target, LedgerObject::Mint(_)) && self.get_key().is_some();
         is_mint_key && self.get_route().shard != self.ledger.shard()
+    }
+
+    /// Returns whether the call, which has `route`, may move an amount from its source to another shard.
+    #[inline]
+    pub fn may_credit_other_shard(&self, route: &Route) -> bool {
+        match self.method {
+            Method::Withdraw(Withdrawal { placement: Placement::CallerShard, .. }) => {
+                self.caller.shard() != route.shard
+            }
+            Method::Withdraw(_) => true,
+            _ => route.destination.is_some_and(|purse| purse.shard() != route.shard),
+        }
     }
 
     /// Returns what the call takes from its source.

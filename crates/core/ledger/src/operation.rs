@@ -159,7 +159,6 @@ impl<'a> Operation<'a> {
             PeerMessage::Apply(apply) => {
                 for credit in &apply.credits {
                     self.service.store.prefetch_purse(&credit.destination);
-                    self.service.settings.prefetch_settings(credit.destination.vat.get_ledger_vat());
                 }
                 self.apply_decision(origin, apply)?
             }

@@ -14,7 +14,6 @@ use crate::ids::{Epoch, Facet, HoldKey, Owner, PurseKey, PurseObject};
 use crate::journal::Details;
 use crate::operation::{Operation, create_reply};
 use crate::receipts::{Notice, PaidOffer, PayoutResult};
-use crate::settings::Settings;
 use crate::settlement::{Apply, Credit, CreditPurpose, Payout, ReceiptRoute, Release, ReleaseOutcome};
 use crate::store::records::put_record;
 use crate::store::{Hold, NewPurse};
@@ -130,8 +129,23 @@ impl Operation<'_> {
 
     #[inline]
     pub fn record_release(&mut self, hold: &Hold, details: Details<'_>) -> Result<(), StateError> {
-        let settings = self.get_settings(hold.key.purse.ledger())?;
-        self.record_entry(&settings, EntryKind::Release, hold.key.purse, &hold.amount, details)
+        self.record_movement(EntryKind::Release, hold.key.purse, &hold.amount, details)
+    }
+
+    /// Like [`Self::record_entry`], for a caller that has no other use for the settings.
+    #[inline]
+    fn record_movement(
+        &mut self,
+        kind: EntryKind,
+        purse: PurseKey,
+        amount: &Amount,
+        details: Details<'_>,
+    ) -> Result<(), StateError> {
+        if self.service.settings.lacks_journal(purse.ledger()) {
+            return Ok(());
+        }
+        let settings = self.get_settings(purse.ledger())?;
+        self.record_entry(&settings, kind, purse, amount, details)
     }
 
     fn return_to_source(
@@ -143,8 +157,7 @@ impl Operation<'_> {
     ) -> Result<(), StateError> {
         let HoldKey { purse, .. } = hold.key;
         self.service.store.reverse_debit(hold.get_source(), amount, self.host)?;
-        let settings = self.get_settings(purse.ledger())?;
-        self.record_entry(&settings, kind, purse, amount, details)
+        self.record_movement(kind, purse, amount, details)
     }
 
     #[inline]
@@ -155,9 +168,7 @@ impl Operation<'_> {
         credit: Credit,
     ) -> Result<(), StateError> {
         let ledger = credit.destination.vat.get_ledger_vat();
-        let settings = self.find_settings(ledger)?;
-        let payee = settings.as_ref().map(|settings| self.choose_payee(&credit, settings)).transpose()?.flatten();
-        let (Some(settings), Some(payee)) = (settings, payee) else {
+        let Some(payee) = self.choose_payee(&credit)? else {
             self.record_orphan(
                 escrow,
                 (settlement.map_or(0, |(_, number)| number), 2 + self.service.counters.orphaned_payout_count),
@@ -180,7 +191,7 @@ impl Operation<'_> {
         }
         if let Some(purse) = purse {
             self.service.store.credit(purse, &amount, self.host)?;
-            self.record_entry(&settings, EntryKind::Payout, purse, &amount, details)?;
+            self.record_movement(EntryKind::Payout, purse, &amount, details)?;
         }
         let offer = match purpose {
             CreditPurpose::Payout(payout) => {
@@ -192,12 +203,15 @@ impl Operation<'_> {
             }
         };
         let result = match payee {
-            Payee::NewPurse(purse) if settings.policy.is_some() => {
-                self.request_purse_approval(purse, account, offer, &settings);
-                return Ok(());
+            Payee::NewPurse(purse) => {
+                let settings = self.get_settings(ledger)?;
+                if settings.policy.is_some() {
+                    self.request_purse_approval(purse, account, offer, &settings);
+                    return Ok(());
+                }
+                PayoutResult::NewPurse(purse)
             }
             Payee::Named(_) | Payee::Nobody => PayoutResult::Named,
-            Payee::NewPurse(purse) => PayoutResult::NewPurse(purse),
             Payee::Overflow(_) => PayoutResult::Overflow,
         };
         offer.map_or(Ok(()), |offer| self.report_payout(offer, result))
@@ -207,7 +221,7 @@ impl Operation<'_> {
     ///
     /// The destination of an offer was checked for a revocation before the offer opened. That of a fee is checked now.
     #[inline]
-    fn choose_payee(&mut self, credit: &Credit, settings: &Settings) -> Result<Option<Payee>, StateError> {
+    fn choose_payee(&mut self, credit: &Credit) -> Result<Option<Payee>, StateError> {
         let Credit { destination, amount, purpose, .. } = credit;
         let object = PurseObject::parse(destination.vat, destination.object_id);
         if let Some(PurseObject { key, epoch, facet: Facet::Full | Facet::Deposit }) = object
@@ -217,6 +231,7 @@ impl Operation<'_> {
         {
             return Ok(Some(Payee::Named(key)));
         }
+        let Some(settings) = self.find_settings(destination.vat.get_ledger_vat())? else { return Ok(None) };
         if amount.is_empty() {
             return Ok(Some(Payee::Nobody));
         }

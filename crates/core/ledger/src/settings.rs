@@ -64,13 +64,24 @@ pub struct Settings {
     pub has_shared_auditor: bool,
 }
 
+struct CacheEntry {
+    settings: Arc<Settings>,
+    has_journal: bool,
+}
+
 #[derive(Default)]
-pub struct SettingsCache(HashMap<VatId, Arc<Settings>>);
+pub struct SettingsCache(HashMap<VatId, CacheEntry>);
 
 impl SettingsCache {
+    /// Returns whether `ledger` is known to have no journal. It reads only the table, and counts no reference.
+    #[inline]
+    pub fn lacks_journal(&self, ledger: VatId) -> bool {
+        self.0.get(&ledger).is_some_and(|entry| !entry.has_journal)
+    }
+
     #[inline]
     pub fn prefetch_settings(&self, ledger: VatId) {
-        if let Some(settings) = self.0.get(&ledger) {
+        if let Some(CacheEntry { settings, .. }) = self.0.get(&ledger) {
             // The reference count precedes the value.
             prefetch_line(Arc::as_ptr(settings).cast::<usize>().wrapping_sub(2));
             prefetch_value(&**settings);
@@ -122,7 +133,7 @@ impl Operation<'_> {
     /// Returns the settings of a ledger for which this shard is registered.
     #[inline]
     pub fn find_settings(&mut self, ledger: VatId) -> Result<Option<Arc<Settings>>, StateError> {
-        if let Some(settings) = self.service.settings.0.get(&ledger) {
+        if let Some(CacheEntry { settings, .. }) = self.service.settings.0.get(&ledger) {
             return Ok(Some(settings.clone()));
         }
         let settings = read_record::<Arc<Settings>>(create_key(LEDGER_SETTINGS, ledger.0), self.host)?;
@@ -149,7 +160,7 @@ impl Operation<'_> {
         if cache.len() >= MAX_CACHED_LEDGER_COUNT {
             cache.clear();
         }
-        cache.insert(settings.ledger, settings);
+        cache.insert(settings.ledger, CacheEntry { has_journal: settings.has_journal(), settings });
     }
 
     pub fn store_settings(&mut self, settings: Arc<Settings>) {

@@ -117,7 +117,7 @@ impl Operation<'_> {
             && !is_barrier(&call)
             && !self.must_postpone(&call, &route, None);
         if is_unobstructed && route.shard == shard && (counts.call_count == 0 || self.has_empty_lanes(&call, &route)) {
-            let quota = match route.has_remote_destination().then(|| self.check_entry_quota(&call)) {
+            let quota = match call.may_credit_other_shard(&route).then(|| self.check_entry_quota(&call)) {
                 Some(Err(failure)) => failure.into_refusal().map(|_| None)?,
                 result => result.and_then(Result::ok),
             };

@@ -87,7 +87,7 @@ impl Operation<'_> {
         let lanes = &self.service.steps.lanes;
         let is_first = route.iterate_purses().all(|purse| lanes.is_empty(Lane::Caller(call.caller, purse)));
         if mode == Mode::Execute && is_first {
-            let may_reserve = route.has_remote_destination() && self.check_step_limit(id, &call)?.is_none();
+            let may_reserve = call.may_credit_other_shard(&route) && self.check_step_limit(id, &call)?.is_none();
             let account = call.owner.account;
             let result = match self.run_without_step(&call, &route, may_reserve.then_some(id))? {
                 Attempt::Ended => Some(StepResult::Ended),
