@@ -178,13 +178,14 @@ impl Operation<'_> {
             && self.fuel_used < max_fuel
             && let Some(flow) = self.service.outbox.flows.pop_front()
         {
-            self.fuel_used += VISIT_FUEL;
             while self.fuel_used < max_fuel
                 && !self.host.get_admission().exceeds_window(flow)
                 && let Some(message) = self.service.outbox.pop_message(flow)
             {
                 self.send_message(message);
             }
+            // Any `max_fuel` lets the first flow send one message.
+            self.fuel_used += VISIT_FUEL;
             let outbox = &mut self.service.outbox;
             outbox.unvisited_count -= 1;
             outbox.flows.extend((!outbox.lanes.is_empty(flow)).then_some(flow));

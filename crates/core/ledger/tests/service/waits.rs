@@ -273,7 +273,11 @@ fn congested_escrow_delays_only_the_offers_to_itself() {
     cluster.run_until_idle();
     assert_eq!((cluster.get_status(refused_offer), cluster.get_balance(&source)), (Some(Status::Overloaded), 4));
     assert_eq!(cluster.shards[0].service.admit_call(CALLER, ACCOUNT, false), Ok(()), "other calls are admitted");
-    cluster.shards[0].host.congested_flows.clear();
+    let Shard { service, host } = &mut cluster.shards[0];
+    host.congested_flows.clear();
+    host.steady_time_us += 1_000;
+    service.run_step(1, host).unwrap();
+    assert_eq!(host.messages.len(), 1, "the shortest slice sends a message");
     cluster.advance_time(1_000);
     assert_eq!((list_keys(&cluster), &cluster.cancelled_offer_ids[..]), (vec![3, 1, 2], &[cluster.offers[2].id][..]));
     cluster.assert_nothing_waits();
