@@ -5,6 +5,7 @@ use std::collections::{BinaryHeap, VecDeque};
 
 use kenvat_protocol::replica_storage::ReplicaStorage;
 use kenvat_protocol::status::{Metric, Metrics};
+use kenvat_protocol::topology::Topology;
 use kenvat_protocol::{ShardId, Timestamp, WorkerId};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -23,6 +24,7 @@ pub struct WorkerState {
     pub options: ReplicationOptions,
     pub eligibility: LeaderEligibility,
     pub peers: Peers,
+    pub topology: Topology,
     pub fencing: Fencing,
     pub disk: DiskMonitor,
     pub budget: CatchUpBudget,
@@ -46,6 +48,7 @@ impl WorkerState {
             id,
             eligibility: LeaderEligibility::Healthy,
             peers: Peers::new(options.election_timeout),
+            topology: Topology::default(),
             fencing: Fencing::new(id, incarnation, record),
             disk: DiskMonitor::default(),
             budget: CatchUpBudget::new(options.catch_up_bytes_per_s),

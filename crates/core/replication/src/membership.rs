@@ -2,6 +2,7 @@
 
 use kenvat_protocol::WorkerId;
 use kenvat_protocol::cluster::Placement;
+use kenvat_protocol::codec::{DecodeError, Reader, encode_value};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -21,6 +22,16 @@ pub struct Membership {
     /// The replicas of the placement. Those that are not voters are learners.
     pub target: WorkerList,
     pub placement_version: u64,
+    /// Makes `voters` a joint configuration. It must stay the last field, which logs before version 0.4.0 lack.
+    pub replacement: Option<Replacement>,
+}
+
+/// Two voters of which the first takes the place of the second. A quorum is a majority of the voters without either one.
+/// A plain majority of four would need one of the two, which may be in the same zone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Replacement {
+    pub incoming: WorkerId,
+    pub outgoing: WorkerId,
 }
 
 /// What a leader knows about a replica.
@@ -37,7 +48,21 @@ pub enum MemberHealth {
 impl Membership {
     pub fn from_placement(placement: &Placement) -> Self {
         let target = WorkerList::from_slice(&placement.replicas);
-        Self { voters: target.clone(), transitional: None, target, placement_version: placement.version }
+        Self { voters: target.clone(), target, placement_version: placement.version, ..Self::default() }
+    }
+
+    /// Omits an absent `replacement`, so that the replicas of a new group write the same first entry in every release.
+    pub fn encode_stored(&self) -> Vec<u8> {
+        let mut encoded = encode_value(self);
+        encoded.truncate(encoded.len() - usize::from(self.replacement.is_none()));
+        encoded
+    }
+
+    pub fn decode_stored(encoded: &[u8]) -> Result<Self, DecodeError> {
+        let mut reader = Reader::new(encoded);
+        let (voters, transitional, target, placement_version) = reader.read_value()?;
+        let replacement = if reader.is_empty() { None } else { reader.read_value()? };
+        Ok(Self { voters, transitional, target, placement_version, replacement })
     }
 
     /// Returns the voters and the transitional replica: all that may be part of a quorum.
@@ -65,7 +90,12 @@ impl Membership {
     }
 
     pub fn has_quorum(&self, is_counted: impl Fn(WorkerId) -> bool) -> bool {
-        self.voters.iter().filter(|&&id| is_counted(id)).count() > self.voters.len() / 2
+        let has_majority_without = |omitted: Option<WorkerId>| {
+            let voters = self.voters.iter().filter(|&&id| Some(id) != omitted);
+            voters.clone().filter(|&&id| is_counted(id)).count() > voters.count() / 2
+        };
+        has_majority_without(self.replacement.map(|pair| pair.outgoing))
+            && self.replacement.is_none_or(|pair| has_majority_without(Some(pair.incoming)))
     }
 
     pub fn is_demotion_of(&self, id: WorkerId, previous: &Self) -> bool {
@@ -90,33 +120,111 @@ impl Membership {
         (placement.version > self.placement_version).then(|| Self {
             voters: self.voters.clone(),
             transitional: self.transitional,
+            replacement: self.replacement,
             ..Self::from_placement(placement)
         })
     }
 
-    /// Returns the next step towards the target, which changes at most one voter and never removes `leader`.
+    /// Returns the next step towards the target, which adds or removes at most one voter and never removes `leader`. No step
+    /// gives a quorum to the voters of one failure domain, unless the target does.
     ///
     /// The leader may append it only after this membership and an entry of its own term are committed.
-    pub fn plan_change(&self, leader: WorkerId, get_health: impl Fn(WorkerId) -> MemberHealth) -> Option<Self> {
-        let is_in_sync = |id| id == leader || get_health(id) == MemberHealth::InSync;
+    pub fn plan_change(
+        &self,
+        leader: WorkerId,
+        get_health: impl Fn(WorkerId) -> MemberHealth,
+        get_domain: impl Fn(WorkerId) -> Option<usize>,
+    ) -> Option<Self> {
+        let planner = Planner { current: self, leader, get_health: &get_health, get_domain: &get_domain };
+        if let Some(id) = self.transitional {
+            return Some(planner.promote_learner(id).unwrap_or_else(|| Self { transitional: None, ..self.clone() }));
+        }
+        let demotions = self.replacement.map_or_else(|| planner.list_demotions(), |pair| planner.end_replacement(pair));
+        let promotion = || self.learners().find(|&id| planner.promote_learner(id).is_some());
+        let candidates = if demotions.is_empty() { promotion().into_iter().collect() } else { demotions };
+        let steps = candidates.into_iter().map(|id| {
+            let voters = self.voters.iter().copied().filter(|&voter| voter != id).collect();
+            Self { voters, transitional: Some(id), replacement: None, ..self.clone() }
+        });
+        steps.into_iter().find(|next| next.has_quorum(|id| planner.is_in_sync(id)))
+    }
+}
+
+struct Planner<'a> {
+    current: &'a Membership,
+    leader: WorkerId,
+    get_health: &'a dyn Fn(WorkerId) -> MemberHealth,
+    get_domain: &'a dyn Fn(WorkerId) -> Option<usize>,
+}
+
+impl Planner<'_> {
+    fn is_in_sync(&self, id: WorkerId) -> bool {
+        id == self.leader || (self.get_health)(id) == MemberHealth::InSync
+    }
+
+    fn is_silent(&self, id: WorkerId) -> bool {
+        id != self.leader && (self.get_health)(id) == MemberHealth::Silent
+    }
+
+    fn is_outgoing(&self, id: WorkerId) -> bool {
+        !self.current.target.contains(&id)
+    }
+
+    fn shares_domain(&self, first: WorkerId, second: WorkerId) -> bool {
+        (self.get_domain)(first).is_some_and(|domain| (self.get_domain)(second) == Some(domain))
+    }
+
+    /// Returns whether the domain of `id` has most of the `voters` that are not silent, although it has not in the target.
+    fn is_dominant(&self, id: WorkerId, voters: &[WorkerId]) -> bool {
+        let has_majority = |members: &[WorkerId]| {
+            let count = members.iter().filter(|&&member| self.shares_domain(id, member)).count();
+            count > 1 && count > members.len() / 2
+        };
+        let responsive_voters = WorkerList::from_iter(voters.iter().copied().filter(|&voter| !self.is_silent(voter)));
+        has_majority(&responsive_voters) && !has_majority(&self.current.target)
+    }
+
+    /// Returns the membership in which `id` votes, if it should.
+    fn promote_learner(&self, id: WorkerId) -> Option<Membership> {
+        let Membership { voters, target, .. } = self.current;
         // A third voter leaves the quorum at two, so it delays no commit, and lets the group survive a failure.
         let is_promotable =
-            |id| is_in_sync(id) || self.voters.len() == MIN_VOTER_COUNT && get_health(id) == MemberHealth::Slow;
-        if let Some(id) = self.transitional {
-            let mut next = Self { transitional: None, ..self.clone() };
-            if self.target.contains(&id) && is_promotable(id) {
-                next.voters.push(id);
-            }
-            return Some(next);
+            self.is_in_sync(id) || voters.len() == MIN_VOTER_COUNT && (self.get_health)(id) == MemberHealth::Slow;
+        if self.is_outgoing(id) || !is_promotable || voters.len() > target.len() {
+            return None;
         }
-        let has_surplus = self.voters.len() > self.target.len();
-        let demotion = (self.voters.iter().copied())
-            .filter(|&id| id != leader && self.voters.len() > MIN_VOTER_COUNT)
-            .filter(|&id| get_health(id) == MemberHealth::Silent || has_surplus && !self.target.contains(&id))
-            .min_by_key(|&id| get_health(id) != MemberHealth::Silent);
-        let id = demotion.or_else(|| self.learners().find(|&id| !has_surplus && is_promotable(id)))?;
-        let mut next = Self { transitional: Some(id), ..self.clone() };
-        next.voters.retain(|voter| *voter != id);
-        next.has_quorum(is_in_sync).then_some(next)
+        let outgoing_voters =
+            voters.iter().copied().filter(|&voter| voters.len() == target.len() && self.is_outgoing(voter));
+        let outgoing = outgoing_voters.min_by_key(|&voter| (!self.shares_domain(voter, id), voter == self.leader));
+        let replacement = outgoing.map(|outgoing| Replacement { incoming: id, outgoing });
+        let mut next = Membership { transitional: None, replacement, ..self.current.clone() };
+        next.voters.push(id);
+        let final_voters = WorkerList::from_iter(next.voters.iter().copied().filter(|&voter| Some(voter) != outgoing));
+        (!self.is_dominant(id, &final_voters)).then_some(next)
+    }
+
+    /// Returns the voters that may be demoted, the best first.
+    fn list_demotions(&self) -> WorkerList {
+        let Membership { voters, target, .. } = self.current;
+        let followers = voters.iter().copied().filter(|&id| id != self.leader && voters.len() > MIN_VOTER_COUNT);
+        let Some(silent) = followers.clone().find(|&id| self.is_silent(id)) else {
+            let surplus = followers.filter(|&id| voters.len() > target.len() && self.is_outgoing(id));
+            let count_peers = |&id: &WorkerId| voters.iter().filter(|&&voter| self.shares_domain(voter, id)).count();
+            return surplus.rev().max_by_key(count_peers).into_iter().collect();
+        };
+        // Of five replicas in three zones, an outage can leave three, of which two share a zone.
+        let dominant_voter = followers.clone().find(|&id| !self.is_silent(id) && self.is_dominant(id, voters));
+        dominant_voter.into_iter().chain([silent]).collect()
+    }
+
+    /// Returns the voter whose demotion ends the joint configuration. The quorums after any other would not overlap with its own.
+    fn end_replacement(&self, Replacement { incoming, outgoing }: Replacement) -> WorkerList {
+        let has_surplus = self.current.voters.len() > self.current.target.len();
+        let get_rank = |&id: &WorkerId| (!self.is_silent(id), !self.is_outgoing(id), id == self.leader);
+        let mut pair = WorkerList::from_slice(&[incoming, outgoing]);
+        pair.sort_by_key(get_rank);
+        // An outgoing leader hands over first.
+        let awaits_handover = pair[0] == self.leader && has_surplus;
+        pair.into_iter().filter(|&id| id != self.leader && !awaits_handover).take(1).collect()
     }
 }

@@ -9,6 +9,7 @@ use kenvat_protocol::cluster::Placement;
 use kenvat_protocol::replica_storage::{ReplicaStorage, WriteSequence};
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::status::{Metric, Metrics, ReplicaStatus};
+use kenvat_protocol::topology::Topology;
 use kenvat_protocol::{BatchId, HashMap, HashSet, NodeId, ShardId, Timestamp, WorkerId};
 
 use crate::context::{Context, WorkerState};
@@ -83,6 +84,11 @@ impl Replicator {
     /// Makes this worker share its epoch with the others of its process.
     pub fn set_worker_count(&mut self, worker_count: u8) {
         self.worker.fencing.set_worker_count(worker_count);
+    }
+
+    /// Lets leaders keep every failure domain from holding a quorum while they change the membership.
+    pub fn set_topology(&mut self, topology: Topology) {
+        self.worker.topology = topology;
     }
 
     /// Identifies this process in [`Placement::founding_incarnations`].

@@ -327,7 +327,7 @@ impl ForkModel {
         {
             for silent in (0..state.replicas.len()).map(get_id) {
                 let get_health = |id| if id == silent { MemberHealth::Silent } else { MemberHealth::InSync };
-                let membership = replica.membership().plan_change(get_id(leader), get_health);
+                let membership = replica.membership().plan_change(get_id(leader), get_health, |_| None);
                 actions.extend(membership.map(|membership| Action::ChangeMembership { leader, membership }));
             }
         }

@@ -7,6 +7,7 @@ use kenvat_protocol::codec::{DecodeError, Reader, encode_value};
 use kenvat_protocol::eras::{ERA_TERM_COUNT, ERA_VERSION_COUNT};
 use kenvat_protocol::replica_storage::{ReplicaStorage, WriteSequence};
 use kenvat_protocol::stored_map::{StoredMap, read_map};
+use kenvat_protocol::topology::Topology;
 use kenvat_protocol::{NodeId, ShardId, WorkerId};
 use kenvat_replication::membership::MIN_VOTER_COUNT;
 use kenvat_replication::{FencingRecord, read_log_summary};
@@ -175,6 +176,7 @@ impl Worker {
             self.fence_node(node.id);
         }
         self.runtime.set_admin_token(map.admin_token);
+        self.replicator.set_topology(Topology::new(&map));
         self.router.set_map(map);
         let write = self.save_membership();
         for (shard, placement) in self.router.map().shards() {

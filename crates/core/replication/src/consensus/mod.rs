@@ -7,14 +7,14 @@ mod term_log;
 
 use kenvat_protocol::WorkerId;
 use kenvat_protocol::replica_storage::LogPosition;
-use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2, ConfState, Entry, Message, MessageType};
-use raft::{CAMPAIGN_ELECTION, CAMPAIGN_PRE_ELECTION, INVALID_ID, Raft, RaftState};
+use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfState, Entry, Message, MessageType};
+use raft::{CAMPAIGN_ELECTION, CAMPAIGN_PRE_ELECTION, Changer, INVALID_ID, Raft, RaftState};
 pub use raft::{Progress, ProgressState, StateRole};
 use term_log::TermLog;
 
 use crate::context::Context;
 use crate::log::{HardState, ReplicaLog};
-use crate::membership::Membership;
+use crate::membership::{Membership, Replacement, WorkerList};
 use crate::message::RaftMessage;
 
 pub struct Consensus {
@@ -29,6 +29,10 @@ fn encode_id(worker: WorkerId) -> u64 {
 
 fn decode_id(id: u64) -> Option<WorkerId> {
     id.checked_sub(1).map(|worker| WorkerId(worker as u32))
+}
+
+fn create_change(change_type: ConfChangeType, id: WorkerId) -> ConfChangeSingle {
+    ConfChangeSingle { change_type, node_id: encode_id(id), ..ConfChangeSingle::default() }
 }
 
 impl Consensus {
@@ -87,27 +91,47 @@ impl Consensus {
             return;
         }
         let previous = std::mem::replace(&mut self.membership, membership.clone());
-        // Each change may advance the commit index, so voters are added before any is removed.
-        for id in &membership.voters {
+        let last_index = self.raft.raft_log.last_index();
+        if previous.replacement.is_some() {
+            let (configuration, progress_changes) =
+                Changer::new(self.raft.prs()).leave_joint().expect("the change leaves a voter");
+            self.raft.mut_prs().apply_conf(configuration, progress_changes, last_index);
+        }
+        let incoming = membership.replacement.map(|pair| pair.incoming);
+        // Voters are added before any is removed, because a configuration needs one.
+        let old_voters = WorkerList::from_iter(membership.voters.iter().copied().filter(|&id| Some(id) != incoming));
+        for id in &old_voters {
             self.apply_change(ConfChangeType::AddNode, *id);
         }
         // The local replica keeps its progress, which `become_leader` unwraps.
         let own_id = decode_id(self.raft.id);
         for id in previous.members().chain(membership.learners()).chain(own_id) {
-            if !membership.voters.contains(&id) {
-                let is_learner = Some(id) == own_id || membership.learners().any(|learner| learner == id);
+            if !old_voters.contains(&id) {
+                let is_learner = Some(id) == own_id || membership.members().any(|member| member == id);
                 self.apply_change(
                     if is_learner { ConfChangeType::AddLearnerNode } else { ConfChangeType::RemoveNode },
                     id,
                 );
             }
         }
+        if let Some(Replacement { incoming, outgoing }) = membership.replacement {
+            let changes = [
+                create_change(ConfChangeType::AddNode, incoming),
+                create_change(ConfChangeType::AddLearnerNode, outgoing),
+            ];
+            let (configuration, progress_changes) =
+                Changer::new(self.raft.prs()).enter_joint(false, &changes).expect("the change leaves a voter");
+            self.raft.mut_prs().apply_conf(configuration, progress_changes, last_index);
+        }
+        // Only this may advance the commit index. The configurations in between have other quorums.
+        self.raft.post_conf_change();
     }
 
     fn apply_change(&mut self, change_type: ConfChangeType, id: WorkerId) {
-        let change = ConfChangeSingle { change_type, node_id: encode_id(id), ..ConfChangeSingle::default() };
-        let changes = ConfChangeV2 { changes: vec![change].into(), ..ConfChangeV2::default() };
-        self.raft.apply_conf_change(&changes).expect("a change of one member leaves a voter");
+        let last_index = self.raft.raft_log.last_index();
+        let (configuration, progress_changes) =
+            Changer::new(self.raft.prs()).simple(&[create_change(change_type, id)]).expect("the change leaves a voter");
+        self.raft.mut_prs().apply_conf(configuration, progress_changes, last_index);
     }
 
     /// The log must be durable, which `become_leader` asserts.

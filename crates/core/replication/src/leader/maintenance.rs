@@ -149,7 +149,9 @@ impl Leader {
         if !self.is_serving || !log.is_membership_applied() {
             return None;
         }
-        let next = membership.adopt_placement(placement).or_else(|| membership.plan_change(id, get_health))?;
+        let next = membership
+            .adopt_placement(placement)
+            .or_else(|| membership.plan_change(id, get_health, |id| context.worker.topology.get_failure_domain(id)))?;
         // With two voters the group needs both, so the other must not have failed unnoticed. A voter that only this leader
         // cannot reach still makes a quorum with the other, and is kept.
         let is_unreachable = next.transitional.is_some_and(|voter| !context.worker.peers.is_reachable(voter));

@@ -106,7 +106,7 @@ impl ReplicaLog {
         if self.applied_index > 0 {
             let value = context.storage.read_state(context.shard, MEMBERSHIP_KEY)?;
             let value = value.ok_or_else(|| StateError(format!("no membership at index {}", self.applied_index)))?;
-            self.applied_membership = decode_value(&value)?;
+            self.applied_membership = Membership::decode_stored(&value)?;
             self.lineages = Lineages::read_applied(context)?;
             if let Some(value) = context.storage.read_state(context.shard, EPOCHS_KEY)? {
                 context.worker.fencing.learn_epochs(decode_value::<EpochList>(&value)?);
@@ -376,7 +376,7 @@ impl ReplicaLog {
 /// Returns the data of an entry of [`MEMBERSHIP_KIND`].
 pub fn encode_membership(membership: &Membership, epochs: &EpochList) -> Bytes {
     let mut batch = WriteBatch::default();
-    batch.put(MEMBERSHIP_KEY, &encode_value(membership));
+    batch.put(MEMBERSHIP_KEY, &membership.encode_stored());
     if !epochs.is_empty() {
         batch.put(EPOCHS_KEY, &encode_value(epochs));
     }
@@ -385,7 +385,7 @@ pub fn encode_membership(membership: &Membership, epochs: &EpochList) -> Bytes {
 
 fn decode_membership(data: &[u8]) -> Result<(Membership, EpochList), StateError> {
     let mut reader = Reader::new(data);
-    let membership = decode_value(read_put(&mut reader, MEMBERSHIP_KEY)?)?;
+    let membership = Membership::decode_stored(read_put(&mut reader, MEMBERSHIP_KEY)?)?;
     let epochs = if reader.is_empty() { EpochList::new() } else { decode_value(read_put(&mut reader, EPOCHS_KEY)?)? };
     Ok((membership, epochs))
 }

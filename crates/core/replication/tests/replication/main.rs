@@ -9,3 +9,4 @@ mod membership;
 mod old_logs;
 mod randomized;
 mod rejoin;
+mod zones;

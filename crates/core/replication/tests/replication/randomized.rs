@@ -23,6 +23,8 @@ struct Scenario {
     backups: Vec<Backup>,
     /// The one worker whose data may be incomplete. No other loses data until it is repaired or replaced.
     damaged_worker: Option<usize>,
+    /// The workers are in three zones, and a move may give a shard five replicas.
+    has_zones: bool,
 }
 
 struct Backup {
@@ -32,9 +34,13 @@ struct Backup {
 }
 
 impl Scenario {
-    fn new(seed: u64) -> Self {
-        let mut scenario =
-            Self { cluster: Cluster::new(seed, WORKER_COUNT, SHARD_COUNT), backups: Vec::new(), damaged_worker: None };
+    fn new(seed: u64, has_zones: bool) -> Self {
+        let mut scenario = Self {
+            cluster: Cluster::new(seed, WORKER_COUNT, SHARD_COUNT),
+            backups: Vec::new(),
+            damaged_worker: None,
+            has_zones,
+        };
         scenario.cluster.options.demotion_timeout = milliseconds(scenario.choose_value(&[600, 1200, 5000]));
         scenario.cluster.options.handover_delay = milliseconds(scenario.choose_value(&[200, 3000]));
         scenario.cluster.options.max_message_bytes = scenario.choose_value(&[2000, 16 << 10, 256 << 10]);
@@ -44,6 +50,9 @@ impl Scenario {
         scenario.cluster.environment.network.round_trip = milliseconds(scenario.choose_value(&[1, 2, 10, 50]));
         scenario.cluster.environment.batch_bytes = scenario.choose_value(&[10, 3000]);
         scenario.cluster.environment.proposal_interval = Some(milliseconds(30));
+        if has_zones {
+            scenario.cluster.assign_zones();
+        }
         scenario.cluster.start_all();
         scenario
     }
@@ -125,7 +134,8 @@ impl Scenario {
             (0..WORKER_COUNT).filter(|index| !self.cluster.lost_workers.contains(index)).collect();
         workers.shuffle(&mut self.cluster.random);
         if self.cluster.placements[&shard].is_initialized {
-            self.cluster.move_shard(shard, &workers[..3]);
+            let has_five_replicas = self.has_zones && workers.len() == 5 && self.cluster.random.random();
+            self.cluster.move_shard(shard, &workers[..if has_five_replicas { 5 } else { 3 }]);
         }
     }
 
@@ -166,7 +176,10 @@ impl Scenario {
 }
 
 fn run_seed(seed: u64) {
-    let mut scenario = Scenario::new(seed);
+    run_scenario(Scenario::new(seed, false));
+}
+
+fn run_scenario(mut scenario: Scenario) {
     for _ in 0..FAULT_COUNT {
         let max_delay_ms = scenario.choose_value(&[5, 30, 200, 1000, 2000]);
         let delay = milliseconds(scenario.cluster.random.random_range(0..=max_delay_ms));
@@ -194,6 +207,13 @@ pub fn get_seeds() -> Range<u64> {
 #[test]
 fn keeps_committed_entries_and_recovers_from_random_faults() {
     let failed_seeds: Vec<_> = get_seeds().filter(|&seed| catch_unwind(|| run_seed(seed)).is_err()).take(3).collect();
+    assert!(failed_seeds.is_empty(), "seeds {failed_seeds:?} failed");
+}
+
+#[test]
+fn keeps_committed_entries_and_recovers_with_zones_and_five_replicas() {
+    let has_failed = |&seed: &u64| catch_unwind(|| run_scenario(Scenario::new(seed, true))).is_err();
+    let failed_seeds: Vec<_> = get_seeds().filter(has_failed).take(3).collect();
     assert!(failed_seeds.is_empty(), "seeds {failed_seeds:?} failed");
 }
 

@@ -61,6 +61,8 @@ pub enum Rule {
     DisksInLog,
     /// An empty voter awaits only the electors.
     EmptyVoterSkipsLearners,
+    /// Any silent voter may be demoted from a joint configuration.
+    AnyDemotionEndsJoint,
 }
 
 #[derive(Clone)]
@@ -266,8 +268,10 @@ fn list_actions(&RejoinModel { rule, has_rollbacks, .. }: &RejoinModel, state: &
             // The leader may take any one replica, or none, for silent, whatever its real state.
             for silent in state.replicas.iter().map(|replica| replica.id()) {
                 let get_health = |id| if id == silent { MemberHealth::Silent } else { MemberHealth::InSync };
+                let mut membership = replica.membership().clone();
+                membership.replacement.take_if(|_| rule == Rule::AnyDemotionEndsJoint);
                 actions
-                    .extend(replica.membership().plan_change(replica.id(), get_health).map(Action::ChangeMembership));
+                    .extend(membership.plan_change(replica.id(), get_health, |_| None).map(Action::ChangeMembership));
             }
         }
     } else if budget.snapshots > 0 {

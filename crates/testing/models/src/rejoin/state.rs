@@ -11,7 +11,7 @@ use kenvat_replication::{Epoch, EpochList};
 
 use super::{Budget, FIRST_EPOCH, Rule, get_id};
 
-pub const MAX_REPLICA_COUNT: usize = 4;
+pub const MAX_REPLICA_COUNT: usize = 5;
 
 /// The highest known epoch of each worker.
 pub type EpochTable = [u8; MAX_REPLICA_COUNT];

@@ -17,7 +17,7 @@ fn create_model(
     [elections, batches, membership_changes]: [u8; 3],
 ) -> ForkModel {
     let [voters, target] = [voters, target].map(|ids| ids.iter().copied().map(WorkerId).collect());
-    let initial_membership = Membership { voters, transitional: None, target, placement_version: 1 };
+    let initial_membership = Membership { voters, target, placement_version: 1, ..Membership::default() };
     ForkModel {
         rule: Rule::Complete,
         fault,

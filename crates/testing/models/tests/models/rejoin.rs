@@ -4,7 +4,7 @@ use kenvat_models::rejoin::{
 use kenvat_protocol::WorkerId;
 use kenvat_protocol::cluster::Placement;
 use kenvat_protocol::replica_storage::DiskId;
-use kenvat_replication::membership::Membership;
+use kenvat_replication::membership::{Membership, Replacement};
 
 use crate::{assert_deep_violation, assert_properties, assert_violation};
 
@@ -25,7 +25,7 @@ const ALL: &[u32] = &[0, 1, 2];
 
 fn create_model(voters: &[u32], target: &[u32], budget: Budget) -> RejoinModel {
     let [voters, target] = [voters, target].map(|ids| ids.iter().copied().map(WorkerId).collect());
-    let initial_membership = Membership { voters, transitional: None, target, placement_version: 1 };
+    let initial_membership = Membership { voters, target, placement_version: 1, ..Membership::default() };
     let placement = Placement { is_initialized: true, ..Placement::default() };
     RejoinModel { rule: Rule::Complete, initial_membership, placement, budget, has_rollbacks: true }
 }
@@ -75,6 +75,50 @@ fn rule_is_safe_during_the_promotion_of_a_fourth_voter() {
 #[test]
 fn rule_is_safe_during_the_demotion_of_a_fourth_voter() {
     assert_properties(create_model(&[0, 1, 2, 3], &[0, 1, 3], Budget { membership_changes: 1, ..ONE_FAULT }));
+}
+
+/// Replica 3 takes the place of replica 2, so replicas 0 and 1 are a quorum.
+fn create_joint_model(budget: Budget) -> RejoinModel {
+    let mut model = create_model(&[0, 1, 2, 3], &[0, 1, 3], budget);
+    model.initial_membership.replacement = Some(Replacement { incoming: WorkerId(3), outgoing: WorkerId(2) });
+    model
+}
+
+#[test]
+fn rule_is_safe_at_the_end_of_a_joint_configuration() {
+    assert_properties(create_joint_model(Budget { membership_changes: 1, ..ONE_FAULT }));
+}
+
+#[test]
+fn demotion_of_a_third_voter_from_a_joint_configuration_loses_entries() {
+    let model = create_joint_model(Budget { campaigns: 2, membership_changes: 1, disk_faults: 0, ..ONE_FAULT });
+    assert_violation(RejoinModel { rule: Rule::AnyDemotionEndsJoint, ..model }, KEEPS_COMMITTED_ENTRIES);
+}
+
+mod five_replicas {
+    use super::*;
+
+    const FIVE: &[u32] = &[0, 1, 2, 3, 4];
+
+    #[test]
+    fn a() {
+        assert_properties(create_model(FIVE, FIVE, ONE_FAULT));
+    }
+    #[test]
+    fn b() {
+        assert_properties(create_model(FIVE, FIVE, Budget { proposals: 1, ..ONE_FAULT }));
+    }
+    #[test]
+    fn c() {
+        assert_properties(create_model(FIVE, FIVE, Budget { membership_changes: 1, ..ONE_FAULT }));
+    }
+    #[test]
+    fn d() {
+        assert_violation(
+            RejoinModel { rule: Rule::AnyReport, ..create_model(FIVE, FIVE, Budget { proposals: 1, ..ONE_FAULT }) },
+            KEEPS_COMMITTED_ENTRIES,
+        );
+    }
 }
 
 #[test]

@@ -9,9 +9,10 @@ use std::time::Duration;
 
 use history::History;
 pub use history::encode_batch;
-use kenvat_protocol::cluster::Placement;
+use kenvat_protocol::cluster::{ClusterMap, NodeDescriptor, NodeRecord, Placement};
 use kenvat_protocol::replica_storage::ReplicaStorage;
 use kenvat_protocol::status::{Metrics, ReplicaRole, ReplicaStatus};
+use kenvat_protocol::topology::Topology;
 use kenvat_protocol::{NodeId, ShardId, Timestamp, WorkerId};
 use kenvat_replication::ReplicationOptions;
 use kenvat_storage::SimulatedFileSystem;
@@ -55,6 +56,7 @@ pub struct Cluster {
     pub placements: BTreeMap<ShardId, Placement>,
     pub lost_workers: Vec<usize>,
     pub options: ReplicationOptions,
+    pub topology: Topology,
     pub random: ChaCha8Rng,
 }
 
@@ -87,6 +89,7 @@ impl Cluster {
             placements: (0..shard_count).map(create_placement).collect(),
             lost_workers: Vec::new(),
             options: ReplicationOptions::default(),
+            topology: Topology::default(),
             random,
         }
     }
@@ -97,6 +100,15 @@ impl Cluster {
         cluster.start_all();
         cluster.wait_until_converged();
         cluster
+    }
+
+    /// Puts worker `n` into zone `n % 3`. Call it before the workers start.
+    pub fn assign_zones(&mut self) {
+        let nodes = (0..self.machines.len()).map(|index| {
+            let (machine, zone) = (index.to_string(), (index % 3).to_string());
+            NodeRecord::new(get_worker_id(index).node(), NodeDescriptor { machine, zone, ..NodeDescriptor::default() })
+        });
+        self.topology = Topology::new(&ClusterMap { nodes: nodes.collect(), ..ClusterMap::default() });
     }
 
     pub fn start_all(&mut self) {
@@ -112,6 +124,7 @@ impl Cluster {
         let mut process =
             Process::start(get_worker_id(index), self.random.random(), &machine.disk, self.options.clone(), now);
         self.lost_workers.iter().for_each(|&lost| process.replicator.declare_lost(get_worker_id(lost).node()));
+        process.replicator.set_topology(self.topology.clone());
         process.set_placements(&machine.placements, now);
         machine.process = Some(process);
         while self.environment.network.poll_input(get_worker_id(index), now).is_some() {}

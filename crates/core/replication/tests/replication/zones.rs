@@ -1,0 +1,92 @@
+//! Groups whose worker `n` is in zone `n % 3`.
+
+use crate::harness::{Cluster, SHARD, get_worker_id, milliseconds, seconds};
+
+const WORKER_COUNT: usize = 6;
+
+fn start_cluster(replicas: &[usize]) -> Cluster {
+    let mut cluster = Cluster::new(1, WORKER_COUNT, 1);
+    cluster.placements.get_mut(&SHARD).unwrap().replicas = replicas.iter().copied().map(get_worker_id).collect();
+    cluster.assign_zones();
+    cluster.start_all();
+    cluster.wait_until_converged();
+    cluster
+}
+
+fn cut_zone_power(cluster: &mut Cluster, zone: usize) {
+    (zone..WORKER_COUNT).step_by(3).for_each(|index| cluster.cut_power(index));
+}
+
+/// The moves replace a follower, the leader, and all replicas at once.
+#[test]
+fn zone_outage_at_any_step_of_a_move_stalls_the_group_only_for_an_election() {
+    let moves: [(&[usize], &[usize]); 4] = [
+        (&[0, 1, 2], &[0, 1, 5]),
+        (&[0, 1, 2], &[1, 2, 3]),
+        (&[0, 1, 2], &[4, 5, 3]),
+        (&[0, 1, 2, 3, 4], &[0, 1, 5, 3, 4]),
+    ];
+    for (replicas, new_replicas) in moves {
+        for (zone, step_count) in (0..3).flat_map(|zone| (1..=6).map(move |step_count| (zone, step_count))) {
+            let mut cluster = start_cluster(replicas);
+            // Each membership is in effect for several of the steps in which the test runs.
+            cluster.environment.network.round_trip = milliseconds(10);
+            cluster.move_shard(SHARD, new_replicas);
+            let count_steps = |cluster: &Cluster| cluster.sum_metric("replication_membership_changes_total");
+            let has_ended = |cluster: &Cluster| cluster.placements[&SHARD].outgoing.is_empty();
+            cluster.wait_until(|cluster| count_steps(cluster) > step_count || has_ended(cluster));
+            cluster.run_for(milliseconds(8));
+            cut_zone_power(&mut cluster, zone);
+            let stall = cluster.measure_stall(seconds(3));
+            assert!(stall < milliseconds(1500), "{stall:?} for {new_replicas:?}, zone {zone}, step {step_count}");
+            cluster.start_all();
+            cluster.assert_recovery();
+        }
+    }
+}
+
+#[test]
+fn replacement_does_not_vote_beside_its_predecessor_while_another_zone_is_down() {
+    let mut cluster = start_cluster(&[0, 1, 2]);
+    cut_zone_power(&mut cluster, 1);
+    cluster.run_for(seconds(7));
+    cluster.move_shard(SHARD, &[0, 1, 5]);
+    assert!(cluster.measure_stall(seconds(5)) < milliseconds(30));
+    assert_eq!(cluster.get_voters(0), [0, 2]);
+    cluster.start_all();
+    cluster.assert_recovery();
+}
+
+#[test]
+fn five_replicas_keep_one_voter_in_each_remaining_zone() {
+    for (zone, leader, expected_zones) in [(1, 0, &[0, 2][..]), (2, 0, &[0, 0, 1, 1]), (0, 1, &[1, 2])] {
+        let mut cluster = start_cluster(&[0, 1, 2, 3, 4]);
+        cut_zone_power(&mut cluster, zone);
+        assert!(cluster.measure_stall(seconds(8)) < seconds(1));
+        let change_count = cluster.sum_metric("replication_membership_changes_total");
+        cluster.run_for(seconds(3));
+        assert_eq!(cluster.sum_metric("replication_membership_changes_total"), change_count);
+        let mut zones = Vec::from_iter(cluster.get_voters(leader).into_iter().map(|index| index % 3));
+        zones.sort_unstable();
+        assert_eq!(zones, expected_zones);
+        cluster.start_all();
+        cluster.assert_recovery();
+    }
+}
+
+#[test]
+fn five_replicas_survive_any_two_failures_and_shrink_and_grow() {
+    for (first, second) in (0..5).flat_map(|first| (0..first).map(move |second| (first, second))) {
+        let mut cluster = start_cluster(&[0, 1, 2, 3, 4]);
+        [first, second].into_iter().for_each(|index| cluster.kill_worker(index));
+        assert!(cluster.measure_stall(seconds(7)) < seconds(1), "workers {first} and {second}");
+        cluster.start_all();
+        cluster.assert_recovery();
+    }
+    let mut cluster = start_cluster(&[0, 1, 2, 3, 4]);
+    for replicas in [&[3, 1, 2][..], &[3, 1, 2, 4, 5]] {
+        cluster.move_shard(SHARD, replicas);
+        assert!(cluster.measure_stall(seconds(5)) < milliseconds(30));
+        cluster.assert_recovery();
+    }
+}
