@@ -38,3 +38,4 @@ mod typescript_contracts;
 mod unlisted_ledgers;
 mod unreachable_nodes;
 mod users;
+mod zones;

@@ -134,7 +134,7 @@ impl<'a> Balancer<'a> {
     }
 
     /// An outgoing replica that becomes the target again has its data already.
-    fn has_room(&self, target: WorkerId, shard: ShardId) -> bool {
+    pub fn has_room(&self, target: WorkerId, shard: ShardId) -> bool {
         let is_outgoing = self.map.placements[shard.0 as usize].outgoing.contains(&target);
         self.space.has_room(target.node(), if is_outgoing { 0 } else { self.conditions[shard.0 as usize].size_bytes })
     }
@@ -207,7 +207,7 @@ impl<'a> Balancer<'a> {
         best.map(|(_, shard, source)| (shard, source))
     }
 
-    fn is_hot(&self, worker: WorkerId) -> bool {
+    pub fn is_hot(&self, worker: WorkerId) -> bool {
         self.loads[&worker] > HOT_LOAD_RATIO * self.mean_load
     }
 

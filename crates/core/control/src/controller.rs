@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use kenvat_protocol::cluster::{ClusterMap, ClusterSettings, NodeRecord, NodeState};
 use kenvat_protocol::leadership::LeaderExclusion;
+use kenvat_protocol::map_lineage::MapPosition;
 use kenvat_protocol::operator::ControlRequest;
 use kenvat_protocol::replica_storage::DiskId;
 use kenvat_protocol::{NodeId, ShardId, Timestamp, WorkerId};
@@ -13,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::balancing::{Balancer, ShardCondition};
 use crate::disk_space::{DiskObservations, DiskReport};
 use crate::load::{AverageLoad, CostModel, ShardLoad};
+use crate::map_forks::{ForkResolution, MapReports};
 use crate::occupancy::Occupancy;
 use crate::outages::{Outages, Silence};
 use crate::partition_spread::PartitionSpread;
@@ -53,6 +55,7 @@ impl Default for ControlOptions {
 pub struct WorkerReport {
     /// Changes on every start of the worker.
     pub incarnation: u64,
+    pub map_position: MapPosition,
     /// `None` until a replica has rejoined, because the worker may run on an empty directory while its volume is not mounted.
     pub disk: Option<DiskId>,
     /// Whether its writes have been waiting for seconds, so that its replicas store nothing.
@@ -92,6 +95,9 @@ pub struct Controller {
     map: ClusterMap,
     /// The last map that was handed to the caller.
     proposed_map: ClusterMap,
+    /// `None` on the founder, before the control group exists.
+    leadership_id: Option<u32>,
+    map_reports: MapReports,
     operator_settings: Settings,
     /// In microseconds since the Unix epoch, or 0 while it is unknown.
     cluster_time_us: u64,
@@ -121,6 +127,8 @@ impl Controller {
             shards: vec![ShardObservation::default(); map.placements.len()],
             proposed_map: map.clone(),
             operator_settings: Settings::new(map.version),
+            leadership_id: None,
+            map_reports: MapReports::default(),
             cluster_time_us: 0,
             map,
             started_at: now,
@@ -134,18 +142,51 @@ impl Controller {
         }
     }
 
-    /// Replaces the working copy by `map`, whose next version is then due even without a change.
+    /// Replaces the working copy by `map`, whose next version is then due even without a change. That version follows those of
+    /// both, since a worker adopts only higher ones.
     pub fn resume_from_map(&mut self, map: ClusterMap, now: Timestamp) {
+        let map = ClusterMap { version: map.version.max(self.map.version), ..map };
         let controller = Self::new(map, self.settings.clone(), self.options.clone(), now);
+        let leadership_id = self.leadership_id;
         *self = Self { proposed_map: ClusterMap::default(), ..controller };
+        leadership_id.into_iter().for_each(|id| self.begin_leadership(id));
+    }
+
+    /// Marks the next version, which is then due, and all later ones with a random `leadership_id` that is not 0. From then on,
+    /// this history differs from any that a rollback of disks has abandoned.
+    pub fn begin_leadership(&mut self, leadership_id: u32) {
+        self.leadership_id = Some(leadership_id);
+        self.map.lineage.add_leadership(MapPosition { version: self.map.version + 1, leadership_id });
+    }
+
+    /// Call it before [`Self::take_changed_map`]. A correction raises the map's version above those that it replaces.
+    pub fn take_fork_resolution(&mut self) -> Option<ForkResolution> {
+        let resolution = self.map_reports.take_resolution(&self.map, self.leadership_id?)?;
+        if let ForkResolution::Correct(corrections) = &resolution {
+            let versions = corrections.iter().map(|(_, position)| position.version + 1);
+            self.map.version = versions.fold(self.map.version, u64::max);
+        }
+        Some(resolution)
+    }
+
+    /// Continues from `map`, which contradicts the current one, if most nodes have it. Returns whether it does.
+    pub fn adopt_majority_map(&mut self, map: &ClusterMap, now: Timestamp) -> bool {
+        let is_adopted = self.map_reports.prefers_other_map(&self.map, map);
+        if is_adopted {
+            // A token that either history has replaced stays invalid.
+            let admin_token = std::cmp::max_by_key(map.admin_token, self.map.admin_token, |token| token.generation);
+            self.resume_from_map(ClusterMap { admin_token, ..map.clone() }, now);
+        }
+        is_adopted
     }
 
     pub fn set_cluster_time(&mut self, unix_time_us: u64) {
         self.cluster_time_us = unix_time_us;
     }
 
-    pub fn map_version(&self) -> u64 {
-        self.map.version
+    /// Includes changes that have not committed yet.
+    pub fn map(&self) -> &ClusterMap {
+        &self.map
     }
 
     /// Includes a rotation that has not committed yet.
@@ -217,6 +258,7 @@ impl Controller {
 
     pub fn handle_report(&mut self, worker: WorkerId, report: &WorkerReport, now: Timestamp) {
         self.last_contact_times.insert(worker.node(), now);
+        self.map_reports.handle_report(worker, report.map_position, &self.map);
         self.incarnations.insert(worker, (report.incarnation, report.disk));
         if report.is_disk_stalled {
             self.disk_stall_times.entry(worker).or_insert(now);
@@ -229,7 +271,9 @@ impl Controller {
         };
         self.disks.handle_report(worker, &report.disk_space, now);
         self.remove_lost_nodes(&report.lost_nodes);
-        for led_shard in &report.led_shards {
+        // The placements of another history have the same versions.
+        let is_same_history = self.map.lineage.agrees_with(report.map_position);
+        for led_shard in report.led_shards.iter().filter(|_| is_same_history) {
             let Some(shard) = self.shards.get_mut(led_shard.shard.0 as usize) else { continue };
             if shard.last_report.replace((worker, now)).is_some_and(|(previous_leader, _)| previous_leader != worker) {
                 shard.cold_until = now + self.options.report_interval * WARM_UP_INTERVAL_COUNT;
@@ -269,6 +313,7 @@ impl Controller {
         );
         let mut balancer =
             Balancer::new(&mut self.map, occupancy, self.disks.measure_spare_space(now), conditions, spread);
+        balancer.resize_control_group(&evacuated_nodes);
         balancer.evacuate_nodes(&evacuated_nodes);
         balancer.relieve_excluded_leaders();
         balancer.balance_leaders(&mut self.imbalance_round_counts);

@@ -4,10 +4,12 @@
 //! leaders should be; each shard's own Raft group carries the change out. Swaps and failover never wait for it.
 
 mod balancing;
+mod control_group;
 mod controller;
 mod disk_space;
 mod leader_balancing;
 mod load;
+mod map_forks;
 mod membership;
 mod occupancy;
 mod outages;
@@ -18,7 +20,10 @@ mod settings;
 pub use controller::{ControlOptions, Controller, LeaderReport, WorkerReport};
 pub use disk_space::DiskReport;
 pub use load::ShardLoad;
+pub use map_forks::ForkResolution;
 pub use membership::{check_location, create_founding_map};
 
 /// The number of replicas of every shard.
 pub const REPLICA_COUNT: usize = 3;
+/// The number of replicas of the control group, if there are enough machines and zones.
+const CONTROL_REPLICA_COUNT: usize = 5;

@@ -7,10 +7,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use kenvat_protocol::WorkerId;
 use kenvat_protocol::cluster::{ClusterMap, Placement};
-use kenvat_protocol::topology::MIN_ZONE_COUNT;
+use kenvat_protocol::topology::{MIN_ZONE_COUNT, Topology};
 
-use crate::REPLICA_COUNT;
 use crate::occupancy::Occupancy;
+use crate::{CONTROL_REPLICA_COUNT, REPLICA_COUNT};
 
 /// Dedup state and the cluster map grow with the shard count.
 pub(crate) const MAX_SHARD_COUNT: u32 = 16_384;
@@ -25,7 +25,8 @@ pub(crate) fn grow_shards(map: &mut ClusterMap, occupancy: &Occupancy, shard_cou
     let mut placements = Vec::new();
     if map.placements.is_empty() {
         let leader_index = (0..ring.len()).min_by_key(|&index| get_exclusion(index)).expect("the ring is not empty");
-        placements.push(place_shard(&ring, occupancy, leader_index, 0)?);
+        let place_group = |replica_count| place_shard(&ring, occupancy, leader_index, 0, replica_count);
+        placements.push(place_group(CONTROL_REPLICA_COUNT).or_else(|_| place_group(REPLICA_COUNT))?);
     }
     let mut led_counts = BTreeMap::<WorkerId, usize>::new();
     map.placements.iter().skip(1).for_each(|shard| *led_counts.entry(shard.replicas[0]).or_default() += 1);
@@ -34,7 +35,7 @@ pub(crate) fn grow_shards(map: &mut ClusterMap, occupancy: &Occupancy, shard_cou
         Vec::from_iter(ring.iter().enumerate().map(|(index, id)| (get_exclusion(index), get_led_count(id))));
     for _ in map.shard_count()..shard_count {
         let leader_index = (0..ring.len()).min_by_key(|&index| ranks[index]).expect("the ring is not empty");
-        placements.push(place_shard(&ring, occupancy, leader_index, ranks[leader_index].1)?);
+        placements.push(place_shard(&ring, occupancy, leader_index, ranks[leader_index].1, REPLICA_COUNT)?);
         ranks[leader_index].1 += 1;
     }
     map.placements.extend(placements);
@@ -75,20 +76,34 @@ fn place_shard(
     occupancy: &Occupancy,
     leader_index: usize,
     rank: usize,
+    replica_count: usize,
 ) -> Result<Placement, String> {
     let step = if rank.is_multiple_of(2) { 1 } else { ring.len() - 1 };
-    let mut replicas = Vec::with_capacity(REPLICA_COUNT);
-    for worker in (0..ring.len()).map(|distance| ring[(leader_index + distance * step) % ring.len()]) {
-        if occupancy.topology.permits_replica(worker, &replicas, REPLICA_COUNT) {
+    let candidates = (0..ring.len()).map(|distance| ring[(leader_index + distance * step) % ring.len()]);
+    let mut replicas = select_replicas(&occupancy.topology, candidates, replica_count).ok_or_else(|| {
+        format!("the machine of node {} is in several zones; correct --machine or --zone", ring[leader_index].node())
+    })?;
+    if rank % 4 >= 2 {
+        replicas.swap(1, 2);
+    }
+    replicas[1..].sort_by_key(|&follower| occupancy.get_exclusion(follower));
+    Ok(Placement { replicas, ..Placement::default() })
+}
+
+/// Returns the first `replica_count` of `candidates` that may be in one group.
+pub(crate) fn select_replicas(
+    topology: &Topology,
+    candidates: impl Iterator<Item = WorkerId>,
+    replica_count: usize,
+) -> Option<Vec<WorkerId>> {
+    let mut replicas = Vec::with_capacity(replica_count);
+    for worker in candidates {
+        if topology.permits_replica(worker, &replicas, replica_count) {
             replicas.push(worker);
         }
-        if replicas.len() == REPLICA_COUNT {
-            if rank % 4 >= 2 {
-                replicas.swap(1, 2);
-            }
-            replicas[1..].sort_by_key(|&follower| occupancy.get_exclusion(follower));
-            return Ok(Placement { replicas, ..Placement::default() });
+        if replicas.len() == replica_count {
+            return Some(replicas);
         }
     }
-    Err(format!("the machine of node {} is in several zones; correct --machine or --zone", ring[leader_index].node()))
+    None
 }

@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use kenvat_control::Controller;
+use kenvat_control::{Controller, ForkResolution};
 use kenvat_protocol::client::ClientAddress;
 use kenvat_protocol::cluster::ClusterMap;
+use kenvat_protocol::map_lineage::MapPosition;
 use kenvat_protocol::operator::ControlRequest;
 use kenvat_protocol::{BatchId, Clock, NodeId, Timestamp, WorkerId};
 
@@ -40,11 +41,15 @@ pub(crate) struct ControlProposal {
     pub map: Option<ClusterMap>,
     pub answers: Vec<ControlAnswer>,
     pub confirmations: BTreeMap<WorkerId, TokenConfirmation>,
+    /// The workers that must replace a map of another history, each with the position of that.
+    pub corrections: Vec<(WorkerId, MapPosition)>,
 }
 
 pub(crate) struct ControlLeader {
     controller: Controller,
     pub round_planner: RoundPlanner,
+    /// A worker whose map contradicts the controller's, and may be that of most nodes. The caller fetches it.
+    pub forked_worker: Option<WorkerId>,
     answers: Vec<ControlAnswer>,
     confirmations: BTreeMap<WorkerId, TokenConfirmation>,
     uncommitted: Option<ControlProposal>,
@@ -58,6 +63,7 @@ impl ControlLeader {
         Self {
             controller,
             round_planner,
+            forked_worker: None,
             answers: Vec::new(),
             confirmations: BTreeMap::new(),
             uncommitted: None,
@@ -66,16 +72,32 @@ impl ControlLeader {
         }
     }
 
-    pub fn map_version(&self) -> u64 {
-        self.controller.map_version()
+    /// Returns whether the controller's map is `map`, or continues it.
+    pub fn includes(&self, map: &ClusterMap) -> bool {
+        self.controller.map().includes(map.position())
     }
 
-    /// Continues from `map`, which is newer than the controller's. The clients of pending decisions repeat their requests.
+    /// Continues from `map`, which the controller's does not include. The clients of pending decisions repeat their requests.
     pub fn resume_from_map(&mut self, map: ClusterMap, now: Timestamp) {
         self.controller.resume_from_map(map, now);
+        self.drop_decisions();
+    }
+
+    /// Like [`Self::resume_from_map`] for a `map` of another history, if most nodes have it.
+    pub fn adopt_majority_map(&mut self, map: &ClusterMap, now: Timestamp) {
+        if self.controller.adopt_majority_map(map, now) {
+            tracing::warn!(
+                version = map.version,
+                "the control group continues from the cluster map that most nodes have"
+            );
+            self.drop_decisions();
+        }
+    }
+
+    fn drop_decisions(&mut self) {
         (self.answers, self.confirmations) = Default::default();
         if let Some(proposal) = &mut self.uncommitted {
-            (proposal.answers, proposal.confirmations) = Default::default();
+            (proposal.answers, proposal.confirmations, proposal.corrections) = Default::default();
         }
     }
 
@@ -121,13 +143,25 @@ impl ControlLeader {
         }
         self.next_proposal_at = now + MIN_PROPOSAL_INTERVAL;
         self.controller.handle_tick(now);
+        let mut corrections = Vec::new();
+        match self.controller.take_fork_resolution() {
+            Some(ForkResolution::Correct(workers)) => corrections = workers,
+            Some(ForkResolution::FetchMap(worker)) => self.forked_worker = Some(worker),
+            None => {}
+        }
         let map = self.controller.take_changed_map();
-        if map.is_none() && self.answers.is_empty() && self.confirmations.is_empty() {
+        if map.is_none() && corrections.is_empty() && self.answers.is_empty() && self.confirmations.is_empty() {
             return None;
         }
         self.last_batch.0 += 1;
         let (answers, confirmations) = (std::mem::take(&mut self.answers), std::mem::take(&mut self.confirmations));
-        Some(self.uncommitted.insert(ControlProposal { batch: self.last_batch, map, answers, confirmations }))
+        Some(self.uncommitted.insert(ControlProposal {
+            batch: self.last_batch,
+            map,
+            answers,
+            confirmations,
+            corrections,
+        }))
     }
 
     /// Returns the proposal that has committed.

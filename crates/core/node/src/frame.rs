@@ -10,6 +10,7 @@ use kenvat_kernel::vats::{StandbyRole, WorkingSet};
 use kenvat_protocol::client::ClientResponse;
 use kenvat_protocol::cluster::ClusterMap;
 use kenvat_protocol::codec::{DecodeError, Reader, encode_value, write_bytes, write_varint};
+use kenvat_protocol::map_lineage::MapPosition;
 use kenvat_protocol::operator::{ControlRequest, OperatorRequest};
 use kenvat_protocol::problem::Alarm;
 use kenvat_protocol::{ConnectionId, NodeId, ShardId, WorkerId};
@@ -122,6 +123,11 @@ pub(crate) enum WorkerMessage {
     LeaderHint(LeaderHint),
     /// The control group has committed a batch after it received this request, and had not replaced the token.
     TokenConfirmed(TokenConfirmation),
+    /// The control group and most nodes have `map`, and the receiver's map at `replaced` is of another history.
+    MapCorrection {
+        replaced: MapPosition,
+        map: Box<ClusterMap>,
+    },
 }
 
 /// What the worker to which the client is connected knows about the token of an operator request.

@@ -139,14 +139,29 @@ impl Membership {
         if let Some(id) = self.transitional {
             return Some(planner.promote_learner(id).unwrap_or_else(|| Self { transitional: None, ..self.clone() }));
         }
-        let demotions = self.replacement.map_or_else(|| planner.list_demotions(), |pair| planner.end_replacement(pair));
-        let promotion = || self.learners().find(|&id| planner.promote_learner(id).is_some());
-        let candidates = if demotions.is_empty() { promotion().into_iter().collect() } else { demotions };
-        let steps = candidates.into_iter().map(|id| {
-            let voters = self.voters.iter().copied().filter(|&voter| voter != id).collect();
-            Self { voters, transitional: Some(id), replacement: None, ..self.clone() }
-        });
-        steps.into_iter().find(|next| next.has_quorum(|id| planner.is_in_sync(id)))
+        let demotion = self.replacement.map_or_else(|| planner.select_demotion(), |pair| planner.end_replacement(pair));
+        let id = demotion.or_else(|| self.learners().find(|&id| planner.promote_learner(id).is_some()))?;
+        let next = self.create_transition(id);
+        next.has_quorum(|id| planner.is_in_sync(id)).then_some(next)
+    }
+
+    /// Returns the membership in which a learner takes the place of the lost one of two voters, beside the `survivor`.
+    pub fn plan_recovery(
+        &self,
+        survivor: WorkerId,
+        get_health: impl Fn(WorkerId) -> MemberHealth,
+        get_domain: impl Fn(WorkerId) -> Option<usize>,
+    ) -> Option<Self> {
+        let planner = Planner { current: self, leader: survivor, get_health: &get_health, get_domain: &get_domain };
+        let is_suitable = |&id: &WorkerId| planner.is_in_sync(id) && !planner.is_dominant(id, &[survivor, id]);
+        let voters = WorkerList::from_slice(&[survivor, self.learners().find(is_suitable)?]);
+        Some(Self { voters, transitional: None, ..self.clone() })
+    }
+
+    /// Returns the membership in which `id` is the transitional replica.
+    fn create_transition(&self, id: WorkerId) -> Self {
+        let voters = self.voters.iter().copied().filter(|&voter| voter != id).collect();
+        Self { voters, transitional: Some(id), replacement: None, ..self.clone() }
     }
 }
 
@@ -190,7 +205,7 @@ impl Planner<'_> {
         // A third voter leaves the quorum at two, so it delays no commit, and lets the group survive a failure.
         let is_promotable =
             self.is_in_sync(id) || voters.len() == MIN_VOTER_COUNT && (self.get_health)(id) == MemberHealth::Slow;
-        if self.is_outgoing(id) || !is_promotable || voters.len() > target.len() {
+        if self.is_outgoing(id) || !is_promotable || voters.len() > target.len() || self.current.replacement.is_some() {
             return None;
         }
         let outgoing_voters =
@@ -203,28 +218,28 @@ impl Planner<'_> {
         (!self.is_dominant(id, &final_voters)).then_some(next)
     }
 
-    /// Returns the voters that may be demoted, the best first.
-    fn list_demotions(&self) -> WorkerList {
+    fn select_demotion(&self) -> Option<WorkerId> {
         let Membership { voters, target, .. } = self.current;
         let followers = voters.iter().copied().filter(|&id| id != self.leader && voters.len() > MIN_VOTER_COUNT);
-        let Some(silent) = followers.clone().find(|&id| self.is_silent(id)) else {
+        let count_peers = |&id: &WorkerId| voters.iter().filter(|&&voter| self.shares_domain(voter, id)).count();
+        let Some(silent) = followers.clone().filter(|&id| self.is_silent(id)).rev().max_by_key(count_peers) else {
             let surplus = followers.filter(|&id| voters.len() > target.len() && self.is_outgoing(id));
-            let count_peers = |&id: &WorkerId| voters.iter().filter(|&&voter| self.shares_domain(voter, id)).count();
-            return surplus.rev().max_by_key(count_peers).into_iter().collect();
+            return surplus.rev().max_by_key(count_peers);
         };
         // Of five replicas in three zones, an outage can leave three, of which two share a zone.
         let dominant_voter = followers.clone().find(|&id| !self.is_silent(id) && self.is_dominant(id, voters));
-        dominant_voter.into_iter().chain([silent]).collect()
+        let keeps_quorum = |&id: &WorkerId| self.current.create_transition(id).has_quorum(|id| !self.is_silent(id));
+        dominant_voter.filter(keeps_quorum).or(Some(silent))
     }
 
     /// Returns the voter whose demotion ends the joint configuration. The quorums after any other would not overlap with its own.
-    fn end_replacement(&self, Replacement { incoming, outgoing }: Replacement) -> WorkerList {
+    fn end_replacement(&self, Replacement { incoming, outgoing }: Replacement) -> Option<WorkerId> {
         let has_surplus = self.current.voters.len() > self.current.target.len();
         let get_rank = |&id: &WorkerId| (!self.is_silent(id), !self.is_outgoing(id), id == self.leader);
-        let mut pair = WorkerList::from_slice(&[incoming, outgoing]);
+        let mut pair = [incoming, outgoing];
         pair.sort_by_key(get_rank);
         // An outgoing leader hands over first.
         let awaits_handover = pair[0] == self.leader && has_surplus;
-        pair.into_iter().filter(|&id| id != self.leader && !awaits_handover).take(1).collect()
+        pair.into_iter().find(|&id| id != self.leader && !awaits_handover)
     }
 }

@@ -90,11 +90,41 @@ impl Operator {
         }
     }
 
-    /// Starts or cancels the drain of `node`. A refusal is final only if the cluster map has not changed meanwhile.
+    /// Starts or cancels the drain of `node`.
     pub async fn set_draining(&self, node: NodeId, is_draining: bool) -> Result<(), ClientError> {
+        self.change_setting(|map_version| ControlRequest::SetDraining { node, is_draining, map_version }).await
+    }
+
+    /// A cordoned node keeps its replicas, and leads none that another node can lead.
+    pub async fn set_cordoned(&self, nodes: &[NodeId], is_cordoned: bool) -> Result<(), ClientError> {
+        self.change_setting(|map_version| ControlRequest::SetCordoned {
+            nodes: nodes.to_vec(),
+            is_cordoned,
+            map_version,
+        })
+        .await
+    }
+
+    /// For `duration`, the nodes are like cordoned ones, and their replicas are not rebuilt while they are down. `None` ends that.
+    pub async fn set_maintenance(&self, nodes: &[NodeId], duration: Option<Duration>) -> Result<(), ClientError> {
+        self.change_setting(|map_version| ControlRequest::SetMaintenance {
+            nodes: nodes.to_vec(),
+            duration,
+            map_version,
+        })
+        .await
+    }
+
+    /// With no `zones`, the nodes of all zones lead.
+    pub async fn set_leader_zones(&self, zones: &[String]) -> Result<(), ClientError> {
+        self.change_setting(|map_version| ControlRequest::SetLeaderZones { zones: zones.to_vec(), map_version }).await
+    }
+
+    /// A refusal is final only if the cluster map has not changed meanwhile.
+    async fn change_setting(&self, create_request: impl Fn(u64) -> ControlRequest) -> Result<(), ClientError> {
         let mut map_version = self.get_current_map().await?.version;
         loop {
-            let request = ControlRequest::SetDraining { node, is_draining, map_version };
+            let request = create_request(map_version);
             let result = self.send_request(OperatorRequest::Control(request)).await.map(drop);
             if !matches!(result, Err(ClientError::Operator(OperatorError::Refused(_)))) {
                 return result;

@@ -96,7 +96,8 @@ enum ShardCause {
     RejoinBlocked(BTreeSet<NodeId>),
     /// The replicas on these nodes may have made a quorum, and have lost their data.
     DisksLost(BTreeSet<NodeId>),
-    QuorumLost(BTreeSet<NodeId>),
+    /// With the number of replicas.
+    QuorumLost(BTreeSet<NodeId>, usize),
     /// The group has only two voters, and one is on these unreachable nodes.
     RequiredVoterUnreachable(BTreeSet<NodeId>),
     /// Every reachable replica is rejoining, and has the reports that it can get.
@@ -266,8 +267,10 @@ fn diagnose_shard(
             let nodes = BTreeSet::from_iter(map.list_colocated_replicas(placement).into_iter().map(WorkerId::node));
             (!nodes.is_empty()).then_some(ShardCause::SharedMachine(nodes))
         }
-        None if !unreachable_nodes.is_empty() && unreachable_nodes.len() + removed_nodes.len() > 1 => {
-            Some(ShardCause::QuorumLost(unreachable_nodes))
+        None if !unreachable_nodes.is_empty()
+            && unreachable_nodes.len() + removed_nodes.len() > placement.replicas.len() / 2 =>
+        {
+            Some(ShardCause::QuorumLost(unreachable_nodes, placement.replicas.len()))
         }
         _ if !awaited_nodes.is_empty() => Some(ShardCause::RejoinBlocked(awaited_nodes)),
         None if placement.is_initialized && replicas.len() > 1 && replicas.values().all(is_rejoining) => {
@@ -335,8 +338,8 @@ fn explain_shards(condition: Condition, cause: &ShardCause, shards: &[ShardId]) 
              good, restore a backup, or stop all nodes and run `kenvat backup salvage`"
                 .to_owned(),
         ),
-        ShardCause::QuorumLost(nodes) => (
-            format!("a commit needs 2 of 3 replicas, and nodes {} are unreachable", format_ids(nodes)),
+        ShardCause::QuorumLost(nodes, replica_count) => (
+            format!("a commit needs {} of {replica_count} replicas, and nodes {} are unreachable", replica_count / 2 + 1, format_ids(nodes)),
             "start those nodes with `kenvat node`, or repair the network; if two of a shard's disks are gone for good, restore a \
              backup, or stop all nodes and run `kenvat backup salvage`"
                 .to_owned(),

@@ -53,6 +53,9 @@ struct ClusterArguments {
     /// The number of nodes
     #[arg(long, default_value_t = 5)]
     nodes: usize,
+    /// Divide the nodes among this many zones, which permits the faults of whole zones
+    #[arg(long)]
+    zones: Option<usize>,
     /// Workers per node
     #[arg(long, default_value_t = 1)]
     workers: u8,
@@ -69,6 +72,7 @@ impl ClusterArguments {
         let binary = self.binary.unwrap_or(std::env::current_exe()?.with_file_name("kenvat"));
         LocalCluster::start(LocalClusterOptions {
             directory: self.cluster_directory,
+            zone_count: self.zones,
             workers_per_node: Some(self.workers),
             node_configuration: self.config.map(std::fs::read_to_string).transpose()?.unwrap_or_default(),
             ..LocalClusterOptions::new(binary, self.nodes)

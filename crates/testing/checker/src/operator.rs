@@ -64,6 +64,16 @@ impl RetryingOperator {
         Ok(())
     }
 
+    pub async fn cordon_briefly(&self, node: NodeId) -> Result<()> {
+        for is_cordoned in [true, false] {
+            tokio::time::sleep(Duration::from_millis(rand::random_range(0..MAX_DRAIN_DURATION_MS))).await;
+            let create_request =
+                |map_version| ControlRequest::SetCordoned { nodes: vec![node], is_cordoned, map_version };
+            while !self.try_control_request(create_request(self.get_cluster_map().await?.version)).await? {}
+        }
+        Ok(())
+    }
+
     pub async fn remove_node(&self, node: NodeId) -> Result<()> {
         while !self.try_control_request(ControlRequest::Remove(node)).await? {
             self.try_set_draining(node, true).await?;

@@ -158,6 +158,10 @@ impl LocalCluster {
         self.nodes.len()
     }
 
+    pub fn zone_count(&self) -> Option<usize> {
+        self.options.zone_count
+    }
+
     /// Returns the indexes of the nodes in the zone `zone-{zone_index}`.
     pub fn list_zone_nodes(&self, zone_index: usize) -> Vec<usize> {
         let is_in_zone =

@@ -19,6 +19,8 @@ pub const JOIN_SECRET: [u8; 32] = [2; 32];
 pub struct RunOptions {
     /// `None` draws 3 to 6 nodes with very small limits. A given count runs with the product's default timeouts.
     pub node_count: Option<usize>,
+    /// Node `n` is in zone `n % zone_count`. It adds the faults of whole zones, and draws up to 9 nodes.
+    pub zone_count: Option<usize>,
     pub defect: Option<Defect>,
     /// `Simulator::run_seed` gives every fourth seed an archive anyway.
     pub has_archive: bool,
@@ -26,6 +28,7 @@ pub struct RunOptions {
 
 pub struct Configuration {
     pub settings: ClusterSettings,
+    pub zone_count: Option<usize>,
     pub worker_options: WorkerOptions,
     pub max_worker_count: u8,
     /// Whether each process starts with an empty module cache, and so reads its contracts from disk.
@@ -65,7 +68,8 @@ impl<T: Rng> RandomChoices for T {}
 impl Configuration {
     pub fn draw(random: &mut ChaCha8Rng, options: &RunOptions) -> Self {
         let is_small = options.node_count.is_none();
-        let node_count = options.node_count.unwrap_or_else(|| random.choose_value(&[3, 3, 3, 4, 4, 5, 6]));
+        let node_counts = if options.zone_count.is_some() { &[3, 4, 5, 6, 6, 7, 9] } else { &[3, 3, 3, 4, 4, 5, 6] };
+        let node_count = options.node_count.unwrap_or_else(|| random.choose_value(node_counts));
         let mut worker_options = WorkerOptions { storage: StorageOptions::for_simulation(), ..Default::default() };
         if is_small {
             reduce_limits(&mut worker_options, random);
@@ -82,6 +86,7 @@ impl Configuration {
                 shards_per_worker: if is_small { random.choose_value(&[1, 1, 2]) } else { 2 },
                 restore: None,
             },
+            zone_count: options.zone_count,
             worker_options,
             max_worker_count: if is_small && random.random_ratio(1, 5) { 2 } else { 1 },
             has_cold_engines: is_small && random.random_ratio(1, 20),

@@ -46,6 +46,9 @@ struct Arguments {
     /// Runs this many nodes with default timeouts, instead of 3 to 6 with very small limits.
     #[arg(long, value_parser = RangedU64ValueParser::<usize>::new().range(3..=4000))]
     nodes: Option<usize>,
+    /// Divides the nodes among this many zones, and lets whole zones fail.
+    #[arg(long, value_parser = RangedU64ValueParser::<usize>::new().range(3..=100))]
+    zones: Option<usize>,
     /// Injects a deliberate defect, which the checks should report.
     #[arg(long, value_parser = PossibleValuesParser::new(DEFECTS.map(|(name, _)| name)).map(find_defect))]
     defect: Option<Defect>,
@@ -82,7 +85,7 @@ impl Summary {
 }
 
 fn run_seeds(arguments: &Arguments) -> Summary {
-    let options = &RunOptions { node_count: arguments.nodes, defect: arguments.defect, has_archive: arguments.archive };
+    let options = &RunOptions { node_count: arguments.nodes, zone_count: arguments.zones, defect: arguments.defect, has_archive: arguments.archive };
     let thread_count = arguments.threads.or(std::thread::available_parallelism().ok()).map_or(1, NonZeroUsize::get);
     let (next_index, progress) = (&AtomicU64::new(0), indicatif::ProgressBar::new(arguments.count));
     let mut summary = Summary::default();

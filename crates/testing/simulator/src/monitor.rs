@@ -20,6 +20,7 @@ pub const MAX_TIME_ERROR: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
 struct Monitor {
+    is_rolled_back: bool,
     leaders: HashMap<(ShardId, u64), WorkerId>,
     /// By shard and term: the highest index that a replica in that term had applied.
     applied_indexes: BTreeMap<(ShardId, u64), u64>,
@@ -33,6 +34,9 @@ pub async fn monitor_workers(simulation: &Simulation, first_alarm: &OnceCell<Vio
     let mut monitor = Monitor::default();
     loop {
         simulation.sleep(simulation.configuration.monitor_interval).await;
+        if simulation.is_history_reset.take() {
+            monitor = Monitor { is_rolled_back: true, ..Monitor::default() };
+        }
         let cluster = &mut *simulation.cluster.borrow_mut();
         let samples = cluster.iter_workers().map(|(node, worker)| (node.may_report_damage(), worker.get_status()));
         for (has_faulty_disk, mut status) in samples.collect::<Vec<_>>() {
@@ -42,8 +46,10 @@ pub async fn monitor_workers(simulation: &Simulation, first_alarm: &OnceCell<Vio
                 status.shards.iter_mut().for_each(|shard| shard.alarms.retain(is_unexplained));
             }
             check_shard_times(&status, cluster)?;
+            check_zones(&status, cluster)?;
             status.replicas.iter().try_for_each(|replica| monitor.check_replica(status.worker, replica))?;
-            if let Err(alarm) = check_alarms(&status, has_faulty_disk, cluster.wrong_clock_index.is_none())
+            if let Err(alarm) =
+                check_alarms(&status, has_faulty_disk, cluster.wrong_clock_index.is_none(), monitor.is_rolled_back)
                 && first_alarm.set(alarm).is_ok()
             {
                 tracing::warn!(?first_alarm);
@@ -89,13 +95,36 @@ fn check_shard_times(status: &WorkerStatus, cluster: &Cluster) -> Result {
     Ok(())
 }
 
-fn check_alarms(status: &WorkerStatus, has_faulty_disk: bool, has_several_wrong_clocks: bool) -> Result {
+fn check_zones(status: &WorkerStatus, cluster: &Cluster) -> Result {
+    let get_zone =
+        |&voter: &WorkerId| cluster.find_node_index(voter).map(|index| &cluster.nodes[index].descriptor.zone);
+    for ReplicaStatus { shard, voters, .. } in &status.replicas {
+        for zone in voters.iter().filter_map(get_zone).filter(|zone| !zone.is_empty()) {
+            let voter_count = voters.iter().filter(|voter| get_zone(voter) == Some(zone)).count();
+            ensure!(
+                voter_count <= voters.len() / 2,
+                Availability,
+                "zone {zone} has most of {voters:?} in shard {shard}"
+            );
+        }
+    }
+    Ok(())
+}
+
+fn check_alarms(
+    status: &WorkerStatus,
+    has_faulty_disk: bool,
+    has_several_wrong_clocks: bool,
+    is_rolled_back: bool,
+) -> Result {
     let WorkerStatus { worker, alarms, .. } = status;
     ensure!(status.metrics["replication_forks_total"] == 0, NoUnexpectedError, "worker {worker} has found a fork");
     for name in DAMAGE_METRICS {
         let is_explained = has_faulty_disk || status.metrics[name] == 0;
         ensure!(is_explained, NoUnexpectedError, "worker {worker} has an intact disk, but counts {name}: {alarms:?}");
     }
+    let has_forked_map = alarms.iter().any(|alarm| alarm.kind == ProblemKind::ForkedMap);
+    ensure!(!has_forked_map || is_rolled_back, NoUnexpectedError, "worker {worker} has refused a map: {alarms:?}");
     let has_stopped_channel = alarms.iter().any(|alarm| alarm.kind == ProblemKind::StoppedChannel);
     ensure!(!has_stopped_channel, NoUnexpectedError, "worker {worker} has stopped a channel: {alarms:?}");
     for ShardStatus { shard, alarms, stopped_channels, .. } in &status.shards {

@@ -90,13 +90,13 @@ async fn run_phases(simulation: &Simulation, archive: Option<&SimulatedArchive<'
     check_availability(simulation, &workloads).await
 }
 
-/// Requires swaps and messages to complete while one node stays faulty.
+/// Requires swaps and messages to complete while one node or zone stays faulty.
 async fn check_availability(simulation: &Simulation, workloads: &[Workload<'_>]) -> Result {
     if faults::inject_single_fault(&mut simulation.cluster.borrow_mut(), Timestamp::MAX) {
         let probes = run_concurrently(workloads.iter().map(Workload::run_probe));
         let result = simulation.run_with_timeout(AVAILABILITY_TIMEOUT, probes).await;
         result.unwrap_or_else(|| {
-            Err(Violation::new(Check::Availability, "one faulty node or link stalled the workload"))
+            Err(Violation::new(Check::Availability, "one faulty zone, node or link stalled the workload"))
         })?;
         simulation.record_coverage("availability checks", 1);
     }

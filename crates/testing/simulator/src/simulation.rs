@@ -44,6 +44,8 @@ pub struct Simulation {
     pub is_overload_permitted: Cell<bool>,
     /// Whether the cluster was restored from a forced salvage.
     pub is_loss_accepted: Cell<bool>,
+    /// Whether a script has just rolled back a quorum of disks, so that terms and indexes recur.
+    pub is_history_reset: Cell<bool>,
     timers: RefCell<EventQueue<oneshot::Sender<()>>>,
 }
 
@@ -67,6 +69,7 @@ impl Simulation {
             load_end: Cell::new(Timestamp::MAX),
             is_overload_permitted: Cell::new(true),
             is_loss_accepted: Cell::new(false),
+            is_history_reset: Cell::new(false),
             timers: RefCell::default(),
         }
     }

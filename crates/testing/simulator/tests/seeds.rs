@@ -68,6 +68,22 @@ fn keeps_the_promises_on_a_relay_grid() {
 }
 
 #[test]
+fn keeps_the_promises_with_zones() {
+    let (simulator, options) = (Simulator::default(), RunOptions { zone_count: Some(3), ..RunOptions::default() });
+    let mut coverage = Metrics::new();
+    for seed in 0..30 {
+        let report = simulator.run_seed(seed, &options);
+        assert_eq!(report.violation, None, "seed {seed}");
+        report.coverage.iter().for_each(|(name, &count)| coverage.add_by_name(name, count));
+    }
+    for name in
+        ["fault Zone(Isolation)", "fault Leaders(Cordon)", "fault Membership(DrainAndActivate)", "availability checks"]
+    {
+        assert!(coverage.get(name) > Some(&0), "no seed reached {name}");
+    }
+}
+
+#[test]
 fn reproduces_a_seed_whatever_ran_before_it() {
     let (simulator, options) = (Simulator::default(), RunOptions::default());
     let reports = [0, 1, 2, 3].map(|seed| simulator.run_seed(seed, &options));

@@ -1,8 +1,10 @@
 //! `kenvat cluster`: creation, membership, credentials and repair.
 
 mod formation_record;
+mod leadership;
 mod ledger_registration;
 mod lost_node;
+mod node_selection;
 mod orphaned_payouts;
 pub(super) mod reconciliation;
 mod time;
@@ -17,6 +19,7 @@ use kenvat_client::ClientError;
 use kenvat_protocol::NodeId;
 use kenvat_protocol::cluster::{ClusterMap, ClusterSettings, NodeState, Placement};
 use kenvat_protocol::operator::{ControlRequest, OperatorError, OperatorRequest};
+use kenvat_protocol::problem::format_ids;
 use serde_json::json;
 
 use self::formation_record::{check_formation_record, save_formation_record};
@@ -39,7 +42,15 @@ pub enum Command {
     Activate(MemberArguments),
     /// Fence a drained node for good
     Remove(MemberArguments),
-    /// Fence an unreachable node for good, so that shards stop waiting for it
+    /// Move the leaderships off some nodes, which keep their replicas
+    Cordon(leadership::CordonArguments),
+    /// Let cordoned nodes lead again
+    Uncordon(leadership::CordonArguments),
+    /// Move the leaderships off some nodes, and let them be down for a while without a rebuild
+    Maintenance(leadership::MaintenanceArguments),
+    /// Name the zones whose nodes should lead
+    LeaderZones(leadership::LeaderZoneArguments),
+    /// Fence unreachable nodes or a whole zone for good, so that shards stop waiting for them
     DeclareLost(lost_node::Arguments),
     /// Add shards, for example after adding machines
     AddShards {
@@ -99,8 +110,12 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
         }
         Command::Drain(member) => drain_node(member, output).await.map(|()| (member, "drained"))?,
         Command::DeclareLost(arguments) => {
-            lost_node::declare_lost(arguments).await.map(|()| (&arguments.member, "fenced"))?
+            return print_node_state(&lost_node::declare_lost(arguments).await?, "fenced", output);
         }
+        Command::Cordon(arguments) => return leadership::set_cordoned(arguments, true, output).await,
+        Command::Uncordon(arguments) => return leadership::set_cordoned(arguments, false, output).await,
+        Command::Maintenance(arguments) => return leadership::set_maintenance(arguments, output).await,
+        Command::LeaderZones(arguments) => return leadership::set_leader_zones(arguments, output).await,
         Command::Activate(member) => {
             member.connection.connect_operator()?.set_draining(NodeId(member.node), false).await?;
             (member, "active")
@@ -110,7 +125,15 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
             (member, "removed")
         }
     };
-    output.print_result(&json!({ "node": member.node, "state": state }), format!("Node {} is {state}.", member.node))
+    print_node_state(&[NodeId(member.node)], state, output)
+}
+
+fn print_node_state(nodes: &[NodeId], state: &str, output: Output) -> Result<()> {
+    let text = match nodes {
+        [node] => format!("Node {node} is {state}."),
+        _ => format!("Nodes {} are {state}.", format_ids(nodes)),
+    };
+    output.print_result(&json!({ "node": nodes.first(), "nodes": nodes, "state": state }), text)
 }
 
 async fn create_cluster(arguments: &CreateArguments, output: Output) -> Result<()> {

@@ -181,10 +181,16 @@ async fn return_abandoned_map(is_token_rotated_before: bool) -> Result<[bool; 2]
     wait_until(async || Ok(std::fs::read_to_string(cluster.get_log_path(0))?.contains("another history"))).await?;
     wait_for_acknowledgments().await;
     first_profile.save(&cluster.directory().join("first.toml"))?;
-    Ok(["first.toml".into(), cluster.admin_profile_path()].map(|path| {
+    let acceptances = ["first.toml".into(), cluster.admin_profile_path()].map(|path| {
         let mut status = fixture.build_admin_command(&format!("status --json --cluster {}", cluster.addresses()[0]));
         status.env("KENVAT_PROFILE", path).output().is_ok_and(|output| !output.stdout.is_empty())
-    }))
+    });
+
+    // The first two nodes have kept their map, so the fork ends with the returned directory.
+    cluster.wipe_node(2)?;
+    cluster.restart_node(2)?;
+    fixture.wait_until_healthy()?;
+    Ok(acceptances)
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
@@ -194,7 +200,7 @@ async fn returning_directory_revives_no_replaced_admin_token() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
-#[should_panic(expected = "the abandoned map has replaced the token")]
-async fn known_issue_returning_directory_does_not_replace_the_admin_token() {
-    assert!(return_abandoned_map(true).await.unwrap()[1], "the abandoned map has replaced the token");
+async fn returning_directory_does_not_replace_the_admin_token() -> Result<()> {
+    assert_eq!(return_abandoned_map(true).await?, [false, true]);
+    Ok(())
 }

@@ -104,7 +104,7 @@ impl TestCluster {
         let Some(map) = self.controller.take_changed_map() else { return };
         for (index, placement) in map.placements.iter().enumerate() {
             let get_machine = |worker: &WorkerId| map.get_node(worker.node()).unwrap().descriptor.get_machine();
-            assert_eq!(placement.replicas.len(), 3);
+            assert!(placement.replicas.len() == 3 || index == 0 && placement.replicas.len() == 5);
             // Only a change of address can put two replicas on one machine.
             let old_replicas = self.map.placements.get(index).map_or(&[][..], |placement| &placement.replicas);
             for replica in placement.replicas.iter().filter(|replica| !old_replicas.contains(replica)) {
@@ -122,7 +122,7 @@ impl TestCluster {
                 nodes.flat_map(|node| node.workers()).map(|id| (id, Vec::new())).collect();
             for (shard, placement) in self.map.shards() {
                 let running: Vec<_> = placement.replicas.iter().filter(|id| reports.contains_key(id)).collect();
-                if running.len() >= 2 {
+                if running.len() > placement.replicas.len() / 2 {
                     let turns_per_s = self.loads.get(&shard).copied().unwrap_or(0);
                     let cost = self.shard_costs.get(&shard).unwrap_or(&1.0)
                         * self.node_costs.get(&running[0].node()).unwrap_or(&1.0);
@@ -136,7 +136,7 @@ impl TestCluster {
                         shard,
                         load,
                         size_bytes: SHARD_BYTES,
-                        reached_version: (running.len() == 3).then_some(placement.version),
+                        reached_version: (running.len() == placement.replicas.len()).then_some(placement.version),
                     };
                     reports.get_mut(running[0]).unwrap().push(report);
                 }
@@ -144,6 +144,7 @@ impl TestCluster {
             for (worker, led_shards) in reports {
                 let report = WorkerReport {
                     incarnation: worker.0.into(),
+                    map_position: self.map.position(),
                     disk: (!self.starting_nodes.contains(&worker.node())).then(Default::default),
                     is_disk_stalled: false,
                     disk_space: self.report_disk_space(worker),

@@ -256,3 +256,28 @@ fn measure_ticks_of_large_clusters() {
         run_phase(&mut cluster, "two leader zones");
     }
 }
+
+#[test]
+fn control_group_has_five_replicas_where_the_cluster_allows_it() {
+    for (zone_sizes, expected_count) in [(&[2, 1, 1][..], 3), (&[9, 1, 1], 3), (&[2, 2, 1], 5), (&[4], 3), (&[5], 5)] {
+        assert_eq!(
+            TestCluster::with_zones(zone_sizes).map.placements[0].replicas.len(),
+            expected_count,
+            "{zone_sizes:?}"
+        );
+    }
+    let mut cluster = TestCluster::with_zones(&[2, 1, 1]);
+    let count_control_replicas = |cluster: &mut TestCluster| {
+        cluster.run_without_critical_shards(90);
+        cluster.assert_stable();
+        cluster.map.placements[0].members().count()
+    };
+    cluster.add_nodes("b", 1);
+    assert_eq!(count_control_replicas(&mut cluster), 5);
+    cluster.set_draining(NodeId(1), true).unwrap();
+    assert_eq!((count_control_replicas(&mut cluster), cluster.count_replicas(NodeId(1))), (3, 0));
+    cluster.set_draining(NodeId(1), false).unwrap();
+    assert_eq!(count_control_replicas(&mut cluster), 5);
+    cluster.silent_nodes.insert(NodeId(5));
+    assert_eq!((count_control_replicas(&mut cluster), cluster.count_replicas(NodeId(5))), (3, 0));
+}

@@ -97,6 +97,7 @@ impl Worker {
         alarms.extend(self.list_replica_alarms());
         alarms.extend(self.elections.list_alarms(now));
         alarms.extend(self.explain_wrong_clock());
+        alarms.extend(self.explain_map_fork());
         alarms
     }
 

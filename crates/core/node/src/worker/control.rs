@@ -10,11 +10,13 @@ use kenvat_protocol::session::SessionResponse;
 use kenvat_protocol::state::{StateError, StateKey, WriteBatch};
 use kenvat_protocol::stored_map::{StoredMap, read_map};
 use kenvat_protocol::{ShardId, Status};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha12Rng;
 
 use super::Worker;
-use super::membership::is_newer_map;
+use super::map_forks::continues_map;
 use crate::control_leader::{ControlAnswer, ControlLeader, Decision};
-use crate::frame::{Content, ControlMessage, WorkerMessage};
+use crate::frame::{Content, ControlMessage, LinkMessage, WorkerMessage};
 
 /// The control group's only key.
 const CLUSTER_MAP_KEY: StateKey = StateKey::new(1, [0; 3]);
@@ -29,9 +31,13 @@ impl Worker {
         let now = self.clock.now;
         let mut controller = Controller::new(map.clone(), self.settings.clone(), self.options.control.clone(), now);
         // After a rollback of several disks, the group's map may be older than those that it has distributed.
-        if is_newer_map(self.cluster_map(), &map) {
+        if continues_map(self.cluster_map(), &map) {
             controller.resume_from_map(self.cluster_map().clone(), now);
+        } else if self.cluster_map().version > map.version {
+            controller.resume_from_map(ClusterMap { version: self.cluster_map().version, ..map.clone() }, now);
         }
+        let seed = self.incarnation ^ self.clock.unix_time_us ^ now.0.rotate_left(32);
+        controller.begin_leadership(ChaCha12Rng::seed_from_u64(seed).random_range(1..=u32::MAX));
         self.control_leader = Some(ControlLeader::new(controller));
         self.install_map(map);
         Ok(())
@@ -46,6 +52,9 @@ impl Worker {
         let Some(leader) = &mut self.control_leader else { return };
         let hop_count = if self.router.uses_grid() { 2 } else { 1 };
         leader.round_planner.update_plan(&mut self.router.links.pacer.round_clock, hop_count, self.clock.now);
+        if let Some(worker) = leader.forked_worker.take().filter(|&worker| worker != self.id) {
+            self.router.links.send_link_message(worker, &LinkMessage::MapRequest);
+        }
         let Some(proposal) = leader.poll_proposal(self.clock) else { return };
         if !self.router.map().is_formed() {
             // There is no control group yet. The founder's own disk is the commit, behind the output barrier.
@@ -61,10 +70,17 @@ impl Worker {
     pub(super) fn handle_control_commit(&mut self) {
         let Some(proposal) = self.control_leader.as_mut().and_then(ControlLeader::handle_commit) else { return };
         let is_founding = !self.cluster_map().is_formed();
-        if let Some(write) = proposal.map.and_then(|map| self.install_map(map))
+        // If this worker's own map is of another history, the group's replaces it. Otherwise no other worker could fetch that.
+        if let Some(map) = proposal.map.filter(|map| map.version > self.cluster_map().version)
+            && let Some(write) = if is_founding { self.install_map(map) } else { self.install_confirmed_map(map) }
             && is_founding
         {
             self.output_barrier = write;
+        }
+        let is_own_map_current = self.control_leader.as_ref().is_some_and(|leader| leader.includes(self.cluster_map()));
+        for (worker, replaced) in proposal.corrections.into_iter().filter(|_| is_own_map_current) {
+            let map = Box::new(self.cluster_map().clone());
+            self.router.send_to_worker(worker, &WorkerMessage::MapCorrection { replaced, map });
         }
         proposal.answers.into_iter().for_each(|answer| self.send_control_answer(answer));
         for (worker, confirmation) in proposal.confirmations {
@@ -125,6 +141,7 @@ impl Worker {
         });
         let report = WorkerReport {
             incarnation: self.replicator.epoch().0,
+            map_position: self.router.map().position(),
             disk: self.replicator.has_started().then(|| self.storage.get_disk_id()),
             is_disk_stalled: self.replicator.is_disk_stalled(),
             disk_space: DiskReport {

@@ -69,7 +69,9 @@ impl Worker {
         if self.is_own_node_removed() {
             return Ok(());
         }
-        self.router.request_newer_map(from, header, self.clock.now);
+        if !self.map_forks.was_refused(from, header.map_version, self.clock.now) {
+            self.router.request_newer_map(from, header, self.clock.now);
+        }
         if self.fenced_nodes.contains(&from.node()) {
             return Ok(());
         }
@@ -104,7 +106,7 @@ impl Worker {
                 let map = Box::new(self.cluster_map().clone());
                 self.router.links.send_link_message(from, &LinkMessage::Map(map));
             }
-            LinkMessage::Map(map) => _ = self.install_map(*map),
+            LinkMessage::Map(map) => self.handle_peer_map(from, *map),
             LinkMessage::WorkingSet { shard, role, working_set } => {
                 self.handle_working_set(from, shard, role, working_set)
             }
@@ -191,6 +193,7 @@ impl Worker {
                 }
             }
             WorkerMessage::TokenConfirmed(confirmation) => self.handle_token_confirmation(confirmation),
+            WorkerMessage::MapCorrection { replaced, map } => self.handle_map_correction(replaced, *map),
             WorkerMessage::LeaderHint(hint) => {
                 if self.router.get_leader_hint(hint.shard) != Some(hint) {
                     self.handle_leader_hint(hint);

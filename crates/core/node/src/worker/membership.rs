@@ -14,6 +14,7 @@ use kenvat_replication::{FencingRecord, read_log_summary};
 use kenvat_storage::Storage;
 
 use super::Worker;
+use super::map_forks::continues_map;
 use crate::frame::LinkMessage;
 use crate::routing::FOUNDING_WORKER;
 
@@ -31,13 +32,6 @@ pub(super) fn read_worker_record(storage: &Storage) -> Result<(StoredMembership,
 
 fn list_control_nodes(map: &ClusterMap) -> BTreeSet<NodeId> {
     map.get_placement(ShardId::CONTROL).into_iter().flat_map(Placement::members).map(WorkerId::node).collect()
-}
-
-/// A directory from before a rollback of several disks can have a higher version with a token that has since been replaced.
-/// Within one history, only a new era has ever lowered the token's generation.
-pub(super) fn is_newer_map(map: &ClusterMap, known_map: &ClusterMap) -> bool {
-    let get_token_order = |map: &ClusterMap| (map.version / ERA_VERSION_COUNT, map.admin_token.generation);
-    map.version > known_map.version && get_token_order(map) >= get_token_order(known_map)
 }
 
 impl Worker {
@@ -63,19 +57,12 @@ impl Worker {
         (self.address, self.reclaims_address) = (Some(address), reclaims_address);
     }
 
-    /// Adopts `map` if it is newer than the current one. Returns the write that stores it.
+    /// Adopts `map` if it continues the current one. Returns the write that stores it.
     pub(super) fn install_map(&mut self, map: ClusterMap) -> Option<WriteSequence> {
-        if !is_newer_map(&map, self.cluster_map()) {
-            if map.version > self.cluster_map().version.max(self.ignored_map_version) {
-                self.ignored_map_version = map.version;
-                tracing::error!(
-                    worker = %self.id,
-                    version = map.version,
-                    "ignoring a cluster map with a replaced administrator token; several disks were rolled back"
-                );
-            }
-            return None;
-        }
+        if continues_map(&map, self.cluster_map()) { self.replace_map(map) } else { None }
+    }
+
+    pub(super) fn replace_map(&mut self, map: ClusterMap) -> Option<WriteSequence> {
         // An operator who forms a rolled-back founder a second time assigns ids again. Two nodes with one id could both
         // vote as the same replica.
         let [known_descriptor, new_descriptor] =
@@ -99,7 +86,7 @@ impl Worker {
             // The control group takes over from the founding worker.
             self.control_leader = None;
         }
-        if let Some(leader) = self.control_leader.as_mut().filter(|leader| leader.map_version() < map.version) {
+        if let Some(leader) = self.control_leader.as_mut().filter(|leader| !leader.includes(&map)) {
             // Either another leader has taken over, or the control group has lost committed state.
             leader.resume_from_map(map.clone(), self.clock.now);
         }

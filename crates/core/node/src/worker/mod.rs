@@ -11,6 +11,7 @@ mod kept_files;
 mod leader_exclusion;
 mod leadership;
 mod liveness;
+mod map_forks;
 mod membership;
 mod operator;
 mod readiness;
@@ -145,8 +146,7 @@ pub struct Worker {
     foreign_address: Option<String>,
     /// Whether a newer map has contradicted this node's identity. No frame leaves afterwards.
     has_conflicting_id: bool,
-    /// The highest version of a map from another history that has been logged.
-    ignored_map_version: u64,
+    map_forks: map_forks::MapForks,
     /// No frame leaves until this write is durable. It covers the decisions that no Raft group commits.
     output_barrier: WriteSequence,
     /// The workers that were told a shard's leader during this tick, or as removed ones were sent the map.
@@ -205,7 +205,7 @@ impl Worker {
             reclaims_address: false,
             foreign_address: None,
             has_conflicting_id: false,
-            ignored_map_version: 0,
+            map_forks: Default::default(),
             output_barrier: WriteSequence::default(),
             corrected_senders: HashSet::default(),
             disk_reports: DiskReports::default(),

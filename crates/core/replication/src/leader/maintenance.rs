@@ -13,7 +13,7 @@ use crate::consensus::Consensus;
 use crate::context::Context;
 use crate::follower::Follower;
 use crate::log::{MEMBERSHIP_KIND, ReplicaLog, encode_membership};
-use crate::membership::{MIN_VOTER_COUNT, MemberHealth, Membership, WorkerList};
+use crate::membership::{MIN_VOTER_COUNT, MemberHealth, Membership};
 use crate::message::LeaderEligibility;
 
 /// The time after which a leader abandons a hand-over and appends its proposals again, besides the time for syncs.
@@ -135,23 +135,18 @@ impl Leader {
                 follower.get_health(consensus.get_progress(member), log, context)
             })
         };
+        let get_domain = |member| context.worker.topology.get_failure_domain(member);
         if log.is_sole_survivor(context) {
             // Nothing commits until the lost voter is replaced. Every quorum before and after includes this replica.
-            return membership.adopt_placement(placement).or_else(|| {
-                let replacement = membership.learners().find(|&learner| get_health(learner) == MemberHealth::InSync)?;
-                Some(Membership {
-                    voters: WorkerList::from_slice(&[id, replacement]),
-                    transitional: None,
-                    ..membership.clone()
-                })
-            });
+            return membership
+                .adopt_placement(placement)
+                .or_else(|| membership.plan_recovery(id, get_health, get_domain));
         }
         if !self.is_serving || !log.is_membership_applied() {
             return None;
         }
-        let next = membership
-            .adopt_placement(placement)
-            .or_else(|| membership.plan_change(id, get_health, |id| context.worker.topology.get_failure_domain(id)))?;
+        let next =
+            membership.adopt_placement(placement).or_else(|| membership.plan_change(id, get_health, get_domain))?;
         // With two voters the group needs both, so the other must not have failed unnoticed. A voter that only this leader
         // cannot reach still makes a quorum with the other, and is kept.
         let is_unreachable = next.transitional.is_some_and(|voter| !context.worker.peers.is_reachable(voter));

@@ -8,7 +8,7 @@ mod recovery;
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail};
 use clap::ValueEnum;
 use kenvat_client::Profile;
 use kenvat_local_cluster::{LocalCluster, PartitionId};
@@ -51,6 +51,10 @@ pub enum FaultKind {
     DuplicateNode,
     /// One of the two rolling restarts that replace the join token.
     JoinToken,
+    KillZone,
+    PartitionZone,
+    /// A node is cordoned for a random time.
+    Cordon,
 }
 
 impl FaultKind {
@@ -68,7 +72,11 @@ impl FaultKind {
     }
 
     fn is_procedure(self) -> bool {
-        self.needs_spare_node() || matches!(self, Self::AddShard | Self::JoinToken | Self::DuplicateNode)
+        self.needs_spare_node() || matches!(self, Self::AddShard | Self::JoinToken | Self::DuplicateNode | Self::Cordon)
+    }
+
+    fn is_zone_outage(self) -> bool {
+        matches!(self, Self::KillZone | Self::PartitionZone)
     }
 
     fn needs_spare_node(self) -> bool {
@@ -81,7 +89,7 @@ pub struct FaultOptions {
     /// How many faults to inject
     #[arg(long = "faults", default_value_t = 200)]
     pub fault_count: usize,
-    /// The kinds of faults, which occur equally often [default: all that the number of nodes permits]
+    /// The kinds of faults, which occur equally often [default: all that the numbers of nodes and zones permit]
     #[arg(long, value_delimiter = ',')]
     pub kinds: Vec<FaultKind>,
     /// Determines the sequence of faults, but not their effect on the processes
@@ -109,13 +117,18 @@ pub(crate) struct FaultPlan {
 impl FaultPlan {
     /// Adds the certificate authorities that the run will use to `profile`.
     pub fn new(cluster: &LocalCluster, options: &FaultOptions, profile: &mut Profile) -> Result<Self> {
-        let is_possible =
-            |kind: &FaultKind| !kind.needs_spare_node() || cluster.node_count() >= MIN_NODE_COUNT_FOR_DRAIN;
+        // With three zones, a node's replicas can move only within its own.
+        let min_node_count = if cluster.zone_count() == Some(3) { 6 } else { MIN_NODE_COUNT_FOR_DRAIN };
+        let is_possible = |kind: &FaultKind| {
+            (!kind.needs_spare_node() || cluster.node_count() >= min_node_count)
+                && (!kind.is_zone_outage() || cluster.zone_count().is_some())
+        };
         let mut kinds = options.kinds.clone();
-        ensure!(
-            kinds.iter().all(is_possible),
-            "the fault kinds {kinds:?} need at least {MIN_NODE_COUNT_FOR_DRAIN} nodes"
-        );
+        if let Some(kind) = kinds.iter().find(|kind| !is_possible(kind)) {
+            let requirement =
+                if kind.is_zone_outage() { "--zones".to_owned() } else { format!("at least {min_node_count} nodes") };
+            bail!("the fault kind {kind:?} needs {requirement}");
+        }
         if kinds.is_empty() {
             kinds.extend(FaultKind::value_variants().iter().copied().filter(is_possible));
         }
@@ -218,7 +231,7 @@ impl<'a> FaultInjector<'a> {
         let mut description = format!("{kind:?} {node_indexes:?}");
         let mut repairs = node_indexes.iter().copied().map(Repair::Restart).collect();
         match kind {
-            FaultKind::Kill | FaultKind::KillAll => {
+            FaultKind::Kill | FaultKind::KillAll | FaultKind::KillZone => {
                 // No node may outlive another by the time that a kill takes.
                 node_indexes.iter().try_for_each(|&index| cluster.pause_node(index))?;
                 node_indexes.iter().try_for_each(|&index| cluster.kill_node(index))?;
@@ -228,8 +241,9 @@ impl<'a> FaultInjector<'a> {
                 cluster.pause_node(node_index)?;
                 repairs = vec![Repair::Resume(node_index)];
             }
-            FaultKind::Partition | FaultKind::OneWayPartition => {
-                repairs = vec![Repair::Heal(cluster.partition_nodes(&node_indexes, kind != FaultKind::Partition)?)];
+            FaultKind::Partition | FaultKind::OneWayPartition | FaultKind::PartitionZone => {
+                repairs =
+                    vec![Repair::Heal(cluster.partition_nodes(&node_indexes, kind == FaultKind::OneWayPartition)?)];
             }
             FaultKind::SlowDisk => {
                 let sync_delay = Duration::from_millis(10 << self.random.random_range(0..9));
@@ -267,6 +281,9 @@ impl<'a> FaultInjector<'a> {
     }
 
     fn choose_nodes(&mut self, kind: FaultKind) -> Vec<usize> {
+        if let Some(zone_count) = self.cluster.zone_count().filter(|_| kind.is_zone_outage()) {
+            return self.cluster.list_zone_nodes(self.random.random_range(0..zone_count));
+        }
         let node_count = self.cluster.node_count();
         let chosen_count = match kind {
             FaultKind::KillAll => node_count,
@@ -285,7 +302,7 @@ impl<'a> FaultInjector<'a> {
         if std::mem::take(&mut self.clock_skew_us) > 0 {
             self.recorder.write_entry(Entry::ClockSkew(0));
         }
-        self.recorder.write_entry(Entry::FaultEnded("every shard has three voters".to_owned()));
+        self.recorder.write_entry(Entry::FaultEnded("every shard has all its voters".to_owned()));
         if !self.has_damaged_file {
             self.data_loss_node = None;
         }

@@ -32,6 +32,7 @@ impl FaultInjector<'_> {
         let requests = match kind {
             FaultKind::AddShard => Some(tokio::spawn(async move { operator.add_shard().await })),
             FaultKind::Drain => Some(tokio::spawn(async move { operator.interrupt_drain(node).await })),
+            FaultKind::Cordon => Some(tokio::spawn(async move { operator.cordon_briefly(node).await })),
             FaultKind::ReplaceNode => Some(tokio::spawn(async move { operator.remove_node(node).await })),
             FaultKind::LoseNode => {
                 self.cluster.check_processes()?;

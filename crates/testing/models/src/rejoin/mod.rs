@@ -76,6 +76,10 @@ pub struct RejoinModel {
     pub budget: Budget,
     /// Whether a disk fault or a duplicate can have a prefix of the log, and not only an empty disk.
     pub has_rollbacks: bool,
+    /// Only this many of the first replicas have disk faults. That loses nothing if the others are interchangeable with them.
+    pub faulty_replica_count: usize,
+    /// This many of the first replicas start with a batch, which has committed. That takes far fewer states than a proposal.
+    pub batch_replica_count: usize,
 }
 
 /// How many more of each event a run may contain.
@@ -237,7 +241,8 @@ impl RejoinModel {
     }
 }
 
-fn list_actions(&RejoinModel { rule, has_rollbacks, .. }: &RejoinModel, state: &State, index: usize) -> Vec<Action> {
+fn list_actions(model: &RejoinModel, state: &State, index: usize) -> Vec<Action> {
+    let RejoinModel { rule, has_rollbacks, faulty_replica_count, .. } = *model;
     let (replica, budget, mut actions) = (&state.replicas[index], state.budget, Vec::new());
     let peers = (0..state.replicas.len()).filter(|&peer| state.replicas[peer].id() != replica.id());
     match replica.role {
@@ -282,7 +287,7 @@ fn list_actions(&RejoinModel { rule, has_rollbacks, .. }: &RejoinModel, state: &
     let may_start = state.find_duplicate(index).is_none()
         || state.damaged_replica.is_none_or(|damaged| state.replicas[damaged].id() == replica.id());
     actions.extend((budget.restarts > 0 && may_start).then_some(Action::Restart));
-    if state.damaged_replica.is_none() {
+    if state.damaged_replica.is_none() && index < faulty_replica_count {
         for length in 0..=if has_rollbacks { replica.log.len() } else { 0 } {
             actions.extend((budget.disk_faults > 0).then_some(Action::RollBack { length }));
             actions.extend((budget.duplications > 0).then_some(Action::Duplicate { length }));
@@ -309,6 +314,7 @@ impl Model for RejoinModel {
         let mut state = State::new(self.rule, replica_count, self.budget);
         if self.placement.is_initialized {
             state.commit_first_entry(&self.initial_membership);
+            state.commit_batch(self.batch_replica_count);
         } else {
             (0..replica_count).for_each(|index| self.start_process(&mut state, index, FIRST_INCARNATION));
         }

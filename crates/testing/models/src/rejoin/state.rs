@@ -193,6 +193,15 @@ impl State {
         }
     }
 
+    /// Lets replica 0 commit a batch that only the first `replica_count` replicas store, if any.
+    pub(super) fn commit_batch(&mut self, replica_count: usize) {
+        if replica_count > 0 {
+            self.get_replica_mut(0).log.push(Entry::create_batch(1));
+            (1..replica_count).for_each(|index| _ = self.replicate_entry(0, index));
+            self.advance_commit(0, true).expect("the replicas are a quorum");
+        }
+    }
+
     pub(super) fn get_replica_mut(&mut self, index: usize) -> &mut Replica {
         Arc::make_mut(&mut self.replicas[index])
     }

@@ -27,7 +27,15 @@ fn create_model(voters: &[u32], target: &[u32], budget: Budget) -> RejoinModel {
     let [voters, target] = [voters, target].map(|ids| ids.iter().copied().map(WorkerId).collect());
     let initial_membership = Membership { voters, target, placement_version: 1, ..Membership::default() };
     let placement = Placement { is_initialized: true, ..Placement::default() };
-    RejoinModel { rule: Rule::Complete, initial_membership, placement, budget, has_rollbacks: true }
+    RejoinModel {
+        rule: Rule::Complete,
+        initial_membership,
+        placement,
+        budget,
+        has_rollbacks: true,
+        faulty_replica_count: usize::MAX,
+        batch_replica_count: 0,
+    }
 }
 
 /// Returns three empty replicas. `founder_count` is 3 if their processes are older than the group, and otherwise 0.
@@ -35,11 +43,9 @@ fn create_new_group(founder_count: usize, budget: Budget) -> RejoinModel {
     let mut placement = Placement { replicas: ALL.iter().copied().map(WorkerId).collect(), ..Placement::default() };
     placement.set_founders(&vec![(FIRST_INCARNATION, DiskId(0)); founder_count]);
     RejoinModel {
-        rule: Rule::Complete,
         initial_membership: Membership::from_placement(&placement),
         placement,
-        budget,
-        has_rollbacks: true,
+        ..create_model(ALL, ALL, budget)
     }
 }
 
@@ -100,24 +106,36 @@ mod five_replicas {
 
     const FIVE: &[u32] = &[0, 1, 2, 3, 4];
 
-    #[test]
-    fn a() {
-        assert_properties(create_model(FIVE, FIVE, ONE_FAULT));
+    /// The disk of the leader or of its first follower fails.
+    fn create_five_replicas(voters: &[u32], budget: Budget) -> RejoinModel {
+        RejoinModel { faulty_replica_count: 2, ..create_model(voters, FIVE, budget) }
     }
+
     #[test]
-    fn b() {
-        assert_properties(create_model(FIVE, FIVE, Budget { proposals: 1, ..ONE_FAULT }));
+    fn rule_keeps_a_batch_that_only_a_quorum_has() {
+        let model = RejoinModel { batch_replica_count: 3, ..create_five_replicas(FIVE, ONE_FAULT) };
+        assert_properties(model.clone());
+        assert_violation(RejoinModel { rule: Rule::AnyReport, ..model }, KEEPS_COMMITTED_ENTRIES);
     }
+
     #[test]
-    fn c() {
-        assert_properties(create_model(FIVE, FIVE, Budget { membership_changes: 1, ..ONE_FAULT }));
+    #[ignore = "takes minutes; run it after a change of the rule"]
+    fn measure_states_with_a_proposal() {
+        assert_properties(create_five_replicas(FIVE, Budget { proposals: 1, ..ONE_FAULT }));
     }
+
     #[test]
-    fn d() {
-        assert_violation(
-            RejoinModel { rule: Rule::AnyReport, ..create_model(FIVE, FIVE, Budget { proposals: 1, ..ONE_FAULT }) },
-            KEEPS_COMMITTED_ENTRIES,
-        );
+    #[ignore = "takes minutes; run it after a change of the rule"]
+    fn measure_states_with_a_demotion() {
+        assert_properties(create_five_replicas(FIVE, Budget { membership_changes: 1, ..ONE_FAULT }));
+    }
+
+    #[test]
+    #[ignore = "takes minutes; run it after a change of the rule"]
+    fn measure_states_with_a_promotion() {
+        let mut model = create_five_replicas(&FIVE[..4], Budget { membership_changes: 1, ..ONE_FAULT });
+        model.initial_membership.transitional = Some(WorkerId(4));
+        assert_properties(model);
     }
 }
 

@@ -95,9 +95,11 @@ impl Cluster {
     /// Adds a stopped node that has not joined.
     pub fn add_node(&mut self) {
         let name = self.nodes.len().to_string();
+        let zone =
+            self.configuration.zone_count.map(|count| (self.nodes.len() % count).to_string()).unwrap_or_default();
         let worker_count = self.random.random_range(1..=self.configuration.max_worker_count);
         self.nodes.push(Node::new(
-            NodeDescriptor { address: name.clone(), machine: name, zone: String::new(), worker_count },
+            NodeDescriptor { address: name.clone(), machine: name, zone, worker_count },
             &mut self.random,
         ));
     }
@@ -112,6 +114,14 @@ impl Cluster {
         );
         (self.nodes[node_index].id, self.nodes[node_index].initial_map) = (Some(id), Some(initial_map));
         Ok(())
+    }
+
+    /// Returns the indexes of the nodes in the zone of node `node_index`, or only that if it has no zone.
+    pub fn list_zone_nodes(&self, node_index: usize) -> Vec<usize> {
+        let zone = &self.nodes[node_index].descriptor.zone;
+        let is_in_zone =
+            |&index: &usize| index == node_index || !zone.is_empty() && self.nodes[index].descriptor.zone == *zone;
+        (0..self.nodes.len()).filter(is_in_zone).collect()
     }
 
     pub fn find_node_index(&self, worker: WorkerId) -> Option<usize> {

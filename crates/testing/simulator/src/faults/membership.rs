@@ -68,7 +68,7 @@ impl FaultInjector<'_> {
     }
 
     /// Returns whether the request was accepted.
-    async fn send_control_request(&self, request: ControlRequest) -> bool {
+    pub(super) async fn send_control_request(&self, request: ControlRequest) -> bool {
         let result =
             self.simulation.send_operator_request(ADMIN_TOKEN.secret, OperatorRequest::Control(request.clone())).await;
         tracing::info!(?request, ?result);

@@ -5,6 +5,7 @@ mod data_loss;
 mod duplicates;
 mod membership;
 mod read_errors;
+mod zones;
 
 use std::cell::Cell;
 use std::collections::BTreeSet;
@@ -15,6 +16,7 @@ pub use membership::MAX_ADDED_NODE_COUNT;
 use rand::Rng;
 #[cfg(test)]
 pub use read_errors::fail_reads;
+pub use zones::{ZoneOutage, inject_zone_outage};
 
 use crate::cluster::{Cluster, Partition};
 use crate::configuration::RandomChoices;
@@ -30,6 +32,8 @@ enum Fault {
     TwoUnmountedDisks,
     ReadErrors,
     Backup,
+    Zone(ZoneOutage),
+    Leaders(zones::LeaderChoice),
 }
 
 /// A fault that takes effect at once and ends by itself.
@@ -52,8 +56,9 @@ enum TransientFault {
     FailedSync,
 }
 
-fn list_faults() -> impl Iterator<Item = Fault> {
+fn list_faults(has_zones: bool) -> impl Iterator<Item = Fault> {
     use TransientFault::*;
+    let zone_faults = ZoneOutage::ALL.map(Fault::Zone).into_iter().chain(zones::LeaderChoice::ALL.map(Fault::Leaders));
     let process_faults = [Crash, PowerLoss, CrashDuringRecovery, StopOfAllNodes, Pause, ClockJump];
     let network_faults = [Isolation, Partition, OneWayPartition, BrokenLink, ClosedConnections, UnreliableNetwork];
     let transient_faults = process_faults.into_iter().chain(network_faults).chain([SlowDisk, StalledDisk, FailedSync]);
@@ -61,6 +66,7 @@ fn list_faults() -> impl Iterator<Item = Fault> {
         .chain(data_loss::DataLoss::ALL.map(Fault::DataLoss))
         .chain(membership::Change::ALL.map(Fault::Membership))
         .chain([Fault::FullDisk, Fault::TwoUnmountedDisks, Fault::ReadErrors, Fault::Backup])
+        .chain(zone_faults.filter(move |_| has_zones))
 }
 
 pub struct FaultInjector<'a> {
@@ -73,8 +79,9 @@ pub struct FaultInjector<'a> {
 impl<'a> FaultInjector<'a> {
     pub fn new(simulation: &'a Simulation) -> Self {
         let probability = simulation.random().choose_value(&[0.15, 0.4, 1.0]);
-        let mut enabled_faults: Vec<_> =
-            list_faults().filter(|_| simulation.random().random_bool(probability)).collect();
+        let mut enabled_faults: Vec<_> = list_faults(simulation.configuration.zone_count.is_some())
+            .filter(|_| simulation.random().random_bool(probability))
+            .collect();
         enabled_faults.push(Fault::Transient(TransientFault::PowerLoss));
         // One wrong clock must have no effect. Several may move the time, but must break no other promise.
         let has_one_wrong_clock = simulation.random().random_ratio(3, 4);
@@ -121,6 +128,12 @@ impl<'a> FaultInjector<'a> {
                 simulation.sleep(duration).await;
                 true
             }
+            Fault::Zone(outage) => {
+                inject_zone_outage(&mut simulation.cluster.borrow_mut(), outage, node_index, end);
+                simulation.sleep(duration).await;
+                true
+            }
+            Fault::Leaders(choice) => self.choose_leaders(choice, node_index, duration).await,
             Fault::FullDisk => {
                 let disks = simulation.cluster.borrow().nodes[node_index].disks.clone();
                 disks.iter().for_each(|disk| disk.set_full(true));
@@ -191,14 +204,17 @@ fn inject_transient_fault(cluster: &mut Cluster, fault: TransientFault, node_ind
     }
 }
 
-/// Makes one node or link fail until `end`, if no shard or node is degraded already. Returns whether it did.
+/// Makes one zone, node or link fail until `end`, if no shard or node is degraded already. Returns whether it did.
 pub fn inject_single_fault(cluster: &mut Cluster, end: Timestamp) -> bool {
     use TransientFault::*;
     let is_running =
         |&worker: &WorkerId| cluster.find_node_index(worker).is_some_and(|index| cluster.nodes[index].is_running());
+    let count_replicas = |shard| Some(cluster.find_newest_map()?.get_placement(shard)?.replicas.len());
     let is_degraded = cluster.iter_workers().map(|(_, worker)| worker.get_status()).any(|status| {
         status.replicas.iter().any(|replica| {
-            replica.voters.len() != 3 || !replica.lagging_followers.is_empty() || !replica.voters.iter().all(is_running)
+            Some(replica.voters.len()) != count_replicas(replica.shard)
+                || !replica.lagging_followers.is_empty()
+                || !replica.voters.iter().all(is_running)
         }) || status.alarms.iter().any(|alarm| alarm.cause.contains("disk is full"))
     });
     if is_degraded {
@@ -209,6 +225,12 @@ pub fn inject_single_fault(cluster: &mut Cluster, end: Timestamp) -> bool {
     // A faulty disk may hold damage that has not been found yet, which would be a second fault.
     let faulty_index = cluster.nodes.iter().position(|node| node.has_faulty_disk && node.is_running());
     let node_index = faulty_index.unwrap_or_else(|| cluster.random.random_range(0..cluster.nodes.len()));
+    if !cluster.nodes[node_index].descriptor.zone.is_empty() {
+        let outage = cluster.random.choose_value(&ZoneOutage::ALL);
+        tracing::info!(?outage, node = ?cluster.nodes[node_index].id, "injecting the outage of a zone");
+        inject_zone_outage(cluster, outage, node_index, end);
+        return true;
+    }
     let fault =
         cluster.random.choose_value(&[Crash, PowerLoss, Pause, Isolation, OneWayPartition, BrokenLink, StalledDisk]);
     tracing::info!(?fault, node = ?cluster.nodes[node_index].id, "injecting a single fault");

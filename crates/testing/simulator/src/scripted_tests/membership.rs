@@ -23,22 +23,28 @@ fn run_script(node_count: usize, script: impl AsyncFn(&Simulation) -> Result) {
     (0..SEED_COUNT).for_each(|seed| run_script_with_seed(node_count, seed, &script));
 }
 
-async fn send_control_request(simulation: &Simulation, request: ControlRequest) {
+pub(super) async fn send_control_request(simulation: &Simulation, request: ControlRequest) {
     let secret = if matches!(request, ControlRequest::Join(_)) { JOIN_SECRET } else { ADMIN_TOKEN.secret };
     simulation.send_operator_request(secret, OperatorRequest::Control(request)).await.expect("the request is valid");
 }
 
-fn destroy_node(cluster: &mut Cluster, node_index: usize) {
+pub(super) fn destroy_node(cluster: &mut Cluster, node_index: usize) {
     cluster.nodes[node_index].is_decommissioned = true;
     cluster.stop_node(node_index, true);
 }
 
-/// Returns whether the control group and `shard_count` shards each have a leader whose three voters are running.
-fn is_fully_replicated(cluster: &Cluster, shard_count: usize) -> bool {
+/// Returns whether the control group and `shard_count` shards each have a leader with as many running voters as its placement has replicas.
+pub(super) fn is_fully_replicated(cluster: &Cluster, shard_count: usize) -> bool {
     let is_running = |&voter: &_| cluster.find_node_index(voter).is_some_and(|index| cluster.nodes[index].is_running());
     let replicas = cluster.iter_workers().flat_map(|(_, worker)| worker.get_status().replicas);
     let leaders = replicas.filter(|replica| replica.role == ReplicaRole::Leader);
-    leaders.filter(|leader| leader.voters.len() == 3 && leader.voters.iter().all(is_running)).count() == 1 + shard_count
+    let count_replicas = |shard| Some(cluster.find_newest_map()?.get_placement(shard)?.replicas.len());
+    leaders
+        .filter(|leader| {
+            Some(leader.voters.len()) == count_replicas(leader.shard) && leader.voters.iter().all(is_running)
+        })
+        .count()
+        == 1 + shard_count
 }
 
 #[test]

@@ -4,12 +4,14 @@ mod archive;
 mod clocks;
 mod fencing;
 mod idle_cost;
+mod map_forks;
 mod membership;
 mod read_errors;
 mod restore;
 mod salvage;
 mod skipped_sync;
 mod token_rotation;
+mod zones;
 
 use kenvat_protocol::Timestamp;
 

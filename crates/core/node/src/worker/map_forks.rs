@@ -1,0 +1,105 @@
+//! Keeps the cluster map of an abandoned history from spreading. A worker adopts a peer's map only if it continues its own, and
+//! any other only from the control group, which sides with most of the nodes. See `journal/forks.md`.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use kenvat_protocol::cluster::ClusterMap;
+use kenvat_protocol::eras::ERA_VERSION_COUNT;
+use kenvat_protocol::map_lineage::MapPosition;
+use kenvat_protocol::problem::{Alarm, ProblemKind};
+use kenvat_protocol::replica_storage::{ReplicaStorage, WriteSequence};
+use kenvat_protocol::{ShardId, Timestamp, WorkerId};
+
+use super::Worker;
+
+/// A refused map is not fetched again for this long, so that its holder does not keep a worker from fetching other maps.
+const REFUSAL_BACKOFF: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub(super) struct MapForks {
+    /// The version that was last refused from each peer, and when.
+    refusals: BTreeMap<WorkerId, (u64, Timestamp)>,
+    /// The own position at which the control group's map was refused, and the reason.
+    refused_correction: Option<(MapPosition, String)>,
+}
+
+impl MapForks {
+    pub fn was_refused(&self, peer: WorkerId, version: u64, now: Timestamp) -> bool {
+        self.refusals.get(&peer).is_some_and(|&(refused, time)| refused == version && now < time + REFUSAL_BACKOFF)
+    }
+}
+
+/// Returns whether `map` is a later version of the history of `known_map`.
+pub(super) fn continues_map(map: &ClusterMap, known_map: &ClusterMap) -> bool {
+    map.version > known_map.version && map.includes(known_map.position()) && !revives_token(map, known_map)
+}
+
+/// The maps of releases before 0.4.0 have no lineage. Within one history, only a new era has ever lowered the generation.
+fn revives_token(map: &ClusterMap, known_map: &ClusterMap) -> bool {
+    let get_token_order = |map: &ClusterMap| (map.version / ERA_VERSION_COUNT, map.admin_token.generation);
+    get_token_order(map) < get_token_order(known_map)
+}
+
+impl Worker {
+    pub(super) fn handle_peer_map(&mut self, peer: WorkerId, map: ClusterMap) {
+        if continues_map(&map, self.cluster_map()) {
+            self.replace_map(map);
+        } else if !self.cluster_map().includes(map.position()) {
+            let (version, now) = (map.version, self.clock.now);
+            if self.map_forks.refusals.insert(peer, (version, now)).is_none_or(|(refused, _)| refused != version) {
+                tracing::error!(worker = %self.id, %peer, version, "ignoring a cluster map that contradicts this worker's");
+            }
+            self.control_leader.iter_mut().for_each(|leader| leader.adopt_majority_map(&map, now));
+        }
+    }
+
+    pub(super) fn handle_map_correction(&mut self, replaced: MapPosition, map: ClusterMap) {
+        if self.cluster_map().position() == replaced && map.version > replaced.version {
+            self.install_confirmed_map(map);
+        }
+    }
+
+    /// Adopts a `map` that the control group has just committed, unless the current one has something that must not be lost.
+    pub(super) fn install_confirmed_map(&mut self, map: ClusterMap) -> Option<WriteSequence> {
+        if continues_map(&map, self.cluster_map()) {
+            return self.replace_map(map);
+        }
+        let dropped_shards = (map.shard_count() + 1..=self.cluster_map().shard_count()).map(ShardId);
+        // Only this map could tell a salvage of such a shard.
+        let reason = match dropped_shards.clone().find(|&shard| self.storage.get_replica(shard).last.index > 0) {
+            Some(shard) => format!("it has turns of shard {shard}, which the control group does not know"),
+            None if revives_token(&map, self.cluster_map()) => "it has a newer administrator token".to_owned(),
+            None if map.members().any(|node| self.is_removed(node.id)) => "it has removed a member".to_owned(),
+            None => {
+                tracing::warn!(worker = %self.id, version = map.version, "replacing a cluster map that the control group contradicts");
+                dropped_shards.for_each(|shard| self.replicator.remove_replica(shard, &mut self.storage));
+                return self.replace_map(map);
+            }
+        };
+        self.map_forks.refused_correction = Some((self.cluster_map().position(), reason));
+        None
+    }
+
+    pub(super) fn explain_map_fork(&self) -> Option<Alarm> {
+        let (node, forks) = (self.id.node(), &self.map_forks);
+        let remedy = "copy the data directories; to give up the history of a single node, start it with an empty data \
+                      directory; otherwise stop all nodes and run `kenvat backup salvage`";
+        let position = self.cluster_map().position();
+        let cause = match forks.refused_correction.as_ref().filter(|(refused_at, _)| *refused_at == position) {
+            Some((_, reason)) => format!("several disks were rolled back, and {reason}"),
+            None => {
+                let is_current = |&(version, time): &(u64, Timestamp)| {
+                    version > position.version && self.clock.now < time + 2 * REFUSAL_BACKOFF
+                };
+                let (peer, _) = forks.refusals.iter().find(|(_, refusal)| is_current(refusal))?;
+                format!(
+                    "several disks were rolled back, and the control group has not chosen between it and node {}",
+                    peer.node()
+                )
+            }
+        };
+        let summary = format!("Node {node} has a cluster map that contradicts another node's");
+        Some(Alarm::new(ProblemKind::ForkedMap, summary, cause, remedy))
+    }
+}
