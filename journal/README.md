@@ -92,6 +92,7 @@ current figures.
 | [status-problems](status-problems.md) | How the status detects crash loops and repeated elections |
 | [cluster-formation](cluster-formation.md) | How the first nodes and new shards start |
 | [balancing](balancing.md) | When leaders and replicas move |
+| [zones](zones.md) | How every shard survives the outage of a zone, also during a move |
 | [changed-addresses](changed-addresses.md) | How intact disks start at new addresses |
 | [token-rotation](token-rotation.md) | How the administrator and join tokens are replaced |
 

@@ -50,9 +50,22 @@ therefore stored once a second. No message waits for that write.
 Refusing only the other replica would let a majority continue. But that majority may be the rolled-back side, and each further turn may spend money twice. So both
 replicas stop. The state is soft: it is found again at every tick and expires after 2 s, so erasing one side needs no command, and a wrong verdict costs 2 s.
 
-The cluster map forks too, and the higher version wins. Eras had renumbered it. Without them, one returning directory could make every replica of a shard
-erase itself, if the abandoned history had moved that shard. Ids in the map would need the control group's history on every worker, so a
-replica instead asks its group before it erases itself.
+## The cluster map
+
+The map forks too, and at first the higher version won. One returning directory could then make every replica of a shard erase itself, so a replica asks its group before it does. But
+the abandoned placements and token [still spread](bugs/abandoned-map-spreads.md). Now the map lists the first version and a random id of each control leadership, and each leadership writes
+a version at once, so that a cluster which continues without any change also differs from the abandoned one. That costs one version per election, and about 7 bytes. The last 1,024 are kept.
+
+Detection does not say who wins. Only the last option was built:
+
+| Option | Result |
+|---|---|
+| Refuse every contradicting map | An empty node adopts whichever it sees first, and refuses the other for ever. |
+| The branch that began later wins, or the control group's | If only the control group was rolled back, it undoes confirmed changes on all other nodes. |
+| The control group's leader sides with most of the nodes, as their reports show | It adopts their map, or sends the others its own after a commit. Without a majority both sides keep theirs, and raise an alarm. |
+
+A node counts for the leader's side only once it has a version of that leadership. Otherwise the first reports would be corrected one by one before the majority had been heard. The winner's version is
+raised above the loser's, so versions still never decrease on a worker. A worker refuses a correction that would drop a shard of which it has turns, revive a token or undo a removal, and asks for an operator.
 
 ## Checks
 

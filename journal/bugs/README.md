@@ -5,7 +5,7 @@ Each note records how a bug was found, its cause, its fix and its test. The open
 
 | Entry | Subject |
 |---|---|
-| [abandoned-map-spreads](abandoned-map-spreads.md) | A returning directory spreads the cluster map of an abandoned history (open) |
+| [abandoned-map-spreads](abandoned-map-spreads.md) | A returning directory spreads the cluster map of an abandoned history |
 | [acceptance-reports-waiting-shards](acceptance-reports-waiting-shards.md) | `accept-data-loss` said that waiting shards continue |
 | [accepted-loss-drops-newer-map](accepted-loss-drops-newer-map.md) | An accepted loss drops a newer map that only stopped nodes hold |
 | [account-queue-blocks-seats](account-queue-blocks-seats.md) | One account's unfillable offers kept the ticket issuer from selling any seat |

@@ -1,4 +1,4 @@
-# A returning directory spreads the cluster map of an abandoned history (open)
+# A returning directory spreads the cluster map of an abandoned history
 
 **Found by:** a test of [forks](../forks.md) on real nodes.
 
@@ -9,10 +9,7 @@ no token, kept every turn.
 **Cause:** Maps are ordered by their version alone, so that a control group that was rolled back continues from the newest map that it has distributed. A map does not record which earlier
 one it continues.
 
-**Fixed in part:** The abandoned map could also have an older token, which revived one that a rotation had replaced. A worker now ignores a map whose token generation is lower than its own
-(`returning_directory_revives_no_replaced_admin_token`).
+**Fix:** The map lists the leaderships of the control group that wrote it. A worker adopts a peer's map only if it continues its own, and any other only from the control group, which
+sides with most of the nodes ([forks](../forks.md#the-cluster-map)).
 
-**What a whole fix needs:** the ids of the control group's leaderships in the map, as logs have them. The map is stored without a version in the identity, the worker record and the control group's
-state, so each needs a migration. Refusing every map that contradicts the current one is no fix: an empty node adopts whichever it sees first, and would then refuse the other for ever.
-
-**Test:** `known_issue_returning_directory_does_not_replace_the_admin_token` is expected to fail.
+**Tests:** `returning_directory_does_not_replace_the_admin_token`, `returning_directory_adopts_the_map_of_the_cluster`, `rolled_back_control_group_continues_from_the_map_of_the_other_nodes`.

@@ -143,10 +143,10 @@ async fn node_without_its_identity_takes_the_settings_of_its_first_join_instead_
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn node_at_the_address_of_a_stopped_member_joins_again_with_its_own_id() -> Result<()> {
-    let fixture = Fixture::start(5).await?;
+    let fixture = Fixture::start(7).await?;
     let (cluster, addresses) = (&fixture.cluster, fixture.cluster.addresses());
     let control_indexes = fixture.wait_until_healthy()?[0].list_nodes();
-    let mut other_indexes = Vec::from_iter((0..5).filter(|index| !control_indexes.contains(index)));
+    let mut other_indexes = Vec::from_iter((0..7).filter(|index| !control_indexes.contains(index)));
     other_indexes.sort_by_key(|&index| cluster.get_node_id(index));
     let (stopped_index, moved_index, seed_index) = (other_indexes[0], other_indexes[1], control_indexes[0]);
     let (node, directory) = (cluster.get_node_id(moved_index).unwrap(), cluster.get_data_directory(moved_index));
@@ -166,9 +166,9 @@ async fn node_at_the_address_of_a_stopped_member_joins_again_with_its_own_id() -
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn outdated_seed_gives_away_the_id_of_no_lost_or_moved_node() -> Result<()> {
     for has_moved in [false, true] {
-        let fixture = Fixture::start(5).await?;
+        let fixture = Fixture::start(7).await?;
         let (cluster, control_indexes) = (&fixture.cluster, fixture.wait_until_healthy()?[0].list_nodes());
-        let other_indexes = Vec::from_iter((0..5).filter(|index| !control_indexes.contains(index)));
+        let other_indexes = Vec::from_iter((0..7).filter(|index| !control_indexes.contains(index)));
         let (seed_index, node_index, control_index) = (other_indexes[0], other_indexes[1], control_indexes[0]);
         let (addresses, node) = (cluster.addresses(), cluster.get_node_id(node_index).expect("the node was ready"));
         cluster.partition_nodes(&[seed_index], false)?;
@@ -204,7 +204,7 @@ async fn outdated_seed_gives_away_the_id_of_no_lost_or_moved_node() -> Result<()
         let log_path = cluster.directory().join("empty.log");
         wait_until(async || Ok(fs::read_to_string(&log_path)?.contains("starting node="))).await?;
         let log = fs::read_to_string(&log_path)?;
-        assert!(log.contains("starting node=6"), "{log}");
+        assert!(log.contains("starting node=8"), "{log}");
     }
     Ok(())
 }

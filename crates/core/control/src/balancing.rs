@@ -99,7 +99,7 @@ impl<'a> Balancer<'a> {
         }
     }
 
-    fn find_colocated_follower(&self, placement: &Placement) -> Option<WorkerId> {
+    pub fn find_colocated_follower(&self, placement: &Placement) -> Option<WorkerId> {
         let topology = &self.occupancy.topology;
         let mut zone_replicas = topology.list_replicas_in_critical_zone(&placement.replicas);
         let zone_replica = zone_replicas.pop().filter(|_| topology.enforces_zones());

@@ -17,17 +17,16 @@ impl Balancer<'_> {
         let mut spare_workers =
             Vec::from_iter(workers.keys().copied().filter(|&id| self.has_room(id, ShardId::CONTROL)));
         spare_workers.sort_by_key(|&id| (self.is_hot(id), workers[&id].shards.len()));
-        let candidates = kept_replicas.clone().chain(spare_workers);
+        let candidates = kept_replicas.chain(spare_workers);
         let five_replicas = placement::select_replicas(topology, candidates.clone(), CONTROL_REPLICA_COUNT);
 
         // A silent node may be about to change its address or zone, and a replica that is still catching up is no substitute.
         let is_steady = condition.is_settled && placement.replicas.iter().all(|id| workers.contains_key(id));
+        let needs_repair =
+            !placement.replicas.iter().all(is_kept) || is_steady && self.find_colocated_follower(placement).is_some();
         let replicas = match (placement.replicas.len(), five_replicas) {
             (REPLICA_COUNT, Some(replicas)) if is_steady && replicas.starts_with(&placement.replicas) => replicas,
-            (CONTROL_REPLICA_COUNT, None)
-                if condition.leader.is_some()
-                    && (is_steady || kept_replicas.clone().count() < CONTROL_REPLICA_COUNT) =>
-            {
+            (CONTROL_REPLICA_COUNT, None) if condition.leader.is_some() && needs_repair => {
                 let (responsive, silent): (Vec<_>, Vec<_>) = candidates.partition(|id| workers.contains_key(id));
                 let candidates = responsive.into_iter().chain(silent);
                 let Some(replicas) = placement::select_replicas(topology, candidates, REPLICA_COUNT) else { return };

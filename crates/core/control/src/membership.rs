@@ -96,10 +96,10 @@ pub(crate) fn drain_node(map: &mut ClusterMap, node: NodeId) -> Result<(), Strin
         ));
     }
     let zone_count = list_active_zones(map, |other| other != node).len();
-    if Topology::new(map).enforces_zones() && zone_count < MIN_ZONE_COUNT.min(list_active_zones(map, |_| true).len()) {
+    if Topology::new(map).enforces_zones() && zone_count < MIN_ZONE_COUNT {
         return Err(format!(
             "draining node {node} would leave {zone_count} zones for {REPLICA_COUNT} replicas; \
-             add a node in its zone or in a new one first"
+             add a node in a further zone first"
         ));
     }
     set_node_state(map, node, NodeState::Draining)

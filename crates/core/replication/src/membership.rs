@@ -189,14 +189,25 @@ impl Planner<'_> {
         (self.get_domain)(first).is_some_and(|domain| (self.get_domain)(second) == Some(domain))
     }
 
-    /// Returns whether the domain of `id` has most of the `voters` that are not silent, although it has not in the target.
+    fn count_in_domain(&self, id: WorkerId, members: &[WorkerId]) -> usize {
+        members.iter().filter(|&&member| self.shares_domain(id, member)).count()
+    }
+
+    /// Returns whether the domain of `id` has most of `voters`, although it has not in the target.
     fn is_dominant(&self, id: WorkerId, voters: &[WorkerId]) -> bool {
-        let has_majority = |members: &[WorkerId]| {
-            let count = members.iter().filter(|&&member| self.shares_domain(id, member)).count();
-            count > 1 && count > members.len() / 2
-        };
-        let responsive_voters = WorkerList::from_iter(voters.iter().copied().filter(|&voter| !self.is_silent(voter)));
-        has_majority(&responsive_voters) && !has_majority(&self.current.target)
+        let has_majority = |members: &[WorkerId]| self.count_in_domain(id, members) > (members.len() / 2).max(1);
+        has_majority(voters) && !has_majority(&self.current.target)
+    }
+
+    /// Like [`Self::is_dominant`], once the silent voters are demoted.
+    fn becomes_dominant(&self, id: WorkerId, voters: &[WorkerId]) -> bool {
+        self.is_dominant(id, &WorkerList::from_iter(voters.iter().copied().filter(|&voter| !self.is_silent(voter))))
+    }
+
+    /// Returns whether no domain would become dominant without the voter `id`. None of four voters in two domains can go.
+    fn is_demotable(&self, id: WorkerId) -> bool {
+        let (voters, remaining_voters) = (&self.current.voters, self.current.create_transition(id).voters);
+        voters.iter().all(|&voter| !self.is_dominant(voter, &remaining_voters) || self.is_dominant(voter, voters))
     }
 
     /// Returns the membership in which `id` votes, if it should.
@@ -205,7 +216,9 @@ impl Planner<'_> {
         // A third voter leaves the quorum at two, so it delays no commit, and lets the group survive a failure.
         let is_promotable =
             self.is_in_sync(id) || voters.len() == MIN_VOTER_COUNT && (self.get_health)(id) == MemberHealth::Slow;
-        if self.is_outgoing(id) || !is_promotable || voters.len() > target.len() || self.current.replacement.is_some() {
+        let awaits_demotion = voters.len() > target.len()
+            && voters.iter().any(|&voter| self.is_outgoing(voter) && self.is_demotable(voter));
+        if self.is_outgoing(id) || !is_promotable || awaits_demotion || self.current.replacement.is_some() {
             return None;
         }
         let outgoing_voters =
@@ -215,21 +228,25 @@ impl Planner<'_> {
         let mut next = Membership { transitional: None, replacement, ..self.current.clone() };
         next.voters.push(id);
         let final_voters = WorkerList::from_iter(next.voters.iter().copied().filter(|&voter| Some(voter) != outgoing));
-        (!self.is_dominant(id, &final_voters)).then_some(next)
+        (!self.is_dominant(id, &final_voters) && !self.becomes_dominant(id, &final_voters)).then_some(next)
     }
 
     fn select_demotion(&self) -> Option<WorkerId> {
         let Membership { voters, target, .. } = self.current;
-        let followers = voters.iter().copied().filter(|&id| id != self.leader && voters.len() > MIN_VOTER_COUNT);
-        let count_peers = |&id: &WorkerId| voters.iter().filter(|&&voter| self.shares_domain(voter, id)).count();
-        let Some(silent) = followers.clone().filter(|&id| self.is_silent(id)).rev().max_by_key(count_peers) else {
-            let surplus = followers.filter(|&id| voters.len() > target.len() && self.is_outgoing(id));
-            return surplus.rev().max_by_key(count_peers);
-        };
+        let followers = voters
+            .iter()
+            .copied()
+            .filter(|&id| id != self.leader && voters.len() > MIN_VOTER_COUNT && self.is_demotable(id));
+        let count_peers = |&id: &WorkerId| self.count_in_domain(id, voters);
         // Of five replicas in three zones, an outage can leave three, of which two share a zone.
-        let dominant_voter = followers.clone().find(|&id| !self.is_silent(id) && self.is_dominant(id, voters));
-        let keeps_quorum = |&id: &WorkerId| self.current.create_transition(id).has_quorum(|id| !self.is_silent(id));
-        dominant_voter.filter(keeps_quorum).or(Some(silent))
+        let keeps_quorum = |id| self.current.create_transition(id).has_quorum(|voter| !self.is_silent(voter));
+        let is_in_excess =
+            |&id: &WorkerId| !self.is_silent(id) && self.becomes_dominant(id, voters) && keeps_quorum(id);
+        let has_silent_voter = voters.iter().any(|&id| self.is_silent(id));
+        let silent = followers.clone().filter(|&id| self.is_silent(id));
+        let surplus = followers.clone().filter(|&id| voters.len() > target.len() && self.is_outgoing(id));
+        let excess_voter = followers.clone().find(is_in_excess).filter(|_| has_silent_voter);
+        excess_voter.or_else(|| silent.rev().max_by_key(count_peers)).or_else(|| surplus.rev().max_by_key(count_peers))
     }
 
     /// Returns the voter whose demotion ends the joint configuration. The quorums after any other would not overlap with its own.
@@ -241,5 +258,61 @@ impl Planner<'_> {
         // An outgoing leader hands over first.
         let awaits_handover = pair[0] == self.leader && has_surplus;
         pair.into_iter().find(|&id| id != self.leader && !awaits_handover)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashSet;
+
+    use super::*;
+
+    /// Worker `n` is in zone `n % 3`.
+    fn has_dominant_zone(voters: &[WorkerId]) -> bool {
+        (0..3).any(|zone| voters.iter().filter(|id| id.0 % 3 == zone).count() > voters.len() / 2)
+    }
+
+    fn plan_step(membership: &Membership, leader: WorkerId, silent_mask: u32) -> Option<Membership> {
+        let get_health =
+            |id: WorkerId| if silent_mask >> id.0 & 1 == 1 { MemberHealth::Silent } else { MemberHealth::InSync };
+        membership.plan_change(leader, get_health, |id| Some(id.0 as usize % 3))
+    }
+
+    /// Visits every membership that any leader reaches on six workers, with any silent ones and any changes of placement.
+    #[test]
+    fn no_step_gives_a_zone_a_quorum_and_every_membership_reaches_its_target() {
+        let list_workers =
+            |mask: u32| WorkerList::from_iter((0..6).filter(|index| mask >> index & 1 == 1).map(WorkerId));
+        let targets = (0..64).map(list_workers).filter(|ids| [3, 5].contains(&ids.len()) && !has_dominant_zone(ids));
+        let targets = Vec::from_iter(targets);
+        let mut pending =
+            vec![Membership { voters: targets[0].clone(), target: targets[0].clone(), ..Membership::default() }];
+        let mut visited = HashSet::new();
+        while let Some(mut membership) = pending.pop() {
+            membership.voters.sort_unstable();
+            if !visited.insert(membership.clone()) {
+                continue;
+            }
+            assert!(!has_dominant_zone(&membership.voters), "{membership:?}");
+            pending.extend(targets.iter().map(|target| Membership { target: target.clone(), ..membership.clone() }));
+            for &leader in &membership.voters {
+                pending.extend((0..64).filter_map(|silent_mask| plan_step(&membership, leader, silent_mask)));
+                let (mut current, mut leader) = (membership.clone(), leader);
+                for _ in 0..30 {
+                    // Only a surplus makes an outgoing leader hand over.
+                    let successor = current.voters.iter().find(|id| current.target.contains(id));
+                    match (
+                        plan_step(&current, leader, 0),
+                        successor.filter(|_| current.voters.len() > current.target.len()),
+                    ) {
+                        (Some(next), _) => current = next,
+                        (None, Some(&successor)) if !current.target.contains(&leader) => leader = successor,
+                        (None, _) => break,
+                    }
+                }
+                assert!(current.is_target_reached(), "{membership:?} ends at {current:?}, led by {leader}");
+            }
+        }
+        assert!(visited.iter().any(|membership| membership.replacement.is_some() && membership.voters.len() == 6));
     }
 }

@@ -1,4 +1,4 @@
-//! A node's settings, as read from a TOML file. `docs/operations.md` lists them.
+//! A node's settings, as read from a TOML file. `docs/operations.md` and `docs/internals/node.md` list them.
 
 use std::fs;
 use std::net::SocketAddr;

@@ -40,10 +40,12 @@ async fn assert_wallet_is_restored(fixture: &Fixture) -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
-async fn cluster_that_has_lost_two_control_nodes_needs_neither_their_addresses_nor_a_token() -> Result<()> {
+async fn cluster_that_has_lost_its_control_quorum_needs_neither_their_addresses_nor_a_token() -> Result<()> {
     let fixture = Fixture::start(6).await?;
     fill_wallet(&fixture).await?;
-    let lost_indexes = fixture.wait_until_healthy()?[0].followers.clone();
+    // These are three of the five control replicas, and not all replicas of any shard.
+    let followers = fixture.wait_until_healthy()?.remove(0).followers;
+    let lost_indexes = [followers[0], followers[1], followers[3]];
     lost_indexes.iter().try_for_each(|&node_index| fixture.cluster.wipe_node(node_index))?;
     fs::remove_dir_all(fixture.cluster.directory().join("credentials"))?;
     collect_all_nodes(&fixture)?;

@@ -191,7 +191,7 @@ fn places_shards_in_small_copysets_across_machines() {
         let mut cluster = TestCluster::new(node_count, nodes_per_machine, worker_count);
         assert_eq!(cluster.map.shard_count(), node_count * u32::from(worker_count) * 4);
         for worker in cluster.map.members().flat_map(|node| node.workers()) {
-            let shards = cluster.map.placements.iter().filter(|shard| shard.replicas.contains(&worker));
+            let shards = cluster.map.placements[1..].iter().filter(|shard| shard.replicas.contains(&worker));
             assert!(shards.flat_map(|shard| shard.members()).collect::<BTreeSet<_>>().len() <= 5);
         }
         cluster.run_seconds(1);
@@ -280,7 +280,7 @@ fn gives_replicas_and_leaders_to_new_node() {
     let mut cluster = TestCluster::new(6, 1, 1);
     cluster.send_request(ControlRequest::Join(describe_node(6, 6, 1))).unwrap();
     cluster.run_seconds(60);
-    assert_eq!(cluster.count_replicas(NodeId(7)), 10);
+    assert_eq!(cluster.count_replicas(NodeId(7)), 11);
     assert_eq!(cluster.count_led_shards(NodeId(7)), 3);
     cluster.assert_stable();
 }

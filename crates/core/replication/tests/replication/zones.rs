@@ -1,8 +1,8 @@
-//! Groups whose worker `n` is in zone `n % 3`.
+//! Groups whose worker `n` is in zone `n % 3`. They use the workers from 3, because worker 0 is in no cluster map.
 
 use crate::harness::{Cluster, SHARD, get_worker_id, milliseconds, seconds};
 
-const WORKER_COUNT: usize = 6;
+const WORKER_COUNT: usize = 9;
 
 fn start_cluster(replicas: &[usize]) -> Cluster {
     let mut cluster = Cluster::new(1, WORKER_COUNT, 1);
@@ -21,10 +21,10 @@ fn cut_zone_power(cluster: &mut Cluster, zone: usize) {
 #[test]
 fn zone_outage_at_any_step_of_a_move_stalls_the_group_only_for_an_election() {
     let moves: [(&[usize], &[usize]); 4] = [
-        (&[0, 1, 2], &[0, 1, 5]),
-        (&[0, 1, 2], &[1, 2, 3]),
-        (&[0, 1, 2], &[4, 5, 3]),
-        (&[0, 1, 2, 3, 4], &[0, 1, 5, 3, 4]),
+        (&[3, 4, 5], &[3, 4, 8]),
+        (&[3, 4, 5], &[4, 5, 6]),
+        (&[3, 4, 5], &[7, 8, 6]),
+        (&[3, 4, 5, 6, 7], &[3, 4, 8, 6, 7]),
     ];
     for (replicas, new_replicas) in moves {
         for (zone, step_count) in (0..3).flat_map(|zone| (1..=6).map(move |step_count| (zone, step_count))) {
@@ -47,20 +47,20 @@ fn zone_outage_at_any_step_of_a_move_stalls_the_group_only_for_an_election() {
 
 #[test]
 fn replacement_does_not_vote_beside_its_predecessor_while_another_zone_is_down() {
-    let mut cluster = start_cluster(&[0, 1, 2]);
+    let mut cluster = start_cluster(&[3, 4, 5]);
     cut_zone_power(&mut cluster, 1);
     cluster.run_for(seconds(7));
-    cluster.move_shard(SHARD, &[0, 1, 5]);
+    cluster.move_shard(SHARD, &[3, 4, 8]);
     assert!(cluster.measure_stall(seconds(5)) < milliseconds(30));
-    assert_eq!(cluster.get_voters(0), [0, 2]);
+    assert_eq!(cluster.get_voters(3), [3, 5]);
     cluster.start_all();
     cluster.assert_recovery();
 }
 
 #[test]
 fn five_replicas_keep_one_voter_in_each_remaining_zone() {
-    for (zone, leader, expected_zones) in [(1, 0, &[0, 2][..]), (2, 0, &[0, 0, 1, 1]), (0, 1, &[1, 2])] {
-        let mut cluster = start_cluster(&[0, 1, 2, 3, 4]);
+    for (zone, leader, expected_zones) in [(1, 3, &[0, 2][..]), (2, 3, &[0, 0, 1, 1]), (0, 4, &[1, 2])] {
+        let mut cluster = start_cluster(&[3, 4, 5, 6, 7]);
         cut_zone_power(&mut cluster, zone);
         assert!(cluster.measure_stall(seconds(8)) < seconds(1));
         let change_count = cluster.sum_metric("replication_membership_changes_total");
@@ -76,15 +76,15 @@ fn five_replicas_keep_one_voter_in_each_remaining_zone() {
 
 #[test]
 fn five_replicas_survive_any_two_failures_and_shrink_and_grow() {
-    for (first, second) in (0..5).flat_map(|first| (0..first).map(move |second| (first, second))) {
-        let mut cluster = start_cluster(&[0, 1, 2, 3, 4]);
+    for (first, second) in (3..8).flat_map(|first| (3..first).map(move |second| (first, second))) {
+        let mut cluster = start_cluster(&[3, 4, 5, 6, 7]);
         [first, second].into_iter().for_each(|index| cluster.kill_worker(index));
         assert!(cluster.measure_stall(seconds(7)) < seconds(1), "workers {first} and {second}");
         cluster.start_all();
         cluster.assert_recovery();
     }
-    let mut cluster = start_cluster(&[0, 1, 2, 3, 4]);
-    for replicas in [&[3, 1, 2][..], &[3, 1, 2, 4, 5]] {
+    let mut cluster = start_cluster(&[3, 4, 5, 6, 7]);
+    for replicas in [&[6, 4, 5][..], &[6, 4, 5, 7, 8]] {
         cluster.move_shard(SHARD, replicas);
         assert!(cluster.measure_stall(seconds(5)) < milliseconds(30));
         cluster.assert_recovery();

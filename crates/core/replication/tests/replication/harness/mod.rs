@@ -102,9 +102,9 @@ impl Cluster {
         cluster
     }
 
-    /// Puts worker `n` into zone `n % 3`. Call it before the workers start.
+    /// Puts worker `n` into zone `n % 3`, except worker 0, since node ids start at 1. Call it before the workers start.
     pub fn assign_zones(&mut self) {
-        let nodes = (0..self.machines.len()).map(|index| {
+        let nodes = (1..self.machines.len()).map(|index| {
             let (machine, zone) = (index.to_string(), (index % 3).to_string());
             NodeRecord::new(get_worker_id(index).node(), NodeDescriptor { machine, zone, ..NodeDescriptor::default() })
         });

@@ -1,0 +1,54 @@
+# Zones
+
+## Problem
+
+Placement followed the order of joining. With nine nodes in three zones, 11 of 19 groups had two replicas in one zone, and losing a zone stopped the control group and 4 of 18 shards. Naming zones as
+`machine` survived that, but balancing never moved a replica within a machine, so added nodes stayed empty.
+
+## Moving a replica
+
+With three zones, every move is within one: D replaces C, beside A and B.
+
+| Option | The shard stops, during the move, at the outage of | |
+|---|---|---|
+| Promote D, then demote C (before) | The zone of C and D, since a quorum is 3 of 4 | If C leads, that lasts through a prepared hand-over. If the zone is gone for good, only a salvage helps. |
+| Demote C, then promote D | Either other zone, since A and B are the only voters | It was the first plan, and is worse for two of three zones. Not built. |
+| A joint configuration of ABC and ABD | None | Chosen |
+
+The joint step has the entries and the electors of the first option, and only adds the quorum AB, so the rejoin rule is unchanged. It may end only by the demotion of C or D. The model loses an entry if a silent A
+is demoted instead, because CD and AB do not overlap.
+
+The `raft` crate advances the commit index after each single change. Going back from the joint configuration to ABC passes through ABD, so the changes are applied to its tracker, and the index is advanced once.
+
+The leader must know the zones. If A is demoted, a plain promotion of D gives the voters BCD, and commits within one zone. So that promotion waits, and with it a drain during another zone's outage.
+
+## Five control replicas
+
+They survive any two nodes, and the placement 2, 2, 1 survives a zone. When a zone with two is down, the leader could demote just those. The voters 2, 1 would survive a further node in most cases, but commit within one
+zone, and the loss of that zone would need a salvage although every shard could continue. Keeping a silent voter would block every rejoin. So the group also demotes one of the pair, and is then as available as a shard.
+Four voters in two zones cannot shrink at all, since any three have a majority in one. The simulator found that step, and a test now visits every membership of six workers.
+
+| Model of five replicas, with one campaign and one disk fault | States |
+|---|---|
+MODELS
+
+A new group of five is not modelled: its sets of reports alone are 2^20 states. The random fault tests of replication and the simulator cover it.
+
+## Outages
+
+A zone is in an outage when over a third of its nodes have missed 5 s of reports. Counting only nodes that have reached the 40 s would rebuild the first of several that fail seconds apart. The timeout starts again
+when the outage ends, or the last nodes to boot would be rebuilt at once.
+
+A zone that is declared lost still counts as a zone until its replicas are rebuilt. Otherwise the cluster would have two zones, drop the rule, and copy a third of all data onto the survivors.
+
+Zones take effect only once every node with a replica has one. Nodes get theirs in a rolling restart, and replicas would crowd onto the first three.
+
+## Routing
+
+With rows in id order, a ninth of the remaining pairs lose both relays with a zone. With each row in one zone, a relay is in the zone of the sender or the receiver. 200 workers have 15 rows of up to 14, and
+27 links each instead of 28. A client uses one row, so a third of the clients lose all their gateways; each has a second row in another zone.
+
+## Leaders
+
+Cordons, maintenance and leader zones only reorder placements, so the hand-over is the prepared one of balancing. An unhealthy worker also resigns by itself, because it must not need the control group. All
+four are one ordered `LeaderExclusion`, so a distant zone leads in place of a cordoned node, and a cordoned node in place of an unhealthy one.
