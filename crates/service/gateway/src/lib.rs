@@ -13,6 +13,7 @@ mod conversion;
 mod cost_tests;
 mod error;
 mod extract;
+mod leadership;
 mod listener;
 mod monitoring;
 mod pool;

@@ -8,7 +8,7 @@ use axum::extract::{Request, State};
 use axum::http::{HeaderValue, Method, StatusCode, header};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
-use axum::routing::{MethodRouter, delete, get, post};
+use axum::routing::{MethodRouter, delete, get, post, put};
 use axum::{Extension, Router};
 use futures_util::future::{Either, select};
 use tokio::time::timeout;
@@ -19,7 +19,7 @@ use crate::body::{RequestBody, charge_response};
 use crate::error::ApiError;
 use crate::pool::PoolHolding;
 use crate::requester::{Connection, Requester};
-use crate::{SharedState, administration, assets, backups, monitoring, records, sessions};
+use crate::{SharedState, administration, assets, backups, leadership, monitoring, records, sessions};
 
 const OPENAPI_DESCRIPTION: &str = include_str!("../openapi.json");
 const PREFLIGHT_MAX_AGE: Duration = Duration::from_secs(7200);
@@ -36,6 +36,9 @@ pub fn list_api_routes() -> Vec<(&'static str, MethodRouter<SharedState>)> {
         ("/v1/sessions/{id}/events", get(sessions::list_events)),
         ("/v1/calls", post(sessions::run_single_call)),
         ("/v1/cluster", get(administration::get_cluster)),
+        ("/v1/nodes/{node}/cordon", put(leadership::set_cordon).delete(leadership::set_cordon)),
+        ("/v1/nodes/{node}/maintenance", put(leadership::start_maintenance).delete(leadership::end_maintenance)),
+        ("/v1/leader-zones", put(leadership::set_leader_zones).delete(leadership::clear_leader_zones)),
         ("/v1/names", get(administration::get_names)),
         ("/v1/audits", get(administration::audit_ledgers)),
         ("/v1/settlements", post(records::read_settlements)),

@@ -92,6 +92,12 @@ class GeneratedClientTest(unittest.TestCase):
         batch = self.send_request("read_settlements", admin_token, body=models.SettlementQuery(recent_count=5))
         self.assertEqual((batch.settlements, batch.is_caught_up), ([], True))
         self.assertEqual(len(self.send_request("get_cluster", admin_token).health.nodes), 3)
+        self.send_request("cordon_node", admin_token, 2, expected_status=204)
+        self.send_request("start_maintenance", admin_token, 3, duration_s=60, expected_status=204)
+        self.send_request("set_leader_zones", admin_token, zones="a", expected_status=400)
+        self.send_request("uncordon_node", admin_token, 2, expected_status=204)
+        self.send_request("end_maintenance", admin_token, 3, expected_status=204)
+        self.send_request("clear_leader_zones", admin_token, expected_status=204)
         audit = self.send_request("audit_ledgers", admin_token).entries[0]
         names = self.send_request("get_names", admin_token, ids=str(audit.vat)).names
         self.assertEqual(names.to_dict(), {str(audit.vat): audit.name})

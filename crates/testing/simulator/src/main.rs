@@ -85,7 +85,12 @@ impl Summary {
 }
 
 fn run_seeds(arguments: &Arguments) -> Summary {
-    let options = &RunOptions { node_count: arguments.nodes, zone_count: arguments.zones, defect: arguments.defect, has_archive: arguments.archive };
+    let options = &RunOptions {
+        node_count: arguments.nodes,
+        zone_count: arguments.zones,
+        defect: arguments.defect,
+        has_archive: arguments.archive,
+    };
     let thread_count = arguments.threads.or(std::thread::available_parallelism().ok()).map_or(1, NonZeroUsize::get);
     let (next_index, progress) = (&AtomicU64::new(0), indicatif::ProgressBar::new(arguments.count));
     let mut summary = Summary::default();
