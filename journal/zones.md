@@ -50,5 +50,8 @@ With rows in id order, a ninth of the remaining pairs lose both relays with a zo
 
 ## Leaders
 
+On 200 machines, the survivors of a zone led 1 to 4 shards each instead of 3. The ring's order is even, but an election goes to the longer log, and balancing skipped every shard that lacked a replica. Now the
+leader is the first replica of the placement that is up, and balancing continues. It swaps only the two replicas that are up, so the zone gets its leaderships back when it returns.
+
 Cordons, maintenance and leader zones only reorder placements, so the hand-over is the prepared one of balancing. An unhealthy worker also resigns by itself, because it must not need the control group. All
 four are one ordered `LeaderExclusion`, so a distant zone leads in place of a cordoned node, and a cordoned node in place of an unhealthy one.

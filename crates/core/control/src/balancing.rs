@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kenvat_protocol::cluster::{ClusterMap, Placement};
-use kenvat_protocol::{NodeId, ShardId, WorkerId};
+use kenvat_protocol::{HashSet, NodeId, ShardId, WorkerId};
 
 use crate::disk_space::SpareSpace;
 use crate::occupancy::Occupancy;
@@ -12,7 +12,7 @@ use crate::partition_spread::PartitionSpread;
 /// The most replica moves in which one worker takes part at a time. This is the rate limit of repairs.
 const MAX_REPAIRS_PER_WORKER: usize = 3;
 /// The replicas that are compared for one move. It bounds a round in which hundreds of workers have joined.
-const MAX_CANDIDATE_COUNT: usize = 128;
+const MAX_CANDIDATE_COUNT: usize = 64;
 /// A worker above this multiple of the mean load gets a new replica only if no other can take it.
 const HOT_LOAD_RATIO: f64 = 2.0;
 
@@ -22,6 +22,8 @@ pub(crate) struct ShardCondition {
     pub leader: Option<WorkerId>,
     /// Whether the Raft group and its leader are as placed.
     pub is_settled: bool,
+    /// The same, except for replicas that are down. Leaderships are balanced during an outage too.
+    pub is_leader_settled: bool,
     /// Whether the leader has changed recently.
     pub is_cold: bool,
     /// What a new replica takes on its disk.
@@ -33,6 +35,11 @@ pub(crate) struct ShardCondition {
 }
 
 impl ShardCondition {
+    /// Call it after a change of the placement.
+    pub fn unsettle(&mut self) {
+        (self.is_settled, self.is_leader_settled) = (false, false);
+    }
+
     /// A worker that has become a replica in this round gets the leader's weight.
     pub fn get_weight(&self, leader: WorkerId) -> f64 {
         self.weights.iter().find(|(worker, _)| *worker == leader).unwrap_or(&self.weights[0]).1
@@ -46,7 +53,7 @@ pub(crate) struct Balancer<'a> {
     space: SpareSpace,
     /// Indexed by shard id.
     pub conditions: Vec<ShardCondition>,
-    /// The weight of the shards whose preferred leader is each worker of `occupancy`.
+    /// The weight of the shards that each worker of `occupancy` should lead now.
     pub loads: BTreeMap<WorkerId, f64>,
     /// Of the workers that should lead.
     pub mean_load: f64,
@@ -63,7 +70,8 @@ impl<'a> Balancer<'a> {
     ) -> Self {
         let mut loads: BTreeMap<_, _> = occupancy.workers.keys().map(|&worker| (worker, 0.0)).collect();
         for (placement, condition) in map.placements.iter().zip(&conditions).skip(1) {
-            loads.entry(placement.replicas[0]).and_modify(|load| *load += condition.get_weight(placement.replicas[0]));
+            let leader = occupancy.find_leader(&placement.replicas);
+            loads.entry(leader).and_modify(|load| *load += condition.get_weight(leader));
         }
         let best_exclusion = loads.keys().map(|&worker| occupancy.get_exclusion(worker)).min();
         let leader_count = loads.keys().filter(|&&id| Some(occupancy.get_exclusion(id)) == best_exclusion).count();
@@ -118,17 +126,19 @@ impl<'a> Balancer<'a> {
         if self.conditions[shard.0 as usize].leader.is_none() || is_rate_limited {
             return None;
         }
-        let (candidates, topology) = (self.occupancy.workers.iter(), &self.occupancy.topology);
+        let Occupancy { workers, zones, topology, .. } = &self.occupancy;
+        let zones = zones.values().filter(|ids| topology.permits_zone(ids[0], &remaining, placement.replicas.len()));
+        let candidates = zones.flatten().map(|id| (id, &workers[id]));
         let target = candidates
             .filter(|(_, worker)| is_moving || worker.move_count < MAX_REPAIRS_PER_WORKER)
-            .filter(|(id, _)| topology.permits_replica(**id, &remaining, placement.replicas.len()))
+            .filter(|(id, _)| !topology.shares_machine(**id, &remaining))
             .filter(|(id, _)| **id != source && self.has_room(**id, shard))
             .min_by_key(|(id, worker)| {
                 // The machine of the source or of an outgoing replica is the last resort, since its fault may be the cause.
                 let shares_machine =
                     placement.members().any(|member| member != **id && topology.shares_machine(**id, &[member]));
                 let cost = worker.shards.len() + self.count_new_partners(**id, &remaining);
-                (shares_machine, self.is_hot(**id), cost)
+                (shares_machine, self.is_hot(**id), cost, **id)
             });
         target.map(|(&id, _)| id)
     }
@@ -164,17 +174,25 @@ impl<'a> Balancer<'a> {
         let sources = sources.into_iter().take_while(|&(replica_count, _)| replica_count >= lowest_count + 2);
         let replicas = sources.flat_map(|(_, id)| workers[&id].shards.iter().map(move |&shard| (shard, id)));
         let mut replicas = Vec::from_iter(replicas.filter(|&replica| self.is_movable(replica)));
+        let mut replicas_by_zone = BTreeMap::new();
         for (_, target) in targets {
-            if let Some((shard, source)) = self.find_replica_for(target, &replicas) {
-                self.move_replica(shard, source, target);
-                let members = &self.map.placements[shard.0 as usize].replicas;
-                let is_unaffected = |shard: ShardId| {
-                    self.map.placements[shard.0 as usize]
-                        .replicas
-                        .iter()
-                        .all(|id| *id != source && !members.contains(id))
+            let topology = &self.occupancy.topology;
+            let zone_replicas = replicas_by_zone.entry(topology.get_zone_index(target)).or_insert_with(|| {
+                let fits_zone = |&(shard, source): &(ShardId, WorkerId)| {
+                    let remaining = self.list_remaining_replicas(shard, source);
+                    topology.permits_zone(target, &remaining, remaining.len() + 1)
                 };
-                replicas.retain(|&(shard, _)| is_unaffected(shard));
+                Vec::from_iter(replicas.iter().copied().filter(fits_zone))
+            });
+            if let Some((shard, source)) = self.find_replica_for(target, zone_replicas) {
+                self.move_replica(shard, source, target);
+                let members = Vec::from_iter(self.map.placements[shard.0 as usize].members());
+                let shards = members.iter().flat_map(|id| &self.occupancy.workers[id].shards);
+                let affected_shards = HashSet::from_iter(shards);
+                replicas_by_zone
+                    .values_mut()
+                    .chain([&mut replicas])
+                    .for_each(|replicas| replicas.retain(|(id, _)| !affected_shards.contains(id)));
             }
         }
     }
@@ -222,15 +240,16 @@ impl<'a> Balancer<'a> {
     fn move_replica(&mut self, shard: ShardId, source: WorkerId, target: WorkerId) {
         tracing::info!(%shard, %source, %target, "moving replica");
         let placement = &mut self.map.placements[shard.0 as usize];
-        if placement.replicas[0] == source && shard != ShardId::CONTROL {
+        if placement.replicas[0] == source && self.occupancy.is_responsive(source) && shard != ShardId::CONTROL {
             let weight = self.conditions[shard.0 as usize].get_weight(placement.replicas[1]);
             self.loads.entry(placement.replicas[1]).and_modify(|load| *load += weight);
         }
+        assert!(placement.replicas.contains(&source), "worker {source} has no replica of shard {shard}");
         placement.replicas.retain(|&worker| worker != source);
         placement.outgoing.retain(|&worker| worker != target);
         placement.outgoing.push(source);
         placement.version += 1;
-        self.conditions[shard.0 as usize].is_settled = false;
+        self.conditions[shard.0 as usize].unsettle();
         self.space.reserve_bytes(target.node(), self.conditions[shard.0 as usize].size_bytes);
 
         let workers = &mut self.occupancy.workers;

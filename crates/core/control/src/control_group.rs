@@ -39,6 +39,6 @@ impl Balancer<'_> {
         placement.outgoing = placement.members().filter(|member| !replicas.contains(member)).collect();
         placement.replicas = replicas;
         placement.version += 1;
-        self.conditions[0].is_settled = false;
+        self.conditions[0].unsettle();
     }
 }

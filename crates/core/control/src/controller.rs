@@ -306,7 +306,7 @@ impl Controller {
 
         let evacuated_nodes = self.list_evacuated_nodes(now);
         let occupancy = self.build_occupancy(now);
-        let conditions = self.list_shard_conditions(now);
+        let conditions = self.list_shard_conditions(&occupancy, now);
         let spread = PartitionSpread::new(
             self.shards.iter().map(|shard| &shard.last_load.partitioned_ledgers[..]),
             occupancy.workers.len(),
@@ -439,14 +439,18 @@ impl Controller {
         nodes
     }
 
-    fn list_shard_conditions(&self, now: Timestamp) -> Vec<ShardCondition> {
+    fn list_shard_conditions(&self, occupancy: &Occupancy, now: Timestamp) -> Vec<ShardCondition> {
         let shards = self.shards.iter().zip(self.map.shards());
         let costs = CostModel::new(self.shards.iter().map(|shard| &shard.average_load));
         shards
             .map(|(shard, (shard_id, placement))| {
                 let is_refusing = |&worker: &WorkerId| self.disks.is_refusing(worker, shard_id, now);
                 let leader = self.get_leader(shard, now);
+                let is_down = |&worker: &WorkerId| !occupancy.is_responsive(worker);
+                let is_steady = shard.is_placement_reached
+                    || placement.outgoing.is_empty() && placement.replicas.iter().any(is_down);
                 ShardCondition {
+                    is_leader_settled: is_steady && leader == Some(occupancy.find_leader(&placement.replicas)),
                     leader,
                     is_settled: shard.is_placement_reached && leader == Some(placement.replicas[0]),
                     is_cold: now < shard.cold_until,

@@ -21,19 +21,20 @@ impl Balancer<'_> {
     /// Gives each shard whose leader is excluded the least loaded of its best available replicas, and makes excluded followers
     /// the last choice of a failover.
     pub fn relieve_excluded_leaders(&mut self) {
-        for index in 0..self.map.placements.len() {
+        let has_exclusions = self.occupancy.has_exclusions();
+        for index in (0..self.map.placements.len()).filter(|_| has_exclusions) {
             let (placement, occupancy) = (&self.map.placements[index], &self.occupancy);
-            let Some(leader) = self.conditions[index].leader else { continue };
+            if self.conditions[index].leader.is_none() {
+                continue;
+            }
             let is_available = |worker: &WorkerId| occupancy.workers.contains_key(worker);
-            // A leader hands over only to the first replica, so it stays while that one is down.
-            let expected_leader = Some(placement.replicas[0]).filter(is_available).unwrap_or(leader);
             let first_incoming_index = placement.replicas.len().saturating_sub(placement.outgoing.len());
             let candidates = placement.replicas.iter().enumerate().filter(|(_, worker)| is_available(worker));
             let best = candidates.min_by_key(|&(replica_index, worker)| {
                 (occupancy.get_exclusion(*worker), replica_index >= first_incoming_index, self.loads[worker] as u64)
             });
             if let Some((replica_index, &worker)) = best
-                && occupancy.get_exclusion(worker) < occupancy.get_exclusion(expected_leader)
+                && occupancy.get_exclusion(worker) < occupancy.get_exclusion(occupancy.find_leader(&placement.replicas))
             {
                 self.move_leader(ShardId(index as u32), replica_index);
             }
@@ -42,7 +43,7 @@ impl Balancer<'_> {
             if placement.outgoing.is_empty() && !placement.replicas[1..].iter().is_sorted_by_key(get_exclusion) {
                 placement.replicas[1..].sort_by_key(get_exclusion);
                 placement.version += 1;
-                self.conditions[index].is_settled = false;
+                self.conditions[index].unsettle();
             }
         }
     }
@@ -56,7 +57,8 @@ impl Balancer<'_> {
         let previous_counts = std::mem::take(imbalance_round_counts);
         let cold_shards = self.map.placements.iter().zip(&self.conditions).skip(1).filter(|(_, shard)| shard.is_cold);
         // A cold shard slows its whole worker, so one move would otherwise cause the next.
-        let mut cold_workers: BTreeSet<_> = cold_shards.map(|(placement, _)| placement.replicas[0]).collect();
+        let mut cold_workers: BTreeSet<_> =
+            cold_shards.map(|(placement, _)| self.occupancy.find_leader(&placement.replicas)).collect();
         let mut sources: Vec<WorkerId> = self.loads.keys().copied().collect();
         sources.sort_by_key(|worker| Reverse(self.loads[worker] as u64));
         for source in sources {
@@ -76,10 +78,10 @@ impl Balancer<'_> {
         for &shard in &self.occupancy.workers[&source].shards {
             let (replicas, condition) =
                 (&self.map.placements[shard.0 as usize].replicas, &self.conditions[shard.0 as usize]);
-            if shard == ShardId::CONTROL || replicas[0] != source || !condition.is_settled {
+            if shard == ShardId::CONTROL || !condition.is_leader_settled || condition.leader != Some(source) {
                 continue;
             }
-            for (replica_index, follower) in replicas.iter().enumerate().skip(1) {
+            for (replica_index, follower) in replicas.iter().enumerate().filter(|(_, id)| **id != source) {
                 let is_eligible = self.occupancy.get_exclusion(*follower) <= self.occupancy.get_exclusion(source);
                 let Some(&load) = self.loads.get(follower).filter(|_| is_eligible) else { continue };
                 let is_imbalanced =
@@ -101,17 +103,23 @@ impl Balancer<'_> {
         (!cold_workers.contains(&source) && !cold_workers.contains(target)).then_some((shard, replica_index))
     }
 
-    /// Returns the new preferred leader.
+    /// Returns the new leader.
     fn move_leader(&mut self, shard: ShardId, replica_index: usize) -> WorkerId {
         let (placement, condition) =
             (&mut self.map.placements[shard.0 as usize], &mut self.conditions[shard.0 as usize]);
-        let (source, target) = (placement.replicas[0], placement.replicas[replica_index]);
+        let leader_index = self.occupancy.find_leader_index(&placement.replicas);
+        let (source, target) = (placement.replicas[leader_index], placement.replicas[replica_index]);
         tracing::info!(%shard, %source, %target, "moving leadership");
-        // The source becomes the least preferred, so that a failover does not return the shard to it.
-        placement.replicas.swap(1, replica_index);
-        placement.replicas.rotate_left(1);
+        if placement.replicas.iter().all(|&worker| self.occupancy.is_responsive(worker)) {
+            // The source becomes the least preferred, so that a failover does not return the shard to it.
+            placement.replicas.swap(1, replica_index);
+            placement.replicas.rotate_left(1);
+        } else {
+            // A replica that is down keeps its rank, and so gets its leaderships back.
+            placement.replicas.swap(leader_index, replica_index);
+        }
         placement.version += 1;
-        condition.is_settled = false;
+        condition.unsettle();
         if shard != ShardId::CONTROL {
             self.loads.entry(source).and_modify(|load| *load -= condition.get_weight(source));
             self.loads.entry(target).and_modify(|load| *load += condition.get_weight(target));

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use kenvat_protocol::cluster::{ClusterMap, NodeRecord, NodeState};
 use kenvat_protocol::leadership::LeaderExclusion;
 use kenvat_protocol::topology::Topology;
-use kenvat_protocol::{ShardId, WorkerId};
+use kenvat_protocol::{NodeId, ShardId, WorkerId};
 
 #[derive(Default)]
 pub(crate) struct WorkerOccupancy {
@@ -20,6 +20,10 @@ pub(crate) struct WorkerOccupancy {
 pub(crate) struct Occupancy {
     /// The workers of active, responsive nodes, except those that lack a required zone.
     pub workers: BTreeMap<WorkerId, WorkerOccupancy>,
+    /// The keys of `workers`, by [`Topology::get_zone_index`].
+    pub zones: BTreeMap<Option<usize>, Vec<WorkerId>>,
+    /// Includes those that are not active.
+    responsive_nodes: BTreeSet<NodeId>,
     pub topology: Topology,
     /// The workers, responsive or not, that should not lead.
     exclusions: BTreeMap<WorkerId, LeaderExclusion>,
@@ -33,7 +37,9 @@ impl Occupancy {
         is_responsive: impl Fn(&NodeRecord) -> bool,
     ) -> Self {
         let topology = Topology::new(map);
-        let nodes = map.nodes.iter().filter(|node| node.state == NodeState::Active && is_responsive(node));
+        let responsive_nodes =
+            BTreeSet::from_iter(map.members().filter(|node| is_responsive(node)).map(|node| node.id));
+        let nodes = map.members().filter(|node| node.state == NodeState::Active && responsive_nodes.contains(&node.id));
         let has_zone = |&worker: &WorkerId| !topology.enforces_zones() || topology.get_zone_index(worker).is_some();
         let workers = nodes.flat_map(|node| node.workers()).filter(has_zone);
         let mut workers = BTreeMap::from_iter(workers.map(|worker| (worker, WorkerOccupancy::default())));
@@ -48,7 +54,26 @@ impl Occupancy {
         let exclusions = map.members().flat_map(NodeRecord::workers).filter_map(|worker| {
             Some((worker, faults.get(&worker).copied().or_else(|| map.get_leader_exclusion(worker.node()))?))
         });
-        Self { workers, topology, exclusions: exclusions.collect() }
+        let mut zones = BTreeMap::<_, Vec<_>>::new();
+        workers.keys().for_each(|&worker| zones.entry(topology.get_zone_index(worker)).or_default().push(worker));
+        Self { workers, zones, responsive_nodes, topology, exclusions: exclusions.collect() }
+    }
+
+    pub fn is_responsive(&self, worker: WorkerId) -> bool {
+        self.responsive_nodes.contains(&worker.node())
+    }
+
+    /// Returns the index of the one of `replicas` to which a leader hands over: the first that is not down.
+    pub fn find_leader_index(&self, replicas: &[WorkerId]) -> usize {
+        replicas.iter().position(|&worker| self.is_responsive(worker)).unwrap_or(0)
+    }
+
+    pub fn find_leader(&self, replicas: &[WorkerId]) -> WorkerId {
+        replicas[self.find_leader_index(replicas)]
+    }
+
+    pub fn has_exclusions(&self) -> bool {
+        !self.exclusions.is_empty()
     }
 
     /// The worker with the lower result is the better leader.

@@ -66,8 +66,12 @@ impl Topology {
 
     /// Returns whether `worker` may join `others` in a group that has `replica_count` replicas in the end.
     pub fn permits_replica(&self, worker: WorkerId, others: &[WorkerId], replica_count: usize) -> bool {
-        let has_room_in_zone = || self.count_in_zone(worker, others).is_some_and(|count| count < replica_count / 2);
-        (!self.enforces_zones || has_room_in_zone()) && !self.shares_machine(worker, others)
+        self.permits_zone(worker, others, replica_count) && !self.shares_machine(worker, others)
+    }
+
+    /// The part of [`Self::permits_replica`] that is the same for all workers of a zone.
+    pub fn permits_zone(&self, worker: WorkerId, others: &[WorkerId], replica_count: usize) -> bool {
+        !self.enforces_zones || self.count_in_zone(worker, others).is_some_and(|count| count < replica_count / 2)
     }
 
     /// Returns those of `replicas` that are in a zone without which the others are no quorum.

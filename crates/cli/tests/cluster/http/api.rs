@@ -32,6 +32,7 @@ pub struct Caller<'a> {
 impl Api {
     pub async fn start() -> Result<Self> {
         let fixture = Fixture::start_with_options(LocalClusterOptions {
+            zone_count: Some(3),
             workers_per_node: Some(1),
             shards_per_worker: Some(2),
             node_configuration: "http.backup_location = 'backups'".to_owned(),

@@ -17,6 +17,28 @@ fn sum_metric(api: &Api, node_index: usize, name: &str) -> Result<f64> {
     values.reduce(|sum, value| sum + value).with_context(|| format!("no metric {name} in:\n{text}"))
 }
 
+fn use_leadership_operations(api: &Api) -> Result<()> {
+    let administrator =
+        api.create_caller(api.fixture.cluster.admin_profile().token.context("no token")?.expose_secret());
+    let list_exclusions = || {
+        let status = api.fixture.build_admin_command("status").get_json()?;
+        anyhow::Ok([0, 1, 2].map(|index| status["nodes"][index]["leader_exclusion"].as_str().map(str::to_owned)))
+    };
+    api.create_caller(api.fixture.token.expose_secret()).send_request(0, "PUT /v1/nodes/2/cordon", "", 401)?;
+    administrator.send_request(0, "PUT /v1/leader-zones?zones=zone-0", "", 204)?;
+    for request_line in
+        ["PUT /v1/nodes/2/cordon", "PUT /v1/nodes/3/maintenance?duration_s=600", "DELETE /v1/leader-zones"]
+    {
+        administrator.send_request(0, request_line, "", 204)?;
+    }
+    assert_eq!(list_exclusions()?, [None, Some("cordoned".to_owned()), Some("maintenance".to_owned())]);
+    for request_line in ["DELETE /v1/nodes/2/cordon", "DELETE /v1/nodes/3/maintenance", "DELETE /v1/leader-zones"] {
+        administrator.send_request(0, request_line, "", 204)?;
+    }
+    assert_eq!(list_exclusions()?, [None, None, None]);
+    Ok(())
+}
+
 fn use_every_operation(api: &Api) -> Result<()> {
     let session = api.open_session()?;
     let options = json!([{ "name": "gold", "supply": { "units": u64::MAX } }]);
@@ -83,6 +105,7 @@ async fn openapi_description_matches_every_operation() -> Result<()> {
     let api = Api::start().await?;
     api.fixture.wait_until_healthy()?;
     use_every_operation(&api)?;
+    use_leadership_operations(&api)?;
     let (mut described_operations, mut routed_operations) = (BTreeSet::new(), BTreeSet::new());
     for (path, operations) in api.description["paths"].as_object().context("no paths")? {
         let described_methods = operations.as_object().context("no operations")?.keys();

@@ -124,6 +124,14 @@ fn fourth_zone_gets_its_share() {
 }
 
 #[test]
+fn zones_that_join_together_take_different_replicas() {
+    let mut cluster = TestCluster::with_zones(&[1, 1, 1]);
+    ["d", "e", "f"].into_iter().for_each(|zone| cluster.add_nodes(zone, 1));
+    cluster.run_without_critical_shards(120);
+    assert!(cluster.map.members().all(|node| cluster.count_replicas(node.id) >= 6));
+}
+
+#[test]
 fn node_without_a_zone_gets_no_replica() {
     let mut cluster = TestCluster::with_zones(&[1, 1, 1]);
     cluster.add_nodes("", 1);
@@ -280,4 +288,30 @@ fn control_group_has_five_replicas_where_the_cluster_allows_it() {
     assert_eq!(count_control_replicas(&mut cluster), 5);
     cluster.silent_nodes.insert(NodeId(5));
     assert_eq!((count_control_replicas(&mut cluster), cluster.count_replicas(NodeId(5))), (3, 0));
+}
+
+#[test]
+fn leaderships_stay_even_and_leave_a_slow_machine_during_an_outage() {
+    let mut cluster = TestCluster::with_zones(&[67, 67, 66]);
+    cluster.loads = cluster.map.shards().map(|(shard, _)| (shard, 5_000)).collect();
+    cluster.run_seconds(30);
+    let lost_nodes = cluster.list_zone_nodes("b");
+    let count_lost_preferences =
+        |cluster: &TestCluster| lost_nodes.iter().map(|&id| cluster.count_led_shards(id)).sum::<usize>();
+    let count_led_shards = |cluster: &TestCluster, node| {
+        let find_leader =
+            |shard: &Placement| shard.replicas.iter().map(|id| id.node()).find(|id| !lost_nodes.contains(id));
+        cluster.map.placements[1..].iter().filter(|shard| find_leader(shard) == Some(node)).count()
+    };
+    cluster.silent_nodes.extend(&lost_nodes);
+    cluster.run_seconds(60);
+    let counts = Vec::from_iter(
+        ["a", "c"].into_iter().flat_map(|zone| cluster.list_zone_nodes(zone)).map(|id| count_led_shards(&cluster, id)),
+    );
+    assert!(counts.iter().all(|count| (5..=7).contains(count)), "{counts:?}");
+
+    cluster.node_costs.insert(NodeId(20), 2.0);
+    cluster.run_seconds(120);
+    assert_eq!((count_led_shards(&cluster, NodeId(20)), count_lost_preferences(&cluster)), (4, 4 * 67));
+    cluster.assert_stable();
 }

@@ -24,6 +24,8 @@ const HANDOVER_SYNC_COUNT: u32 = 3;
 const HANDOVER_BACKOFF_FACTOR: u32 = 3;
 /// The period of [`Event::SuccessorChosen`]. A confirmation lasts for two.
 const PREPARATION_INTERVAL: Duration = Duration::from_secs(1);
+/// After this silence of the preferred leader, the next replica of the placement is preferred. A restart takes less.
+const SUCCESSION_DELAY: Duration = Duration::from_secs(3);
 
 pub struct Handover {
     pub successor: WorkerId,
@@ -212,7 +214,10 @@ impl Leader {
                 .map(|Follower { id, .. }| (worker.peers.get_eligibility(*id), membership.get_preference(*id), *id));
             return ranks.min().filter(|rank| rank.0 < worker.eligibility).map(|(.., id)| id);
         }
-        let preferred = candidates.find(|follower| membership.get_preference(follower.id) == 0)?;
+        // An election is won by the longer log, but only the placement's order spreads a failed worker's shards evenly.
+        let is_up = |&&id: &&WorkerId| id == worker.id || worker.peers.get_silent_duration(id) < SUCCESSION_DELAY;
+        let first = *membership.target.iter().find(is_up)?;
+        let preferred = candidates.find(|follower| follower.id == first)?;
         (worker.peers.get_eligibility(preferred.id) == LeaderEligibility::Healthy).then_some(preferred.id)
     }
 }

@@ -90,3 +90,18 @@ fn five_replicas_survive_any_two_failures_and_shrink_and_grow() {
         cluster.assert_recovery();
     }
 }
+
+#[test]
+fn second_replica_leads_while_the_first_is_down_even_if_the_third_wins_the_election() {
+    let mut cluster = start_cluster(&[3, 4, 5]);
+    cluster.block_link(3, 4);
+    cluster.run_for(milliseconds(30));
+    cluster.kill_worker(3);
+    cluster.heal_network();
+    cluster.run_for(seconds(1));
+    assert_eq!(cluster.find_leader(SHARD), Some(5));
+    assert!(cluster.measure_stall(seconds(3)) < milliseconds(30));
+    assert_eq!(cluster.find_leader(SHARD), Some(4));
+    cluster.start_all();
+    cluster.assert_recovery();
+}

@@ -21,7 +21,7 @@ use crate::violation::Result;
 use crate::workload::Workload;
 
 /// A probe takes several failovers' time, and far less than a demotion or a rebuild.
-const PROBE_TIMEOUT: Duration = Duration::from_secs(4);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 
 fn run_script(node_count: usize, zone_count: usize, seed: u64, script: impl AsyncFnOnce(&Simulation) -> Result) {
     let options = RunOptions { node_count: Some(node_count), zone_count: Some(zone_count), ..RunOptions::default() };
@@ -29,8 +29,11 @@ fn run_script(node_count: usize, zone_count: usize, seed: u64, script: impl Asyn
 }
 
 async fn run_probes(simulation: &Simulation, workloads: &[Workload<'_>]) -> Result {
-    let probes = run_concurrently(workloads.iter().map(Workload::run_probe));
-    simulation.run_with_timeout(PROBE_TIMEOUT, probes).await.expect("a shard is unavailable")
+    let probes = run_concurrently(workloads.iter().map(Workload::run_message_probe));
+    let start = simulation.now();
+    simulation.run_with_timeout(PROBE_TIMEOUT, probes).await.expect("a shard is unavailable")?;
+    println!("{} probes took {:?}", workloads.len(), simulation.now() - start);
+    run_concurrently(workloads.iter().map(Workload::run_probe)).await
 }
 
 fn list_replicas(simulation: &Simulation) -> Vec<Vec<WorkerId>> {
@@ -47,7 +50,7 @@ fn zone_outage_stops_no_shard_and_moves_no_replica() {
             let (expected_replicas, end) = (list_replicas(simulation), simulation.now() + Duration::from_secs(60));
             inject_zone_outage(&mut simulation.cluster.borrow_mut(), outage, seed as usize, end);
             run_probes(simulation, &workloads).await?;
-            simulation.sleep(end - simulation.now() - PROBE_TIMEOUT).await;
+            simulation.sleep(end - simulation.now() - 3 * PROBE_TIMEOUT).await;
             run_probes(simulation, &workloads).await?;
             simulation.wait_until(|cluster| is_fully_replicated(cluster, 6 * zone_count) && cluster.is_ready()).await;
             assert_eq!(list_replicas(simulation), expected_replicas, "{outage:?}");
@@ -150,13 +153,12 @@ fn count_max_links(cluster: &Cluster, start: Timestamp) -> usize {
 fn check_grid_in_zone_outage(node_count: usize) {
     run_script(node_count, 3, 0, async |simulation| {
         let workloads = set_up_workloads(simulation).await?;
+        run_probes(simulation, &workloads).await?;
         let (start, expected_replicas) = (simulation.now(), list_replicas(simulation));
         inject_zone_outage(&mut simulation.cluster.borrow_mut(), ZoneOutage::PowerLoss, 0, Timestamp::MAX);
-        for _ in 0..3 {
-            let probe_start = simulation.now();
-            run_probes(simulation, &workloads).await?;
-            println!("{node_count} nodes: {} probes took {:?}", workloads.len(), simulation.now() - probe_start);
-        }
+        run_probes(simulation, &workloads).await?;
+        simulation.sleep(Duration::from_secs(5)).await;
+        run_probes(simulation, &workloads).await?;
         let cluster = simulation.cluster.borrow();
         let led_counts =
             cluster.iter_workers().map(|(_, worker)| worker.get_status().metrics.get_value(Metric::LedShards));
@@ -164,7 +166,10 @@ fn check_grid_in_zone_outage(node_count: usize) {
         println!(
             "{node_count} nodes: a worker leads at most {max_led_count:?} shards, and uses {max_link_count} links"
         );
-        assert!(max_led_count <= Some(4) && max_link_count <= 2 * node_count.isqrt() + 8);
+        assert!(
+            max_led_count <= Some(3 + u64::from(!node_count.is_multiple_of(3)))
+                && max_link_count <= 2 * node_count.isqrt() + 8
+        );
         assert_eq!(list_replicas(simulation), expected_replicas);
         Ok(())
     });
@@ -172,7 +177,7 @@ fn check_grid_in_zone_outage(node_count: usize) {
 
 #[test]
 fn zone_outage_breaks_no_route_of_a_grid() {
-    check_grid_in_zone_outage(50);
+    check_grid_in_zone_outage(66);
 }
 
 #[test]

@@ -109,6 +109,13 @@ impl<'a> Workload<'a> {
         self.verify_final_state().await
     }
 
+    /// Like [`Self::run_probe`] without the swap, which may wait for its deadline.
+    #[cfg(test)]
+    pub async fn run_message_probe(&self) -> Result {
+        self.streams.send_burst().await?;
+        self.verify_final_state().await
+    }
+
     #[cfg(test)]
     pub async fn run_one_sided_swap(&self, timeout: std::time::Duration) -> Result {
         swaps::run_one_sided_swap(&self.market, timeout).await
