@@ -395,6 +395,7 @@ Each note records how a bug was found, its cause, its fix and its test. The open
 | [waiting-call-blocks-other-callers](waiting-call-blocks-other-callers.md) | A call that waited for one purse blocked the other callers of another |
 | [waiting-calls-block-their-forwarder](waiting-calls-block-their-forwarder.md) | The calls that waited for a forwarder blocked it |
 | [waiting-key-pays-twice](waiting-key-pays-twice.md) | A keyed payment that waited in a partition was made twice |
+| [wiped-leader-causes-false-fork](wiped-leader-causes-false-fork.md) | A leader's lost disk counted as a fork |
 | [with-timeout-overflows](with-timeout-overflows.md) | `withTimeout` failed at once for more than 24.8 days |
 | [woken-node-repeats-confirmed-reply](woken-node-repeats-confirmed-reply.md) | A node that had been paused answered a repeated PUT with a confirmed reply |
 | [woken-task-panic-hangs](woken-task-panic-hangs.md) | A panic in a task that another task woke hung both (partly open) (open) |

@@ -121,7 +121,10 @@ impl Replica {
                 }
                 rejoin.add_peer(from, context);
             }
-            (GroupMessage::Compare { nonce, term, evidence }, _) if term >= self.log.hard_state().term => {
+            // A replica that has restarted since its request may have lost the log about which it is asked.
+            (GroupMessage::Compare { nonce, term, evidence }, Phase::Participating(_))
+                if term >= self.log.hard_state().term =>
+            {
                 let (comparison, last) = (self.log.compare_evidence(&evidence, context)?, self.log.last());
                 context.send_message(from, GroupMessage::Compared { nonce, comparison, last });
             }

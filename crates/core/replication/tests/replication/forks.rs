@@ -289,3 +289,25 @@ fn directory_that_returns_among_random_faults_replaces_no_later_value() {
     let failed_seeds: Vec<_> = get_seeds().filter(|&seed| catch_unwind(|| run_seed(seed)).is_err()).take(3).collect();
     assert!(failed_seeds.is_empty(), "seeds {failed_seeds:?} failed");
 }
+
+#[test]
+fn wiped_leader_does_not_answer_the_comparison_of_its_earlier_append() {
+    let mut cluster = Cluster::with_one_shard(3);
+    cluster.run_for(seconds(2));
+    // Worker 2 misses a whole leadership, so the next append needs a comparison.
+    (0..2).for_each(|worker| cluster.block_link(worker, 2));
+    for replicas in [[1, 0, 2], [0, 1, 2]] {
+        cluster.move_shard(SHARD, &replicas);
+        cluster.wait_until(|cluster| cluster.find_leader(SHARD) == Some(replicas[0]));
+        cluster.run_for(milliseconds(100));
+    }
+    cluster.machines[2].is_paused = true;
+    cluster.heal_network();
+    cluster.run_for(milliseconds(400));
+    cluster.wipe_worker(0);
+    cluster.start_worker(0);
+    cluster.run_for(milliseconds(100));
+    cluster.machines[2].is_paused = false;
+    cluster.assert_recovery();
+    assert_eq!(cluster.sum_metric("replication_forks_total"), 0);
+}
