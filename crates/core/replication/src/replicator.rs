@@ -91,6 +91,10 @@ impl Replicator {
         self.worker.topology = topology;
     }
 
+    pub fn topology(&self) -> &Topology {
+        &self.worker.topology
+    }
+
     /// Identifies this process in [`Placement::founding_incarnations`].
     pub fn epoch(&self) -> Epoch {
         self.worker.fencing.own_epoch()

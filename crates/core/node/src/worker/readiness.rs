@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use kenvat_protocol::ShardId;
-use kenvat_protocol::status::ReplicaRole;
+use kenvat_protocol::status::{ReplicaRole, ReplicaStatus};
 
 use super::{ISOLATION_TIMEOUT, Worker};
 
@@ -44,7 +44,16 @@ impl Worker {
             && !self.leads_uninitialized_shard()
             && (!replicas.is_empty() || ignored_shards.is_empty() && self.has_peer_answer_within(ISOLATION_TIMEOUT))
             && replicas.iter().all(|replica| {
-                !replica.is_behind && matches!(replica.role, ReplicaRole::Leader | ReplicaRole::Follower)
+                let is_voter = matches!(replica.role, ReplicaRole::Leader | ReplicaRole::Follower);
+                !replica.is_behind && (is_voter || self.is_spare_learner(replica))
             })
+    }
+
+    /// Returns whether the failure domain of this worker has another voter. While a further domain is down, the leader does not
+    /// promote `replica`, because this one would hold a quorum.
+    fn is_spare_learner(&self, replica: &ReplicaStatus) -> bool {
+        let get_domain = |worker| self.replicator.topology().get_failure_domain(worker);
+        replica.role == ReplicaRole::Learner
+            && replica.voters.iter().any(|&voter| get_domain(voter) == get_domain(self.id))
     }
 }
