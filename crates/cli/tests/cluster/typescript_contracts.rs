@@ -1,10 +1,15 @@
 //! TypeScript projects, from `kenvat new` to their logs. `sdk/typescript/test` covers the SDK.
 
 use std::fs;
+use std::time::Instant;
 
 use anyhow::{Context, Result};
+use futures_util::future::try_join_all;
+use kenvat_client::objects::{Code, SpawnOptions};
+use kenvat_client::retry_while_overloaded;
+use serde_json::json;
 
-use crate::fixture::{Fixture, RunCommand, build_command};
+use crate::fixture::{Fixture, RunCommand, build_command, call_method, create_account};
 
 const MANUAL: &str = include_str!("../../../../docs/typescript-contracts.md");
 
@@ -45,5 +50,45 @@ fn examples_of_the_manual_build_and_pass() -> Result<()> {
     }
     build_command(directory.path(), "build stock/src/prices.ts").assert_prints("Built");
     build_command(directory.path(), "test stock").assert_prints("the stock survives a crash");
+    Ok(())
+}
+
+fn sum_resident_bytes(fixture: &Fixture) -> Result<u64> {
+    let read_resident_bytes = |node_index| {
+        let process_id = fixture.cluster.get_process_id(node_index).context("a node has ended")?;
+        let statistics = fs::read_to_string(format!("/proc/{process_id}/statm"))?;
+        Ok(4096 * statistics.split(' ').nth(1).context("statm is too short")?.parse::<u64>()?)
+    };
+    (0..fixture.cluster.node_count()).map(read_resident_bytes).sum()
+}
+
+/// The SDK's test contract is the largest at hand. Each copy gets its own hash, and serves calls.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "a measurement"]
+async fn measure_memory_of_30_000_distinct_contracts() -> Result<()> {
+    let fixture = Fixture::start_with_workers(3, 2).await?;
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/../../sdk/typescript/test/contracts/probe.ts");
+    let built = build_command(fixture.cluster.directory(), "build").arg(source).get_json()?;
+    let module = fs::read(built["module"].as_str().context("no module")?)?;
+    let (initial_bytes, start) = (sum_resident_bytes(&fixture)?, Instant::now());
+    let deploy_contracts = async |account_index: u16| {
+        let (home, _) = create_account(&fixture.cluster, &fixture.client, &format!("author-{account_index}")).await?;
+        for index in 0..300 {
+            let code = [&module[..], &[0, 4, 1, b'v'], &(300 * account_index + index).to_le_bytes()].concat();
+            let contract = retry_while_overloaded(|| home.spawn(SpawnOptions::new(Code::Inline(&code)))).await?.root;
+            call_method(&contract, "add_around", json!([1, "none"])).await?;
+            call_method(&contract, "create_ticket", json!([7])).await?;
+        }
+        anyhow::Ok(())
+    };
+    try_join_all((0..100).map(deploy_contracts)).await?;
+    println!("modules of {} bytes, deployed in {:?}", module.len(), start.elapsed());
+    println!("the three nodes grew by {} bytes", sum_resident_bytes(&fixture)? - initial_bytes);
+    let status = fixture.build_admin_command("status").get_json()?;
+    let sum_metric = |name: &str| {
+        let shards = status["shards"].as_array().into_iter().flatten();
+        shards.filter_map(|shard| shard["metrics"][name].as_u64()).sum::<u64>()
+    };
+    println!("{} resident vats have {} bytes", sum_metric("resident_vats"), sum_metric("resident_vat_bytes"));
     Ok(())
 }

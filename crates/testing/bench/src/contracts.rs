@@ -2,6 +2,7 @@
 
 use anyhow::{Result, ensure};
 use kenvat_client::objects::{Mint, Purse};
+use kenvat_client::protocol::abi::SCRIPT_SECTION;
 use kenvat_client::{Reference, define_object};
 use kenvat_interface::{Amount, ByteString, Decode, Page};
 use wasm_encoder::{CodeSection, Encode, Instruction, Module, RawSection};
@@ -51,17 +52,26 @@ define_object! {
 
 /// Returns `module` with the same behaviour and a code section that no other `variant` has.
 ///
-/// Every function gets a constant of its own, so no engine can share compiled code between variants.
+/// Every function gets a constant of its own, so no engine can share compiled code between variants. A script gets a
+/// statement of its own.
 pub fn create_module_variant(module: &[u8], variant: u32) -> Result<Vec<u8>> {
     let mut marker = Vec::new();
     Instruction::I32Const(variant.cast_signed()).encode(&mut marker);
     Instruction::Drop.encode(&mut marker);
     let mut output = Module::new();
-    let mut code = CodeSection::new();
+    let (mut code, mut has_script) = (CodeSection::new(), false);
     for payload in Parser::new(0).parse_all(module) {
         let payload = payload?;
         let Some((id, range)) = payload.as_section() else { continue };
         let data = &module[range];
+        if matches!(&payload, Payload::CustomSection(section) if section.name() == SCRIPT_SECTION) {
+            output.section(&RawSection {
+                id,
+                data: &[data, format!("globalThis.variant = {variant};").as_bytes()].concat(),
+            });
+            has_script = true;
+            continue;
+        }
         if !matches!(payload, Payload::CodeSectionStart { .. }) {
             output.section(&RawSection { id, data });
             continue;
@@ -74,7 +84,7 @@ pub fn create_module_variant(module: &[u8], variant: u32) -> Result<Vec<u8>> {
         }
         output.section(&code);
     }
-    ensure!(!code.is_empty(), "the module has no functions");
+    ensure!(has_script || !code.is_empty(), "the module has no functions");
     Ok(output.finish())
 }
 

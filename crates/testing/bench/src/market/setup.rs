@@ -57,6 +57,10 @@ pub trait Population {
     fn get_issuer(&self, issuer: u32) -> IssuerPlan;
     fn list_purses(&self, trader: u32) -> Vec<InitialPurse>;
 
+    fn get_agent_module(&self, _agent: u32) -> &'static [u8] {
+        kenvat_modules::SWAP_AGENT
+    }
+
     /// Must keep an account within its default quota of purses in one ledger. With 1, see [`Market::open_trader_sessions`].
     fn traders_per_account(&self) -> u32 {
         DEFAULT_TRADERS_PER_ACCOUNT
@@ -112,7 +116,7 @@ impl Market {
         let treasuries = deploy_issuers(generator, population).await?;
         let market = Self {
             treasuries,
-            agents: deploy_agents(generator, population.agent_count()).await?,
+            agents: deploy_agents(generator, population).await?,
             traders: deploy_traders(generator, population).await?,
         };
         _ = generator.run.market_layout.set(MarketLayout {
@@ -280,15 +284,15 @@ async fn deploy_issuers(generator: &Generator, population: &impl Population) -> 
     Ok(references.into_iter().map(Purse).collect())
 }
 
-async fn deploy_agents(generator: &Generator, vat_count: u32) -> Result<Vec<Reference>> {
+async fn deploy_agents(generator: &Generator, population: &impl Population) -> Result<Vec<Reference>> {
     let group = VatGroup {
         name: "agents",
         progress_label: "agents spawned",
-        vat_count,
+        vat_count: population.agent_count(),
         vats_per_account: CONTRACTS_PER_ACCOUNT,
     };
     let spawn_agents = async |store: &Store, indexes: Range<u32>| {
-        let spawn = async |index| spawn_variant(&store.home, kenvat_modules::SWAP_AGENT, index).await;
+        let spawn = async |index| spawn_variant(&store.home, population.get_agent_module(index), index).await;
         map_concurrently(indexes, CONTRACTS_PER_ACCOUNT as usize, spawn).await
     };
     generator.deploy_group(group, spawn_agents).await

@@ -68,6 +68,8 @@ pub struct Cell {
 
 pub struct StandardPopulation {
     pub has_trader_accounts: bool,
+    /// The fraction of the agents that are written in TypeScript.
+    pub typescript_share: f64,
     seed: u64,
     hot_issuer: HotIssuer,
     issuer_count: u32,
@@ -98,6 +100,7 @@ impl StandardPopulation {
         let issuer_weights = [vec![0.0], compute_zipf_weights(issuer_count - 1, ZIPF_EXPONENT)].concat();
         let mut population = Self {
             has_trader_accounts: false,
+            typescript_share: 0.0,
             seed,
             hot_issuer,
             issuer_count,
@@ -243,6 +246,13 @@ impl Population for StandardPopulation {
         self.agent_count
     }
 
+    /// Spreads the TypeScript agents evenly over the busy and the idle ones.
+    fn get_agent_module(&self, agent: u32) -> &'static [u8] {
+        let count_typescript_agents = |agent_count: u32| (f64::from(agent_count) * self.typescript_share).ceil();
+        let is_typescript = count_typescript_agents(agent + 1) > count_typescript_agents(agent);
+        if is_typescript { kenvat_modules::TYPESCRIPT_SWAP_AGENT } else { kenvat_modules::SWAP_AGENT }
+    }
+
     fn trader_count(&self) -> u32 {
         self.trader_count
     }
@@ -298,6 +308,16 @@ mod tests {
         let count_keys =
             |trader| BTreeSet::from_iter(population.list_purses(trader).iter().map(|purse| purse.key)).len();
         assert_eq!((0..3_700).map(count_keys).sum::<usize>(), 200_000);
+    }
+
+    #[test]
+    fn typescript_share_selects_that_fraction_of_the_agents() {
+        for (typescript_share, expected_count) in [(0.0, 0), (0.25, 50), (1.0, 200)] {
+            let population = StandardPopulation { typescript_share, ..StandardPopulation::new(0.01, 1) };
+            let is_typescript =
+                |&agent: &u32| population.get_agent_module(agent) == kenvat_modules::TYPESCRIPT_SWAP_AGENT;
+            assert_eq!((0..population.agent_count).filter(is_typescript).count(), expected_count);
+        }
     }
 
     #[test]

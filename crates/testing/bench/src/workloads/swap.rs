@@ -49,6 +49,9 @@ pub struct SwapOptions {
     /// Give each trader its own account and session, draw Poisson arrivals, await receipts, and let half of the first offers rest for 1 to 15 s
     #[arg(long)]
     pub realistic: bool,
+    /// Fraction of the agents that are written in TypeScript
+    #[arg(long, value_name = "F", default_value_t = 0.0)]
+    pub typescript_agents: f64,
     /// Send the load through the HTTP API
     #[arg(long)]
     pub http: bool,
@@ -79,6 +82,9 @@ impl SwapWorkload {
         ensure!((0.0..=1.0).contains(&hot_share), "--hot-share {hot_share} must be from 0 to 1");
         let mut population = StandardPopulation::with_hot_issuer(scale, options.hot_issuer, seed);
         population.has_trader_accounts = options.realistic;
+        let typescript_share = options.typescript_agents;
+        ensure!((0.0..=1.0).contains(&typescript_share), "--typescript-agents {typescript_share} must be from 0 to 1");
+        population.typescript_share = typescript_share;
         Ok(Self { options, population, division: OnceLock::new() })
     }
 }
@@ -88,7 +94,9 @@ impl Workload for SwapWorkload {
         let hot_issuer @ HotIssuer { hot_share, partitions } = self.options.hot_issuer;
         let flags =
             (hot_issuer != HotIssuer::default()).then(|| format!(" --hot-share {hot_share} --partitions {partitions}"));
+        let typescript_share = self.options.typescript_agents;
         format!("swap --scale {}{}", self.options.scale, flags.unwrap_or_default())
+            + &if typescript_share > 0.0 { format!(" --typescript-agents {typescript_share}") } else { String::new() }
             + if self.options.realistic { " --realistic" } else { "" }
     }
 

@@ -1,4 +1,4 @@
-//! The agents to which a pair of traders makes offers: one correct, the others defective or dishonest.
+//! The agents to which a pair of traders makes offers: two correct, the others defective or dishonest.
 
 use std::cell::{Cell, RefCell};
 
@@ -14,7 +14,8 @@ use crate::history::{AgentKind, Operation};
 /// The references to agents are in the session of `home`, which is the traders'.
 pub struct Agents {
     home: Reference,
-    correct: RefCell<Reference>,
+    /// One in Rust, and one in TypeScript.
+    correct: RefCell<[Reference; 2]>,
     /// A correct agent that the policies veto.
     pub blocked: Reference,
     others: Vec<(Reference, AgentKind)>,
@@ -47,20 +48,21 @@ impl Agents {
             (context.share_reference(&hostile, home).await?, AgentKind::Hostile),
             (dishonest.reference.clone(), AgentKind::Client),
         ];
-        Ok(Self { home: home.clone(), correct: RefCell::new(spawn_agent().await?.root), blocked, others, dishonest })
+        let correct = RefCell::new(spawn_correct_agents(context, home).await?);
+        Ok(Self { home: home.clone(), correct, blocked, others, dishonest })
     }
 
     /// Returns an agent, its kind, and whether it settles every matching pair of offers.
     pub fn choose_agent(&self) -> (Reference, AgentKind, bool) {
         match self.others.get(rand::random_range(0..4 * self.others.len())) {
             Some((agent, kind)) => (agent.clone(), *kind, false),
-            None => (self.correct.borrow().clone(), AgentKind::Correct, true),
+            None => (self.correct.borrow()[rand::random_range(0..2)].clone(), AgentKind::Correct, true),
         }
     }
 
     /// Moves later swaps to another escrow, which can be that of an added shard.
     pub async fn replace_correct_agent(&self, context: &Context) -> Result<()> {
-        self.correct.replace(context.spawn_vat(&self.home, kenvat_modules::SWAP_AGENT).await?.root);
+        self.correct.replace(spawn_correct_agents(context, &self.home).await?);
         Ok(())
     }
 
@@ -75,6 +77,12 @@ impl Agents {
             propose_unsafe_settlements(context, escrow, &offer, swap).await?;
         }
     }
+}
+
+async fn spawn_correct_agents(context: &Context, home: &Reference) -> Result<[Reference; 2]> {
+    let spawn_agent = async |module| anyhow::Ok(context.spawn_vat(home, module).await?.root);
+    Ok(tokio::try_join!(spawn_agent(kenvat_modules::SWAP_AGENT), spawn_agent(kenvat_modules::TYPESCRIPT_SWAP_AGENT))?
+        .into())
 }
 
 impl ClientAgent {

@@ -16,8 +16,8 @@ pub struct SharedCounter {
 }
 
 impl SharedCounter {
-    pub async fn deploy(context: &Context) -> Result<Self> {
-        let counter = context.spawn_vat(&context.create_home().await?, kenvat_modules::COUNTER).await?.root;
+    pub async fn deploy(context: &Context, module: &[u8]) -> Result<Self> {
+        let counter = context.spawn_vat(&context.create_home().await?, module).await?.root;
         Self::connect(context, counter).await
     }
 

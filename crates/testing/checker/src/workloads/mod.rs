@@ -69,6 +69,8 @@ impl Workloads {
         const MAX_HEAP_COUNT: usize = 8;
         const MAX_OVERLOADED_COUNTER_COUNT: usize = 3;
         let scale = usize::from(context.options.scale);
+        let counter_modules =
+            std::iter::repeat_n(kenvat_modules::COUNTER, scale).chain([kenvat_modules::TYPESCRIPT_COUNTER]);
         let heap_count = scale.min(MAX_HEAP_COUNT);
         let deploy_heap = |index: usize| match index.checked_sub(heap_count) {
             None => ChecksummedHeap::deploy(context, index.is_multiple_of(2), false),
@@ -76,7 +78,7 @@ impl Workloads {
             Some(index) => ChecksummedHeap::deploy(context, index == 1, true),
         };
         let (counters, crashing_clients, heaps, overloaded_counters, probes, streams, market) = tokio::try_join!(
-            try_join_all((0..scale).map(|_| SharedCounter::deploy(context))),
+            try_join_all(counter_modules.map(|module| SharedCounter::deploy(context, module))),
             try_join_all(
                 (0..scale.min(MAX_CRASHING_CLIENT_COUNT)).map(|index| CrashingClient::deploy(context, index % 2 == 0))
             ),

@@ -4,7 +4,7 @@ use std::cell::{Cell, RefCell};
 
 use futures::future::{try_join, try_join_all, try_join3};
 use kenvat_interface::{Amount, Audit, Data, LedgerOptions, NoArguments};
-use kenvat_modules::{SWAP_AGENT, TRADER};
+use kenvat_modules::{SWAP_AGENT, TRADER, TYPESCRIPT_SWAP_AGENT};
 use kenvat_protocol::status::Metric;
 use kenvat_test_market::{LedgerPlan, MarketClient};
 use rand::Rng;
@@ -18,7 +18,8 @@ use crate::violation::{Result, Violation, ensure};
 
 pub const LEDGER_COUNT: usize = 3;
 pub const TRADER_COUNT: usize = 3;
-pub const AGENT_COUNT: usize = 2;
+const AGENT_MODULES: [&[u8]; 2] = [SWAP_AGENT, TYPESCRIPT_SWAP_AGENT];
+pub const AGENT_COUNT: usize = AGENT_MODULES.len();
 const POLICY_LEDGER: usize = 1;
 pub const NON_FUNGIBLE_LEDGER: usize = 2;
 /// The units or items in each purse at the start, which is more than all swaps of a run can give.
@@ -91,7 +92,7 @@ impl<'a> Market<'a> {
         let (ledgers, traders, agents) = try_join3(
             try_join_all((0..LEDGER_COUNT).map(|index| create_ledger(owner, index, plans[index]))),
             try_join_all((0..TRADER_COUNT).map(|_| spawn_shared(TRADER))),
-            try_join_all((0..AGENT_COUNT).map(|_| spawn_shared(SWAP_AGENT))),
+            try_join_all(AGENT_MODULES.map(spawn_shared)),
         )
         .await?;
         let (treasuries, auditors): (Vec<_>, _) = ledgers.into_iter().unzip();
