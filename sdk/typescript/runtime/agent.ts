@@ -65,6 +65,12 @@ function acceptOffer(this: Agent<unknown>, escrow: Reference, offer: Offer, data
   return result && rejectOfferOnError(result, offer.id);
 }
 
+function acceptGroupOffer(this: Agent<unknown>, escrow: Reference, offer: Offer, data: unknown): unknown {
+  const handleOffer =
+    this.handleGroupOffer?.bind(this) ?? (() => rejectOffer(offer.id, "the agent does not accept groups"));
+  return acceptOffer.call({ handleOffer }, escrow, offer, data);
+}
+
 async function rejectOfferOnError(result: Promise<void>, offerId: bigint): Promise<void> {
   try {
     await result;
@@ -85,4 +91,4 @@ function acceptRefusal(this: Agent<unknown>, openOfferIds: bigint[], reason: str
 }
 
 /** In the order of `AGENT_METHODS` in tools/schema.ts. */
-export const ADAPTERS = [acceptOffer, acceptClosure, acceptRefusal];
+export const ADAPTERS = [acceptOffer, acceptClosure, acceptRefusal, acceptGroupOffer];

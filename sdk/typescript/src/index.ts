@@ -33,4 +33,5 @@ export {
 export type { ErrorCode, Outcome, Status } from "../runtime/errors.js";
 export * from "./offers.js";
 export type * from "./rights.js";
+export * from "./sales.js";
 export type { Attestation, Integer, Reference, Remote, Role, Unsigned } from "./types.js";

@@ -1,10 +1,7 @@
 // What an agent does with its offers. A script has a copy of those functions that it uses.
 
-import { callEscrow, ensure, exportObject, getVat, rejectOffer, retireObject, sendDecision } from "../runtime/api.js";
-import type { Allocation, Amount, Fee, Offer, Purse } from "./rights.js";
-
-/** Bounds the time for which an overloaded escrow holds the seller's goods. */
-const COUNTEROFFER_TIMEOUT_US = 60_000_000n;
+import { callEscrow, rejectOffer, sendDecision } from "../runtime/api.js";
+import type { Allocation, Amount, Fee, Fill, Offer } from "./rights.js";
 
 /** Returns the number of units or items. */
 export function countAmount(amount: Amount): bigint {
@@ -39,39 +36,44 @@ export async function settleOffers(allocations: Allocation[], fees: Fee[] = []):
   await callEscrow("settle", [allocations, fees]);
 }
 
-async function makeCounteroffer(offer: Offer, stock: Purse<Amount>, proceeds: Purse, price: bigint): Promise<void> {
-  const [stockLedger, priceLedger, { give, want }] = [getVat(stock), getVat(proceeds), offer];
-  ensure(offer.want_ledger === stockLedger, `the destination must be a purse of ledger ${stockLedger}`);
-  const isFunded = offer.give_ledger === priceLedger && typeof give === "bigint" && give >= price;
-  ensure(isFunded, `the price is ${price} units of ledger ${priceLedger}`);
-
-  // No third party has this object, so the only offer that it receives is the seller's.
-  const agent = exportObject({
-    handleOffer(counteroffer: Offer): void {
-      proposeSettlement([
-        { offer_id: offer.id, payout: want, change: give - price },
-        { offer_id: counteroffer.id, payout: price },
-      ]);
-    },
-  });
-  try {
-    const terms = { give: want, want: price, timeout_us: COUNTEROFFER_TIMEOUT_US };
-    const receipt = await stock.makeOffer(offer.id, agent, proceeds, terms);
-    ensure(receipt.outcome === "paid", `the seller's offer was ${receipt.reason}`);
-  } finally {
-    retireObject(agent);
-  }
+/** As `settleOffers`, for fills. At least one of them must end its offer. */
+export async function settleFills(fills: Fill[], fees: Fee[] = []): Promise<void> {
+  await callEscrow("settle", [[], fees, fills]);
 }
 
-/**
- * Sells `offer` what it wants from `stock`, for `price` units that go to `proceeds`. The rest of what it gives is change.
- * The exchange is atomic. After a `KenvatError` nothing was sold, unless its outcome is `unknown`, and `offer` is rejected.
- */
-export async function fillOffer(offer: Offer, stock: Purse<Amount>, proceeds: Purse, price: bigint): Promise<void> {
-  try {
-    await makeCounteroffer(offer, stock, proceeds, price);
-  } catch (error) {
-    rejectOffer(offer.id, (error as Error).message);
-    throw error;
+/** Collects the offers of groups, which reach their agent one by one. */
+export class OfferGroups {
+  private readonly members = new Map<string, Offer[]>();
+  private readonly keys = new Map<bigint, string>();
+
+  /** Returns the offers of the group that `offer` completes, in their order of arrival. An offer without a group is returned alone. */
+  addOffer(offer: Offer): Offer[] | undefined {
+    const { account, group, subject } = offer;
+    if (!group) return [offer];
+    const key = `${account} ${group.id} ${group.size}${subject === undefined ? "" : ` ${subject}`}`;
+    const members = [...(this.members.get(key) ?? []), offer];
+    this.members.set(key, members);
+    this.keys.set(offer.id, key);
+    return BigInt(members.length) === group.size ? this.takeMembers(offer.id) : undefined;
+  }
+
+  /** Forgets a closed offer, and rejects the others of its incomplete group. */
+  rejectGroup(closedOfferId: bigint): void {
+    for (const { id } of this.takeMembers(closedOfferId)) {
+      if (id !== closedOfferId) rejectOffer(id, "another offer of its group has ended");
+    }
+  }
+
+  /** For `exportState`. The new code adds them again. */
+  listOffers(): Offer[] {
+    return [...this.members.values()].flat();
+  }
+
+  private takeMembers(offerId: bigint): Offer[] {
+    const key = this.keys.get(offerId) ?? "";
+    const members = this.members.get(key) ?? [];
+    this.members.delete(key);
+    for (const { id } of members) this.keys.delete(id);
+    return members;
   }
 }

@@ -35,6 +35,18 @@ export interface Terms {
   timeout_us?: bigint;
   /** The default is true. */
   is_cancellable?: boolean;
+  /** Lets the offer settle in parts, each of which pays at least this many units or items of `want`, at the offer's price. */
+  min_fill?: bigint;
+  /** Lets the offer settle only together with the other offers of this group. */
+  group?: Group;
+}
+
+/** Offers of one user to one agent that settle together or not at all. */
+export interface Group {
+  /** The user chooses a new one for each group. */
+  id: bigint;
+  /** The number of its offers. */
+  size: bigint;
 }
 
 export interface Receipt {
@@ -66,6 +78,10 @@ export interface Offer {
   want: Amount;
   deadline_us: bigint;
   is_cancellable: boolean;
+  /** The end user for whom `account` acts, if the offer came through that user's wallet. */
+  subject?: string;
+  min_fill?: bigint;
+  group?: Group;
 }
 
 export type CloseReason = "cancelled" | "expired";
@@ -77,6 +93,16 @@ export interface Allocation {
   payout: Amount;
   /** The part of the offer's `give` that returns to its source purse. */
   change?: Amount;
+}
+
+/** One offer's share of a settlement, relative to its earlier fills. An offer without `min_fill` has only one. */
+export interface Fill {
+  offer_id: bigint;
+  payout: Amount;
+  /** The part of the offer's `give` that pays for it. */
+  spent: Amount;
+  /** Whether the offer ends, and the rest of its `give` returns as change. It also ends if there is no rest. */
+  is_last?: boolean;
 }
 
 /** A share of a settlement that goes to a purse of the agent's choice. */
@@ -92,6 +118,8 @@ export interface Fee {
 export interface Agent<Data = void> {
   /** The offer stays open until it is settled, rejected, cancelled or expires. An error has it refunded. */
   handleOffer(offer: Offer, data: Data): void | Promise<void>;
+  /** Replaces `handleOffer` for an offer of a group; see `OfferGroups`. Without this method, such an offer is rejected. */
+  handleGroupOffer?(offer: Offer, data: Data): void | Promise<void>;
   /** The offer was refunded without this agent's decision. */
   handleOfferClosed?(offerId: bigint, reason: CloseReason, data: Data): void;
   /** Replaces `handleOfferClosed` if the data is no `Data`, as after an upgrade that has changed that type. */
@@ -115,6 +143,8 @@ export interface PolicyRequest {
   agent?: bigint;
   /** The id of the purse that a transfer credits. */
   destination?: bigint;
+  /** The end user for whom `account` acts, if the call came through that user's wallet. */
+  subject?: string;
 }
 
 /** An issuer's veto. `getSenderVat()` identifies the calling ledger. */
@@ -159,6 +189,11 @@ export interface OfferInfo {
   deadline_us?: bigint;
   account?: bigint;
   is_agent_suspended?: boolean;
+  subject?: string;
+  min_fill?: bigint;
+  /** The sum of the payouts of an offer with `min_fill`. Its `give` and `want` are what remains. */
+  received?: Amount;
+  group?: Group;
 }
 
 /** @positional */

@@ -19,6 +19,7 @@ export type HookName =
   | "exportState"
   | "handleTimer"
   | "handleOffer"
+  | "handleGroupOffer"
   | "handleOfferClosed"
   | "handleUnreadableOfferClosed"
   | "handleSettlementRefused";

@@ -181,3 +181,36 @@ test("fillOffer sells from a purse, or has the buyer refunded", async () => {
   assert.equal((await buy(60n)).outcome, "refunded");
   assert.deepEqual(await Promise.all([stock, proceeds, basket].map((purse) => purse.getBalance())), [2n, 50n, 8n]);
 });
+
+test("a standing offer is sold in parts", async () => {
+  const { probe, gold, silver } = await createMarket();
+  const [stock, proceeds, basket] = [await silver.withdraw(10n), await gold.withdraw(0n), await silver.withdraw(0n)];
+  const shop = await probe.createStandingShop(stock, proceeds);
+  const buy = (key: bigint, want: bigint) =>
+    gold.makeOffer(key, shop, basket, { give: 30n, want, timeout_us: 60_000_000n });
+  const receipts = await Promise.all([buy(1n, 4n), buy(2n, 7n), buy(3n, 6n)]);
+  const outcomes = receipts.map(({ outcome, amount, change }) => `${outcome} ${String(amount)} ${String(change)}`);
+  assert.deepEqual(outcomes, ["paid 4 18", "refunded 30 undefined", "paid 6 12"]);
+  assert.deepEqual([(await stock.waitForReceipt("sale")).amount, await basket.getBalance()], [30n, 10n]);
+});
+
+test("an agent gets the offers of a group only if it asks for them", async () => {
+  const { probe, gold, silver } = await createMarket();
+  const offerGroup = (agent: Reference, id: bigint, size: bigint) => {
+    const terms = { give: 5n, want: 5n, data: { fault: "none" }, group: { id, size }, timeout_us: 60_000_000n };
+    return Promise.all([gold.makeOffer(id, agent, silver, terms), silver.makeOffer(id, agent, gold, terms)]);
+  };
+  assert.match((await offerGroup(probe, 1n, 2n))[0].reason!, /does not accept groups/);
+  const agent = await probe.createGroupAgent();
+  assert.deepEqual(
+    (await offerGroup(agent, 2n, 2n)).map(({ outcome }) => outcome),
+    ["paid", "paid"],
+  );
+  const incompleteGroup = offerGroup(agent, 3n, 3n);
+  await probe.addAround(1000, "none");
+  await gold.cancelOffer(3n);
+  assert.deepEqual(
+    (await incompleteGroup).map(({ reason }) => reason),
+    ["cancelled", "rejected: another offer of its group has ended"],
+  );
+});

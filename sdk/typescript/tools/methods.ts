@@ -26,6 +26,7 @@ const HOOK_NAMES: string[] = [
   "exportState",
   "handleTimer",
   "handleOffer",
+  "handleGroupOffer",
   "handleOfferClosed",
   "handleUnreadableOfferClosed",
   "handleSettlementRefused",

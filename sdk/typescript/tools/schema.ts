@@ -44,7 +44,12 @@ const [POSITIONAL_FLAG, EXTENSIBLE_FLAG, URGENT_FLAG] = [1, 2, 4];
 /** Stops a generic type that expands for ever. */
 const MAX_TYPE_DEPTH = 200;
 /** In the order of `ADAPTERS` in runtime/agent.ts. */
-const AGENT_METHODS = ["handle_offer", "handle_offer_closed", "handle_settlement_refused"] as const;
+const AGENT_METHODS = [
+  "handle_offer",
+  "handle_offer_closed",
+  "handle_settlement_refused",
+  "handle_group_offer",
+] as const;
 
 export class SchemaWriter {
   private readonly words: number[];
@@ -282,8 +287,10 @@ export class SchemaWriter {
     const writeData = dataParameter
       ? writeKind(Kind.Fallible, () => this.writeParameter(dataParameter))
       : writeKind(Kind.Ignored);
+    const offerParameters = { escrow: writeKind(Kind.Reference, 0), offer: writeSdkType("Offer"), data: writeData };
     const parameters: Record<(typeof AGENT_METHODS)[number], Record<string, () => number>> = {
-      handle_offer: { escrow: writeKind(Kind.Reference, 0), offer: writeSdkType("Offer"), data: writeData },
+      handle_offer: offerParameters,
+      handle_group_offer: offerParameters,
       handle_offer_closed: { id: writeKind(Kind.Unsigned), reason: writeSdkType("CloseReason"), data: writeData },
       handle_settlement_refused: { id: writeSdkType("Items"), reason: writeKind(Kind.Text) },
     };

@@ -60,6 +60,12 @@ fn partitioned_currency_is_on_one_side_of_every_swap() {
 }
 
 #[test]
+fn swaps_settle_through_typescript_agents() {
+    let report = run_benchmark("swap --local-nodes 3 --scale 0.001 --rate 200 --duration-s 2 --typescript-agents 1");
+    assert!(report["settled_count"].as_u64() > Some(0), "{report}");
+}
+
+#[test]
 fn swaps_survive_every_action_and_target() {
     let directory = tempfile::tempdir().unwrap();
     // Only node 3 loses data, so the promises hold however slowly it recovers.

@@ -90,7 +90,7 @@ fn reject_unknown_method(name: &[u8], interface: Interface) -> ! {
 #[inline(never)]
 fn forward_call(input: &Input<'_>, target: Handle) -> JsResult<()> {
     // Only the vat to which an offer was made can decide it, and the target would not get the call from an escrow.
-    if input.method == b"handle_offer" && is_sent_by_escrow(input) {
+    if matches!(input.method, b"handle_offer" | b"handle_group_offer") && is_sent_by_escrow(input) {
         reject_call(Status::InvalidArgument, "a forwarder cannot be an agent");
     }
     let (reply, call_id) = (input.header.reply, 0);

@@ -412,7 +412,11 @@ impl<'a> Decoder<'a> {
     }
 
     fn read_absent(&mut self, value_type: Type) -> Result {
-        if matches!(value_type.get_kind(), Kind::Any) {
+        let first_kind = match value_type.get_kind() {
+            Kind::Union([[first], ..]) => Type(first.get()).get_kind(),
+            kind => kind,
+        };
+        if matches!(first_kind, Kind::Any | Kind::Undefined) {
             return Ok(Value::UNDEFINED);
         }
         let missing = |_| create_mismatch(value_type.get_kind(), "nothing");
@@ -468,7 +472,11 @@ impl<'a> Decoder<'a> {
                 }
                 None if self.is_lenient || layout.is_extensible() => self.cbor.skip()?,
                 None => {
-                    return Err(Mismatch(format!("unknown field {}; expected {}", quote_text(key), join_names(fields))));
+                    return Err(Mismatch(format!(
+                        "unknown field {}; expected {}",
+                        quote_text(key),
+                        join_names(fields)
+                    )));
                 }
             }
         }

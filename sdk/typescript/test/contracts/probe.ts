@@ -176,6 +176,31 @@ export default class Probe {
     return exportObject({ handleOffer: (offer: Offer) => sdk.fillOffer(offer, stock, proceeds, price) });
   }
 
+  async createStandingShop(stock: Purse, proceeds: Purse): Promise<Reference> {
+    const standing = await sdk.openStandingOffer("sale", stock, proceeds, {
+      give: 10n,
+      want: 20n,
+      timeout_us: 60_000_000n,
+    });
+    return exportObject({
+      handleOffer: (offer: Offer) => sdk.fillFromStandingOffer(offer, standing, 3n * sdk.countAmount(offer.want)),
+    });
+  }
+
+  /** Returns an agent that gives each offer of a group what the next one gives. */
+  createGroupAgent(): Reference {
+    const groups = new sdk.OfferGroups();
+    return exportObject({
+      handleOffer: () => ensure(false, "only groups"),
+      handleGroupOffer(offer: Offer): void {
+        const offers = groups.addOffer(offer);
+        const allocate = ({ id }: Offer, index: number) => ({ offer_id: id, payout: offers!.at(index - 1)!.give });
+        if (offers) sdk.proposeSettlement(offers.map(allocate));
+      },
+      handleOfferClosed: (offerId: bigint) => groups.rejectGroup(offerId),
+    });
+  }
+
   async handleOffer(offer: Offer, { fault, delay_ms }: { fault: Fault; delay_ms?: number }): Promise<void> {
     if (delay_ms) await sleep(delay_ms);
     causeFault(fault);

@@ -62,7 +62,16 @@ pub fn check_balances(calls: &[Call<'_>], report: &mut Report) {
 fn check_released_holds(calls: &[Call<'_>], report: &mut Report) {
     let offers = calls.iter().filter(|call| matches!(call.operation, Operation::Offer(_)));
     let last_receipt_line = offers.map(|call| call.response_line).max().unwrap_or(0);
-    for call in calls.iter().filter(|call| call.request_line > last_receipt_line) {
+    // A report is of any moment after its audit's first call, which may precede the last receipt.
+    let get_run = |call: &Call<'_>| match call.operation {
+        Operation::Audit { ledger } => Some((*ledger, call.get_result()?["run"].as_u64()?)),
+        _ => None,
+    };
+    let is_unfinished = |call: &&Call<'_>| call.get_result().is_some_and(|result| result["report"].is_null());
+    let (later_calls, earlier_calls): (Vec<_>, Vec<_>) =
+        calls.iter().partition(|call| call.request_line > last_receipt_line);
+    let earlier_runs = BTreeSet::from_iter(earlier_calls.into_iter().filter(is_unfinished).filter_map(get_run));
+    for call in later_calls.into_iter().filter(|call| get_run(call).is_none_or(|run| !earlier_runs.contains(&run))) {
         if call.get_result().is_some_and(|result| result["report"]["hold_total"].as_u64() > Some(0)) {
             report.add_violation(Guarantee::Atomicity, call, "units are held after the last receipt");
         }
