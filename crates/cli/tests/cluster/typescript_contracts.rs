@@ -9,7 +9,7 @@ use kenvat_client::objects::{Code, SpawnOptions};
 use kenvat_client::retry_while_overloaded;
 use serde_json::json;
 
-use crate::fixture::{Fixture, RunCommand, build_command, call_method, create_account};
+use crate::fixture::{Fixture, RunCommand, build_command, call_method, create_account, create_operator};
 
 const MANUAL: &str = include_str!("../../../../docs/typescript-contracts.md");
 
@@ -84,11 +84,9 @@ async fn measure_memory_of_30_000_distinct_contracts() -> Result<()> {
     try_join_all((0..100).map(deploy_contracts)).await?;
     println!("modules of {} bytes, deployed in {:?}", module.len(), start.elapsed());
     println!("the three nodes grew by {} bytes", sum_resident_bytes(&fixture)? - initial_bytes);
-    let status = fixture.build_admin_command("status").get_json()?;
-    let sum_metric = |name: &str| {
-        let shards = status["shards"].as_array().into_iter().flatten();
-        shards.filter_map(|shard| shard["metrics"][name].as_u64()).sum::<u64>()
-    };
+    let (_, _, workers) = create_operator(&fixture)?.get_cluster_status().await?;
+    let shards = Vec::from_iter(workers.iter().flat_map(|worker| &worker.shards));
+    let sum_metric = |name: &str| shards.iter().filter_map(|shard| shard.metrics.get(name)).sum::<u64>();
     println!("{} resident vats have {} bytes", sum_metric("resident_vats"), sum_metric("resident_vat_bytes"));
     Ok(())
 }

@@ -207,6 +207,10 @@ fn create_history(replacements: &[(&str, Response)]) -> Vec<Line> {
     for (label, response) in replacements {
         script[find_call_id(label)].2 = response.clone();
     }
+    convert_script(script)
+}
+
+fn convert_script(script: Script) -> Vec<Line> {
     let entries = script.into_iter().enumerate().flat_map(|(call_id, (_, operation, response))| {
         [Entry::Request(call_id, operation, Some(VAT)), Entry::Response(call_id, response)]
     });
@@ -351,6 +355,21 @@ fn detects_incorrect_receipts() {
     assert_detected("rejected ask", create_refund(json!([7]), "cancelled"), Guarantee::Atomicity, "refund's reason");
     assert_detected("rejected ask", create_refund(json!([7]), "expired"), Guarantee::Atomicity, "refund's reason");
     assert_detected("vetoed bid", create_payout(json!([7])), Guarantee::Atomicity, "the policy vetoes");
+}
+
+#[test]
+fn accepts_holds_only_in_an_audit_that_began_before_the_last_receipt() {
+    let create_history_with_run = |run: u64| {
+        let report = json!({"run": run, "report": {"purse_total": 90, "hold_total": 10, "hold_count": 1}});
+        let mut script = create_script();
+        script[find_call_id("final audit")].2 = create_result(report);
+        let first_call = ("first call", Operation::Audit { ledger: MONEY }, create_result(json!({"run": 1})));
+        script.insert(0, first_call);
+        convert_script(script)
+    };
+    let report = check_history(&create_history_with_run(1));
+    assert!(report.violations.is_empty(), "{report}");
+    assert_violation(&create_history_with_run(2), Guarantee::Atomicity, "held after the last receipt");
 }
 
 #[test]
