@@ -143,3 +143,37 @@ async fn shards_that_wait_for_an_operator_raise_an_alarm_and_leave_the_other_nod
     build_command(cluster.directory(), &command).assert_prints("is fenced");
     wait_until(async || Ok(!has_alarm()?)).await
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn operator_resumes_the_shards_of_a_node_that_returns_later() -> Result<()> {
+    let fixture = Fixture::start(3).await?;
+    let (cluster, counter, node) =
+        (&fixture.cluster, fixture.spawn_vat(COUNTER, None).await?, get_node_id(&fixture, 2));
+    assert_eq!(call_method(&counter, "add", json!([1])).await?, 1);
+    let command = format!("cluster resume-without {node} --yes --join-token-file");
+    let resume = || fixture.build_admin_command(&format!("{command} credentials/join-token"));
+    resume().assert_fails_with("is running");
+    (0..3).try_for_each(|node_index| cluster.kill_node(node_index))?;
+    (0..2).try_for_each(|node_index| cluster.restart_node(node_index))?;
+    fixture.wait_for_status_text(&command).await?;
+    resume().assert_prints("have resumed without node");
+    assert_eq!(call_method(&counter, "add", json!([1])).await?, 2);
+    cluster.restart_node(2)?;
+    fixture.wait_until_healthy()?;
+    cluster.kill_node(0)?;
+    assert_eq!(call_method(&counter, "add", json!([1])).await?, 3);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn five_nodes_resume_without_an_operator_after_a_clean_stop_from_which_one_does_not_return() -> Result<()> {
+    let fixture = Fixture::start(5).await?;
+    let (cluster, counter) = (&fixture.cluster, fixture.spawn_vat(COUNTER, None).await?);
+    assert_eq!(call_method(&counter, "add", json!([1])).await?, 1);
+    let absent_index = fixture.wait_until_healthy()?[counter.vat().shard().0 as usize].leader;
+    cluster.stop_nodes(0..5)?;
+    (0..5).filter(|&index| index != absent_index).try_for_each(|index| cluster.restart_node(index))?;
+    assert_eq!(call_method(&counter, "add", json!([1])).await?, 2);
+    cluster.restart_node(absent_index)?;
+    fixture.wait_until_healthy().map(drop)
+}

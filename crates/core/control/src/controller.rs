@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use kenvat_protocol::cluster::{ClusterMap, ClusterSettings, NodeRecord, NodeState};
+use kenvat_protocol::cluster::{ClusterMap, ClusterSettings, NodeRecord, NodeState, ResumeRequest};
 use kenvat_protocol::leadership::LeaderExclusion;
 use kenvat_protocol::map_lineage::MapPosition;
 use kenvat_protocol::operator::ControlRequest;
@@ -65,6 +65,7 @@ pub struct WorkerReport {
     pub led_shards: Vec<LeaderReport>,
     /// Nodes that an operator declared lost and that the map does not show as removed yet.
     pub lost_nodes: Vec<NodeId>,
+    pub resume_request: Option<ResumeRequest>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -271,6 +272,11 @@ impl Controller {
         };
         self.disks.handle_report(worker, &report.disk_space, now);
         self.remove_lost_nodes(&report.lost_nodes);
+        if let Some(request) = report.resume_request
+            && let Some(node) = self.map.nodes.iter_mut().find(|node| node.id == worker.node())
+        {
+            node.resume_permit.handle_request(report.incarnation, request);
+        }
         // The placements of another history have the same versions.
         let is_same_history = self.map.lineage.agrees_with(report.map_position);
         for led_shard in report.led_shards.iter().filter(|_| is_same_history) {

@@ -75,11 +75,55 @@ pub struct NodeRecord {
     /// Until this cluster time, in microseconds since the Unix epoch, the node leads nothing and its silence starts no
     /// rebuild. The control group clears it then.
     pub maintenance_end_us: Option<u64>,
+    pub resume_permit: ResumePermit,
+}
+
+/// Why a process wants its replicas to finish their rejoins without an absent peer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum ResumeRequest {
+    /// Their logs are as the process with `epoch` has left them for good.
+    CleanStop { epoch: u64 },
+    /// The operator has vouched for the disk.
+    Operator,
+}
+
+/// The last process of a node that may have rejoined without a peer. That peer has not met it, so only this record shows
+/// that a disk from an earlier stop is outdated.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ResumePermit {
+    process_epoch: u64,
+    clean_stop_epoch: Option<u64>,
+}
+
+impl ResumePermit {
+    pub fn handle_request(&mut self, process_epoch: u64, request: ResumeRequest) {
+        let clean_stop_epoch = match request {
+            ResumeRequest::CleanStop { epoch } => Some(epoch),
+            ResumeRequest::Operator => None,
+        };
+        if process_epoch > self.process_epoch && clean_stop_epoch.is_none_or(|epoch| epoch >= self.process_epoch) {
+            *self = Self { process_epoch, clean_stop_epoch };
+        }
+    }
+
+    pub fn covers(self, process_epoch: u64, request: ResumeRequest) -> bool {
+        match request {
+            ResumeRequest::CleanStop { epoch } => self == Self { process_epoch, clean_stop_epoch: Some(epoch) },
+            ResumeRequest::Operator => self.process_epoch >= process_epoch,
+        }
+    }
 }
 
 impl NodeRecord {
     pub fn new(id: NodeId, descriptor: NodeDescriptor) -> Self {
-        Self { id, descriptor, state: NodeState::Active, is_cordoned: false, maintenance_end_us: None }
+        Self {
+            id,
+            descriptor,
+            state: NodeState::Active,
+            is_cordoned: false,
+            maintenance_end_us: None,
+            resume_permit: ResumePermit::default(),
+        }
     }
 
     pub fn workers(&self) -> impl Iterator<Item = WorkerId> + use<> {

@@ -23,6 +23,9 @@ pub enum OperatorRequest {
     /// Makes `worker` fence `node` for good and stop waiting for it. It is sent with the join token, because a worker
     /// that cannot reach the control group does not know whether the administrator token was replaced.
     DeclareLost { worker: WorkerId, node: NodeId },
+    /// Makes `worker`, if its process is still `incarnation`, trust its disk and finish its rejoins without `absent_nodes`.
+    /// It is sent with the join token, like `DeclareLost`.
+    VouchForDisk { worker: WorkerId, incarnation: u64, absent_nodes: Vec<NodeId> },
     /// Makes `worker`, if it leads `shard`, move that shard's time back to the cluster's.
     ResetTime { worker: WorkerId, shard: ShardId, generation: u32 },
     /// Is answered by `worker`, for its replica of `shard`.
@@ -57,7 +60,9 @@ impl OperatorRequest {
             Self::GetWorkerStatus { worker } | Self::DeclareLost { worker, .. } | Self::Payouts { worker, .. } => {
                 Some(worker)
             }
-            Self::ResetTime { worker, .. } | Self::Backup { worker, .. } => Some(worker),
+            Self::ResetTime { worker, .. } | Self::VouchForDisk { worker, .. } | Self::Backup { worker, .. } => {
+                Some(worker)
+            }
             Self::GetClusterMap | Self::Control(_) | Self::ConfirmJoin { .. } | Self::QueryShard { .. } => None,
         }
     }

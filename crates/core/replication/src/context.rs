@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 
+use kenvat_protocol::cluster::ResumePermit;
 use kenvat_protocol::replica_storage::ReplicaStorage;
 use kenvat_protocol::status::{Metric, Metrics};
 use kenvat_protocol::topology::Topology;
@@ -26,6 +27,8 @@ pub struct WorkerState {
     pub peers: Peers,
     pub topology: Topology,
     pub fencing: Fencing,
+    /// That of this node in the cluster map.
+    pub resume_permit: ResumePermit,
     pub disk: DiskMonitor,
     pub budget: CatchUpBudget,
     pub random: ChaCha8Rng,
@@ -50,6 +53,7 @@ impl WorkerState {
             peers: Peers::new(options.election_timeout),
             topology: Topology::default(),
             fencing: Fencing::new(id, incarnation, record),
+            resume_permit: ResumePermit::default(),
             disk: DiskMonitor::default(),
             budget: CatchUpBudget::new(options.catch_up_bytes_per_s),
             random,

@@ -21,6 +21,7 @@ mod rejoin;
 pub mod rejoin_rule;
 mod replica;
 mod replicator;
+pub mod resume_rule;
 mod snapshot;
 mod source;
 mod summary;

@@ -3,22 +3,23 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use kenvat_protocol::WorkerId;
-use kenvat_protocol::cluster::Placement;
+use kenvat_protocol::cluster::{Placement, ResumeRequest};
 use kenvat_protocol::defect::{Defect, is_injected};
 use kenvat_protocol::eras::ERA_TERM_COUNT;
 use kenvat_protocol::replica_storage::{LogEntry, LogPosition};
 use kenvat_protocol::state::StateError;
+use kenvat_protocol::{NodeId, ShardId, WorkerId};
 use rand::Rng;
 
 use crate::context::{Context, WorkerState};
-use crate::fencing::EpochList;
+use crate::fencing::{Epoch, EpochList};
 use crate::forks::Forks;
 use crate::lineage::{Comparison, Evidence};
 use crate::log::{MEMBERSHIP_KIND, ReplicaLog, encode_membership};
 use crate::membership::{MIN_VOTER_COUNT, Membership, WorkerList};
 use crate::message::{EntryChecksum, Fetch, GroupMessage, LogSegment};
 use crate::rejoin_rule::{RejoinStep, Report, decide_rejoin_step};
+use crate::resume_rule::{Attestation, decide_resume_step};
 
 /// The time without a response after which a fetch is repeated, and the peers are queried again.
 const FETCH_TIMEOUT: Duration = Duration::from_millis(300);
@@ -27,6 +28,8 @@ const DISK_WAIT_LOG_DELAY: Duration = Duration::from_secs(1);
 /// How long a rejoin with only one other elector waits for the first message of a further member, and for its report.
 const WITNESS_CONTACT_TIMEOUT: Duration = Duration::from_millis(300);
 const WITNESS_REPORT_TIMEOUT: Duration = Duration::from_secs(2);
+/// After a clean stop, a rejoin waits this long for all its peers, which usually start together.
+const RESUME_DELAY: Duration = Duration::from_secs(2);
 
 pub struct Rejoin {
     nonce: u64,
@@ -48,6 +51,11 @@ pub struct Rejoin {
     /// The time since the rule first allowed the rejoin to finish.
     witness_wait_duration: Option<Duration>,
     copy: Option<LogCopy>,
+    elapsed_duration: Duration,
+    /// The process whose clean stop has left the log. Only the first rejoin after a start has one.
+    pub clean_stop_epoch: Option<Epoch>,
+    /// The nodes without which the operator has vouched for the disk, as it is during this rejoin.
+    pub absent_nodes: BTreeSet<NodeId>,
     /// The sender of the last append since the last request for a snapshot, and its term.
     pub leader: Option<(WorkerId, u64)>,
 }
@@ -71,6 +79,7 @@ fn create_report(log: &ReplicaLog, placement: &Placement, context: &Context) -> 
         epochs: fencing.list_epochs(placement.members().chain(log.membership().members()).chain([context.worker.id])),
         disk: (!storage.may_have_kept_entries(context.shard)).then(|| storage.get_disk_id()),
         first_disks: electors.into_iter().filter_map(|peer| Some((peer, storage.get_first_disk(peer)?))).collect(),
+        previous_epoch: None,
         is_unsynced: !fencing.is_durable(),
         evidence: log.get_evidence(context),
         comparison: Comparison::Consistent,
@@ -110,6 +119,9 @@ impl Rejoin {
             has_unverified_end: false,
             witness_wait_duration: None,
             copy: None,
+            elapsed_duration: Duration::ZERO,
+            clean_stop_epoch: None,
+            absent_nodes: BTreeSet::new(),
             leader: None,
         }
     }
@@ -210,6 +222,7 @@ impl Rejoin {
 
     pub fn handle_tick(&mut self, log: &ReplicaLog, context: &mut Context) {
         let tick_interval = context.worker.options.tick_interval;
+        self.elapsed_duration += tick_interval;
         self.requeried_peers.clear();
         self.witness_wait_duration = self.witness_wait_duration.map(|duration| duration + tick_interval);
         self.disk_wait_duration = if self.empty_replicas.is_empty() {
@@ -347,6 +360,7 @@ impl Rejoin {
         loop {
             let is_lost = |peer| context.worker.peers.is_lost(peer);
             let step = decide_rejoin_step(context.worker.id, &own_report, &self.reports, placement, is_lost);
+            let step = self.try_resuming(&own_report, placement, context).unwrap_or(step);
             let forked_peer = match step {
                 RejoinStep::Forked(peer) => Some(peer),
                 // The copied log may contradict a report that the initial one did not.
@@ -359,6 +373,37 @@ impl Rejoin {
             };
             forks.report_fork(peer, report.last, log, context);
         }
+    }
+
+    /// Returns why this rejoin may do without a peer.
+    pub fn get_resume_request(&self) -> Option<ResumeRequest> {
+        if !self.absent_nodes.is_empty() {
+            return Some(ResumeRequest::Operator);
+        }
+        let epoch = self.clean_stop_epoch.filter(|_| self.elapsed_duration >= RESUME_DELAY)?;
+        Some(ResumeRequest::CleanStop { epoch: epoch.0 })
+    }
+
+    fn try_resuming(&self, own_report: &Report, placement: &Placement, context: &Context) -> Option<RejoinStep> {
+        let (request, worker) = (self.get_resume_request()?, &*context.worker);
+        // The control group cannot record its own resumption, so it never relies on that record.
+        let is_control_group = context.shard == ShardId::CONTROL;
+        let is_recorded = !is_control_group && worker.resume_permit.covers(worker.fencing.own_epoch().0, request);
+        let is_absent = |peer: WorkerId| self.absent_nodes.contains(&peer.node());
+        let attestation = match request {
+            ResumeRequest::Operator => {
+                (is_recorded || is_control_group).then_some(Attestation::Operator { is_absent: &is_absent })?
+            }
+            ResumeRequest::CleanStop { epoch } => Attestation::CleanStop { epoch: Epoch(epoch), is_recorded },
+        };
+        decide_resume_step(
+            worker.id,
+            own_report,
+            &self.reports,
+            placement,
+            |peer| worker.peers.is_lost(peer),
+            attestation,
+        )
     }
 
     fn find_contradicted_peer(&self, log: &ReplicaLog, context: &mut Context) -> Result<Option<WorkerId>, StateError> {

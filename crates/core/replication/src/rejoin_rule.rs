@@ -27,6 +27,8 @@ pub struct Report {
     pub first_disks: Vec<(WorkerId, DiskId)>,
     /// The highest epochs that the reporter knows of the group's members, itself included.
     pub epochs: EpochList,
+    /// The highest epoch of the recipient that the reporter knew before the current process, if it cannot have forgotten one.
+    pub previous_epoch: Option<Epoch>,
     /// The reporter's disk has stalled, so a crash would make it forget the fence.
     pub is_unsynced: bool,
     pub evidence: Evidence,

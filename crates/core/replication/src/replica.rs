@@ -1,12 +1,13 @@
 //! One worker's replica of one shard. It rejoins, then takes part in Raft, and in both phases serves its peers.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use kenvat_protocol::cluster::Placement;
+use kenvat_protocol::cluster::{Placement, ResumeRequest};
+use kenvat_protocol::replica_storage::WriteSequence;
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::status::{ReplicaRole, ReplicaStatus};
-use kenvat_protocol::{ShardId, Timestamp, WorkerId};
+use kenvat_protocol::{NodeId, ShardId, Timestamp, WorkerId};
 
 use crate::Event;
 use crate::consensus::StateRole;
@@ -75,8 +76,26 @@ impl Replica {
         self.log.raise_term(context);
         if let Phase::Rejoining(rejoin) = &mut self.phase {
             rejoin.set_initial_log(&self.log, context);
+            rejoin.clean_stop_epoch = self.log.take_clean_stop();
         }
         Ok(())
+    }
+
+    /// A replica that has not rejoined knows nothing about its disk, so it records nothing.
+    pub fn save_clean_stop(&mut self, context: &mut Context) -> Option<WriteSequence> {
+        (!self.is_rejoining() && !self.is_installing()).then(|| self.log.save_clean_stop(context))
+    }
+
+    pub fn vouch_for_disk(&mut self, absent_nodes: &BTreeSet<NodeId>) {
+        if let Phase::Rejoining(rejoin) = &mut self.phase {
+            rejoin.absent_nodes.extend(absent_nodes);
+        }
+    }
+
+    /// Returns what the control group must record so that this replica can stop waiting.
+    pub fn get_resume_request(&self) -> Option<ResumeRequest> {
+        let Phase::Rejoining(rejoin) = &self.phase else { return None };
+        rejoin.get_resume_request().filter(|_| !rejoin.awaited_peers.is_empty())
     }
 
     /// Erases the stored replica, and rejoins as a new, empty incarnation.
@@ -454,9 +473,14 @@ impl Replica {
         }
         // A peer never acknowledges its own demotion before that is committed, so its rejoin need not copy it.
         let hides_demotion = !self.is_rejoining();
+        // A crash may have lost an epoch for which a stalled disk had already reported.
+        let knows_all_epochs = !matches!(&self.phase, Phase::Rejoining(rejoin) if rejoin.clean_stop_epoch.is_none());
         while let Some((peer, (nonce, evidence))) = self.pending_queries.pop_first() {
-            let report = answer_query(peer, nonce, &evidence, hides_demotion, &self.log, &self.placement, context)?;
-            context.send_message(peer, report);
+            let mut answer = answer_query(peer, nonce, &evidence, hides_demotion, &self.log, &self.placement, context)?;
+            if let GroupMessage::Report { report, .. } = &mut answer {
+                report.previous_epoch = context.worker.fencing.get_previous_epoch(peer).filter(|_| knows_all_epochs);
+            }
+            context.send_message(peer, answer);
         }
         Ok(())
     }

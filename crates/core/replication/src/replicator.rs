@@ -5,7 +5,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use kenvat_protocol::cluster::Placement;
+use kenvat_protocol::cluster::{Placement, ResumePermit, ResumeRequest};
 use kenvat_protocol::replica_storage::{ReplicaStorage, WriteSequence};
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::status::{Metric, Metrics, ReplicaStatus};
@@ -34,6 +34,7 @@ pub struct Replicator {
     has_started: bool,
     is_shutting_down: bool,
     is_node_degraded: bool,
+    has_stopped: bool,
     has_new_lost_node: bool,
     header_buffer: Vec<u8>,
 }
@@ -76,6 +77,7 @@ impl Replicator {
             has_started: false,
             is_shutting_down: false,
             is_node_degraded: false,
+            has_stopped: false,
             has_new_lost_node: false,
             header_buffer: Vec::new(),
         }
@@ -187,7 +189,7 @@ impl Replicator {
     }
 
     pub fn handle_message(&mut self, from: WorkerId, message: Bytes, now: Timestamp, storage: &mut dyn ReplicaStorage) {
-        if from == self.worker.id || self.worker.peers.is_lost(from) {
+        if from == self.worker.id || self.worker.peers.is_lost(from) || self.has_stopped {
             return;
         }
         match Message::decode(&message) {
@@ -243,6 +245,9 @@ impl Replicator {
 
     pub fn next_deadline(&self) -> Timestamp {
         let peers = &self.worker.peers;
+        if self.has_stopped {
+            return Timestamp::MAX;
+        }
         if !self.ready_shards.order.is_empty() || peers.is_stale || peers.has_changed || peers.is_heartbeat_due {
             return Timestamp::ZERO;
         }
@@ -275,6 +280,9 @@ impl Replicator {
 
     /// Runs timers, appends proposals, applies committed entries and sends messages.
     pub fn advance(&mut self, now: Timestamp, storage: &mut dyn ReplicaStorage, transport: &mut dyn Transport) {
+        if self.has_stopped {
+            return;
+        }
         let durable = storage.get_durable_sequence();
         while let Some(shard) = self.worker.disk.poll_durable_shard(durable) {
             self.ready_shards.push(shard);
@@ -359,6 +367,36 @@ impl Replicator {
     /// Returns whether every group that can continue without this worker has another leader.
     pub fn is_shutdown_complete(&self) -> bool {
         self.is_shutting_down && self.replicas.values().all(|replica| replica.can_shut_down(&self.worker))
+    }
+
+    /// Ends all activity for good, and records that in each log. Returns the last write.
+    pub fn stop(&mut self, now: Timestamp, storage: &mut dyn ReplicaStorage) -> WriteSequence {
+        self.has_stopped = true;
+        let worker = &mut self.worker;
+        // The record implies that the peers' epochs are stored.
+        if worker.fencing.is_fenced() || worker.fencing.is_record_changed() {
+            return WriteSequence::default();
+        }
+        let writes = self
+            .replicas
+            .iter_mut()
+            .filter_map(|(&shard, replica)| replica.save_clean_stop(&mut Context { shard, now, storage, worker }));
+        writes.max().unwrap_or_default()
+    }
+
+    /// Lets the rejoins in progress finish without `absent_nodes`. The operator has asserted that this disk is current.
+    pub fn vouch_for_disk(&mut self, absent_nodes: &BTreeSet<NodeId>) {
+        self.replicas.values_mut().for_each(|replica| replica.vouch_for_disk(absent_nodes));
+    }
+
+    /// Returns what the control group must record in this node's [`ResumePermit`] so that replicas can stop waiting.
+    pub fn get_resume_request(&self) -> Option<ResumeRequest> {
+        let replicas = self.replicas.iter().filter(|(shard, _)| **shard != ShardId::CONTROL);
+        replicas.filter_map(|(_, replica)| replica.get_resume_request()).max()
+    }
+
+    pub fn set_resume_permit(&mut self, permit: ResumePermit) {
+        self.worker.resume_permit = permit;
     }
 
     pub fn get_status(&self) -> Vec<ReplicaStatus> {

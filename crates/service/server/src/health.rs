@@ -326,7 +326,12 @@ fn explain_shards(condition: Condition, cause: &ShardCause, shards: &[ShardId]) 
         ),
         ShardCause::RejoinBlocked(nodes) => (
             format!("a restarted replica cannot rule out that only node {} has the newest turns", format_ids(nodes)),
-            format_awaited_node_remedy(nodes),
+            format!(
+                "{}; if it will return later, and no running node's disk was rolled back, run \
+                 `kenvat cluster resume-without {} --yes --join-token-file FILE`",
+                format_awaited_node_remedy(nodes),
+                Vec::from_iter(nodes.iter().map(NodeId::to_string)).join(",")
+            ),
         ),
         ShardCause::RequiredVoterUnreachable(nodes) => (
             format!("the unreachable node {} is one of only two voters, and a commit needs both", format_ids(nodes)),

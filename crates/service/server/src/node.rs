@@ -41,6 +41,8 @@ use crate::{Address, Faults, JoinToken, NodeConfig, TlsMaterial, superseded};
 
 /// Lets 1,000 nodes join at once. The kernel caps it at `net.core.somaxconn`.
 const LISTEN_BACKLOG: i32 = 4096;
+const CLEAN_STOP_TIMEOUT: Duration = Duration::from_secs(2);
+const CLEAN_STOP_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 /// A running node. Its threads end only with the process, which must exit after [`Node::wait_for_exit`].
 pub struct Node {
@@ -201,9 +203,28 @@ impl Node {
                 }
             }
         }
+        if running_worker_count == 0 {
+            self.record_clean_stop();
+        }
         stop_recording(self.config.get_data_directory()?);
         info!("node stopped");
         Ok(())
+    }
+
+    /// The next start can then resume a shard although one of its other replicas stays away.
+    fn record_clean_stop(&self) {
+        let (start, (sender, replies)) = (Instant::now(), mpsc::channel());
+        while let Some(timeout) = CLEAN_STOP_TIMEOUT.checked_sub(start.elapsed()) {
+            for (mailbox, sender) in iter::zip(&*self.handle.mailboxes, iter::repeat(sender.clone())) {
+                mailbox.send(Input::Call(Box::new(move |worker| _ = sender.send(worker.record_clean_stop()))));
+            }
+            let results = iter::from_fn(|| replies.recv_timeout(timeout).ok()).take(self.handle.mailboxes.len());
+            if results.filter(|&is_durable| is_durable).count() == self.handle.mailboxes.len() {
+                return;
+            }
+            std::thread::sleep(CLEAN_STOP_POLL_INTERVAL);
+        }
+        warn!("the disk has not recorded the clean stop in time");
     }
 
     /// A worker that loses its log starts from the saved map, and so knows which shards must not form again. The saver

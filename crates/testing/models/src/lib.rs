@@ -6,3 +6,4 @@ pub mod escrow_fills;
 pub mod escrow_groups;
 pub mod forks;
 pub mod rejoin;
+pub mod resume;

@@ -1,7 +1,7 @@
 //! `kenvat cluster declare-lost`.
 
 use std::collections::BTreeSet;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
@@ -36,7 +36,7 @@ pub struct Arguments {
 
 /// Tells every other worker directly, because the control group may itself be waiting for the nodes. Returns their ids.
 pub async fn declare_lost(arguments: &Arguments) -> Result<Vec<NodeId>> {
-    let (operator, map) = connect_with_join_token(arguments).await?;
+    let (operator, map) = connect_with_join_token(&arguments.connection, &arguments.join_token_file).await?;
     let nodes = select_lost_nodes(&operator, &map, &arguments.selection).await?;
     let mut workers =
         Vec::from_iter(map.members().filter(|other| !nodes.contains(&other.id)).flat_map(NodeRecord::workers));
@@ -80,8 +80,10 @@ async fn select_lost_nodes(operator: &Operator, map: &ClusterMap, selection: &No
 }
 
 /// A profile only supplies the addresses, so `--cluster` can replace it.
-async fn connect_with_join_token(arguments: &Arguments) -> Result<(Operator, ClusterMap)> {
-    let (connection, path) = (&arguments.connection, &arguments.join_token_file);
+pub(super) async fn connect_with_join_token(
+    connection: &ConnectionArguments,
+    path: &Path,
+) -> Result<(Operator, ClusterMap)> {
     let join_token = read_join_token(path)?;
     let addresses = match &connection.cluster[..] {
         [] => extend_profile(Profile::load(&connection.find_profile_path(Authority::Administrator)?)?).addresses,

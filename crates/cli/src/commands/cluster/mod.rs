@@ -7,6 +7,7 @@ mod lost_node;
 mod node_selection;
 mod orphaned_payouts;
 pub(super) mod reconciliation;
+mod resume;
 mod time;
 mod tokens;
 
@@ -52,6 +53,8 @@ pub enum Command {
     LeaderZones(leadership::LeaderZoneArguments),
     /// Fence unreachable nodes or a whole zone for good, so that shards stop waiting for them
     DeclareLost(lost_node::Arguments),
+    /// Vouch for the running nodes' disks, so that shards stop waiting for nodes that may return later
+    ResumeWithout(resume::Arguments),
     /// Add shards, for example after adding machines
     AddShards {
         /// The number of shards that the cluster should have in all
@@ -112,6 +115,7 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
         Command::DeclareLost(arguments) => {
             return print_node_state(&lost_node::declare_lost(arguments).await?, "fenced", output);
         }
+        Command::ResumeWithout(arguments) => return resume::resume_shards(arguments, output).await,
         Command::Cordon(arguments) => return leadership::set_cordoned(arguments, true, output).await,
         Command::Uncordon(arguments) => return leadership::set_cordoned(arguments, false, output).await,
         Command::Maintenance(arguments) => return leadership::set_maintenance(arguments, output).await,

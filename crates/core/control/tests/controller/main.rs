@@ -143,6 +143,7 @@ impl TestCluster {
             }
             for (worker, led_shards) in reports {
                 let report = WorkerReport {
+                    resume_request: None,
                     incarnation: worker.0.into(),
                     map_position: self.map.position(),
                     disk: (!self.starting_nodes.contains(&worker.node())).then(Default::default),

@@ -15,8 +15,8 @@ use super::peer::Peer;
 const SCHEDULING_SAMPLE_COUNT: usize = 5;
 /// In a starved sample, the node waits for half of the time, and for this share of the time in which it could run.
 const MIN_STARVATION_PERCENT: u8 = 75;
-/// Below this share, a peer has enough CPU time.
-const MAX_HEALTHY_STARVATION_PERCENT: u8 = 50;
+/// For each unit of CPU time, it waits this many times as long as most of its peers.
+const MIN_PEER_WAIT_FACTOR: u32 = 3;
 /// The share of an idle node refers to this part of the period, because its few wake-ups say little.
 const MIN_DEMAND_DIVISOR: u32 = 10;
 /// How long an exclusion outlasts its symptom. A node may have none only because it leads nothing, so each relapse doubles this.
@@ -51,8 +51,9 @@ impl Diagnosis {
     }
 
     pub fn get_starvation_percent(&self) -> u8 {
-        let sum: usize = self.scheduling_samples.iter().map(|sample| usize::from(sample.starvation_percent)).sum();
-        (sum / self.scheduling_samples.len().max(1)) as u8
+        let mut percents = Vec::from_iter(self.scheduling_samples.iter().map(|sample| sample.starvation_percent));
+        percents.sort_unstable();
+        percents.get(percents.len() / 2).copied().unwrap_or(0)
     }
 
     /// Returns whether the exclusion has changed.
@@ -77,8 +78,10 @@ impl Diagnosis {
         let witnesses = Vec::from_iter(peers.filter_map(|peer| Some((*peer, peer.last_heartbeat()?))));
         let is_majority = |count: usize| count > witnesses.len() / 2;
         let starved_count = self.scheduling_samples.iter().filter(|sample| sample.is_starved).count();
+        let get_wait_ratio = |percent: u8| f64::from(percent) / f64::from(100 - percent.min(99));
+        let max_peer_ratio = get_wait_ratio(self.get_starvation_percent()) / f64::from(MIN_PEER_WAIT_FACTOR);
         let unstarved_peers =
-            witnesses.iter().filter(|(_, peer)| peer.starvation_percent < MAX_HEALTHY_STARVATION_PERCENT);
+            witnesses.iter().filter(|(_, peer)| get_wait_ratio(peer.starvation_percent) < max_peer_ratio);
         let has_own_fault = |has_fault: fn(&Peer) -> bool| {
             is_majority(witnesses.iter().filter(|(link, peer)| has_fault(link) && peer.has_other_healthy_link).count())
         };

@@ -12,18 +12,9 @@ const fn milliseconds(count: u64) -> Duration {
 
 /// Node `index + 1` leads a shard whose followers are on the next two nodes.
 fn create_map(node_count: u32) -> ClusterMap {
-    let create_node = |index| NodeRecord {
-        id: NodeId(index + 1),
-        descriptor: NodeDescriptor {
-            address: String::new(),
-            machine: String::new(),
-            zone: String::new(),
-            worker_count: 1,
-        },
-        state: NodeState::Active,
-        is_cordoned: false,
-        maintenance_end_us: Default::default(),
-    };
+    let descriptor =
+        NodeDescriptor { address: String::new(), machine: String::new(), zone: String::new(), worker_count: 1 };
+    let create_node = |index| NodeRecord::new(NodeId(index + 1), descriptor.clone());
     let create_placement = |first| Placement {
         replicas: (first..first + 3).map(|index| WorkerId::new(NodeId(index % node_count + 1), 0)).collect(),
         ..Placement::default()
@@ -242,6 +233,14 @@ fn excludes_no_node_for_what_all_nodes_have() {
         excluded_indexes.extend(cluster.list_exclusions().into_iter().map(|(index, _)| index));
     }
     assert_eq!(excluded_indexes, BTreeSet::new());
+}
+
+#[test]
+fn excludes_a_throttled_node_although_its_peers_wait_for_cores_too() {
+    let mut cluster = Cluster::start(&create_map(6), milliseconds(2));
+    cluster.hosts.iter_mut().for_each(|host| host.scheduling_times = (milliseconds(100), milliseconds(150)));
+    cluster.repeat_fault(|host, is_active| host.is_paused = is_active, [90, 100, 8_000]);
+    assert_eq!(cluster.list_exclusions(), [(0, LeaderExclusion::CpuStarvation)]);
 }
 
 #[test]

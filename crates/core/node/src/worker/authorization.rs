@@ -86,6 +86,7 @@ impl Worker {
             OperatorRequest::Control(ControlRequest::Join(_) | ControlRequest::ChangeAddress { .. })
                 | OperatorRequest::ConfirmJoin { .. }
                 | OperatorRequest::DeclareLost { .. }
+                | OperatorRequest::VouchForDisk { .. }
         );
         let is_read = matches!(request, OperatorRequest::GetClusterMap | OperatorRequest::GetWorkerStatus { .. });
         let admin_token = self.cluster_map().admin_token;

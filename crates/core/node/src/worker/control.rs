@@ -150,6 +150,7 @@ impl Worker {
             },
             led_shards: led_shards.collect(),
             leader_exclusion: self.get_leader_exclusion(),
+            resume_request: self.replicator.get_resume_request(),
             lost_nodes: self.list_unremoved_lost_nodes().collect(),
         };
         self.router.send_to_leader(Content::Control, &ControlMessage::Report(report));

@@ -154,6 +154,7 @@ pub struct Worker {
     disk_reports: DiskReports,
     elections: ElectionHistory,
     liveness: Liveness,
+    clean_stop_write: Option<WriteSequence>,
     /// The alarm of this node's process and those of its peers', each with its end.
     process_alarms: BTreeMap<NodeId, (Alarm, Timestamp)>,
     /// Since when the replicas have been rebuilt, while storage keeps damaged files.
@@ -211,6 +212,7 @@ impl Worker {
             disk_reports: DiskReports::default(),
             elections: ElectionHistory::default(),
             liveness: Liveness::default(),
+            clean_stop_write: None,
             process_alarms: BTreeMap::new(),
             rebuilt_since: None,
             next_tick_at: clock.now,
@@ -380,6 +382,13 @@ impl Worker {
 
     pub fn is_shutdown_complete(&self) -> bool {
         self.replicator.is_shutdown_complete()
+    }
+
+    /// Ends replication for good, and records a clean stop in the logs. Returns whether that is durable; repeat it until then.
+    pub fn record_clean_stop(&mut self) -> bool {
+        let write =
+            *self.clean_stop_write.get_or_insert_with(|| self.replicator.stop(self.clock.now, &mut self.storage));
+        self.storage.get_durable_sequence() >= write
     }
 
     fn has_peer_answer_within(&self, duration: Duration) -> bool {

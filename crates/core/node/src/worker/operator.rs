@@ -90,6 +90,14 @@ impl Worker {
             OperatorRequest::DeclareLost { node, .. } => {
                 self.declare_lost(node).map(|()| OperatorResponse::Done).map_err(OperatorError::Refused)
             }
+            OperatorRequest::VouchForDisk { incarnation, .. } if incarnation != self.incarnation => {
+                Err(OperatorError::Refused(format!("node {} has restarted during the command", self.id.node())))
+            }
+            OperatorRequest::VouchForDisk { absent_nodes, .. } => {
+                tracing::warn!(?absent_nodes, "the operator has vouched for this disk");
+                self.replicator.vouch_for_disk(&absent_nodes.into_iter().collect());
+                Ok(OperatorResponse::Done)
+            }
             OperatorRequest::Payouts { shard, request, .. } => self.query_kernel(shard, |kernel, context| {
                 kernel.handle_payout_request(&request, context).map(OperatorResponse::Payouts)
             }),

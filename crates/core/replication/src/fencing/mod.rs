@@ -101,6 +101,8 @@ pub struct Fencing {
     id: WorkerId,
     own_claim: Claim,
     peer_claims: BTreeMap<WorkerId, Claim>,
+    /// The highest epoch of each peer before its current one, if it has risen since this process started.
+    previous_epochs: BTreeMap<WorkerId, Epoch>,
     /// The last lower epoch of each peer that its claim may not name yet. The two processes share one link, so the offer
     /// answers a message of the higher one.
     rivals: BTreeMap<WorkerId, Epoch>,
@@ -133,6 +135,7 @@ impl Fencing {
             id,
             own_claim,
             peer_claims: record.claims,
+            previous_epochs: BTreeMap::new(),
             rivals: BTreeMap::new(),
             continuity: Continuity::default(),
             empty_starts: EmptyStarts::default(),
@@ -168,6 +171,10 @@ impl Fencing {
 
     pub fn get_epoch(&self, worker: WorkerId) -> Option<Epoch> {
         if worker == self.id { Some(self.own_epoch()) } else { self.peer_claims.get(&worker).map(|claim| claim.epoch) }
+    }
+
+    pub fn get_previous_epoch(&self, peer: WorkerId) -> Option<Epoch> {
+        self.previous_epochs.get(&peer).copied()
     }
 
     /// `workers` may have repetitions.
@@ -208,6 +215,7 @@ impl Fencing {
             self.is_record_changed = true;
             if previous_epoch != Epoch::default() {
                 self.rivals.insert(worker, previous_epoch);
+                self.previous_epochs.insert(worker, previous_epoch);
             }
         } else if claim.epoch == known_claim.epoch && !claim.predecessors.is_empty() && claim != *known_claim {
             *known_claim = claim;

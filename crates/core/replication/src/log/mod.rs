@@ -14,7 +14,7 @@ use leaderships::{LINEAGE_KIND, Lineages};
 use serde::{Deserialize, Serialize};
 
 use crate::context::Context;
-use crate::fencing::EpochList;
+use crate::fencing::{Epoch, EpochList};
 use crate::lineage::LogPrefix;
 use crate::membership::Membership;
 use crate::message::{EntryChecksum, LogSegment};
@@ -47,6 +47,8 @@ enum MetadataEnd {
     /// or this one and further bytes, which have no meaning any more.
     Acceptance,
     Committed(LogPrefix),
+    /// The process with this epoch has stopped for good, with a log that ends at this position.
+    CleanStop(LogPrefix, Epoch, LogPosition),
 }
 
 #[derive(Default)]
@@ -68,6 +70,8 @@ pub struct ReplicaLog {
     saved_commit: LogPrefix,
     unsaved_commit_duration: Duration,
     last_write: WriteSequence,
+    /// The epoch of the process that has left the log as it was read, and that end of the log.
+    clean_stop: Option<(Epoch, LogPosition)>,
 }
 
 impl ReplicaLog {
@@ -82,10 +86,12 @@ impl ReplicaLog {
             log.is_complete = reader.is_empty() || reader.read_value()?;
             // Version 2 lacks these.
             log.led_term = if reader.is_empty() { 0 } else { reader.read_value()? };
-            if !reader.is_empty()
-                && let MetadataEnd::Committed(prefix) = reader.read_value()?
-            {
-                log.saved_commit = prefix;
+            match if reader.is_empty() { MetadataEnd::Empty } else { reader.read_value()? } {
+                MetadataEnd::Empty | MetadataEnd::Acceptance => {}
+                MetadataEnd::Committed(prefix) => log.saved_commit = prefix,
+                MetadataEnd::CleanStop(prefix, epoch, last) => {
+                    (log.saved_commit, log.clean_stop) = (prefix, Some((epoch, last)))
+                }
             }
         }
         log.reset_to_applied_state(context)?;
@@ -200,6 +206,18 @@ impl ReplicaLog {
         if !std::mem::replace(&mut self.is_complete, true) {
             self.save_metadata(context);
         }
+    }
+
+    /// Returns the epoch of the process whose clean stop has left exactly this log. Only the first call can.
+    pub fn take_clean_stop(&mut self) -> Option<Epoch> {
+        self.clean_stop.take().filter(|(_, last)| *last == self.last).map(|(epoch, _)| epoch)
+    }
+
+    /// Records that this process will neither change the log again, nor vote or acknowledge. Any later write erases the record.
+    pub fn save_clean_stop(&mut self, context: &mut Context) -> WriteSequence {
+        let end =
+            MetadataEnd::CleanStop(self.get_committed_prefix(context), context.worker.fencing.own_epoch(), self.last);
+        self.write_metadata_with_end(end, context)
     }
 
     /// Returns whether the last entry is unapplied, and this replica has written it as the leader.
@@ -363,7 +381,11 @@ impl ReplicaLog {
 
     fn write_metadata(&mut self, context: &mut Context) -> WriteSequence {
         (self.saved_commit, self.unsaved_commit_duration) = (self.get_committed_prefix(context), Duration::ZERO);
-        let metadata = (self.hard_state, self.is_complete, self.led_term, MetadataEnd::Committed(self.saved_commit));
+        self.write_metadata_with_end(MetadataEnd::Committed(self.saved_commit), context)
+    }
+
+    fn write_metadata_with_end(&self, end: MetadataEnd, context: &mut Context) -> WriteSequence {
+        let metadata = (self.hard_state, self.is_complete, self.led_term, end);
         context.storage.save_metadata(context.shard, encode_value(&metadata).into())
     }
 

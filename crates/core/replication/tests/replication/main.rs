@@ -9,4 +9,5 @@ mod membership;
 mod old_logs;
 mod randomized;
 mod rejoin;
+mod resume;
 mod zones;

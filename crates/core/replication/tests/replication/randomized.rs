@@ -23,6 +23,8 @@ struct Scenario {
     backups: Vec<Backup>,
     /// The one worker whose data may be incomplete. No other loses data until it is repaired or replaced.
     damaged_worker: Option<usize>,
+    /// Whether half of the faults stop all workers, and start all but one.
+    has_absences: bool,
     /// The workers are in three zones, and a move may give a shard five replicas.
     has_zones: bool,
 }
@@ -39,6 +41,7 @@ impl Scenario {
             cluster: Cluster::new(seed, WORKER_COUNT, SHARD_COUNT),
             backups: Vec::new(),
             damaged_worker: None,
+            has_absences: false,
             has_zones,
         };
         scenario.cluster.options.demotion_timeout = milliseconds(scenario.choose_value(&[600, 1200, 5000]));
@@ -64,6 +67,9 @@ impl Scenario {
     fn inject_fault(&mut self) {
         let [worker, peer] = [(); 2].map(|()| self.cluster.random.random_range(0..WORKER_COUNT));
         let shard = ShardId(self.cluster.random.random_range(1..=SHARD_COUNT as u32));
+        if self.has_absences && self.cluster.random.random() {
+            return self.restart_without(worker, peer, shard);
+        }
         // The monitors' results are hints, so any may be wrong.
         self.cluster.report_silent_node(worker, peer);
         if let Some(process) = &mut self.cluster.machines[peer].process {
@@ -101,13 +107,36 @@ impl Scenario {
             }
             20 | 21 => self.move_shard(shard),
             22 => self.shut_down_worker(worker),
-            23 => self.backups.extend(self.cluster.machines.iter().enumerate().map(|(worker, machine)| Backup {
-                worker,
-                image: machine.disk.copy_image(),
-                placements: machine.placements.clone(),
-            })),
+            23 => self.copy_disks(),
             _ => self.damage_disk(worker, shard),
         }
+    }
+
+    /// Copies the disks at a clean stop, and may roll one back to an earlier copy.
+    fn restart_without(&mut self, absent_worker: usize, worker: usize, shard: ShardId) {
+        let running_workers =
+            Vec::from_iter((0..WORKER_COUNT).filter(|&index| self.cluster.machines[index].process.is_some()));
+        self.cluster.stop_cleanly(&running_workers);
+        self.backups = self.backups.split_off(self.backups.len().saturating_sub(WORKER_COUNT));
+        self.copy_disks();
+        if self.cluster.random.random() {
+            self.damage_disk(worker, shard);
+        }
+        self.restore_communication();
+        (0..WORKER_COUNT).filter(|&index| index != absent_worker).for_each(|index| self.cluster.start_worker(index));
+        self.cluster.run_for(milliseconds(100));
+        if self.damaged_worker.is_none() && self.cluster.random.random() {
+            self.cluster.vouch_for_disks(absent_worker);
+        }
+        self.cluster.run_for(milliseconds(2_500));
+    }
+
+    fn copy_disks(&mut self) {
+        self.backups.extend(self.cluster.machines.iter().enumerate().map(|(worker, machine)| Backup {
+            worker,
+            image: machine.disk.copy_image(),
+            placements: machine.placements.clone(),
+        }));
     }
 
     fn restore_communication(&mut self) {
@@ -222,4 +251,12 @@ fn random_faults_detect_a_vote_from_a_rolled_back_disk() {
     inject_defect(Some(Defect::VoteFromRolledBackDisk));
     let mut failures = (0..2000).filter_map(|seed| catch_unwind(|| run_seed(seed)).err()?.downcast::<String>().ok());
     assert!(failures.any(|message| message.contains("is lost")));
+}
+
+#[test]
+fn keeps_committed_entries_through_resumptions_without_a_replica() {
+    let run_seed = |seed| run_scenario(Scenario { has_absences: true, ..Scenario::new(seed, seed % 2 == 0) });
+    let failed_seeds =
+        Vec::from_iter(get_seeds().step_by(3).filter(|&seed| catch_unwind(|| run_seed(seed)).is_err()).take(3));
+    assert!(failed_seeds.is_empty(), "seeds {failed_seeds:?} failed");
 }

@@ -13,6 +13,7 @@ use kenvat_protocol::replica_storage::DiskId;
 use kenvat_replication::Epoch;
 use kenvat_replication::membership::{MemberHealth, Membership};
 use kenvat_replication::rejoin_rule::{RejoinStep, Report, decide_rejoin_step, list_initial_reports};
+use kenvat_replication::resume_rule::{Attestation, decide_resume_step};
 use state::{Entry, MAX_REPLICA_COUNT, Role};
 pub use state::{Replica, State};
 use stateright::{Model, Property};
@@ -33,6 +34,8 @@ pub enum Rule {
     NoRejoin,
     /// The report of one peer, which makes a majority of three, is enough.
     AnyReport,
+    /// The operator vouches for every disk, without any peer.
+    Resumption,
     /// The report of a leader is enough.
     LeaderReport,
     /// The term is adopted, but the log is not copied.
@@ -182,6 +185,13 @@ impl RejoinModel {
         if self.rule == Rule::NoFirstDisks {
             own.first_disks.clear();
             reports.iter_mut().for_each(|(_, report)| report.first_disks.clear());
+        }
+        let attestation = Attestation::Operator { is_absent: &|_| true };
+        if self.rule == Rule::Resumption
+            && let Some(step) =
+                decide_resume_step(replica.id(), &own, &reports, &self.placement, |_| false, attestation)
+        {
+            return step;
         }
         let is_satisfied = matches!(self.rule, Rule::AnyReport | Rule::LeaderReport) && !reports.is_empty();
         own.is_incomplete &= !is_satisfied;

@@ -3,6 +3,7 @@
 mod escrow;
 mod forks;
 mod rejoin;
+mod resume;
 
 use std::collections::BTreeSet;
 use std::fmt::Debug;

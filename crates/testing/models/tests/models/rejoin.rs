@@ -181,6 +181,16 @@ fn reports_from_a_majority_are_not_enough() {
     assert_violation(create_variant(Rule::AnyReport), KEEPS_COMMITTED_ENTRIES);
 }
 
+/// This is the rule for a disk that is known to be intact.
+#[test]
+fn reports_from_a_majority_are_enough_without_a_disk_fault() {
+    for (campaigns, restarts, membership_changes) in [(2, 1, 0), (1, 2, 0), (1, 1, 2)] {
+        let proposals = u8::from(membership_changes == 0);
+        let budget = Budget { campaigns, proposals, restarts, membership_changes, disk_faults: 0, ..ONE_FAULT };
+        assert_properties(RejoinModel { rule: Rule::Resumption, ..create_model(ALL, ALL, budget) });
+    }
+}
+
 #[test]
 fn report_from_a_leader_is_not_enough() {
     assert_violation(create_variant(Rule::LeaderReport), KEEPS_COMMITTED_ENTRIES);

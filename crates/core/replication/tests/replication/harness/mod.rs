@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use history::History;
 pub use history::encode_batch;
-use kenvat_protocol::cluster::{ClusterMap, NodeDescriptor, NodeRecord, Placement};
+use kenvat_protocol::cluster::{ClusterMap, NodeDescriptor, NodeRecord, Placement, ResumePermit};
 use kenvat_protocol::replica_storage::ReplicaStorage;
 use kenvat_protocol::status::{Metrics, ReplicaRole, ReplicaStatus};
 use kenvat_protocol::topology::Topology;
@@ -48,6 +48,8 @@ pub struct Machine {
     /// The worker's stored copy of the placements.
     pub placements: BTreeMap<ShardId, Placement>,
     pub receives_placements: bool,
+    /// The control group's record of it.
+    resume_permit: ResumePermit,
 }
 
 pub struct Cluster {
@@ -71,6 +73,7 @@ impl Cluster {
             is_paused: false,
             placements: BTreeMap::new(),
             receives_placements: true,
+            resume_permit: ResumePermit::default(),
         };
         let create_placement = |first: usize| {
             let replicas = (first..first + 3).map(|index| get_worker_id(index % worker_count)).collect();
@@ -141,6 +144,22 @@ impl Cluster {
     pub fn kill_worker(&mut self, index: usize) {
         self.cut_power(index);
         self.notify_peers(index, || Input::LinkClosed);
+    }
+
+    /// Stops the workers as a shutdown does.
+    pub fn stop_cleanly(&mut self, indexes: &[usize]) {
+        for &index in indexes {
+            let process = self.machines[index].process.as_mut().expect("the worker is running");
+            process.replicator.stop(self.environment.now, &mut process.storage);
+        }
+        self.run_for(milliseconds(20));
+        indexes.iter().for_each(|&index| self.kill_worker(index));
+    }
+
+    pub fn vouch_for_disks(&mut self, absent_index: usize) {
+        for process in self.machines.iter_mut().flat_map(|machine| &mut machine.process) {
+            process.replicator.vouch_for_disk(&[get_worker_id(absent_index).node()].into());
+        }
     }
 
     pub fn wipe_worker(&mut self, index: usize) {
@@ -347,6 +366,10 @@ impl Cluster {
     fn run_control(&mut self) {
         for machine in self.machines.iter_mut().filter(|machine| !machine.is_paused) {
             let Some(process) = &mut machine.process else { continue };
+            if let Some(request) = process.replicator.get_resume_request().filter(|_| machine.receives_placements) {
+                machine.resume_permit.handle_request(process.replicator.epoch().0, request);
+                process.replicator.set_resume_permit(machine.resume_permit);
+            }
             if machine.receives_placements && machine.placements != self.placements {
                 machine.placements = self.placements.clone();
                 process.set_placements(&machine.placements, self.environment.now);

@@ -1,0 +1,31 @@
+use kenvat_models::resume::{KEEPS_COMMITTED_ENTRIES, ResumeModel, Rule};
+
+use crate::{assert_properties, assert_violation};
+
+const SHARD: ResumeModel =
+    ResumeModel { rule: Rule::Complete, replica_count: 3, is_control_group: false, restart_count: 3, commit_count: 3 };
+
+#[test]
+fn rule_is_safe_for_a_shard() {
+    assert_properties(SHARD);
+}
+
+#[test]
+fn rule_is_safe_for_a_control_group() {
+    for (replica_count, restart_count) in [(3, 3), (4, 2), (5, 2)] {
+        assert_properties(ResumeModel {
+            replica_count,
+            is_control_group: true,
+            restart_count,
+            commit_count: 2,
+            ..SHARD
+        });
+    }
+}
+
+#[test]
+fn each_simpler_rule_loses_entries() {
+    for rule in [Rule::NoPeerConfirmation, Rule::NoPermit, Rule::NoPermitForOperator, Rule::WrongOperator] {
+        assert_violation(ResumeModel { rule, ..SHARD }, KEEPS_COMMITTED_ENTRIES);
+    }
+}
