@@ -264,8 +264,15 @@ In the first, the p99 rose to 618 ms when the node restarted, while the mean com
 The stall is measured by a session of the same account as the load, so I expected that its call waits behind the account's whole backlog of requests.
 Waiting requests are now served fairly by session within an account. At scale 0.25 on a loaded host, two kills then stalled for under 50 and for 837 ms.
 **At scale 1 it did not help:** two kills stalled for 826 and 686 ms, and seven shards in each for over 350 ms. Neither rejected a swap
-([figures](../docs/performance.md#a-kill-at-scale-1)).
+(commit `90e7346`, with a p99 of 264 and 194 ms for the unaffected swaps).
 
 The stall's cause is not measured. The hot shard ran turns within 250 to 500 ms of each kill, and twelve kills at scales 0.05 and 0.1 showed no late
 election. The next step is to time each step of one probe: its `Resume`, the client's resend and its backoff, the fair queue, the load of its vat, and
 the commit. In the first second, the successors are saturated, and each new leader loads 1,500 to 2,700 vats per second.
+
+With the native ledger, the same kill [stalled for 189 ms](../docs/performance.md#failover), although nothing in the recovery had changed. Which part of that change removed the stall was not measured.
+
+## The return of a zone
+
+After 60 s without a third of 200 machines, 95 of the 401 returning replicas downloaded two snapshots. Their rejoin had taken the first from a follower, for 14 s or more, while the leader
+compacted the entries after it. A rejoin now asks the leader, whose log the snapshot pins. That was not measured again on those machines.
