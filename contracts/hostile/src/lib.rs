@@ -1,6 +1,7 @@
 //! A contract that misbehaves on request. Tests and `kenvat bench swap --hostile` check that it harms only itself.
 
 mod agent;
+mod broker;
 mod impostor;
 
 use std::hint::black_box;
@@ -8,6 +9,7 @@ use std::hint::black_box;
 use kenvat::rights::{Agent, PurseRef, Terms};
 use kenvat::{ByteString, Contract, Decode, Encoded, Exported, NoArguments, Reference, Reply, Result, get_time_us};
 
+use crate::broker::Broker;
 use crate::impostor::{Answer, Impostor};
 
 const TICK_TIMER: u64 = 0;
@@ -72,6 +74,10 @@ impl Hostile {
     /// Returns how many actions were requested, including those whose turns failed.
     pub fn get_action_count(&self) -> u64 {
         self.action_count
+    }
+
+    pub fn create_broker(&self) -> Exported<Broker> {
+        Exported::new(Broker::default())
     }
 
     /// Returns an object that gives `answer` to every call, to pose as a purse, ledger, agent or policy.

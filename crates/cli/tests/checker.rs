@@ -43,6 +43,8 @@ fn assert_no_violation(node_count: usize, kinds: Vec<FaultKind>) -> anyhow::Resu
         "keyed repeats",
         "contended transfers: paid",
         "contended transfers: revoked",
+        "sales: fills",
+        "sales: unsafe settlements refused",
         "refusals",
         "audits",
         "heap verifications",

@@ -102,6 +102,11 @@ pub enum Operation {
         initial_unit_count: u64,
         step: ContentionStep,
     },
+    /// A step of a [sale in parts to groups of offers](kenvat_test_market::sale).
+    Sell {
+        sale: u64,
+        step: SaleStep,
+    },
     Offer(Offer),
     Cancel {
         swap: u64,
@@ -187,6 +192,25 @@ pub enum ContentionStep {
     /// The reads follow the responses to all other steps.
     ReadSource,
     ReadDestination,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum SaleStep {
+    Offer {
+        index: u64,
+    },
+    Cancel,
+    /// The result is null, or the reason of the escrow's refusal.
+    Propose {
+        buyer: u64,
+        is_safe: bool,
+    },
+    /// Reads the source or the destination of an offer, which no other offer uses, after its receipt.
+    ReadPurse {
+        index: u64,
+        is_source: bool,
+    },
 }
 
 /// One side of a swap.

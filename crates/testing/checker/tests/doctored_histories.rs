@@ -2,7 +2,8 @@
 
 use kenvat_checker::check::{Guarantee, check_history};
 use kenvat_checker::history::{
-    AgentKind, Amount, ContentionStep, DenialReason, Entry, Line, Offer, Operation, PurseName, Response, read_history,
+    AgentKind, Amount, ContentionStep, DenialReason, Entry, Line, Offer, Operation, PurseName, Response, SaleStep,
+    read_history,
 };
 use serde_json::{Value, json};
 
@@ -520,5 +521,42 @@ fn detects_wrong_outcomes_of_transfers_from_a_contended_purse() {
         (5, create_result(12), Guarantee::Conservation, "differs from the confirmed transfers"),
     ] {
         assert_violation(&create_race(index, replacement), guarantee, cause);
+    }
+}
+
+#[test]
+fn detects_wrong_outcomes_of_a_sale_in_parts_to_groups() {
+    use SaleStep::*;
+    let create_receipt =
+        |amount: u64, change: u64| create_result(json!({"outcome": "paid", "amount": amount, "change": change}));
+    let create_refund =
+        |amount: u64| create_result(json!({"outcome": "refunded", "amount": amount, "reason": "expired"}));
+    let steps = [
+        (Propose { buyer: 0, is_safe: false }, create_result("offer 1 is in group 1 of 2 offers")),
+        (Propose { buyer: 0, is_safe: true }, create_result(())),
+        (Propose { buyer: 1, is_safe: true }, create_result("offer 3 has ended")),
+        (Offer { index: 0 }, create_receipt(2, 2)),
+        (Offer { index: 2 }, create_receipt(0, 0)),
+        (Offer { index: 4 }, create_refund(1)),
+        (ReadPurse { index: 0, is_source: false }, create_result(2)),
+    ];
+    let create_sale = |index: usize, replacement: Response| {
+        let mut steps = steps.clone();
+        steps[index].1 = replacement;
+        let entries = steps.into_iter().enumerate().flat_map(|(call_id, (step, response))| {
+            [Entry::Request(call_id, Operation::Sell { sale: 1, step }, None), Entry::Response(call_id, response)]
+        });
+        Vec::from_iter(entries.chain([Entry::End]).map(|entry| Line { time_us: 0, entry }))
+    };
+    assert!(check_history(&create_sale(1, create_result(()))).violations.is_empty());
+    for (index, replacement, guarantee, cause) in [
+        (0, create_result(()), Guarantee::Atomicity, "accepted an unsafe settlement"),
+        (2, create_result("do not balance"), Guarantee::Liveness, "a valid settlement failed"),
+        (3, create_refund(3), Guarantee::Atomicity, "the receipt differs"),
+        (4, create_refund(1), Guarantee::Atomicity, "the receipt differs"),
+        (5, create_receipt(0, 0), Guarantee::Atomicity, "the receipt differs"),
+        (6, create_result(0), Guarantee::Conservation, "the balance differs"),
+    ] {
+        assert_violation(&create_sale(index, replacement), guarantee, cause);
     }
 }

@@ -46,9 +46,9 @@ pub struct Simulator {
 
 impl Default for Simulator {
     fn default() -> Self {
-        use kenvat_modules::{CURRENCY_ISSUER, SEQUENCE_CHECKER, SWAP_AGENT, TRADER, TYPESCRIPT_SWAP_AGENT};
+        use kenvat_modules::{CURRENCY_ISSUER, HOSTILE, SEQUENCE_CHECKER, SWAP_AGENT, TRADER, TYPESCRIPT_SWAP_AGENT};
         let engine = cluster::create_engine();
-        let modules = [TRADER, SWAP_AGENT, TYPESCRIPT_SWAP_AGENT, CURRENCY_ISSUER, SEQUENCE_CHECKER]
+        let modules = [TRADER, SWAP_AGENT, TYPESCRIPT_SWAP_AGENT, CURRENCY_ISSUER, SEQUENCE_CHECKER, HOSTILE]
             .map(|code| engine.load_module(code).expect("the built contracts are valid"));
         Self { engine, _modules: modules.into() }
     }

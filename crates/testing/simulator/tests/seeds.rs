@@ -17,6 +17,7 @@ fn keeps_the_promises_and_reaches_the_recovery_paths() {
     }
     for name in [
         "swap Paid",
+        "fills",
         "swap Refunded",
         "keyed repeats",
         "numbered messages",

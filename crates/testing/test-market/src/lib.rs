@@ -5,6 +5,7 @@
 
 #[cfg(feature = "harness")]
 mod harness;
+pub mod sale;
 
 use std::ops::Range;
 

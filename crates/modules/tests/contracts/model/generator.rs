@@ -252,14 +252,25 @@ impl Generator {
             _ => (self.rng.random_range(0..LEDGER_COUNT), u64::from(self.rng.random_ratio(1, 4))),
         };
         let facet = if self.rng.random_ratio(1, 4) { Facet::ReadOnly } else { Facet::Deposit };
-        OfferTerms {
+        let mut terms = OfferTerms {
             tag: self.next_call_id,
             give,
             want,
             destination: self.choose_argument(model, want_ledger, facet),
             is_cancellable: self.rng.random_ratio(3, 4),
             is_short_lived: self.rng.random_ratio(1, 10),
+            min_fill: None,
+            group: None,
+        };
+        match (!model.rules.may_be_wasm()).then(|| self.rng.random_range(0..8)) {
+            Some(0..3) if count_quantity(give_ledger, give) > 1 => {
+                terms.want = self.rng.random_range(1..if want_ledger == ITEM_LEDGER { 1 << ITEM_COUNT } else { 8 });
+                terms.min_fill = Some(self.rng.random_range(1..=count_quantity(want_ledger, terms.want).min(3)));
+            }
+            Some(3) => (terms.want, terms.group) = (0, Some(u64::from(self.rng.random_ratio(1, 5)))),
+            _ => {}
         }
+        terms
     }
 
     /// Returns the purse and the key of an offer, which may have ended or be unanswered.
@@ -378,10 +389,22 @@ impl Generator {
     fn generate_decision(&mut self, model: &Model) -> Option<Decision> {
         let mut offers = Vec::from_iter(model.offers.values().filter(|offer| offer.is_open));
         offers.shuffle(&mut self.rng);
+        if !model.rules.may_be_wasm() && self.rng.random() {
+            if let Some(offer) = offers.iter().find(|offer| offer.received > 0).filter(|_| self.rng.random_ratio(1, 3))
+            {
+                return Some(Decision::Reject(offer.terms.tag));
+            }
+            let members = Vec::from_iter(offers.iter().copied().filter(|offer| offer.terms.group.is_some()).take(2));
+            if members.len() == 2 && self.rng.random_ratio(1, 3) {
+                return Some(self.generate_settlement(model, &members));
+            }
+            if let Some(decision) = offers.iter().find_map(|offer| self.generate_fill(model, offer, &offers)) {
+                return Some(decision);
+            }
+        }
         let is_paid_by = |payee: &Offer, payer: &Offer| {
             let ledger = model.get_ledger(payer.source);
-            model.get_ledger(payee.terms.destination) == ledger
-                && is_covered(ledger, payee.terms.want, payer.terms.give)
+            model.get_ledger(payee.terms.destination) == ledger && is_covered(ledger, payee.terms.want, payer.rest)
         };
         let mut pairs = offers
             .iter()
@@ -401,10 +424,37 @@ impl Generator {
         }
     }
 
+    /// Sells a part of `offer`, if that has a `min_fill`, to one of `offers`. The price and the size can be invalid.
+    fn generate_fill(&mut self, model: &Model, offer: &Offer, offers: &[&Offer]) -> Option<Decision> {
+        let (tag, want_ledger) =
+            (offer.terms.min_fill.and(Some(offer.terms.tag))?, model.get_ledger(offer.terms.destination));
+        let is_buyer = |buyer: &&&Offer| {
+            let is_paying = model.get_ledger(buyer.source) == want_ledger && buyer.rest > 0;
+            is_paying && buyer.terms.want == 0 && buyer.terms.group.is_none()
+        };
+        let buyer = offers.iter().find(is_buyer)?;
+        let payout = match want_ledger {
+            ITEM_LEDGER if self.rng.random_ratio(5, 6) => buyer.rest & offer.terms.want,
+            _ => buyer.rest,
+        };
+        let give_ledger = model.get_ledger(offer.source);
+        let spent = match give_ledger {
+            ITEM_LEDGER => offer.rest & self.rng.random::<u64>(),
+            _ => self.rng.random_range(1..=offer.rest.min(5)),
+        };
+        let mut share = Share { tag: buyer.terms.tag, payout: 0, change: buyer.rest - payout };
+        let mut fees = Vec::new();
+        match model.get_ledger(buyer.terms.destination) == give_ledger {
+            true => share.payout = spent,
+            false => fees.push((self.choose_argument(model, give_ledger, Facet::Deposit), spent)),
+        }
+        Some(Decision::Settle { shares: vec![share], fills: vec![PartialFill { tag, payout, spent }], fees })
+    }
+
     /// Gives each offer what it wants, and divides the surplus among payouts, change and fees. Some results are invalid.
     fn generate_settlement(&mut self, model: &Model, offers: &[&Offer]) -> Decision {
         let mut surpluses = [0; LEDGER_COUNT];
-        offers.iter().for_each(|offer| surpluses[model.get_ledger(offer.source)] += offer.terms.give);
+        offers.iter().for_each(|offer| surpluses[model.get_ledger(offer.source)] += offer.rest);
         let mut take_surplus = |ledger: usize, limit: Quantity| {
             let amount = if ledger == ITEM_LEDGER { surpluses[ledger] & limit } else { surpluses[ledger].min(limit) };
             surpluses[ledger] -= amount;
@@ -417,13 +467,13 @@ impl Generator {
         for (share, offer) in shares.iter_mut().zip(offers) {
             match self.rng.random_range(0..12) {
                 0 => share.payout ^= 1,
-                1..5 => share.change = take_surplus(model.get_ledger(offer.source), offer.terms.give),
+                1..5 => share.change = take_surplus(model.get_ledger(offer.source), offer.rest),
                 5..8 => share.payout += take_surplus(model.get_ledger(offer.terms.destination), 0b11),
                 _ => {}
             }
         }
         let ledgers = (0..LEDGER_COUNT).filter(|&ledger| surpluses[ledger] > 0);
         let fees = ledgers.map(|ledger| (self.choose_argument(model, ledger, Facet::Deposit), surpluses[ledger]));
-        Decision::Settle { shares, fees: fees.collect() }
+        Decision::Settle { shares, fills: Vec::new(), fees: fees.collect() }
     }
 }

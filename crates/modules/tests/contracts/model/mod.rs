@@ -90,6 +90,7 @@ fn list_result_kinds(phase: &Phase) -> impl Iterator<Item = String> {
     phase.outputs.iter().map(|output| match output {
         Output::Answer(_, Answer::Failed(failure)) => get_variant_name(failure),
         Output::Answer(_, Answer::Receipt(Receipt::Refunded(_, reason))) => get_variant_name(reason),
+        Output::Answer(_, Answer::Receipt(Receipt::Paid { reason: Some(_), .. })) => "Remainder".into(),
         Output::Answer(_, Answer::Receipt(Receipt::Paid { payee, .. })) => get_variant_name(payee),
         Output::Entry(_, entry) if entry.offer_key.is_none() => format!("{:?} without an offer", entry.kind),
         Output::Entry(_, entry) => format!("{:?}", entry.kind),
@@ -97,12 +98,29 @@ fn list_result_kinds(phase: &Phase) -> impl Iterator<Item = String> {
     })
 }
 
+/// Returns names for the kinds of offers that `phase` has settled.
+fn list_settlement_kinds(model: &Model, phase: &Phase) -> impl Iterator<Item = String> {
+    let settlements = phase.calls.iter().filter(|recorded| phase.find_answer(recorded.id) == Some(&Answer::Done));
+    let kinds = settlements.filter_map(|recorded| match &recorded.call {
+        Call::Decide(Decision::Settle { fills, .. }) if !fills.is_empty() => Some("Fill"),
+        Call::Decide(Decision::Settle { shares, .. }) => model.offers[&shares[0].tag].terms.group.map(|_| "Group"),
+        _ => None,
+    });
+    kinds.map(String::from)
+}
+
 fn check_programs(implementation: Implementation, placement: Placement, has_several_callers: bool) {
     let (profile, mut kinds) = (Profile { implementation, placement, has_several_callers }, BTreeSet::new());
-    run_seeds(DEFAULT_SEEDS, |seed| run_program(profile, seed, |_, phase| kinds.extend(list_result_kinds(phase))));
+    run_seeds(DEFAULT_SEEDS, |seed| {
+        run_program(profile, seed, |model, phase| {
+            kinds.extend(list_result_kinds(phase).chain(list_settlement_kinds(model, phase)))
+        })
+    });
     let expected_kinds = "InsufficientFunds,Veto,Frozen,Retired,Forbidden,InvalidArgument,Conflict,Cancelled,Expired,\
         Rejected,Destination,NewPurse,Hold,Release,Refund,Change,Payout,Payout without an offer,Notification";
-    let missing_kinds = Vec::from_iter(expected_kinds.split(',').filter(|&kind| !kinds.contains(kind)));
+    let native_kinds = ["Fill", "Remainder", "Group"].into_iter().filter(|_| implementation == Implementation::Native);
+    let missing_kinds =
+        Vec::from_iter(expected_kinds.split(',').chain(native_kinds).filter(|&kind| !kinds.contains(kind)));
     assert!(missing_kinds.is_empty(), "no program has had the results {missing_kinds:?}");
 }
 

@@ -18,6 +18,7 @@ pub const AGENT_ACCOUNT: usize = 2;
 pub const CALLER_ACCOUNTS: [usize; 4] = [ISSUER_ACCOUNT, CUSTOMER_ACCOUNT, ISSUER_ACCOUNT, CUSTOMER_ACCOUNT];
 /// The policy vetoes every request for this many units or items.
 pub const VETOED_COUNT: u64 = 3;
+pub const GROUP_SIZE: u32 = 2;
 
 /// A number of units, or a bit for each item. Disjoint sets of items add and subtract like numbers.
 pub type Quantity = u64;
@@ -67,6 +68,9 @@ pub struct OfferTerms {
     pub is_cancellable: bool,
     /// Whether the offer expires within the phase that makes it. Other offers never expire.
     pub is_short_lived: bool,
+    pub min_fill: Option<u64>,
+    /// The id of a group of [`GROUP_SIZE`] offers.
+    pub group: Option<u64>,
 }
 
 /// A `position` selects the partition or the shard of a new purse, if the run places purses explicitly.
@@ -139,10 +143,17 @@ pub struct Share {
     pub change: Quantity,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PartialFill {
+    pub tag: OfferTag,
+    pub payout: Quantity,
+    pub spent: Quantity,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Decision {
     Swap([OfferTag; 2]),
-    Settle { shares: Vec<Share>, fees: Vec<(Reference, Quantity)> },
+    Settle { shares: Vec<Share>, fills: Vec<PartialFill>, fees: Vec<(Reference, Quantity)> },
     Reject(OfferTag),
 }
 
@@ -184,7 +195,13 @@ pub enum Payee {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Receipt {
-    Paid { amount: Quantity, change: Quantity, payee: Payee },
+    /// `reason` is why the rest of a partly filled offer has returned.
+    Paid {
+        amount: Quantity,
+        change: Quantity,
+        payee: Payee,
+        reason: Option<RefundReason>,
+    },
     Refunded(Quantity, RefundReason),
 }
 

@@ -9,6 +9,7 @@ mod monotonic;
 mod repeats;
 mod report;
 mod responses;
+mod sales;
 mod streams;
 mod swaps;
 
@@ -26,6 +27,7 @@ pub fn check_history(lines: &[Line]) -> Report {
     repeats::check_repeats(&calls, &mut report);
     contention::check_contention(&calls, &mut report);
     swaps::check_swaps(&calls, &mut report);
+    sales::check_sales(&calls, &mut report);
     lifecycle::check_upgrades(&calls, &mut report);
     report.violations.sort_by_key(|violation| violation.line_number);
     report

@@ -17,6 +17,7 @@ mod overload;
 mod probes;
 mod repeats;
 mod rings;
+mod sales;
 mod streams;
 mod swaps;
 mod upgrades;
@@ -36,6 +37,7 @@ use self::hostile::HostileAccount;
 use self::large_replies::LargeReplies;
 use self::market::Market;
 use self::overload::OverloadedCounter;
+use self::sales::Sales;
 use self::streams::Streams;
 
 #[derive(Clone, Copy, Debug, clap::Args)]
@@ -57,6 +59,7 @@ pub(crate) struct Workloads {
     streams: Streams,
     market: Market,
     contended_purses: ContendedPurses,
+    sales: Sales,
     large_replies: LargeReplies,
     hostile_account: HostileAccount,
 }
@@ -102,6 +105,7 @@ impl Workloads {
             streams,
             market,
             contended_purses: ContendedPurses::deploy(context).await?,
+            sales: Sales::deploy(context).await?,
             large_replies,
             hostile_account,
         })
@@ -117,6 +121,7 @@ impl Workloads {
             self.streams.run_until_stopped(context),
             self.market.run_until_stopped(context),
             self.contended_purses.run_until_stopped(context),
+            self.sales.run_until_stopped(context),
             self.hostile_account.run_until_stopped(context),
             added_shards::run_until_stopped(context),
             self.large_replies.run_until_stopped(context),

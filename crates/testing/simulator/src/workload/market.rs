@@ -2,9 +2,9 @@
 
 use std::cell::{Cell, RefCell};
 
-use futures::future::{try_join, try_join_all, try_join3};
+use futures::future::{try_join, try_join_all, try_join4};
 use kenvat_interface::{Amount, Audit, Data, LedgerOptions, NoArguments};
-use kenvat_modules::{SWAP_AGENT, TRADER, TYPESCRIPT_SWAP_AGENT};
+use kenvat_modules::{HOSTILE, SWAP_AGENT, TRADER, TYPESCRIPT_SWAP_AGENT};
 use kenvat_protocol::status::Metric;
 use kenvat_test_market::{LedgerPlan, MarketClient};
 use rand::Rng;
@@ -34,6 +34,7 @@ pub struct Market<'a> {
     pub simulation: &'a Simulation,
     pub traders: Vec<SharedObject<'a>>,
     pub agents: Vec<SharedObject<'a>>,
+    pub broker: Object<'a>,
     pub swap_count: Cell<u64>,
     pub auditors: Vec<Object<'a>>,
     /// By trader and ledger. A trader keeps its purse of a ledger under that ledger's index.
@@ -89,10 +90,11 @@ impl<'a> Market<'a> {
             Result::Ok([object, copies.0, copies.1])
         };
         let plans: [_; LEDGER_COUNT] = std::array::from_fn(|index| choose_plan(simulation, index));
-        let (ledgers, traders, agents) = try_join3(
+        let (ledgers, traders, agents, broker) = try_join4(
             try_join_all((0..LEDGER_COUNT).map(|index| create_ledger(owner, index, plans[index]))),
             try_join_all((0..TRADER_COUNT).map(|_| spawn_shared(TRADER))),
             try_join_all(AGENT_MODULES.map(spawn_shared)),
+            async { Ok(owner.spawn_vat(HOSTILE).await?.fetch_object("create_broker", &NoArguments).await?) },
         )
         .await?;
         let (treasuries, auditors): (Vec<_>, _) = ledgers.into_iter().unzip();
@@ -106,7 +108,7 @@ impl<'a> Market<'a> {
         }))
         .await?;
         let expected_balances = RefCell::new(balances);
-        Ok(Self { simulation, traders, agents, swap_count: Cell::new(0), auditors, expected_balances })
+        Ok(Self { simulation, traders, agents, broker, swap_count: Cell::new(0), auditors, expected_balances })
     }
 
     /// Takes a random amount out of the expected balance.
@@ -122,6 +124,11 @@ impl<'a> Market<'a> {
                 Amount::from_items((0..count).map(|_| items.remove(random.random_range(0..items.len()))))
             }
         }
+    }
+
+    pub fn debit_units(&self, trader_index: usize, ledger_index: usize, unit_count: u64) {
+        let balance = &mut self.expected_balances.borrow_mut()[trader_index][ledger_index];
+        *balance = Amount::Units(balance.count() - unit_count);
     }
 
     pub fn credit_amount(&self, trader_index: usize, ledger_index: usize, amount: &Amount) {

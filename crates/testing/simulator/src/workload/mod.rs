@@ -5,6 +5,7 @@ mod authority;
 mod interventions;
 mod market;
 mod repeats;
+mod sales;
 mod streams;
 mod swaps;
 
@@ -12,7 +13,7 @@ use std::cell::Cell;
 use std::time::Duration;
 
 pub use account::Account;
-use futures::future::{try_join, try_join3, try_join5};
+use futures::future::{try_join, try_join4, try_join5};
 use market::Market;
 use rand::Rng;
 use streams::Streams;
@@ -64,8 +65,9 @@ impl<'a> Workload<'a> {
             run_concurrently((0..swap_count).map(|_| swaps::run_swap(&self.market, open_offer_count))).await
         };
         try_join5(
-            try_join3(
+            try_join4(
                 self.repeat_at_random_times(24, swap_burst),
+                self.repeat_at_random_times(3, async || sales::run_sale(&self.market, open_offer_count).await),
                 self.repeat_at_random_times(8, async || self.market.run_transfer().await),
                 self.repeat_at_random_times(4, async || self.market.run_keyed_transfer().await),
             ),

@@ -118,11 +118,16 @@ impl Driver {
     fn convert_receipt(&mut self, account: usize, receipt: interface::Receipt) -> Receipt {
         let amount = convert_amount(&receipt.amount);
         let change = receipt.change.as_ref().map_or(0, convert_amount);
-        let payee = match (receipt.outcome, receipt.reason.as_deref(), receipt.purse) {
-            (Outcome::Refunded, Some("cancelled"), None) => return Receipt::Refunded(amount, RefundReason::Cancelled),
-            (Outcome::Refunded, Some("expired"), None) => return Receipt::Refunded(amount, RefundReason::Expired),
-            (Outcome::Refunded, Some("rejected: no"), None) => {
-                return Receipt::Refunded(amount, RefundReason::Rejected);
+        let mut texts = receipt.reason.iter().flat_map(|reason| reason.splitn(2, "; ")).peekable();
+        let reason = match texts.next_if(|text| !text.starts_with("the destination is unusable")) {
+            Some("cancelled") => Some(RefundReason::Cancelled),
+            Some("expired") => Some(RefundReason::Expired),
+            Some("rejected: no") => Some(RefundReason::Rejected),
+            text => text.map(|_| panic!("unexpected {receipt:?}")),
+        };
+        let payee = match (receipt.outcome, texts.next(), receipt.purse) {
+            (Outcome::Refunded, None, None) => {
+                return Receipt::Refunded(amount, reason.expect("a refund has a reason"));
             }
             (Outcome::Paid, None, None) => Payee::Destination,
             (Outcome::Paid, Some(_), None) => Payee::UnapprovedPurse,
@@ -132,7 +137,7 @@ impl Driver {
             }
             _ => panic!("unexpected {receipt:?}"),
         };
-        Receipt::Paid { amount, change, payee }
+        Receipt::Paid { amount, change, payee, reason }
     }
 
     pub(super) fn convert_answer(&mut self, id: CallId, call: &Call, answer: RawAnswer) -> Answer {

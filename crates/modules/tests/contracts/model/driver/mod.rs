@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use kenvat_harness::{Faults, HarnessOptions, PendingCall, ShardId, SpawnOptions, create_own_handle};
 use kenvat_interface::{
-    Allocation, Amount, Audit, Encode, Fee, Handle, ItemRange, LedgerOptions, NoArguments, Operation, PolicyRequest,
-    PurseId, Supply, Terms, encode_payload,
+    Allocation, Amount, Audit, Encode, Fee, Fill, Group, Handle, ItemRange, LedgerOptions, NoArguments, Operation,
+    PolicyRequest, PurseId, Supply, Terms, encode_payload,
 };
 use kenvat_protocol::session::{ClientHandle, Command};
 use rand::seq::SliceRandom;
@@ -167,7 +167,8 @@ impl Driver {
             .map(|(reference, quantity)| create_amount(self.purses[reference.purse].ledger, quantity));
         let timeout = if terms.is_short_lived { Duration::from_millis(3) } else { LONG_TIMEOUT };
         let is_cancellable = Some(terms.is_cancellable);
-        Terms { is_cancellable, ..Terms::new(give, want).with_data(&terms.tag).with_timeout(timeout) }
+        let (min_fill, group) = (terms.min_fill, terms.group.map(|id| Group { id, size: GROUP_SIZE }));
+        Terms { is_cancellable, min_fill, group, ..Terms::new(give, want).with_data(&terms.tag).with_timeout(timeout) }
     }
 
     fn create_placement(&self, position: u32) -> Option<Box<dyn Encode>> {
@@ -223,7 +224,7 @@ impl Driver {
         match decision {
             Decision::Reject(tag) => (*tag, "reject", Box::new((self.offers[tag].1, "no"))),
             Decision::Swap(tags) => (tags[0], "swap", Box::new(tags.map(|tag| self.offers[&tag].1))),
-            Decision::Settle { shares, fees } => {
+            Decision::Settle { shares, fills, fees } => {
                 let allocations = Vec::from_iter(shares.iter().map(|share| {
                     let offer = &model.offers[&share.tag];
                     let payout = create_amount(model.get_ledger(offer.terms.destination), share.payout);
@@ -234,7 +235,16 @@ impl Driver {
                     destination: self.get_handle(destination, AGENT_ACCOUNT),
                     amount: create_amount(model.get_ledger(destination), amount),
                 }));
-                (shares[0].tag, "settle", Box::new((allocations, fees)))
+                let fills = Vec::from_iter(fills.iter().map(|fill| {
+                    let offer = &model.offers[&fill.tag];
+                    let payout = create_amount(model.get_ledger(offer.terms.destination), fill.payout);
+                    Fill::new(
+                        self.offers[&fill.tag].1,
+                        payout,
+                        create_amount(model.get_ledger(offer.source), fill.spent),
+                    )
+                }));
+                (shares[0].tag, "settle", Box::new((allocations, fees, fills)))
             }
         }
     }

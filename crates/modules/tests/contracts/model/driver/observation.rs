@@ -141,7 +141,8 @@ impl Driver {
             {
                 outputs.push(Output::Release { purse, offer_key, counterparty });
             }
-            let memo = entry.memo.filter(|_| kind != EntryKind::Refund).map(|memo| memo.parse().unwrap());
+            // The memo of an offer's entry is the reason of its refund.
+            let memo = entry.memo.filter(|_| offer_key.is_none()).map(|memo| memo.parse().unwrap());
             let amount = convert_amount(&entry.amount);
             outputs.push(match kind {
                 EntryKind::Reversal => Output::Reversal(purse, amount),
@@ -186,7 +187,7 @@ impl Driver {
     fn read_messages(&mut self, outputs: &mut Vec<Output>) {
         while let Some(message) = self.market.poll_message(self.homes[AGENT_ACCOUNT]) {
             match message.method.as_str() {
-                "handle_offer" => {
+                "handle_offer" | "handle_group_offer" => {
                     let (escrow, view, tag): (Handle, OfferView, OfferTag) = message.arguments.decode().unwrap();
                     assert!(self.offers.insert(tag, (escrow, view.id)).is_none(), "offer {tag} has opened twice");
                 }

@@ -15,10 +15,15 @@ pub struct Offer {
     pub offer_key: u64,
     /// Whether the escrow has yet to decide.
     pub is_open: bool,
+    /// What the escrow has left of `give`, and the sum and the number of the offer's payouts.
+    pub rest: Quantity,
+    pub received: Quantity,
+    fill_count: u32,
+    payee: Payee,
     is_held: bool,
     /// Whether a Wasm ledger may have opened it.
     is_converted: bool,
-    account: usize,
+    pub account: usize,
     /// Whether the destination could receive, and was not revoked, when the offer was made. `None` if both were
     /// concurrent, so that only the payout shows their order.
     has_valid_destination: Option<bool>,
@@ -46,6 +51,12 @@ pub enum Event {
     /// A cancel or the deadline reaches the escrow.
     Close(OfferTag, RefundReason),
     Refund(OfferTag, RefundReason),
+    /// Takes a part out of a hold.
+    Fill {
+        tag: OfferTag,
+        fill_index: u32,
+        spent: Quantity,
+    },
     Release {
         tag: OfferTag,
         change: Quantity,
@@ -55,8 +66,8 @@ pub enum Event {
     /// `payer` is the other offer of a swap.
     Payout {
         tag: OfferTag,
+        fill_index: u32,
         amount: Quantity,
-        change: Quantity,
         payer: Option<OfferTag>,
     },
     Fee {
@@ -160,6 +171,10 @@ impl Model {
             source,
             offer_key,
             is_open: true,
+            rest: terms.give,
+            received: 0,
+            fill_count: 0,
+            payee: Payee::Destination,
             is_held: true,
             is_converted: self.rules.may_be_wasm(),
             account: call.get_account(),
@@ -203,7 +218,7 @@ impl Model {
     }
 
     pub(super) fn apply_decision(&mut self, id: CallId, decision: &Decision) -> Answer {
-        let (shares, fees, payers) = match *decision {
+        let (mut shares, mut fills, fees, payers) = match *decision {
             Decision::Reject(tag) => {
                 self.close_offer(tag, RefundReason::Rejected);
                 return Answer::Done;
@@ -216,18 +231,29 @@ impl Model {
                 if !is_match(left, right) || !is_match(right, left) {
                     return Answer::Failed(Failure::InvalidArgument);
                 }
-                let create_share = |tag, payer| Share { tag, payout: self.offers[&payer].terms.give, change: 0 };
-                (&vec![create_share(left, right), create_share(right, left)], &Vec::new(), Some([right, left]))
+                let create_share = |tag, payer| Share { tag, payout: self.offers[&payer].rest, change: 0 };
+                (
+                    vec![create_share(left, right), create_share(right, left)],
+                    Vec::new(),
+                    &Vec::new(),
+                    Some([right, left]),
+                )
             }
-            Decision::Settle { ref shares, ref fees } => (shares, fees, None),
+            Decision::Settle { ref shares, ref fills, ref fees } => (shares.clone(), fills.clone(), fees, None),
         };
-        if !self.is_valid_settlement(shares, fees) {
+        let last_fills = fills.extract_if(.., |fill| fill.spent == self.offers[&fill.tag].rest);
+        shares.extend(last_fills.map(|PartialFill { tag, payout, .. }| Share { tag, payout, change: 0 }));
+        if !self.is_valid_settlement(&shares, &fills, fees) {
             return Answer::Failed(Failure::InvalidArgument);
         }
-        for (index, &Share { tag, payout: amount, change }) in shares.iter().enumerate() {
-            self.get_offer(tag).is_open = false;
-            let payout = Event::Payout { tag, amount, change, payer: payers.map(|payers| payers[index]) };
-            self.events.extend([Event::Release { tag, change }, payout, Event::Receipt { tag, decision: id }]);
+        for PartialFill { tag, payout, spent } in fills {
+            self.events.insert(Event::Fill { tag, fill_index: self.offers[&tag].fill_count, spent });
+            self.get_offer(tag).rest -= spent;
+            self.start_payout(tag, payout, None);
+        }
+        for (index, &Share { tag, payout, change }) in shares.iter().enumerate() {
+            self.start_payout(tag, payout, payers.map(|payers| payers[index]));
+            self.end_paid_offer(tag, change, None, id);
         }
         for (index, &(destination, amount)) in fees.iter().enumerate() {
             self.events.insert(Event::Fee { decision: id, index, destination, amount });
@@ -235,7 +261,39 @@ impl Model {
         Answer::Done
     }
 
-    fn is_valid_settlement(&self, shares: &[Share], fees: &[(Reference, Quantity)]) -> bool {
+    fn start_payout(&mut self, tag: OfferTag, amount: Quantity, payer: Option<OfferTag>) {
+        let is_item = self.get_ledger(self.offers[&tag].terms.destination) == ITEM_LEDGER;
+        self.events.insert(Event::Payout { tag, fill_index: self.offers[&tag].fill_count, amount, payer });
+        let offer = self.get_offer(tag);
+        offer.received = if is_item { offer.received | amount } else { offer.received + amount };
+        offer.fill_count += 1;
+    }
+
+    fn end_paid_offer(&mut self, tag: OfferTag, change: Quantity, reason: Option<RefundReason>, decision: CallId) {
+        let offer = self.get_offer(tag);
+        offer.is_open = false;
+        offer.receipt = Some(Receipt::Paid { amount: offer.received, change, payee: Payee::Destination, reason });
+        self.events.extend([Event::Release { tag, change }, Event::Receipt { tag, decision }]);
+    }
+
+    /// Returns whether an open offer lets `spent` pay for `payout`.
+    fn is_acceptable(&self, offer: &Offer, (payout, spent): (Quantity, Quantity), is_last: bool) -> bool {
+        let Offer { terms, source, received, .. } = *offer;
+        let (give_ledger, want_ledger) = (self.get_ledger(source), self.get_ledger(terms.destination));
+        let (wanted_part, total) = match want_ledger {
+            ITEM_LEDGER => (payout & terms.want & !received, payout | received),
+            _ => (payout, payout + received),
+        };
+        let is_complete = is_last && is_covered(want_ledger, terms.want, total);
+        let Some(min_fill) = terms.min_fill else { return is_complete };
+        let [give, spent] = [terms.give, spent].map(|quantity| count_quantity(give_ledger, quantity));
+        let [want, wanted_count] = [terms.want, wanted_part].map(|quantity| count_quantity(want_ledger, quantity));
+        spent * want <= wanted_count * give
+            && (is_complete || wanted_count >= min_fill)
+            && (is_last || spent > 0 && wanted_part == payout)
+    }
+
+    fn is_valid_settlement(&self, shares: &[Share], fills: &[PartialFill], fees: &[(Reference, Quantity)]) -> bool {
         // By ledger and item, what is given minus what is allocated. Every ledger that an offer names has an entry.
         let mut surpluses = BTreeMap::<usize, [i64; ITEM_COUNT as usize]>::new();
         let add_quantity = |surpluses: &mut BTreeMap<_, [i64; _]>, ledger, quantity: Quantity, sign: i64| {
@@ -243,14 +301,26 @@ impl Model {
                 *count += sign * if ledger == ITEM_LEDGER { quantity >> item & 1 } else { quantity } as i64;
             }
         };
-        for (index, &Share { tag, payout, change }) in shares.iter().enumerate() {
-            let Offer { terms, source, is_open, .. } = self.offers[&tag];
+        // Each with the change of an offer that ends, or with what one that stays open spends.
+        let last_parts = shares.iter().map(|share| (share.tag, share.payout, share.change, true));
+        let parts =
+            Vec::from_iter(last_parts.chain(fills.iter().map(|fill| (fill.tag, fill.payout, fill.spent, false))));
+        for (index, &(tag, payout, part, is_last)) in parts.iter().enumerate() {
+            let offer @ &Offer { terms, source, is_open, rest, account, .. } = &self.offers[&tag];
             let (give_ledger, want_ledger) = (self.get_ledger(source), self.get_ledger(terms.destination));
-            let is_safe = is_covered(want_ledger, terms.want, payout) && is_covered(give_ledger, change, terms.give);
-            if !is_open || !is_safe || shares[..index].iter().any(|share| share.tag == tag) {
+            if !is_open || !is_covered(give_ledger, part, rest) || parts[..index].iter().any(|other| other.0 == tag) {
                 return false;
             }
-            add_quantity(&mut surpluses, give_ledger, terms.give - change, 1);
+            let spent = if is_last { rest - part } else { part };
+            let offers = parts.iter().map(|other| &self.offers[&other.0]);
+            let member_count =
+                offers.filter(|other| (other.account, other.terms.group) == (account, terms.group)).count();
+            if !self.is_acceptable(offer, (payout, spent), is_last)
+                || terms.group.is_some() && member_count != GROUP_SIZE as usize
+            {
+                return false;
+            }
+            add_quantity(&mut surpluses, give_ledger, spent, 1);
             add_quantity(&mut surpluses, want_ledger, payout, -1);
         }
         for &(destination, amount) in fees {
@@ -263,8 +333,12 @@ impl Model {
     }
 
     fn close_offer(&mut self, tag: OfferTag, reason: RefundReason) {
-        if std::mem::take(&mut self.get_offer(tag).is_open) {
-            self.events.insert(Event::Refund(tag, reason));
+        match std::mem::take(&mut self.get_offer(tag).is_open) {
+            true if self.offers[&tag].fill_count > 0 => {
+                self.end_paid_offer(tag, self.offers[&tag].rest, Some(reason), CallId::MAX)
+            }
+            true => _ = self.events.insert(Event::Refund(tag, reason)),
+            false => {}
         }
     }
 
@@ -276,7 +350,7 @@ impl Model {
     pub fn list_events(&self) -> impl Iterator<Item = (Event, Option<Event>)> {
         // A receipt follows the payout, the change, and the fees in the payout's ledger.
         let must_precede = |earlier: &Event, tag: OfferTag, settlement: CallId| match *earlier {
-            Event::Payout { tag: other, .. } => other == tag,
+            Event::Payout { tag: other, .. } | Event::Fill { tag: other, .. } => other == tag,
             Event::Release { tag: other, change } => other == tag && change > 0,
             Event::Fee { decision, destination, .. } => {
                 let want_ledger = self.get_ledger(self.offers[&tag].terms.destination);
@@ -287,6 +361,11 @@ impl Model {
         self.events.iter().map(move |&event| match event {
             Event::Receipt { tag, decision } => {
                 (event, self.events.iter().copied().find(|event| must_precede(event, tag, decision)))
+            }
+            // The changes of one hold keep their order.
+            Event::Fill { tag, .. } | Event::Release { tag, .. } => {
+                let is_fill = |earlier: &Event| matches!(*earlier, Event::Fill { tag: other, .. } if other == tag);
+                (event, self.events.range(..event).copied().find(is_fill))
             }
             _ => (event, None),
         })
@@ -299,6 +378,7 @@ impl Model {
             Event::Close(tag, _)
             | Event::Refund(tag, _)
             | Event::Unlist(tag)
+            | Event::Fill { tag, .. }
             | Event::Release { tag, .. }
             | Event::Receipt { tag, .. } => self.offers[&tag].source,
             Event::Payout { tag, .. } => self.offers[&tag].terms.destination,
@@ -322,8 +402,9 @@ impl Model {
             Call::Revoke(reference) => create_purse_set([*reference]),
             Call::Decide(Decision::Reject(tag)) => create_purse_set(list_references(tag)),
             Call::Decide(Decision::Swap(tags)) => create_purse_set(tags.iter().flat_map(list_references)),
-            Call::Decide(Decision::Settle { shares, fees }) => {
-                let references = shares.iter().flat_map(|share| list_references(&share.tag));
+            Call::Decide(Decision::Settle { shares, fills, fees }) => {
+                let tags = shares.iter().map(|share| &share.tag).chain(fills.iter().map(|fill| &fill.tag));
+                let references = tags.flat_map(list_references);
                 create_purse_set(references.chain(fees.iter().map(|fee| fee.0)))
             }
         }
@@ -354,6 +435,11 @@ impl Model {
                 self.get_offer(tag).receipt = Some(Receipt::Refunded(amount, reason));
                 self.events.insert(Event::Receipt { tag, decision: CallId::MAX });
             }
+            Event::Fill { tag, spent, .. } => {
+                let Offer { source, offer_key, .. } = self.offers[&tag];
+                self.get_purse(source.purse).state.holds.entry(offer_key).and_modify(|amount| *amount -= spent);
+                self.record_offer_entry(tag, EntryKind::Release, spent, outputs)?;
+            }
             Event::Release { tag, change } => {
                 let amount = self.end_hold(tag, change);
                 if self.rules.may_be_native() {
@@ -367,7 +453,7 @@ impl Model {
                 }
             }
             Event::Unlist(tag) => self.unlist_hold(tag, true),
-            Event::Payout { tag, amount, change, payer } => {
+            Event::Payout { tag, amount, payer, .. } => {
                 let Offer { terms, offer_key, account, has_valid_destination, .. } = self.offers[&tag];
                 let payer = payer.map(|payer| (self.offers[&payer].source.purse, self.offers[&payer].offer_key));
                 let counterparty = payer.map(|(purse, _)| purse);
@@ -375,7 +461,9 @@ impl Model {
                     Entry { counterparty, offer_key: Some(offer_key), ..create_entry(EntryKind::Payout, amount) };
                 let destination = (terms.destination, has_valid_destination);
                 let (payee, paid_purse) = self.pay_purse(destination, account, entry, new_purse, outputs)?;
-                self.get_offer(tag).receipt = Some(Receipt::Paid { amount, change, payee });
+                if payee != Payee::Destination {
+                    self.get_offer(tag).payee = payee;
+                }
                 if let Some((purse, offer_key)) = payer.filter(|_| self.rules.has_journal) {
                     // A Wasm partition names a remote destination before it knows whether that is usable.
                     let named_purse = self.rules.may_be_wasm().then_some(terms.destination.purse);
@@ -400,10 +488,10 @@ impl Model {
     fn end_hold(&mut self, tag: OfferTag, returned_amount: Quantity) -> Quantity {
         let offer = self.get_offer(tag);
         offer.is_held = false;
-        let Offer { source, terms, .. } = *offer;
+        let Offer { source, rest, .. } = *offer;
         self.change_limit(source, returned_amount, 1);
         self.get_purse(source.purse).state.balance += returned_amount;
-        terms.give
+        rest
     }
 
     fn unlist_hold(&mut self, tag: OfferTag, is_paid: bool) {
@@ -472,7 +560,10 @@ impl Model {
         let epoch = self.purses[&self.offers[&tag].source.purse].epoch;
         let offer = self.get_offer(tag);
         offer.receipt_epoch = Some(epoch);
-        let receipt = offer.receipt.expect("the payout or the refund precedes the receipt");
+        if let Some(Receipt::Paid { payee, .. }) = &mut offer.receipt {
+            *payee = offer.payee;
+        }
+        let receipt = offer.receipt.expect("the settlement or the refund precedes the receipt");
         for (call, target, kind) in std::mem::take(&mut offer.waiters) {
             let has_purse = matches!(receipt, Receipt::Paid { payee: Payee::NewPurse(_), .. });
             let is_withheld = has_purse && kind != WaiterKind::MakeOffer && self.is_revoked(target);
