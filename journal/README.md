@@ -25,6 +25,8 @@ current figures.
 | [native-escrow](native-escrow.md) | Why the escrow is native code, and how it stores offers |
 | [native-ledger](native-ledger.md) | How the native ledger orders calls, and what it does with a revoked destination |
 | [native-ledger-wiring](native-ledger-wiring.md) | How the kernel routes, admits and answers the calls of the ledger service |
+| [fills-and-groups](fills-and-groups.md) | How an offer settles in parts, or only together with others, against a hostile agent |
+| [end-users](end-users.md) | Wallets, the closure of accounts, and seizures |
 | [settlement-feed](settlement-feed.md) | How an escrow keeps its settlements for the operator without delaying a swap |
 | [ledger-storage](ledger-storage.md) | How the native ledger stores purses, holds, keys and journals |
 | [ledger-audit](ledger-audit.md) | How the native ledger is summed at one cut of the whole cluster |

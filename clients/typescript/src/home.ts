@@ -40,6 +40,8 @@ export type LedgerOptions<S extends Supply> = {
   policy_timeout_us?: number;
   /** Divides the purses of a fungible ledger among this many vats, each of which can use one thread. */
   partition_count?: number;
+  /** Lets the issuer freeze any purse and take from it. */
+  is_seizable?: boolean;
 };
 
 export interface VatDescription {
@@ -159,7 +161,10 @@ export class Home extends SystemObject {
   }
 
   /** Lists the account's purses in all ledgers. A purse of items has no `balance`. */
-  listPurses(): AsyncGenerator<{ ledger: bigint; ledger_name: string; purse: bigint; balance?: bigint }, void> {
+  listPurses(): AsyncGenerator<
+    { ledger: bigint; ledger_name: string; purse: bigint; balance?: bigint; is_frozen?: true },
+    void
+  > {
     return this.listPages("list_purses");
   }
 

@@ -61,6 +61,7 @@ export interface LedgerInfo {
   partition_count?: bigint;
   is_frozen?: true;
   is_policy_exempt?: true;
+  is_seizable?: true;
   /** The shards that have not confirmed the latest change of a setting. */
   unconfirmed_shards?: bigint[];
 }
@@ -115,6 +116,7 @@ export interface JournalEntry<A extends Amount = bigint> {
   settlement?: SettlementId;
   /** The idempotency key of the call, in the entry of the purse or the treasury that was called. */
   key?: string;
+  is_seizure?: true;
 }
 
 /** Newest first. `is_truncated` is set on the last page if older entries are no longer retained. */
@@ -204,6 +206,16 @@ export class Mint<A extends Amount = bigint> extends SystemObject {
     return this.call("redeem", source, amount, requireKey(key), memo);
   }
 
+  /** In a seizable ledger, stops or resumes the debits of one purse. */
+  setPurseFrozen(purseId: bigint, isFrozen: boolean): Promise<null> {
+    return this.call("set_purse_frozen", purseId, isFrozen);
+  }
+
+  /** In a seizable ledger, moves `amount` from any purse into the treasury, once for each `key`. */
+  seize(key: IdempotencyKey, purseId: bigint, amount: A, memo?: string): Promise<null> {
+    return this.call("seize", purseId, amount, memo, requireKey(key));
+  }
+
   /** Sets whether the calls of the ledger's policy skip their approval. */
   setPolicyExempt(isExempt: boolean): Promise<null> {
     return this.call("set_policy_exempt", isExempt);
@@ -229,7 +241,9 @@ export class Mint<A extends Amount = bigint> extends SystemObject {
 
 /** The read-only facet of a whole ledger. Without a `partition_count`, it has only partition 0. */
 export class Auditor<A extends Amount = bigint> extends SystemObject {
-  listPurses(partition: number): AsyncGenerator<{ purse: bigint; account: bigint; balance?: bigint }, void> {
+  listPurses(
+    partition: number,
+  ): AsyncGenerator<{ purse: bigint; account: bigint; balance?: bigint; is_frozen?: true }, void> {
     return this.listPages("list_purses", partition);
   }
 

@@ -215,6 +215,7 @@ export interface JournalEntry {
   memo?: string;
   settlement?: SettlementId;
   key?: string;
+  is_seizure?: boolean;
 }
 
 export interface OutcomeSearch {
@@ -233,6 +234,7 @@ export interface LedgerInfo {
   partition_count?: bigint;
   is_frozen?: boolean;
   is_policy_exempt?: boolean;
+  is_seizable?: boolean;
   unconfirmed_shards?: bigint[];
 }
 
@@ -318,6 +320,10 @@ export interface Mint<A extends Amount = bigint> extends Reference {
   setPolicyExempt(isExempt: boolean): Promise<void>;
   /** Stops or resumes all new debits. Open offers still end as usual. */
   setFrozen(isFrozen: boolean): Promise<void>;
+  /** In a seizable ledger, stops or resumes the debits of one purse. */
+  setPurseFrozen(purseId: bigint, isFrozen: boolean): Promise<void>;
+  /** In a seizable ledger, moves `amount` from any purse into the treasury. */
+  seize(purseId: bigint, amount: A, memo?: string, key?: IdempotencyKey): Promise<void>;
   enableJournal(entryCount: bigint, maxAgeUs?: bigint): Promise<void>;
 }
 
@@ -326,7 +332,10 @@ export interface Auditor extends Reference, Pick<Ledger, "getInfo" | "audit"> {
   listHolds(purseId: bigint, cursor?: bigint): Promise<Page<HoldInfo>>;
   inspectOffer(purseId: bigint, offerKey: bigint): Promise<OfferInfo | null>;
   getUsage(account: bigint): Promise<{ offer_weight: bigint; purse_count: bigint; key_weight?: bigint }>;
-  listPurses(partition: bigint, cursor?: bigint): Promise<Page<{ purse: bigint; account: bigint; balance?: bigint }>>;
+  listPurses(
+    partition: bigint,
+    cursor?: bigint,
+  ): Promise<Page<{ purse: bigint; account: bigint; balance?: bigint; is_frozen?: boolean }>>;
   readJournal(
     partition: bigint,
     cursor?: bigint,

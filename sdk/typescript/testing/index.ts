@@ -23,6 +23,7 @@ export interface LedgerOptions {
   policy?: Reference;
   policy_timeout_us?: bigint;
   partition_count?: bigint;
+  is_seizable?: boolean;
 }
 
 export interface Vat<Contract> {

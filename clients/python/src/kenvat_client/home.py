@@ -143,11 +143,18 @@ class Home(TokenIssuer):
         policy: Target | None = None,
         policy_timeout_us: int | None = None,
         partition_count: int | None = None,
+        is_seizable: bool | None = None,
     ) -> Future[Mint[int]]: ...
 
     @overload
     def create_ledger(
-        self, name: str, *, items: ItemRange, policy: Target | None = None, policy_timeout_us: int | None = None
+        self,
+        name: str,
+        *,
+        items: ItemRange,
+        policy: Target | None = None,
+        policy_timeout_us: int | None = None,
+        is_seizable: bool | None = None,
     ) -> Future[Mint[list[int]]]: ...
 
     def create_ledger(
@@ -159,6 +166,7 @@ class Home(TokenIssuer):
         policy: Target | None = None,
         policy_timeout_us: int | None = None,
         partition_count: int | None = None,
+        is_seizable: bool | None = None,
     ) -> Future[Any]:
         """The supply is either `units` or `items`. It never changes, and starts in the treasury."""
         options = omit_absent_fields(
@@ -167,6 +175,7 @@ class Home(TokenIssuer):
             policy=policy,
             policy_timeout_us=policy_timeout_us,
             partition_count=partition_count,
+            is_seizable=is_seizable,
         )
         return self._call_method("create_ledger", options, convert=lambda vat: Mint(vat["root"]))
 

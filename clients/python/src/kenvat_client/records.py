@@ -109,6 +109,7 @@ class LedgerInfo(TypedDict):
     partition_count: NotRequired[int]
     is_frozen: NotRequired[bool]
     is_policy_exempt: NotRequired[bool]
+    is_seizable: NotRequired[bool]
     #: The shards that have not confirmed the latest change of a setting.
     unconfirmed_shards: NotRequired[list[int]]
 
@@ -126,6 +127,7 @@ class PurseSummary(TypedDict):
     purse: int
     account: int
     balance: NotRequired[int]
+    is_frozen: NotRequired[bool]
 
 
 class Deposit(TypedDict, Generic[AmountT]):
@@ -152,6 +154,7 @@ class JournalEntry(TypedDict, Generic[AmountT]):
     #: The agent's shard and the number in its feed.
     settlement: NotRequired[list[int]]
     key: NotRequired[str]
+    is_seizure: NotRequired[bool]
 
 
 class Statement(TypedDict, Generic[AmountT]):
@@ -293,6 +296,7 @@ class AccountPurse(TypedDict):
     purse: int
     #: Absent in a ledger of items.
     balance: NotRequired[int]
+    is_frozen: NotRequired[bool]
 
 
 class WalletSummary(TypedDict):

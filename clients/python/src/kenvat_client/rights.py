@@ -141,6 +141,14 @@ class Mint(RemoteObject, Generic[AmountT]):
         """Stops or resumes all new debits. Open offers still end as usual."""
         return self._call_method("set_frozen", is_frozen)
 
+    def set_purse_frozen(self, purse_id: int, is_frozen: bool) -> Future[None]:
+        """In a seizable ledger, stops or resumes the debits of one purse."""
+        return self._call_method("set_purse_frozen", purse_id, is_frozen)
+
+    def seize(self, key: IdempotencyKey, purse_id: int, amount: AmountT, memo: str | None = None) -> Future[None]:
+        """In a seizable ledger, moves `amount` from any purse into the treasury, once for each `key`."""
+        return self._call_method("seize", purse_id, amount, memo, _require_key(key))
+
     def replace_policy(self, policy: Target) -> Future[None]:
         """Fails unless the ledger has a policy whose vat is deleted."""
         return self._call_method("replace_policy", policy)

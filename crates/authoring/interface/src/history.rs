@@ -61,14 +61,41 @@ pub struct JournalEntry<Text = String> {
     pub settlement: Option<SettlementId>,
     /// The idempotency key of the call, in the entry of the purse or the treasury that was called.
     pub key: Option<Text>,
+    /// Present in the debit and the credit of the issuer's `seize`.
+    pub is_seizure: Option<bool>,
 }
 
 impl JournalEntry<&str> {
     pub fn into_owned(self) -> JournalEntry {
-        let Self { number, time_us, kind, purse, amount, balance, counterparty, offer_key, memo, settlement, key } =
-            self;
+        let Self {
+            number,
+            time_us,
+            kind,
+            purse,
+            amount,
+            balance,
+            counterparty,
+            offer_key,
+            memo,
+            settlement,
+            key,
+            is_seizure,
+        } = self;
         let (memo, key) = (memo.map(String::from), key.map(String::from));
-        JournalEntry { number, time_us, kind, purse, amount, balance, counterparty, offer_key, memo, settlement, key }
+        JournalEntry {
+            number,
+            time_us,
+            kind,
+            purse,
+            amount,
+            balance,
+            counterparty,
+            offer_key,
+            memo,
+            settlement,
+            key,
+            is_seizure,
+        }
     }
 }
 
@@ -122,4 +149,6 @@ pub struct PurseInfo {
     pub account: u64,
     /// Present in a ledger of units.
     pub balance: Option<u64>,
+    /// Present while the issuer has frozen this purse.
+    pub is_frozen: Option<bool>,
 }

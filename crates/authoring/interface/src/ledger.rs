@@ -54,11 +54,20 @@ pub struct LedgerOptions<R = Handle> {
     pub policy_timeout_us: Option<u64>,
     /// The number of journals among which the purses are divided, 1 by default. Only a journal gets faster with more.
     pub partition_count: Option<u32>,
+    /// Whether the issuer can freeze any purse and take from it. Every holder can see that, and it never changes.
+    pub is_seizable: Option<bool>,
 }
 
 impl<R> LedgerOptions<R> {
     pub fn new(name: impl Into<String>, supply: Supply) -> Self {
-        Self { name: name.into(), supply, policy: None, policy_timeout_us: None, partition_count: None }
+        Self {
+            name: name.into(),
+            supply,
+            policy: None,
+            policy_timeout_us: None,
+            partition_count: None,
+            is_seizable: None,
+        }
     }
 
     pub fn with_partition_count(self, partition_count: u32) -> Self {
@@ -96,6 +105,8 @@ pub struct LedgerInfo {
     pub is_policy_exempt: Option<bool>,
     /// The shards that have not confirmed the latest change of a setting.
     pub unconfirmed_shards: Option<Vec<u32>>,
+    /// Present if the issuer can freeze any purse and take from it.
+    pub is_seizable: Option<bool>,
 }
 
 /// The shard of a new purse, if it is not to be the caller's.

@@ -55,6 +55,8 @@ pub struct AccountPurse {
     pub purse: PurseId,
     /// Without holds. It is absent in a ledger of items.
     pub balance: Option<u64>,
+    /// Present while the issuer has frozen this purse.
+    pub is_frozen: Option<bool>,
 }
 
 /// Fails if no spending facet can have these arguments.

@@ -192,6 +192,22 @@ impl MintRef {
         self.0.create_request("redeem", (source, amount, key, memo))
     }
 
+    /// In a seizable ledger, stops or resumes the debits of one purse. Its open offers still end as usual.
+    pub fn set_purse_frozen(&self, purse_id: PurseId, is_frozen: bool) -> Request<'_, impl Encode, ()> {
+        self.0.create_request("set_purse_frozen", (purse_id, is_frozen))
+    }
+
+    /// In a seizable ledger, moves an amount from any purse into the treasury, once for each `key`.
+    pub fn seize(
+        &self,
+        key: Option<IdempotencyKey<'_>>,
+        purse_id: PurseId,
+        amount: impl EncodeAs<Amount>,
+        memo: &str,
+    ) -> Request<'_, impl Encode, ()> {
+        self.0.create_request("seize", (purse_id, amount, memo, key))
+    }
+
     /// Sets whether the calls of the ledger's policy skip their approval.
     pub fn set_policy_exempt(&self, is_exempt: bool) -> Request<'_, impl Encode, ()> {
         self.0.create_request("set_policy_exempt", (is_exempt,))

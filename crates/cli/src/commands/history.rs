@@ -178,7 +178,7 @@ fn format_csv(entries: &[JournalEntry], has_header: bool) -> Result<Vec<u8>> {
         writer.write_record([
             entry.number.to_string(),
             format_time(entry.time_us),
-            format!("{:?}", entry.kind).to_lowercase(),
+            format!("{}{:?}", entry.is_seizure.map_or("", |_| "seizure_"), entry.kind).to_lowercase(),
             entry.purse.to_string(),
             format_amount(&entry.amount),
             format_integer(entry.balance),

@@ -1,8 +1,9 @@
-//! `kenvat ledger`: freezes ledgers, and recovers from a leaked or lost reference to a mint or a purse.
+//! `kenvat ledger`: freezes ledgers and purses, seizes from purses, and recovers from a leaked or lost reference to a mint or a purse.
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt};
 use kenvat_client::audit::list_ledgers;
+use kenvat_client::interface::Amount;
 use kenvat_client::json::convert_integer;
 use kenvat_client::objects::{Administration, Home, LedgerEntry, Mint};
 use kenvat_client::{Reference, Status, retry_while_overloaded};
@@ -12,7 +13,7 @@ use serde_json::{Value, json};
 use super::cluster::reconciliation::check_existence;
 use crate::connection::{Authority, ConnectionArguments};
 use crate::objects::{VatSelector, call_method, check_name_is_free, describe_partial_failure, resolve_name};
-use crate::output::Output;
+use crate::output::{Output, format_amount};
 
 /// How many ledgers a command changes at once.
 pub const CONCURRENT_LEDGER_COUNT: usize = 16;
@@ -31,6 +32,9 @@ enum Command {
     Freeze {
         /// The name of the mint, or for administrators the ledger's vat id
         ledger: VatSelector,
+        /// Freeze only the purse with this id, in a seizable ledger
+        #[arg(long, value_name = "ID")]
+        purse: Option<u64>,
     },
     /// Lift your own freeze
     Unfreeze {
@@ -40,6 +44,25 @@ enum Command {
         /// Lift the operator's freeze of every ledger, as after a forced salvage (administrators)
         #[arg(long)]
         all: bool,
+        /// Lift only the freeze of the purse with this id
+        #[arg(long, value_name = "ID", conflicts_with = "all")]
+        purse: Option<u64>,
+    },
+    /// Move an amount from any purse of a seizable ledger into its treasury
+    Seize {
+        /// The name of the mint
+        mint: String,
+        /// The purse's id, as a statement, the settlement feed or `kenvat account purses` shows it
+        purse: u64,
+        /// A number of units, or item ids as in [7,8]
+        #[arg(value_parser = parse_amount)]
+        amount: Amount,
+        /// Names this seizure, such as a case number. A repeat within 24 hours has no effect
+        #[arg(long)]
+        key: String,
+        /// The reason, which the purse's statement shows
+        #[arg(long)]
+        memo: Option<String>,
     },
     /// Invalidate every reference to the mint NAME, its treasury and its auditor facet, and save a new mint under that name
     RevokeMint { name: String },
@@ -57,14 +80,28 @@ enum Command {
 
 pub async fn run(Arguments { command, connection }: Arguments, output: Output) -> Result<()> {
     let authority = match &command {
-        Command::Freeze { ledger } | Command::Unfreeze { ledger: Some(ledger), .. } => ledger.authority(),
+        Command::Freeze { ledger, purse: None } | Command::Unfreeze { ledger: Some(ledger), purse: None, .. } => {
+            ledger.authority()
+        }
         Command::Unfreeze { ledger: None, .. } => Authority::Administrator,
         _ => Authority::Account,
     };
     let run_command = async |root: &Reference| match &command {
-        Command::Freeze { ledger } => set_frozen(root, ledger, true).await,
+        Command::Freeze { ledger, purse: Some(purse) } => set_purse_frozen(root, ledger, *purse, true).await,
+        Command::Freeze { ledger, .. } => set_frozen(root, ledger, true).await,
+        Command::Unfreeze { ledger: Some(ledger), purse: Some(purse), .. } => {
+            set_purse_frozen(root, ledger, *purse, false).await
+        }
         Command::Unfreeze { ledger: Some(ledger), .. } => set_frozen(root, ledger, false).await,
         Command::Unfreeze { ledger: None, .. } => unfreeze_all_ledgers(&Administration(root.clone())).await,
+        Command::Seize { mint, purse, amount, key, memo } => {
+            let mint = Mint(resolve_name(root, mint).await?);
+            retry_while_overloaded(|| mint.seize(*purse, amount, memo.as_deref(), Some(key.as_str().into()))).await?;
+            Ok((
+                json!({ "purse": convert_integer(*purse) }),
+                format!("Seized {} from purse {purse}.", format_amount(amount)),
+            ))
+        }
         Command::RevokeMint { name } => {
             check_is_mint(&resolve_name(root, name).await?, name).await?;
             save_result(root, "revoke_mint", &VatSelector::Name(name.clone()), name).await
@@ -96,6 +133,28 @@ async fn set_frozen(root: &Reference, ledger: &VatSelector, is_frozen: bool) -> 
         format!("Lifted your freeze of ledger {ledger}.")
     };
     Ok((json!({ "is_frozen": is_frozen }), text))
+}
+
+async fn set_purse_frozen(
+    root: &Reference,
+    mint: &VatSelector,
+    purse: u64,
+    is_frozen: bool,
+) -> Result<(Value, String)> {
+    let VatSelector::Name(name) = mint else { bail!("--purse needs the name of the ledger's mint, not a vat id") };
+    let mint = Mint(resolve_name(root, name).await?);
+    retry_while_overloaded(|| mint.set_purse_frozen(purse, is_frozen)).await?;
+    let text = format!("Purse {purse} is {}.", if is_frozen { "frozen" } else { "not frozen" });
+    Ok((json!({ "purse": convert_integer(purse), "is_frozen": is_frozen }), text))
+}
+
+fn parse_amount(text: &str) -> Result<Amount> {
+    let items = || serde_json::from_str::<Vec<u64>>(text).map(Amount::from);
+    text.parse()
+        .map(Amount::Units)
+        .or_else(|_| items())
+        .ok()
+        .context("expected a number of units, or item ids as in [7,8]")
 }
 
 async fn unfreeze_all_ledgers(administration: &Administration) -> Result<(Value, String)> {

@@ -1,4 +1,4 @@
-//! Wallets and the closure of accounts, through the command line and the Rust client.
+//! Wallets, seizures and the closure of accounts, through the command line and the Rust client.
 
 use anyhow::Result;
 use kenvat_client::interface::{Amount, LedgerOptions, Supply, Terms, WalletPurse};
@@ -45,4 +45,32 @@ async fn wallet_survives_a_failover_and_its_account_is_swept() -> Result<()> {
         async || anyhow::Ok(heir.list_purses(None).await?.items.iter().filter_map(|purse| purse.balance).sum::<u64>());
     crate::fixture::wait_until(async || Ok(sum_balances().await? == 1000)).await?;
     fixture.build_admin_command("audit").capture_output(true).map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn freeze_and_seizure_of_a_purse_survive_a_failover() -> Result<()> {
+    let fixture = Fixture::start(3).await?;
+    let shards = fixture.wait_until_healthy()?;
+    let run_command = |arguments: &str| fixture.build_account_command(arguments).capture_output(true);
+    let options = LedgerOptions { is_seizable: Some(true), ..LedgerOptions::new("coin", Supply::Units(1000)) };
+    let mint = fixture.home.create_ledger(&options).await?.root;
+    mint.enable_journal(1000, None).await?;
+    let purse = mint.get_treasury().await?.withdraw(&Amount::Units(100)).await?;
+    fixture.home.set_reference("coin", &mint.0).await?;
+    fixture.home.set_reference("ann", &purse.0).await?;
+    let id = purse.get_id().await?;
+
+    run_command(&format!("ledger freeze coin --purse {id}"))?;
+    let seize = format!("ledger seize coin {id} 30 --key case-1 --memo chargeback");
+    run_command(&seize)?;
+    fixture.cluster.kill_node(shards[fixture.home.0.vat().shard().0 as usize].leader)?;
+    run_command(&seize)?;
+    assert!(purse.withdraw(&Amount::Units(1)).await.is_err_and(|error| error.to_string().contains("frozen the purse")));
+    assert!(run_command("statement ann")?.contains(&format!("seizure_debit,{id},30,70,0,,chargeback")));
+    fixture
+        .build_account_command(&format!("ledger seize coin {id} 1.5 --key case-2"))
+        .assert_fails_with("a number of units");
+    fixture.build_account_command(&format!("ledger freeze 7 --purse {id}")).assert_fails_with("needs the name");
+    run_command(&format!("ledger unfreeze coin --purse {id}"))?;
+    Ok(purse.withdraw(&Amount::Units(70)).await.map(drop)?)
 }

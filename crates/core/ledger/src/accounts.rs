@@ -36,7 +36,8 @@ impl LedgerService {
         for &OwnedPurse { key, .. } in purses.iter().take(limit) {
             if let Some(purse) = operation.service.store.find_purse(key, operation.host)? {
                 let (ledger, ledger_name) = (key.ledger().0, operation.get_settings(key.ledger())?.name.clone());
-                entries.push(AccountPurse { ledger, ledger_name, purse: key.id, balance: purse.unit_balance });
+                let (balance, is_frozen) = (purse.unit_balance, purse.is_frozen.then_some(true));
+                entries.push(AccountPurse { ledger, ledger_name, purse: key.id, balance, is_frozen });
             }
         }
         Ok((entries, purses.get(limit).map(get_position)))

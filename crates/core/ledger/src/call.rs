@@ -78,6 +78,10 @@ pub enum Method {
     GetAuditor,
     Configure(Setting),
     Query(Query),
+    SetPurseFrozen {
+        purse: PurseKey,
+        is_frozen: bool,
+    },
 
     RecoverPurses {
         cursor: Option<u64>,
@@ -100,6 +104,8 @@ pub enum TransferKind {
     Deposit,
     Issue,
     Redeem,
+    /// Its `argument` is made from a purse id, so it has no epoch.
+    Seize,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -218,7 +224,7 @@ impl Transfer {
     }
 
     fn is_argument_source(&self) -> bool {
-        matches!(self.kind, TransferKind::Deposit | TransferKind::Redeem)
+        matches!(self.kind, TransferKind::Deposit | TransferKind::Redeem | TransferKind::Seize)
     }
 }
 
@@ -232,9 +238,13 @@ impl Call {
         }
     }
 
-    /// Returns the object on which the call's step runs: the `source` of a deposit or a redemption, and otherwise the target.
+    /// Returns the object on which the call's step runs: the purse that a deposit, a redemption, a seizure or a freeze names, and otherwise
+    /// the target.
     #[inline]
     pub fn get_source(&self) -> LedgerObject {
+        if let Method::SetPurseFrozen { purse: key, .. } = self.method {
+            return LedgerObject::Purse(PurseObject { key, epoch: 0, facet: Facet::Full });
+        }
         let source = self.get_valid_transfer().filter(|transfer| transfer.is_argument_source());
         source.and_then(Transfer::parse_argument).map_or(self.target, LedgerObject::Purse)
     }
@@ -285,7 +295,7 @@ impl Call {
             _ if matches!(self.target, LedgerObject::Recovery | LedgerObject::Administration) => Order::Privileged,
             _ if self.argument_error.is_some() && self.get_key().is_none() => Order::Light,
             Transfer(_) | Withdraw(_) | Offer(_) | GetBalance | ListItems { .. } => Order::Balance,
-            GetSpendingLimit | GetStatement { .. } | FindOutcome { .. } => Order::Balance,
+            GetSpendingLimit | GetStatement { .. } | FindOutcome { .. } | SetPurseFrozen { .. } => Order::Balance,
             Invalid(_) | GetId | GetFacet(_) | CreateSpendingFacet { .. } | SetListener(_) => Order::Light,
             ListHolds { .. } | InspectOffer { .. } | CancelOffer { .. } | WaitForReceipt(_) => Order::Light,
             GetLedger | GetItemMetadata { .. } => Order::Light,
@@ -333,6 +343,23 @@ impl Call {
             Method::Withdraw(_) => true,
             _ => route.destination.is_some_and(|purse| purse.shard() != route.shard),
         }
+    }
+
+    /// Returns whether the call seizes from a purse or sets its freeze, without a reference to it.
+    #[inline]
+    pub fn is_enforcement(&self) -> bool {
+        matches!(
+            self.method,
+            Method::SetPurseFrozen { .. } | Method::Transfer(Transfer { kind: TransferKind::Seize, .. })
+        )
+    }
+
+    /// Returns whether the call's step must not start before the mint's shard has checked its key and the mint's epoch.
+    #[inline]
+    pub fn needs_mint_check(&self) -> bool {
+        matches!(self.target, LedgerObject::Mint(_))
+            && (self.get_key().is_some() || self.is_enforcement())
+            && self.get_route().shard != self.ledger.shard()
     }
 
     /// Returns what the call takes from its source.
@@ -397,6 +424,7 @@ impl Call {
                 TransferKind::Deposit => "deposit",
                 TransferKind::Issue => "issue",
                 TransferKind::Redeem => "redeem",
+                TransferKind::Seize => "seize",
             },
             Method::Withdraw(_) => "withdraw",
             Method::Offer(Offer { name: OfferName::OfferKey(_), .. }) => "make_offer",
@@ -427,6 +455,7 @@ impl Call {
             Method::Configure(Setting::Policy(_)) => "replace_policy",
             Method::Configure(Setting::PolicyExempt(_)) => "set_policy_exempt",
             Method::Configure(Setting::Reset) => "reset_partitions",
+            Method::SetPurseFrozen { .. } => "set_purse_frozen",
             Method::Query(Query::Audit { .. }) => "audit",
             Method::Query(Query::GetUsage { .. }) => "get_usage",
             Method::Query(Query::ListPurses { .. }) => "list_purses",

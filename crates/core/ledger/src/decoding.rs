@@ -11,14 +11,16 @@ use smallvec::SmallVec;
 
 use crate::call::{Key, Method, Offer, OfferName, Placement, Query, Setting, Transfer, TransferKind, Withdrawal};
 use crate::destination_check::DestinationCheck;
-use crate::ids::{Facet, LedgerObject, PurseObject, is_purse_object, locate_object};
+use crate::ids::{
+    Facet, LedgerObject, MAX_LOCAL_PURSE, PurseKey, PurseObject, is_local_purse, is_purse_object, locate_object,
+};
 use crate::offer_extension::check_settlement_rule;
 
 const PURSE_METHODS: &str = "get_id, get_ledger, get_balance, list_items, list_holds, inspect_offer, transfer, deposit, \
     withdraw, make_offer, cancel_offer, get_deposit_facet, get_read_only_facet, create_spending_facet, \
     get_spending_limit, set_listener, close, get_statement, find_outcome, submit_offer, wait_for_receipt";
 const MINT_METHODS: &str = "get_ledger, get_treasury, get_auditor, issue, redeem, replace_policy, set_frozen, \
-    enable_journal, set_policy_exempt";
+    enable_journal, set_policy_exempt, set_purse_frozen, seize";
 const PUBLIC_METHODS: &str = "get_info, create_purse, get_item_metadata, audit";
 const AUDITOR_METHODS: &str = "get_info, audit, list_holds, inspect_offer, get_usage, list_purses, read_journal";
 const RECOVERY_METHODS: &str = "recover_purses, recover_mint, revoke_mint, revoke_purse";
@@ -258,8 +260,27 @@ impl<'a> CallDecoder<'a> {
             b"set_policy_exempt" => with_arguments!(
                 self, "set_policy_exempt", is_exempt: bool => Method::Configure(Setting::PolicyExempt(is_exempt))
             ),
+            b"set_purse_frozen" => with_arguments!(
+                self, "set_purse_frozen", purse_id: PurseId, is_frozen: bool
+                => Method::SetPurseFrozen { purse: self.locate_seizable_purse(purse_id)?, is_frozen }
+            ),
+            b"seize" => with_arguments!(
+                self, "seize", purse_id: PurseId, amount: Amount, memo: Option<&str>, idempotency_key: Option<IdempotencyKey> => {
+                    let source = PurseObject { key: self.locate_seizable_purse(purse_id)?, epoch: 0, facet: Facet::Full };
+                    let (source, memo) = (source.to_reference(), self.copy_text("memo", memo, MAX_MEMO_BYTES));
+                    let (argument, key) = ((source.vat, source.object_id), idempotency_key.map(Key::from));
+                    Transfer { kind: TransferKind::Seize, argument, amount, memo, metadata: None, key }.into()
+                }
+            ),
             _ => return Err(create_method_error(name, MINT_METHODS)),
         })
+    }
+
+    /// No Wasm ledger was seizable, so the only fixed purse of such a ledger is its treasury.
+    fn locate_seizable_purse(&self, id: PurseId) -> Result<PurseKey> {
+        let is_valid = is_local_purse(id) && id <= MAX_LOCAL_PURSE;
+        ensure!(is_valid, InvalidArgument, "purse_id {id} is the treasury, or no purse of a seizable ledger");
+        Ok(PurseKey::new(self.ledger, id))
     }
 
     fn decode_public_method(&self, name: &[u8]) -> Result<Method> {
@@ -376,7 +397,7 @@ impl<'a> CallDecoder<'a> {
     ) -> Result<Transfer> {
         let (argument, memo) = (self.get_reference(argument)?, self.copy_text("memo", memo, MAX_MEMO_BYTES));
         self.record_check(match kind {
-            TransferKind::Deposit | TransferKind::Redeem => self.check_source(argument),
+            TransferKind::Deposit | TransferKind::Redeem | TransferKind::Seize => self.check_source(argument),
             TransferKind::Transfer | TransferKind::Issue => {
                 let result = self.check_purse(argument, Facet::Deposit, "deposit");
                 result.map(drop).map_err(|error| error.add_context("`destination`"))

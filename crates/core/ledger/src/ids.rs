@@ -21,6 +21,7 @@ pub const TREASURY: PurseId = 0;
 
 pub const MAX_FIXED_EPOCH: Epoch = (1 << 14) - 1;
 pub const MAX_LOCAL_EPOCH: Epoch = 254;
+pub const MAX_LOCAL_PURSE: PurseId = (1 << 53) - 1;
 /// The object id of a fixed purse with a higher id has no space for an epoch.
 pub const MAX_REVOCABLE_FIXED_PURSE: PurseId = ((1 << FIXED_EPOCH_SHIFT) - FIRST_PURSE_OBJECT) / FACET_COUNT - 1;
 

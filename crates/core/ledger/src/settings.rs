@@ -46,6 +46,7 @@ pub struct Settings {
     /// The vat of each partition. An ordinary ledger is its own only partition.
     pub partitions: Vec<VatId>,
     pub policy_timeout_us: u64,
+    pub is_seizable: bool,
 
     /// Counts the changes of the next four fields.
     pub version: u64,
@@ -176,7 +177,7 @@ impl Operation<'_> {
         partitions: Vec<VatId>,
     ) -> Result<(), Failure> {
         options.check_values().map_err(convert_error)?;
-        let LedgerOptions { name, supply, policy, policy_timeout_us, .. } = options;
+        let LedgerOptions { name, supply, policy, policy_timeout_us, is_seizable, .. } = options;
         let policy = policy.map(check_policy).transpose().map_err(convert_error)?;
         Owner::from_account(issuer).check_bytes(REGISTRATION_BYTES, self.host)?;
         self.service.store.create_treasury(ledger, supply, issuer, self.host)?;
@@ -187,6 +188,7 @@ impl Operation<'_> {
             supply,
             partitions,
             policy_timeout_us: policy_timeout_us.unwrap_or(DEFAULT_POLICY_TIMEOUT_US),
+            is_seizable: is_seizable == Some(true),
             version: 0,
             policy,
             is_policy_exempt: false,

@@ -34,6 +34,7 @@ mod scale;
 mod sdk;
 mod sdk_edge_cases;
 mod seeds;
+mod seizure;
 mod settlement;
 mod upgrade;
 mod users;

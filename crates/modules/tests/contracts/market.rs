@@ -183,7 +183,7 @@ impl Market {
         self.open_ledger_with_options(&LedgerOptions { policy, ..options })
     }
 
-    fn open_ledger_with_options(&mut self, options: &LedgerOptions) -> Ledger {
+    pub fn open_ledger_with_options(&mut self, options: &LedgerOptions) -> Ledger {
         self.as_client().open_ledger(options).unwrap()
     }
 

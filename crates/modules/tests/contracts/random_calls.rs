@@ -79,6 +79,8 @@ enum Parameter {
     Terms,
     /// Mostly that of an offer to the calling session.
     OfferId,
+    /// Often that of one of a shard's first purses.
+    PurseId,
     Allocations,
     Fills,
     Fees,
@@ -145,6 +147,8 @@ const METHODS: &[Method] = &[
     (Mint, "enable_journal", &[Number], None),
     (Mint, "replace_policy", &[Reference(Contract)], None),
     (Mint, "set_policy_exempt", &[Flag], None),
+    (Mint, "set_purse_frozen", &[PurseId, Flag], None),
+    (Mint, "seize", &[PurseId, Amount, Null, Key], None),
     (Ledger, "get_info", &[], None),
     (Ledger, "create_purse", &[OptionalNumber], Some(Purse)),
     (Ledger, "get_item_metadata", &[Number], None),
@@ -402,8 +406,11 @@ impl Run {
             UpgradeOptions => create_map(vec![("code", self.create_code(client, vat))]),
             CreationOptions => {
                 let policy = is_present.then(|| self.choose_reference(client, Contract, None));
-                let options =
-                    LedgerOptions { policy, ..LedgerOptions::new("test", if number == 0 { ITEMS } else { UNITS }) };
+                let options = LedgerOptions {
+                    policy,
+                    is_seizable: Some(number != 1),
+                    ..LedgerOptions::new("test", if number == 0 { ITEMS } else { UNITS })
+                };
                 Box::new(options.with_partition_count(number.max(1) as u32))
             }
             WalletOptions => {
@@ -412,6 +419,7 @@ impl Run {
                 create_map(vec![("subject", subject), ("purses", create_map(vec![("cash", allowance)]))])
             }
             OfferId => Box::new(self.choose_offer(client).map_or(number, |offer| offer.id)),
+            PurseId => Box::new(number << 39 | 1 << 24 | self.rng.random_range(0..8_u64)),
             Allocations => Box::new(Vec::from_iter((0..=number / 2).filter_map(|_| {
                 let OfferView { id, give, .. } = self.choose_offer(client)?;
                 Some(Allocation { offer_id: id, payout: if is_present { 0_u64.into() } else { give }, change: None })

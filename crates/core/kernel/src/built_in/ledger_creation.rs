@@ -12,15 +12,16 @@ fn decode_options(options: &[u8], references: &References) -> Result<LedgerOptio
     let mut handles = Vec::from_iter((0..references.len() as u64).map(|value| Handle { kind: Handle::SLOT, value }));
     let options = decode_payload::<LedgerOptions>(options, &mut handles)
         .and_then(|options| options.check_values().map(|()| options));
-    let LedgerOptions { name, supply, policy, policy_timeout_us, partition_count } = options.map_err(|error| {
-        Failure::new_refusal(error.status(), format!("invalid `options` of create_ledger: {}", error.message()))
-    })?;
+    let LedgerOptions { name, supply, policy, policy_timeout_us, partition_count, is_seizable } =
+        options.map_err(|error| {
+            Failure::new_refusal(error.status(), format!("invalid `options` of create_ledger: {}", error.message()))
+        })?;
     let policy = match policy.map(|handle| &references[handle.value as usize]) {
         Some(Reference::Object(policy)) => Some(policy.clone()),
         Some(Reference::Reply(_)) => return Err(Failure::new_invalid_argument("`policy` must be an object")),
         None => None,
     };
-    Ok(LedgerOptions { name, supply, policy, policy_timeout_us, partition_count })
+    Ok(LedgerOptions { name, supply, policy, policy_timeout_us, partition_count, is_seizable })
 }
 
 impl BuiltInObjects<'_, '_> {

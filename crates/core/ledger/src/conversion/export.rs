@@ -242,6 +242,7 @@ impl ExportDecoder {
             version: 0,
             policy: None,
             is_policy_exempt: false,
+            is_seizable: false,
             freeze_versions: [None; 2],
             journal: None,
             mint_epoch: 0,

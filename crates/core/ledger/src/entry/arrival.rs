@@ -92,7 +92,9 @@ impl Operation<'_> {
         if matches!(call.method, Method::CreatePurse(_)) && self.find_settings(call.ledger)?.is_some() {
             route.shard = shard;
         }
-        if route.shard.0 > self.host.get_shard_count() && call.get_order() == Order::Privileged {
+        if route.shard.0 > self.host.get_shard_count()
+            && (call.get_order() == Order::Privileged || call.is_enforcement())
+        {
             let refusal = Refusal::new(Status::InvalidArgument, format!("shard {} does not exist", route.shard));
             self.send_answer(&call, Err(refusal));
             return Ok(());
@@ -146,7 +148,7 @@ impl Operation<'_> {
             route,
             is_facet_resolved,
             phase: Phase::Held,
-            key_check: if call.has_remote_key() { KeyCheck::Unsent } else { KeyCheck::Passed },
+            key_check: if call.needs_mint_check() { KeyCheck::Unsent } else { KeyCheck::Passed },
             awaits_verdict: false,
             arrival_time_us,
             deadline_us: call.can_overtake().then_some(arrival_time_us + MAX_ORDER_WAIT_US),

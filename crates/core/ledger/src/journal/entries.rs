@@ -21,6 +21,7 @@ pub struct Details<'a> {
     pub key: Option<&'a str>,
     /// The shard of the escrow, and its number of the settlement.
     pub settlement: Option<(ShardId, u64)>,
+    pub is_seizure: bool,
     /// Whose flow carries the entry to its journal. The default is the account of the purse.
     pub account: Option<AccountId>,
 }
@@ -55,6 +56,7 @@ pub struct NewEntry {
     memo: Option<String>,
     key: Option<String>,
     settlement: Option<(ShardId, u64)>,
+    is_seizure: bool,
 }
 
 /// The stored form of a [`JournalEntry`], which the rings of Wasm ledgers also have. Fields may only be appended.
@@ -76,6 +78,7 @@ pub struct Record<Text> {
     clock_offset_ms: Option<i64>,
     settlement: Option<SettlementId>,
     key: Option<Text>,
+    is_seizure: Option<bool>,
 }
 
 impl NewEntry {
@@ -87,7 +90,7 @@ impl NewEntry {
         amount: &Amount,
         details: Details<'_>,
     ) -> Self {
-        let Details { counterparty, offer_key, memo, key, settlement, .. } = details;
+        let Details { counterparty, offer_key, memo, key, settlement, is_seizure, .. } = details;
         Self {
             time_us,
             kind,
@@ -100,6 +103,7 @@ impl NewEntry {
             memo: memo.map(|text| text[..text.floor_char_boundary(MAX_MEMO_BYTES)].into()),
             key: key.map(Into::into),
             settlement,
+            is_seizure,
         }
     }
 
@@ -126,6 +130,7 @@ impl NewEntry {
             clock_offset_ms: (clock_offset_ms != 0).then_some(clock_offset_ms),
             settlement: self.settlement.map(|(shard, number)| SettlementId { shard: shard.0, number }),
             key: self.key.as_deref(),
+            is_seizure: self.is_seizure.then_some(true),
         }
     }
 }
@@ -145,7 +150,33 @@ impl Record<String> {
 
     /// `number` is the one that readers see.
     pub fn into_entry(self, number: u64) -> JournalEntry {
-        let Self { time_us, kind, purse, amount, balance, counterparty, offer_key, memo, settlement, key, .. } = self;
-        JournalEntry { number, time_us, kind, purse, amount, balance, counterparty, offer_key, memo, settlement, key }
+        let Self {
+            time_us,
+            kind,
+            purse,
+            amount,
+            balance,
+            counterparty,
+            offer_key,
+            memo,
+            settlement,
+            key,
+            is_seizure,
+            ..
+        } = self;
+        JournalEntry {
+            number,
+            time_us,
+            kind,
+            purse,
+            amount,
+            balance,
+            counterparty,
+            offer_key,
+            memo,
+            settlement,
+            key,
+            is_seizure,
+        }
     }
 }

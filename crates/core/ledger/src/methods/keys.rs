@@ -59,6 +59,7 @@ fn describe_call(call: &Call) -> Option<KeyedCall<'_>> {
                 }
                 TransferKind::Issue => KeyedCall::Issue { destination: purse, amount, metadata, memo },
                 TransferKind::Redeem => KeyedCall::Redeem { source: purse, amount, memo },
+                TransferKind::Seize => KeyedCall::Seize { source: purse, amount, memo },
             }
         }
         Method::Withdraw(Withdrawal { amount, placement, .. }) => {
@@ -208,7 +209,7 @@ impl Operation<'_> {
         }
     }
 
-    /// Tells the entry of a keyed redemption whether it already has an answer.
+    /// Tells the entry of a call that [needs this](Call::needs_mint_check) whether it already has an answer.
     pub fn check_remote_key(&mut self, id: StepId, call: &Call) -> Result<(), StateError> {
         let result = match self.load_settings(call.ledger).and_then(|settings| self.read_remote_key(call, &settings)) {
             Ok(result) => result,
@@ -219,6 +220,7 @@ impl Operation<'_> {
     }
 
     fn read_remote_key(&mut self, call: &Call, settings: &Settings) -> Result<StepResult, Failure> {
+        self.check_target(call, settings)?;
         // Only a redemption that was waiting in a Wasm ledger has a pending key.
         if let Some(key) = call.get_key()
             && let KeyStatus::Stored(id, KeyRecord { state: KeyState::Pending { .. }, .. }) =

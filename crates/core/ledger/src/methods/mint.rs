@@ -95,6 +95,7 @@ impl Operation<'_> {
             partition_count: Some(settings.partition_count()).filter(|&count| count > 1),
             is_frozen: settings.freeze_versions.into_iter().flatten().any(is_confirmed).then_some(true),
             is_policy_exempt: settings.is_policy_exempt.then_some(true),
+            is_seizable: settings.is_seizable.then_some(true),
             unconfirmed_shards: (!shards.is_empty()).then(|| shards.into_iter().collect()),
         })
     }

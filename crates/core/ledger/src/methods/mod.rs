@@ -4,6 +4,7 @@ mod keys;
 mod mint;
 mod offers;
 mod purse;
+mod seizure;
 mod transfers;
 mod waiters;
 
@@ -96,6 +97,7 @@ impl Operation<'_> {
                 self.run_purse_creation(call, withdrawal.placement, key, settings, clearance)
             }
             (&Method::CreatePurse(placement), _) => self.run_purse_creation(call, placement, None, settings, clearance),
+            (&Method::SetPurseFrozen { is_frozen, .. }, _) => self.set_purse_frozen(call, is_frozen, settings),
             (_, LedgerObject::Purse(target)) => self.run_purse_method(call, target, settings, clearance),
             _ => self.run_ledger_method(call, settings, clearance),
         };
@@ -162,6 +164,9 @@ impl Operation<'_> {
     fn resolve_source(&mut self, call: &Call, settings: &Settings) -> Result<Access, Failure> {
         match call.get_source() {
             source @ LedgerObject::Purse(purse) if source == call.target => self.resolve_purse(purse),
+            LedgerObject::Purse(purse) if call.is_enforcement() => {
+                self.resolve_seizable_purse(call, purse.key, settings).map(Access::from)
+            }
             LedgerObject::Purse(purse) => self.resolve_purse(purse).map_err(|failure| add_context(failure, "source")),
             _ => self.check_target(call, settings).map(|()| PurseKey::from_treasury(call.ledger).into()),
         }

@@ -3,6 +3,7 @@
 use kenvat_protocol::Status;
 use kenvat_shard_state::Failure;
 
+use super::seizure::create_frozen_refusal;
 use super::{Clearance, Progress, return_if_waiting};
 use crate::call::{Call, Method, Order};
 use crate::ids::{Facet, HoldKey, LedgerObject, PurseObject};
@@ -80,6 +81,10 @@ impl Operation<'_> {
                 Answer::from_value(&store.set_listener(purse, listener.as_ref(), call.owner, self.host)?)
             }
             Method::Close => {
+                // Its later payouts would go to a purse that is not frozen.
+                if store.find_purse(purse, self.host)?.is_some_and(|purse| purse.is_frozen) {
+                    return Err(create_frozen_refusal().into());
+                }
                 store.close_purse(purse, self.host)?;
                 self.service.steps.wake_source(purse);
                 Answer::from_value(&())

@@ -37,7 +37,8 @@ fn get_memo(call: &Call) -> Option<&str> {
 fn create_details(call: &Call, kind: EntryKind, counterparty: Option<PurseId>) -> Details<'_> {
     let has_key = (kind == EntryKind::Debit) == (call.get_source() == call.target);
     let key = call.get_key().filter(|_| has_key).map(|key| &*key.text);
-    Details { counterparty, memo: get_memo(call), key, account: Some(call.owner.account), ..Details::default() }
+    let (account, is_seizure) = (Some(call.owner.account), call.is_enforcement());
+    Details { counterparty, memo: get_memo(call), key, account, is_seizure, ..Details::default() }
 }
 
 impl Operation<'_> {
@@ -70,7 +71,7 @@ impl Operation<'_> {
             {
                 Ok(Some(Wait::Balance(source.purse)))
             }
-            result => self.check_accounts_enabled(call, result?).map(|()| None),
+            result => self.check_debit_permitted(call, result?).map(|()| None),
         }
     }
 

@@ -47,6 +47,7 @@ pub struct ListedPurse {
     object: PurseObject,
     account: AccountId,
     balance: Option<u64>,
+    is_frozen: Option<bool>,
 }
 
 pub struct Listing {
@@ -87,8 +88,12 @@ impl Listing {
             let page = Page { entries: vec![NEXT_REFERENCE; purses.len()], next };
             return Answer::from_references(&page, purses.map(|purse| purse.object.to_reference()));
         }
-        let describe_purse =
-            |&ListedPurse { object, account, balance }| PurseInfo { purse: object.key.id, account: account.0, balance };
+        let describe_purse = |&ListedPurse { object, account, balance, is_frozen }| PurseInfo {
+            purse: object.key.id,
+            account: account.0,
+            balance,
+            is_frozen,
+        };
         Answer::from_value(&Page { entries: purses.map(describe_purse).collect(), next })
     }
 }
@@ -195,7 +200,12 @@ impl Operation<'_> {
         for &OwnedPurse { key, epoch, facet_of, is_approved } in owned_purses.iter().take(limit) {
             let (epoch, facet) = if facet_of.is_some() { (0, Facet::Spending) } else { (epoch, Facet::Full) };
             match is_approved {
-                true => purses.push(ListedPurse { object: PurseObject { key, epoch, facet }, account, balance: None }),
+                true => purses.push(ListedPurse {
+                    object: PurseObject { key, epoch, facet },
+                    account,
+                    balance: None,
+                    is_frozen: None,
+                }),
                 false => self.request_purse_approval(key, account, None, settings),
             }
         }
@@ -214,10 +224,10 @@ impl Operation<'_> {
         let mut list_rows = |vat, position| {
             let (infos, next_position) =
                 store.list_purses(PurseKey::new(vat, position), limit - purses.len(), self.host)?;
-            for PurseInfo { purse, account, balance } in infos {
+            for PurseInfo { purse, account, balance, is_frozen } in infos {
                 let object = PurseObject { key: PurseKey::new(vat, purse), epoch: 0, facet: Facet::Full };
                 if object.key.get_partition(settings.partition_count()) == partition {
-                    purses.push(ListedPurse { object, account: AccountId(account), balance });
+                    purses.push(ListedPurse { object, account: AccountId(account), balance, is_frozen });
                 }
             }
             Ok::<_, StateError>(next_position)

@@ -21,8 +21,8 @@ use serde::{Deserialize, Serialize};
 
 use self::flushes::{FlushMessage, PartitionFlush};
 use self::listings::{Listing, ListingScope};
-pub use self::requests::Request;
-use self::requests::{PAGE_WEIGHT, Response, create_unknown_purse_failure};
+use self::requests::{PAGE_WEIGHT, Response};
+pub use self::requests::{Request, create_unknown_purse_failure};
 use crate::call::{Call, Method, Query};
 use crate::ids::{HoldKey, LedgerObject, PurseKey, is_local_purse};
 use crate::journal::{StatementRequest, create_disabled_failure};

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use kenvat_protocol::Status;
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::{AccountId, ShardId, VatId};
 use kenvat_shard_state::{Failure, Refusal};
@@ -16,6 +17,7 @@ use crate::messages::{Debit, Mode, PeerMessage, Revocation, StepRequest, StepRes
 use crate::methods::{Clearance, Progress};
 use crate::operation::{Answer, Operation};
 use crate::policy::Verdict;
+use crate::queries::create_unknown_purse_failure;
 use crate::settings::Settings;
 use crate::store::create_revoked_refusal;
 
@@ -41,7 +43,7 @@ impl Operation<'_> {
         let lanes = &self.service.steps.lanes;
         let is_first_at_balance = route.source.is_none_or(|purse| lanes.is_empty(Lane::Wait(Wait::Balance(purse))));
         let clearance = Clearance { step, verdict: &Verdict::Unrequested, is_first_at_balance };
-        if call.has_remote_key() {
+        if call.needs_mint_check() {
             return Ok(Attempt::MustWait);
         }
         let result = self.load_settings(call.ledger).and_then(|settings| self.run_call(call, &settings, &clearance));
@@ -314,7 +316,14 @@ impl Operation<'_> {
     /// Removes a step that has no reservation, and answers its call unless `result` is absent.
     pub(super) fn end_step(&mut self, slot: Slot, result: Option<Result<Answer, Refusal>>) -> Result<(), StateError> {
         self.forget_verdict(slot);
-        let Step { id, call, .. } = self.service.steps.remove_step(slot);
+        let Step { id, call, purse, .. } = self.service.steps.remove_step(slot);
+        let result = match (result, purse) {
+            // A shard without purses of the ledger does not know it.
+            (Some(Err(refusal)), Some(purse)) if refusal.status == Status::VatDeleted && call.is_enforcement() => {
+                Some(Err(create_unknown_purse_failure(purse.id).into_refusal()?))
+            }
+            (result, _) => result,
+        };
         let result = match result {
             Some(Err(refusal)) if call.has_remote_key() => StepResult::Reserved(Debit {
                 source: None,

@@ -2,18 +2,17 @@
 
 use kenvat_interface::limits::{ISSUED_ITEM_CAPACITY, MAX_ITEM_COUNT, MAX_PAGE_ENTRY_COUNT};
 use kenvat_interface::{Amount, ItemRange, Page};
-use kenvat_protocol::AccountId;
 use kenvat_protocol::state::{StateError, StateKey};
 use kenvat_protocol::tables::{ISSUED_ITEM_COUNTS, create_key};
 use kenvat_shard_state::{Failure, Host};
 
-use super::Store;
 use super::facet_terms::{advance_period, read_allowance};
 use super::failures::{FinalFailure, create_closed_refusal, require};
 use super::ids::Access;
 use super::items::{CHUNK_BYTES, ChunkChange, plan_insertion, plan_removal, read_ranges};
 use super::records::{modify_record, read_record};
 use super::rows::{Row, RowKind};
+use super::{Purse, Store};
 use crate::ids::Owner;
 use crate::ids::{PurseKey, TREASURY};
 
@@ -100,13 +99,13 @@ impl Store {
         Ok(plan)
     }
 
-    /// Returns the account of the purse if [`Self::debit`] would succeed, and the issuer's limits permit it.
-    pub fn check_debit(&mut self, source: Access, amount: &Amount, host: &mut dyn Host) -> Result<AccountId, Failure> {
+    /// Returns the purse if [`Self::debit`] would succeed, and the issuer's limits permit it.
+    pub fn check_debit(&mut self, source: Access, amount: &Amount, host: &mut dyn Host) -> Result<Purse, Failure> {
         let DebitPlan { row, .. } = self.plan_debit(source, amount, host)?;
         if source.purse.id == TREASURY && !amount.items().is_empty() {
             check_issued_items((source.purse, &row), amount.count(), host)?;
         }
-        Ok(row.account())
+        Ok(row.into())
     }
 
     /// Takes `amount` from an open purse, and from the limit of the spending facet. The caller must credit, hold or reserve it.

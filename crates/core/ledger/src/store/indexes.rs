@@ -162,7 +162,13 @@ impl Store {
                     if purses.len() == limit {
                         return Ok((purses, Some(get_position(id).into())));
                     }
-                    purses.push(PurseInfo { purse: id, account: row.parent, balance: Purse::from(row).unit_balance });
+                    let Purse { unit_balance: balance, is_frozen, .. } = row.into();
+                    purses.push(PurseInfo {
+                        purse: id,
+                        account: row.parent,
+                        balance,
+                        is_frozen: is_frozen.then_some(true),
+                    });
                 }
             }
         }

@@ -16,7 +16,7 @@ use super::ids::Access;
 use super::import::FixedPurse;
 use super::items::CHUNK_BYTES;
 use super::records::{put_record, read_record};
-use super::rows::{HAS_FACET_TERMS, HAS_JOURNAL_ENTRIES, HAS_LISTENER, IS_UNAPPROVED, Row, RowKind};
+use super::rows::{HAS_FACET_TERMS, HAS_JOURNAL_ENTRIES, HAS_LISTENER, IS_FROZEN, IS_UNAPPROVED, Row, RowKind};
 use crate::ids::Owner;
 use crate::ids::{
     Epoch, MAX_FIXED_EPOCH, MAX_LOCAL_EPOCH, MAX_REVOCABLE_FIXED_PURSE, PurseKey, TREASURY, is_local_purse,
@@ -37,6 +37,7 @@ pub struct Purse {
     /// See [`NewPurse::is_approved`].
     pub is_approved: bool,
     pub has_journal_entries: bool,
+    pub is_frozen: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -68,6 +69,7 @@ impl From<Row> for Purse {
             has_listener: row.has_flag(HAS_LISTENER),
             is_approved: !row.has_flag(IS_UNAPPROVED),
             has_journal_entries: row.has_flag(HAS_JOURNAL_ENTRIES),
+            is_frozen: row.has_flag(IS_FROZEN),
         }
     }
 }
@@ -184,6 +186,17 @@ impl Store {
         let purse =
             self.find_purse(purse, host)?.filter(|purse| purse.is_approved).ok_or_else(create_closed_refusal)?;
         if purse.epoch == epoch { Ok(purse) } else { Err(create_revoked_refusal().into()) }
+    }
+
+    pub fn set_purse_frozen(
+        &mut self,
+        purse: PurseKey,
+        is_frozen: bool,
+        host: &mut dyn Host,
+    ) -> Result<(), StateError> {
+        let row = self.get_purse_row(purse, host)?;
+        let flags = if is_frozen { row.flags | IS_FROZEN } else { row.flags & !IS_FROZEN };
+        self.write_row(purse.into(), &Row { flags, ..row }, host)
     }
 
     /// Closes an empty purse without holds. The caller must have checked that it has no reservation.

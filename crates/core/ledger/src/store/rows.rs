@@ -17,6 +17,7 @@ pub const HAS_LISTENER: u8 = 1 << 2;
 pub const MAY_HAVE_ARCHIVED_HOLDS: u8 = 1 << 3;
 pub const IS_UNAPPROVED: u8 = 1 << 4;
 pub const HAS_JOURNAL_ENTRIES: u8 = 1 << 5;
+pub const IS_FROZEN: u8 = 1 << 6;
 /// Only a spending facet has it, and none has [`HAS_LISTENER`].
 pub const HAS_FACET_TERMS: u8 = HAS_LISTENER;
 

@@ -41,6 +41,7 @@ impl JournalFixture {
     fn append_entry(&mut self, kind: EntryKind, purse: u64, amount: Amount, details: Details<'_>) {
         let (has_journal_entries, unit_balance) = (!self.purses_with_entries.insert(purse), Some(purse + 1));
         let row = Purse {
+            is_frozen: false,
             account: ACCOUNT,
             epoch: 0,
             unit_balance,
@@ -54,6 +55,7 @@ impl JournalFixture {
         let parts = Vec::from_iter(amount.items().chunks(16).map(|items| Amount::Items(items.into())));
         for amount in if parts.is_empty() { vec![amount] } else { parts } {
             let entry = JournalEntry {
+                is_seizure: None,
                 number: self.entries.len() as u64 + 1,
                 time_us,
                 kind,

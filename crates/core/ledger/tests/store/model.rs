@@ -333,6 +333,7 @@ impl Run {
     fn compare_purse(&mut self, key: PurseKey) {
         let (Fixture { store, host, .. }, purse) = (&mut self.fixture, &self.model.purses[&key]);
         let expected_purse = Purse {
+            is_frozen: false,
             account: purse.account,
             epoch: purse.epoch,
             unit_balance: (key.vat != ITEM_LEDGER).then_some(purse.unit_count),
@@ -399,6 +400,7 @@ impl Run {
         listed_purses.sort_by_key(|info| info.purse);
         let expected_purses =
             self.model.purses.iter().filter(|(key, _)| key.vat == vat).map(|(key, purse)| PurseInfo {
+                is_frozen: None,
                 purse: key.id,
                 account: purse.account.0,
                 balance: (vat != ITEM_LEDGER).then_some(purse.unit_count),

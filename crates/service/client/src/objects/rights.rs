@@ -20,6 +20,10 @@ define_object! {
         fn redeem(source: &Purse, amount: &Amount) -> ();
         /// Stops or resumes all new debits. Open offers still end as usual.
         fn set_frozen(is_frozen: bool) -> ();
+        /// In a seizable ledger, stops or resumes the debits of one purse.
+        fn set_purse_frozen(purse_id: PurseId, is_frozen: bool) -> ();
+        /// In a seizable ledger, moves `amount` from any purse into the treasury, once for each `key`.
+        fn seize(purse_id: PurseId, amount: &Amount, memo: Option<&str>, key: Option<IdempotencyKey<'_>>) -> ();
         /// Sets whether the calls of the ledger's policy skip their approval.
         fn set_policy_exempt(is_exempt: bool) -> ();
         /// Fails unless the ledger has a policy whose vat is deleted.

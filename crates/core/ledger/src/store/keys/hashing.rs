@@ -56,6 +56,11 @@ pub enum KeyedCall<'a> {
         amount: &'a Amount,
         memo: Option<&'a str>,
     },
+    Seize {
+        source: PurseIdentity,
+        amount: &'a Amount,
+        memo: Option<&'a str>,
+    },
 }
 
 impl Secret {
@@ -121,6 +126,7 @@ impl KeyedCall<'_> {
             }
             Self::Redeem { source, amount, memo: None } => hash(&("redeem", source, normalize(amount, 0))),
             Self::Redeem { source, amount, memo } => hash(&("redeem", source, normalize(amount, 0), memo)),
+            Self::Seize { source, amount, memo } => hash(&("seize", source, normalize(amount, 0), memo)),
         }
     }
 }

@@ -1,0 +1,57 @@
+//! The issuer's authority over single purses, which only a ledger that was created with `is_seizable` has.
+//!
+//! A seizure is a redemption that names its source by id. Both methods run on the shard of the purse, which does not know whether
+//! the mint is revoked. So their entry [asks the mint's shard](Call::needs_mint_check) first.
+
+use kenvat_protocol::Status;
+use kenvat_shard_state::{Failure, Refusal};
+
+use super::Progress;
+use crate::call::Call;
+use crate::ids::PurseKey;
+use crate::operation::Operation;
+use crate::queries::create_unknown_purse_failure;
+use crate::settings::Settings;
+use crate::store::{Purse, require};
+
+pub fn create_frozen_refusal() -> Refusal {
+    Refusal::new(Status::Forbidden, "the issuer has frozen the purse")
+}
+
+impl Operation<'_> {
+    /// Returns the open purse that a seizure or a freeze names, whatever revocations it has had.
+    pub(super) fn resolve_seizable_purse(
+        &mut self,
+        call: &Call,
+        purse: PurseKey,
+        settings: &Settings,
+    ) -> Result<PurseKey, Failure> {
+        if self.shard() == call.ledger.shard() {
+            self.check_target(call, settings)?;
+        }
+        require!(settings.is_seizable, Forbidden, "the ledger was not created with `is_seizable`");
+        let row = self.service.store.find_purse(purse, self.host)?;
+        row.map(|_| purse).ok_or_else(|| create_unknown_purse_failure(purse.id))
+    }
+
+    pub(super) fn set_purse_frozen(
+        &mut self,
+        call: &Call,
+        is_frozen: bool,
+        settings: &Settings,
+    ) -> Result<Progress, Failure> {
+        let purse = self.resolve_source(call, settings)?.purse;
+        self.service.store.set_purse_frozen(purse, is_frozen, self.host)?;
+        Ok(Progress::from_value(&()))
+    }
+
+    /// Fails if `call` may not debit `purse`, although that has the funds. Neither a freeze nor a disabled owner stops a seizure.
+    #[inline]
+    pub(super) fn check_debit_permitted(&mut self, call: &Call, purse: Purse) -> Result<(), Failure> {
+        match call.is_enforcement() {
+            true => self.check_accounts_enabled(call, call.owner.account),
+            false if purse.is_frozen => Err(create_frozen_refusal().into()),
+            false => self.check_accounts_enabled(call, purse.account),
+        }
+    }
+}

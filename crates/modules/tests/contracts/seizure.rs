@@ -1,0 +1,234 @@
+//! The freeze of one purse, and seizures.
+
+use std::time::Duration;
+
+use kenvat_harness::{Faults, HarnessOptions};
+use kenvat_interface::{
+    Amount, EntryKind, Handle, LedgerInfo, LedgerOptions, NoArguments, Page, Placement, PurseId, PurseInfo, Result,
+    Status, Supply,
+};
+
+use crate::history::read_statement;
+use crate::market::{ITEMS, Ledger, Market, TEST_AGENT, UNITS, assert_error, create_refund_receipt, create_terms};
+use crate::policy::answer_request;
+
+fn open_seizable_ledger(market: &mut Market, supply: Supply, policy: Option<Handle>) -> Ledger {
+    market.open_ledger_with_options(&LedgerOptions {
+        policy,
+        is_seizable: Some(true),
+        ..LedgerOptions::new("test", supply)
+    })
+}
+
+/// Returns a purse of the account of `home` on the shard with `shard_index`, and its id.
+fn open_user_purse(
+    market: &mut Market,
+    ledger: Ledger,
+    home: Handle,
+    amount: impl Into<Amount>,
+    shard_index: u64,
+) -> (Handle, PurseId) {
+    let treasury = market.share_reference(ledger.treasury, home).unwrap();
+    let purse = market.call(treasury, "withdraw", &(amount.into(), Placement::<Handle>::Spread(shard_index))).unwrap();
+    (purse, market.query(purse, "get_id"))
+}
+
+fn seize(
+    market: &mut Market,
+    ledger: Ledger,
+    purse_id: PurseId,
+    amount: impl Into<Amount>,
+    key: Option<&str>,
+) -> Result {
+    market.call(ledger.mint, "seize", &(purse_id, amount.into(), "chargeback", key))
+}
+
+fn set_frozen(market: &mut Market, ledger: Ledger, purse_id: PurseId, is_frozen: bool) -> Result {
+    market.call(ledger.mint, "set_purse_frozen", &(purse_id, is_frozen))
+}
+
+#[test]
+fn frozen_purse_receives_and_loses_only_what_is_seized_under_faults() -> Result {
+    for seed in 0..12 {
+        let mut market = Market::new(HarnessOptions { seed, faults: Faults::FREQUENT, ..HarnessOptions::default() });
+        let (ledger, bob) = (open_seizable_ledger(&mut market, UNITS, None), market.create_account("bob"));
+        market.call::<()>(ledger.mint, "enable_journal", &(1000,))?;
+        let (purse, id) = open_user_purse(&mut market, ledger, bob, 100, seed);
+        let (other, _) = open_user_purse(&mut market, ledger, bob, 10, seed / 3);
+        let (facet, public_facet) =
+            (market.call(purse, "create_spending_facet", &(50,))?, market.query(purse, "get_ledger"));
+        assert_eq!(market.query::<LedgerInfo>(public_facet, "get_info").is_seizable, Some(true));
+
+        set_frozen(&mut market, ledger, id, true)?;
+        let offer = market.make_offer(purse, TEST_AGENT, other, create_terms(1, 1));
+        for result in [
+            market.wait_for_receipt(offer).map(drop),
+            market.transfer(facet, other, 1),
+            market.call(other, "deposit", &(purse, 1)),
+            market.call(purse, "transfer", &(other, 1, (), "payment")),
+            market.call::<Handle>(purse, "withdraw", &(1,)).map(drop),
+            market.call(purse, "close", &NoArguments),
+        ] {
+            assert_error(result, Status::Forbidden, "the issuer has frozen the purse");
+        }
+        market.transfer(other, purse, 10)?;
+        for key in [Some("case-1"), Some("case-1"), None] {
+            seize(&mut market, ledger, id, 30, key)?;
+        }
+        assert_error(seize(&mut market, ledger, id, 31, Some("case-1")), Status::Conflict, "case-1");
+        assert_error(seize(&mut market, ledger, id, 51, Some("case-2")), Status::InvalidArgument, "50");
+        market.assert_balance(ledger.treasury, 950);
+
+        set_frozen(&mut market, ledger, id, false)?;
+        // The freeze has not used the key.
+        market.call::<()>(purse, "transfer", &(other, 1, (), "payment"))?;
+        let statement = read_statement(&mut market, purse).0;
+        let debits = statement.iter().filter(|entry| entry.kind == EntryKind::Debit);
+        let debits = Vec::from_iter(debits.map(|entry| (entry.balance, entry.is_seizure, entry.memo.as_deref())));
+        let seizures = [80, 50].map(|balance| (Some(balance), Some(true), Some("chargeback")));
+        assert_eq!(debits, [seizures[0], seizures[1], (Some(49), None, None)]);
+        let statement = read_statement(&mut market, ledger.treasury).0;
+        let credits = statement.iter().filter(|entry| entry.is_seizure.is_some());
+        assert_eq!(Vec::from_iter(credits.map(|entry| entry.key.as_deref())), [Some("case-1"), None]);
+        market.audit_ledger(ledger);
+    }
+    Ok(())
+}
+
+#[test]
+fn pipelined_seizures_race_the_transfers_of_the_holder() -> Result {
+    for seed in 0..24 {
+        let mut market = Market::new(HarnessOptions { seed, faults: Faults::FREQUENT, ..HarnessOptions::default() });
+        let (ledger, bob) = (open_seizable_ledger(&mut market, UNITS, None), market.create_account("bob"));
+        let [(purse, id), (other, _)] =
+            [(20, seed), (0, seed / 3)].map(|(amount, index)| open_user_purse(&mut market, ledger, bob, amount, index));
+        let (mut transfers, mut seizures) = (Vec::new(), Vec::new());
+        for index in 0..20 {
+            transfers.push(market.start_call(purse, "transfer", &(other, 1)));
+            if index == 5 {
+                market.start_call(ledger.mint, "set_purse_frozen", &(id, true));
+            }
+            if index >= 5 {
+                let key = (index % 2 == 0).then(|| index.to_string());
+                seizures.push(market.start_call(ledger.mint, "seize", &(id, 1, (), key)));
+            }
+            market.advance_time(Duration::from_micros(100 * seed));
+        }
+        // Each caller's calls keep their order, so its successes come first.
+        let [paid_count, seized_count] = [transfers, seizures].map(|calls| {
+            let results = Vec::from_iter(calls.into_iter().map(|call| market.wait_for_reply::<()>(call).is_err()));
+            assert!(results.is_sorted(), "seed {seed}: {results:?}");
+            results.iter().filter(|&&is_error| !is_error).count() as u64
+        });
+        assert_eq!(seized_count, (20 - paid_count).min(15), "seed {seed}");
+        market.assert_balance(other, paid_count);
+        market.assert_balance(ledger.treasury, 980 + seized_count);
+        market.audit_ledger(ledger);
+    }
+    Ok(())
+}
+
+#[test]
+fn only_the_current_mint_of_a_seizable_ledger_has_the_authority() -> Result {
+    for shard_index in 0..3 {
+        let mut market = Market::default();
+        let (ordinary, seizable) = (market.open_ledger(UNITS), open_seizable_ledger(&mut market, UNITS, None));
+        let (home, bob) = (market.home, market.create_account("bob"));
+        let [(_, ordinary_id), (purse, id)] =
+            [ordinary, seizable].map(|ledger| open_user_purse(&mut market, ledger, bob, 100, shard_index));
+        market.call::<()>(seizable.mint, "enable_journal", &(1000,))?;
+        assert_eq!(market.query::<LedgerInfo>(ordinary.public_facet, "get_info").is_seizable, None);
+        let facet: Handle = market.call(purse, "create_spending_facet", &(1,))?;
+        let mint = market.call(home, "revoke_mint", &(seizable.mint,))?;
+        let current = Ledger { mint, ..seizable };
+        for (ledger, purse_id, status, text) in [
+            (ordinary, ordinary_id, Status::Forbidden, "not created with `is_seizable`"),
+            (seizable, id, Status::Retired, "revoked"),
+            (Ledger { mint: seizable.public_facet, ..seizable }, id, Status::UnknownMethod, ""),
+            (current, ordinary_id, Status::InvalidArgument, "unknown or closed"),
+            // The row of the spending facet, another generation, and the other shards.
+            (current, id + 1, Status::InvalidArgument, "unknown or closed"),
+            (current, id + (1 << 25), Status::InvalidArgument, "unknown or closed"),
+            (current, id & !(3 << 39) | ((shard_index + 1) % 3) << 39, Status::InvalidArgument, "unknown or closed"),
+            (current, id + (100 << 39), Status::InvalidArgument, "does not exist"),
+            (current, id + (1 << 53), Status::InvalidArgument, "no purse of a seizable ledger"),
+            (current, 0, Status::InvalidArgument, "is the treasury"),
+        ] {
+            assert_error(set_frozen(&mut market, ledger, purse_id, true), status, text);
+            assert_error(seize(&mut market, ledger, purse_id, 1, None), status, text);
+            assert_error(seize(&mut market, ledger, purse_id, 1, Some("case")), status, text);
+        }
+        assert_error(seize(&mut market, current, id, [1], None), Status::InvalidArgument, "");
+        assert_error(market.call::<()>(mint, "seize", &(id, 1, "x".repeat(257))), Status::LimitExceeded, "`memo`");
+        assert_eq!(read_statement(&mut market, purse).0, []);
+        market.transfer(facet, purse, 1)?;
+        seize(&mut market, current, id, 100, Some("case"))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn seizure_needs_no_policy_reference_or_enabled_account_but_stops_at_a_frozen_ledger() -> Result {
+    let mut market = Market::default();
+    let (policy, bob, administration) =
+        (market.spawn_fixture().root, market.create_account("bob"), market.administration());
+    let ledger = open_seizable_ledger(&mut market, ITEMS, Some(policy));
+    let treasury = market.share_reference(ledger.treasury, bob)?;
+    let withdrawal = market.start_call(treasury, "withdraw", &([1, 2, 3], Placement::<Handle>::Spread(2)));
+    answer_request(&mut market, policy, 0, None);
+    let purse: Handle = market.wait_for_reply(withdrawal)?;
+    let id = market.query(purse, "get_id");
+    // It waits for the policy across the freeze.
+    let transfer = market.start_call(purse, "transfer", &(treasury, [3]));
+    market.run_until_idle();
+    set_frozen(&mut market, ledger, id, true)?;
+    seize(&mut market, ledger, id, [1], None)?;
+    answer_request(&mut market, policy, 1, None);
+    assert_error(market.wait_for_reply::<()>(transfer), Status::Forbidden, "frozen the purse");
+
+    let purse: Handle = market.call(bob, "revoke_purse", &(purse,))?;
+    assert_error(market.call::<()>(purse, "close", &NoArguments), Status::Forbidden, "frozen the purse");
+    market.call::<kenvat_interface::Data>(administration, "set_account_disabled", &("bob", true))?;
+    seize(&mut market, ledger, id, [2], None)?;
+    market.call::<()>(ledger.mint, "set_frozen", &(true,))?;
+    assert_error(seize(&mut market, ledger, id, [3], Some("case")), Status::Forbidden, "frozen the ledger");
+    market.call::<()>(ledger.mint, "set_frozen", &(false,))?;
+    seize(&mut market, ledger, id, [3], Some("case"))?;
+    market.audit_ledger(ledger);
+    Ok(())
+}
+
+#[test]
+fn refund_of_an_open_offer_returns_to_the_frozen_purse() -> Result {
+    let mut market = Market::default();
+    let (ledger, home) = (open_seizable_ledger(&mut market, UNITS, None), market.home);
+    let (purse, id) = open_user_purse(&mut market, ledger, home, 100, 1);
+    let offer = market.open_offer(purse, purse, create_terms(70, 1).forbid_cancel());
+    set_frozen(&mut market, ledger, id, true)?;
+    assert_error(seize(&mut market, ledger, id, 100, None), Status::InvalidArgument, "30");
+    let inspection = market.get_escrow_inspection(home);
+    market.call::<bool>(inspection, "refund_offer", &(offer.view.id,))?;
+    assert_eq!(
+        market.wait_for_receipt(offer.made)?,
+        create_refund_receipt(70, "declined: the operator refunded the offer")
+    );
+    seize(&mut market, ledger, id, 100, None)
+}
+
+#[test]
+fn freeze_and_keys_survive_a_restore() -> Result {
+    let mut market = Market::default();
+    let (ledger, home) = (open_seizable_ledger(&mut market, UNITS, None), market.home);
+    let ((_, id), ledger_id) = (open_user_purse(&mut market, ledger, home, 100, 1), market.get_vat_id(ledger.mint).0);
+    set_frozen(&mut market, ledger, id, true)?;
+    seize(&mut market, ledger, id, 30, Some("case"))?;
+    market.restore_all_shards();
+    let home = market.home;
+    let ledger = Ledger { mint: market.call(home, "recover_mint", &(ledger_id,))?, ..ledger };
+    seize(&mut market, ledger, id, 30, Some("case"))?;
+    let auditor = market.query(ledger.mint, "get_auditor");
+    let page: Page<PurseInfo> = market.call(auditor, "list_purses", &(0,))?;
+    let purses = Vec::from_iter(page.entries.iter().map(|purse| (purse.balance, purse.is_frozen)));
+    assert_eq!(purses, [(Some(930), None), (Some(70), Some(true))]);
+    Ok(())
+}

@@ -1,0 +1,22 @@
+# Wallets, closed accounts and seizures
+
+## Problem
+
+A shop's customers were purses behind its backend. They had no login of their own, no limit per period and no name that an agent or a policy
+could see. An account could not be closed, and a chargeback needed the holder's reference.
+
+## Decisions
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Where are a user's subject and period? | In its spending facets, on the shard that checks each debit anyway | In the session, which would add bytes to every message and be lost when a contract pays for the user. |
+| How does a home list its purses and offers? | It asks the shards, which index both by account. | A list in the home, which every new purse and offer would have to update. |
+| How does deletion conserve units? | Purses change their account, and their references are revoked. | Transfers, which a policy, a freeze or an open offer can stop. |
+| How does a seizure move units? | As a redemption that names its source by id, with the same keys, reservations and audit | A new kind of step. |
+| How is it journaled? | As a debit and a credit with `is_seizure` | A new kind, which compiled readers cannot decode. |
+| Where is a purse's freeze? | One bit of its row | A list in the ledger's settings, which all shards would copy. |
+
+A purse's shard does not know whether the mint is revoked. The entry therefore asks the mint's shard before a freeze or a seizure starts, as it does
+for the key of a redemption. Otherwise a revoked mint could freeze purses, and write seizures with their reversals into statements.
+
+A freeze leaves open offers alone, because the escrow alone releases a hold.
