@@ -26,11 +26,17 @@ The leader must know the zones. If A is demoted, a plain promotion of D gives th
 
 They survive any two nodes, and the placement 2, 2, 1 survives a zone. When a zone with two is down, the leader could demote just those. The voters 2, 1 would survive a further node in most cases, but commit within one
 zone, and the loss of that zone would need a salvage although every shard could continue. Keeping a silent voter would block every rejoin. So the group also demotes one of the pair, and is then as available as a shard.
+That learner at first made its healthy node unready for the whole outage, as the simulator showed.
 Four voters in two zones cannot shrink at all, since any three have a majority in one. The simulator found that step, and a test now visits every membership of six workers.
 
 | Model of five replicas, with one campaign and one disk fault | States |
 |---|---|
-MODELS
+| A batch that only a quorum has (in CI) | 1,267,304 |
+| A proposal | 10,710,094 |
+| A demotion | 18,339,130 |
+| The promotion of the fifth voter | 8,138,994 |
+
+All pass. Only the disks of the leader and of one follower fail, since the followers are interchangeable; with all five, a proposal has 24,892,877 states, and passes too.
 
 A new group of five is not modelled: its sets of reports alone are 2^20 states. The random fault tests of replication and the simulator cover it.
 
@@ -55,3 +61,17 @@ leader is the first replica of the placement that is up, and balancing continues
 
 Cordons, maintenance and leader zones only reorder placements, so the hand-over is the prepared one of balancing. An unhealthy worker also resigns by itself, because it must not need the control group. All
 four are one ordered `LeaderExclusion`, so a distant zone leads in place of a cordoned node, and a cordoned node in place of an unhealthy one.
+
+## Large clusters
+
+The simulator cuts the power of one of three zones. A probe is a burst of messages between vats and a read of every purse, one for eight nodes, all at once. Times are simulated, from one seed.
+
+| Nodes | Probes before | Probes that start with the outage | 5 s later | Most shards led, with a mean of 3 | Most links in use |
+|---|---|---|---|---|---|
+| 66 | 0.33 s | 0.98 s | 0.38 s | 3 | 13 |
+| 200 | 0.59 s | 1.11 s | 0.66 s | 4 | 24 |
+| 1,000 | 2.23 s | 2.74 s | 2.27 s | 4 | 52 |
+
+The fourth shard arises where the ring lacks a worker of a smaller zone.
+
+TICKS

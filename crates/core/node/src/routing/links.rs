@@ -78,7 +78,7 @@ impl Links {
         }
     }
 
-    /// `width` is `None` without a grid.
+    /// `link_count` is `None` without a grid.
     pub fn set_grid(&mut self, link_count: Option<usize>, column: &[WorkerId]) {
         self.pacer.set_grid_link_count(link_count);
         self.links.values_mut().for_each(|link| link.direction = Direction::Row);

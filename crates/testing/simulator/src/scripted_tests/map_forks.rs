@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use kenvat_protocol::cluster::ClusterMap;
+use kenvat_protocol::cluster::{AdminToken, ClusterMap};
 use kenvat_protocol::operator::ControlRequest;
 use kenvat_protocol::problem::ProblemKind;
-use kenvat_protocol::{NodeId, Timestamp};
+use kenvat_protocol::{NodeId, Timestamp, TokenHash};
 use kenvat_storage::DiskImage;
 
 use super::membership::send_control_request;
@@ -69,30 +69,59 @@ async fn cordon_repeatedly(simulation: &Simulation, node: NodeId) {
     simulation.sleep(Duration::from_secs(2)).await;
 }
 
+/// Rolls all disks back to before `request`, and lets the drained node return with the map from after it. Returns the cluster's
+/// map from just before that.
+async fn return_abandoned_map(simulation: &Simulation, request: ControlRequest) -> ClusterMap {
+    start_cluster(simulation).await;
+    let node = add_drained_node(simulation).await;
+    let directories = Vec::from_iter((0..=NODE_COUNT).map(|index| copy_directory(simulation, index)));
+    cordon_repeatedly(simulation, node).await;
+    send_control_request(simulation, request).await;
+    simulation.sleep(Duration::from_secs(2)).await;
+    let (abandoned_directory, abandoned_map) = (copy_directory(simulation, NODE_COUNT), get_map(simulation));
+    directories.iter().for_each(|directory| restore_directory(simulation, directory));
+    simulation.is_history_reset.set(true);
+    simulation.sleep(Duration::from_secs(5)).await;
+    let map = get_map(simulation);
+    assert!(map.version < abandoned_map.version);
+    restore_directory(simulation, &abandoned_directory);
+    simulation.sleep(Duration::from_secs(15)).await;
+    map
+}
+
+fn list_nodes_with_fork_alarm(cluster: &Cluster) -> Vec<NodeId> {
+    let mut statuses = Vec::from_iter(cluster.iter_workers().map(|(_, worker)| worker.get_status()));
+    statuses.retain(|status| status.alarms.iter().any(|alarm| alarm.kind == ProblemKind::ForkedMap));
+    statuses.iter().map(|status| status.worker.node()).collect()
+}
+
 #[test]
 fn returning_directory_adopts_the_map_of_the_cluster() {
     for seed in 0..3 {
         run_script_with_seed(NODE_COUNT, seed, async |simulation| {
-            start_cluster(simulation).await;
-            let node = add_drained_node(simulation).await;
-            let directories = Vec::from_iter((0..=NODE_COUNT).map(|index| copy_directory(simulation, index)));
-            cordon_repeatedly(simulation, node).await;
-            let (abandoned_directory, abandoned_map) = (copy_directory(simulation, NODE_COUNT), get_map(simulation));
-            directories.iter().for_each(|directory| restore_directory(simulation, directory));
-            simulation.is_history_reset.set(true);
-            simulation.sleep(Duration::from_secs(5)).await;
-            assert!(get_map(simulation).version < abandoned_map.version);
-
-            restore_directory(simulation, &abandoned_directory);
-            simulation.sleep(Duration::from_secs(1)).await;
-            simulation.wait_until(has_one_map).await;
-            assert!(!get_map(simulation).nodes[NODE_COUNT].is_cordoned, "the abandoned map has spread");
-            let cluster = simulation.cluster.borrow();
-            let mut alarms = cluster.iter_workers().flat_map(|(_, worker)| worker.get_status().alarms);
-            assert!(alarms.all(|alarm| alarm.kind != ProblemKind::ForkedMap));
+            let expected_map = return_abandoned_map(simulation, ControlRequest::GrowShards { shard_count: 30 }).await;
+            let map = get_map(simulation);
+            assert_eq!((&map.nodes, &map.placements), (&expected_map.nodes, &expected_map.placements));
+            assert!(has_one_map(&simulation.cluster.borrow()));
+            assert_eq!(list_nodes_with_fork_alarm(&simulation.cluster.borrow()), []);
             Ok(())
         });
     }
+}
+
+#[test]
+fn returning_directory_with_a_newer_token_keeps_its_map_until_it_is_erased() {
+    run_script_with_seed(NODE_COUNT, 0, async |simulation| {
+        let token = AdminToken { generation: 1, hash: TokenHash([9; 32]) };
+        let expected_map = return_abandoned_map(simulation, ControlRequest::RotateAdminToken(token)).await;
+        assert_eq!(get_map(simulation).admin_token, expected_map.admin_token);
+        assert_eq!(list_nodes_with_fork_alarm(&simulation.cluster.borrow()), [NodeId(NODE_COUNT as u32 + 1)]);
+
+        restore_directory(simulation, &Directory(NODE_COUNT, DiskImage::new(), None));
+        simulation.wait_until(has_one_map).await;
+        assert_eq!(list_nodes_with_fork_alarm(&simulation.cluster.borrow()), []);
+        Ok(())
+    });
 }
 
 #[test]
