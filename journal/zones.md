@@ -73,5 +73,3 @@ The simulator cuts the power of one of three zones. A probe is a burst of messag
 | 1,000 | 2.23 s | 2.74 s | 2.27 s | 4 | 52 |
 
 The fourth shard arises where the ring lacks a worker of a smaller zone.
-
-TICKS
