@@ -7,6 +7,7 @@ import math
 import os
 import pickle
 import ssl
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -252,3 +253,22 @@ async def test_backup_reports_only_the_failure_of_its_own_job(cluster, start_htt
         with pytest.raises(KenvatError, match=r"BackupFailed.*the disk is full"):
             await client.create_backup(cluster.admin_token, "name", lambda *sizes: progress.add(sizes))
     assert progress == {(1, 2)}
+
+
+def test_operator_reads_usage_and_events(cluster, client, administration, account_name, home, counter):
+    start_us, account = time.time_ns() // 1000 - 10**6, home.reference.vat
+    for _ in range(3):
+        counter.call("add", 1).result()
+    rows = list(client.read_usage(cluster.admin_token, account=account, by_vat=True, period="day"))
+    assert sum(row["turn_count"] for row in rows if row["vat"] == counter.vat) == 4
+    assert list(client.read_usage(cluster.admin_token, account=account, until_us=10**15)) == []
+    administration.set_quotas(account_name, {"max_names": 2**60}).result()
+    [*_, event] = client.list_cluster_events(cluster.admin_token, since_us=start_us)
+    expected_arguments = {"account": account_name, "quotas": {"max_names": 2**60}}
+    assert (event["action"], event["arguments"], event["token_label"]) == (
+        "set_quotas",
+        expected_arguments,
+        "administrator",
+    )
+    with pytest.raises(KenvatError, match="7 is not an account id"):
+        next(client.read_usage(cluster.admin_token, account=7))

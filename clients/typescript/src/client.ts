@@ -1,6 +1,7 @@
 import { type BackupSummary, isBackupState, isOpenedSession } from "./answers.js";
 import { KenvatError, ignoreErrorCode } from "./errors.js";
 import { type NodeOptions, NodePool } from "./nodes.js";
+import { type AdministrativeEvent, type UsageOptions, type UsageRow, listEntries } from "./records.js";
 import { Session, type SessionOptions } from "./session.js";
 import { type SettlementBatch, type SettlementOptions, readBatches } from "./settlements.js";
 import { refuseArgument } from "./values.js";
@@ -64,6 +65,18 @@ export class Client {
   /** Iterates over the settlements of all shards, in batches. It needs no session. */
   readSettlements(adminToken: string, options: SettlementOptions = {}): AsyncGenerator<SettlementBatch, void> {
     return readBatches(this.#nodes, adminToken.trim(), this.#timeoutMs, options);
+  }
+
+  /** Reports what accounts have used, ordered by account, vat and time. It fails while a shard is unavailable. */
+  readUsage(adminToken: string, options: UsageOptions = {}): AsyncGenerator<UsageRow, void> {
+    const { account, byVat, sinceUs, untilUs, period } = options;
+    const parameters = { account, by_vat: byVat, since_us: sinceUs, until_us: untilUs, period };
+    return listEntries(this.#nodes, adminToken.trim(), this.#timeoutMs, "/v1/usage", parameters);
+  }
+
+  /** Lists the administrative actions from the Unix time `sinceUs` on, oldest first. */
+  listClusterEvents(adminToken: string, sinceUs?: number | bigint): AsyncGenerator<AdministrativeEvent, void> {
+    return listEntries(this.#nodes, adminToken.trim(), this.#timeoutMs, "/v1/cluster/events", { since_us: sinceUs });
   }
 
   /** Makes a node write the backup `name` under its `http.backup_location`, unless it is there, and waits for it. */

@@ -5,6 +5,7 @@ export { KenvatError, type Outcome, retryWhileOverloaded, withTimeout } from "./
 export * from "./escrow.js";
 export * from "./home.js";
 export { type HttpRequest, type Transport, fetchTransport } from "./nodes.js";
+export type { AdministrativeEvent, UsageOptions, UsageRow } from "./records.js";
 export * from "./reference.js";
 export * from "./rights.js";
 export type { Session, SessionEvent, SessionOptions } from "./session.js";

@@ -44,7 +44,7 @@ const isSettlementBatch: AnswerCheck<SettlementBatch> = ({ settlements, cursor }
 
 /** Makes every integer of parsed JSON a `bigint`, in place. */
 export function convertIntegers(value: unknown): unknown {
-  if (typeof value === "number") return BigInt(value);
+  if (Number.isInteger(value)) return BigInt(value as number);
   if (typeof value !== "object" || value === null) return value;
   const fields = value as Record<string | number, unknown>;
   if (Array.isArray(value)) value.forEach((item, index) => (fields[index] = convertIntegers(item)));

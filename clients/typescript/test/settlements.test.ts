@@ -93,5 +93,16 @@ test(
     await assert.rejects(listIds(cluster.adminToken, { cursor: "kvc1_1.99.1_end", follow: true }), { code: "FeedGap" });
     await assert.rejects(listIds(cluster.adminToken, { cursor: "7" }), { code: "InvalidRequest" });
     await assert.rejects(listIds(cluster.token, {}), { code: "Unauthorized" });
+
+    const [turnCounts, actions] = [new Map<bigint | undefined, bigint>(), [] as string[]];
+    for await (const row of client.readUsage(cluster.adminToken, { byVat: true }))
+      turnCounts.set(row.vat, row.turn_count);
+    // An agent has one turn for its start, and one for each offer.
+    assert.deepEqual(
+      agents.map(({ vat }) => turnCounts.get(vat)),
+      [5n, 7n],
+    );
+    for await (const { action } of client.listClusterEvents(cluster.adminToken)) actions.push(action);
+    assert.deepEqual(actions, ["form_cluster", "create_account"]);
   },
 );

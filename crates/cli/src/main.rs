@@ -8,6 +8,7 @@ mod known_nodes;
 mod logging;
 mod objects;
 mod output;
+mod time_arguments;
 mod typescript;
 mod vat_listing;
 

@@ -152,7 +152,7 @@ pub fn format_scalar(value: &Value) -> String {
     escape_control_characters(&convert_scalar(value))
 }
 
-fn convert_scalar(value: &Value) -> String {
+pub fn convert_scalar(value: &Value) -> String {
     let text = value.as_str().or(value["$int"].as_str()).or(value.as_null().map(|()| "-"));
     text.map_or_else(|| value.to_string(), str::to_owned)
 }

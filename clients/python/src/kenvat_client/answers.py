@@ -44,6 +44,10 @@ def is_settlement_batch(answer: Answer) -> bool:
     return _has_fields(answer, settlements=list, cursor=str) and answer["cursor"].startswith("kvc1_")
 
 
+def is_page(answer: Answer) -> bool:
+    return _has_fields(answer, entries=list) and "next" in answer
+
+
 def is_backup_state(answer: Answer) -> bool:
     state = answer.get("state")
     return (

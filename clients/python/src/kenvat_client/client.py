@@ -5,15 +5,15 @@ import json
 import re
 import secrets
 import weakref
-from collections.abc import Callable, Iterable, Sequence
-from typing import Self, cast
-from urllib.parse import quote
+from collections.abc import AsyncIterator, Callable, Iterable, Sequence
+from typing import Any, Literal, Self, cast
+from urllib.parse import quote, urlencode
 
-from .answers import Answer, is_backup_state, is_opened_session
+from .answers import Answer, is_backup_state, is_opened_session, is_page
 from .errors import KenvatError, refuse_argument
 from .futures import Future, Stream, get_io_thread
 from .nodes import NodePool, Request, Requester
-from .records import BackupSummary, SettlementBatch
+from .records import AdministrativeEvent, BackupSummary, SettlementBatch, UsageRow
 from .session import Session
 from .settlements import read_batches
 
@@ -95,6 +95,27 @@ class Client:
         options = {"recent_count": recent_count, "accept_gaps": accept_gaps, "max_count": max_count}
         return Stream(read_batches(self._create_requester(admin_token), cursor, follow, options))
 
+    def read_usage(
+        self,
+        admin_token: str,
+        *,
+        account: int | None = None,
+        by_vat: bool = False,
+        since_us: int | None = None,
+        until_us: int | None = None,
+        period: Literal["hour", "day", "total"] = "total",
+    ) -> Stream[UsageRow]:
+        """Reports what accounts have used, ordered by account, vat and time. It fails while a shard is unavailable.
+
+        Both ends are Unix times, and are rounded down to the hour.
+        """
+        parameters = {"account": account, "by_vat": json.dumps(by_vat), "since_us": since_us, "until_us": until_us}
+        return Stream(_read_pages(self._create_requester(admin_token), "/v1/usage", **parameters, period=period))
+
+    def list_cluster_events(self, admin_token: str, *, since_us: int | None = None) -> Stream[AdministrativeEvent]:
+        """Lists the administrative actions from the Unix time `since_us` on, oldest first."""
+        return Stream(_read_pages(self._create_requester(admin_token), "/v1/cluster/events", since_us=since_us))
+
     def create_backup(
         self, admin_token: str, name: str, on_progress: Callable[[int, int], None] | None = None
     ) -> Future[BackupSummary]:
@@ -141,6 +162,16 @@ class Client:
         session = Session(secret, self._nodes, self._thread, self._timeout_s, retains_replies)
         self._sessions.add(session)
         return session
+
+
+async def _read_pages(requester: Requester, route: str, **parameters: object) -> AsyncIterator[list[Any]]:
+    while True:
+        query = urlencode({name: value for name, value in parameters.items() if value is not None})
+        page = await requester.send_with_retries(Request("GET", f"{route}?{query}", is_page, decodes_integers=True))
+        yield page["entries"]
+        if page["next"] is None:
+            return
+        parameters["cursor"] = page["next"]
 
 
 async def _run_backup(requester: Requester, name: str, on_progress: Callable[[int, int], None] | None) -> BackupSummary:

@@ -1,6 +1,6 @@
 """The types of the results of built-in objects and ledgers. At run time each is a `dict`."""
 
-from typing import Generic, Literal, NotRequired, TypedDict, TypeVar
+from typing import Any, Generic, Literal, NotRequired, TypedDict, TypeVar
 
 from .reference import Reference, RemoteObject
 
@@ -271,6 +271,28 @@ class AccountInfo(AccountSummary):
 class Usage(TypedDict):
     usage: dict[str, int]
     quotas: dict[str, int]
+
+
+class UsageRow(TypedDict):
+    account: int
+    #: With `by_vat`: a contract, 0 for the account's other work, or 1 for contracts beyond the hourly limit.
+    vat: NotRequired[int]
+    start_us: int
+    turn_count: int
+    fuel_used: int
+    written_bytes: int
+    cost_ns: int
+
+
+class AdministrativeEvent(TypedDict):
+    time_us: int
+    action: str
+    arguments: dict[str, Any]
+    token_label: str | None
+    token_hash: str | None
+    #: The session or contract that has made a call, and its account.
+    caller: int | None
+    account: int | None
 
 
 class NamedReference(TypedDict):

@@ -12,6 +12,7 @@ use kenvat_protocol::problem::format_ids;
 use serde_json::{Map, Value, json};
 
 use super::offer::summarize_offer;
+use super::usage_report::ReportArguments;
 use crate::connection::{Authority, ConnectionArguments};
 use crate::objects::{call_method, describe_partial_failure, find_account, list_items};
 use crate::output::{Output, format_records, format_scalar, format_table};
@@ -63,10 +64,12 @@ enum Command {
     Purses,
     /// List the open offers of the token's own account
     Offers,
-    /// Show what an account uses, and its quotas
+    /// Show what an account uses, and its quotas. With any of the report's options, print the usage of a period
     Usage {
         /// An account's name or id, for administrators [default: the token's own account]
         name: Option<String>,
+        #[command(flatten)]
+        report: ReportArguments,
     },
     /// Show or change an account's quotas
     Quotas {
@@ -91,7 +94,8 @@ pub async fn run(Arguments { command, connection }: Arguments, output: Output) -
     let is_new = matches!(command, Command::Create(_));
     let keeps_sessions = matches!(command, Command::Rotate { keep_sessions: true, .. });
     let is_disabled = matches!(command, Command::Disable { .. });
-    let is_own_account = matches!(command, Command::Usage { name: None } | Command::Purses | Command::Offers);
+    let is_own_account = matches!(&command, Command::Usage { name: None, report } if !report.is_requested())
+        || matches!(command, Command::Purses | Command::Offers);
     let authority = if is_own_account { Authority::Account } else { Authority::Administrator };
     let run_command = async |root: &Reference| match command {
         Command::Create(arguments) | Command::Rotate { arguments, .. } => {
@@ -129,8 +133,11 @@ pub async fn run(Arguments { command, connection }: Arguments, output: Output) -
             let columns = ["purse", "offer_key", "give_ledger", "give", "want_ledger", "want", "agent", "subject"];
             output.print_result(&offers, format_records(columns, &Vec::from_iter(offers.iter().map(summarize_offer))))
         }
-        Command::Usage { name: None } => print_usage(root, None, output).await,
-        Command::Usage { name: Some(name) } => {
+        Command::Usage { name, report } if report.is_requested() => {
+            report.print_report(root, name, &connection, output).await
+        }
+        Command::Usage { name: None, .. } => print_usage(root, None, output).await,
+        Command::Usage { name: Some(name), .. } => {
             print_usage(root, Some(find_account(&Administration(root.clone()), &name).await?.name), output).await
         }
         Command::Quotas { name, changes } => {

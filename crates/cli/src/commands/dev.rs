@@ -14,10 +14,11 @@ use serde_json::json;
 use tokio::signal::unix::{SignalKind, signal};
 
 use super::account::issue_token;
-use super::backup::archive::{describe_cut, parse_time};
+use super::backup::archive::describe_cut;
 use super::backup::find_archive;
 use crate::connection::{DEVELOPER_PROFILE_PATH, create_operator, get_development_directory};
 use crate::output::{Output, format_records};
+use crate::time_arguments::parse_time;
 
 const ACCOUNT_NAME: &str = "developer";
 /// The path is relative to the cluster's directory. It leaves that directory, which `--reset` erases.

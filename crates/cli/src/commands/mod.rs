@@ -24,6 +24,7 @@ mod status;
 mod test;
 mod test_kernel;
 mod top;
+mod usage_report;
 mod vat;
 mod wallet;
 

@@ -23,6 +23,7 @@ mod membership;
 mod operations;
 mod promises;
 mod purse_placement;
+mod records;
 mod recovery;
 mod relocation;
 mod restored_ids;

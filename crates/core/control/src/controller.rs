@@ -249,12 +249,16 @@ impl Controller {
             ControlRequest::ChangeAddress { node, ref address, ref machine, ref zone } => {
                 membership::change_address(&mut self.map, node, address, machine, zone)?;
             }
-            ControlRequest::GetCurrentMap => {}
+            ControlRequest::GetCurrentMap | ControlRequest::ReadEvents { .. } => {}
             ControlRequest::SetArchive(ref settings) => settings.replace_settings(&mut self.map.archive)?,
             ControlRequest::Form => self.form_cluster(now)?,
             ControlRequest::RotateAdminToken(token) => membership::rotate_admin_token(&mut self.map, token)?,
         }
         Ok(None)
+    }
+
+    pub fn map(&self) -> &ClusterMap {
+        &self.map
     }
 
     pub fn handle_report(&mut self, worker: WorkerId, report: &WorkerReport, now: Timestamp) {

@@ -10,6 +10,7 @@ use kenvat_flow_control::{
 };
 use kenvat_protocol::client::ClientAddress;
 use kenvat_protocol::defect::{Defect, is_injected};
+use kenvat_protocol::events::AdministrativeEvent;
 use kenvat_protocol::message::{Message, MessageKind};
 use kenvat_protocol::operator::{PayoutReport, PayoutRequest, ShardAnswer, ShardQuery};
 use kenvat_protocol::session::{SessionRequest, SessionResponse};
@@ -209,6 +210,11 @@ impl Shard {
         self.services.answer_query(query, context)
     }
 
+    /// Records an operator's request to this shard in the log of events.
+    pub fn record_request(&mut self, event: AdministrativeEvent, context: &mut Context<'_>) -> Result<(), StateError> {
+        BuiltInObjects { services: &mut self.services, sessions: &mut self.sessions, context }.record_request(event)
+    }
+
     /// Starts `generation`, and sets the shard's time to the cluster's if it is more than `max_lead` ahead. Returns whether
     /// both have committed.
     pub fn reset_time(
@@ -322,6 +328,9 @@ impl Shard {
             LedgerDispatcher { services: &mut self.services, sessions: &mut self.sessions, context }.run_slice()?;
         }
         self.services.run_escrow(context)?;
+        BuiltInObjects { services: &mut self.services, sessions: &mut self.sessions, context }
+            .record_escrow_events()?;
+        self.services.vats.maintain_usage_log(&mut context.as_vat_context())?;
         self.deliver_immediate_messages(context)?;
         self.services.vats.run_turns(&mut context.as_vat_context(), &mut self.services.router)
     }
@@ -514,7 +523,10 @@ impl Shard {
             Some(Role::Kernel | Role::Account) => {
                 BuiltInObjects { services, sessions, context }.deliver_message(message)
             }
-            Some(Role::Escrow) => services.deliver_to_escrow(message, context),
+            Some(Role::Escrow) => {
+                services.deliver_to_escrow(message, context)?;
+                BuiltInObjects { services, sessions, context }.record_escrow_events()
+            }
             Some(Role::Ledger) if is_service_vat(message.receiver()) && is_service_vat(message.sender) => {
                 Err(StateError(format!(
                     "shard {from} has the native ledger, but shard {} was created without it",

@@ -3,14 +3,15 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use kenvat_control::{Controller, ForkResolution};
+use kenvat_control::{Controller, ForkResolution, WorkerReport};
 use kenvat_protocol::client::ClientAddress;
-use kenvat_protocol::cluster::ClusterMap;
+use kenvat_protocol::cluster::{ClusterMap, NodeState};
+use kenvat_protocol::events::{Actor, AdministrativeEvent, EventKey};
 use kenvat_protocol::map_lineage::MapPosition;
 use kenvat_protocol::operator::ControlRequest;
 use kenvat_protocol::{BatchId, Clock, NodeId, Timestamp, WorkerId};
 
-use crate::frame::{ControlMessage, TokenConfirmation};
+use crate::frame::{Authority, ControlMessage, TokenConfirmation};
 use crate::rounds::RoundPlanner;
 
 /// Every worker fetches every version of the map, so changes are combined.
@@ -31,6 +32,8 @@ pub(crate) enum Decision {
     Operator(Result<Option<NodeId>, String>),
     /// The map that has committed with the answer.
     CurrentMap,
+    /// The events from this one on that have committed with the answer.
+    Events(EventKey),
     /// A token's shard does not exist.
     RefuseToken { reason: String },
 }
@@ -40,6 +43,7 @@ pub(crate) struct ControlProposal {
     pub batch: BatchId,
     pub map: Option<ClusterMap>,
     pub answers: Vec<ControlAnswer>,
+    pub events: Vec<AdministrativeEvent>,
     pub confirmations: BTreeMap<WorkerId, TokenConfirmation>,
     /// The workers that must replace a map of another history, each with the position of that.
     pub corrections: Vec<(WorkerId, MapPosition)>,
@@ -51,6 +55,8 @@ pub(crate) struct ControlLeader {
     /// A worker whose map contradicts the controller's, and may be that of most nodes. The caller fetches it.
     pub forked_worker: Option<WorkerId>,
     answers: Vec<ControlAnswer>,
+    /// The actions that the next proposal's map is the first to reflect.
+    pub events: Vec<AdministrativeEvent>,
     confirmations: BTreeMap<WorkerId, TokenConfirmation>,
     uncommitted: Option<ControlProposal>,
     last_batch: BatchId,
@@ -65,6 +71,7 @@ impl ControlLeader {
             round_planner,
             forked_worker: None,
             answers: Vec::new(),
+            events: Vec::new(),
             confirmations: BTreeMap::new(),
             uncommitted: None,
             last_batch: BatchId(0),
@@ -95,7 +102,7 @@ impl ControlLeader {
     }
 
     fn drop_decisions(&mut self) {
-        (self.answers, self.confirmations) = Default::default();
+        (self.answers, self.events, self.confirmations) = Default::default();
         if let Some(proposal) = &mut self.uncommitted {
             (proposal.answers, proposal.confirmations, proposal.corrections) = Default::default();
         }
@@ -103,7 +110,7 @@ impl ControlLeader {
 
     pub fn handle_message(&mut self, origin: WorkerId, message: ControlMessage, now: Timestamp) {
         match message {
-            ControlMessage::Report(report) => self.controller.handle_report(origin, &report, now),
+            ControlMessage::Report(report) => self.handle_report(origin, &report, now),
             ControlMessage::Delays(delays) => self.round_planner.record_delays(origin, delays),
             ControlMessage::ConfirmToken(confirmation) => {
                 if confirmation.generation == self.controller.admin_token_generation() {
@@ -118,9 +125,15 @@ impl ControlLeader {
                 let client = ClientAddress { worker: origin, connection };
                 self.answers.push(ControlAnswer { client, request_id, decision: Decision::CurrentMap });
             }
-            ControlMessage::Request { connection, request_id, request, .. } => {
+            ControlMessage::Request {
+                connection, request_id, request: ControlRequest::ReadEvents { start }, ..
+            } if self.controller.map().is_formed() => {
+                let client = ClientAddress { worker: origin, connection };
+                self.answers.push(ControlAnswer { client, request_id, decision: Decision::Events(start) });
+            }
+            ControlMessage::Request { connection, request_id, authority, request } => {
                 let (client, result) =
-                    (ClientAddress { worker: origin, connection }, self.controller.handle_request(&request, now));
+                    (ClientAddress { worker: origin, connection }, self.execute_request(&request, authority, now));
                 self.answers.push(ControlAnswer { client, request_id, decision: Decision::Operator(result) });
             }
             ControlMessage::UnknownShard { connection, request_id, shard } => {
@@ -132,6 +145,38 @@ impl ControlLeader {
                     self.answers.push(ControlAnswer { client, request_id, decision: Decision::RefuseToken { reason } });
                 }
             }
+        }
+    }
+
+    /// Whatever its kind, a request that changes the map leaves an event. A repeat of it does neither.
+    fn execute_request(
+        &mut self,
+        request: &ControlRequest,
+        authority: Authority,
+        now: Timestamp,
+    ) -> Result<Option<NodeId>, String> {
+        let previous_map = self.controller.map().clone();
+        let result = self.controller.handle_request(request, now);
+        if *self.controller.map() != previous_map {
+            self.events.push(AdministrativeEvent::from_control_request(request, authority.to_actor(&previous_map)));
+        }
+        result
+    }
+
+    /// A declaration of a lost node needs no control group, which learns of it from the workers' reports.
+    fn handle_report(&mut self, worker: WorkerId, report: &WorkerReport, now: Timestamp) {
+        let is_member = |controller: &Controller, node| {
+            controller.map().get_node(node).is_some_and(|node| node.state != NodeState::Removed)
+        };
+        let lost_members =
+            Vec::from_iter(report.lost_nodes.iter().copied().filter(|&node| is_member(&self.controller, node)));
+        self.controller.handle_report(worker, report, now);
+        for node in lost_members.into_iter().filter(|&node| !is_member(&self.controller, node)) {
+            self.events.push(AdministrativeEvent::new(
+                "declare_lost",
+                &[("node", &u64::from(node.0))],
+                Actor::from_join_token(),
+            ));
         }
     }
 
@@ -154,11 +199,13 @@ impl ControlLeader {
             return None;
         }
         self.last_batch.0 += 1;
+        let events = std::mem::take(&mut self.events);
         let (answers, confirmations) = (std::mem::take(&mut self.answers), std::mem::take(&mut self.confirmations));
         Some(self.uncommitted.insert(ControlProposal {
             batch: self.last_batch,
             map,
             answers,
+            events,
             confirmations,
             corrections,
         }))

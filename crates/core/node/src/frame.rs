@@ -10,6 +10,7 @@ use kenvat_kernel::vats::{StandbyRole, WorkingSet};
 use kenvat_protocol::client::ClientResponse;
 use kenvat_protocol::cluster::ClusterMap;
 use kenvat_protocol::codec::{DecodeError, Reader, encode_value, write_bytes, write_varint};
+use kenvat_protocol::events::Actor;
 use kenvat_protocol::map_lineage::MapPosition;
 use kenvat_protocol::operator::{ControlRequest, OperatorRequest};
 use kenvat_protocol::problem::Alarm;
@@ -143,6 +144,14 @@ pub(crate) enum Authority {
 }
 
 impl Authority {
+    /// `map` has the administrator token that the request has presented.
+    pub fn to_actor(self, map: &ClusterMap) -> Actor {
+        match self {
+            Self::JoinToken => Actor::from_join_token(),
+            Self::AdminToken { .. } => Actor::from_admin_token(map.admin_token),
+        }
+    }
+
     pub fn is_replaced(self, current_generation: u64) -> bool {
         matches!(self, Self::AdminToken { generation, .. } if generation < current_generation)
     }

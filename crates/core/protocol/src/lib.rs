@@ -8,6 +8,7 @@ pub mod codec;
 pub mod defect;
 pub mod drain;
 pub mod eras;
+pub mod events;
 pub mod fair_queue;
 pub mod grid;
 pub mod ids;
@@ -30,6 +31,7 @@ pub mod throttle;
 pub mod time;
 pub mod token;
 pub mod topology;
+pub mod usage;
 
 pub use ids::{AccountId, BatchId, CodeHash, ConnectionId, NodeId, ShardId, VatId, WorkerId};
 pub use kenvat_abi::{self as abi, OverloadCause, Role, Status};

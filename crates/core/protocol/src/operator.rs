@@ -7,8 +7,10 @@ use serde::{Deserialize, Serialize};
 use crate::archive::ArchiveSettings;
 use crate::backup::{BackupRequest, BackupResponse};
 use crate::cluster::{AdminToken, ClusterMap, ClusterSettings, NodeDescriptor};
+use crate::events::{EventKey, EventPage};
 use crate::settlement_feed::{FeedPage, FeedQuery};
 use crate::status::WorkerStatus;
+use crate::usage::{UsageAnswer, UsageQuery};
 use crate::{NodeId, ShardId, VatId, WorkerId};
 
 /// A worker obeys an administrator token for this long after it has asked the control group, which confirmed the token.
@@ -42,15 +44,19 @@ pub enum OperatorRequest {
     QueryShard { shard: ShardId, query: ShardQuery, is_retry: bool },
 }
 
-/// A read of a shard's records that writes nothing to its log. The answer reflects every change that was confirmed before the request.
+/// A read of a shard's records whose answer is not written to its log. The answer reflects every change that was confirmed before the request.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ShardQuery {
     Settlements(FeedQuery),
+    Usage(UsageQuery),
+    Events { start: EventKey },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ShardAnswer {
     Settlements(FeedPage),
+    Usage(UsageAnswer),
+    Events(EventPage),
 }
 
 impl OperatorRequest {
@@ -159,6 +165,10 @@ pub enum ControlRequest {
     },
     /// Like [`OperatorRequest::GetClusterMap`], but the map has every change that was confirmed before the request.
     GetCurrentMap,
+    /// Returns the events that the control group has stored.
+    ReadEvents {
+        start: EventKey,
+    },
     /// Starts, changes or stops the archive.
     SetArchive(ArchiveSettings),
 }
@@ -184,6 +194,7 @@ pub enum OperatorResponse {
     WorkerStatus(WorkerStatus),
     Backup(BackupResponse),
     Payouts(PayoutReport),
+    Events(EventPage),
     /// `shard_count` is that of the leader's cluster map.
     Shard {
         answer: ShardAnswer,

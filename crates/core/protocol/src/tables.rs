@@ -262,6 +262,14 @@ define_tables! {
     ACCOUNT_HEIRS = 205;
     /// `[0, session]`: the idle timeout that its creator has chosen. `[1, steady time, session]`: it can expire then.
     SESSION_TIMEOUTS = 220;
+    /// On the root shard and in the control group, `[time_us, serial]`: an administrative action.
+    ADMINISTRATIVE_EVENTS = 221;
+    /// `[2, serial]`: the usage in one batch. `[1]`: the end of those records. `[0]`: how far they have been added to the next two tables.
+    USAGE_JOURNAL = 222;
+    /// `[account, 0, hour]`: the account's usage in that hour, or with the hour `u64::MAX` in all.
+    HOURLY_ACCOUNT_USAGE = 223;
+    /// `[account, vat, hour]`: a contract's part of it.
+    HOURLY_VAT_USAGE = 224;
     /// `[call id]`: a built-in method that waits for replies.
     PENDING_CALLS = 56;
     /// On the root shard, `[0, name hash; 2]`: an account's id.

@@ -18,8 +18,7 @@ use crate::{
 
 /// Owns the escrows, and is charged for the memory of all system contracts. No real account has this id.
 pub const SYSTEM_ACCOUNT: AccountId = AccountId(0);
-/// A change of only the counters of turns is written at most this much later, or when they are reported. A failover can
-/// lose the increments of that period, but none that a caller has seen.
+/// An account that has only run turns is written at most this much later, for its mean use.
 const COUNTER_WRITE_DELAY: Duration = Duration::from_secs(10);
 /// After the announcement of a change of leader, every batch writes the changed counters for this long. The worker repeats
 /// the announcement each second.
@@ -46,6 +45,7 @@ pub struct Usage {
     pub pending_call_count: u64,
     pub session_event_bytes: u64,
     pub session_slot_bytes: u64,
+    /// As stored, this and the next two count only the work of version 0.3.0 or earlier. The [`crate::UsageLog`] has the rest.
     pub turn_count: u64,
     pub fuel_used: u64,
     pub written_bytes: u64,
@@ -279,14 +279,13 @@ impl Accounts {
         &mut self.modify_account(account).usage
     }
 
-    /// Returns the usage for a change that need not be written at once.
+    /// Makes a batch write the account within [`COUNTER_WRITE_DELAY`].
     #[inline]
-    pub fn modify_counters(&mut self, id: AccountId) -> &mut Usage {
+    pub fn record_activity(&mut self, id: AccountId) {
         let account = self.accounts.get_mut(&id).expect("the account is loaded");
         if !std::mem::replace(&mut account.has_unwritten_counters, true) {
             self.counted_accounts.push_back((self.last_batch_time, id));
         }
-        &mut account.usage
     }
 
     /// Changes `queued_message_count`, which need not be written because opening the shard counts it again.
@@ -310,13 +309,6 @@ impl Accounts {
 
     pub fn has_changes(&self) -> bool {
         !self.dirty_accounts.is_empty()
-    }
-
-    /// Makes the next batch write the counters of `id`, if they have changed.
-    pub fn save_counters(&mut self, id: AccountId) {
-        if self.accounts[&id].has_unwritten_counters {
-            self.modify_account(id);
-        }
     }
 
     /// Makes all counters due, because another replica is about to lead.

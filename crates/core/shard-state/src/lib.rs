@@ -24,6 +24,7 @@ mod refusal;
 mod steady_clock;
 mod storage_allowance;
 pub mod testing;
+mod usage_log;
 mod value;
 
 pub use self::account_status::AccountStatus;
@@ -48,4 +49,5 @@ pub use self::refusal::{
 };
 pub use self::steady_clock::{ClockContinuity, MIN_CHECKPOINT_INTERVAL, SteadyClock};
 pub use self::storage_allowance::{MIN_SHARD_RESERVE_BYTES, QUEUED_MESSAGE_BYTES, StorageAllowance};
+pub use self::usage_log::UsageLog;
 pub use self::value::{References, Value};

@@ -146,6 +146,7 @@ impl Vats {
         shared.delivery.waiting_calls.write_changes(batch);
         shared.clock.write_changes(batch);
         shared.accounts.write_changes(batch, context.clock.now);
+        shared.usage_log.append_record(shared.clock.time_us(), &mut shared.overlay);
         shared.overlay.write_changes(batch, batch_id);
         shared.batches.handle_batch(batch_id);
     }
@@ -167,7 +168,7 @@ impl Vats {
     /// Returns when [`Self::run_turns`] next has work: [`Timestamp::ZERO`] if it has some now.
     pub fn next_deadline(&self) -> Timestamp {
         let shared = &self.shared;
-        if shared.jobs.has_outcome() || shared.module_loads.has_validations() {
+        if shared.jobs.has_outcome() || shared.module_loads.has_validations() || shared.usage_log.is_step_due() {
             return Timestamp::ZERO;
         }
         if shared.pause.is_some() {

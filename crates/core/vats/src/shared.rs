@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::{Role, ShardId, VatId};
-use kenvat_shard_state::{Accounts, ShardClock, StateOverlay};
+use kenvat_shard_state::{Accounts, ShardClock, StateOverlay, UsageLog};
 
 use super::VatContext;
 use super::code::module_loading::ModuleLoads;
@@ -33,6 +33,7 @@ pub struct Shared {
     pub overlay: StateOverlay,
     pub open_batch: OpenBatch,
     pub accounts: Accounts,
+    pub usage_log: UsageLog,
     pub vat_counter: VatCounter,
     pub id_epoch: u32,
     pub delivery: Delivery,
@@ -64,6 +65,7 @@ impl Shared {
             batches: BatchTracker::default(),
             open_batch: OpenBatch::default(),
             accounts: Accounts::open(options.default_quotas, state)?,
+            usage_log: UsageLog::open(state)?,
             vat_counter: VatCounter::open(&overlay, state)?,
             id_epoch: kenvat_shard_state::read_id_epoch(state)?,
             overlay,

@@ -9,6 +9,7 @@ use std::time::Duration;
 use kenvat_protocol::problem::{Alarm, ProblemKind};
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::status::{Metric, RecentLoad, ShardStatus, VatActivity};
+use kenvat_protocol::usage::UsageCounters;
 use kenvat_protocol::{AccountId, Timestamp, VatId};
 use kenvat_shard_state::SYSTEM_ACCOUNT;
 
@@ -16,7 +17,7 @@ use self::extended_turns::ExtendedTurns;
 pub use self::extended_turns::{ThreadTimer, TurnProgress};
 use self::load_tracker::LoadTracker;
 use super::state::vat::{InboxKind, Vat};
-use crate::{Shared, VatContext, Vats};
+use crate::{VatContext, Vats};
 
 const HOTTEST_VAT_COUNT: usize = 8;
 const MAX_ALARM_COUNT: usize = 16;
@@ -85,10 +86,13 @@ impl Vats {
         fuel: u64,
         context: &mut VatContext,
     ) -> Result<(), StateError> {
-        let Shared { accounts, counters, .. } = &mut self.shared;
-        accounts.load_account(account, context.state)?;
-        let usage = accounts.modify_counters(account);
-        (usage.turn_count, usage.fuel_used) = (usage.turn_count + 1, usage.fuel_used.saturating_add(fuel));
+        self.shared.accounts.load_account(account, context.state)?;
+        self.shared.add_usage(
+            account,
+            ledger,
+            UsageCounters { turn_count: 1, fuel_used: fuel, ..UsageCounters::default() },
+        );
+        let counters = &mut self.shared.counters;
         // The caller's shard need not know the issuer.
         counters.vat_load.record_turn((ledger, SYSTEM_ACCOUNT), fuel, context.clock.now);
         counters.account_load.record_turn(account, fuel, context.clock.now);

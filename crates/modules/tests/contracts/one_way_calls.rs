@@ -562,7 +562,9 @@ fn one_way_calls_of_a_home_do_not_accumulate_for_a_stopped_shard() -> Result {
                 market.advance_time(Duration::from_millis(100));
             }
             market.advance_time(Duration::from_secs(10));
-            market.cluster().get_state(shard).values.len()
+            // The usage journal has a record for each batch until it is merged.
+            let keys = market.cluster().get_state(shard).values.keys();
+            keys.filter(|key| key.table != kenvat_protocol::tables::USAGE_JOURNAL).count()
         });
         assert!(record_counts[1] < record_counts[0] + 100, "{method} leaves {record_counts:?} records");
         assert!(market.read_logs(sender.control)?.last().unwrap().contains("had no effect"));

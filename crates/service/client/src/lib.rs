@@ -6,6 +6,7 @@
 pub mod audit;
 mod driver;
 mod error;
+pub mod events;
 pub mod json;
 pub mod load;
 pub mod names;
@@ -17,6 +18,7 @@ mod retry;
 pub mod sans_io;
 pub mod settlements;
 mod typed;
+pub mod usage;
 
 pub use driver::{Arguments, CallAnswer, Client, ClientOptions, PendingReply, Reference, Reply, SavedSession, Session};
 pub use error::ClientError;

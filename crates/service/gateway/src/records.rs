@@ -1,19 +1,24 @@
-//! The operator's records: the feed of settlements.
+//! The operator's records: the feed of settlements, the log of events, and usage.
 
+use std::str::FromStr;
 use std::time::Duration;
 
 use axum::Extension;
-use axum::extract::State;
+use axum::extract::{Query, State};
 use axum::http::StatusCode;
 use axum::response::Response;
+use kenvat_client::events::EventCursor;
 use kenvat_client::settlements::{SettlementError, SettlementOptions, SettlementReader, SettlementStart};
-use serde::Deserialize;
+use kenvat_client::usage::{UsageOptions, UsagePeriod};
+use kenvat_protocol::{Role, VatId};
+use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout_at};
 
 use crate::SharedState;
 use crate::administration::Administrator;
 use crate::body::{RequestBody, build_json_response};
 use crate::error::{ApiError, ApiResult};
+use crate::extract::Checked;
 use crate::requester::Requester;
 
 const DEFAULT_SETTLEMENT_COUNT: usize = 1_000;
@@ -21,6 +26,8 @@ const MAX_SETTLEMENT_COUNT: usize = 10_000;
 const MAX_WAIT_MS: u64 = 60_000;
 /// The JSON of an ordinary swap.
 const SETTLEMENT_BYTES: usize = 512;
+/// That of an event, or of a row of usage.
+const ROW_BYTES: usize = 256;
 /// Fits the cursor of the largest cluster.
 const MAX_QUERY_BYTES: usize = 1 << 20;
 
@@ -86,4 +93,70 @@ pub async fn read_settlements(
     let size_bytes = batch.settlements.len() * SETTLEMENT_BYTES;
     let build_response = move || build_json_response(StatusCode::OK, &batch);
     state.conversions.run_conversion(requester.holder.party(), size_bytes, build_response).await
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct EventQuery {
+    since_us: u64,
+    cursor: Option<String>,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct UsageQuery {
+    account: Option<u64>,
+    by_vat: bool,
+    since_us: u64,
+    until_us: Option<u64>,
+    period: UsagePeriod,
+    cursor: Option<String>,
+}
+
+#[derive(Serialize)]
+struct Page<T> {
+    entries: Vec<T>,
+    next: Option<String>,
+}
+
+fn parse_cursor<T: FromStr<Err = &'static str>>(text: Option<String>) -> ApiResult<Option<T>> {
+    text.map(|text| text.parse()).transpose().map_err(ApiError::new_invalid_request)
+}
+
+async fn build_page_response<T: Serialize + Send + 'static>(
+    state: &SharedState,
+    requester: &Requester,
+    (entries, next): (Vec<T>, Option<impl ToString>),
+) -> ApiResult<Response> {
+    let (size_bytes, page) = (entries.len() * ROW_BYTES, Page { entries, next: next.map(|cursor| cursor.to_string()) });
+    state
+        .conversions
+        .run_conversion(requester.holder.party(), size_bytes, move || build_json_response(StatusCode::OK, &page))
+        .await
+}
+
+pub async fn list_events(
+    State(state): State<SharedState>,
+    Administrator(operator): Administrator,
+    Extension(requester): Extension<Requester>,
+    Checked(Query(EventQuery { since_us, cursor })): Checked<Query<EventQuery>>,
+) -> ApiResult<Response> {
+    let cursor = parse_cursor(cursor)?.unwrap_or(EventCursor::from_time(since_us));
+    build_page_response(&state, &requester, operator.read_events(cursor).await?).await
+}
+
+pub async fn read_usage(
+    State(state): State<SharedState>,
+    Administrator(operator): Administrator,
+    Extension(requester): Extension<Requester>,
+    Checked(Query(query)): Checked<Query<UsageQuery>>,
+) -> ApiResult<Response> {
+    let UsageQuery { account, by_vat, since_us, until_us, period, cursor } = query;
+    if let Some(until_us) = until_us.filter(|&until_us| until_us <= since_us) {
+        return Err(ApiError::new_invalid_request(format!("until_us {until_us} is not after since_us {since_us}")));
+    } else if let Some(id) = account.filter(|&id| VatId(id).role() != Some(Role::Account)) {
+        return Err(ApiError::new_invalid_request(format!("{id} is not an account id")));
+    }
+    let options = UsageOptions { account, by_vat, since_us, until_us, period };
+    build_page_response(&state, &requester, operator.read_usage(&options, parse_cursor(cursor)?).await?).await
 }

@@ -91,6 +91,8 @@ class GeneratedClientTest(unittest.TestCase):
         )
         batch = self.send_request("read_settlements", admin_token, body=models.SettlementQuery(recent_count=5))
         self.assertEqual((batch.settlements, batch.is_caught_up), ([], True))
+        self.assertGreater(self.send_request("read_usage", admin_token, by_vat=True).entries[0].cost_ns, 0)
+        self.assertEqual(self.send_request("list_cluster_events", admin_token).entries[-1].action, "refund_offer")
         self.assertEqual(len(self.send_request("get_cluster", admin_token).health.nodes), 3)
         self.send_request("cordon_node", admin_token, 2, expected_status=204)
         self.send_request("start_maintenance", admin_token, 3, duration_s=60, expected_status=204)

@@ -52,14 +52,6 @@ enum Command {
     Stop,
 }
 
-/// Parses RFC 3339, into microseconds since the Unix epoch.
-pub fn parse_time(text: &str) -> Result<u64> {
-    let text = text.trim().to_uppercase().replacen(' ', "T", 1);
-    let time =
-        chrono::DateTime::parse_from_rfc3339(&text).ok().and_then(|time| u64::try_from(time.timestamp_micros()).ok());
-    time.context("expected a time with its zone, such as 2027-01-08T14:30:00Z or 2027-01-08T15:30:00+01:00")
-}
-
 pub async fn run(Arguments { command, connection }: Arguments, output: Output) -> Result<()> {
     match command {
         Command::Start { location, retention, interval_s } => {

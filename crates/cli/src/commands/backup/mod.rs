@@ -14,11 +14,12 @@ use kenvat_backup::{
 };
 use serde_json::{Value, json};
 
-use self::archive::{describe_cut, parse_time};
+use self::archive::describe_cut;
 use super::cluster::reconciliation::LedgerRepairs;
 use super::cluster::wait_for_formation;
 use crate::connection::ConnectionArguments;
 use crate::output::{Output, join_ids};
+use crate::time_arguments::parse_time;
 
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 const LOSS_WARNING: &str = "a lost turn may run again and pay twice, and a swap may have paid only one side";

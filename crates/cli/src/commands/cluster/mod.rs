@@ -1,5 +1,6 @@
 //! `kenvat cluster`: creation, membership, credentials and repair.
 
+mod events;
 mod formation_record;
 mod leadership;
 mod ledger_registration;
@@ -71,6 +72,8 @@ pub enum Command {
     Reconcile(reconciliation::Arguments),
     /// List the shards whose time is ahead of the nodes' clocks, and with --yes move it back
     ResetTime(time::Arguments),
+    /// Print every administrative action, with the label of its token
+    Events(events::Arguments),
 }
 
 #[derive(clap::Args)]
@@ -107,6 +110,7 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
         Command::RotateJoinToken(arguments) => return tokens::rotate_join_token(arguments, output).await,
         Command::Reconcile(arguments) => return reconciliation::reconcile_cluster(arguments, output).await,
         Command::ResetTime(arguments) => return time::reset_time(arguments, output).await,
+        Command::Events(arguments) => return events::run(arguments, output).await,
         Command::AddShards { total, connection } => {
             send_control_request(connection, ControlRequest::GrowShards { shard_count: *total }).await?;
             return output.print_result(&json!({ "shard_count": total }), format!("The cluster has {total} shards."));

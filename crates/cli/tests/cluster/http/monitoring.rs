@@ -95,9 +95,18 @@ fn use_every_operation(api: &Api) -> Result<()> {
     assert_eq!(report["purse_total"]["$int"], (u64::MAX - 5).to_string());
     administrator.send_request(2, "POST /v1/settlements", json!({ "wait_ms": 1 }), 200)?;
     administrator.send_request(2, "PUT /v1/backups/daily", "", 200)?;
-    ["/v1/backups/daily", "/v1/cluster", "/v1/openapi.json", "/metrics", "/healthz", "/readyz"]
-        .into_iter()
-        .try_for_each(|path| get_path(path).map(drop))
+    [
+        "/v1/backups/daily",
+        "/v1/usage?by_vat=true&period=day",
+        "/v1/cluster/events",
+        "/v1/cluster",
+        "/v1/openapi.json",
+        "/metrics",
+        "/healthz",
+        "/readyz",
+    ]
+    .into_iter()
+    .try_for_each(|path| get_path(path).map(drop))
 }
 
 #[tokio::test(flavor = "multi_thread")]

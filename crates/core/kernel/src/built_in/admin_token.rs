@@ -14,7 +14,11 @@ const ADMIN_TOKEN_KEY: StateKey = create_key(ADMIN_TOKEN, 0);
 impl BuiltInObjects<'_, '_> {
     /// Returns the generation that the shard has adopted, which can be newer than that of the worker's cluster map.
     pub(super) fn read_admin_token_generation(&mut self) -> Result<u64, StateError> {
-        Ok(self.read_record::<AdminToken>(ADMIN_TOKEN_KEY)?.map_or(0, |token| token.generation))
+        Ok(self.read_admin_token()?.map_or(0, |token| token.generation))
+    }
+
+    pub(super) fn read_admin_token(&mut self) -> Result<Option<AdminToken>, StateError> {
+        self.read_record(ADMIN_TOKEN_KEY)
     }
 
     /// Saves the worker's administrator token if it is newer than the shard's, so that a later leader with an old cluster

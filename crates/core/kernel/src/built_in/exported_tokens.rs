@@ -68,6 +68,17 @@ impl BuiltInObjects<'_, '_> {
         if is_used { Err(create_duplicate_error(hash)) } else { Ok(()) }
     }
 
+    /// Returns `None` unless this is the shard of the account's home.
+    pub(super) fn find_token_label(
+        &mut self,
+        account: AccountId,
+        hash: TokenHash,
+    ) -> Result<Option<String>, StateError> {
+        Ok(self
+            .read_record::<ExportedToken>(create_hash_key(EXPORTED_TOKENS, account.0, &hash.0))?
+            .map(|token| token.label))
+    }
+
     fn list_home_tokens(&mut self, account: AccountId) -> Result<Vec<(StateKey, TokenHash)>, StateError> {
         let range = StateKey::get_prefix_range(HOME_TOKENS, &[account.0]);
         self.services.overlay.scan_records(self.context.state, range, usize::MAX)

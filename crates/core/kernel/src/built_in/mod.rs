@@ -12,6 +12,7 @@ mod code;
 mod control;
 mod control_rotation;
 mod directory;
+mod event_log;
 mod exported_tokens;
 mod holdings;
 mod home;
@@ -56,6 +57,7 @@ use crate::Context;
 use crate::home_record::{create_retired_home_refusal, is_home};
 use crate::metered_state::MeteredState;
 use crate::services::Services;
+use crate::services::call_events::describe_call;
 use crate::sessions::Sessions;
 use crate::work_budget::{CALL_COST, PAYLOAD_BYTE_COST, WRITTEN_BYTE_COST};
 
@@ -169,7 +171,8 @@ impl BuiltInObjects<'_, '_> {
             shard_count,
         };
         let is_peer_request = target.object_id == KERNEL_PEER_OBJECT && message.sender.role() == Some(Role::Kernel);
-        let result = if is_peer_request { self.handle_peer_request(&call) } else { self.call_method(method, call) };
+        let result =
+            if is_peer_request { self.handle_peer_request(&call) } else { self.call_method(&message, method, call) };
         match result {
             Ok(Outcome::Reply(value)) => self.answer_caller(Caller { reply, ..call.caller }, &value),
             Ok(Outcome::Deferred) => {
@@ -182,7 +185,7 @@ impl BuiltInObjects<'_, '_> {
         Ok(account)
     }
 
-    fn call_method(&mut self, method: &[u8], call: Call<'_>) -> MethodResult {
+    fn call_method(&mut self, message: &Message, method: &[u8], call: Call<'_>) -> MethodResult {
         self.services.check_restriction(call.target, method, self.context.clock)?;
         let methods = match (call.target.vat.role(), call.target.object_id) {
             _ if is_home(call.target) => self.get_home_methods(call.target)?,
@@ -202,7 +205,14 @@ impl BuiltInObjects<'_, '_> {
         }
         self.check_budget(&call)?;
         self.check_reply_space(&call)?;
-        handler(self, &Call { signature: (name, parameters), ..call })
+        let outcome = handler(self, &Call { signature: (name, parameters), ..call })?;
+        if is_home(call.target)
+            && call.target.vat == ADMINISTRATION.vat
+            && let Some(event) = describe_call(message, name, parameters)
+        {
+            self.record_event(event)?;
+        }
+        Ok(outcome)
     }
 
     /// Returns the methods of a home or of the administration object, unless a rotation has revoked `home`.

@@ -3,6 +3,7 @@
 
 use bytes::Bytes;
 use kenvat_protocol::codec::{decode_value, encode_value};
+use kenvat_protocol::events::AdministrativeEvent;
 use kenvat_protocol::message::{Message, MessageKind, ObjectReference, ReplyTarget};
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::tables::{PENDING_CALLS, create_key};
@@ -76,6 +77,7 @@ pub enum PeerRequest {
     SetAccountDisabled { account: AccountId, is_disabled: bool },
     DeleteAccount(Deletion),
     Sessions(SessionTask),
+    RecordEvent(AdministrativeEvent),
 }
 
 /// Returns whether no shard has changed anything for `request` yet. The homes of all shards can send an account's requests
@@ -342,6 +344,9 @@ impl BuiltInObjects<'_, '_> {
             }
             PeerRequest::DeleteAccount(deletion) => self.run_deletion_stage(call, deletion),
             PeerRequest::Sessions(task) => self.run_session_task(call, task),
+            PeerRequest::RecordEvent(event) => {
+                self.record_event(event).map(|()| Outcome::Reply(Value::Null)).map_err(Into::into)
+            }
             PeerRequest::ReleaseReply(_) => REPLY_NULL,
         }
     }

@@ -6,6 +6,7 @@
 use kenvat_escrow::Escrow;
 use kenvat_ledger::LedgerService;
 use kenvat_protocol::abi::ATTEST_METHOD;
+use kenvat_protocol::events::AdministrativeEvent;
 use kenvat_protocol::message::{Message, MessageKind, Reference};
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::status::{Metric, ShardStatus};
@@ -15,6 +16,7 @@ use kenvat_shard_state::{Admission, Host, Refusal, check_restriction, create_ove
 use kenvat_vats::Vats;
 
 use super::Services;
+use super::call_events::describe_call;
 use crate::Context;
 
 /// What each right to reply in a message takes from the slice. It exceeds the size of the longest refusal.
@@ -27,6 +29,8 @@ pub struct EscrowRunner {
     has_backlog: bool,
     /// What messages may still use before the next slice.
     remaining_fuel: u64,
+    /// The operator's actions, until the shard has recorded them.
+    pub events: Vec<AdministrativeEvent>,
     message_count: u64,
     fuel_used: u64,
 }
@@ -42,7 +46,7 @@ impl EscrowRunner {
         escrow.is_ledger_native = ledger.is_some();
         escrow.observe_cut(ledger.map_or(0, LedgerService::cut_number));
         let has_backlog = vats.has_service_inbox(escrow.id());
-        Ok(Self { escrow, has_backlog, remaining_fuel: 1, message_count: 0, fuel_used: 0 })
+        Ok(Self { escrow, has_backlog, remaining_fuel: 1, events: Vec::new(), message_count: 0, fuel_used: 0 })
     }
 
     /// Returns when [`Services::run_escrow`] next has work.
@@ -63,6 +67,14 @@ impl EscrowRunner {
         status.metrics.add(Metric::EscrowMessagesTotal, self.message_count);
         status.metrics.add(Metric::EscrowFuelTotal, self.fuel_used);
     }
+}
+
+/// A kernel calls the operator's facet only as a part of a built-in method.
+#[cold]
+fn describe_operator_call(message: &Message) -> Option<AdministrativeEvent> {
+    let MessageKind::Call { method, .. } = &message.kind else { return None };
+    let is_from_kernel = matches!(message.sender.role(), Some(Role::Kernel | Role::Account));
+    describe_call(message, &String::from_utf8_lossy(method), "offer_id").filter(|_| !is_from_kernel)
 }
 
 impl Services {
@@ -118,6 +130,7 @@ impl Services {
                 return Ok(());
             }
             target.object_id = ESCROW_INSPECTION_OBJECT;
+            self.escrow.events.extend(describe_operator_call(&message));
         }
         let fuel = self.call_escrow(context, |escrow, host| escrow.handle_message(message, host))?;
         self.forward_escrow_cut(context)?;

@@ -1,5 +1,6 @@
 //! The parts of a shard on which both sessions and built-in objects operate.
 
+pub mod call_events;
 mod escrow;
 mod ledger;
 pub mod pending_pages;
@@ -12,6 +13,7 @@ use std::collections::VecDeque;
 use kenvat_channels::Channels;
 use kenvat_flow_control::{FlowControl, Transport};
 use kenvat_ledger::LedgerService;
+use kenvat_protocol::events::AdministrativeEvent;
 use kenvat_protocol::message::{Message, ObjectReference};
 use kenvat_protocol::state::{StateError, StateKey, WriteBatch};
 use kenvat_protocol::tables::{KNOWN_SHARD_COUNT, LAST_SERIAL, create_key};
@@ -48,6 +50,8 @@ pub struct Services {
     pub work_budget: WorkBudget,
     /// The requests of the running built-in method to this shard's kernel. Its delivery ends only once they have run.
     pub own_requests: VecDeque<Message>,
+    /// That of the operator's last request to this leader.
+    pub last_request_event: Option<AdministrativeEvent>,
     /// It can exceed the count in the worker's cluster map.
     pub known_shard_count: u32,
     pub quota_distribution: QuotaDistribution,
@@ -88,6 +92,7 @@ impl Services {
             batch: WriteBatch::default(),
             retained_bytes: 0,
             work_budget: WorkBudget::default(),
+            last_request_event: None,
             own_requests: VecDeque::new(),
             known_shard_count: overlay.read_record(context.state, KNOWN_SHARD_COUNT_KEY)?.unwrap_or(0),
             quota_distribution: QuotaDistribution::open(&overlay, context.state)?,

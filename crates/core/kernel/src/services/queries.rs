@@ -1,5 +1,6 @@
 //! The operator's reads of a shard's records.
 
+use kenvat_protocol::events::read_events;
 use kenvat_protocol::operator::{ShardAnswer, ShardQuery};
 use kenvat_protocol::state::StateError;
 
@@ -12,6 +13,10 @@ impl Services {
             ShardQuery::Settlements(query) => {
                 ShardAnswer::Settlements(self.escrow.escrow.read_feed(query, context.state)?)
             }
+            ShardQuery::Usage(ref query) => {
+                ShardAnswer::Usage(self.vats.query_usage(query, &mut context.as_vat_context())?)
+            }
+            ShardQuery::Events { start } => ShardAnswer::Events(read_events(start, context.state)?),
         })
     }
 }

@@ -248,7 +248,7 @@ impl Sessions {
 
         let flag = if token.is_delegated() { DELEGATED_SESSION_FLAG } else { 0 };
         let id = VatId::new(services.shard, Role::Session, flag | services.allocate_serial());
-        let record = SessionRecord::new(token, key);
+        let record = SessionRecord::new(token, TokenHash::from_secret(token_secret), key);
         services.vats.modify_usage(record.token.account, &mut context.as_vat_context())?.session_count = session_count;
         services.overlay.put_record(index_key, &id.index());
         services.overlay.put_record(create_key(SESSIONS, id.index()), &record);

@@ -10,7 +10,7 @@ use kenvat_protocol::state::{StateError, StateKey, StateReader, WriteBatch};
 use kenvat_protocol::tables::{
     SESSION_EVENTS, SESSION_NUMBERING, SESSION_PROGRESS, SESSIONS, TOKEN_SESSIONS, create_key, create_name_key,
 };
-use kenvat_protocol::{AccountId, BatchId, Timestamp, VatId};
+use kenvat_protocol::{AccountId, BatchId, Timestamp, TokenHash, VatId};
 use kenvat_shard_state::{BYTES_PER_WEIGHT, StateOverlay, get_weight};
 use serde::{Deserialize, Serialize};
 
@@ -34,12 +34,19 @@ const MESSAGE_FLAG: u32 = 1 << 31;
 pub struct SessionRecord {
     pub token: TokenRecord,
     key_hash: [u64; 2],
+    /// The hash of the token that opened it. Up to version 0.3.0, the record ended before it.
+    #[serde(deserialize_with = "decode_trailing_hash")]
+    pub token_hash: Option<TokenHash>,
+}
+
+fn decode_trailing_hash<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<Option<TokenHash>, D::Error> {
+    Ok(Option::deserialize(deserializer).unwrap_or(None))
 }
 
 impl SessionRecord {
-    pub fn new(token: TokenRecord, key: SessionKey) -> Self {
+    pub fn new(token: TokenRecord, token_hash: TokenHash, key: SessionKey) -> Self {
         let [_, key_hash @ ..] = create_index_key(token.serial, key).parts;
-        Self { token, key_hash }
+        Self { token, key_hash, token_hash: Some(token_hash) }
     }
 
     /// Returns the session's key in [`TOKEN_SESSIONS`].

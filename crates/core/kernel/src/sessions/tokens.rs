@@ -6,11 +6,12 @@ use kenvat_ledger::ids::locate_object;
 use kenvat_protocol::client::Party;
 use kenvat_protocol::message::ObjectReference;
 use kenvat_protocol::state::{StateError, StateKey};
-use kenvat_protocol::tables::{REVOKED_TOKENS, TOKENS, create_key, truncate_hash};
+use kenvat_protocol::tables::{REVOKED_TOKENS, SESSIONS, TOKENS, create_key, truncate_hash};
 use kenvat_protocol::{AccountId, TokenHash, VatId};
 use serde::{Deserialize, Serialize};
 
 use super::Sessions;
+use super::session::SessionRecord;
 use crate::Context;
 use crate::home_record::is_home;
 use crate::services::Services;
@@ -72,6 +73,18 @@ impl Sessions {
         context: &mut Context<'_>,
     ) -> Result<Option<u64>, StateError> {
         Ok(self.find_session(id, services, context)?.map(|active| active.session.record.token.get_party().member))
+    }
+
+    /// Also finds that of a session whose token has just been revoked.
+    pub fn find_token_hash(
+        &self,
+        session: VatId,
+        services: &Services,
+        context: &mut Context<'_>,
+    ) -> Result<Option<TokenHash>, StateError> {
+        let key = Some(create_key(SESSIONS, session.index())).filter(|_| session.shard() == services.shard);
+        let record = key.map(|key| services.overlay.read_record::<SessionRecord>(context.state, key)).transpose()?;
+        Ok(record.flatten().and_then(|record| record.token_hash))
     }
 
     /// Stores a token under another hash. Returns `None`, with nothing changed, if it does not exist.

@@ -15,6 +15,7 @@ mod overload;
 mod predicted_ids;
 mod queue_quotas;
 mod quota_distribution;
+mod records;
 mod request_order;
 mod rotation;
 mod sessions;

@@ -6,9 +6,11 @@ use std::ops::RangeInclusive;
 use bytes::Bytes;
 use kenvat_kernel::vats::{SpawnRequest, Standby, StandbyRole, VatCode, VatContext, VatOptions, VatRuntime, Vats};
 use kenvat_protocol::abi::InputKind;
+use kenvat_protocol::codec::Reader;
 use kenvat_protocol::message::{Message, MessageKind, ObjectReference, Reference, ReplyTarget};
-use kenvat_protocol::state::{MemoryState, ScanVisitor, StateError, StateKey, StateReader, WriteBatch};
+use kenvat_protocol::state::{MemoryState, ScanVisitor, StateError, StateKey, StateReader, WriteBatch, read_operation};
 use kenvat_protocol::status::ShardStatus;
+use kenvat_protocol::tables::{HOURLY_ACCOUNT_USAGE, HOURLY_VAT_USAGE, USAGE_JOURNAL};
 use kenvat_protocol::{AccountId, BatchId, Clock, CodeHash, OverloadCause, Role, ShardId, Status, Timestamp, VatId};
 use kenvat_sandbox::{Engine, EngineOptions};
 use kenvat_shard_state::{Admission, Flow, MessageSink, QuotaOverrides, Quotas};
@@ -22,6 +24,7 @@ pub const ALICE: AccountId = AccountId(VatId::new(ShardId(1), Role::Account, 1).
 pub const BOB: AccountId = AccountId(VatId::new(ShardId(1), Role::Account, 2).0);
 pub const START_TIME_US: u64 = 1_800_000_000_000_000;
 pub const SECOND_US: u64 = 1_000_000;
+const USAGE_TABLES: [u8; 3] = [USAGE_JOURNAL, HOURLY_ACCOUNT_USAGE, HOURLY_VAT_USAGE];
 
 pub type Handlers<'a> = &'a [(InputKind, Program)];
 
@@ -162,7 +165,7 @@ impl Harness {
         hash
     }
 
-    /// Returns the size of the batch.
+    /// Returns the size of the batch without the usage counters, which every turn changes.
     pub fn take_batch(&mut self) -> usize {
         if !self.vats.has_changes() && self.sink.messages.is_empty() {
             return 0;
@@ -173,9 +176,16 @@ impl Harness {
             vats.write_changes(&mut batch, batch_id, context);
             Ok(())
         });
-        let batch_bytes = batch.len();
-        self.uncommitted_batches.push_back((batch_id, batch.into_bytes(), std::mem::take(&mut self.sink.messages)));
-        batch_bytes
+        let batch = batch.into_bytes();
+        let (mut reader, mut counted_writes) = (Reader::new(&batch), WriteBatch::default());
+        while !reader.is_empty() {
+            let (key, operation) = read_operation(&mut reader).unwrap();
+            if !USAGE_TABLES.contains(&key.table) {
+                counted_writes.push(key, operation);
+            }
+        }
+        self.uncommitted_batches.push_back((batch_id, batch, std::mem::take(&mut self.sink.messages)));
+        counted_writes.len()
     }
 
     /// Returns false if there is no batch to commit.
@@ -311,8 +321,9 @@ impl Harness {
         self.get_status().metrics[name]
     }
 
+    /// Omits the usage counters, which outlive the vats by design.
     pub fn get_stored_keys(&self) -> Vec<StateKey> {
-        self.state.stored.values.keys().copied().collect()
+        self.state.stored.values.keys().filter(|key| !USAGE_TABLES.contains(&key.table)).copied().collect()
     }
 }
 

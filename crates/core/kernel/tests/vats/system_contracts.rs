@@ -61,7 +61,7 @@ fn sender_is_revealed_only_to_or_about_system_contracts() {
         assert_eq!(get_results(&output[0]), expected_results.map(|word| word as i64));
         assert_eq!(output[0].account, expected_account);
     }
-    assert_eq!(harness.apply(|vats, context| vats.get_usage(BOB, context)).turn_count, 1);
+    assert_eq!(harness.apply(|vats, context| vats.report_usage(BOB, context)).turn_count, 1);
 }
 
 #[test]

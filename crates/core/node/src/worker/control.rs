@@ -4,7 +4,8 @@ use kenvat_control::{Controller, DiskReport, LeaderReport, WorkerReport};
 use kenvat_protocol::client::ClientResponse;
 use kenvat_protocol::cluster::ClusterMap;
 use kenvat_protocol::codec::{Reader, encode_value};
-use kenvat_protocol::operator::{OperatorError, OperatorResponse};
+use kenvat_protocol::events::{Actor, AdministrativeEvent, create_event_key, read_events};
+use kenvat_protocol::operator::{ControlRequest, OperatorError, OperatorResponse};
 use kenvat_protocol::replica_storage::ReplicaStorage;
 use kenvat_protocol::session::SessionResponse;
 use kenvat_protocol::state::{StateError, StateKey, WriteBatch};
@@ -18,7 +19,7 @@ use super::map_forks::continues_map;
 use crate::control_leader::{ControlAnswer, ControlLeader, Decision};
 use crate::frame::{Content, ControlMessage, LinkMessage, WorkerMessage};
 
-/// The control group's only key.
+/// The control group's only key besides those of its events.
 const CLUSTER_MAP_KEY: StateKey = StateKey::new(1, [0; 3]);
 
 impl Worker {
@@ -38,7 +39,16 @@ impl Worker {
         }
         let seed = self.incarnation ^ self.clock.unix_time_us ^ now.0.rotate_left(32);
         controller.begin_leadership(ChaCha12Rng::seed_from_u64(seed).random_range(1..=u32::MAX));
-        self.control_leader = Some(ControlLeader::new(controller));
+        let leader = self.control_leader.insert(ControlLeader::new(controller));
+        // The founder, which has decided the formation, has no log.
+        if self.storage.read_state(ShardId::CONTROL, CLUSTER_MAP_KEY)?.is_none()
+            && read_events((0, 0), &mut self.storage.state_reader(ShardId::CONTROL))?.events.is_empty()
+        {
+            leader.events.push(AdministrativeEvent::from_control_request(
+                &ControlRequest::Form,
+                Actor::from_admin_token(map.admin_token),
+            ));
+        }
         self.install_map(map);
         Ok(())
     }
@@ -63,6 +73,10 @@ impl Worker {
         let mut batch = WriteBatch::default();
         if let Some(map) = &proposal.map {
             batch.put(CLUSTER_MAP_KEY, &encode_value(&StoredMap::new(map)));
+        }
+        let time_us = if self.cluster_clock.is_known() { self.clock } else { self.own_clock }.unix_time_us;
+        for (index, event) in (0..).zip(&proposal.events) {
+            batch.put(create_event_key((time_us, proposal.batch.0 << 16 | index)), &encode_value(event));
         }
         self.replicator.propose(ShardId::CONTROL, proposal.batch, batch.into_bytes());
     }
@@ -96,6 +110,12 @@ impl Worker {
                 self.send_operator_result(client, request_id, result.map_err(OperatorError::Refused));
             }
             Decision::CurrentMap => self.send_operator_result(client, request_id, Ok(self.build_map_response())),
+            Decision::Events(start) => {
+                let page = read_events(start, &mut self.storage.state_reader(ShardId::CONTROL));
+                let result =
+                    page.map(OperatorResponse::Events).map_err(|error| OperatorError::Refused(error.to_string()));
+                self.send_operator_result(client, request_id, result);
+            }
             Decision::RefuseToken { reason } => {
                 let response =
                     SessionResponse::OpenRefused { request_id, status: Status::InvalidReference as u32, reason };

@@ -2,6 +2,7 @@
 
 use kenvat_kernel::{Context, Shard};
 use kenvat_protocol::client::{ClientAddress, ClientResponse};
+use kenvat_protocol::events::AdministrativeEvent;
 use kenvat_protocol::operator::{ControlRequest, OperatorError, OperatorRequest, OperatorResponse};
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::status::{Metric, ShardStatus, WorkerStatus};
@@ -71,6 +72,10 @@ impl Worker {
             let message = WorkerMessage::OperatorRequest { connection, request_id, authority, request };
             return self.router.send_to_worker(worker, &message);
         }
+        if let Some((shard, event)) = AdministrativeEvent::from_operator_request(&request, authority.to_actor(map)) {
+            self.call_kernel(shard, |kernel, context, _| kernel.record_request(event, context));
+        }
+        let map = self.router.map();
         let queried_shard = match request {
             OperatorRequest::Payouts { shard, .. }
             | OperatorRequest::ResetTime { shard, .. }

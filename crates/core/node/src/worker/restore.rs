@@ -9,6 +9,7 @@ use kenvat_protocol::backup::{
     TOKEN_POLICY_KEY, TokenPolicy, is_portable_key,
 };
 use kenvat_protocol::codec::{Reader, decode_value, encode_value};
+use kenvat_protocol::events::{Actor, AdministrativeEvent, create_event_key};
 use kenvat_protocol::replica_storage::ReplicaStorage;
 use kenvat_protocol::state::{MAX_BATCH_BYTES, StateError, WriteBatch, read_operation};
 use kenvat_protocol::{BatchId, ShardId};
@@ -117,6 +118,15 @@ impl Worker {
                     build_final_batch(revoked_serials.as_deref(), &mut self.storage.state_reader(shard), rng);
                 let token_policy = revoked_serials.map_or(TokenPolicy::Keep, |_| TokenPolicy::Revoke);
                 batch.iter_mut().for_each(|batch| batch.put(TOKEN_POLICY_KEY, &encode_value(&token_policy)));
+                if let (Ok(batch), ShardId::ROOT) = (&mut batch, shard) {
+                    let arguments = [("keep_tokens", &(token_policy == TokenPolicy::Keep) as _)];
+                    let event = AdministrativeEvent::new(
+                        "restore",
+                        &arguments,
+                        Actor::from_admin_token(self.router.map().admin_token),
+                    );
+                    batch.put(create_event_key((self.clock.unix_time_us, 0)), &encode_value(&event));
+                }
                 (batch, RestoreProgress { is_finished: true, ..progress })
             }
             _ if !requesters.is_empty() => {

@@ -18,6 +18,7 @@ use std::time::Duration;
 use kenvat_protocol::abi::InputKind;
 use kenvat_protocol::message::{Message, MessageKind, ReplyTarget};
 use kenvat_protocol::state::{MemoryState, StateError};
+use kenvat_protocol::usage::UsageCounters;
 use kenvat_protocol::{AccountId, OverloadCause, VatId};
 use kenvat_sandbox::{Executor, TurnFailure, TurnLimits};
 use kenvat_shard_state::Admission;
@@ -342,7 +343,11 @@ impl Dispatcher<'_, '_> {
         } else {
             0
         };
-        self.shared.accounts.modify_counters(account).written_bytes += large_bytes;
+        self.shared.add_usage(
+            account,
+            self.vat.id,
+            UsageCounters { written_bytes: large_bytes, ..UsageCounters::default() },
+        );
         // A retry that was due meanwhile has missed the instance.
         self.vat.instance.insert(instance).unblock_timers();
         self.fuel_used += effects.get_count() * EFFECT_FUEL

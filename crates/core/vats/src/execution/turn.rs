@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use kenvat_protocol::abi::{CALL_OVER_QUOTA, InputKind, is_delegated_session_id};
 use kenvat_protocol::state::StateError;
+use kenvat_protocol::usage::UsageCounters;
 use kenvat_protocol::{AccountId, Role, Timestamp};
 use kenvat_sandbox::limits::MAX_HEAP_BYTES;
 use kenvat_sandbox::{TurnFailure, TurnLimits, TurnOutcome};
@@ -220,10 +221,12 @@ impl Dispatcher<'_, '_> {
         outcome: TurnOutcome,
         duration: Duration,
     ) -> Result<(), TurnFailure> {
-        let usage = self.shared.accounts.modify_counters(account);
-        usage.turn_count += 1;
-        usage.fuel_used = usage.fuel_used.saturating_add(outcome.fuel_used);
-        usage.written_bytes += outcome.written_bytes;
+        let TurnOutcome { fuel_used, written_bytes, .. } = outcome;
+        self.shared.add_usage(
+            account,
+            self.vat.id,
+            UsageCounters { turn_count: 1, fuel_used, written_bytes, cost_ns: 0 },
+        );
         self.vat.turn_count += 1;
         self.vat.mean_turn_fuel = (self.vat.mean_turn_fuel * 15 + outcome.fuel_used) / 16;
         self.shared.counters.record_turn(self.vat, account, outcome.fuel_used, duration, self.context.clock.now);

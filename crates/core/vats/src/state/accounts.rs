@@ -102,11 +102,4 @@ impl Vats {
     pub fn prepare_handover(&mut self, now: Timestamp) {
         self.shared.accounts.prepare_handover(now);
     }
-
-    /// Like [`Self::get_usage`], but the next batch saves the counters, so that no failover decreases them afterwards.
-    pub fn report_usage(&mut self, account: AccountId, context: &mut VatContext) -> Result<Usage, StateError> {
-        let usage = self.get_usage(account, context)?;
-        self.shared.accounts.save_counters(account);
-        Ok(usage)
-    }
 }

@@ -8,5 +8,6 @@ pub mod keys;
 pub mod logs;
 pub mod open_batch;
 pub mod timers;
+mod usage;
 pub mod vat;
 pub mod vat_counter;

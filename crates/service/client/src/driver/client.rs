@@ -67,6 +67,10 @@ impl Client {
         Ok(Self { shared: Shared::start(profile.addresses.clone(), connector, options) })
     }
 
+    pub fn request_timeout(&self) -> Duration {
+        self.shared.options.request_timeout
+    }
+
     /// Opens a session whose root is the token's target.
     pub async fn open_session(&self, token: &Token) -> Result<Session, ClientError> {
         let saved = self.request_session(token, (SessionKey(rand::random()), None), true).await?;

@@ -274,7 +274,10 @@ impl SettlementReader {
             }
             let _permit = requestable_bytes.acquire_many(query.max_bytes).await;
             let result = operator.query_shard(ShardId(shard), ShardQuery::Settlements(query), timeout).await;
-            let select_page = |(ShardAnswer::Settlements(page), shard_count)| Ok((page, shard_count));
+            let select_page = |(answer, shard_count)| match answer {
+                ShardAnswer::Settlements(page) => Ok((page, shard_count)),
+                _ => Err(ClientError::from_unexpected_reply("the response is not a page of settlements")),
+            };
             (shard, result.and_then(select_page))
         });
     }

@@ -1,0 +1,44 @@
+//! Records administrative actions on shard 1. An action on another shard sends its event there, in the batch of its effects.
+
+use kenvat_protocol::events::{ADMIN_TOKEN_LABEL, Actor, AdministrativeEvent, create_event_key};
+use kenvat_protocol::state::StateError;
+use kenvat_protocol::{Role, ShardId};
+use kenvat_shard_state::object_ids::OPERATOR_ACCOUNT;
+
+use super::{BuiltInObjects, PeerRequest};
+
+impl BuiltInObjects<'_, '_> {
+    /// Completes the event's actor with what this shard knows.
+    pub fn record_event(&mut self, mut event: AdministrativeEvent) -> Result<(), StateError> {
+        let Actor { token_label, token_hash, caller } = &mut event.actor;
+        if let Some((session, _)) = caller.filter(|(vat, _)| vat.role() == Some(Role::Session) && token_hash.is_none())
+        {
+            *token_hash = self.sessions.find_token_hash(session, self.services, self.context)?;
+        }
+        if self.services.shard != ShardId::ROOT {
+            self.send_request(OPERATOR_ACCOUNT, ShardId::ROOT, &PeerRequest::RecordEvent(event), None);
+            return Ok(());
+        }
+        if let (None, Some(hash), Some((_, account))) = (&token_label, *token_hash, *caller) {
+            let is_admin_token = self.read_admin_token()?.is_some_and(|token| token.hash == hash);
+            *token_label =
+                if is_admin_token { Some(ADMIN_TOKEN_LABEL.into()) } else { self.find_token_label(account, hash)? };
+        }
+        let key = (self.services.vats.get_time_us(self.context.clock), self.services.allocate_serial());
+        self.services.overlay.put_record(create_event_key(key), &event);
+        Ok(())
+    }
+
+    /// Records the events of the escrow's operator methods. It must follow each run of the escrow.
+    #[inline]
+    pub fn record_escrow_events(&mut self) -> Result<(), StateError> {
+        std::mem::take(&mut self.services.escrow.events).into_iter().try_for_each(|event| self.record_event(event))
+    }
+
+    /// Skips an event that equals the last one, because an operator repeats a request until it has committed.
+    pub fn record_request(&mut self, event: AdministrativeEvent) -> Result<(), StateError> {
+        let is_repeat =
+            self.services.last_request_event.replace(event.clone()).is_some_and(|last_event| last_event == event);
+        if is_repeat { Ok(()) } else { self.record_event(event) }
+    }
+}

@@ -1,0 +1,61 @@
+//! The log of administrative actions, and the counters of usage, across failovers.
+
+use kenvat_harness::interface::{Decode, decode_payload};
+use kenvat_harness::{Faults, Handle, Harness, NoArguments, ShardId};
+use kenvat_modules::COUNTER;
+use kenvat_protocol::events::{AdministrativeEvent, read_events};
+
+use crate::support::{NamedValues, get_usage};
+
+#[derive(Decode)]
+#[value(crate = kenvat_harness::interface, extensible)]
+struct EscrowEntry {
+    inspection: Handle,
+}
+
+fn list_events(harness: &mut Harness) -> Vec<AdministrativeEvent> {
+    harness.run_until_idle();
+    let page = read_events((0, 0), harness.cluster().get_state(ShardId::ROOT)).unwrap();
+    page.events.into_iter().map(|(_, event)| event).collect()
+}
+
+#[test]
+fn turns_are_counted_exactly_although_every_leader_fails_at_once() {
+    let mut harness = Harness::default();
+    let home = harness.create_account("alice");
+    let counter = harness.spawn(home, COUNTER, &NoArguments).unwrap().root;
+    let initial_count = get_usage(&mut harness, home)["turn_count"];
+    harness.cluster().set_faults(Faults::FREQUENT);
+    for count in 1..=200 {
+        assert_eq!(harness.call(counter, "add", &(1,)), Ok(count));
+        if count % 20 == 0 {
+            harness.crash_all_shards();
+        }
+    }
+    assert_eq!(get_usage(&mut harness, home)["turn_count"], initial_count + 200);
+}
+
+#[test]
+fn each_accepted_action_leaves_one_event_and_no_read_does() {
+    let mut harness = Harness::default();
+    let administration = harness.administration();
+    harness.create_account("alice");
+    harness.cluster().set_faults(Faults::FREQUENT);
+    let EscrowEntry { inspection } = harness.call(administration, "get_escrow", &(2,)).unwrap();
+    let reader = harness.attenuate(inspection, Some(&["list_offers"]), None).unwrap();
+    for index in 0..20_u64 {
+        let quotas = NamedValues::from([("max_names".into(), index)]);
+        harness.call::<NamedValues>(administration, "set_quotas", &("alice", &quotas)).unwrap();
+        assert_eq!(harness.call(inspection, "refund_offer", &(index,)), Ok(false));
+        harness.crash_all_shards();
+        harness.call::<NamedValues>(administration, "set_quotas", &("nobody", &quotas)).unwrap_err();
+        harness.call::<bool>(reader, "refund_offer", &(index,)).unwrap_err();
+        harness.call::<Vec<u32>>(administration, "list_stale_shards", &NoArguments).unwrap();
+    }
+    let events = list_events(&mut harness);
+    let expected_actions = [&["create_account"], &["set_quotas", "refund_offer"].repeat(20)[..]].concat();
+    assert_eq!(Vec::from_iter(events.iter().map(|event| &*event.action)), expected_actions);
+    assert!(events.iter().all(|event| event.actor.token_label.as_deref() == Some("administrator")), "{events:?}");
+    let [(name, value)] = &events[40].arguments[..] else { panic!("{events:?}") };
+    assert_eq!((&**name, decode_payload(value, &mut [])), ("offer_id", Ok(19)));
+}

@@ -1,0 +1,177 @@
+//! Counts what each account and contract uses in each hour, exactly, whichever leader runs the work.
+//!
+//! Each batch appends its own increments to a journal as one record, so they commit with its turns. A *fold* later adds a run of
+//! records to the rows of hours, in bounded steps that each save their progress. `journal/usage-counters.md` has the reasons.
+
+mod fold;
+mod rows;
+#[cfg(test)]
+mod tests;
+
+use kenvat_protocol::codec::{Reader, write_value, write_varint};
+use kenvat_protocol::state::{StateError, StateKey, StateReader};
+use kenvat_protocol::tables::USAGE_JOURNAL;
+use kenvat_protocol::usage::{HOUR_US, UsageAnswer, UsageCounters, UsageKey, UsageQuery};
+use kenvat_protocol::{AccountId, HashMap, Role, VatId};
+use serde::{Deserialize, Serialize};
+
+use self::fold::Fold;
+use crate::StateOverlay;
+
+/// A fold starts at this size of the journal. A larger one adds more increments to each row that it writes.
+const FOLDED_BYTES: u64 = 4 << 20;
+/// What a record counts besides its value, which bounds their number.
+const RECORD_OVERHEAD_BYTES: u64 = 256;
+const PROGRESS_KEY: StateKey = StateKey::new(USAGE_JOURNAL, [0; 3]);
+const TAIL_KEY: StateKey = StateKey::new(USAGE_JOURNAL, [1, 0, 0]);
+
+/// Changes with each record.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct Tail {
+    next_serial: u64,
+    /// The size of the records that no fold has taken.
+    size_bytes: u64,
+}
+
+/// Changes with each step of a fold. The three serial numbers are in ascending order, and are equal between folds.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct Progress {
+    /// The records before it have been deleted.
+    first_serial: u64,
+    /// The records before it are in the rows.
+    folded_serial: u64,
+    /// The end of the current fold's records.
+    end_serial: u64,
+    /// The current fold has added its sums through this key.
+    last_folded_key: Option<UsageKey>,
+    /// Where the search for expired rows continues.
+    sweep_key: Option<StateKey>,
+}
+
+#[derive(Default)]
+pub struct UsageLog {
+    /// The increments of the open batch, by account and vat.
+    increments: HashMap<(u64, u64), UsageCounters>,
+    tail: Tail,
+    progress: Progress,
+    fold: Fold,
+    /// A reader waits for the records before it.
+    awaited_serial: u64,
+    /// Each account's increments that are in no row yet. It is built when it is first needed.
+    unfolded_totals: Option<HashMap<u64, UsageCounters>>,
+}
+
+fn create_record_key(serial: u64) -> StateKey {
+    StateKey::new(USAGE_JOURNAL, [2, serial, 0])
+}
+
+/// Calls `visit` with each increment of a journal record.
+fn decode_record(record: &[u8], mut visit: impl FnMut(UsageKey, UsageCounters)) -> Result<(), StateError> {
+    let reader = &mut Reader::new(record);
+    let hour = reader.read_varint()?;
+    while !reader.is_empty() {
+        let ((account, vat), counters) = reader.read_value()?;
+        visit(UsageKey { account, vat, hour }, counters);
+    }
+    Ok(())
+}
+
+impl UsageLog {
+    pub fn open(state: &mut dyn StateReader) -> Result<Self, StateError> {
+        let overlay = StateOverlay::default();
+        Ok(Self {
+            tail: overlay.read_record(state, TAIL_KEY)?.unwrap_or_default(),
+            progress: overlay.read_record(state, PROGRESS_KEY)?.unwrap_or_default(),
+            ..Self::default()
+        })
+    }
+
+    /// Counts work in the open batch. It ignores that of the system and of the operator.
+    #[inline]
+    pub fn add_usage(&mut self, account: AccountId, vat: u64, counters: UsageCounters) {
+        if VatId(account.0).role() == Some(Role::Account) {
+            *self.increments.entry((account.0, vat)).or_default() += counters;
+        }
+    }
+
+    /// Appends the increments since the last call. It must precede the writing of `overlay` to each batch.
+    pub fn append_record(&mut self, time_us: u64, overlay: &mut StateOverlay) {
+        if self.increments.is_empty() {
+            return;
+        }
+        let mut record = Vec::with_capacity(8 + 20 * self.increments.len());
+        write_varint(&mut record, time_us / HOUR_US);
+        for entry @ ((account, _), counters) in self.increments.drain() {
+            write_value(&mut record, &entry);
+            self.unfolded_totals.iter_mut().for_each(|totals| *totals.entry(account).or_default() += counters);
+        }
+        self.tail.size_bytes += RECORD_OVERHEAD_BYTES + record.len() as u64;
+        overlay.put_bytes(create_record_key(self.tail.next_serial), record.into());
+        self.tail.next_serial += 1;
+        overlay.put_record(TAIL_KEY, &self.tail);
+    }
+
+    /// Returns whether [`Self::run_step`] has work.
+    pub fn is_step_due(&self) -> bool {
+        let Progress { first_serial, end_serial, .. } = self.progress;
+        first_serial < end_serial || end_serial < self.awaited_serial || self.tail.size_bytes >= FOLDED_BYTES
+    }
+
+    /// The caller must hold the answer until the open batch has committed.
+    pub fn answer_query(
+        &mut self,
+        query: &UsageQuery,
+        time_us: u64,
+        overlay: &mut StateOverlay,
+        state: &mut dyn StateReader,
+    ) -> Result<UsageAnswer, StateError> {
+        let awaited_serial = query.awaited_serial.unwrap_or_else(|| {
+            self.append_record(time_us, overlay);
+            u64::MAX
+        });
+        let awaited_serial = awaited_serial.min(self.tail.next_serial);
+        // The rows are read from the committed state.
+        let committed: Progress = StateOverlay::default().read_record(state, PROGRESS_KEY)?.unwrap_or_default();
+        if awaited_serial <= committed.folded_serial {
+            return rows::read_page(query, state);
+        }
+        self.awaited_serial = self.awaited_serial.max(awaited_serial);
+        Ok(UsageAnswer::Pending { awaited_serial })
+    }
+
+    /// Returns all that `account` has ever used on this shard. The caller must hold it until the open batch has committed.
+    pub fn read_total(
+        &mut self,
+        account: AccountId,
+        time_us: u64,
+        overlay: &mut StateOverlay,
+        state: &mut dyn StateReader,
+    ) -> Result<UsageCounters, StateError> {
+        self.append_record(time_us, overlay);
+        let mut total = rows::read_lifetime_total(account.0, overlay, state)?;
+        if self.unfolded_totals.is_none() {
+            self.unfolded_totals = Some(self.sum_unfolded_records(overlay, state)?);
+        }
+        total += self.unfolded_totals.as_ref().and_then(|totals| totals.get(&account.0)).copied().unwrap_or_default();
+        Ok(total)
+    }
+
+    fn sum_unfolded_records(
+        &self,
+        overlay: &StateOverlay,
+        state: &mut dyn StateReader,
+    ) -> Result<HashMap<u64, UsageCounters>, StateError> {
+        let (Progress { folded_serial, end_serial, last_folded_key, .. }, mut totals) =
+            (self.progress, HashMap::default());
+        for (record_key, record) in
+            overlay.scan_bytes(state, create_record_key(folded_serial)..=create_record_key(u64::MAX), usize::MAX)?
+        {
+            decode_record(&record, |key, counters| {
+                if record_key.parts[1] >= end_serial || Some(key) > last_folded_key {
+                    *totals.entry(key.account).or_default() += counters;
+                }
+            })?;
+        }
+        Ok(totals)
+    }
+}

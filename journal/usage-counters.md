@@ -1,0 +1,39 @@
+# Usage counters and the log of events
+
+## Problem
+
+An account's counters were written at most every 10 s, so a crash lost up to that much, and there was nothing per contract or period. No administrative action
+left a trace: whoever had the administrator token could take an account over unseen.
+
+## Usage
+
+To be exact, an increment must be in the batch of its turn. Only the last option was built; the others were rejected by estimates.
+
+| Option | Cost for a swap, which has about six pairs of account and vat |
+|---|---|
+| Put each pair's row in every batch | Six more keys in three replicas' tables, with their merges: about 4 µs of 110 |
+| Add the counters to each vat's own record | The same, and no history |
+| One record of increments per batch, and a periodic fold into rows | About 15 bytes and two hash or tree operations for each pair, and two keys per batch |
+
+- **A new leader reads two keys.** It sums the unfolded records only for a fold or a `get_usage`, so a failover is no slower.
+- **A fold is exactly once without a transaction.** It fixes its run of records, sums them in key order, and each step saves the last key that it has added.
+- **A report forces a fold** and polls until that has committed, so that the read path is one scan.
+- **Rows are ordered by account, vat and hour.** With the hour first, expiry would be one range, but every page of a month's report would merge 720 ranges. Instead each step
+  of a fold sweeps four times as many rows as it can add.
+- **Expiry uses the lower of the wall and the steady time,** so that a wrong clock deletes no history.
+
+Storage over time, in byte-hours, is not counted.
+
+## Events
+
+The aim was that a new action cannot be added without an event.
+
+| Path | Rule |
+|---|---|
+| A method of the administration object, or of an escrow's operator facet | It is logged unless it is on a list of reads. |
+| A control request | It is logged if it has changed the map, whatever its kind. That also drops the client's repeats. |
+| Another operator request | One match without a wildcard |
+
+One log on shard 1 would be simpler to read, but the control group has no channels, and must work while shard 1 does not. So it stores its own events, and a reader merges the two.
+Logging in the session, which knows the token, would have missed contracts that hold the administration object, and would have listed refused calls. A session stores its token's hash instead.
+An event does not wait for the answer of another shard, since the reply would then take another path and order than today.
