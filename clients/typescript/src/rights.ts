@@ -83,6 +83,7 @@ export interface OfferInfo {
   /** The sum of the payouts of an offer with `min_fill`. Its `give` and `want` are what remains. */
   received?: Amount;
   group?: Group;
+  is_cancellable?: boolean;
 }
 
 export interface AuditReport {

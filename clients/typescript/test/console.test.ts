@@ -48,6 +48,66 @@ test("each button of the offers page refreshes both panels", BROWSER_TEST_OPTION
   }
 });
 
+test(
+  "the offers page finds an offer by name on any shard, and sees it settle",
+  BROWSER_TEST_OPTIONS,
+  async (context) => {
+    const cluster = await startCluster(context);
+    const home = await cluster.openHome();
+    const [first, namesake, other] = [
+      await createMarket(home),
+      await createMarket(home),
+      await createMarket(home, "silver"),
+    ];
+    const { root: remoteAgent } = await home.spawn({ code: readModule("swap-agent"), shard: 2 });
+    const terms = { give: 1n, want: [3n], data: 4711, timeout_us: 600e6, is_cancellable: false };
+    const [offer, namesakeOffer, otherOffer] = [first, namesake, other].map((market) =>
+      market.alice.gold.makeOffer(market === first ? remoteAgent : market.agent, market.alice.tickets, {
+        ...terms,
+        data: market === other ? 1 : terms.data,
+      }),
+    );
+    for (const each of [offer!, namesakeOffer!, otherOffer!]) {
+      each.receipt.catch(() => undefined);
+      assert.equal((await each.inspect())?.is_cancellable, false);
+      assert.ok(!("data" in (await each.inspect())!));
+    }
+    const page = await openConsole(context, cluster);
+    await page.getByRole("link", { name: "Offers" }).click();
+    await waitForText(page, "#settlements", "No offer has settled.");
+    const rows = page.locator("#open-offers tbody tr");
+    const searchOffers = async (ledger: string, account: string) => {
+      await page.locator("#escrow-form [name=ledger]").fill(ledger);
+      await page.locator("#escrow-form [name=account]").fill(account);
+      await page.getByRole("button", { name: "List offers" }).click();
+      await waitForText(page, "#open-offers", /^Read at/);
+      return rows.count();
+    };
+    assert.equal(await searchOffers("", ""), 3);
+    assert.equal(await searchOffers("", "nobody"), 0);
+    await waitForText(page, "#open-offers", 'no account has the name or id "nobody"');
+    assert.equal(await searchOffers("copper", ""), 0);
+    await waitForText(page, "#open-offers", 'no ledger has the name "copper"');
+    assert.equal(await searchOffers("silver", ""), 1);
+    assert.equal(await searchOffers(" gold ", "developer"), 2);
+
+    await rows
+      .filter({ hasText: String(remoteAgent.vat) })
+      .getByRole("button")
+      .click();
+    await waitForText(page, "#offer", "Waits for its agent");
+    await waitForText(page, "#offer", /^4711$/);
+    await waitForText(page, "#offer", /^no$/);
+    const counteroffer = { give: [3n], want: 1n, data: terms.data, timeout_us: 600e6 };
+    const receipt = await first.bob.tickets.makeOffer(remoteAgent, first.bob.gold, counteroffer).receipt;
+    assert.ok(receipt.outcome === "paid");
+    await waitForText(page, "#offer", "it has ended");
+    await waitForText(page, "#offer", /^4711$/);
+    await waitForText(page, "#settlements", new RegExp(`^${receipt.settlement!.join("-")}$`));
+    assert.equal(await page.locator("#settlements tbody tr").count(), 2);
+  },
+);
+
 test("the offers page names the policy or the ledger that an offer awaits", BROWSER_TEST_OPTIONS, async (context) => {
   const cluster = await startCluster(context);
   const home = await cluster.openHome();

@@ -81,13 +81,7 @@ pub async fn list_items(target: &Reference, method: &str, account: Option<u64>) 
 
 /// Returns the account with the name `text`, or else with that id.
 pub async fn find_account(administration: &Administration, text: &str) -> Result<AccountInfo> {
-    let mut result = administration.find_account(text).await;
-    if let (Ok(None), Ok(id)) = (&result, text.parse()) {
-        result = match administration.find_account_by_id(id).await {
-            Err(error) if error.status() == Some(Status::InvalidArgument) => Ok(None),
-            result => result,
-        };
-    }
+    let result = names::find_account(administration, text).await;
     result?.with_context(|| format!("no account has the name or id {text:?}"))
 }
 

@@ -94,6 +94,9 @@ class OfferInfo(TypedDict):
     #: The sum of the payouts of an offer with `min_fill`. Its `give` and `want` are what remains.
     received: NotRequired[Amount]
     group: NotRequired[Group]
+    is_cancellable: NotRequired[bool]
+    #: Only the operator's `inspect_offer` reveals it.
+    data: NotRequired[Any]
 
 
 class Hold(TypedDict, Generic[AmountT]):

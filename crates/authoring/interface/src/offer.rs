@@ -223,6 +223,10 @@ pub struct OfferInfo {
     /// The sum of the payouts of an offer with `min_fill`. Its `give` and `want` are what remains.
     pub received: Option<Amount>,
     pub group: Option<Group>,
+    /// Only the ledger knows it, so the escrow's own methods omit it.
+    pub is_cancellable: Option<bool>,
+    /// Only the operator's `inspect_offer` reveals it.
+    pub data: Data,
 }
 
 /// Selects the offers that match every field which is present.

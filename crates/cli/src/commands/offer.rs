@@ -1,22 +1,19 @@
 //! `kenvat offer`: lists the open offers, and refunds one.
 
 use anyhow::{Result, ensure};
-use futures_util::{StreamExt, stream};
 use kenvat_client::Reference;
 use kenvat_client::audit::ANSWER_TIMEOUT;
 use kenvat_client::json::convert_integer;
 use kenvat_client::objects::Administration;
+use kenvat_client::offers::{DEFAULT_OFFER_LIMIT, OfferSearch, search_offers};
 use kenvat_protocol::problem::format_ids;
-use serde_json::{Map, Value, json};
-use tokio::time::timeout;
+use serde_json::{Value, json};
 
 use crate::connection::{Authority, ConnectionArguments};
-use crate::objects::{add_names, call_method, find_account};
+use crate::objects::add_names;
 use crate::output::{Output, format_records, format_scalar};
 
 const NAMED_FIELDS: [&str; 3] = ["account", "give_ledger", "want_ledger"];
-/// The unavailable shards among this many cost one timeout together.
-const CONCURRENT_SHARD_COUNT: usize = 32;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -41,9 +38,9 @@ enum Command {
 
 #[derive(clap::Args)]
 struct ListArguments {
-    /// Only the offers that give or want the ledger with this vat id
+    /// Only the offers that give or want a ledger with this name or vat id
     #[arg(long)]
-    ledger: Option<u64>,
+    ledger: Option<String>,
     /// Only the offers of the account with this name or id
     #[arg(long)]
     account: Option<String>,
@@ -54,28 +51,28 @@ struct ListArguments {
     #[arg(long)]
     shard: Option<u32>,
     /// The most offers to print
-    #[arg(long, default_value_t = 1000)]
+    #[arg(long, default_value_t = DEFAULT_OFFER_LIMIT)]
     limit: usize,
 }
 
 pub async fn run(Arguments { command, connection }: Arguments, output: Output) -> Result<()> {
     match command {
-        Command::List(arguments) => {
-            let (_, map, _) = connection.connect_operator()?.get_cluster_status().await?;
-            let shards = arguments.shard.map_or(1..=map.shard_count(), |shard| shard..=shard);
-            let list_all =
-                async |root: &Reference| list_offers(&Administration(root.clone()), shards, &arguments).await;
-            let (mut offers, unavailable_shards) =
-                connection.run_in_session(Authority::Administrator, list_all).await?;
-            let is_truncated = offers.len() > arguments.limit;
-            offers.truncate(arguments.limit);
+        Command::List(ListArguments { ledger, account, agent, shard, limit }) => {
+            let shard_count = connection.connect_operator()?.get_cluster_status().await?.1.shard_count();
+            let search = OfferSearch { ledger, account, agent, shard, limit: Some(limit) };
+            let list_offers = async |root: &Reference| {
+                let administration = Administration(root.clone());
+                let mut list = search_offers(&administration, shard_count, &search).await?;
+                add_names(&administration, &mut list.offers, &NAMED_FIELDS).await;
+                Ok(list)
+            };
+            let list = connection.run_in_session(Authority::Administrator, list_offers).await?;
             let columns =
                 ["shard", "id", "account", "give_ledger", "give", "want_ledger", "want", "agent", "deadline_us"];
-            let table = format_records(columns, &Vec::from_iter(offers.iter().map(summarize_offer)));
-            let note = if is_truncated { "More offers are open; raise --limit." } else { "" };
-            let document =
-                json!({ "offers": offers, "is_truncated": is_truncated, "unavailable_shards": unavailable_shards });
-            output.print_result(&document, format!("{table}\n{note}"))?;
+            let table = format_records(columns, &Vec::from_iter(list.offers.iter().map(summarize_offer)));
+            let note = if list.is_truncated { "More offers are open; raise --limit." } else { "" };
+            output.print_result(&json!(list), format!("{table}\n{note}"))?;
+            let unavailable_shards = Vec::from_iter(list.unavailable_shards);
             ensure!(
                 unavailable_shards.is_empty(),
                 "the list is incomplete: shards {} gave no answer within {ANSWER_TIMEOUT:?}",
@@ -92,59 +89,6 @@ pub async fn run(Arguments { command, connection }: Arguments, output: Output) -
             output.print_result(&json!({ "shard": shard, "id": convert_integer(id) }), format!("Refunded offer {id}."))
         }
     }
-}
-
-/// Stops once it has more offers than the limit. Also returns the shards that did not answer.
-async fn list_offers(
-    administration: &Administration,
-    shards: impl Iterator<Item = u32>,
-    arguments: &ListArguments,
-) -> Result<(Vec<Value>, Vec<u32>)> {
-    let account = match &arguments.account {
-        Some(text) => Some(find_account(administration, text).await?.account),
-        None => None,
-    };
-    let ListArguments { ledger, agent, limit, .. } = *arguments;
-    let filter = Map::from_iter(
-        [("ledger", ledger), ("account", account), ("agent", agent)]
-            .map(|(name, id)| (name.to_owned(), id.map(convert_integer).into())),
-    );
-    let filter = &filter;
-    let list_shard = |shard| async move { (shard, list_shard_offers(administration, shard, filter, limit).await) };
-    let mut results = stream::iter(shards).map(list_shard).buffered(CONCURRENT_SHARD_COUNT);
-    let (mut offers, mut unavailable_shards) = (Vec::new(), Vec::new());
-    while offers.len() <= limit
-        && let Some((shard, result)) = results.next().await
-    {
-        match result? {
-            Some(shard_offers) => offers.extend(shard_offers),
-            None => unavailable_shards.push(shard),
-        }
-    }
-    add_names(administration, &mut offers, &NAMED_FIELDS).await;
-    Ok((offers, unavailable_shards))
-}
-
-/// Stops once it has more offers than `limit`. Returns `None` if `shard` leaves a call unanswered.
-async fn list_shard_offers(
-    administration: &Administration,
-    shard: u32,
-    filter: &Map<String, Value>,
-    limit: usize,
-) -> Result<Option<Vec<Value>>> {
-    let Ok(escrow) = timeout(ANSWER_TIMEOUT, administration.get_escrow(shard)).await else { return Ok(None) };
-    let (inspection, mut cursor, mut offers) = (escrow?.inspection, json!(0), Vec::new());
-    while !cursor.is_null() && offers.len() <= limit {
-        let call = call_method(&inspection.0, "list_offers", json!([cursor, filter]));
-        let Ok(page) = timeout(ANSWER_TIMEOUT, call).await else { return Ok(None) };
-        let mut page = page?;
-        for mut offer in page["entries"].as_array_mut().map(std::mem::take).unwrap_or_default() {
-            offer["shard"] = shard.into();
-            offers.push(offer);
-        }
-        cursor = page["next"].take();
-    }
-    Ok(Some(offers))
 }
 
 /// Returns the row of an offer, in which an amount of many items is their count.

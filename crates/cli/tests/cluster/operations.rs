@@ -154,6 +154,7 @@ async fn operator_finds_and_refunds_an_offer_to_a_suspended_agent() -> Result<()
     crate::fixture::wait_until(async || Ok(list_offers("--account tester".into())?[0].is_object())).await?;
     assert_eq!(list_offers(format!("--ledger {}", market.agent.vat()))?, serde_json::json!([]));
     fixture.build_admin_command("offer list --account nobody").assert_fails_with("no account has the name");
+    fixture.build_admin_command("offer list --ledger nothing").assert_fails_with("no ledger has the name");
     fixture.build_admin_command(&format!("vat suspend {}", market.agent.vat())).capture_output(true)?;
     let table = fixture.build_admin_command("offer list").capture_output(true)?;
     assert!(table.contains("(suspended)"), "{table}");

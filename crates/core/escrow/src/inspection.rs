@@ -35,7 +35,12 @@ impl Operation<'_> {
             }
             b"inspect_offer" => {
                 decode_arguments!(message, "inspect_offer", offer_id: OfferId);
-                let info = self.find_offer(offer_id)?.map(|stored| self.create_info(stored.offer)).transpose()?;
+                let info = match self.find_offer(offer_id)? {
+                    Some(StoredOffer { offer, .. }) => {
+                        Some(OfferInfo { data: offer.data.clone(), ..self.create_info(offer)? })
+                    }
+                    None => None,
+                };
                 self.send_result(message, &info);
             }
             b"refund_offer" => {
@@ -69,7 +74,7 @@ impl Operation<'_> {
             return Ok(());
         }
         let info = match self.find_offer(id)?.filter(|stored| stored.offer.hold_vat == message.sender) {
-            Some(stored) => self.create_info(stored.offer)?,
+            Some(stored) => OfferInfo { is_cancellable: fallback.is_cancellable, ..self.create_info(stored.offer)? },
             None if self.escrow.postponed.contains_offer(id) => {
                 OfferInfo { state: OfferState::AwaitingPolicy, ..fallback }
             }
@@ -95,6 +100,8 @@ impl Operation<'_> {
             min_fill: offer.get_fills().map(|fills| fills.min_fill),
             received: offer.get_fills().map(|fills| fills.received.clone()),
             group: offer.get_group(),
+            is_cancellable: None,
+            data: Default::default(),
             give: offer.give,
             want: Some(offer.want),
         })

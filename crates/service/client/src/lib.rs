@@ -11,6 +11,7 @@ pub mod json;
 pub mod load;
 pub mod names;
 pub mod objects;
+pub mod offers;
 mod operator;
 mod private_file;
 mod profile;

@@ -10,8 +10,8 @@ use serde_json::{Value, json};
 use tokio::time::timeout;
 
 use crate::audit::list_ledgers;
-use crate::objects::Administration;
-use crate::{ClientError, Reference};
+use crate::objects::{AccountInfo, Administration};
+use crate::{ClientError, Reference, Status};
 
 /// Names the target of the token itself, usually the account's home.
 pub const TOKEN_TARGET_NAME: &str = ".";
@@ -43,6 +43,16 @@ pub fn list_named_references(arguments: &mut Value) -> Vec<&mut Value> {
         }
     }
     references
+}
+
+/// Returns the account with the name `text`, or else with that id.
+pub async fn find_account(administration: &Administration, text: &str) -> Result<Option<AccountInfo>, ClientError> {
+    let named_account = administration.find_account(text).await?;
+    let (None, Ok(id)) = (&named_account, text.parse()) else { return Ok(named_account) };
+    match administration.find_account_by_id(id).await {
+        Err(error) if error.status() == Some(Status::InvalidArgument) => Ok(None),
+        result => result,
+    }
 }
 
 /// Returns the name of each of `ids` that is an account or a ledger, and whose shard answers in time. A ledger's name

@@ -1,8 +1,9 @@
 // Signs in, switches pages and polls the cluster.
 
+import { showAudits } from "./audit.js";
 import { drawPlots, showCluster } from "./cluster.js";
 import { loadNames } from "./names.js";
-import { findOffer, listOffers, showAudits } from "./rights.js";
+import { findOffer, listOffers } from "./offers.js";
 import { createBadge, getElement } from "./view.js";
 
 const TOKEN_KEY = "kenvat-token";
@@ -15,13 +16,15 @@ const POLL_TIMEOUT_MS = 15_000;
 const LIVENESS_TIMEOUT_MS = 2000;
 const QUERY_TIMEOUT_MS = 60_000;
 
-async function fetchJson(path, timeoutMs = QUERY_TIMEOUT_MS) {
+/** Posts `body` if there is one. The error of a refused request has its HTTP `status`. */
+async function fetchJson(path, { body, timeoutMs = QUERY_TIMEOUT_MS } = {}) {
   const headers = { authorization: `Bearer ${encodeURIComponent(sessionStorage.getItem(TOKEN_KEY))}` };
-  const response = await fetch(path, { headers, signal: AbortSignal.timeout(timeoutMs) });
-  const body = JSON.parse(await response.text(), (_, value) => (value?.$int ? BigInt(value.$int) : value));
-  if (response.status === 401) signOut(`Wrong token: ${body.error.message.replace(/^wrong token: /, "")}`);
-  if (!response.ok) throw new Error(body.error.message);
-  return body;
+  const request = body && { method: "POST", body: JSON.stringify(body) };
+  const response = await fetch(path, { ...request, headers, signal: AbortSignal.timeout(timeoutMs) });
+  const answer = JSON.parse(await response.text(), (_, value) => (value?.$int ? BigInt(value.$int) : value));
+  if (response.status === 401) signOut(`Wrong token: ${answer.error.message.replace(/^wrong token: /, "")}`);
+  if (!response.ok) throw Object.assign(new Error(answer.error.message), { status: response.status });
+  return answer;
 }
 
 /** Reloads the page, so that nothing of the cluster stays in it. */
@@ -51,7 +54,7 @@ async function pollCluster() {
   let intervalMs = POLL_INTERVAL_MS;
   try {
     if (!document.hidden) {
-      const cluster = await fetchJson("v1/cluster", POLL_TIMEOUT_MS);
+      const cluster = await fetchJson("v1/cluster", { timeoutMs: POLL_TIMEOUT_MS });
       showCluster(cluster, performance.now() / 1000);
       getElement("connection-error").textContent = "";
       const ids = [...cluster.load.vats, ...cluster.load.accounts].flatMap((row) => [row.account, row.ledger]);

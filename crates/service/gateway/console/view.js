@@ -22,6 +22,21 @@ export const createBadge = (condition, text = condition) =>
   createElement("span", { className: `badge ${condition}` }, text);
 export const createNote = (text) => createElement("p", { className: "note" }, text);
 
+export const formatTime = (timeUs) =>
+  timeUs && `${new Date(Number(timeUs) / 1000).toISOString().slice(0, 19).replace("T", " ")} UTC`;
+
+export const createReadTimeNote = () => createNote(`Read at ${formatTime(Date.now() * 1000)}`);
+
+/** Shows a note, then the rendered `answer` or its error with the time, unless a later request has replaced the note. */
+export async function showAnswer(id, answer, renderAnswer) {
+  const note = createNote("Waiting for the cluster…");
+  getElement(id).replaceChildren(note);
+  const content = await answer
+    .then((body) => note.isConnected && renderAnswer(body))
+    .catch((error) => createElement("p", { className: "error" }, error.message));
+  note.replaceWith(createReadTimeNote(), content);
+}
+
 export function createDefinitions(entries, className = "") {
   return entries.map(([term, value]) =>
     createElement("div", { className }, createElement("dt", {}, term), createElement("dd", {}, value ?? "–")),

@@ -6,14 +6,15 @@ use axum::http::StatusCode;
 use axum::http::request::Parts;
 use futures_util::StreamExt;
 use kenvat_client::audit::{self, AuditSummary, LedgerAudit, list_ledgers, list_stale_shards};
-use kenvat_client::json::convert_integer;
+use kenvat_client::json::{convert_integer, parse_integer};
 use kenvat_client::load::LoadRanking;
 use kenvat_client::names::find_names;
 use kenvat_client::objects::Administration;
+use kenvat_client::offers::{self, DEFAULT_OFFER_LIMIT, OfferSearch};
 use kenvat_client::{Operator, Token};
-use kenvat_protocol::ShardId;
 use kenvat_protocol::session::SESSION_IDLE_TIMEOUTS;
 use kenvat_protocol::status::{Metric, ShardStatus, WorkerStatus};
+use kenvat_protocol::{ShardId, VatId};
 use kenvat_server::health::ClusterHealth;
 use serde::Deserialize;
 use serde_json::{Map, Value, json};
@@ -153,6 +154,18 @@ pub async fn list_offers(
     administrator.run_query(query).await
 }
 
+pub async fn search_offers(
+    administrator: Administrator,
+    Checked(Query(search)): Checked<Query<OfferSearch>>,
+) -> ApiResult<Json<Value>> {
+    if let Some(limit) = search.limit.filter(|&limit| limit > DEFAULT_OFFER_LIMIT) {
+        return Err(ApiError::new_invalid_request(format!("limit {limit} exceeds {DEFAULT_OFFER_LIMIT}")));
+    }
+    let shard_count = administrator.0.get_cluster_map().await?.1.shard_count();
+    let query = async |administration| Ok(json!(offers::search_offers(&administration, shard_count, &search).await?));
+    administrator.run_query(query).await
+}
+
 pub async fn refund_offer(
     administrator: Administrator,
     Checked(Path((shard, id))): Checked<Path<(u32, u64)>>,
@@ -171,14 +184,24 @@ pub async fn inspect_offer(
     administrator: Administrator,
     Checked(Path((ledger, purse, offer_key))): Checked<Path<(u64, u64, u64)>>,
 ) -> ApiResult<Json<Value>> {
-    let query = async |administration| {
+    let query = async |administration: Administration| {
         let entry = list_ledgers(&administration).await?.into_iter().find(|entry| entry.vat == ledger);
         let auditor = entry.ok_or_else(|| ApiError::new_not_found(format!("vat {ledger} is not a ledger")))?.audit;
         match auditor.0.call_json("inspect_offer", &json!([purse, offer_key])).await?.to_json()? {
             Value::Null => Err(ApiError::new_not_found(format!(
                 "purse {purse} has no offer with key {offer_key}: it has ended, or was never made"
             ))),
-            offer => Ok(offer),
+            mut offer => {
+                // A ledger's auditor does not learn what an offer tells its agent.
+                if let (Some(agent), Some(id)) = (parse_integer(&offer["waiting_for"]), offer.get("id")) {
+                    let escrow = administration.get_escrow(VatId(agent).shard().0).await?.inspection;
+                    if let Some(data) = escrow.0.call_json("inspect_offer", &json!([id])).await?.to_json()?.get("data")
+                    {
+                        offer["data"] = data.clone();
+                    }
+                }
+                Ok(offer)
+            }
         }
     };
     administrator.run_query(query).await

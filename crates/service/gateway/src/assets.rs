@@ -11,15 +11,16 @@ const CONTENT_SECURITY_POLICY: &str = "default-src 'self'; img-src data:; base-u
                                        frame-ancestors 'none'; require-trusted-types-for 'script'";
 const SCRIPT_TYPE: &str = "text/javascript; charset=utf-8";
 
-const FILES: [(&str, &str, &str); 9] = [
+const FILES: [(&str, &str, &str); 10] = [
     ("/", "text/html; charset=utf-8", include_str!("../console/index.html")),
     ("/console/style.css", "text/css; charset=utf-8", include_str!("../console/style.css")),
     ("/console/main.js", SCRIPT_TYPE, include_str!("../console/main.js")),
     ("/console/cluster.js", SCRIPT_TYPE, include_str!("../console/cluster.js")),
     ("/console/names.js", SCRIPT_TYPE, include_str!("../console/names.js")),
+    ("/console/offers.js", SCRIPT_TYPE, include_str!("../console/offers.js")),
     ("/console/plot.js", SCRIPT_TYPE, include_str!("../console/plot.js")),
     ("/console/rates.js", SCRIPT_TYPE, include_str!("../console/rates.js")),
-    ("/console/rights.js", SCRIPT_TYPE, include_str!("../console/rights.js")),
+    ("/console/audit.js", SCRIPT_TYPE, include_str!("../console/audit.js")),
     ("/console/view.js", SCRIPT_TYPE, include_str!("../console/view.js")),
 ];
 

@@ -293,6 +293,7 @@ impl TestGateway {
             ("POST /v1/settlements", &admin_token, 200),
             ("GET /v1/usage?by_vat=true", &admin_token, 200),
             ("GET /v1/cluster/events", &admin_token, 200),
+            ("GET /v1/offers", &admin_token, 200),
             ("GET /v1/shards/1/offers", &admin_token, 200),
             (&format!("GET /v1/ledgers/{ledger}/purses/0/offers/1"), &admin_token, 404),
             ("DELETE /v1/shards/1/offers/1", &admin_token, 404),

@@ -44,6 +44,7 @@ pub fn list_api_routes() -> Vec<(&'static str, MethodRouter<SharedState>)> {
         ("/v1/settlements", post(records::read_settlements)),
         ("/v1/usage", get(records::read_usage)),
         ("/v1/cluster/events", get(records::list_events)),
+        ("/v1/offers", get(administration::search_offers)),
         ("/v1/shards/{shard}/offers", get(administration::list_offers)),
         ("/v1/shards/{shard}/offers/{offer_id}", delete(administration::refund_offer)),
         ("/v1/ledgers/{ledger}/purses/{purse}/offers/{offer_key}", get(administration::inspect_offer)),

@@ -85,6 +85,8 @@ class GeneratedClientTest(unittest.TestCase):
         purse_id = str(call_method(treasury, "get_id"))
         self.assertEqual(self.send_request("inspect_offer", admin_token, treasury.vat, purse_id, "9").give, 5)
         self.assertEqual([entry.want for entry in self.send_request("list_offers", admin_token, 1).entries], [7])
+        self.assertEqual([entry.shard for entry in self.send_request("search_offers", admin_token).offers], [1])
+        self.send_request("search_offers", admin_token, ledger="unknown", expected_status=422)
         self.send_request("refund_offer", admin_token, 1, 1, expected_status=404)
         self.assertEqual(
             [entry.result for entry in self.send_request("audit_ledgers", admin_token).entries], ["balanced"]

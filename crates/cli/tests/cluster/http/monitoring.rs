@@ -99,6 +99,7 @@ fn use_every_operation(api: &Api) -> Result<()> {
         "/v1/backups/daily",
         "/v1/usage?by_vat=true&period=day",
         "/v1/cluster/events",
+        "/v1/offers",
         "/v1/cluster",
         "/v1/openapi.json",
         "/metrics",

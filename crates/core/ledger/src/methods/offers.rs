@@ -308,15 +308,20 @@ impl Operation<'_> {
             min_fill: None,
             received: None,
             group: None,
+            is_cancellable: None,
+            data: Default::default(),
         };
-        if let Some(Hold { amount, escrow, offer_id, is_released, .. }) =
+        if let Some(Hold { amount, escrow, offer_id, is_released, is_cancellable, .. }) =
             self.service.store.find_hold(key, self.host)?
         {
             if self.service.outbox.contains_offer(offer_id) {
                 return Ok((Some(create_info(OfferState::AwaitingPolicy, ledger, amount)), None));
             }
             return Ok((
-                Some(create_info(OfferState::AwaitingPayout, ledger, amount)),
+                Some(OfferInfo {
+                    is_cancellable: Some(is_cancellable),
+                    ..create_info(OfferState::AwaitingPayout, ledger, amount)
+                }),
                 (!is_released).then_some((escrow, offer_id)),
             ));
         }
