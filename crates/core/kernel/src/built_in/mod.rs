@@ -239,6 +239,7 @@ impl BuiltInObjects<'_, '_> {
     /// Charges for work that the reads and writes of `call` do not show.
     fn charge_work(&mut self, call: &Call<'_>, cost: Duration) {
         self.services.work_budget.charge_work(call.caller.account, cost, self.context.clock.now);
+        self.services.vats.add_service_cost(call.caller.account, cost);
     }
 
     fn read_record<T: DeserializeOwned>(&mut self, key: StateKey) -> Result<Option<T>, StateError> {

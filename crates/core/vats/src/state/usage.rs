@@ -9,11 +9,14 @@ use kenvat_shard_state::{Usage, is_system_contract};
 
 use crate::{Shared, VatContext, Vats};
 
+const FUEL_PER_NANOSECOND: u64 = 3;
+
 impl Shared {
     /// Counts work of `vat` for the loaded `account`.
     #[inline]
     pub fn add_usage(&mut self, account: AccountId, vat: VatId, counters: UsageCounters) {
         self.accounts.record_activity(account);
+        let counters = UsageCounters { cost_ns: counters.fuel_used / FUEL_PER_NANOSECOND, ..counters };
         self.usage_log.add_usage(account, if is_system_contract(vat) { NO_VAT } else { vat.0 }, counters);
     }
 }
