@@ -140,7 +140,8 @@ fn inspection_tells_what_an_offer_waits_for() -> Result {
     assert_eq!(keys, Vec::from_iter(offers.iter().map(|offer| offer.key)));
     let inspection = market.get_escrow_inspection(agent);
     let listed_offers: Vec<OfferInfo> = market.list_entries(inspection, "list_offers");
-    assert!(listed_offers.len() == 300 && listed_offers.contains(&info));
+    assert_eq!((info.is_cancellable, &info.data), (Some(true), &Default::default()));
+    assert!(listed_offers.len() == 300 && listed_offers.contains(&OfferInfo { is_cancellable: None, ..info }));
 
     market.start_call(purse, "cancel_offer", &(offers[7].key,));
     let info: OfferInfo = market.call(purse, "inspect_offer", &(offers[7].key,))?;

@@ -56,7 +56,7 @@ fn use_every_operation(api: &Api) -> Result<()> {
         200,
     )?;
     session.send_request(1, "GET /calls/4?wait_ms=0", "", 202)?;
-    let expected_offer = session.call_method(0, 5, &treasury, "inspect_offer", json!([u64::MAX]))?;
+    let mut expected_offer = session.call_method(0, 5, &treasury, "inspect_offer", json!([u64::MAX]))?;
     assert_eq!(expected_offer["waiting_for"], agent["vat"]);
     assert_eq!(session.send_request(0, "GET /calls/4/state", "", 200)?["state"], "unanswered");
     session.send_request(0, "POST /claims", json!({ "expected_epoch": 0 }), 200)?;
@@ -73,7 +73,11 @@ fn use_every_operation(api: &Api) -> Result<()> {
     let administrator =
         api.create_caller(api.fixture.cluster.admin_profile().token.context("no token")?.expose_secret());
     let get_path = |path: &str| administrator.send_request(2, &format!("GET {path}"), "", 200);
-    assert_eq!(get_path(&format!("/v1/ledgers/{}/purses/0/offers/{}", ledger["vat"], u64::MAX))?, expected_offer);
+    let mut offer = get_path(&format!("/v1/ledgers/{}/purses/0/offers/{}", ledger["vat"], u64::MAX))?;
+    // Only the operator's inspection has the data, and the escrow's list lacks what only the ledger knows.
+    assert_eq!(offer.as_object_mut().context("no offer")?.remove("data"), Some(json!(1)));
+    assert_eq!(offer, expected_offer);
+    assert_eq!(expected_offer.as_object_mut().context("no offer")?.remove("is_cancellable"), Some(json!(true)));
     assert_eq!(get_path("/v1/shards/2/offers")?["entries"], json!([expected_offer]));
     administrator.send_request(2, &format!("GET /v1/ledgers/{}/purses/0/offers/1", ledger["vat"]), "", 404)?;
     administrator.send_request(2, "GET /v1/shards/99/offers", "", 422)?;
