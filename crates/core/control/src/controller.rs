@@ -257,10 +257,6 @@ impl Controller {
         Ok(None)
     }
 
-    pub fn map(&self) -> &ClusterMap {
-        &self.map
-    }
-
     pub fn handle_report(&mut self, worker: WorkerId, report: &WorkerReport, now: Timestamp) {
         self.last_contact_times.insert(worker.node(), now);
         self.map_reports.handle_report(worker, report.map_position, &self.map);
