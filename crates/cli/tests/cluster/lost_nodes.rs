@@ -162,6 +162,12 @@ async fn operator_resumes_the_shards_of_a_node_that_returns_later() -> Result<()
     fixture.wait_until_healthy()?;
     cluster.kill_node(0)?;
     assert_eq!(call_method(&counter, "add", json!([1])).await?, 3);
+    // Each running worker has one event, whichever nodes have led the control group since.
+    let events = fixture.build_admin_command("cluster events").capture_output(true)?;
+    let arguments =
+        Vec::from_iter(events.lines().filter_map(|line| line.split_once(",vouch_for_disk,")).map(|parts| parts.1));
+    assert!(arguments.len() >= 2 && arguments.iter().all(|text| text.contains("absent_nodes=[")), "{events}");
+    assert_eq!(std::collections::BTreeSet::from_iter(&arguments).len(), arguments.len(), "{events}");
     Ok(())
 }
 

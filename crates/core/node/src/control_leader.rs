@@ -1,6 +1,6 @@
 //! Turns a [`Controller`]'s decisions into batches, and holds its answers back until those commit.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use kenvat_control::{Controller, ForkResolution, WorkerReport};
@@ -44,6 +44,7 @@ pub(crate) struct ControlProposal {
     pub map: Option<ClusterMap>,
     pub answers: Vec<ControlAnswer>,
     pub events: Vec<AdministrativeEvent>,
+    pub reported_events: Vec<(EventKey, AdministrativeEvent)>,
     pub confirmations: BTreeMap<WorkerId, TokenConfirmation>,
     /// The workers that must replace a map of another history, each with the position of that.
     pub corrections: Vec<(WorkerId, MapPosition)>,
@@ -57,6 +58,9 @@ pub(crate) struct ControlLeader {
     answers: Vec<ControlAnswer>,
     /// The actions that the next proposal's map is the first to reflect.
     pub events: Vec<AdministrativeEvent>,
+    reported_events: Vec<(EventKey, AdministrativeEvent)>,
+    /// Those of all events that workers have reported to this leader.
+    reported_keys: BTreeSet<EventKey>,
     confirmations: BTreeMap<WorkerId, TokenConfirmation>,
     uncommitted: Option<ControlProposal>,
     last_batch: BatchId,
@@ -72,6 +76,8 @@ impl ControlLeader {
             forked_worker: None,
             answers: Vec::new(),
             events: Vec::new(),
+            reported_events: Vec::new(),
+            reported_keys: BTreeSet::new(),
             confirmations: BTreeMap::new(),
             uncommitted: None,
             last_batch: BatchId(0),
@@ -111,6 +117,9 @@ impl ControlLeader {
     pub fn handle_message(&mut self, origin: WorkerId, message: ControlMessage, now: Timestamp) {
         match message {
             ControlMessage::Report(report) => self.handle_report(origin, &report, now),
+            ControlMessage::Event(key, event) => {
+                self.reported_events.extend(self.reported_keys.insert(key).then_some((key, event)));
+            }
             ControlMessage::Delays(delays) => self.round_planner.record_delays(origin, delays),
             ControlMessage::ConfirmToken(confirmation) => {
                 if confirmation.generation == self.controller.admin_token_generation() {
@@ -195,7 +204,8 @@ impl ControlLeader {
             None => {}
         }
         let map = self.controller.take_changed_map();
-        if map.is_none() && corrections.is_empty() && self.answers.is_empty() && self.confirmations.is_empty() {
+        let has_answers = !self.answers.is_empty() || !self.confirmations.is_empty();
+        if map.is_none() && corrections.is_empty() && !has_answers && self.reported_events.is_empty() {
             return None;
         }
         self.last_batch.0 += 1;
@@ -206,6 +216,7 @@ impl ControlLeader {
             map,
             answers,
             events,
+            reported_events: std::mem::take(&mut self.reported_events),
             confirmations,
             corrections,
         }))

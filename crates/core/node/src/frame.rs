@@ -10,7 +10,7 @@ use kenvat_kernel::vats::{StandbyRole, WorkingSet};
 use kenvat_protocol::client::ClientResponse;
 use kenvat_protocol::cluster::ClusterMap;
 use kenvat_protocol::codec::{DecodeError, Reader, encode_value, write_bytes, write_varint};
-use kenvat_protocol::events::Actor;
+use kenvat_protocol::events::{Actor, AdministrativeEvent, EventKey};
 use kenvat_protocol::map_lineage::MapPosition;
 use kenvat_protocol::operator::{ControlRequest, OperatorRequest};
 use kenvat_protocol::problem::Alarm;
@@ -184,6 +184,8 @@ pub(crate) enum ControlMessage {
         shard: ShardId,
     },
     Delays(RoundDelays),
+    /// An action that the sender took without the control group. It follows each report, and its key makes a repeat harmless.
+    Event(EventKey, AdministrativeEvent),
     ConfirmToken(TokenConfirmation),
 }
 

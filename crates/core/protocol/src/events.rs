@@ -119,6 +119,8 @@ impl AdministrativeEvent {
             | OperatorRequest::QueryShard { .. } => None,
             // The control group records these when they change its map.
             OperatorRequest::Control(_) | OperatorRequest::DeclareLost { .. } => None,
+            // The worker reports it to the control group, which may be unavailable until then.
+            OperatorRequest::VouchForDisk { .. } => None,
             OperatorRequest::ResetTime { shard, generation, .. } => {
                 create_event(*shard, "reset_time", &[("generation", generation)])
             }

@@ -23,6 +23,19 @@ use crate::frame::{Content, ControlMessage, LinkMessage, WorkerMessage};
 const CLUSTER_MAP_KEY: StateKey = StateKey::new(1, [0; 3]);
 
 impl Worker {
+    /// Has the control group log `event`, once it is available. A repeat of `event` is ignored.
+    pub(super) fn record_own_event(&mut self, event: AdministrativeEvent) {
+        if self.own_events.iter().all(|(_, recorded)| *recorded != event) {
+            // The highest bit separates the serial from those of the control leader's events.
+            let serial = 1 << 63 | u64::from(self.id.0) << 16 | self.own_events.len() as u64;
+            self.own_events.push(((self.get_event_time_us(), serial), event));
+        }
+    }
+
+    fn get_event_time_us(&self) -> u64 {
+        if self.cluster_clock.is_known() { self.clock } else { self.own_clock }.unix_time_us
+    }
+
     /// Takes over the control group. Until that has committed a map, the map that formed the cluster is current.
     pub(super) fn open_control_leader(&mut self) -> Result<(), StateError> {
         let map = match self.storage.read_state(ShardId::CONTROL, CLUSTER_MAP_KEY)? {
@@ -59,6 +72,7 @@ impl Worker {
     }
 
     pub(super) fn run_control_leader(&mut self) {
+        let time_us = self.get_event_time_us();
         let Some(leader) = &mut self.control_leader else { return };
         let hop_count = if self.router.uses_grid() { 2 } else { 1 };
         leader.round_planner.update_plan(&mut self.router.links.pacer.round_clock, hop_count, self.clock.now);
@@ -74,9 +88,11 @@ impl Worker {
         if let Some(map) = &proposal.map {
             batch.put(CLUSTER_MAP_KEY, &encode_value(&StoredMap::new(map)));
         }
-        let time_us = if self.cluster_clock.is_known() { self.clock } else { self.own_clock }.unix_time_us;
         for (index, event) in (0..).zip(&proposal.events) {
             batch.put(create_event_key((time_us, proposal.batch.0 << 16 | index)), &encode_value(event));
+        }
+        for (key, event) in &proposal.reported_events {
+            batch.put(create_event_key(*key), &encode_value(event));
         }
         self.replicator.propose(ShardId::CONTROL, proposal.batch, batch.into_bytes());
     }
@@ -174,6 +190,9 @@ impl Worker {
             lost_nodes: self.list_unremoved_lost_nodes().collect(),
         };
         self.router.send_to_leader(Content::Control, &ControlMessage::Report(report));
+        for (key, event) in &self.own_events {
+            self.router.send_to_leader(Content::Control, &ControlMessage::Event(*key, event.clone()));
+        }
         if let Some(delays) = self.router.links.pacer.round_clock.take_delays() {
             self.router.send_to_leader(Content::Control, &ControlMessage::Delays(delays));
         }

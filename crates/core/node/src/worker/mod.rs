@@ -33,6 +33,7 @@ use kenvat_kernel::{JobQueues, Runtime};
 use kenvat_protocol::client::GRID_CLIENT_FRAME_INTERVAL;
 use kenvat_protocol::cluster::{ClusterMap, ClusterSettings};
 use kenvat_protocol::codec::DecodeError;
+use kenvat_protocol::events::{AdministrativeEvent, EventKey};
 use kenvat_protocol::problem::Alarm;
 use kenvat_protocol::replica_storage::{DiskId, ReplicaStorage, WriteSequence};
 use kenvat_protocol::state::StateError;
@@ -135,6 +136,8 @@ pub struct Worker {
     control_leader: Option<ControlLeader>,
     /// The nodes that are removed or declared lost. Their frames are ignored.
     fenced_nodes: BTreeSet<NodeId>,
+    /// The administrative actions that this process has taken without the control group.
+    own_events: Vec<(EventKey, AdministrativeEvent)>,
     /// The nodes that were declared lost on this worker.
     lost_nodes: BTreeSet<NodeId>,
     token_lease: TokenLease,
@@ -200,6 +203,7 @@ impl Worker {
             standby_shards: BTreeMap::new(),
             control_leader: None,
             fenced_nodes: BTreeSet::new(),
+            own_events: Vec::new(),
             lost_nodes: BTreeSet::new(),
             token_lease: TokenLease::default(),
             address: None,

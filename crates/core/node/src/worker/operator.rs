@@ -2,7 +2,7 @@
 
 use kenvat_kernel::{Context, Shard};
 use kenvat_protocol::client::{ClientAddress, ClientResponse};
-use kenvat_protocol::events::AdministrativeEvent;
+use kenvat_protocol::events::{Actor, AdministrativeEvent};
 use kenvat_protocol::operator::{ControlRequest, OperatorError, OperatorRequest, OperatorResponse};
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::status::{Metric, ShardStatus, WorkerStatus};
@@ -100,6 +100,17 @@ impl Worker {
             }
             OperatorRequest::VouchForDisk { absent_nodes, .. } => {
                 tracing::warn!(?absent_nodes, "the operator has vouched for this disk");
+                let (node, absent_ids) =
+                    (self.id.node().0, Vec::from_iter(absent_nodes.iter().map(|node| u64::from(node.0))));
+                self.record_own_event(AdministrativeEvent::new(
+                    "vouch_for_disk",
+                    &[
+                        ("node", &u64::from(node)),
+                        ("worker", &u64::from(self.id.index())),
+                        ("absent_nodes", &absent_ids),
+                    ],
+                    Actor::from_join_token(),
+                ));
                 self.replicator.vouch_for_disk(&absent_nodes.into_iter().collect());
                 Ok(OperatorResponse::Done)
             }
