@@ -14,6 +14,7 @@ current figures.
 | [engine-tiers](engine-tiers.md) | When a module is interpreted, and when it is compiled |
 | [path-code](path-code.md) | How rarely used modules run as machine code, and what bounds a cold turn |
 | [heap-storage](heap-storage.md) | Why a vat is bytes and not an engine instance |
+| [typescript-contracts](typescript-contracts.md) | How scripts share an engine, and why a branch pays only for what it runs |
 | [guest-code-cost](guest-code-cost.md) | The size and cache misses of the SDK, and of the Wasm ledger and escrow |
 | [rights-protocol](rights-protocol.md) | The messages and data structures of the Wasm ledger and escrow |
 | [partitioned-ledgers](partitioned-ledgers.md) | How a Wasm ledger ran on many threads: ids, payments, order and audits |

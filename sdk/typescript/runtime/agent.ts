@@ -76,7 +76,8 @@ async function rejectOfferOnError(result: Promise<void>, offerId: bigint): Promi
     await result;
   } catch (error) {
     rejectOffer(offerId, describeError(error));
-    if (!(error instanceof KenvatError)) throw error;
+    // In the turn of the offer, this undoes what the agent has done.
+    throw error;
   }
 }
 

@@ -150,7 +150,7 @@ test("purses keep amounts beyond 2^53 exact", async () => {
 test("an offer is refunded whichever way its agent fails", async () => {
   const { alice, probe, gold, silver } = await createMarket();
   const cases: [unknown, RegExp][] = [
-    [{ fault: "refusal" }, /refused on request/],
+    [{ fault: "refusal" }, /^declined: .*refused on request/],
     [{ fault: "refusal", delay_ms: 5 }, /^rejected: refused on request/],
     [{ fault: "bug" }, /failing.ts:3/],
     [{ fault: "bug", delay_ms: 5 }, /^rejected: TypeError/],
@@ -165,6 +165,7 @@ test("an offer is refunded whichever way its agent fails", async () => {
     assert.match(receipt.reason!, reason);
   }
   assert.deepEqual(await probe.listEvents(), ["expired"]);
+  assert.equal(await probe.add(0n), 5n, "the turns that failed before a wait are undone");
   await assert.rejects(alice.call(probe, "handle_offer", probe, [1, 1, 1, 1, 1, 1, 1, true], null), {
     code: "Forbidden",
   });

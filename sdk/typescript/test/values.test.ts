@@ -126,6 +126,24 @@ test("equal strings are equal keys, whether or not the engine's image has them",
   assert.equal(await values.findKeys(texts), true);
 });
 
+test("the same keys collide differently in each vat", async () => {
+  const readFuel = async () =>
+    Number((await alice.call<{ usage: { fuel_used: bigint } }>(alice.home, "get_usage")).usage.fuel_used);
+  const vats = await Promise.all([1, 2, 3, 4].map(() => alice.deploy<Values>(module)));
+  for (const table of ["map", "object"] as const) {
+    for (const key of ["integer", "text"] as const) {
+      const costs = [];
+      for (const { root } of vats) {
+        const initialFuel = await readFuel();
+        await root.fillTable(table, key);
+        costs.push((await readFuel()) - initialFuel);
+      }
+      // The few lookups of the call itself differ by less.
+      assert.ok(Math.max(...costs) - Math.min(...costs) > 2000, `${table} with ${key} keys: ${costs.join()}`);
+    }
+  }
+});
+
 test("globals use the vat's log, time and randomness", async () => {
   const other = (await alice.deploy<Values>(module)).root;
   const [[text, random, timeMs, word], [, otherRandom, , otherWord]] = await Promise.all([

@@ -67,7 +67,18 @@ export function createCheckedProgram(directory: string, files: string[], overrid
     skipLibCheck: true,
     ...overrides,
   };
-  const program = ts.createProgram(files, options);
+  const host = ts.createCompilerHost(options);
+  const readSourceFile = host.getSourceFile.bind(host);
+  // Most of the text of the standard library is comments, which nothing here reads.
+  host.getSourceFile = (path, version, ...rest) => {
+    const isSkipped = typeof version === "object" && /[\\/]typescript[\\/]lib[\\/]/.test(path);
+    return readSourceFile(
+      path,
+      isSkipped ? { ...version, jsDocParsingMode: ts.JSDocParsingMode.ParseNone } : version,
+      ...rest,
+    );
+  };
+  const program = ts.createProgram(files, options, host);
   const isAuthorsFile = (file: ts.SourceFile) => !file.isDeclarationFile && !isSdkFile(file);
   const authorsFiles = program.getSourceFiles().filter(isAuthorsFile);
   throwDiagnostics([

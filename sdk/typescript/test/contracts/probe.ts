@@ -202,6 +202,7 @@ export default class Probe {
   }
 
   async handleOffer(offer: Offer, { fault, delay_ms }: { fault: Fault; delay_ms?: number }): Promise<void> {
+    this.count++;
     if (delay_ms) await sleep(delay_ms);
     causeFault(fault);
     if (delay_ms) sdk.proposeSettlement([{ offer_id: offer.id, payout: 1000n }]);

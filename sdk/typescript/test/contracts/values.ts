@@ -74,6 +74,15 @@ export default class Values {
     return texts.every((text, index) => rebuild(text).every((key) => map.get(key) === index && object[key] === index));
   }
 
+  fillTable(table: "map" | "object", key: "integer" | "text"): void {
+    const [map, object] = [new Map<unknown, boolean>(), {} as Record<string, boolean>];
+    for (let index = 1; index <= 3000; index++) {
+      const name = key === "text" ? `key ${index}` : Math.imul(index ** 2, 0x9e3779b1) >>> 1;
+      if (table === "map") map.set(name, map.has(name));
+      else object[name] = name in object;
+    }
+  }
+
   useGlobals(): [string, number, number, bigint] {
     console.warn("state", { total: 1n, names: new Set(["a"]) });
     const text = new TextDecoder().decode(new TextEncoder().encode("grüße"));
