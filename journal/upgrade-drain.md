@@ -32,5 +32,8 @@ and the reply to an earlier settlement on one channel. It also deadlocks `fill_o
 its own counteroffer. Holding nothing never drains a vat under steady load.
 
 So only calls from clients and other contracts are deferred. If the sender of a deferred call then sends a reply, the whole
-deferred inbox runs first. An agent under unbroken load may never be idle; its upgrade then fails and says so. Refusing its
-offers would drain it, but would refund other people's offers for the owner's convenience.
+deferred inbox runs first.
+
+An agent under unbroken load is never idle. Refusing its offers would drain it, but would refund other people's offers for the owner's
+convenience. Deferring `handle_offer` in its inbox would let the escrow's later calls overtake it. So the escrow postpones the offers before
+they open, as it does for the check of a destination. The agent's own offers pass. A pause ends after 3 s, because a task may depend on another vat's offer.

@@ -19,6 +19,7 @@ mod inspection;
 mod lifecycle;
 mod offer;
 mod operation;
+mod paused_agents;
 mod postponed;
 mod settlement;
 mod store;

@@ -1,5 +1,5 @@
-//! The messages that wait for the [check of an offer's destination](kenvat_ledger::destination_check): that offer's `add`, and the
-//! later messages about offers of its purse and account.
+//! The messages that wait for the [check of an offer's destination](kenvat_ledger::destination_check) or for the
+//! [upgrade of its agent](crate::paused_agents): that offer's `add`, and the later messages about offers of its purse and account.
 //!
 //! They keep their order, so to the rest of the escrow they have only arrived later. After [`MAX_WAIT_US`], an unavailable shard
 //! delays no cancel, no inspection and no expiry.
@@ -23,6 +23,7 @@ use kenvat_shard_state::Flow;
 use crate::lifecycle::ID_COLLISION_REASON;
 use crate::offer::{create_hold_id, get_weight};
 use crate::operation::{Operation, get_reply_target};
+use crate::paused_agents::PausedAgents;
 
 /// How long an offer awaits the report of the entry's request, before the escrow sends its own.
 const REQUEST_DELAY_US: u64 = 250_000;
@@ -54,6 +55,7 @@ struct PostponedMessage {
     /// The payload of an `add`.
     offer: Option<FundedOffer>,
     check: Check,
+    is_paused: bool,
     /// The steady time at which [`Operation::handle_timer`] is due.
     timer_us: u64,
 }
@@ -84,7 +86,7 @@ impl SlotRecord for PostponedMessage {
             },
         };
         let check = Check::from_offer(offer.as_ref());
-        Ok(Self { sequence, arrival_time_us, source, message, offer, check, timer_us: 0 })
+        Ok(Self { sequence, arrival_time_us, source, message, offer, check, is_paused: false, timer_us: 0 })
     }
 
     fn estimate_bytes(&self) -> usize {
@@ -108,6 +110,7 @@ pub struct PostponedMessages {
     /// The messages that may be able to run. A superfluous slot is harmless.
     ready_slots: VecDeque<Slot>,
     next_sequence: u64,
+    paused_agents: PausedAgents,
     /// Whether the destination was revoked, in a newer and an older generation. The offer of a report may never arrive.
     early_reports: [HashMap<CheckId, bool>; 2],
 }
@@ -123,6 +126,7 @@ impl PostponedMessages {
             timers: BTreeSet::new(),
             ready_slots: VecDeque::new(),
             next_sequence: 0,
+            paused_agents: PausedAgents::default(),
             early_reports: Default::default(),
         };
         let mut slots = Vec::from_iter(messages.records.iter().map(|(slot, record)| (record.sequence, slot)));
@@ -141,7 +145,8 @@ impl PostponedMessages {
 
     /// Returns a steady time.
     pub fn next_deadline_us(&self) -> Option<u64> {
-        if self.ready_slots.is_empty() { self.timers.first().map(|&(timer_us, _)| timer_us) } else { Some(0) }
+        let deadlines_us = [self.timers.first().map(|&(timer_us, _)| timer_us), self.paused_agents.next_deadline_us()];
+        if self.ready_slots.is_empty() { deadlines_us.into_iter().flatten().min() } else { Some(0) }
     }
 
     pub fn estimate_unwritten_bytes(&self) -> usize {
@@ -213,19 +218,28 @@ impl Operation<'_> {
         {
             check = Check::Done { is_revoked };
         }
+        let is_first = postponed.records.is_empty() || postponed.lanes.is_empty(source);
+        let paused_agent = postponed.paused_agents.find_paused_agent(&message, self.host);
         match check {
-            Check::Done { is_revoked } if postponed.records.is_empty() || postponed.lanes.is_empty(source) => {
+            Check::Done { is_revoked } if is_first && paused_agent.is_none() => {
                 return self.add_checked_offer(message, offer, is_revoked);
             }
             _ if postponed.contains_offer(offer.id) => {
                 self.refund_unopened_offer(&message, &offer, ID_COLLISION_REASON);
             }
-            _ if !self.has_space_to_postpone(&message)? => {
-                let reason =
-                    "declined: too many of the account's offers wait for the shards of their destinations; retry later";
+            _ if self.has_space_to_postpone(&message)? => {
+                let slot = self.postpone_message(source, message, Some(offer), check);
+                if let Some(agent) = paused_agent {
+                    self.escrow.postponed.get_record(slot).is_paused = true;
+                    self.escrow.postponed.paused_agents.insert_offer(agent, slot, self.host);
+                }
+            }
+            Check::Done { is_revoked } if is_first => return self.add_checked_offer(message, offer, is_revoked),
+            _ => {
+                let reason = "declined: too many of the account's offers wait for the shards of their destinations, or for \
+                    upgrades of their agents; retry later";
                 self.refund_unopened_offer(&message, &offer, reason);
             }
-            _ => self.postpone_message(source, message, Some(offer), check),
         }
         Ok(())
     }
@@ -268,13 +282,15 @@ impl Operation<'_> {
         Ok(postponed.account_weights.get(&message.account).unwrap_or(&0) + get_weight(&message.payload) <= limit)
     }
 
-    fn postpone_message(&mut self, source: Source, message: Message, offer: Option<FundedOffer>, check: Check) {
+    fn postpone_message(&mut self, source: Source, message: Message, offer: Option<FundedOffer>, check: Check) -> Slot {
         let (postponed, arrival_time_us) = (&mut self.escrow.postponed, self.host.get_steady_time_us());
         let (sequence, timer_us) = (postponed.next_sequence, arrival_time_us + REQUEST_DELAY_US);
-        let record = PostponedMessage { sequence, arrival_time_us, source, message, offer, check, timer_us };
+        let record =
+            PostponedMessage { sequence, arrival_time_us, source, message, offer, check, is_paused: false, timer_us };
         let slot = postponed.records.insert(record);
         postponed.index_message(slot);
         postponed.next_sequence += 1;
+        slot
     }
 
     #[inline]
@@ -319,7 +335,8 @@ impl Operation<'_> {
             && let Some(slot) = self.escrow.postponed.ready_slots.pop_front()
         {
             let postponed = &self.escrow.postponed;
-            if let Some(&PostponedMessage { source, check: Check::Done { .. }, .. }) = postponed.records.get(slot)
+            if let Some(&PostponedMessage { source, check: Check::Done { .. }, is_paused: false, .. }) =
+                postponed.records.get(slot)
                 && postponed.lanes.get_first(source) == Some(slot)
             {
                 self.resume_message(slot)?;
@@ -330,6 +347,11 @@ impl Operation<'_> {
 
     /// Handles the due timers of postponed messages, until the operation has used `max_fuel`.
     pub fn run_postponement_timers(&mut self, max_fuel: u64) -> Result<(), StateError> {
+        let postponed = &mut self.escrow.postponed;
+        for slot in postponed.paused_agents.end_pauses(self.host) {
+            postponed.records.get_unstored_fields(slot).into_iter().for_each(|record| record.is_paused = false);
+            postponed.ready_slots.push_back(slot);
+        }
         while self.fuel_used < max_fuel
             && let Some(&(timer_us, slot)) = self.escrow.postponed.timers.first()
             && timer_us <= self.host.get_steady_time_us()

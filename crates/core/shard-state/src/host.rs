@@ -85,6 +85,11 @@ pub trait Host {
     /// Returns the status of a contract or a session of this shard.
     fn get_vat_status(&mut self, vat: VatId) -> Result<VatStatus, StateError>;
 
+    /// Returns whether an upgrade of a contract of this shard waits for its tasks.
+    fn is_vat_draining(&self, _vat: VatId) -> bool {
+        false
+    }
+
     /// Lists a payout that a ledger cannot apply for the operator, and raises an alarm.
     fn record_orphaned_payout(&mut self, _payout: OrphanedPayout) {}
 

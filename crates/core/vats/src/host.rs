@@ -185,6 +185,11 @@ impl Host for ShardHost<'_, '_> {
         Ok(self.shared.accounts.modify_allocation(account))
     }
 
+    #[inline]
+    fn is_vat_draining(&self, vat: VatId) -> bool {
+        self.shared.scheduling.drain_deadlines.iter().any(|&(_, draining_vat)| draining_vat == vat)
+    }
+
     fn get_vat_status(&mut self, vat: VatId) -> Result<VatStatus, StateError> {
         let state = &mut *self.context.state;
         if vat.role() == Some(Role::Session) {

@@ -4,6 +4,7 @@ mod fills;
 mod groups;
 mod order_book;
 mod sales;
+mod upgrades;
 
 use kenvat_harness::{Faults, HarnessOptions};
 use kenvat_interface::{
