@@ -73,3 +73,12 @@ The simulator cuts the power of one of three zones. A probe is a burst of messag
 | 1,000 | 2.23 s | 2.74 s | 2.27 s | 4 | 52 |
 
 The fourth shard arises where the ring lacks a worker of a smaller zone.
+
+The control leader's longest tick in 200 s, with four shards per worker (`measure_ticks_of_large_clusters`). It is one run of a release build on an overloaded host, so each is an upper bound.
+
+| Nodes | Steady, ms | Outage of a zone | Zone declared lost | Zone replaced | Zone doubled | Map, kB |
+|---|---|---|---|---|---|---|
+| 200 | 9.6, probably a wait for a core | 1.2 | 1.3 | 2.0 | 2.5 | 17 |
+| 1,000 | 8.4 | 7.1 | 9.3 | 36 | 20 | 90 |
+
+Repair and balancing at first tested every worker for every shard, which took up to 193 ms in a development build. They now skip the zones that have no room for the shard.
