@@ -62,3 +62,14 @@ These are of a plain release build, with twenty load machines.
 
 In the last run, the machine that led the first partition at the start lost its power for 12 s. The longest stall was 1.5 s, and the p99 was normal again 3 s later. The benchmark does not say how many
 of the rejections belong to that fault. The set-up took 2 minutes.
+
+## Sizing
+
+These clusters ran the standard workload, the first two with version 0.1.0, and all with versions before 0.4.0.
+
+| Settled swaps/s | Vats | Purses | Machines | Node CPU in use | Largest node's memory |
+|---|---|---|---|---|---|
+| 9,900 | 8,000 | 400,000 | 3 nodes with one worker each | 2.2 cores | 0.5 GiB |
+| 24,000 | 40,000 | 2 million | 20 with 2 cores | 12 cores | 0.4 GiB |
+| 122,000 | 400,000 | 20 million | 200 with 2 cores | 84 cores | 0.8 GiB |
+| 408,000 | 400,000 | 20 million | 200 with 2 cores | 116 cores | 0.5 GiB |

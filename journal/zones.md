@@ -82,3 +82,8 @@ The control leader's longest tick in 200 s, with four shards per worker (`measur
 | 1,000 | 8.4 | 7.1 | 9.3 | 36 | 20 | 90 |
 
 Repair and balancing at first tested every worker for every shard, which took up to 193 ms in a development build. They now skip the zones that have no room for the shard.
+
+## The loss of a zone under load
+
+`scripts/bench-zone-loss target/release/kenvat` measures it on nine nodes at 40,000 swaps/s. That has not been run on a quiet host. A development build on an overloaded one, at 1,370 swaps/s, stalled for 617 ms
+after a kill and 556 ms after a partition, and rejected nothing.
