@@ -98,6 +98,9 @@ pub enum Command {
     /// Run a cluster with virtual time for the test that started this process
     #[command(hide = true)]
     TestKernel(test_kernel::Arguments),
+    /// Run the hostile clients of the benchmark that started this process
+    #[command(name = kenvat_bench::HOSTILE_CLIENTS_SUBCOMMAND, hide = true)]
+    RunHostileClients,
 }
 
 impl Command {
@@ -133,6 +136,7 @@ impl Command {
             Self::Restore(arguments) => block_on(backup::restore(arguments, output)),
             Self::Node(arguments) => node::run(arguments, output),
             Self::CompileModule => Ok(kenvat_sandbox::serve_compilation()?),
+            Self::RunHostileClients => block_on(kenvat_bench::run_hostile_clients()),
         }
     }
 }

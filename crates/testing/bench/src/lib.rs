@@ -21,4 +21,4 @@ mod workloads;
 
 pub use measure::report::Report;
 pub use options::{RunOptions, Target};
-pub use workloads::{Benchmark, run_demo};
+pub use workloads::{Benchmark, HOSTILE_CLIENTS_SUBCOMMAND, run_demo, run_hostile_clients};

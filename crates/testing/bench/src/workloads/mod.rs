@@ -3,7 +3,6 @@
 mod backlog;
 mod division;
 mod hostile;
-mod hostile_modules;
 mod hot_mint;
 mod mass_offers;
 mod messages;
@@ -22,6 +21,8 @@ use crate::faults::{Action, Fault, FaultPlan, FaultTarget};
 use crate::market::Population;
 use crate::run::run_workload;
 use crate::{Report, RunOptions, Target};
+
+pub use self::hostile::{HOSTILE_CLIENTS_SUBCOMMAND, run_hostile_clients};
 
 #[derive(Clone, Debug, clap::Subcommand)]
 pub enum Benchmark {

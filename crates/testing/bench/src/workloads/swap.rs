@@ -14,7 +14,7 @@ use rand_distr::Distribution;
 use rand_distr::weighted::WeightedAliasIndex;
 
 use super::division::{Division, are_currencies};
-use super::hostile::{self, HostileOptions};
+use super::hostile::{HostileOptions, HostileProcess};
 use super::hot_mint::find_hot_node;
 use super::mass_offers::{MassOffer, MassOfferOptions, MassOffers};
 use super::standard_population::{HotIssuer, StandardPopulation, ZIPF_EXPONENT, compute_zipf_weights};
@@ -153,7 +153,7 @@ impl Workload for SwapWorkload {
             share.start_http_transport(generator, &self.options.http_url).await?;
         }
         let SwapOptions { hostile, mass, load, .. } = &self.options;
-        let hostile_accounts = hostile::deploy_accounts(generator, &market, hostile).await?;
+        let hostile_process = HostileProcess::start(generator, &market, hostile, load).await?;
         let mut mass_offers = None;
         if let Some(total_count) = mass.mass_offers {
             let count_offers = |shares: &[f64]| (total_count as f64 * shares.iter().sum::<f64>()).round() as usize;
@@ -163,9 +163,10 @@ impl Workload for SwapWorkload {
         }
         let other_load = async {
             let end_offers = OptionFuture::from(mass_offers.map(|offers| offers.end_offers(generator, load)));
-            let hostile_load = hostile::run_accounts(generator, &hostile_accounts, load);
-            let (hostile, mass) = tokio::try_join!(hostile_load, end_offers.map(Option::transpose))?;
-            Ok(hostile.merge(mass.unwrap_or_default()))
+            let hostile_load = OptionFuture::from(hostile_process.map(|process| process.run_accounts(generator)));
+            let (hostile, mass) =
+                tokio::try_join!(hostile_load.map(Option::transpose), end_offers.map(Option::transpose))?;
+            Ok(hostile.unwrap_or_default().merge(mass.unwrap_or_default()))
         };
         run_market_load_beside(generator, &market, share, source, other_load).await
     }
