@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncBufReadExt, BufReader};
 
 use super::modules::{run_slow_module, upload_large_module};
-use super::{CANCEL_FLOOD, LARGE_UPLOADS, LEDGER_NAME, SLOW_COMPILATION};
+use super::{CANCEL_FLOOD, LARGE_UPLOADS, LEDGER_NAME, SLOW_COMPILATION, TYPESCRIPT};
 use crate::contracts::Hostile;
 use crate::deployment::{poll_until, retry_overloaded};
 use crate::generator::spawn_controlled_vats;
@@ -115,7 +115,8 @@ impl HostileAccount {
             flooded_purse = Some(retry_overloaded(|| client.open_session(&token)).await?.root());
         }
         let shards = (1..=shard_count).map(|shard| Some(ShardId(shard)));
-        let vats = spawn_controlled_vats(&home, kenvat_modules::HOSTILE, shards).await?;
+        let module = if behavior == TYPESCRIPT { kenvat_modules::TYPESCRIPT_HOSTILE } else { kenvat_modules::HOSTILE };
+        let vats = spawn_controlled_vats(&home, module, shards).await?;
         Ok(Self { behavior, home, vats, purse, flooded_purse })
     }
 

@@ -30,6 +30,8 @@ const LARGE_UPLOADS: &str = "large_uploads";
 /// Both the vats and the client perform it.
 const CANCEL_FLOOD: &str = "cancel_flood";
 const SHARED_DEADLINE: &str = "shared_deadline";
+/// Its vats run another module.
+const TYPESCRIPT: &str = "typescript";
 /// The name under which each hostile account has the hot mint's ledger.
 const LEDGER_NAME: &str = "ledger";
 
@@ -45,7 +47,11 @@ pub struct HostileOptions {
 }
 
 fn list_behaviors() -> Vec<&'static str> {
-    [&kenvat_modules::HOSTILE_BEHAVIORS[..], &[CANCEL_FLOOD, SHARED_DEADLINE, SLOW_COMPILATION, LARGE_UPLOADS]].concat()
+    [
+        &kenvat_modules::HOSTILE_BEHAVIORS[..],
+        &[CANCEL_FLOOD, SHARED_DEADLINE, SLOW_COMPILATION, LARGE_UPLOADS, TYPESCRIPT],
+    ]
+    .concat()
 }
 
 /// The child process with one generator's share of the hostile accounts.
