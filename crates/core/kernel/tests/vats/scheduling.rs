@@ -286,3 +286,16 @@ fn rate_buys_fewer_bytes_and_ledger_calls_beside_a_busy_account() {
         );
     }
 }
+
+#[test]
+fn rate_buys_more_turns_for_an_escrow_than_for_a_contract() {
+    let [contract_count, escrow_count] = [Role::Contract, Role::Escrow].map(|role| {
+        let mut harness = Harness::new();
+        let [_, vat] = [ALICE, BOB].map(|account| harness.spawn_for_account(account));
+        let call =
+            kenvat_protocol::message::Message { sender: VatId::new(SHARD, role, 9), ..create_report_message(vat, 0) };
+        (0..20_000).for_each(|_| harness.deliver(call.clone()));
+        harness.run_until_idle().len()
+    });
+    assert!(escrow_count > 3 * contract_count, "{escrow_count} turns for an escrow, {contract_count} for a contract");
+}

@@ -354,7 +354,7 @@ impl Dispatcher<'_, '_> {
             + (effects.get_output_bytes() + outcome.turn.written_bytes) * OUTPUT_BYTE_FUEL;
         let is_admitted = outcome.turn.result.is_err() || long_turn.admission.verify_messages(&effects, self.sink);
         self.context.runtime.effects = effects;
-        self.charge_contract_turn(&outcome, outcome.scheduling_fuel);
+        self.charge_contract_turn(&outcome, outcome.scheduling_fuel, false);
         // The reclamation of a deleted vat may have begun, so nothing must write its instance again.
         if is_cut_short && !self.is_stopped() {
             if let Err(TurnFailure::HeapLimitExceeded { requested_bytes, .. }) = outcome.turn.result {

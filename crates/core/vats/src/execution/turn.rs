@@ -26,6 +26,9 @@ use crate::scheduling::fuel_limiter::{
 
 /// What the kernel's own work for one input takes from the slice and from the account's share.
 pub const TURN_OVERHEAD_FUEL: u64 = 10_000;
+/// An agent's turns for its escrow count one part in this many towards its rate, unless they have a penalty. Each follows from an
+/// offer, for which the offering account has paid, and an agent has no say in how many it gets.
+const AGENT_RATE_FACTOR: u64 = 4;
 /// Smaller vats fit into the cache, so their turns are not worth the two system calls of timing them.
 const MIN_TIMED_RESIDENT_BYTES: usize = 512 << 10;
 
@@ -138,7 +141,7 @@ impl Dispatcher<'_, '_> {
             self.pace_account(account, TurnCost { fuel, penalty: get_long_turn_penalty(fuel), ..TurnCost::default() });
             return Ok(None);
         }
-        self.charge_contract_turn(&outcome, get_long_turn_penalty(fuel));
+        self.charge_contract_turn(&outcome, get_long_turn_penalty(fuel), input.sender.role() == Some(Role::Escrow));
         Ok(Some(outcome.turn))
     }
 
@@ -190,7 +193,7 @@ impl Dispatcher<'_, '_> {
     }
 
     /// Paces the owner for a turn whose effects have not been applied yet. `penalty` is that for the turn's length.
-    pub fn charge_contract_turn(&mut self, outcome: &TimedOutcome, penalty: u64) {
+    pub fn charge_contract_turn(&mut self, outcome: &TimedOutcome, penalty: u64, is_for_escrow: bool) {
         let effects = &self.context.runtime.effects;
         // System contracts are never paced, so the sender pays in advance for their turns.
         let system_turn_count =
@@ -201,6 +204,7 @@ impl Dispatcher<'_, '_> {
         // A failure ends the quantum, since the fuel_limiter is consulted only between quanta.
         self.fuel_used += failure_penalty;
         let penalty = penalty + get_effect_penalty(effects.get_count()) + failure_penalty;
+        let fuel = if is_for_escrow && penalty == 0 { fuel / AGENT_RATE_FACTOR } else { fuel };
         let (sent_bytes, written_bytes) = (effects.get_output_bytes(), outcome.turn.written_bytes);
         let ledger_calls = effects.messages.iter().filter(|message| message.receiver().role() == Some(Role::Ledger));
         let ledger_penalty = get_effect_penalty(ledger_calls.count() as u64);
