@@ -285,7 +285,7 @@ impl<'a, S: ArchiveSource> ShardUploader<'a, S> {
 
     async fn write_base(&self, codec: &ObjectCodec) -> Result<()> {
         let (&UploadContext { source, limits, ref store, ref assignment }, shard) = (self.context, self.shard);
-        let _permit = limits.bases.acquire().await?;
+        let permit = limits.bases.acquire().await?;
         let (snapshot, stamp) = source.call_logs(move |logs| logs.open_base(shard)).await?;
         self.snapshot.set(Some(snapshot));
         let earlier_log_bytes = self.chain.borrow().log_bytes;
@@ -308,6 +308,7 @@ impl<'a, S: ArchiveSource> ShardUploader<'a, S> {
         }
         ensure!(base.part_count > 0, "the snapshot of shard {shard} is empty");
         self.close_snapshot().await;
+        drop(permit);
         // A listed base is thus always usable, and the next leader finds the log's end after it.
         while self.chain.borrow().end.is_none_or(|end| end.cut <= stamp.cut) {
             source.sleep(READ_INTERVAL / 4).await;
