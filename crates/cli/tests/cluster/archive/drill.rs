@@ -118,7 +118,7 @@ async fn cluster_that_loses_every_directory_is_restored_from_an_s3_server() -> R
     // Swaps continue while the store fails, and the archive then catches up without a gap.
     server.kill();
     let errors = [("503 Slow Down", "SlowDown"), ("500 Internal Server Error", "InternalError")];
-    let has_alarm = async || Ok(String::from_utf8(build("status").output()?.stdout)?.contains("The archive of node"));
+    let has_alarm = async || Ok(String::from_utf8(build("status").output()?.stdout)?.contains("The archive is behind"));
     server.answer_with_errors(&errors, has_alarm).await?;
     market.wait_for_more_swaps().await?;
     build("archive status").assert_fails_with("have errors");

@@ -86,7 +86,7 @@ impl Worker {
         let Some(settings) = self.find_archive_settings().filter(|settings| settings.id == self.archiving.id) else {
             return;
         };
-        let mut max_lag = Duration::ZERO;
+        let (mut max_lag, mut alarm) = (Duration::ZERO, None);
         for shard_status in &mut status.shards {
             let Some(ArchivedShard { start, last_report, error_start }) =
                 self.archiving.shards.get(&shard_status.shard)
@@ -112,14 +112,19 @@ impl Worker {
                     None if is_writing_base => "it has a gap, and waits for a new base",
                     None => "the store or the node is too slow",
                 };
-                status.alarms.push(Alarm::new(
+                let (shard, node, lag) = (shard_status.shard, self.id.node(), format_duration(lag));
+                alarm.get_or_insert(Alarm::new(
                     ProblemKind::ArchiveBehind,
-                    format!("The archive of node {} is behind or has an error", self.id.node()),
-                    format!("shard {} lacks its last {}: {cause}", shard_status.shard, format_duration(lag)),
-                    format!("check that the node can write to {}; `kenvat archive status` has more", settings.location),
+                    "The archive is behind or has an error",
+                    format!("shard {shard} on node {node} lacks its last {lag}: {cause}"),
+                    format!(
+                        "check that the nodes can write to {}; `kenvat archive status` lists all shards",
+                        settings.location
+                    ),
                 ));
             }
         }
+        status.alarms.extend(alarm);
         status.metrics.add(Metric::ArchiveLagMicroseconds, max_lag.as_micros() as u64);
         status.metrics.add(Metric::ArchiveUploadedBytesTotal, self.archiving.uploaded_bytes);
         status.metrics.add(Metric::ArchiveGapsTotal, self.archiving.gap_count);

@@ -47,6 +47,8 @@ const MIN_LOG_BYTES: u64 = 64 << 20;
 const SEGMENT_OVERHEAD_BYTES: u64 = 64 << 10;
 /// How often the listing is checked for deleted objects, which a new base then makes unnecessary.
 const LISTING_INTERVAL_S: u64 = 600;
+/// After the start of a leadership or of an error. The delay then doubles, up to [`LISTING_INTERVAL_S`].
+const FIRST_RETENTION_DELAY_S: u64 = 4;
 
 /// The consecutive segments that this uploader continues.
 #[derive(Default)]
@@ -346,9 +348,14 @@ impl<'a, S: ArchiveSource> ShardUploader<'a, S> {
             return std::future::pending().await;
         }
         let get_retention_s = || self.context.assignment.borrow().settings.retention_s;
+        let (mut delay_s, mut has_failed) = (FIRST_RETENTION_DELAY_S, false);
         loop {
-            self.context.source.sleep(Duration::from_secs((get_retention_s() / 4).clamp(1, LISTING_INTERVAL_S))).await;
-            self.report_result(Activity::Retention, &enforce_retention(archive, get_retention_s()).await).await;
+            delay_s = delay_s.min((get_retention_s() / 4).clamp(1, LISTING_INTERVAL_S));
+            self.context.source.sleep(Duration::from_secs(delay_s)).await;
+            let result = enforce_retention(archive, get_retention_s()).await;
+            self.report_result(Activity::Retention, &result).await;
+            let is_new_failure = !std::mem::replace(&mut has_failed, result.is_err()) && has_failed;
+            delay_s = if is_new_failure { FIRST_RETENTION_DELAY_S } else { 2 * delay_s };
         }
     }
 
