@@ -165,8 +165,13 @@ impl<T: Transport> Attempt<'_, T> {
     ) -> Result<Vec<(ShardId, (ShardManifest, ShardCounters))>, Failure> {
         let mut shards = Vec::new();
         for &&Snapshot { leader: Replica { shard, .. }, position, .. } in snapshots {
-            let mut writer = PartWriter::new(self.store, self.id.to_be_bytes(), shard);
-            while let Some(fragment) = fragments.recv().await.expect("a failed reader cancels its writer") {
+            let mut writer = PartWriter::new(self.store, self.id.to_be_bytes(), shard).with_concurrent_uploads();
+            while let Some(fragment) = writer
+                .upload_during(fragments.recv())
+                .await
+                .map_err(Failure::Permanent)?
+                .expect("a failed reader cancels its writer")
+            {
                 writer.write_fragment(&fragment).await.map_err(Failure::Permanent)?;
                 self.progress.add_bytes(fragment.len());
             }

@@ -32,5 +32,5 @@ pub use salvage::{NodeCopy, NodeDirectory, Salvage, SalvageOptions, SalvageRepor
 pub use store::BackupStore;
 pub use transport::Transport;
 
-/// The number of shards that are copied at once. Each holds about two parts in memory.
+/// The number of shards that are copied at once. Each holds up to five parts in memory.
 const MAX_CONCURRENT_SHARD_COUNT: usize = 16;

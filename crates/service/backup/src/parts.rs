@@ -1,9 +1,12 @@
 //! Writes a shard's state as parts, and reads it back in chunks.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
+use futures_util::future::{BoxFuture, Either, select};
+use futures_util::stream::FuturesOrdered;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use kenvat_protocol::ShardId;
 use kenvat_protocol::backup::is_portable_key;
@@ -16,6 +19,7 @@ use crate::{BackupStore, MAX_CONCURRENT_SHARD_COUNT, Progress};
 
 /// Small enough for one request to any store, so that no multipart upload can be left behind.
 const PART_BYTES: usize = 8 << 20;
+const MAX_UPLOAD_COUNT: usize = 4;
 /// A restore commits each chunk by itself, so small writes share one.
 const MIN_CHUNK_BYTES: usize = 256 << 10;
 
@@ -24,6 +28,9 @@ pub(crate) struct PartWriter<'a> {
     id: [u8; 8],
     shard: ShardId,
     parts: Vec<Part>,
+    /// The parts after those.
+    uploads: FuturesOrdered<BoxFuture<'a, Result<Part>>>,
+    max_upload_count: usize,
     /// The chunks of the next part.
     contents: Vec<u8>,
     /// The operations of the next chunk. The last may be incomplete.
@@ -33,8 +40,31 @@ pub(crate) struct PartWriter<'a> {
 
 impl<'a> PartWriter<'a> {
     pub fn new(store: &'a BackupStore, id: [u8; 8], shard: ShardId) -> Self {
-        let (parts, contents, unparsed, tables) = Default::default();
-        Self { store, id, shard, parts, contents, unparsed, tables }
+        let (parts, uploads, contents, unparsed, tables) = Default::default();
+        Self { store, id, shard, parts, uploads, max_upload_count: 1, contents, unparsed, tables }
+    }
+
+    /// Hides a distant store's round trips. The caller must do all its waiting in [`Self::upload_during`].
+    pub fn with_concurrent_uploads(self) -> Self {
+        Self { max_upload_count: MAX_UPLOAD_COUNT, ..self }
+    }
+
+    pub async fn upload_during<T>(&mut self, future: impl Future<Output = T>) -> Result<T> {
+        let mut future = pin!(future);
+        loop {
+            match select(self.uploads.next(), future.as_mut()).await {
+                Either::Left((Some(part), _)) => self.parts.push(part?),
+                Either::Left((None, _)) => return Ok(future.await),
+                Either::Right((output, _)) => return Ok(output),
+            }
+        }
+    }
+
+    async fn wait_for_uploads(&mut self, remaining_count: usize) -> Result<()> {
+        while self.uploads.len() > remaining_count {
+            self.parts.extend(self.uploads.next().await.transpose()?);
+        }
+        Ok(())
     }
 
     /// `fragment` continues the encoded operations that give the shard's state, and may end inside one.
@@ -50,6 +80,7 @@ impl<'a> PartWriter<'a> {
 
     pub async fn finish_parts(mut self) -> Result<(Vec<Part>, ShardCounters)> {
         self.end_chunk(1).await?;
+        self.wait_for_uploads(0).await?;
         ensure!(self.unparsed.is_empty(), "the state of shard {} ends inside an operation", self.shard);
         Ok((self.parts, self.tables.into_counters(self.shard)?))
     }
@@ -62,7 +93,9 @@ impl<'a> PartWriter<'a> {
         }
         if self.contents.len() >= min_part_bytes {
             let contents = std::mem::take(&mut self.contents);
-            self.parts.push(self.store.write_part(self.id, self.shard, self.parts.len(), contents).await?);
+            let index = self.parts.len() + self.uploads.len();
+            self.uploads.push_back(Box::pin(self.store.write_part(self.id, self.shard, index, contents)));
+            self.wait_for_uploads(self.max_upload_count - 1).await?;
         }
         Ok(())
     }

@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::future::{join_all, pending, select};
+use futures::future::{join_all, select};
 use kenvat_backup::archive::{Archive, ArchiveOptions, ArchiveSource, UploadLimits, run_uploader, start_archive};
 use kenvat_backup::{BackupStore, Progress};
 use kenvat_protocol::Timestamp;
@@ -21,7 +21,7 @@ use crate::violation::{Check, Result, Violation};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
-/// One worker of one process. Its calls never return after the end of that process.
+/// One worker of one process. Its calls wait while that process is paused, dormant or gone.
 struct WorkerSource<'a> {
     archive: &'a SimulatedArchive<'a>,
     node_index: usize,
@@ -32,13 +32,12 @@ struct WorkerSource<'a> {
 impl ArchiveSource for WorkerSource<'_> {
     async fn call_logs<T: Send + 'static>(&self, call: impl FnOnce(&mut dyn ShardLogs) -> T + Send + 'static) -> T {
         let simulation = self.archive.simulation;
-        simulation.wait_until(|cluster| cluster.nodes[self.node_index].paused_until <= cluster.now).await;
-        let result =
-            simulation.cluster.borrow_mut().call_worker(self.node_index, self.worker_index, self.start_time, call);
-        match result {
-            Some(result) => result,
-            None => pending().await,
-        }
+        let is_running = |cluster: &Cluster| {
+            let node = &cluster.nodes[self.node_index];
+            node.find_start_time() == Some(self.start_time) && node.paused_until <= cluster.now
+        };
+        simulation.wait_until(is_running).await;
+        simulation.cluster.borrow_mut().call_worker(self.node_index, self.worker_index, call)
     }
 
     async fn sleep(&self, duration: Duration) {

@@ -74,11 +74,12 @@ impl Configuration {
         if is_small {
             reduce_limits(&mut worker_options, random);
         }
-        // The small logs are truncated within a second of load, which leaves an archive nothing but gaps.
-        if options.has_archive && random.random_ratio(7, 8) {
+        // The smallest logs are truncated between two reads of an idle cluster, so that no archive could keep up. The
+        // first choice here has gaps only under load.
+        if options.has_archive {
+            let (max_log_bytes, retention_s) = random.choose_value(&[(1 << 20, 2), (16 << 20, 3), (16 << 20, 10)]);
             let storage = &mut worker_options.storage;
-            (storage.max_log_bytes, storage.log_retention) =
-                (16 << 20, Duration::from_secs(random.choose_value(&[3, 10])));
+            (storage.max_log_bytes, storage.log_retention) = (max_log_bytes, Duration::from_secs(retention_s));
         }
         Self {
             settings: ClusterSettings {

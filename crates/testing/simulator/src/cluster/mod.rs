@@ -133,18 +133,16 @@ impl Cluster {
         self.nodes[node_index].threads.get_mut(usize::from(worker.index()))
     }
 
-    /// Runs `call` between two iterations of a worker, unless its process is no longer that of `start_time`.
+    /// Runs `call` between two iterations of a running worker.
     pub fn call_worker<T>(
         &mut self,
         node_index: usize,
         worker_index: usize,
-        start_time: Timestamp,
         call: impl FnOnce(&mut dyn ShardLogs) -> T,
-    ) -> Option<T> {
-        let node = Some(&mut self.nodes[node_index]).filter(|node| node.find_start_time() == Some(start_time))?;
-        let (result, id) = (call(&mut node.threads[worker_index].worker), node.list_workers().nth(worker_index)?);
+    ) -> T {
+        let id = self.nodes[node_index].list_workers().nth(worker_index).expect("a running node has joined");
         self.schedule_worker(id, self.now);
-        Some(result)
+        call(&mut self.nodes[node_index].threads[worker_index].worker)
     }
 
     pub fn iter_workers(&self) -> impl Iterator<Item = (&Node, &Worker)> {
