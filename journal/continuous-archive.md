@@ -36,6 +36,8 @@ A base was first listed as soon as its parts were stored. A small one is complet
 
 The search for a time first stopped at the next base with a later time. A unit test with clocks that had been a day ahead then got a cut from before the requested time.
 
+The retention first counted only cut numbers, so a jump of the clocks by a year deleted everything before the newest bases. It now also counts the hourly directories, which takes one listing.
+
 ## Libraries
 
 | Need | Tried | Outcome |
@@ -46,3 +48,23 @@ The search for a time first stopped at the next base with a later time. A unit t
 | | `flate2` with `zlib-rs`, level 2 | Chosen |
 
 Compaction uses the code of storage's flush. Within a second, the channel log, holds, offers and session events are mostly created and deleted again, so only their deletions remain.
+
+A swap's 1,290 bytes of log become 123 in the archive. In a profile of a development build at 11,000 swaps per second, the archive's threads had 5.3% of the nodes' samples, and nearly half
+of that was DEFLATE. Level 1 would trade bytes for that time, and is not measured. [Performance](../docs/performance.md#archive-and-backup) has the runs of release builds.
+
+## Distant backups
+
+A backup read one fragment of 256 KiB per round trip, and paused for each upload. With the nodes 70 ms away, 141 MiB took nine times as long as without a delay.
+
+| Change | 462 MiB without a rate limit: no delay, distant store, distant nodes, in s |
+|---|---|
+| Up to 16 fragments in flight, and reads that continue during an upload | 3.9, 6.7, 8.1 |
+| Also four uploads at once | Not run at that size. With about 150 MiB, on a loaded host, the distant store went from 3.3 s to 2.7 s, against 1.9 s. |
+
+About 2 s of the distant nodes' time does not depend on the size: the handshakes, the seven round trips of the protocol, and TCP's slow start. A fixed window would collapse on a slow link,
+because the client repeats a request after 400 ms, so the window halves at a slow response.
+
+## Open
+
+- A new leader reads nothing until it has listed the store. A failover during a store's outage therefore leaves a gap once the log is truncated, although the queues have room.
+- A restore reads every object twice, so that a damaged one is found before the new cluster is written.

@@ -5,7 +5,7 @@ use kenvat_protocol::archive::CutStamp;
 use serde::Serialize;
 
 /// The segments of this many cuts share a directory, so that no listing needs all of them.
-const DIRECTORY_CUT_COUNT: u64 = 3600;
+pub(super) const DIRECTORY_CUT_COUNT: u64 = 3600;
 
 /// A shard's batches from one stamp up to the next. After them, the shard has its state of the cuts `start.cut..end.cut`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

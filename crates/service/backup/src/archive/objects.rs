@@ -145,15 +145,20 @@ impl<'a> Archive<'a> {
         Ok(bases)
     }
 
+    /// Returns the numbers of the directories that have segments, in order.
+    pub(super) async fn list_log_directories(&self, shard: ShardId) -> Result<Vec<u64>> {
+        let directories = self.store.list_directory(&format!("{}/log", get_shard_directory(shard))).await?.directories;
+        let mut numbers = Vec::from_iter(directories.iter().filter_map(|name| name.parse().ok()));
+        numbers.sort();
+        Ok(numbers)
+    }
+
     /// Returns the segments that start in `cuts`, oldest first.
     pub(super) async fn list_segments(&self, shard: ShardId, cuts: RangeInclusive<u64>) -> Result<Vec<Segment>> {
         let log_directory = format!("{}/log", get_shard_directory(shard));
         let numbers = get_directory_number(*cuts.start())..=get_directory_number(*cuts.end());
-        let directories = self.store.list_directory(&log_directory).await?.directories;
-        let mut listed_numbers = Vec::from_iter(directories.iter().filter_map(|name| name.parse::<u64>().ok()));
-        listed_numbers.sort();
         let mut segments = Vec::new();
-        for number in listed_numbers.into_iter().filter(|number| numbers.contains(number)) {
+        for number in self.list_log_directories(shard).await?.into_iter().filter(|number| numbers.contains(number)) {
             let objects = self.store.list_directory(&format!("{log_directory}/{number}")).await?.objects;
             let listed = objects.iter().filter_map(|(name, size_bytes)| Segment::parse(name, *size_bytes));
             segments.extend(listed.filter(|segment| cuts.contains(&segment.start.cut)));

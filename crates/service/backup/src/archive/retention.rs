@@ -6,7 +6,7 @@ use kenvat_protocol::ShardId;
 
 use super::Archive;
 use super::catalog::{Catalog, Target};
-use super::layout::{Base, get_shard_directory};
+use super::layout::{Base, DIRECTORY_CUT_COUNT, get_shard_directory};
 
 /// Every shard adds an object per interval, so a large cluster needs about a thousand deletions per second.
 const MAX_CONCURRENT_SHARD_COUNT: usize = 8;
@@ -17,9 +17,15 @@ const MAX_CONCURRENT_DELETION_COUNT: usize = 8;
 pub(super) async fn enforce_retention(archive: &Archive<'_>, retention_s: u64) -> Result<()> {
     let (catalog, Some(newest_cut)) = Catalog::search_cut(archive, Target::Newest).await? else { return Ok(()) };
     catalog.check_cut(archive, Target::Newest, Some(newest_cut))?;
+    let mut oldest_cut = newest_cut.number.saturating_sub(retention_s);
+    // An hour without a directory was skipped by a wrong clock or an outage, and does not count.
+    if let Some(index) = (retention_s / DIRECTORY_CUT_COUNT).checked_sub(1) {
+        let directory = archive.list_log_directories(ShardId::ROOT).await?.into_iter().nth_back(index as usize);
+        oldest_cut = oldest_cut.min(directory.unwrap_or(0).saturating_mul(DIRECTORY_CUT_COUNT));
+    }
     let deletions = catalog.shards.iter().filter_map(|(&shard, shard_catalog)| {
         let needed_cut = shard_catalog.find_plan(newest_cut.number)?.base.stamp.cut;
-        Some(delete_before_cut(archive, shard, needed_cut.min(newest_cut.number.saturating_sub(retention_s))))
+        Some(delete_before_cut(archive, shard, needed_cut.min(oldest_cut)))
     });
     stream::iter(deletions).buffer_unordered(MAX_CONCURRENT_SHARD_COUNT).try_collect().await
 }

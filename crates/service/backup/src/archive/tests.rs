@@ -164,6 +164,16 @@ async fn retention_keeps_its_period_before_the_newest_restorable_time() {
 }
 
 #[tokio::test]
+async fn jump_of_the_clocks_does_not_expire_the_history() {
+    let (store, hour_s, year_s) = (BackupStore::new_in_memory(), 3600, 365 * 86_400);
+    let archive = &Archive::create(&store, 1).await.unwrap();
+    let offsets = Vec::from_iter((0..10).map(|hour| hour * hour_s).chain([year_s, year_s + 1]));
+    write_chain(archive, 1, &create_stamps(offsets.clone(), 1), &offsets).await;
+    enforce_retention(archive, 6 * hour_s).await.unwrap();
+    assert_eq!(archive.list_bases(ShardId(1)).await.unwrap()[0].stamp.cut, FIRST_CUT + 4 * hour_s);
+}
+
+#[tokio::test]
 async fn object_is_valid_only_under_its_name_in_its_archive() {
     let stores = [BackupStore::new_in_memory(), BackupStore::new_in_memory()];
     let codec = Archive::create(&stores[0], 1).await.unwrap().create_codec().unwrap();
