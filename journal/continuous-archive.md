@@ -68,3 +68,6 @@ because the client repeats a request after 400 ms, so the window halves at a slo
 
 - A new leader reads nothing until it has listed the store. A failover during a store's outage therefore leaves a gap once the log is truncated, although the queues have room.
 - A restore reads every object twice, so that a damaged one is found before the new cluster is written.
+- Not measured: the restore at scale 1 after 10 minutes of 60,000 swaps per second, whose target is 5 minutes, and the loss when all nodes are killed at that rate.
+  `ARCHIVE_S=600 scripts/bench-backup target/release/kenvat 1 66500` gives both in about 16 minutes. A development build on an overloaded host, at scale 0.05 and 11,000 per second
+  for 100 s, lost 1.7 s and restored its 339 MiB in 14 s.
