@@ -1,4 +1,4 @@
-"""Times each reader of the settlement feed beside `kenvat bench swap`.
+"""Times each reader of the settlement feed beside `kenvat bench swap`, and then the operator's other reports.
 
 Usage: time_settlements.py KENVAT_BINARY [OPTION OF BENCH SWAP...]. Build the TypeScript client first.
 """
@@ -21,6 +21,13 @@ from pathlib import Path
 from kenvat_client import Client
 
 BINARY, *BENCH_OPTIONS = sys.argv[1:]
+REPORT_COMMANDS = [
+    "settlements --tail=1",
+    "account usage --all --by-vat --format=csv",
+    "cluster events",
+    "session list",
+    "offer list",
+]
 TYPESCRIPT_READER = f"""
 import {{ Client }} from "{Path(__file__).resolve().parents[2]}/typescript/dist/src/node.js";
 const client = new Client({{ urls: [process.argv[1]] }});
@@ -114,9 +121,10 @@ def time_readers(directory: Path, url: str, webhook_url: str) -> None:
         start_s = time.monotonic()
         read_feed()
         print(f"{name}: {count / (time.monotonic() - start_s):.0f}/s of {count}")
-    start_s = time.monotonic()
-    run_program(BINARY, "settlements", "--tail=1")
-    print(f"--tail 1: {1000 * (time.monotonic() - start_s):.0f} ms")
+    for command in REPORT_COMMANDS:
+        start_s = time.monotonic()
+        line_count = subprocess.check_output([BINARY, *command.split()], env=variables).count(b"\n")
+        print(f"{command}: {line_count} lines in {1000 * (time.monotonic() - start_s):.0f} ms")
 
 
 measure_follower()
