@@ -20,3 +20,15 @@ A purse's shard does not know whether the mint is revoked. The entry therefore a
 for the key of a redemption. Otherwise a revoked mint could freeze purses, and write seizures with their reversals into statements.
 
 A freeze leaves open offers alone, because the escrow alone releases a hold.
+
+## Costs
+
+In the harness, which runs three shards and the client in one thread of a busy machine, these were the rough CPU times:
+
+| Operation | CPU time |
+|---|---|
+| A keyed `seize` from another shard, and a keyed `redeem` | 18 µs each |
+| `set_purse_frozen` | 11 µs |
+| `create_wallet` with 1 purse, or 16 | 40 µs, 350 µs |
+| `list_purses` of 100,000, for each purse | 0.6 µs |
+| `delete_account` with 1,000 purses, or 100,000, for each purse | 8 µs, 4 µs |

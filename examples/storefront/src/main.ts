@@ -11,7 +11,8 @@ import { createShopServer, formatJson } from "./server.js";
 import * as staff from "./staff.js";
 
 const USAGE =
-  "usage: main.js open | serve PORT | books FILE | backup NAME | replace-mint | replace-wallet USER | close-sale";
+  "usage: main.js open | serve PORT | books FILE | backup NAME | replace-mint | replace-wallet USER | close-sale | " +
+  "charge-back USER ID AMOUNT";
 const DEVELOPMENT_URLS = "http://127.0.0.1:8400,http://127.0.0.1:8401,http://127.0.0.1:8402";
 
 function throwError(message: string): never {
@@ -19,7 +20,7 @@ function throwError(message: string): never {
 }
 
 const getVariable = (name: string) => process.env[name] || throwError(`set the variable ${name}`);
-const getArgument = () => process.argv[3] ?? throwError(USAGE);
+const getArgument = (index = 0) => process.argv[3 + index] ?? throwError(USAGE);
 
 /** Serves until SIGINT or SIGTERM. If the session ends, as after a restore, it fails and must be started again. */
 async function serveRequests(home: Home): Promise<void> {
@@ -46,6 +47,7 @@ async function runCommand(command = ""): Promise<unknown> {
     ["books", (scope) => staff.updateBooks(scope, getArgument())],
     ["replace-mint", staff.replaceMint],
     ["replace-wallet", (scope) => staff.replaceWallet(scope, getArgument())],
+    ["charge-back", (scope) => staff.chargeBack(scope, getArgument(), getArgument(1), BigInt(getArgument(2)))],
     ["close-sale", staff.closeSale],
   ]);
   const runTask = tasks.get(command) ?? throwError(USAGE);

@@ -1,4 +1,4 @@
-// The tasks of the shop's staff: opening and closing the sale, bookkeeping, and recovery from a leak.
+// The tasks of the shop's staff: opening and closing the sale, chargebacks, bookkeeping, and recovery from a leak.
 
 import { readFile, rename, writeFile } from "node:fs/promises";
 
@@ -15,6 +15,7 @@ const SEAT_COUNT = 1000n;
 const SEAT_PRICE = 25n;
 const JOURNAL_ENTRY_COUNT = 100_000;
 const JOURNAL_MAX_AGE_US = 90 * 86_400_000_000;
+const CHARGEBACK_RETENTION_US = 31 * 86_400_000_000;
 const MAX_REPLACEMENT_ATTEMPT_COUNT = 8;
 const SALE_MODULE_URL = new URL("../../../../crates/modules/wasm/ticket-issuer.wasm", import.meta.url);
 
@@ -22,7 +23,12 @@ const SALE_MODULE_URL = new URL("../../../../crates/modules/wasm/ticket-issuer.w
 export async function openShop(scope: RequestScope): Promise<void> {
   const { home } = scope;
   if (!(await scope.findReference(CREDIT_MINT))) await declareRecordsComplete(scope);
-  const creditOptions = { name: "credits", supply: { units: CREDIT_SUPPLY }, partition_count: PARTITION_COUNT };
+  const creditOptions = {
+    name: "credits",
+    supply: { units: CREDIT_SUPPLY },
+    partition_count: PARTITION_COUNT,
+    is_seizable: true,
+  };
   const credits = new Mint(await scope.createIfAbsent(CREDIT_MINT, () => home.createLedger(creditOptions)));
   const ticketOptions = { name: "tickets", supply: { items: { first: 1n, last: SEAT_COUNT } } };
   const tickets = new Mint(await scope.createIfAbsent(TICKET_MINT, () => home.createLedger(ticketOptions)));
@@ -49,6 +55,13 @@ async function getSaleControl(scope: RequestScope): Promise<VatControl> {
 /** Deleting the contract refunds its open orders, and every later one. */
 export async function closeSale(scope: RequestScope): Promise<void> {
   await (await getSaleControl(scope)).delete();
+}
+
+/** Takes back the credits of a top-up that the payment provider has reversed. A repeat within 31 days has no effect. */
+export async function chargeBack(scope: RequestScope, user: string, paymentId: string, amount: bigint): Promise<void> {
+  const key = { key: `chargeback/${user}/${paymentId}`, retention_us: CHARGEBACK_RETENTION_US };
+  const purseId = await (await scope.getPurse(getWalletName(user))).getId();
+  await (await scope.getMint(CREDIT_MINT)).seize(key, purseId, amount, `chargeback of ${paymentId}`);
 }
 
 /**
@@ -131,8 +144,9 @@ export async function updateBooks(scope: RequestScope, path: string): Promise<Bo
     do {
       page = await auditor.readJournal(partition, BigInt(books.cursors[partition]!));
       if (page.missed_count > 0) throw new Error(`${page.missed_count} entries of partition ${partition} have expired`);
-      for (const { kind, purse, counterparty, amount } of page.entries) {
+      for (const { kind, purse, counterparty, amount, is_seizure } of page.entries) {
         if (kind === "credit" && counterparty === TREASURY_ID) books.issued_credits += Number(amount);
+        if (kind === "credit" && is_seizure) books.issued_credits -= Number(amount);
         if (kind === "payout" && purse === tillId) books.revenue += Number(amount);
       }
       if (page.entries.length > 0) books.cursors[partition] = Number(page.entries.at(-1)!.number) + 1;

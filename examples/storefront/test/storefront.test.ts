@@ -150,6 +150,15 @@ test("leaked references are revoked, and no order stays locked", TEST_OPTIONS, a
   await assertHoldings(backend, "alice", 200);
 });
 
+test("a chargeback takes its credits once", TEST_OPTIONS, async (context) => {
+  const { deployment, backend } = await startShop(context);
+  await backend.sendRequest("PUT /alice/top-ups/p2", { amount: 40 });
+  const [issuedCredits] = await readTotals(deployment);
+  for (let count = 0; count < 2; count++) await deployment.runCommand("charge-back", "alice", "p2", "40");
+  await assertHoldings(backend, "alice", issuedCredits - 40);
+  assert.deepEqual(await readTotals(deployment), [issuedCredits - 40, 0]);
+});
+
 test("a device buys with a login, which replace-wallet ends", TEST_OPTIONS, async (context) => {
   const { deployment, backend, token } = await startShop(context);
   const logIn = async () => {
