@@ -67,6 +67,7 @@ async def test_invalid_call_has_no_effect_and_names_its_cause(home, purses, coun
     wallet = {"$ref": "wallet"}
     for request, expected_status, expected_outcome, expected_text in [
         (post_call("treasury", "transfer", wallet, 1), 400, "not_submitted", "idempotency key as argument 4"),
+        (post_call("mint", "seize", 1, 1), 400, "not_submitted", "would run seize again"),
         (post_call("wallet", "deposit", {"$ref": "treasury"}, 1), 400, "not_submitted", "call transfer"),
         (post_call("treasury", "transfer", {"$ref": 0}, 1, None, "a"), 400, "not_submitted", "must be a name"),
         (post_call("treasury", "transfer", {"$ref": "absent"}, 1, None, "a"), 422, "rejected", '"absent"'),

@@ -30,11 +30,12 @@ const SESSION_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_BODY_BYTES: usize = 2 << 20;
 const MAX_NAME_COUNT: usize = 64;
 /// The methods of ledgers that move rights, each with the index of its key among the arguments, or with its keyed replacement.
-const KEYED_METHODS: [(&str, Result<usize, &str>); 6] = [
+const KEYED_METHODS: [(&str, Result<usize, &str>); 7] = [
     ("transfer", Ok(3)),
     ("withdraw", Ok(2)),
     ("issue", Ok(3)),
     ("redeem", Ok(2)),
+    ("seize", Ok(3)),
     ("deposit", Err("transfer")),
     ("make_offer", Err("submit_offer")),
 ];
