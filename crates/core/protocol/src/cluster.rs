@@ -83,6 +83,8 @@ pub struct NodeRecord {
 pub enum ResumeRequest {
     /// Their logs are as the process with `epoch` has left them for good.
     CleanStop { epoch: u64 },
+    /// A peer's disk has stalled, and may not store that the peer has met this process.
+    UnsyncedPeer,
     /// The operator has vouched for the disk.
     Operator,
 }
@@ -99,7 +101,7 @@ impl ResumePermit {
     pub fn handle_request(&mut self, process_epoch: u64, request: ResumeRequest) {
         let clean_stop_epoch = match request {
             ResumeRequest::CleanStop { epoch } => Some(epoch),
-            ResumeRequest::Operator => None,
+            ResumeRequest::UnsyncedPeer | ResumeRequest::Operator => None,
         };
         if process_epoch > self.process_epoch && clean_stop_epoch.is_none_or(|epoch| epoch >= self.process_epoch) {
             *self = Self { process_epoch, clean_stop_epoch };
@@ -109,7 +111,7 @@ impl ResumePermit {
     pub fn covers(self, process_epoch: u64, request: ResumeRequest) -> bool {
         match request {
             ResumeRequest::CleanStop { epoch } => self == Self { process_epoch, clean_stop_epoch: Some(epoch) },
-            ResumeRequest::Operator => self.process_epoch >= process_epoch,
+            ResumeRequest::UnsyncedPeer | ResumeRequest::Operator => self.process_epoch >= process_epoch,
         }
     }
 }

@@ -56,6 +56,8 @@ pub struct Rejoin {
     pub clean_stop_epoch: Option<Epoch>,
     /// The nodes without which the operator has vouched for the disk, as it is during this rejoin.
     pub absent_nodes: BTreeSet<NodeId>,
+    /// Whether the rule allows the rejoin to finish, but the control group must first record it for a peer with a stalled disk.
+    pub is_awaiting_permit: bool,
     /// The sender of the last append since the last request for a snapshot, and its term.
     pub leader: Option<(WorkerId, u64)>,
 }
@@ -81,6 +83,7 @@ fn create_report(log: &ReplicaLog, placement: &Placement, context: &Context) -> 
         first_disks: electors.into_iter().filter_map(|peer| Some((peer, storage.get_first_disk(peer)?))).collect(),
         previous_epoch: None,
         is_unsynced: !fencing.is_durable(),
+        has_clean_stop: log.clean_stop_epoch().is_some(),
         evidence: log.get_evidence(context),
         comparison: Comparison::Consistent,
     }
@@ -122,6 +125,7 @@ impl Rejoin {
             elapsed_duration: Duration::ZERO,
             clean_stop_epoch: None,
             absent_nodes: BTreeSet::new(),
+            is_awaiting_permit: false,
             leader: None,
         }
     }
@@ -296,7 +300,10 @@ impl Rejoin {
             // The replica only waits for `has_successor`.
             step = RejoinStep::Await(WorkerList::new());
         }
-        self.is_waiting = !forks.is_empty() || matches!(step, RejoinStep::Await(_) | RejoinStep::AwaitDisks(_));
+        self.is_awaiting_permit = matches!(step, RejoinStep::Finish { .. }) && self.needs_permit(context);
+        self.is_waiting = !forks.is_empty()
+            || self.is_awaiting_permit
+            || matches!(step, RejoinStep::Await(_) | RejoinStep::AwaitDisks(_));
         if !forks.is_empty() {
             return Ok(false);
         }
@@ -338,7 +345,8 @@ impl Rejoin {
                     );
                 }
             }
-            RejoinStep::Finish { .. } if self.is_awaiting_witness(log.membership(), context.worker) => {}
+            RejoinStep::Finish { .. }
+                if self.is_awaiting_permit || self.is_awaiting_witness(log.membership(), context.worker) => {}
             RejoinStep::Finish { term } => {
                 log.adopt_term(term, context);
                 log.mark_complete(context);
@@ -395,6 +403,7 @@ impl Rejoin {
                 (is_recorded || is_control_group).then_some(Attestation::Operator { is_absent: &is_absent })?
             }
             ResumeRequest::CleanStop { epoch } => Attestation::CleanStop { epoch: Epoch(epoch), is_recorded },
+            ResumeRequest::UnsyncedPeer => return None,
         };
         decide_resume_step(
             worker.id,
@@ -404,6 +413,15 @@ impl Rejoin {
             |peer| worker.peers.is_lost(peer),
             attestation,
         )
+    }
+
+    /// After a crash, a peer whose disk has stalled since its clean stop would confirm this worker's earlier stop, as an absent
+    /// one would. The control group resumes from a clean stop only with enough voters for another witness.
+    fn needs_permit(&self, context: &Context) -> bool {
+        let WorkerState { resume_permit, fencing, .. } = &*context.worker;
+        context.shard != ShardId::CONTROL
+            && self.reports.iter().any(|(_, report)| report.is_unsynced && report.has_clean_stop)
+            && !resume_permit.covers(fencing.own_epoch().0, ResumeRequest::UnsyncedPeer)
     }
 
     fn find_contradicted_peer(&self, log: &ReplicaLog, context: &mut Context) -> Result<Option<WorkerId>, StateError> {

@@ -31,6 +31,8 @@ pub struct Report {
     pub previous_epoch: Option<Epoch>,
     /// The reporter's disk has stalled, so a crash would make it forget the fence.
     pub is_unsynced: bool,
+    /// The reporter has started from a clean stop, whose record a stalled disk keeps.
+    pub has_clean_stop: bool,
     pub evidence: Evidence,
     /// How the reporter's log relates to the evidence with which the recipient has started its rejoin.
     pub comparison: Comparison,

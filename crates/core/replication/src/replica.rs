@@ -76,7 +76,7 @@ impl Replica {
         self.log.raise_term(context);
         if let Phase::Rejoining(rejoin) = &mut self.phase {
             rejoin.set_initial_log(&self.log, context);
-            rejoin.clean_stop_epoch = self.log.take_clean_stop();
+            rejoin.clean_stop_epoch = self.log.clean_stop_epoch();
         }
         Ok(())
     }
@@ -95,7 +95,8 @@ impl Replica {
     /// Returns what the control group must record so that this replica can stop waiting.
     pub fn get_resume_request(&self) -> Option<ResumeRequest> {
         let Phase::Rejoining(rejoin) = &self.phase else { return None };
-        rejoin.get_resume_request().filter(|_| !rejoin.awaited_peers.is_empty())
+        let request = rejoin.get_resume_request().filter(|_| !rejoin.awaited_peers.is_empty());
+        request.or(rejoin.is_awaiting_permit.then_some(ResumeRequest::UnsyncedPeer))
     }
 
     /// Erases the stored replica, and rejoins as a new, empty incarnation.

@@ -170,6 +170,7 @@ impl ResumeModel {
         let is_recorded =
             self.rule == Rule::NoPermit || !self.is_control_group && state.permit.covers(state.epoch, request);
         match request {
+            ResumeRequest::UnsyncedPeer => None,
             ResumeRequest::Operator => {
                 let is_permitted = is_recorded || self.is_control_group || self.rule == Rule::NoPermitForOperator;
                 is_permitted.then_some(Attestation::Operator { is_absent: &|_| true })

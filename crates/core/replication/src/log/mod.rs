@@ -70,15 +70,14 @@ pub struct ReplicaLog {
     saved_commit: LogPrefix,
     unsaved_commit_duration: Duration,
     last_write: WriteSequence,
-    /// The epoch of the process that has left the log as it was read, and that end of the log.
-    clean_stop: Option<(Epoch, LogPosition)>,
+    clean_stop_epoch: Option<Epoch>,
 }
 
 impl ReplicaLog {
     /// Writes nothing. Before the log is used in a group, [`Self::raise_term`] is due.
     pub fn read(context: &mut Context) -> Result<Self, StateError> {
         let stored = context.storage.get_replica(context.shard);
-        let mut log = Self::default();
+        let (mut log, mut clean_stop) = (Self::default(), None);
         if !stored.metadata.is_empty() {
             let mut reader = Reader::new(&stored.metadata);
             log.hard_state = reader.read_value()?;
@@ -90,7 +89,7 @@ impl ReplicaLog {
                 MetadataEnd::Empty | MetadataEnd::Acceptance => {}
                 MetadataEnd::Committed(prefix) => log.saved_commit = prefix,
                 MetadataEnd::CleanStop(prefix, epoch, last) => {
-                    (log.saved_commit, log.clean_stop) = (prefix, Some((epoch, last)))
+                    (log.saved_commit, clean_stop) = (prefix, Some((epoch, last)))
                 }
             }
         }
@@ -100,6 +99,7 @@ impl ReplicaLog {
             log.record_entries(&context.storage.read_entries(context.shard, indexes, MAX_APPLY_BYTES)?, context)?;
         }
         log.is_complete &= log.last.index > 0;
+        log.clean_stop_epoch = clean_stop.filter(|(_, last)| *last == log.last).map(|(epoch, _)| epoch);
         Ok(log)
     }
 
@@ -208,9 +208,9 @@ impl ReplicaLog {
         }
     }
 
-    /// Returns the epoch of the process whose clean stop has left exactly this log. Only the first call can.
-    pub fn take_clean_stop(&mut self) -> Option<Epoch> {
-        self.clean_stop.take().filter(|(_, last)| *last == self.last).map(|(epoch, _)| epoch)
+    /// Returns the epoch of the process whose clean stop has left exactly the log that this process has read.
+    pub fn clean_stop_epoch(&self) -> Option<Epoch> {
+        self.clean_stop_epoch
     }
 
     /// Records that this process will neither change the log again, nor vote or acknowledge. Any later write erases the record.

@@ -116,3 +116,23 @@ fn group_of_two_voters_resumes_only_with_both() {
     cluster.start_worker(0);
     cluster.assert_recovery();
 }
+
+/// Worker 2 stores nothing after its clean stop, so its disk cannot show which processes of worker 1 it has met.
+#[test]
+fn replica_whose_disk_stalls_after_a_clean_stop_confirms_no_rolled_back_disk() {
+    let mut cluster = Cluster::with_one_shard(3);
+    cluster.stop_cleanly(&[0, 1, 2]);
+    let image = cluster.machines[1].disk.copy_image();
+    let sync_duration = std::mem::replace(&mut cluster.machines[2].sync_duration, seconds(60));
+    cluster.start_all();
+    assert_available(&mut cluster);
+    (0..3).for_each(|index| cluster.cut_power(index));
+    // No message of the old processes stays in flight.
+    cluster.run_for(seconds(1));
+    cluster.machines[2].sync_duration = sync_duration;
+    cluster.machines[1].disk.restore_image(&image);
+    start_workers(&mut cluster, &[1, 2]);
+    cluster.assert_unavailable();
+    cluster.start_worker(0);
+    cluster.assert_recovery();
+}
