@@ -43,6 +43,19 @@ async fn lost_node_can_be_removed_and_status_asks_for_its_replacement() -> Resul
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn refused_declaration_of_several_nodes_fences_none() -> Result<()> {
+    let fixture = Fixture::start(3).await?;
+    let node_indexes = [2, 3].map(|id| fixture.find_node(NodeId(id)));
+    node_indexes.into_iter().try_for_each(|node_index| fixture.cluster.kill_node(node_index))?;
+    fixture
+        .build_admin_command("cluster declare-lost 2,3 --yes --join-token-file credentials/join-token")
+        .assert_fails_with("the control group would have one replica");
+    node_indexes.into_iter().try_for_each(|node_index| fixture.cluster.restart_node(node_index))?;
+    fixture.build_admin_command("status --wait").assert_prints("healthy; 3 of 3");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn removed_node_is_not_ready_and_answers_no_token() -> Result<()> {
     let fixture = Fixture::start(4).await?;
     let node = get_node_id(&fixture, 1);
@@ -106,7 +119,7 @@ async fn node_that_has_missed_a_rotation_shows_the_replaced_token_only_its_healt
         token: profile.token.context("no token")?,
     };
     let (worker, node) = (WorkerId::new(get_node_id(&fixture, stale_index), 0), get_node_id(&fixture, 1));
-    let result = operator.send_request(OperatorRequest::DeclareLost { worker, node }).await;
+    let result = operator.send_request(OperatorRequest::DeclareLost { worker, nodes: vec![node] }).await;
     assert!(matches!(result, Err(ClientError::Operator(OperatorError::Unauthorized))), "{result:?}");
     let result =
         operator.send_request(OperatorRequest::ResetTime { worker, shard: ShardId::ROOT, generation: 1 }).await;

@@ -45,7 +45,7 @@ async fn lost_zone_stops_no_shard_and_is_replaced_by_one_command() -> Result<()>
     add_to_counters(1).await?;
     let declaration = "cluster declare-lost --zone Zone-0 --yes --join-token-file credentials/join-token";
     fixture.cluster.wipe_node(0)?;
-    fixture.build_admin_command(declaration).assert_fails_with("is running");
+    fixture.build_admin_command(declaration).assert_fails_with("is running, and has replicas; instead of the zone");
     fixture.cluster.wipe_node(3)?;
     add_to_counters(2).await?;
     fixture.wait_for_status_text("Zone zone-0 is unreachable").await?;

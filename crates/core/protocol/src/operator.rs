@@ -22,9 +22,9 @@ pub enum OperatorRequest {
     GetClusterMap,
     /// Is answered by `worker`, if it is reachable.
     GetWorkerStatus { worker: WorkerId },
-    /// Makes `worker` fence `node` for good and stop waiting for it. It is sent with the join token, because a worker
+    /// Makes `worker` fence all of `nodes` for good, or none. It is sent with the join token, because a worker
     /// that cannot reach the control group does not know whether the administrator token was replaced.
-    DeclareLost { worker: WorkerId, node: NodeId },
+    DeclareLost { worker: WorkerId, nodes: Vec<NodeId> },
     /// Makes `worker`, if its process is still `incarnation`, trust its disk and finish its rejoins without `absent_nodes`.
     /// It is sent with the join token, like `DeclareLost`.
     VouchForDisk { worker: WorkerId, incarnation: u64, absent_nodes: Vec<NodeId> },

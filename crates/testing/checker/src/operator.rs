@@ -89,8 +89,9 @@ impl RetryingOperator {
                 return Ok(());
             }
             let workers = map.members().filter(|member| member.id != node).flat_map(NodeRecord::workers);
-            let requests = workers
-                .map(|worker| self.client.send_operator_request(secret, OperatorRequest::DeclareLost { worker, node }));
+            let requests = workers.map(|worker| {
+                self.client.send_operator_request(secret, OperatorRequest::DeclareLost { worker, nodes: vec![node] })
+            });
             for result in join_all(requests).await {
                 if !matches!(result, Err(ClientError::Unavailable { .. })) {
                     result?;

@@ -38,23 +38,21 @@ pub struct Arguments {
 pub async fn declare_lost(arguments: &Arguments) -> Result<Vec<NodeId>> {
     let (operator, map) = connect_with_join_token(&arguments.connection, &arguments.join_token_file).await?;
     let nodes = select_lost_nodes(&operator, &map, &arguments.selection).await?;
-    let mut workers =
+    let workers =
         Vec::from_iter(map.members().filter(|other| !nodes.contains(&other.id)).flat_map(NodeRecord::workers));
     let mut unreachable_workers = Vec::new();
-    for &node in &nodes {
-        let requests = workers.iter().map(|&worker| OperatorRequest::DeclareLost { worker, node });
-        let responses = operator.send_to_workers(requests).await;
-        for (worker, response) in std::mem::take(&mut workers).into_iter().zip(responses) {
-            match response {
-                Some(Ok(_)) => workers.push(worker),
-                Some(Err(ClientError::Operator(OperatorError::Refused(reason)))) => bail!("{reason}"),
-                _ => unreachable_workers.push(worker),
-            }
+    let requests = workers.iter().map(|&worker| OperatorRequest::DeclareLost { worker, nodes: nodes.clone() });
+    for (&worker, response) in workers.iter().zip(operator.send_to_workers(requests).await) {
+        match response {
+            Some(Ok(_)) => {}
+            Some(Err(ClientError::Operator(OperatorError::Refused(reason)))) => bail!("{reason}"),
+            _ => unreachable_workers.push(worker),
         }
     }
     ensure!(
         unreachable_workers.is_empty(),
-        "node {} is fenced everywhere except on the unreachable workers {}; repeat this command when they are back",
+        "node {} is fenced everywhere except on the unreachable workers {}; repeat this command when they are back, \
+         or name their nodes too if those are lost",
         format_ids(&nodes),
         format_ids(unreachable_workers)
     );
@@ -74,6 +72,11 @@ async fn select_lost_nodes(operator: &Operator, map: &ClusterMap, selection: &No
     let is_replacement =
         |node| selection.is_zone() && !lost_nodes.is_empty() && (is_repeated || count_replicas(map, node) == 0);
     if let Some(node) = running_nodes.iter().find(|&&node| !is_replacement(node)) {
+        ensure!(
+            !selection.is_zone() || lost_nodes.is_empty(),
+            "node {node} of that zone is running, and has replicas; instead of the zone, name which of its nodes {} are lost",
+            format_ids(&lost_nodes)
+        );
         bail!("node {node} is running; retire it with `kenvat cluster drain {node}` instead");
     }
     Ok(lost_nodes)

@@ -112,16 +112,16 @@ impl Worker {
         }
     }
 
-    /// Fences `node`, and holds back all output until that is stored. Returns the reason for a refusal.
-    pub(super) fn declare_lost(&mut self, node: NodeId) -> Result<(), String> {
-        if !self.fenced_nodes.contains(&node) && self.is_needed_by_control_group(node) {
+    /// Fences `nodes`, and holds back all output until that is stored. Returns the reason for a refusal, which fences none.
+    pub(super) fn declare_lost(&mut self, nodes: &[NodeId]) -> Result<(), String> {
+        if let Some(node) = self.find_needed_control_node(nodes) {
             return Err(format!(
                 "without node {node} the control group would have one replica, and could admit no new node; start node \
                  {node} at its address with an empty data directory, or run `kenvat backup salvage`"
             ));
         }
-        self.lost_nodes.insert(node);
-        self.fence_node(node);
+        self.lost_nodes.extend(nodes);
+        nodes.iter().for_each(|&node| self.fence_node(node));
         self.output_barrier = self.save_membership();
         Ok(())
     }
@@ -135,17 +135,18 @@ impl Worker {
 
     pub(super) fn adopt_declaration(&mut self, node: NodeId) {
         if !self.fenced_nodes.contains(&node)
-            && let Err(reason) = self.declare_lost(node)
+            && let Err(reason) = self.declare_lost(&[node])
         {
             tracing::warn!(worker = %self.id, %node, reason, "ignoring a peer's declaration of a lost node");
         }
     }
 
-    /// Returns whether `node` has a replica of the control group, and fewer than two others are not fenced. Such a group could
+    /// Returns one of `lost_nodes` with a replica of the control group, if they leave it fewer than two that are not fenced. Such a group could
     /// never remove the lost nodes, nor give an id to their replacements.
-    fn is_needed_by_control_group(&self, node: NodeId) -> bool {
-        let mut nodes = list_control_nodes(self.cluster_map());
-        nodes.remove(&node) && nodes.difference(&self.fenced_nodes).count() < MIN_VOTER_COUNT
+    fn find_needed_control_node(&self, lost_nodes: &[NodeId]) -> Option<NodeId> {
+        let mut nodes = &list_control_nodes(self.cluster_map()) - &self.fenced_nodes;
+        let last_lost_node = nodes.extract_if(.., |node| lost_nodes.contains(node)).last();
+        last_lost_node.filter(|_| nodes.len() < MIN_VOTER_COUNT)
     }
 
     pub(super) fn is_removed(&self, node: NodeId) -> bool {

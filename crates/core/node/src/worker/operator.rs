@@ -91,10 +91,10 @@ impl Worker {
                 }
                 Ok(OperatorResponse::WorkerStatus(status))
             }
-            OperatorRequest::DeclareLost { node, .. } if map.get_node(node).is_none() => refuse_node(node),
-            OperatorRequest::DeclareLost { node, .. } => {
-                self.declare_lost(node).map(|()| OperatorResponse::Done).map_err(OperatorError::Refused)
-            }
+            OperatorRequest::DeclareLost { nodes, .. } => match nodes.iter().find(|&&id| map.get_node(id).is_none()) {
+                Some(&unknown_node) => refuse_node(unknown_node),
+                None => self.declare_lost(&nodes).map(|()| OperatorResponse::Done).map_err(OperatorError::Refused),
+            },
             OperatorRequest::VouchForDisk { incarnation, .. } if incarnation != self.incarnation => {
                 Err(OperatorError::Refused(format!("node {} has restarted during the command", self.id.node())))
             }

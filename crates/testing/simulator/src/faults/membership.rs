@@ -119,7 +119,7 @@ impl FaultInjector<'_> {
         };
         tracing::info!(%node, "declaring the node lost");
         run_concurrently(workers.into_iter().map(async |worker| {
-            let request = OperatorRequest::DeclareLost { worker, node };
+            let request = OperatorRequest::DeclareLost { worker, nodes: vec![node] };
             while simulation.send_operator_request(JOIN_SECRET, request.clone()).await.is_err() {
                 simulation.sleep(RETRY_DELAY).await;
             }

@@ -141,7 +141,7 @@ fn declaring_a_node_lost_completes_a_formation_during_which_it_was_destroyed() {
         let workers =
             Vec::from_iter(simulation.cluster.borrow().iter_workers().flat_map(|(node, _)| node.list_workers()));
         for worker in workers {
-            let request = OperatorRequest::DeclareLost { worker, node: lost_node };
+            let request = OperatorRequest::DeclareLost { worker, nodes: vec![lost_node] };
             simulation.send_operator_request(JOIN_SECRET, request).await.expect("the request is valid");
         }
         simulation.wait_until(|cluster| is_fully_replicated(cluster, 8)).await;

@@ -38,7 +38,7 @@ fn worker_with_an_old_map_lends_no_authority_to_a_replaced_token() {
 
         let worker = simulation.cluster.borrow().nodes[3].list_workers().next().expect("the node has joined");
         let node = simulation.cluster.borrow().nodes[2].id.expect("the node has joined");
-        let request = OperatorRequest::DeclareLost { worker, node };
+        let request = OperatorRequest::DeclareLost { worker, nodes: vec![node] };
         for _ in 0..8 {
             let result = simulation.send_operator_request(ADMIN_TOKEN.secret, request.clone()).await;
             assert_eq!(result, Err(OperatorError::Unauthorized));

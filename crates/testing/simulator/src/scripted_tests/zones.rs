@@ -129,7 +129,7 @@ fn destroyed_zone_is_replaced_by_new_nodes() {
             };
             simulation.sleep(Duration::from_secs(10)).await;
             for (node, &worker) in lost_nodes.into_iter().flat_map(|node| workers.iter().map(move |id| (node, id))) {
-                let request = OperatorRequest::DeclareLost { worker, node };
+                let request = OperatorRequest::DeclareLost { worker, nodes: vec![node] };
                 simulation.send_operator_request(JOIN_SECRET, request).await.expect("the request is valid");
             }
             simulation.wait_until(|cluster| is_fully_replicated(cluster, 12) && cluster.is_ready()).await;
