@@ -141,8 +141,12 @@ impl Driver {
             {
                 outputs.push(Output::Release { purse, offer_key, counterparty });
             }
-            // The memo of an offer's entry is the reason of its refund.
-            let memo = entry.memo.filter(|_| offer_key.is_none()).map(|memo| memo.parse().unwrap());
+            // The release and the change of a partly filled offer have the reason for the refund of its rest.
+            let is_reason = |memo: &str| match kind {
+                EntryKind::Release | EntryKind::Change => matches!(memo, "cancelled" | "expired" | "rejected: no"),
+                _ => kind == EntryKind::Refund,
+            };
+            let memo = entry.memo.filter(|memo| !is_reason(memo)).map(|memo| memo.parse().unwrap());
             let amount = convert_amount(&entry.amount);
             outputs.push(match kind {
                 EntryKind::Reversal => Output::Reversal(purse, amount),
