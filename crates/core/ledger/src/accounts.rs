@@ -99,12 +99,12 @@ impl Operation<'_> {
         let epoch = self.service.store.revoke_purse(purse, self.host)?;
         self.mark_registered(purse.ledger(), heir)?;
         self.service.store.reassign_purse(purse, heir, self.host)?;
-        let mut settings = self.get_settings(purse.ledger())?;
-        if purse.id == TREASURY {
-            settings = Settings { issuer: heir, mint_epoch: settings.mint_epoch + 1, ..(*settings).clone() }.into();
-            self.store_settings(settings.clone());
-        }
-        let revocation = Revocation { purse, epoch, mint_epoch: settings.mint_epoch };
+        let settings = self.get_settings(purse.ledger())?;
+        let mint_epoch = match purse.id {
+            TREASURY => self.revoke_mint(Settings { issuer: heir, ..(*settings).clone() })?,
+            _ => settings.mint_epoch,
+        };
+        let revocation = Revocation { purse, epoch, mint_epoch };
         Ok(self.end_revoked_calls(revocation, (heir, self.shard()))?)
     }
 }

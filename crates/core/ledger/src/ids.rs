@@ -21,6 +21,8 @@ pub const TREASURY: PurseId = 0;
 
 pub const MAX_FIXED_EPOCH: Epoch = (1 << 14) - 1;
 pub const MAX_LOCAL_EPOCH: Epoch = 254;
+/// The last epochs of a purse, which only the deletion of its account can start. Otherwise an account could make itself undeletable.
+const DELETION_EPOCH_COUNT: Epoch = 14;
 pub const MAX_LOCAL_PURSE: PurseId = (1 << 53) - 1;
 /// The object id of a fixed purse with a higher id has no space for an epoch.
 pub const MAX_REVOCABLE_FIXED_PURSE: PurseId = ((1 << FIXED_EPOCH_SHIFT) - FIRST_PURSE_OBJECT) / FACET_COUNT - 1;
@@ -122,6 +124,15 @@ impl Owner {
 #[inline]
 pub const fn is_local_purse(id: PurseId) -> bool {
     id & LOCAL_PURSE_FLAG != 0
+}
+
+/// Returns the last epoch that the account of purse `id` can start. A deletion needs none of a treasury's, which has its mint.
+pub const fn get_revocation_limit(id: PurseId) -> Epoch {
+    match id {
+        TREASURY => MAX_FIXED_EPOCH,
+        _ if is_local_purse(id) => MAX_LOCAL_EPOCH - DELETION_EPOCH_COUNT,
+        _ => MAX_FIXED_EPOCH - DELETION_EPOCH_COUNT,
+    }
 }
 
 #[inline]

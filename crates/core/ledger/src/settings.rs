@@ -215,6 +215,19 @@ impl Operation<'_> {
         Ok(shards.into_iter().collect())
     }
 
+    /// On the home, stores `settings` with a new epoch of the mint, and returns that epoch. Only the calls of a seizable ledger's
+    /// mint can end on another shard.
+    pub fn revoke_mint(&mut self, settings: Settings) -> Result<u64, StateError> {
+        let settings @ Settings { mint_epoch, issuer, .. } =
+            Settings { mint_epoch: settings.mint_epoch + 1, ..settings };
+        if settings.is_seizable {
+            self.publish_settings(settings, issuer)?;
+        } else {
+            self.store_settings(settings.into());
+        }
+        Ok(mint_epoch)
+    }
+
     /// Stores the settings that the home has sent. Its channel has them in the order of their versions.
     pub fn adopt_settings(&mut self, settings: Arc<Settings>, account: AccountId) -> Result<(), StateError> {
         if settings.ledger.shard() != self.shard() {

@@ -9,7 +9,9 @@ use kenvat_interface::{
 };
 
 use crate::history::read_statement;
-use crate::market::{ITEMS, Ledger, Market, TEST_AGENT, UNITS, assert_error, create_refund_receipt, create_terms};
+use crate::market::{
+    FIXTURE, ITEMS, Ledger, Market, TEST_AGENT, UNITS, assert_error, create_refund_receipt, create_terms,
+};
 use crate::policy::answer_request;
 
 fn open_seizable_ledger(market: &mut Market, supply: Supply, policy: Option<Handle>) -> Ledger {
@@ -195,6 +197,69 @@ fn seizure_needs_no_policy_reference_or_enabled_account_but_stops_at_a_frozen_le
     market.call::<()>(ledger.mint, "set_frozen", &(false,))?;
     seize(&mut market, ledger, id, [3], Some("case"))?;
     market.audit_ledger(ledger);
+    Ok(())
+}
+
+#[test]
+fn waiting_freeze_fails_after_the_revocation_of_its_mint() -> Result {
+    for (shard_index, is_deleted) in (0..3).flat_map(|index| [(index, false), (index, true)]) {
+        let mut market = Market::default();
+        let [thief, operator] = ["thief", "operator"].map(|name| market.create_account(name));
+        let policy = market.spawn(operator, FIXTURE, &(0,))?.root;
+        let home = market.home;
+        let shared_policy = market.share_reference(policy, home)?;
+        let ledger = open_seizable_ledger(&mut market, UNITS, Some(shared_policy));
+        let (mint, treasury) =
+            (market.share_reference(ledger.mint, thief)?, market.share_reference(ledger.treasury, thief)?);
+        let withdrawal = market.start_call(treasury, "withdraw", &(100, Placement::<Handle>::Spread(shard_index)));
+        answer_request(&mut market, policy, 0, None);
+        let purse: Handle = market.wait_for_reply(withdrawal)?;
+        let id = market.query(purse, "get_id");
+        // The thief's call that lifts the freeze waits behind its own transfer, and so for the policy.
+        let transfer = market.start_call(purse, "transfer", &(purse, 1));
+        let unfreeze = market.start_call(mint, "set_purse_frozen", &(id, false));
+        market.run_until_idle();
+        set_frozen(&mut market, ledger, id, true)?;
+        let administration = market.administration();
+        match is_deleted {
+            true => market.call(administration, "delete_account", &("alice", "operator"))?,
+            false => market.call::<Handle>(home, "revoke_mint", &(ledger.mint,)).map(drop)?,
+        }
+        answer_request(&mut market, policy, 1, None);
+        assert_error(market.wait_for_reply::<()>(transfer), Status::Forbidden, "frozen the purse");
+        assert_error(market.wait_for_reply::<()>(unfreeze), Status::Retired, "revoked");
+        assert_error(market.call::<()>(purse, "close", &NoArguments), Status::Forbidden, "frozen the purse");
+    }
+    Ok(())
+}
+
+#[test]
+fn no_transfer_from_a_purse_is_credited_after_the_answer_to_its_freeze() -> Result {
+    let mut market = Market::new(HarnessOptions { shard_count: 5, ..HarnessOptions::default() });
+    let (ledger, bob) = (open_seizable_ledger(&mut market, UNITS, None), market.create_account("bob"));
+    let used_shards = [market.home, bob, ledger.mint].map(|object| market.get_vat_id(object).shard());
+    let shard = market.cluster().shard_ids().filter(|shard| !used_shards.contains(shard)).last().unwrap();
+    let [(purse, id), (payee, _)] = [(100, used_shards[1]), (0, shard)]
+        .map(|(amount, shard)| open_user_purse(&mut market, ledger, bob, amount, u64::from(shard.0) - 1));
+    let home = market.home;
+    let other_session = market.share_reference(purse, home)?;
+    market.cluster().stop_shard(shard);
+    let transfer = market.start_call(purse, "transfer", &(payee, 10));
+    market.advance_time(Duration::from_secs(1));
+    let freeze = market.start_call(ledger.mint, "set_purse_frozen", &(id, true));
+    market.advance_time(Duration::from_secs(1));
+    assert!(market.poll_reply::<()>(freeze).is_none(), "the transfer has not been credited");
+
+    // The purse pays nothing while its freeze waits.
+    let later_transfer = market.start_call(other_session, "transfer", &(ledger.treasury, 1));
+    market.advance_time(Duration::from_secs(1));
+    market.cluster().crash_shard(used_shards[1]);
+    market.advance_time(Duration::from_secs(1));
+    market.cluster().start_shard(shard);
+    market.wait_for_reply::<()>(freeze)?;
+    market.wait_for_reply::<()>(transfer)?;
+    assert_error(market.wait_for_reply::<()>(later_transfer), Status::Forbidden, "frozen the purse");
+    market.assert_balance(purse, 90);
     Ok(())
 }
 

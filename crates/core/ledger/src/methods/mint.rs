@@ -9,7 +9,7 @@ use kenvat_shard_state::Failure;
 
 use super::{Clearance, Progress, return_if_waiting};
 use crate::call::{Call, Method, Setting};
-use crate::ids::{Facet, LedgerObject, MAX_FIXED_EPOCH, PurseKey, PurseObject};
+use crate::ids::{Facet, LedgerObject, PurseKey, PurseObject, get_revocation_limit};
 use crate::journal::JournalSize;
 use crate::messages::Revocation;
 use crate::operation::{Answer, Operation};
@@ -61,9 +61,8 @@ impl Operation<'_> {
             // The mint hands out the treasury and an auditor facet, so those are revoked with it.
             Method::RevokeMint => {
                 check_creator(call.owner.account == settings.issuer, call, "ledger")?;
-                let (epoch, mint_epoch) =
-                    (self.service.store.revoke_purse(treasury, self.host)?, settings.mint_epoch + 1);
-                self.store_settings(Settings { mint_epoch, ..settings.clone() }.into());
+                let epoch = self.service.store.revoke_purse(treasury, self.host)?;
+                let mint_epoch = self.revoke_mint(settings.clone())?;
                 self.end_revoked_calls(Revocation { purse: treasury, epoch, mint_epoch }, revoker)?;
                 create_answer(LedgerObject::Mint(mint_epoch))
             }
@@ -71,8 +70,8 @@ impl Operation<'_> {
             Method::RevokePurse(key) => {
                 let purse = self.service.store.find_purse(key, self.host)?.ok_or_else(create_closed_refusal)?;
                 check_creator(call.owner.account == purse.account, call, "purse")?;
-                if key == treasury && purse.epoch >= MAX_FIXED_EPOCH {
-                    let reason = "purse 0 cannot be revoked any more; move its funds to a new purse";
+                if purse.epoch >= get_revocation_limit(key.id) {
+                    let reason = format!("purse {} cannot be revoked any more; move its funds to a new purse", key.id);
                     return Err(Failure::new_refusal(Status::LimitExceeded, reason));
                 }
                 let epoch = self.service.store.revoke_purse(key, self.host)?;

@@ -97,7 +97,9 @@ impl Operation<'_> {
                 self.run_purse_creation(call, withdrawal.placement, key, settings, clearance)
             }
             (&Method::CreatePurse(placement), _) => self.run_purse_creation(call, placement, None, settings, clearance),
-            (&Method::SetPurseFrozen { is_frozen, .. }, _) => self.set_purse_frozen(call, is_frozen, settings),
+            (&Method::SetPurseFrozen { is_frozen, .. }, _) => {
+                self.set_purse_frozen(call, is_frozen, settings, clearance)
+            }
             (_, LedgerObject::Purse(target)) => self.run_purse_method(call, target, settings, clearance),
             _ => self.run_ledger_method(call, settings, clearance),
         };

@@ -1,18 +1,19 @@
 //! The issuer's authority over single purses, which only a ledger that was created with `is_seizable` has.
 //!
-//! A seizure is a redemption that names its source by id. Both methods run on the shard of the purse, which does not know whether
-//! the mint is revoked. So their entry [asks the mint's shard](Call::needs_mint_check) first.
+//! A seizure is a redemption that names its source by id. Both methods run on the shard of the purse, which learns of a revocation of
+//! the mint only after its answer. So their entry [asks the mint's shard](Call::needs_mint_check) first, and the purse's shard
+//! refuses a call that has waited since then.
 
 use kenvat_protocol::Status;
 use kenvat_shard_state::{Failure, Refusal};
 
-use super::Progress;
+use super::{Clearance, Progress, return_if_waiting};
 use crate::call::Call;
-use crate::ids::PurseKey;
+use crate::ids::{LedgerObject, PurseKey};
 use crate::operation::Operation;
 use crate::queries::create_unknown_purse_failure;
 use crate::settings::Settings;
-use crate::store::{Purse, require};
+use crate::store::{Purse, create_revoked_refusal, require};
 
 pub fn create_frozen_refusal() -> Refusal {
     Refusal::new(Status::Forbidden, "the issuer has frozen the purse")
@@ -26,21 +27,24 @@ impl Operation<'_> {
         purse: PurseKey,
         settings: &Settings,
     ) -> Result<PurseKey, Failure> {
-        if self.shard() == call.ledger.shard() {
-            self.check_target(call, settings)?;
+        if matches!(call.target, LedgerObject::Mint(epoch) if epoch < settings.mint_epoch) {
+            return Err(create_revoked_refusal().into());
         }
         require!(settings.is_seizable, Forbidden, "the ledger was not created with `is_seizable`");
         let row = self.service.store.find_purse(purse, self.host)?;
         row.map(|_| purse).ok_or_else(|| create_unknown_purse_failure(purse.id))
     }
 
+    /// A freeze waits for the purse's reservations, so that no transfer is credited after its answer. Later debits wait behind it.
     pub(super) fn set_purse_frozen(
         &mut self,
         call: &Call,
         is_frozen: bool,
         settings: &Settings,
+        clearance: &Clearance<'_>,
     ) -> Result<Progress, Failure> {
         let purse = self.resolve_source(call, settings)?.purse;
+        return_if_waiting!(self.check_settled_balance(purse, clearance).filter(|_| is_frozen));
         self.service.store.set_purse_frozen(purse, is_frozen, self.host)?;
         Ok(Progress::from_value(&()))
     }

@@ -189,6 +189,23 @@ fn concurrent_deletions_leave_no_unit_without_an_owner() -> Result {
 }
 
 #[test]
+fn account_cannot_stop_its_deletion_by_using_all_revocations_of_a_purse() -> Result {
+    let mut market = Market::default();
+    let ledger = market.open_ledger(UNITS);
+    let [bob, _, last_heir] = ["bob", "estate", "court"].map(|name| market.create_account(name));
+    let treasury = market.share_reference(ledger.treasury, bob)?;
+    let purse: Handle = market.call(treasury, "withdraw", &(40,))?;
+    let error = (0..1000).find_map(|_| market.call::<Handle>(bob, "revoke_purse", &(purse,)).err());
+    assert_eq!(error.map(|error| error.status()), Some(Status::LimitExceeded));
+
+    delete_account(&mut market, "bob", "estate")?;
+    delete_account(&mut market, "estate", "court")?;
+    let treasury = market.share_reference(ledger.treasury, last_heir)?;
+    let inherited_purse = market.recover_purses(last_heir, treasury)[0];
+    market.transfer(inherited_purse, treasury, 40)
+}
+
+#[test]
 fn bad_deletion_has_no_effect() -> Result {
     let mut market = Market::default();
     let (home, administration) = (market.home, market.administration());
