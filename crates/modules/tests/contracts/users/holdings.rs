@@ -61,6 +61,9 @@ fn home_lists_its_resident_and_archived_offers_at_all_agents() -> Result {
     keys.sort_unstable();
     assert_eq!(keys, Vec::from_iter(offers[1..].iter().map(|offer| offer.key)));
     let infos: Vec<OfferInfo> = list_items(&mut market, bob, "list_offers");
-    assert_eq!(infos, [market.call(purse, "inspect_offer", &(bob_offer.key,))?]);
+    // Only the ledger knows `is_cancellable`.
+    let info: OfferInfo = market.call(purse, "inspect_offer", &(bob_offer.key,))?;
+    assert_eq!(info.is_cancellable, Some(true));
+    assert_eq!(infos, [OfferInfo { is_cancellable: None, ..info }]);
     Ok(())
 }
