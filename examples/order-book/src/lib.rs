@@ -143,8 +143,9 @@ impl Book {
         ensure!(side == Side::Sell || funds >= cost, "`give` must be at least {cost}, which includes the fee");
         ensure!(side == Side::Buy || want <= value, "`want` must be at most {value}");
 
-        let min_quantity =
-            offer.min_fill.map_or(quantity, |min_fill| if side == Side::Buy { min_fill } else { min_fill.div_ceil(price) });
+        let min_quantity = offer
+            .min_fill
+            .map_or(quantity, |min_fill| if side == Side::Buy { min_fill } else { min_fill.div_ceil(price) });
         self.last_sequence += 1;
         let (offer_id, deadline_us, sequence) = (offer.id, offer.deadline_us, self.last_sequence);
         let order = Order {
@@ -190,7 +191,8 @@ impl Book {
         if let Some(part) = taker.get_part(total) {
             return Some((part, parts));
         }
-        let makers = Vec::from_iter(self.iterate_makers(*taker).filter(|maker| maker.quantity <= taker.quantity).copied());
+        let makers =
+            Vec::from_iter(self.iterate_makers(*taker).filter(|maker| maker.quantity <= taker.quantity).copied());
         Some((*taker, CombinationSearch::default().find_orders(&makers, taker.quantity, MAX_MAKER_COUNT)?))
     }
 
