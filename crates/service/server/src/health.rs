@@ -96,6 +96,8 @@ enum ShardCause {
     RejoinBlocked(BTreeSet<NodeId>),
     /// The replicas on these nodes may have made a quorum, and have lost their data.
     DisksLost(BTreeSet<NodeId>),
+    /// The same, but the other voters are a quorum, as in a group of five.
+    MinorityOfDisksLost(BTreeSet<NodeId>),
     /// With the number of replicas.
     QuorumLost(BTreeSet<NodeId>, usize),
     /// The group has only two voters, and one is on these unreachable nodes.
@@ -255,10 +257,14 @@ fn diagnose_shard(
     let is_rejoining = |replica: &&ReplicaStatus| {
         replica.role == ReplicaRole::Rejoining && replica.awaited_peers.iter().all(has_no_replica)
     };
+    let is_intact = |voter: &&WorkerId| !is_unreachable(voter) && !empty_nodes.contains(&voter.node());
+    let has_intact_quorum = newest_replica
+        .is_some_and(|replica| 2 * replica.voters.iter().filter(is_intact).count() > replica.voters.len());
     let fork = find_fork(shard, workers);
     let cause = match leader {
         _ if fork.is_some() => fork.map(ShardCause::Forked),
         Some(_) if !is_serving => Some(ShardCause::NotServing),
+        None if !empty_nodes.is_empty() && has_intact_quorum => Some(ShardCause::MinorityOfDisksLost(empty_nodes)),
         None if !empty_nodes.is_empty() => Some(ShardCause::DisksLost(empty_nodes)),
         Some(_)
             if placement.is_initialized
@@ -336,6 +342,15 @@ fn explain_shards(condition: Condition, cause: &ShardCause, shards: &[ShardId]) 
         ShardCause::RequiredVoterUnreachable(nodes) => (
             format!("the unreachable node {} is one of only two voters, and a commit needs both", format_ids(nodes)),
             format_awaited_node_remedy(nodes),
+        ),
+        ShardCause::MinorityOfDisksLost(nodes) => (
+            format!("nodes {} have lost their data, and a rejoin tolerates only one empty disk", format_ids(nodes)),
+            format!(
+                "start those nodes with their intact data directories, which may not be mounted; if the disks are gone for \
+                 good, and this is the only shard that waits, stop those nodes, run `kenvat cluster declare-lost {} --yes \
+                 --join-token-file FILE`, and start them with empty directories",
+                Vec::from_iter(nodes.iter().map(NodeId::to_string)).join(",")
+            ),
         ),
         ShardCause::DisksLost(nodes) => (
             format!("nodes {} have lost their data, and only their disks may have the newest turns", format_ids(nodes)),

@@ -5,9 +5,9 @@ use kenvat_protocol::{NodeId, ShardId, WorkerId};
 
 use crate::health::{ClusterHealth, Condition};
 
-/// Returns the map of a control group on three nodes, and statuses with `roles` for the first nodes.
+/// Returns the map of a control group on at least three nodes, and statuses with `roles` for the first nodes.
 fn create_cluster(roles: &[ReplicaRole]) -> (ClusterMap, Vec<WorkerStatus>) {
-    let nodes = Vec::from_iter((1..=3).map(|id| {
+    let nodes = Vec::from_iter((1..=roles.len().max(3) as u32).map(|id| {
         NodeRecord::new(
             NodeId(id),
             NodeDescriptor {
@@ -93,6 +93,17 @@ fn suggests_a_rollback_if_the_replicas_await_only_a_reachable_former_replica() {
     statuses.push(WorkerStatus { worker: former_replica, ..WorkerStatus::default() });
     let problem = diagnose_cluster(&map, &statuses).problems.remove(0);
     assert!(problem.remedy.contains("rolled back"), "{problem:?}");
+}
+
+#[test]
+fn suggests_a_salvage_for_two_empty_disks_only_if_the_other_voters_are_no_quorum() {
+    for voter_count in [3, 5] {
+        let (map, mut statuses) = create_cluster(&vec![ReplicaRole::Rejoining; voter_count]);
+        statuses[0].replicas[0].empty_replicas = map.placements[0].replicas[1..3].to_vec();
+        let remedy = diagnose_cluster(&map, &statuses).problems.remove(0).remedy;
+        assert_eq!(remedy.contains("salvage"), voter_count == 3, "{remedy}");
+        assert_eq!(remedy.contains("declare-lost 2,3 --yes"), voter_count == 5, "{remedy}");
+    }
 }
 
 #[test]
