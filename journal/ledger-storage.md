@@ -48,7 +48,7 @@ Offer ids count up from a random base that each leader draws, so they need no re
 
 A hold is a decoded value in a slot, which is encoded only when a batch is written, and stored under the slot's index as the escrow
 does. Patched pages would save no bytes, because nearly every word of a hold differs from the slot's previous one, and holds of items
-have no fixed size. The index is a B-tree, because callers choose offer keys, and because it also lists a purse's holds.
+have no fixed size. The index is a hash table of purses. One with several holds has a B-tree, because callers choose offer keys, and because it also lists them.
 
 ## Items
 
