@@ -54,14 +54,8 @@ Charges are recomputed: a heap's growth was charged to whoever caused it, and ne
 A debug build with optimization converted three nodes of 0.3.0 with four workers each, which had been killed under `swap --scale 1`. Three
 more kills hit the conversion. It imported 29 million records in 33 s with at most 2.5 GB per node, and all 10,000 ledgers were balanced.
 
-A converted purse stays on its ledger's shard, and **a swap between such purses is slower than before**. Its offer waits for the
-destination's shard, and has a stored record at the caller and at the source meanwhile. One such build ran `swap --scale 0.01` once
-in each state, on a shared host:
+`KILL_COUNT=3 scripts/bench-conversion` repeated that with a release build of `81381939`, on six nodes of an overloaded host. It took 55 s and at most 1.7 GB per
+node, the directories grew from 17 to 22 GB, and all 10,000 ledgers were balanced. A later run on the converted purses had no violation.
 
-| Purses | Swaps per CPU-second | Log bytes per swap | p50 at 1,500/s |
-|---|---|---|---|
-| Wasm | 7,719 | 1,436 | 33 ms |
-| Converted | 4,726 | 2,246 | 94 ms |
-| New | 8,710 | 1,222 | 9 ms |
-
-A trader that withdraws its balances into new purses gets the last row. Sending the check from the caller's shard would save one commit.
+A converted purse stays on its ledger's shard, so [a swap between such purses costs more](ledger-speed.md#result) than between a trader's own.
+A trader that withdraws its balances into new purses avoids that.

@@ -35,7 +35,7 @@ take at most 4.
 | Change | Gain by itself |
 |---|---|
 | A transfer that nothing precedes reserves at once, without entering the lanes of waiting steps. On the caller's shard its step has no stored record, and a stored call omits its route. | `hot-mint --remote-destinations`: from 426 to 295 log bytes, and from 33,900 to 49,100 per CPU-second, with the prefetching below |
-| A shard registers with a ledger's home once, and an account then registers locally. | Four commits fewer for an account's first purse on a shard, which most purses of `bench swap` are. Its set-up at `--scale 0.025`: see the result. |
+| A shard registers with a ledger's home once, and an account then registers locally. | Four commits fewer for an account's first purse on a shard, which most purses of `bench swap` are. With the first row, its set-up fell from 14 s to 9.7 s on a quiet host. |
 | Requests are limited by the size of their responses, not by their number. | `get_usage` had been held to 32 per round trip. |
 | A confirmation visits only the changes that it confirms. | `set_frozen` had taken 918,000 fuel with 1,024 in flight. |
 
@@ -59,3 +59,39 @@ address. All of these changes together took the ledger from 16.0% to about 15%.
 
 Not built, each for at most 1.5% of a swap: one record per batch for a session's events, which `confirm_replies` deletes singly; and looking ahead in a client's frame
 for its slots and vats (2.2% in misses).
+
+## Result
+
+[Performance](../docs/performance.md#swaps) has the figures, with a new execution profile, whose own gain was not measured apart from the rest.
+
+| Figure, as a multiple of 0.3.0 | Required | Before | After |
+|---|---|---|---|
+| Saturated swaps per CPU-second | 1.3 | 1.12 | 1.21 |
+| The same between converted purses; at the customer's rate; their p50 there | 1 | 0.6; not measured; 3 | 0.85; 1.05; 1.05 |
+| Transfers to other shards per second, as a multiple of local ones | 0.6 | 0.54 | 0.66 |
+| Methods below 0.8 times, of 63 | | 23 | 21 |
+
+A swap between converted purses has 13 messages, against 9 with Wasm: each offer adds the check of its destination, that check's report, and `Ended` for its entry. At
+saturation 6,231 swaps were rejected in that one run, and the cause was not recorded. The check and its report are advisory, so they could be packets outside the channels'
+logs. That was not built.
+
+The slower methods wait for more commits, by their code; they were not profiled. A Wasm ledger answered from its one shard, even [ahead of the session's commit](early-replies.md).
+
+| Methods | Multiple | Path |
+|---|---|---|
+| `set_frozen`, `get_usage`, `list_purses` | 0.36 to 0.52 | To the home, from there to each shard with purses, and back |
+| `get_statement`, `find_outcome`, `read_journal` | 0.44 to 0.65 | To the journal's shard, and back through the step, which checks the reference again |
+| `issue`, `redeem`, a contract's `withdraw` from a treasury | 0.58 to 0.72 | A debit on one shard, then a credit on another |
+| `transfer` with a journal; `get_auditor`; `get_info` through HTTP | 0.59 to 0.79 | One more message or record. The last two vary by as much between runs. |
+
+An audit of a small ledger took 370 ms after that benchmark had created other ledgers' purses, against 8 ms, because it [scans whole shards](ledger-audit.md).
+
+## Memory
+
+100 million purses were not measured. With 8 million, three nodes of two workers took 3.0 GiB, of which the traders' own heaps and references were 1.2 GiB. At that rate
+the contracts of `hot-mint` alone would take 15 GiB, so the ledger's part needs `resident_vat_bytes` subtracted, or a lower `vat_memory_mib`. The command is:
+
+```sh
+echo '[{"at_s": 3, "action": "kill", "target": {"follower_of_issuer": 0}, "duration_s": 3}]' > kill.json
+kenvat bench hot-mint --local-nodes 6 --purses 100000000 --rate 100000 --warmup-s 5 --duration-s 10 --faults kill.json --json
+```
