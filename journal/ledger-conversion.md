@@ -55,7 +55,7 @@ A debug build with optimization converted three nodes of 0.3.0 with four workers
 more kills hit the conversion. It imported 29 million records in 33 s with at most 2.5 GB per node, and all 10,000 ledgers were balanced.
 
 `KILL_COUNT=3 scripts/bench-conversion` repeated that with a release build of `81381939`, on six nodes of an overloaded host. It took 55 s and at most 1.7 GB per
-node, the directories grew from 17 to 22 GB, and all 10,000 ledgers were balanced. A later run on the converted purses had no violation.
+node, the directories grew from 17 to 22 GB, and all 10,000 ledgers were balanced. A later run on the converted purses had no violation, but reached 4,600 of 20,000 swaps/s and had 78,000 rejected, at load averages near 200.
 
 A converted purse stays on its ledger's shard, so [a swap between such purses costs more](ledger-speed.md#result) than between a trader's own.
 A trader that withdraws its balances into new purses avoids that.
