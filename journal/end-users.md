@@ -19,7 +19,14 @@ could see. An account could not be closed, and a chargeback needed the holder's 
 A purse's shard does not know whether the mint is revoked. The entry therefore asks the mint's shard before a freeze or a seizure starts, as it does
 for the key of a redemption. Otherwise a revoked mint could freeze purses, and write seizures with their reversals into statements.
 
-A freeze leaves open offers alone, because the escrow alone releases a hold.
+That check alone was too early: a thief could park an unfreeze behind its own call that awaited a policy, and it ran after the revocation. A seizable
+ledger therefore sends the mint's epoch to its shards, which also adopt it from a call of the new mint. The revocation waits for no shard, so a call
+that was under way can still run between the answer and either message.
+
+A freeze leaves open offers alone, because the escrow alone releases a hold. It waits for the purse's reservations; the first version did not, and a transfer could be credited after its answer.
+
+An inheritance revokes the purse, so an account could stop its own deletion for good by using all epochs of one. The last 14 now belong to deletions. Moving
+the balance instead needs no reserve, but the refunds of open offers would still return to the old purse.
 
 ## Costs
 

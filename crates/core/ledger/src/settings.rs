@@ -59,7 +59,7 @@ pub struct Settings {
     pub freeze_versions: [Option<u64>; 2],
     pub journal: Option<JournalSettings>,
 
-    /// How often the mint has been revoked. Only the home's copy is current.
+    /// How often the mint has been revoked. Only the home's copy is current, and only a seizable ledger updates the others.
     pub mint_epoch: u64,
     /// Whether the code of 0.1.0 may have given the operator's auditor facet to the issuer.
     pub has_shared_auditor: bool,

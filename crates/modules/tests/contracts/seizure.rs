@@ -234,6 +234,40 @@ fn waiting_freeze_fails_after_the_revocation_of_its_mint() -> Result {
 }
 
 #[test]
+fn delayed_call_of_a_revoked_mint_undoes_no_freeze_of_its_successor() -> Result {
+    let mut market = Market::new(HarnessOptions { shard_count: 5, ..HarnessOptions::default() });
+    let (home, thief) = (market.home, market.create_account("thief"));
+    let used_shards = [home, thief].map(|object| market.get_vat_id(object).shard());
+    let (ledger, mint_shard) = loop {
+        let ledger = open_seizable_ledger(&mut market, UNITS, None);
+        let shard = market.get_vat_id(ledger.mint).shard();
+        if !used_shards.contains(&shard) {
+            break (ledger, shard);
+        }
+    };
+    let is_unused = |shard: &_| !used_shards.contains(shard) && *shard != mint_shard;
+    let purse_shard = market.cluster().shard_ids().filter(is_unused).last().unwrap();
+    let (purse, id) = open_user_purse(&mut market, ledger, home, 100, u64::from(purse_shard.0) - 1);
+    let stolen_mint = market.share_reference(ledger.mint, thief)?;
+
+    market.cluster().stop_shard(purse_shard);
+    let unfreeze = market.start_call(stolen_mint, "set_purse_frozen", &(id, false));
+    market.advance_time(Duration::from_secs(1));
+    let mint: Handle = market.call(home, "revoke_mint", &(ledger.mint,))?;
+    let freeze = market.start_call(mint, "set_purse_frozen", &(id, true));
+    market.advance_time(Duration::from_secs(1));
+    // The purse's shard gets the freeze first, then the thief's call, and the new settings last.
+    [used_shards[1], mint_shard].into_iter().for_each(|shard| market.cluster().stop_shard(shard));
+    market.cluster().start_shard(purse_shard);
+    market.wait_for_reply::<()>(freeze)?;
+    market.cluster().start_shard(used_shards[1]);
+    assert_error(market.wait_for_reply::<()>(unfreeze), Status::Retired, "revoked");
+    market.cluster().start_shard(mint_shard);
+    assert_error(market.transfer(purse, purse, 1), Status::Forbidden, "frozen the purse");
+    Ok(())
+}
+
+#[test]
 fn no_transfer_from_a_purse_is_credited_after_the_answer_to_its_freeze() -> Result {
     let mut market = Market::new(HarnessOptions { shard_count: 5, ..HarnessOptions::default() });
     let (ledger, bob) = (open_seizable_ledger(&mut market, UNITS, None), market.create_account("bob"));

@@ -13,7 +13,7 @@ use crate::ids::{LedgerObject, PurseKey};
 use crate::operation::Operation;
 use crate::queries::create_unknown_purse_failure;
 use crate::settings::Settings;
-use crate::store::{Purse, create_revoked_refusal, require};
+use crate::store::{Purse, require};
 
 pub fn create_frozen_refusal() -> Refusal {
     Refusal::new(Status::Forbidden, "the issuer has frozen the purse")
@@ -27,8 +27,14 @@ impl Operation<'_> {
         purse: PurseKey,
         settings: &Settings,
     ) -> Result<PurseKey, Failure> {
-        if matches!(call.target, LedgerObject::Mint(epoch) if epoch < settings.mint_epoch) {
-            return Err(create_revoked_refusal().into());
+        match call.target {
+            // The call has overtaken the home's settings, and no call of an earlier mint may follow it.
+            LedgerObject::Mint(mint_epoch)
+                if mint_epoch > settings.mint_epoch && self.shard() != call.ledger.shard() =>
+            {
+                self.store_settings(Settings { mint_epoch, ..settings.clone() }.into())
+            }
+            _ => self.check_target(call, settings)?,
         }
         require!(settings.is_seizable, Forbidden, "the ledger was not created with `is_seizable`");
         let row = self.service.store.find_purse(purse, self.host)?;
