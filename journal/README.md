@@ -65,6 +65,8 @@ current figures.
 | [flow-control](flow-control.md) | Credit between shards, and admission to a congested vat |
 | [account-credit](account-credit.md) | Why each account has its own window, and what each remaining rule gains |
 | [overload](overload.md) | Where an overloaded cluster refuses work |
+| [stops](stops.md) | Why a stop refuses only new calls |
+| [cost-limiter](cost-limiter.md) | One cost unit, reservations and one pool: built and measured, but not adopted |
 | [reopening-channels](reopening-channels.md) | How an operator resumed a stopped channel in 0.3.0, and what happens to a payout without a hold |
 | [salvage](salvage.md) | Why a recovery from lost disks makes a new cluster, and reads stopped directories |
 

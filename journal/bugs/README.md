@@ -109,8 +109,8 @@ Each note records how a bug was found, its cause, its fix and its test. The open
 | [floods-shrink-honest-share](floods-shrink-honest-share.md) | Floods shrank the share of a busy honest account |
 | [forwarded-audit-outlasts-revocation](forwarded-audit-outlasts-revocation.md) | An auditor's forwarded read outlasts `revoke_mint` |
 | [forwarder-drops-messages](forwarder-drops-messages.md) | A forwarder dropped accepted one-way calls |
-| [forwarders-deadlock-at-queue-quota](forwarders-deadlock-at-queue-quota.md) | Forwarders and their receiver on one shard deadlocked at `max_queued_messages` (open) |
-| [forwarders-in-a-cycle-deadlock](forwarders-in-a-cycle-deadlock.md) | Contracts that forward one-way calls to each other deadlocked (open) |
+| [forwarders-deadlock-at-queue-quota](forwarders-deadlock-at-queue-quota.md) | Forwarders and their receiver on one shard deadlocked at `max_queued_messages` |
+| [forwarders-in-a-cycle-deadlock](forwarders-in-a-cycle-deadlock.md) | Contracts that forward one-way calls to each other deadlocked |
 | [freeze-consumes-key](freeze-consumes-key.md) | A freeze consumed the key of a waiting operation |
 | [freeze-overtakes-unfreeze-at-limit](freeze-overtakes-unfreeze-at-limit.md) | At the limit of waiting calls, a freeze overtook its caller's unfreeze |
 | [freezes-fill-waiting-calls](freezes-fill-waiting-calls.md) | A mint's waiting freezes got all other accounts' calls refused |
@@ -124,7 +124,7 @@ Each note records how a bug was found, its cause, its fix and its test. The open
 | [gateway-stale-cache](gateway-stale-cache.md) | A node served a session from a stale cache |
 | [generated-client-confirm-replies](generated-client-confirm-replies.md) | A generated client could not pass two indexes to `confirm_replies` |
 | [handled-replies-fill-session](handled-replies-fill-session.md) | The replies to an event handler's calls filled its session |
-| [handler-reply-stopped](handler-reply-stopped.md) | A full session admitted a handler's call, but not its reply (open) |
+| [handler-reply-stopped](handler-reply-stopped.md) | A full session admitted a handler's call, but not its reply |
 | [hidden-proxy-refusal](hidden-proxy-refusal.md) | A proxy's refusal without a status blocked a TypeScript session |
 | [hold-check-has-long-turns](hold-check-has-long-turns.md) | The check of holds after an upgrade had long turns |
 | [home-requests-accumulate](home-requests-accumulate.md) | A home's requests to a stopped shard accumulated without limit |
@@ -309,7 +309,7 @@ Each note records how a bug was found, its cause, its fix and its test. The open
 | [second-restore-refuses-cursor](second-restore-refuses-cursor.md) | A second restore of one backup refused a journal's cursor |
 | [second-upgrade-not-excluded](second-upgrade-not-excluded.md) | An upgrade by hash during another upgrade was neither refused nor awaited |
 | [session-call-overtakes-replies](session-call-overtakes-replies.md) | A session's call overtook its own replies |
-| [session-limit-ratchets](session-limit-ratchets.md) | Small calls let a session grow beyond its limit (open) |
+| [session-limit-ratchets](session-limit-ratchets.md) | Small calls let a session grow beyond its limit |
 | [session-load-restarts](session-load-restarts.md) | A TypeScript session with a large backlog could not move to another node |
 | [session-reply-releases-deferred-calls](session-reply-releases-deferred-calls.md) | A session's reply made its waiting calls run on the old code |
 | [shard-forms-again-empty](shard-forms-again-empty.md) | A shard with a confirmed turn formed again, empty |
@@ -369,7 +369,7 @@ Each note records how a bug was found, its cause, its fix and its test. The open
 | [typescript-detach-discards-release](typescript-detach-discards-release.md) | The TypeScript `detach` discards earlier releases |
 | [typescript-slow-download](typescript-slow-download.md) | A slow transfer never ended in the TypeScript client |
 | [typescript-token-call-order](typescript-token-call-order.md) | Later TypeScript calls overtook the creation of a token |
-| [unconsumed-results-block-a-relay](unconsumed-results-block-a-relay.md) | A caller that consumes no results can block a relaying contract (open) |
+| [unconsumed-results-block-a-relay](unconsumed-results-block-a-relay.md) | A caller that consumes no results can block a relaying contract |
 | [uncounted-rights-to-reply](uncounted-rights-to-reply.md) | Rights to reply that pass as arguments take no granted space (open) |
 | [undone-turn-rewrites-references](undone-turn-rewrites-references.md) | An undone turn wrote the references that it had dropped |
 | [unfillable-offers-block-seat](unfillable-offers-block-seat.md) | Unfillable offers kept the example ticket issuer from selling a free seat |

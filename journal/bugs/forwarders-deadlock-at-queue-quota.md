@@ -20,3 +20,7 @@ messages. Both end at twice the quota, or twice its default, which bounds the di
 `known_issue_forwarder_beyond_twice_the_queue_quota_reaches_a_receiver_on_its_shard` is expected to fail.
 
 Within the reserve, a forwarder behind 200 others passed on only 128 calls per second, because a lifted stop does not advance its retry.
+
+## Closed by [stops that hold no message](../stops.md)
+
+Stops now refuse only new calls, so no forwarder waits for another. The reserves are deleted. The expected failure above is now the passing test `forwarder_beyond_twice_the_queue_quota_reaches_a_receiver_on_its_shard`.

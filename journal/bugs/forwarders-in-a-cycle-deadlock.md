@@ -26,3 +26,7 @@ A full reserve leaves other forwarders an eighth of the quota, which made [their
 9 of the 25 with a quota of 100 to 20,000, and 1 of the 25 with the default, whose two hubs shared a shard and so a reserve. A raised quota
 restarted each (`raised_quota_ends_the_deadlock_of_a_ring_without_a_reserve`). With 3/4 instead of 7/8, 11 stopped. No finite reserve suffices for all
 contracts, because a forwarder can enlarge each call.
+
+## Closed by [stops that hold no message](../stops.md)
+
+Stops now refuse only new calls, so no forwarder waits for another. The reserves are deleted. The expected failure above is now the passing test `ring_with_a_tiny_quota_passes_on_a_flood`.

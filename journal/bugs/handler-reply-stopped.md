@@ -23,3 +23,7 @@ up to the account's quota and its margin.
 **Open.** Large replies, and those behind calls, wait while the account's events exceed `max_session_event_bytes` by an eighth and by 4 MiB:
 `known_issue_handler_is_answered_far_beyond_the_event_quota`. The order requires saving the earlier calls, so only an unbounded disk would
 avoid it. A raised quota ends the wait (`raised_quota_releases_a_reply_that_has_waited_through_a_failover`).
+
+## Closed by [stops that hold no message](../stops.md)
+
+Accepted messages now pass every stop. The expected failure above is now the passing test `handler_is_answered_far_beyond_the_event_quota`.

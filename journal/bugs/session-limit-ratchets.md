@@ -12,3 +12,7 @@
 
 **What remains.** Replies that follow an unhandled call can use up the reserve, and a handler's call then waits until the client confirms them. Version 0.2.0
 has that hang too, and so does any bounded reserve. `known_issue_handlers_are_answered_beyond_the_reserve_of_their_session` is expected to fail.
+
+## Closed by [stops that hold no message](../stops.md)
+
+A handler's call beyond the reserve is now refused instead of waiting. The expected failure above is now the passing test `handlers_are_answered_beyond_the_reserve_of_their_session`.

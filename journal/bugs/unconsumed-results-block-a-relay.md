@@ -1,4 +1,4 @@
-# A caller that consumes no results can block a relaying contract (open)
+# A caller that consumes no results can block a relaying contract
 
 **Found** by reading the code.
 
@@ -14,3 +14,7 @@ the disk. New calls are refused at half of the space, but the size of a result i
 1 MiB for each unanswered call keeps all three, but would limit a caller to about 1,000 calls in flight instead of 3,000,000.
 
 **Test.** `known_issue_caller_that_consumes_nothing_delays_no_other_result_from_the_same_source`, which is expected to fail.
+
+## Closed by [stops that hold no message](../stops.md)
+
+A large result for a caller that is 1 GiB beyond its quota is now replaced by an error, so no turn waits for that caller. The expected failure above is now the passing test `caller_that_consumes_nothing_delays_no_other_result_from_the_same_source`.

@@ -19,7 +19,7 @@ export class KenvatError extends Error {
   readonly outcome: Outcome;
   /** The status of the reply, such as `Overloaded`, or a code of the HTTP API, such as `SessionEnded`. */
   readonly code: string;
-  /** With the code `Overloaded`, the limit that refused the call, such as `flow_queue` or `load_shedding`. */
+  /** With the code `Overloaded`, the limit that refused the call, such as `over_rate` or `load_shedding`. */
   override readonly cause?: string;
   /** The command that made a batch invalid. */
   readonly sequence?: number;

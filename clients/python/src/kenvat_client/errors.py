@@ -13,7 +13,7 @@ class KenvatError(Exception):
         outcome: `not_submitted` and `rejected` mean that the call had no effect. After `failed`, the method has run and
             given no result. After `unknown`, the call may have run, or may still run.
         code: The status of the reply, such as `Overloaded`, or a code of the HTTP API, such as `SessionEnded`.
-        cause: With the code `Overloaded`, the limit that refused the call, such as `flow_queue`.
+        cause: With the code `Overloaded`, the limit that refused the call, such as `over_rate`.
         sequence: The command that made a batch invalid.
     """
 

@@ -8,23 +8,11 @@ const TEXT_PREFIX: &str = "overloaded (";
 define_codes! {
     /// The limit that refused a call. `docs/flow-control.md` says what to do about each.
     OverloadCause {
-        /// The account's calls to the target's shard wait longer than the limit.
-        FlowQueue = 1,
-        /// The account's waiting messages take too much space.
-        QueueSize = 2,
-        /// Many accounts together send more than the target's shard can take.
-        ShardBacklog = 3,
-        /// The account's share of the target's inbox is full.
-        InboxShare = 4,
-        /// The account, or the target's owner, is at its `max_queued_messages`.
-        QueueQuota = 5,
-        /// The target is a client that has too many unconfirmed events or references.
-        SessionFull = 6,
-        /// The account has not consumed its earlier replies.
-        UnconsumedReplies = 7,
-        /// The account has caused too much work in built-in objects or ledgers.
-        WorkRate = 8,
-        /// The call was made outside the admission window of an overloaded cluster.
+        /// The account calls faster than its share of the target permits.
+        OverRate = 1,
+        /// Too many of the account's messages, or of the target's, are not consumed.
+        QueueFull = 2,
+        /// Many accounts together send more than the cluster, or the target's shard, can run.
         LoadShedding = 9,
         /// The worker has no memory to spare for the operation.
         MemoryBudget = 10,
@@ -35,19 +23,13 @@ define_codes! {
 
 impl OverloadCause {
     pub fn list_causes() -> impl Iterator<Item = Self> {
-        (1..).map_while(Self::from_code)
+        (1..=Self::VatBusy as u32).filter_map(Self::from_code)
     }
 
     pub const fn name(self) -> &'static str {
         match self {
-            Self::FlowQueue => "flow_queue",
-            Self::QueueSize => "queue_size",
-            Self::ShardBacklog => "shard_backlog",
-            Self::InboxShare => "inbox_share",
-            Self::QueueQuota => "queue_quota",
-            Self::SessionFull => "session_full",
-            Self::UnconsumedReplies => "unconsumed_replies",
-            Self::WorkRate => "work_rate",
+            Self::OverRate => "over_rate",
+            Self::QueueFull => "queue_full",
             Self::LoadShedding => "load_shedding",
             Self::MemoryBudget => "memory_budget",
             Self::VatBusy => "vat_busy",
@@ -57,7 +39,12 @@ impl OverloadCause {
     /// Finds the cause in the text of an error, which keeps it when contracts pass the error on.
     pub fn from_message(message: &str) -> Option<Self> {
         let (name, _) = message.split_once(TEXT_PREFIX)?.1.split_once(')')?;
-        Self::list_causes().find(|cause| cause.name() == name)
+        match name {
+            // The names of codes 1 and 2 in a contract that was built with version 0.3.0 or earlier.
+            "flow_queue" => Some(Self::OverRate),
+            "queue_size" => Some(Self::QueueFull),
+            _ => Self::list_causes().find(|cause| cause.name() == name),
+        }
     }
 }
 

@@ -79,6 +79,12 @@ enum Command {
         #[arg(value_name = "QUOTA=LIMIT", value_parser = parse_quota)]
         changes: Vec<(String, u64)>,
     },
+    /// Show or change the quotas of new accounts, and of all accounts for which they are not set
+    DefaultQuotas {
+        /// Quotas to change
+        #[arg(value_name = "QUOTA=LIMIT", value_parser = parse_quota)]
+        changes: Vec<(String, u64)>,
+    },
 }
 
 #[derive(clap::Args)]
@@ -139,6 +145,11 @@ pub async fn run(Arguments { command, connection }: Arguments, output: Output) -
         Command::Usage { name: None, .. } => print_usage(root, None, output).await,
         Command::Usage { name: Some(name), .. } => {
             print_usage(root, Some(find_account(&Administration(root.clone()), &name).await?.name), output).await
+        }
+        Command::DefaultQuotas { changes } => {
+            let quotas = Administration(root.clone()).set_default_quotas(&changes.into_iter().collect()).await?;
+            let rows = quotas.iter().map(|(name, limit)| [name.clone(), limit.to_string()]);
+            output.print_result(&json!(quotas), format_table(["QUOTA", "LIMIT"], rows))
         }
         Command::Quotas { name, changes } => {
             let name = find_account(&Administration(root.clone()), &name).await?.name;

@@ -3,7 +3,7 @@
 use kenvat_channels::{Channels, MAX_WAIT};
 use kenvat_protocol::message::ReplyTarget;
 use kenvat_protocol::{AccountId, Clock, OverloadCause, Role, VatId};
-use kenvat_shard_state::{Charge, Class, Flow, is_trusted};
+use kenvat_shard_state::{Flow, StopReason, is_trusted};
 
 use super::queues::SpaceOwner;
 use super::{FlowControl, LoadShedder};
@@ -12,16 +12,25 @@ use super::{FlowControl, LoadShedder};
 const OWN_WAIT_FACTOR: u32 = 2;
 /// A light flow may wait in a channel this many times as long, so that the accounts which fill it are refused first.
 const LIGHT_WAIT_FACTOR: u64 = 2;
+/// A receiver accepts all messages that wait for it. In a cluster of more shards than this, each sender therefore has only its part
+/// of this multiple of `max_waiting_bytes`.
+const FULL_SPACE_SHARD_COUNT: u64 = 16;
 
 impl FlowControl {
-    /// Counts a refusal for the metrics, and returns its cause.
+    /// Counts a refusal of a call of `account`, and returns its cause.
     #[cold]
-    pub fn count_refusal(&mut self, cause: OverloadCause) -> OverloadCause {
+    pub fn count_refusal(&mut self, account: AccountId, cause: OverloadCause) -> OverloadCause {
         *self.refusal_counts.entry(cause).or_default() += 1;
+        *self.account_refusal_counts.entry(account).or_default() += 1;
         cause
     }
 
-    /// Decides on a new call of `sender` in `flow`. An urgent one has twice each limit, and a reserve beyond those of waiting time.
+    /// Returns how many calls of `account` this leader has refused.
+    pub fn get_refusal_count(&self, account: AccountId) -> u64 {
+        self.account_refusal_counts.get(&account).copied().unwrap_or(0)
+    }
+
+    /// Decides on a new call of `sender` in `flow`. An urgent one has twice each limit.
     #[inline]
     pub fn admit_call(
         &mut self,
@@ -32,7 +41,7 @@ impl FlowControl {
     ) -> Result<(), OverloadCause> {
         match self.find_overload(sender, flow, 1 + u32::from(is_urgent), channels) {
             None => Ok(()),
-            Some(cause) => Err(self.count_refusal(cause)),
+            Some(cause) => Err(self.count_refusal(flow.account, cause)),
         }
     }
 
@@ -49,15 +58,15 @@ impl FlowControl {
         // An urgent call has already waited, and its refusal would cost the shard about as much as its admission.
         let Some(account) = account.filter(|_| !is_urgent) else { return Ok(()) };
         let cause = if self.request_wait.for_other_accounts > MAX_WAIT {
-            OverloadCause::ShardBacklog
+            OverloadCause::LoadShedding
         } else if self.request_wait.total > MAX_WAIT {
-            OverloadCause::FlowQueue
+            OverloadCause::OverRate
         } else if !shedder.is_window_open(account, clock) {
             OverloadCause::LoadShedding
         } else {
             return Ok(());
         };
-        Err(self.count_refusal(cause))
+        Err(self.count_refusal(account, cause))
     }
 
     #[inline]
@@ -65,16 +74,14 @@ impl FlowControl {
         let (can_wait, peer, now) = (!is_trusted(sender), flow.target.shard(), self.now);
         let is_urgent = factor > 1 && can_wait;
         for (_, stop) in self.stops.find_stops(flow) {
-            // A vat that is only slow lifts its stop soon, so an urgent call waits for that, and any call after an outage.
-            let is_outage =
-                stop.cause == Some(OverloadCause::InboxShare) && can_wait && channels.is_recovering(peer, now);
-            // Nobody can suspend a ledger, so it lifts every stop in the end.
-            if stop.cause.is_some()
-                && !is_outage
-                && (!is_urgent || stop.start + MAX_WAIT * factor <= now)
-                && !(is_urgent && flow.target.role() == Some(Role::Ledger) && self.urgent_reserve.take_call(flow, now))
-            {
-                return stop.cause;
+            let is_refused = match stop.report.map(|report| report.reason) {
+                None => false,
+                // A vat that is only slow lifts its stop soon, also after an outage.
+                Some(StopReason::SlowTarget) => !(is_urgent || (can_wait && channels.is_recovering(peer, now))),
+                Some(_) => !is_urgent || stop.start + MAX_WAIT * factor <= now,
+            };
+            if is_refused {
+                return stop.report.map(|report| report.reason.to_cause());
             }
         }
         let limit_bytes = self.get_waiting_limit();
@@ -84,7 +91,7 @@ impl FlowControl {
                 || channels.get_spilled_bytes(peer) < limit_bytes
                 || self.windows.has_recorded_room(flow.widen_to_shard(), now));
         if !has_space {
-            return Some(OverloadCause::QueueSize);
+            return Some(OverloadCause::QueueFull);
         }
         let is_behind = self.queues.get_length((sender, flow.target)) > 0;
         // A trusted target consumes every reply, and its queue is parked only until it has answered a new leader.
@@ -94,14 +101,13 @@ impl FlowControl {
             && !self.scheduled_pairs.contains_key(&(sender, flow.target))
         {
             // It would take the caller's space behind replies that the receiver does not consume.
-            return Some(OverloadCause::UnconsumedReplies);
+            return Some(OverloadCause::QueueFull);
         }
         if can_wait
             && self.windows.is_wait_too_long(flow.widen_to_shard(), (OWN_WAIT_FACTOR * factor).into(), channels, now)
-            && !(is_urgent && self.urgent_reserve.take_call(flow, now))
         {
             self.windows.record_refusal(flow.widen_to_shard());
-            return Some(OverloadCause::FlowQueue);
+            return Some(OverloadCause::OverRate);
         }
         // A call of a system contract continues work that has been admitted. The account's window bounds what its urgent calls
         // add to the channel.
@@ -109,12 +115,13 @@ impl FlowControl {
             && !is_urgent
             && channels.is_backlog_too_long(peer, 1)
             && (!self.windows.is_light(flow.widen_to_shard()) || channels.is_backlog_too_long(peer, LIGHT_WAIT_FACTOR));
-        is_refused.then_some(OverloadCause::ShardBacklog)
+        is_refused.then_some(OverloadCause::LoadShedding)
     }
 
     #[inline]
     fn get_waiting_limit(&self) -> u64 {
-        self.storage_allowance.lower_limit(self.max_waiting_bytes, 1)
+        let divisor = u64::from(self.shard_count).div_ceil(FULL_SPACE_SHARD_COUNT).max(1);
+        self.storage_allowance.lower_limit(self.max_waiting_bytes / divisor, 1)
     }
 
     /// Decides whether a call may run whose reply would go from `vat` to `target`, in a turn that is charged to `account`.
@@ -128,43 +135,40 @@ impl FlowControl {
         is_urgent: bool,
     ) -> Result<(), OverloadCause> {
         let (owner, divisor) = (SpaceOwner::from_reply(vat, account, target), if is_urgent { 1 } else { 2 });
-        if self.queues.has_space(owner, self.get_waiting_limit(), divisor) {
+        let min_reason = if is_urgent { StopReason::DiscardedResults } else { StopReason::UnconsumedResults };
+        if self.queues.has_space(owner, self.get_waiting_limit(), divisor)
+            && !self.is_result_stopped(target, min_reason)
+        {
             return Ok(());
         }
-        Err(self.count_refusal(OverloadCause::UnconsumedReplies))
+        Err(self.count_refusal(target.account, OverloadCause::QueueFull))
     }
 
-    /// Returns whether a contract's large reply can be saved. If not, its turn is undone and runs later.
+    /// Returns whether the receiver of the results for `target` has reported at least `min_reason`, and still accepts messages.
+    #[inline]
+    pub fn is_result_stopped(&self, target: ReplyTarget, min_reason: StopReason) -> bool {
+        let mut reports = self
+            .stops
+            .find_stops(Flow { target: target.vat, account: target.account })
+            .filter_map(|(_, stop)| stop.report);
+        reports.any(|report| report.reason >= min_reason && !report.is_holding)
+    }
+
+    /// Returns whether a contract's large reply can be saved. If not, its turn is undone, and runs once the receiving shard
+    /// has accepted earlier ones.
     pub fn has_reply_space(&self, vat: VatId, account: AccountId, target: ReplyTarget) -> bool {
         self.queues.has_space(SpaceOwner::from_reply(vat, account, target), self.get_waiting_limit(), 1)
     }
 
-    /// Returns whether a forwarded one-way call can wait in `flow`. If not, its turn is undone and runs later. Other accounts
-    /// cause such calls, so they get only a quarter of the space that the account's own calls can use. A target for which little
-    /// waits gets half of it, so that one stopped vat does not block the others of its shard.
-    pub fn has_call_space(&mut self, sender: VatId, flow: Flow) -> bool {
-        let limit_bytes = self.get_waiting_limit();
-        let divisor = if self.queues.is_short((sender, flow.target), limit_bytes) { 4 } else { 8 };
-        let has_space = self.queues.has_space(SpaceOwner::from_call(flow), limit_bytes, divisor)
-            || self.can_transmit_call(sender, flow);
-        if !has_space && flow.target.role() == Some(Role::Contract) {
-            self.wait_graph.record_wait((sender, flow.target), flow.account, self.now);
-        }
-        has_space
+    /// Like [`Self::has_reply_space`], for a forwarded one-way call. Other accounts cause such calls, so they get only half of the
+    /// space that the account's own calls can use.
+    pub fn has_call_space(&self, flow: Flow) -> bool {
+        self.queues.has_space(SpaceOwner::from_call(flow), self.get_waiting_limit(), 4)
     }
 
-    /// Returns whether `predicate` holds for a contract that waits for space to forward a call.
-    pub fn has_blocked_forwarder(&self, predicate: &dyn Fn(VatId) -> bool) -> bool {
-        self.wait_graph.list_blocked_forwarders().any(predicate)
-    }
-
-    /// Returns whether a call would not wait, and so needs no space. The calls that hold the space may be waiting for its sender.
-    fn can_transmit_call(&mut self, sender: VatId, flow: Flow) -> bool {
-        let (pair, charge) =
-            ((sender, flow.target), Charge { flow, class: Class::Stoppable, can_use_reserve: false, size_bytes: 0 });
-        !self.is_behind(pair)
-            && self.find_stopped_flow(pair, charge).is_none()
-            && self.windows.is_open(flow.widen_to_shard(), self.now)
+    /// See [`Admission::record_forward`](kenvat_shard_state::Admission::record_forward).
+    pub fn record_forward(&mut self, source: Flow, flow: Flow) {
+        self.stops.record_forward(source, flow, self.now);
     }
 
     /// Returns whether the receiver of `flow` has stopped it.
@@ -208,7 +212,7 @@ mod tests {
         let mut transport = Transport::new(shard, Channels::open(shard, state, now).unwrap());
         let options = FlowOptions { max_waiting_bytes: 1 << 20, ..FlowOptions::default() };
         let mut flow_control = FlowControl::open(state, options, now).unwrap();
-        flow_control.handle_stop(Flow { target: CALLER, account: ACCOUNT }, Some(OverloadCause::UnconsumedReplies));
+        flow_control.handle_stop(Flow { target: CALLER, account: ACCOUNT }, StopReason::QueueFull, true);
         let reply = Message::new_reply(LEDGER, ACCOUNT, REPLY_TARGET, Status::Ok, vec![0; reply_bytes].into());
         flow_control.send_message(reply, &mut transport);
         (flow_control, transport.channels)
@@ -219,19 +223,23 @@ mod tests {
         let (mut flow_control, channels) = save_unconsumed_reply(1_000);
         let results = [CALLER, VatId::new(CALLER.shard(), Role::Contract, 2)]
             .map(|target| flow_control.admit_call(LEDGER, Flow { target, account: AccountId(3) }, false, &channels));
-        assert_eq!(results, [Err(OverloadCause::UnconsumedReplies), Ok(())]);
+        assert_eq!(results, [Err(OverloadCause::QueueFull), Ok(())]);
     }
 
     #[test]
-    fn old_stop_of_a_ledger_admits_a_bounded_number_of_urgent_calls() {
-        let (mut flow_control, channels) = save_unconsumed_reply(1_000);
-        let flow = Flow { target: LEDGER, account: ACCOUNT };
-        flow_control.handle_stop(flow, Some(OverloadCause::InboxShare));
-        for time_s in [2, 12] {
-            flow_control.now = Timestamp(time_s * 1_000_000);
-            let mut admit_call = |is_urgent| flow_control.admit_call(CALLER, flow, is_urgent, &channels);
-            assert_eq!(admit_call(false), Err(OverloadCause::InboxShare));
-            assert_eq!((0..2_000).filter(|_| admit_call(true).is_ok()).count(), 1024);
+    fn urgent_calls_pass_a_slow_target_and_the_first_second_of_a_full_queue() {
+        for (reason, expected_results) in
+            [(StopReason::SlowTarget, [true, true]), (StopReason::QueueFull, [true, false])]
+        {
+            let (mut flow_control, channels) = save_unconsumed_reply(1_000);
+            let flow = Flow { target: LEDGER, account: ACCOUNT };
+            flow_control.handle_stop(flow, reason, false);
+            let results = [900, 1_000].map(|time_ms| {
+                flow_control.now = Timestamp(time_ms * 1_000);
+                assert_eq!(flow_control.admit_call(CALLER, flow, false, &channels), Err(reason.to_cause()));
+                flow_control.admit_call(CALLER, flow, true, &channels).is_ok()
+            });
+            assert_eq!(results, expected_results);
         }
     }
 

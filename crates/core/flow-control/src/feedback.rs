@@ -1,11 +1,8 @@
 //! The packets in which shards negotiate windows and stops. They are soft state: a lost one is repeated by a timer.
 
 use kenvat_protocol::codec::{DecodeError, decode_value, write_value};
-use kenvat_protocol::{OverloadCause, VatId};
-use kenvat_shard_state::Flow;
+use kenvat_shard_state::{Flow, StopReason};
 use serde::{Deserialize, Serialize};
-
-use super::queues::Pair;
 
 /// The first byte of such a packet. No channel packet starts with it.
 const FEEDBACK_MARKER: u8 = 0x80;
@@ -18,6 +15,15 @@ pub struct GrantRequest {
     pub window_bytes: u64,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct StopReport {
+    pub reason: StopReason,
+    /// Whether accepted messages wait too, until the account has work budget again, or because the receiver has almost no disk space.
+    pub is_holding: bool,
+    /// If the target only forwards the flow's calls, the stopped flow in which they end.
+    pub origin: Option<Flow>,
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Feedback {
     RequestGrant(GrantRequest),
@@ -27,21 +33,8 @@ pub enum Feedback {
     },
     /// Asks whether the flow is still stopped.
     QueryStop(Flow),
-    /// The code of an [`OverloadCause`], or 0 if the flow may continue.
-    Stop {
-        flow: Flow,
-        cause_code: u32,
-        has_reserve: bool,
-    },
-    /// Asks which vats the receiver of the pair waits for, to forward calls.
-    QueryAwaitedVats(Pair),
-    AwaitedVats(Pair, Vec<VatId>),
-}
-
-impl Feedback {
-    pub fn new_stop(flow: Flow, cause: Option<OverloadCause>, has_reserve: bool) -> Self {
-        Self::Stop { flow, cause_code: cause.map_or(0, |cause| cause as u32), has_reserve }
-    }
+    /// `None` if the flow may continue.
+    Stop(Flow, Option<StopReport>),
 }
 
 pub fn encode_feedback(items: &[Feedback]) -> Vec<u8> {

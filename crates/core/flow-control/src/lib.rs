@@ -2,7 +2,7 @@
 //!
 //! A channel is one FIFO for all accounts, so a backlog that has entered it is ahead of everyone. Each account's
 //! [flow](Flow) therefore has a window of unacknowledged messages, and the excess waits durably at the sender before it
-//! gets a sequence number. Receivers size the windows, and stop the flows whose messages they cannot consume.
+//! gets a sequence number. Receivers size the windows, and stop the new calls of flows whose messages they cannot consume.
 
 mod admission;
 mod catch_up;
@@ -16,8 +16,6 @@ mod stops;
 #[cfg(test)]
 mod tests;
 mod transport;
-mod urgent_reserve;
-mod wait_graph;
 mod window_controller;
 mod windows;
 
@@ -28,21 +26,19 @@ use kenvat_protocol::defect::{Defect, is_injected};
 use kenvat_protocol::message::Message;
 use kenvat_protocol::state::{StateError, StateReader, WriteBatch};
 use kenvat_protocol::status::{Metric, ShardStatus};
-use kenvat_protocol::{BatchId, HashMap, OverloadCause, Role, ShardId, Timestamp};
+use kenvat_protocol::{AccountId, BatchId, HashMap, OverloadCause, Role, ShardId, Timestamp};
 use kenvat_shard_state::{Charge, Class, EXPIRY_ACCOUNT, Flow, StorageAllowance};
 
 pub use self::catch_up::CatchUpPeriod;
 use self::feedback::GrantRequest;
-pub use self::feedback::{Feedback, decode_feedback, is_feedback};
+pub use self::feedback::{Feedback, StopReport, decode_feedback, is_feedback};
 pub use self::grants::GrantBudget;
 pub use self::load_shedding::{LoadShedder, UPDATE_INTERVAL};
 use self::queues::{Pair, WaitingQueues};
 pub use self::request_queue::{RequestQueue, RequestWait};
-use self::stops::PausedFlows;
+use self::stops::Stops;
 pub use self::transport::Transport;
 use self::transport::is_immediate;
-use self::urgent_reserve::UrgentReserve;
-use self::wait_graph::WaitGraph;
 use self::windows::Windows;
 
 /// A slice of more messages takes milliseconds, by which it delays every account. The accounts' windows then stop growing.
@@ -77,9 +73,7 @@ pub struct FlowControl {
     max_waiting_bytes: u64,
     windows: Windows,
     queues: WaitingQueues,
-    stops: PausedFlows,
-    urgent_reserve: UrgentReserve,
-    wait_graph: WaitGraph,
+    stops: Stops,
     /// For each queue that is not parked at a stop, the flow for whose window it waits.
     scheduled_pairs: HashMap<Pair, Flow>,
     /// While set, messages to contracts and sessions wait, because a migration has older ones to send.
@@ -90,12 +84,14 @@ pub struct FlowControl {
     received_requests: Vec<(ShardId, GrantRequest)>,
     next_pressure_report: Timestamp,
     refusal_counts: BTreeMap<OverloadCause, u64>,
+    account_refusal_counts: HashMap<AccountId, u64>,
+    shard_count: u32,
     waited_message_count: u64,
 }
 
 impl FlowControl {
     pub fn open(state: &mut dyn StateReader, options: FlowOptions, now: Timestamp) -> Result<Self, StateError> {
-        let (queues, mut stops) = (WaitingQueues::open(state)?, PausedFlows::default());
+        let (queues, mut stops) = (WaitingQueues::open(state)?, Stops::default());
         // Stops are not saved, so each failover would otherwise add a window to a full receiver.
         for (pair, account) in queues.list_queues() {
             stops.park_pair(Flow { target: pair.1, account }, pair, now);
@@ -108,20 +104,21 @@ impl FlowControl {
             windows: Windows::default(),
             queues,
             stops,
-            urgent_reserve: UrgentReserve::default(),
-            wait_graph: WaitGraph::default(),
             scheduled_pairs: HashMap::default(),
             is_migrating: false,
             feedback: BTreeMap::new(),
             received_requests: Vec::new(),
             next_pressure_report: now,
             refusal_counts: BTreeMap::new(),
+            account_refusal_counts: HashMap::default(),
+            shard_count: 1,
             waited_message_count: 0,
         })
     }
 
     /// Without grants, one account's flows from all shards together fill its largest share of a receiver's budget.
     pub fn set_shard_count(&mut self, shard_count: u32, options: FlowOptions) {
+        self.shard_count = shard_count;
         let window_bytes = (options.receive_credit_bytes / *grants::SHARE_COUNTS.start() as u32 / shard_count.max(1))
             .min(IMPLICIT_CREDIT_BYTES);
         self.windows.implicit_bytes = window_bytes.max(options.min_window_bytes).max(1).into();
@@ -133,7 +130,7 @@ impl FlowControl {
         let (charge, pair) = (Charge::from_message(&message), (message.sender, message.receiver()));
         let is_immediate = is_immediate(&message, transport.shard);
         let must_wait = self.is_behind(pair)
-            || self.find_stopped_flow(pair, charge).is_some()
+            || find_holding_stop(&self.stops, charge).is_some()
             || (needs_window(charge, is_immediate) && !self.windows.is_open(charge.flow.widen_to_shard(), self.now));
         if must_wait {
             self.enqueue_message(&message, charge);
@@ -195,13 +192,6 @@ impl FlowControl {
         self.queues.get_length(pair) > 0 || (self.is_migrating && !kenvat_shard_state::is_trusted(pair.1))
     }
 
-    #[inline]
-    fn find_stopped_flow(&self, pair: Pair, mut charge: Charge) -> Option<Flow> {
-        find_stopped_flow(&self.stops, charge)?;
-        charge.can_use_reserve |= self.wait_graph.is_in_cycle(pair);
-        find_stopped_flow(&self.stops, charge)
-    }
-
     #[cold]
     fn enqueue_message(&mut self, message: &Message, charge: Charge) {
         let pair = (message.sender, message.receiver());
@@ -212,10 +202,6 @@ impl FlowControl {
         } else if let Some(waiting) = self.scheduled_pairs.get(&pair).and_then(|&flow| self.windows.find_waiting(flow))
         {
             waiting.length += 1;
-        } else if charge.can_use_reserve
-            && self.stops.release_pair(Flow { target: pair.1, account: message.account }, pair)
-        {
-            self.schedule_pair(pair, Charge { class: Class::Windowed, ..charge });
         }
     }
 
@@ -236,7 +222,7 @@ impl FlowControl {
 
     /// Makes the queue of `pair` wait for what its first message, which has `charge`, needs.
     fn schedule_pair(&mut self, pair: Pair, charge: Charge) {
-        if let Some(flow) = self.find_stopped_flow(pair, charge) {
+        if let Some(flow) = find_holding_stop(&self.stops, charge) {
             return self.stops.park_pair(flow, pair, self.now);
         }
         let flow = charge.flow.widen_to_shard();
@@ -256,18 +242,14 @@ impl FlowControl {
             && let Some((flow, pair)) = self.windows.poll_pair(now)
         {
             let (length, mut next_charge, mut last_charge) = (self.queues.get_length(pair), None, None);
-            let is_in_cycle = self.wait_graph.is_in_cycle(pair);
             let Self { windows, stops, queues, .. } = self;
-            let mut awaited_count = queues.get_awaited_count(pair);
             queues.pop_messages(pair, state, |message| {
-                let mut charge = Charge::from_message(&message);
-                charge.can_use_reserve |= is_in_cycle || awaited_count > 0;
-                awaited_count = awaited_count.saturating_sub(1);
+                let charge = Charge::from_message(&message);
                 let is_immediate = is_immediate(&message, transport.shard);
                 let lacks_room =
                     needs_window(charge, is_immediate) && !windows.has_room(charge.flow.widen_to_shard(), now);
                 step_bytes += charge.size_bytes;
-                if lacks_room || find_stopped_flow(stops, charge).is_some() {
+                if lacks_room || find_holding_stop(stops, charge).is_some() {
                     next_charge = Some(charge);
                     return false;
                 }
@@ -292,20 +274,15 @@ impl FlowControl {
     }
 
     #[cfg(test)]
-    fn handle_stop(&mut self, flow: Flow, cause: Option<OverloadCause>) {
-        self.update_stop(flow, cause, false);
+    fn handle_stop(&mut self, flow: Flow, reason: kenvat_shard_state::StopReason, is_holding: bool) {
+        self.update_stop(flow, Some(StopReport { reason, is_holding, origin: None }));
     }
 
-    fn update_stop(&mut self, flow: Flow, cause: Option<OverloadCause>, has_reserve: bool) {
-        let can_use_reserve = |pair| self.queues.get_awaited_count(pair) > 0 || self.wait_graph.is_in_cycle(pair);
-        let pairs = match cause {
-            Some(cause) => self.stops.record_stop(flow, cause, has_reserve, can_use_reserve, self.now),
-            None => self.stops.lift_stop(flow),
-        };
+    fn update_stop(&mut self, flow: Flow, report: Option<StopReport>) {
         // The visit of each queue finds what its first message really needs.
-        for pair in pairs {
+        for pair in self.stops.update_stop(flow, report, self.now) {
             let flow = Flow { target: pair.1, ..flow };
-            self.schedule_pair(pair, Charge { flow, class: Class::Windowed, can_use_reserve: false, size_bytes: 1 });
+            self.schedule_pair(pair, Charge { flow, class: Class::Windowed, size_bytes: 1 });
         }
     }
 
@@ -318,9 +295,6 @@ impl FlowControl {
         for (flow, item) in queries.chain(requests) {
             self.feedback.entry(flow.target.shard()).or_default().push(item);
         }
-        for pair in self.wait_graph.take_queries(self.now) {
-            self.feedback.entry(pair.1.shard()).or_default().push(Feedback::QueryAwaitedVats(pair));
-        }
         std::mem::take(&mut self.feedback).into_iter().map(|(peer, items)| (peer, feedback::encode_feedback(&items)))
     }
 
@@ -330,7 +304,7 @@ impl FlowControl {
             || self.is_migrating
             || !self.feedback.is_empty()
             || !self.received_requests.is_empty();
-        if has_work { Timestamp::ZERO } else { self.stops.next_deadline().min(self.wait_graph.next_deadline()) }
+        if has_work { Timestamp::ZERO } else { self.stops.next_deadline() }
     }
 
     /// Returns the size of what the open batch has added to the queues.
@@ -370,10 +344,8 @@ fn needs_window(charge: Charge, is_immediate: bool) -> bool {
 }
 
 #[inline]
-fn find_stopped_flow(stops: &PausedFlows, charge: Charge) -> Option<Flow> {
-    // Every accepted message can use the reserve of a stop for a whole shard, whose receiver then stops each vat separately.
-    let can_use_reserve = |flow: Flow| charge.can_use_reserve || flow == flow.widen_to_shard();
-    let stop = stops.find_stops(charge.flow).find(|&(flow, stop)| !(stop.has_reserve && can_use_reserve(flow)));
+fn find_holding_stop(stops: &Stops, charge: Charge) -> Option<Flow> {
+    let stop = stops.find_stops(charge.flow).find(|(_, stop)| stop.is_holding());
     stop.filter(|_| charge.class == Class::Stoppable).map(|(flow, _)| flow)
 }
 

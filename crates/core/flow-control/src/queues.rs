@@ -11,13 +11,13 @@ use kenvat_protocol::message::{Message, MessageKind, ReplyTarget};
 use kenvat_protocol::state::{StateError, StateKey, StateReader, WriteBatch};
 use kenvat_protocol::tables::{WAITING_BYTES, WAITING_CHUNKS, WAITING_PAIRS};
 use kenvat_protocol::{AccountId, BatchId, HashMap, Role, VatId};
-use kenvat_shard_state::{Charge, Class, Flow, SYSTEM_ACCOUNT, StateOverlay, is_session_reply};
+use kenvat_shard_state::{Charge, Class, Flow, SYSTEM_ACCOUNT, StateOverlay};
 use serde::{Deserialize, Serialize};
 
 const CHUNK_BYTES: usize = 16 << 10;
 /// What a queue counts besides its messages, which bounds the memory for queues.
 const QUEUE_OVERHEAD_BYTES: u64 = 4096;
-/// The most that a queue can hold and still be [short](WaitingQueues::is_short).
+/// No forwarder waits for a queue that holds at most this much.
 const MAX_SHORT_QUEUE_BYTES: u64 = 1 << 20;
 
 /// A sender and a receiver.
@@ -71,8 +71,6 @@ struct QueueRecord {
 
 struct Queue {
     record: QueueRecord,
-    /// The number of messages through the last reply to a session. It is saved after `record`.
-    awaited_count: u64,
     /// The messages of the open batch that are in no chunk yet.
     open_chunk: Vec<u8>,
     is_dirty: bool,
@@ -92,14 +90,7 @@ fn create_pair_key((sender, receiver): Pair) -> StateKey {
 
 impl Queue {
     fn new(record: QueueRecord, size_bytes: Option<u64>) -> Self {
-        Self {
-            record,
-            awaited_count: 0,
-            open_chunk: Vec::new(),
-            is_dirty: false,
-            has_delayed_inputs: false,
-            size_bytes,
-        }
+        Self { record, open_chunk: Vec::new(), is_dirty: false, has_delayed_inputs: false, size_bytes }
     }
 
     fn seal_chunk(&mut self, pair: Pair, overlay: &mut StateOverlay) {
@@ -159,12 +150,8 @@ impl WaitingQueues {
         let (mut this, get_range) = (Self::default(), |table| StateKey::get_prefix_range(table, &[]));
         for (key, encoded) in this.overlay.scan_bytes(state, get_range(WAITING_PAIRS), usize::MAX)? {
             let pair = (VatId(key.parts[0]), VatId(key.parts[1]));
-            let mut reader = Reader::new(&encoded);
-            let queue = Queue::new(reader.read_value()?, None);
-            // Up to version 0.2.0, the value ended here, so the last message may be a reply.
-            let max_count = if pair.1.role() == Some(Role::Session) { queue.record.message_count } else { 0 };
-            let awaited_count = if reader.is_empty() { max_count } else { reader.read_value()? };
-            this.queues.insert(pair, Queue { awaited_count, ..queue });
+            // Version 0.3.0 wrote a further field.
+            this.queues.insert(pair, Queue::new(Reader::new(&encoded).read_value()?, None));
         }
         for (key, size_bytes) in this.overlay.scan_records::<u64>(state, get_range(WAITING_BYTES), usize::MAX)? {
             let [account, target, callee] = key.parts;
@@ -187,17 +174,6 @@ impl WaitingQueues {
     #[inline]
     pub fn get_length(&self, pair: Pair) -> u64 {
         self.queues.get(&pair).map_or(0, |queue| queue.record.message_count)
-    }
-
-    /// Returns how many of the first messages of `pair` a session must receive to get all of its replies.
-    pub fn get_awaited_count(&self, pair: Pair) -> u64 {
-        self.queues.get(&pair).map_or(0, |queue| queue.awaited_count)
-    }
-
-    /// Returns whether what waits for `pair` is a small part of an account's `limit_bytes`.
-    pub fn is_short(&self, pair: Pair, limit_bytes: u64) -> bool {
-        let max_bytes = MAX_SHORT_QUEUE_BYTES.min(limit_bytes / 64);
-        self.queues.get(&pair).is_none_or(|queue| queue.size_bytes.is_some_and(|size_bytes| size_bytes <= max_bytes))
     }
 
     pub fn count_messages(&self) -> u64 {
@@ -234,9 +210,7 @@ impl WaitingQueues {
         write_bytes(&mut queue.open_chunk, &self.buffer);
         self.open_bytes += queue.open_chunk.len();
         queue.record.message_count += 1;
-        if is_session_reply(message) {
-            queue.awaited_count = queue.record.message_count;
-        }
+
         queue.size_bytes = queue.size_bytes.map(|size_bytes| size_bytes + self.buffer.len() as u64);
         queue.has_delayed_inputs |= queue.size_bytes > Some(MAX_SHORT_QUEUE_BYTES);
         queue.mark_dirty(pair, &mut self.dirty_pairs);
@@ -274,7 +248,7 @@ impl WaitingQueues {
             self.space.change_size(owner, -(encoded.len() as i64));
             queue.record.offset = (chunk.len() - reader.remaining().len()) as u32;
             queue.record.message_count -= 1;
-            queue.awaited_count = queue.awaited_count.saturating_sub(1);
+
             queue.size_bytes = queue.size_bytes.map(|size_bytes| size_bytes - encoded.len() as u64);
             queue.has_delayed_inputs |= is_large_reply;
             queue.mark_dirty(pair, &mut self.dirty_pairs);
@@ -300,7 +274,7 @@ impl WaitingQueues {
                 Some(queue) => {
                     queue.is_dirty = false;
                     queue.seal_chunk(pair, &mut self.overlay);
-                    self.overlay.put_record(create_pair_key(pair), &(queue.record, queue.awaited_count));
+                    self.overlay.put_record(create_pair_key(pair), &queue.record);
                 }
                 None => self.overlay.delete(create_pair_key(pair)),
             }

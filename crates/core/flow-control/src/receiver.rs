@@ -1,25 +1,18 @@
 //! Handles feedback, and queues the answers of the receiving side.
 
-use kenvat_protocol::{OverloadCause, ShardId};
-use kenvat_shard_state::Flow;
+use kenvat_protocol::ShardId;
+use kenvat_shard_state::{Flow, StopReason};
 
-use crate::{Feedback, FlowControl, GrantBudget};
+use crate::{Feedback, FlowControl, GrantBudget, StopReport};
 
 impl FlowControl {
     /// Handles one `item` from `peer`. Returns the flow of a query that the caller must answer with [`Self::send_stop`].
     pub fn handle_feedback(&mut self, peer: ShardId, item: Feedback) -> Option<Flow> {
         match item {
             Feedback::Grant { flow, window_bytes } => self.windows.handle_grant(flow, window_bytes, self.now),
-            Feedback::Stop { flow, cause_code, has_reserve } => {
-                self.update_stop(flow, OverloadCause::from_code(cause_code), has_reserve)
-            }
+            Feedback::Stop(flow, report) => self.update_stop(flow, report),
             Feedback::RequestGrant(request) => self.received_requests.push((peer, request)),
             Feedback::QueryStop(flow) => return Some(flow),
-            Feedback::QueryAwaitedVats(pair) => {
-                let vats = self.wait_graph.list_awaited_vats(pair.1);
-                self.feedback.entry(peer).or_default().push(Feedback::AwaitedVats(pair, vats));
-            }
-            Feedback::AwaitedVats(pair, vats) => self.wait_graph.handle_answer(pair, vats),
         }
         None
     }
@@ -41,12 +34,30 @@ impl FlowControl {
         }
     }
 
-    /// Tells `peer` that `flow` is stopped for `cause`, or that it may continue if that is `None`.
-    pub fn send_stop(&mut self, peer: ShardId, flow: Flow, cause: Option<OverloadCause>, has_reserve: bool) {
+    /// Returns the stop of `flow`, if its target has forwarded its calls to a stopped flow.
+    #[inline]
+    pub fn find_forwarded_stop(&self, flow: Flow) -> Option<StopReport> {
+        self.stops.find_forwarded_stop(flow)
+    }
+
+    /// Returns the stop for a `reason` on this shard.
+    pub fn create_stop(&self, reason: StopReason) -> StopReport {
+        let is_holding = reason == StopReason::OverRate
+            || self.storage_allowance.get_bytes().is_some_and(|bytes| bytes / 2 < self.max_waiting_bytes);
+        StopReport { reason, is_holding, origin: None }
+    }
+
+    /// Returns the space beyond an account's quotas for the results of its calls in progress.
+    pub fn get_result_margin_bytes(&self) -> u64 {
+        self.max_waiting_bytes
+    }
+
+    /// Tells `peer` that `flow` is stopped, or that it may continue if `report` is `None`.
+    pub fn send_stop(&mut self, peer: ShardId, flow: Flow, report: Option<StopReport>) {
         if peer == flow.target.shard() {
-            return self.update_stop(flow, cause, has_reserve);
+            return self.update_stop(flow, report);
         }
-        let (items, item) = (self.feedback.entry(peer).or_default(), Feedback::new_stop(flow, cause, has_reserve));
+        let (items, item) = (self.feedback.entry(peer).or_default(), Feedback::Stop(flow, report));
         // Each delivery can repeat a stop for its vat and one for the shard.
         if !items.iter().rev().take(2).any(|other| *other == item) {
             items.push(item);

@@ -7,8 +7,8 @@ use kenvat_protocol::abi::is_required_reply;
 use kenvat_protocol::message::{Message, MessageKind, ReplyTarget};
 use kenvat_protocol::{AccountId, OverloadCause, Role, ShardId, Status, VatId};
 use kenvat_shard_state::{
-    Admission, Flow, MAX_SMALL_REPLY_BYTES, MessageSink, Refusal, Value, get_content_bytes, is_service_vat, is_trusted,
-    refuse_message,
+    Admission, Flow, MAX_SMALL_REPLY_BYTES, MessageSink, Refusal, StopReason, Value, get_content_bytes, is_service_vat,
+    is_trusted, refuse_message,
 };
 
 pub struct Router {
@@ -65,6 +65,19 @@ impl Router {
         refuse_message(message, refusal, |reply| self.send(reply));
     }
 
+    /// Returns the error that replaces a large `reply`. Waiting for its space would block the other callers of its sender.
+    #[cold]
+    pub fn discard_result(&mut self, reply: Message, target: ReplyTarget) -> Message {
+        let reason = format!(
+            "the call has run, but its result of {} bytes was discarded, because account {} has not consumed its earlier results",
+            reply.payload.len(),
+            target.account
+        );
+        let error = Message::new_error_reply(reply.sender, reply.account, target, Status::Abandoned, reason.as_str());
+        self.refuse_message(reply, &Refusal::new(Status::Abandoned, reason));
+        error
+    }
+
     /// Sends only the status of a large `reply`, and the start of its error.
     #[cold]
     fn shorten_reply(&mut self, reply: Message, target: ReplyTarget, status: Status) {
@@ -95,7 +108,8 @@ impl Admission for Router {
         if self.is_draining_ledgers {
             return Ok(());
         }
-        self.admit_ledger_call(sender, flow, is_urgent).map_err(|cause| self.flow_control.count_refusal(cause))?;
+        self.admit_ledger_call(sender, flow, is_urgent)
+            .map_err(|cause| self.flow_control.count_refusal(flow.account, cause))?;
         self.flow_control.admit_call(sender, self.resolve_flow(flow), is_urgent, &self.transport.channels)
     }
 
@@ -113,11 +127,13 @@ impl Admission for Router {
             return self.admit_ledger_call(sender, flow, false).is_ok()
                 && !self.flow_control.is_stopped(self.resolve_flow(flow));
         }
-        self.is_draining_ledgers || self.flow_control.has_call_space(sender, flow)
+        self.is_draining_ledgers || self.flow_control.has_call_space(flow)
     }
 
     fn has_reply_space(&self, vat: VatId, account: AccountId, target: ReplyTarget) -> bool {
-        self.is_draining_ledgers || self.flow_control.has_reply_space(vat, account, target)
+        // A ledger's large result is that of a read, which its caller can repeat.
+        let is_refused = is_trusted(vat) && self.flow_control.is_result_stopped(target, StopReason::UnconsumedResults);
+        self.is_draining_ledgers || (!is_refused && self.flow_control.has_reply_space(vat, account, target))
     }
 
     #[inline]
@@ -134,8 +150,8 @@ impl Admission for Router {
         self.flow_control.take_freed_reply_space()
     }
 
-    fn has_blocked_forwarder(&self, predicate: &dyn Fn(VatId) -> bool) -> bool {
-        self.flow_control.has_blocked_forwarder(predicate)
+    fn record_forward(&mut self, source: Flow, flow: Flow) {
+        self.flow_control.record_forward(source, flow);
     }
 
     fn list_sent_sequences(&self) -> Vec<(ShardId, u64)> {
@@ -146,8 +162,8 @@ impl Admission for Router {
         self.transport.channels.get_acknowledged_sequence(peer)
     }
 
-    fn count_refusal(&mut self, cause: OverloadCause) {
-        self.flow_control.count_refusal(cause);
+    fn count_refusal(&mut self, account: AccountId, cause: OverloadCause) {
+        self.flow_control.count_refusal(account, cause);
     }
 }
 

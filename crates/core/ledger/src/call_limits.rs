@@ -17,6 +17,15 @@ const RESERVE_WEIGHT: u64 = 4_096;
 /// From this number of waiting calls of all accounts on, each has only [`RESERVE_WEIGHT`], unless its quota permits more calls.
 const CONGESTED_CALL_COUNT: u64 = 1 << 17;
 
+/// Each further this many calls halve [`RESERVE_WEIGHT`], down to [`MIN_RESERVE_WEIGHT`], so that more accounts add little.
+const HALVING_CALL_COUNT: u64 = 1 << 15;
+const MIN_RESERVE_WEIGHT: u64 = 16;
+
+fn get_reserve_weight(call_count: usize) -> u64 {
+    let halving_count = (call_count as u64).saturating_sub(CONGESTED_CALL_COUNT) / HALVING_CALL_COUNT;
+    (RESERVE_WEIGHT >> halving_count.min(32)).max(MIN_RESERVE_WEIGHT)
+}
+
 pub(crate) fn get_weight(call: &Call) -> u64 {
     call.estimate_bytes().div_ceil(BYTES_PER_WEIGHT) as u64
 }
@@ -24,7 +33,7 @@ pub(crate) fn get_weight(call: &Call) -> u64 {
 /// Returns the limit of an account's weight while `call_count` calls of all accounts wait.
 pub fn get_weight_limit(max_pending_calls: u64, call_count: usize) -> u64 {
     let limit = (max_pending_calls / PENDING_CALLS_PER_WEIGHT).max(RESERVE_WEIGHT);
-    if (call_count as u64) < limit.max(CONGESTED_CALL_COUNT) { limit } else { RESERVE_WEIGHT }
+    if (call_count as u64) < limit.max(CONGESTED_CALL_COUNT) { limit } else { get_reserve_weight(call_count) }
 }
 
 /// Succeeds if the account of `call` may have `weight`, which includes that call, beside `call_count` waiting calls. Returns the
@@ -32,7 +41,7 @@ pub fn get_weight_limit(max_pending_calls: u64, call_count: usize) -> u64 {
 pub(crate) fn check_weight(call: &Call, weight: u64, call_count: usize, host: &mut dyn Host) -> Result<u64, Failure> {
     let quota = host.get_quotas(call.owner.account)?.max_pending_calls;
     let limit = get_weight_limit(quota, call_count);
-    if weight <= limit + u64::from(call.can_overtake()) * RESERVE_WEIGHT || call.is_converted {
+    if weight <= limit + u64::from(call.can_overtake()) * get_reserve_weight(call_count) || call.is_converted {
         return Ok(quota);
     }
     let reason = format!(
@@ -40,4 +49,21 @@ pub(crate) fn check_weight(call: &Call, weight: u64, call_count: usize, host: &m
          max_pending_calls of {quota} and the shard's {call_count} waiting calls"
     );
     Err(Failure::new_refusal(Status::QuotaExceeded, reason))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn thousands_of_accounts_at_their_limits_add_few_calls() {
+        let mut call_count = 0;
+        for _ in 0..5_000 {
+            let mut weight = 0;
+            while weight < get_weight_limit(3_000_000, call_count) {
+                (weight, call_count) = (weight + 1, call_count + 1);
+            }
+        }
+        assert!(call_count < 500_000, "{call_count} calls wait");
+    }
 }

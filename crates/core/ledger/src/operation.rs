@@ -245,8 +245,8 @@ impl<'a> Operation<'a> {
             && !self.host.get_admission().has_reply_space(reply.sender, reply.account, target)
         {
             self.fuel_used += reply.payload.len() as u64 * BYTE_FUEL;
-            self.host.get_admission().count_refusal(OverloadCause::UnconsumedReplies);
-            let refusal = create_overload_refusal(OverloadCause::UnconsumedReplies);
+            self.host.get_admission().count_refusal(target.account, OverloadCause::QueueFull);
+            let refusal = create_overload_refusal(OverloadCause::QueueFull);
             reply = create_reply(reply.sender, reply.account, target, Err(refusal));
         }
         self.send_message(reply);

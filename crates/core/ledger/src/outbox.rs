@@ -150,13 +150,13 @@ impl Operation<'_> {
         let limit = get_weight_limit(self.host.get_quotas(account)?.max_pending_calls, outbox.messages.len());
         let cause =
             if oldest.is_some_and(|oldest| oldest.arrival_time_us + MAX_WAIT_US < self.host.get_steady_time_us()) {
-                OverloadCause::FlowQueue
+                OverloadCause::OverRate
             } else if outbox.account_weights.get(&account).is_some_and(|&weight| weight >= limit) {
-                OverloadCause::QueueSize
+                OverloadCause::QueueFull
             } else {
                 return Ok(true);
             };
-        self.host.get_admission().count_refusal(cause);
+        self.host.get_admission().count_refusal(flow.account, cause);
         Err(cause.into())
     }
 

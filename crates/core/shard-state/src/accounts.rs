@@ -6,18 +6,17 @@ use std::time::Duration;
 
 use kenvat_protocol::codec::{decode_value, encode_value};
 use kenvat_protocol::state::{StateError, StateKey, StateReader, WriteBatch};
-use kenvat_protocol::{AccountId, HashMap, Timestamp, tables};
+use kenvat_protocol::{AccountId, HashMap, Role, ShardId, Timestamp, VatId, tables};
 use serde::{Deserialize, Serialize};
 
 use crate::keys::GRANTED_BYTES_KEY;
 use crate::storage_allowance::get_granted_bytes;
-use crate::{
-    AccountQuotas, AccountStatus, NamedValues, QUEUED_MESSAGE_BYTES, QuotaOverrides, Quotas, StateOverlay,
-    StorageAllowance,
-};
+use crate::{AccountQuotas, AccountStatus, NamedValues, QuotaOverrides, Quotas, StateOverlay, StorageAllowance};
 
 /// Owns the escrows, and is charged for the memory of all system contracts. No real account has this id.
 pub const SYSTEM_ACCOUNT: AccountId = AccountId(0);
+/// Its overrides are the defaults of all accounts, so that they reach every shard like an account's. No real account has this id.
+pub const DEFAULTS_ACCOUNT: AccountId = AccountId(VatId::new(ShardId::ROOT, Role::Account, 0).0);
 /// An account that has only run turns is written at most this much later, for its mean use.
 const COUNTER_WRITE_DELAY: Duration = Duration::from_secs(10);
 /// After the announcement of a change of leader, every batch writes the changed counters for this long. The worker repeats
@@ -79,6 +78,8 @@ struct Account {
 
 /// A write-back cache that keeps every account it has read. Only the operator creates accounts, which bounds it.
 pub struct Accounts {
+    /// The defaults of the running version, and those with the operator's changes.
+    built_in_quotas: Quotas,
     default_quotas: Quotas,
     /// No loaded account has a lower `fuel_per_second`.
     min_fuel_per_second: u64,
@@ -106,6 +107,7 @@ impl Accounts {
     pub(crate) fn new(default_quotas: Quotas) -> Self {
         let (accounts, dirty_accounts) = Default::default();
         Self {
+            built_in_quotas: default_quotas,
             default_quotas,
             min_fuel_per_second: default_quotas.fuel_per_second,
             accounts,
@@ -121,6 +123,9 @@ impl Accounts {
     pub fn open(default_quotas: Quotas, state: &mut dyn StateReader) -> Result<Self, StateError> {
         let granted_bytes = state.read_value(GRANTED_BYTES_KEY)?.map_or(Ok(0), |value| decode_value(&value))?;
         let mut accounts = Self { granted_bytes, ..Self::new(default_quotas) };
+        if let Some(value) = state.read_value(get_overrides_key(DEFAULTS_ACCOUNT))? {
+            accounts.set_defaults(&decode_value(&value)?);
+        }
         accounts.load_account(SYSTEM_ACCOUNT, state)?;
         Ok(accounts)
     }
@@ -197,9 +202,25 @@ impl Accounts {
     /// Replaces the overrides of the loaded `account`.
     pub fn set_overrides(&mut self, account: AccountId, overrides: &QuotaOverrides, overlay: &mut StateOverlay) {
         overlay.put_record(get_overrides_key(account), overrides);
+        if account == DEFAULTS_ACCOUNT {
+            self.set_defaults(overrides);
+        }
         let quotas = self.derive_quotas(overrides.clone());
         let record = self.modify_account(account);
         (record.quotas, record.override_marker) = (Some(quotas), Some(Box::default()));
+    }
+
+    fn set_defaults(&mut self, overrides: &QuotaOverrides) {
+        self.default_quotas = self.built_in_quotas.apply_overrides(overrides);
+        self.min_fuel_per_second = self.min_fuel_per_second.min(self.default_quotas.fuel_per_second);
+        for custom in self.accounts.values_mut().filter_map(|account| account.quotas.as_mut()) {
+            *custom = Arc::new((custom.0.clone(), self.default_quotas.apply_overrides(&custom.0)));
+        }
+    }
+
+    /// Returns the quotas of an account without overrides.
+    pub fn default_quotas(&self) -> &Quotas {
+        &self.default_quotas
     }
 
     fn read_overrides(
@@ -231,14 +252,6 @@ impl Accounts {
     pub fn get_quotas(&self, account: AccountId) -> Quotas {
         let Account { quotas, usage, .. } = &self.accounts[&account];
         self.allowance.lower_quotas(quotas.as_ref().map_or(&self.default_quotas, |custom| &custom.1), usage)
-    }
-
-    /// Returns the count up to which blocked forwarders can exceed the account's `max_queued_messages`. It is at least twice the
-    /// default, because the messages in flight can exceed a lower quota many times.
-    pub fn get_queue_reserve_limit(&self, account: AccountId) -> u64 {
-        let quota =
-            self.get_configured_quotas(account).max_queued_messages.max(self.default_quotas.max_queued_messages);
-        self.allowance.lower_limit(quota, QUEUED_MESSAGE_BYTES).saturating_mul(2)
     }
 
     /// Returns the quotas that the operator has set. Only exceeding one of these is a contract's own fault.

@@ -15,7 +15,8 @@ pub trait Admission {
         Ok(())
     }
 
-    /// Returns whether a forwarded one-way call, which overload does not refuse, can be saved.
+    /// Returns whether a forwarded one-way call, which overload does not refuse, can be saved. Its space is freed by the
+    /// receiving shard, and not by a turn of its target.
     fn has_call_space(&mut self, _sender: VatId, _flow: Flow) -> bool {
         true
     }
@@ -40,10 +41,8 @@ pub trait Admission {
         false
     }
 
-    /// Returns whether `predicate` holds for a contract of this shard that waits for space to forward a call.
-    fn has_blocked_forwarder(&self, _predicate: &dyn Fn(VatId) -> bool) -> bool {
-        false
-    }
+    /// Records that a contract has passed a one-way call of `source` on to `flow`. While `flow` is stopped, so is `source`.
+    fn record_forward(&mut self, _source: Flow, _flow: Flow) {}
 
     /// Returns the sequence number of the last message on each channel that has had one, the shard's own included.
     fn list_sent_sequences(&self) -> Vec<(ShardId, u64)> {
@@ -56,7 +55,7 @@ pub trait Admission {
     }
 
     /// Counts a refusal that the vats have decided by a quota.
-    fn count_refusal(&mut self, _cause: OverloadCause) {}
+    fn count_refusal(&mut self, _account: AccountId, _cause: OverloadCause) {}
 }
 
 /// Takes the output of turns and native services, including messages to vats of the same shard.

@@ -1,7 +1,7 @@
 //! Which flow a message belongs to, and what it may have to wait for.
 
 use kenvat_protocol::message::{Message, MessageKind};
-use kenvat_protocol::{AccountId, Role, VatId};
+use kenvat_protocol::{AccountId, OverloadCause, Role, VatId};
 use serde::{Deserialize, Serialize};
 
 use crate::get_content_bytes;
@@ -33,6 +33,47 @@ impl Flow {
     }
 }
 
+/// Why a receiver has stopped a flow, in the order of severity. Its senders then refuse the flow's new calls.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum StopReason {
+    /// The target consumes its messages, but too slowly. Urgent calls still pass.
+    SlowTarget,
+    /// The account has used up its work budget or its fuel in system contracts.
+    OverRate,
+    /// A quota of unconsumed messages is exceeded.
+    QueueFull,
+    /// The target's own calls are also refused before they run, because it does not consume their results.
+    UnconsumedResults,
+    /// Large results for the target are also replaced by an error.
+    DiscardedResults,
+}
+
+impl StopReason {
+    /// Classifies `size_bytes` of unconsumed results. `margin_bytes` beyond their quota is for those of calls in progress.
+    pub fn from_result_size(size_bytes: u64, quota_bytes: u64, margin_bytes: u64) -> Option<Self> {
+        match size_bytes.checked_sub(quota_bytes.saturating_add(1))? {
+            excess_bytes if excess_bytes >= margin_bytes => Some(Self::DiscardedResults),
+            excess_bytes if excess_bytes >= margin_bytes / 2 => Some(Self::UnconsumedResults),
+            _ => Some(Self::QueueFull),
+        }
+    }
+
+    pub fn to_cause(self) -> OverloadCause {
+        if self <= Self::OverRate { OverloadCause::OverRate } else { OverloadCause::QueueFull }
+    }
+}
+
+/// Returns the stop with the more severe reason: that of `flow`, or that of all flows to its target's shard and role.
+#[inline]
+pub fn select_stop(
+    flow: Flow,
+    vat_reason: Option<StopReason>,
+    shard_reason: Option<StopReason>,
+) -> Option<(Flow, StopReason)> {
+    let flow = if vat_reason > shard_reason { flow } else { flow.widen_to_shard() };
+    Some((flow, vat_reason.max(shard_reason)?))
+}
+
 /// What a message waits for, besides its sender's earlier messages to the same receiver.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Class {
@@ -43,7 +84,7 @@ pub enum Class {
     /// A small reply of a contract or a session, or a kernel's request, which can carry a module. It waits for its flow's
     /// window. A stop would hold all accounts' requests to that kernel, since they share one queue.
     Windowed,
-    /// Any other call, or a large reply. It also waits while its receiver has stopped its flow.
+    /// Any other call, or a large reply. It also waits while its receiver holds its flow.
     Stoppable,
 }
 
@@ -51,8 +92,6 @@ pub enum Class {
 pub struct Charge {
     pub flow: Flow,
     pub class: Class,
-    /// Whether the message passes a stop whose receiver has a reserve.
-    pub can_use_reserve: bool,
     pub size_bytes: u64,
 }
 
@@ -60,11 +99,6 @@ pub struct Charge {
 #[inline]
 pub fn is_trusted(vat: VatId) -> bool {
     !matches!(vat.role(), Some(Role::Contract | Role::Session))
-}
-
-#[inline]
-pub fn is_session_reply(message: &Message) -> bool {
-    matches!(message.kind, MessageKind::Reply { target, .. } if target.vat.role() == Some(Role::Session))
 }
 
 impl Charge {
@@ -85,7 +119,7 @@ impl Charge {
             MessageKind::Reply { .. } => (message.account, Class::Windowed),
         };
         let flow = Flow { target: message.receiver(), account };
-        let can_use_reserve = is_session_reply(message);
-        Self { flow, class, can_use_reserve, size_bytes: content_bytes + WINDOW_OVERHEAD_BYTES }
+
+        Self { flow, class, size_bytes: content_bytes + WINDOW_OVERHEAD_BYTES }
     }
 }

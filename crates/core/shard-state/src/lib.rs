@@ -28,13 +28,14 @@ mod usage_log;
 mod value;
 
 pub use self::account_status::AccountStatus;
-pub use self::accounts::{Accounts, SYSTEM_ACCOUNT, Usage, get_account_key, get_overrides_key};
+pub use self::accounts::{Accounts, DEFAULTS_ACCOUNT, SYSTEM_ACCOUNT, Usage, get_account_key, get_overrides_key};
 pub use self::admission::{Admission, MessageSink};
 pub use self::call_checks::{check_restriction, send_attestation};
 pub use self::clock::{ResetOutcome, ShardClock};
 pub use self::failure::{Failure, check_size};
 pub use self::flow::{
-    Charge, Class, EXPIRY_ACCOUNT, Flow, MAX_SMALL_REPLY_BYTES, WINDOW_OVERHEAD_BYTES, is_session_reply, is_trusted,
+    Charge, Class, EXPIRY_ACCOUNT, Flow, MAX_SMALL_REPLY_BYTES, StopReason, WINDOW_OVERHEAD_BYTES, is_trusted,
+    select_stop,
 };
 pub use self::gate::{GatedOutput, OutputGate};
 pub use self::host::{Host, VatStatus};

@@ -25,19 +25,13 @@ impl Refusal {
 #[cold]
 pub fn create_overload_refusal(cause: OverloadCause) -> Refusal {
     let explanation = match cause {
-        OverloadCause::FlowQueue => "the account sends to the target's shard faster than its share permits",
-        OverloadCause::QueueSize => "too many of the account's messages wait for the target's shard",
-        OverloadCause::ShardBacklog => "the target's shard gets more calls than it can run",
-        OverloadCause::InboxShare => "too many of the account's calls wait for the target",
-        OverloadCause::QueueQuota => {
-            "the waiting calls of the account or of the target's owner exceed max_queued_messages"
+        OverloadCause::OverRate => {
+            "the account calls faster than its share of the target permits; keep fewer calls in flight"
         }
-        OverloadCause::SessionFull => "the client has too many unconfirmed events or references",
-        OverloadCause::UnconsumedReplies => {
-            "the account has too many unconsumed replies; confirm its sessions' events, or resume its contracts"
+        OverloadCause::QueueFull => {
+            "too many messages or results of the account or of the target are unconsumed; confirm sessions' events, and resume suspended vats"
         }
-        OverloadCause::WorkRate => "the account has caused too much work in built-in objects or ledgers",
-        OverloadCause::LoadShedding => "the cluster admits only a part of the calls",
+        OverloadCause::LoadShedding => "the cluster or the target's shard gets more calls than it can run",
         OverloadCause::MemoryBudget => "the worker's memory budget is exceeded",
         OverloadCause::VatBusy => "the vat has not run its Start turn",
     };

@@ -181,7 +181,7 @@ fn every_deposit_reaches_a_listener_whose_session_is_full() -> Result {
         let arguments = (destination, 1, "m".repeat(256));
         let calls = Vec::from_iter((0..remaining_count).map(|_| market.start_call(source, "transfer", &arguments)));
         let errors = Vec::from_iter(calls.into_iter().filter_map(|call| market.wait_for_reply::<()>(call).err()));
-        assert!(errors.iter().all(|error| error.overload_cause() == Some(OverloadCause::SessionFull)), "{errors:?}");
+        assert!(errors.iter().all(|error| error.overload_cause() == Some(OverloadCause::QueueFull)), "{errors:?}");
         let deposit_count = remaining_count - errors.len();
         market.run_until_idle();
         assert!(deposit_count > 0, "no deposit has succeeded after {deposit_counts:?}");

@@ -159,7 +159,6 @@ fn agent_cannot_multiply_the_refusals_of_one_offer() -> Result {
     let offer = market.make_offer(purse, cheater, purse, create_terms(4, 5));
     let mut max_message_count = 0;
     for _ in 0..30 {
-        // An account is held to its rate only while another one uses the worker.
         market.query::<u64>(neighbor, "get_paid_count");
         market.advance_time(Duration::from_millis(100));
         max_message_count = max_message_count.max(market.cluster().sum_metric("inbox_messages"));
@@ -307,7 +306,7 @@ fn large_balances_stay_within_the_space_for_their_callers_replies() -> Result {
     for call in calls {
         match market.wait_for_reply::<Vec<u64>>(call) {
             Ok(items) => assert_eq!(items.len(), 999),
-            result => assert_error(result, Status::Overloaded, "unconsumed_replies"),
+            result => assert_error(result, Status::Overloaded, "queue_full"),
         }
     }
     Ok(())

@@ -141,7 +141,7 @@ fn order_book_repeats_a_settlement_that_is_refused_as_overloaded() -> Result {
     for order in orders {
         assert_eq!(market.wait_for_receipt(order)?.reason, None);
     }
-    assert!(market.cluster().sum_metric("overloaded_queue_quota_total") > 0, "no settlement was refused");
+    assert!(market.cluster().sum_metric("overloaded_queue_full_total") > 0, "no settlement was refused");
     Ok(())
 }
 

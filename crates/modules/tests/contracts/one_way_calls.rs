@@ -218,6 +218,8 @@ fn contracts_that_forward_to_each_other_pass_on_a_backlog() {
 /// A flood of calls that pass twice through a ring of hubs. It enters at each hub, through a forwarder outside the ring.
 struct Ring {
     market: Market,
+    sender: Handle,
+    forwarder: Handle,
     receiver: Handle,
     sent_count: u64,
 }
@@ -255,7 +257,7 @@ impl Ring {
             vat.map_or(Ok(()), |vat| market.call(administration, "resume_vat", &(vat,)))?;
         }
         assert!(sent_count >= 10 * call_count, "only {sent_count} calls were accepted");
-        Ok(Self { market, receiver, sent_count })
+        Ok(Self { market, sender, forwarder: forwarders[0], receiver, sent_count })
     }
 
     #[track_caller]
@@ -267,6 +269,9 @@ impl Ring {
             Ok(expected_counts),
             "the hubs block each other"
         );
+        // The stops of a cycle must not sustain each other.
+        let sent_count = self.market.call(self.sender, "send_messages", &(self.forwarder, 0, 1));
+        assert_eq!(sent_count, Ok(1u64), "the ring still refuses calls");
     }
 }
 
@@ -397,8 +402,7 @@ fn forwarder_beyond_the_quota_of_its_owner_continues_after_a_failover() -> Resul
 }
 
 #[test]
-#[should_panic(expected = "right: Ok(Counts { received_count: 240")]
-fn known_issue_forwarder_beyond_twice_the_queue_quota_reaches_a_receiver_on_its_shard() {
+fn forwarder_beyond_twice_the_queue_quota_reaches_a_receiver_on_its_shard() {
     let mut options = HarnessOptions::default();
     options.kernel.max_waiting_bytes = 8 << 20;
     options.kernel.vats.default_quotas.max_queued_messages = 100;
@@ -474,32 +478,31 @@ fn count_settled_inbox_messages(market: &mut Market) -> u64 {
     }
 }
 
-/// One call waits for each of many suspended vats, beside a forwarder that stays blocked.
+/// No forwarder waits, so the stop of the suspended target must reach the first sender, also after failovers.
 #[test]
-fn suspended_targets_get_at_most_twice_the_queue_quota() -> Result {
+fn calls_through_forwarders_to_a_suspended_target_are_refused_at_their_source() -> Result {
     let mut options = HarnessOptions::default();
-    options.kernel.max_waiting_bytes = 32 << 20;
     // This is 40 calls of 100 KB.
     options.kernel.vats.default_quotas.max_queued_messages = 1000;
     let market = &mut Market::new(options);
-    let ([sender, receiver], hub) = ([2, 3].map(|shard| spawn_checker(market, shard)), spawn_hub(market, 1));
-    let (forwarder, entrance) = (market.call(hub, "create_forwarder", &(receiver,))?, spawn_hub(market, 2));
-    let targets = [1; 70].map(|shard| spawn_checker(market, shard));
-    let routes = targets.map(|target| market.call(entrance, "create_forwarder", &(target,)).unwrap());
-    set_suspended(market, &targets, true);
+    let ([sender, receiver], hubs) =
+        ([2, 3].map(|shard| spawn_checker(market, shard)), [1, 2, 1].map(|shard| spawn_hub(market, shard)));
+    let forwarder =
+        hubs.into_iter().try_fold(receiver, |target, hub| market.call(hub, "create_forwarder", &(target,)))?;
     set_suspended(market, &[receiver], true);
-    send_batches(market, sender, 150, (forwarder, 0, 1, 100_000));
-    let initial_count = count_settled_inbox_messages(market);
-    assert_eq!(send_batches(market, sender, 1, (targets[0], 2, 1, 0)), 0, "a new call has used the reserve");
-    routes.into_iter().for_each(|route| assert_eq!(send_batches(market, sender, 1, (route, 1, 1, 100_000)), 1));
+    let mut sent_count = send_batches(market, sender, 150, (forwarder, 0, 1, 100_000));
+    // The stop passes one hop with each further call or two.
+    assert!((40..=50).contains(&sent_count), "{sent_count} calls were accepted");
     for _ in 0..3 {
-        let added_count = count_settled_inbox_messages(market) - initial_count;
-        assert!((30..=45).contains(&added_count), "{added_count} calls have passed the stop");
-        market.crash_shard_of(hub);
+        market.crash_all_shards();
+        let added_count = send_batches(market, sender, 50, (forwarder, 0, 1, 100_000));
+        assert!(added_count <= 10, "{added_count} calls were accepted after a failover");
+        sent_count += added_count;
     }
-    set_suspended(market, &targets, false);
+    assert_eq!(count_settled_inbox_messages(market), sent_count);
     set_suspended(market, &[receiver], false);
-    assert_eq!(count_settled_inbox_messages(market), 0);
+    assert_received_count(market, receiver, sent_count);
+    assert_eq!(send_batches(market, sender, 1, (forwarder, 0, 1, 100_000)), 1);
     Ok(())
 }
 
@@ -508,18 +511,9 @@ fn ring_of_three_passes_on_a_flood_of_large_calls() -> Result {
     Ring::flood_hubs(&[1, 2, 3], 50_000, 8, 500_000).map(|mut ring| ring.assert_calls_arrive())
 }
 
-#[test]
-fn raised_quota_ends_the_deadlock_of_a_ring_without_a_reserve() -> Result {
-    let mut ring = Ring::flood_hubs(&[1, 2, 3], 100, 1, 500_000)?;
-    ring.market.set_quota("alice", "max_queued_messages", 50_000);
-    ring.assert_calls_arrive();
-    Ok(())
-}
-
 /// One call exceeds the whole quota.
 #[test]
-#[should_panic(expected = "the hubs block each other")]
-fn known_issue_ring_without_a_reserve_passes_on_a_flood() {
+fn ring_with_a_tiny_quota_passes_on_a_flood() {
     Ring::flood_hubs(&[1, 2, 3], 100, 1, 500_000).unwrap().assert_calls_arrive();
 }
 

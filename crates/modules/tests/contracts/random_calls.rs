@@ -217,8 +217,9 @@ const METHODS: &[Method] = &[
     (Administration, "set_ledger_frozen", &[PredictedId(Role::Ledger), Flag], None),
 ];
 
-/// `set_quotas` is called separately, so that its results can be checked. `reset_partitions` gives up transfers in progress.
-const UNLISTED_METHODS: [&str; 2] = ["set_quotas", "reset_partitions"];
+/// `set_quotas` is called separately, so that its results can be checked. `set_default_quotas` shares its code, and would limit
+/// the probes. `reset_partitions` gives up transfers in progress.
+const UNLISTED_METHODS: [&str; 3] = ["set_quotas", "set_default_quotas", "reset_partitions"];
 
 /// Most calls would fail if these were as frequent as the others.
 const RARE_METHODS: [&str; 6] =

@@ -433,7 +433,7 @@ fn pages_that_another_account_recovers_use_none_of_the_owners_work() -> Result {
         let outcome = market.wait_for_reply::<Page<Handle>>(calls[149]);
         market.close_session(session);
         market.call::<Data>(home, "get_account", &NoArguments)?;
-        if outcome.is_err_and(|error| error.overload_cause() == Some(OverloadCause::WorkRate)) {
+        if outcome.is_err_and(|error| error.overload_cause() == Some(OverloadCause::OverRate)) {
             return Ok(());
         }
     }
@@ -461,7 +461,7 @@ fn recoveries_do_not_accumulate_while_their_ledger_is_unavailable() -> Result {
         let errors =
             Vec::from_iter(calls.into_iter().filter_map(|call| market.wait_for_reply::<Page<Handle>>(call).err()));
         assert_eq!(errors.len(), 3_000 - 512);
-        assert!(errors.iter().all(|error| error.overload_cause() == Some(OverloadCause::WorkRate)), "{}", errors[0]);
+        assert!(errors.iter().all(|error| error.overload_cause() == Some(OverloadCause::OverRate)), "{}", errors[0]);
     }
     Ok(())
 }

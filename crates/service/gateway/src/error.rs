@@ -146,6 +146,6 @@ mod tests {
             .map(|cause| convert_error(Status::Overloaded, format!("{cause}: text"))["cause"].take());
         let description: serde_json::Value = serde_json::from_str(include_str!("../openapi.json")).unwrap();
         assert_eq!(json!(Vec::from_iter(causes)), description["components"]["schemas"]["OverloadCause"]["enum"]);
-        assert!(convert_error(Status::Forbidden, OverloadCause::FlowQueue.to_string()).get("cause").is_none());
+        assert!(convert_error(Status::Forbidden, OverloadCause::OverRate.to_string()).get("cause").is_none());
     }
 }

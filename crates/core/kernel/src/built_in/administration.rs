@@ -14,6 +14,7 @@ pub const METHODS: &[Method] = &[
     ("delete_account", "account, sweep_to", account_closure::delete_account),
     ("get_usage", "account", usage::get_account_usage),
     ("set_quotas", "account, quotas", usage::set_quotas),
+    ("set_default_quotas", "quotas", usage::set_default_quotas),
     ("list_vats", "account, cursor?", vat_listing::list_account_vats),
     ("list_sessions", "account?, min_idle_ms?, cursor?", session_listing::list_account_sessions),
     ("close_session", "account?, session, min_idle_ms?", session_listing::close_account_session),

@@ -343,7 +343,11 @@ pub fn upload_module(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> M
     let key = create_hash_key(UPLOADS, account.0, &hash.0);
     let (mut record, unvalidated_bytes) = (objects.read_account(account)?, size_bytes.max(MIN_UNVALIDATED_BYTES));
     if record.unvalidated_bytes >= objects.services.vats.storage_allowance().lower_limit(MAX_UNVALIDATED_BYTES, 1) {
-        let cause = objects.services.router.flow_control.count_refusal(kenvat_protocol::OverloadCause::QueueSize);
+        let cause = objects
+            .services
+            .router
+            .flow_control
+            .count_refusal(call.caller.account, kenvat_protocol::OverloadCause::QueueFull);
         return Err(Failure::new_refusal(
             Status::Overloaded,
             format!("{cause}: too many uploads wait for validation; retry later"),

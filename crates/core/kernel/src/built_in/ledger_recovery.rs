@@ -112,7 +112,12 @@ pub fn recover_purses(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> 
     let cursor = cursor.map_or(Value::Null, |item| Value::Data(item.0.into()));
     let requester = PageRequester { account: call.caller.account, is_delegated: call.is_delegated(), ledger_shard };
     if objects.services.pending_pages.is_full(requester) {
-        return Err(objects.services.router.flow_control.count_refusal(OverloadCause::WorkRate).into());
+        return Err(objects
+            .services
+            .router
+            .flow_control
+            .count_refusal(call.caller.account, OverloadCause::OverRate)
+            .into());
     }
     objects.request_references(call, vat, vec![cursor], Some(requester))
 }

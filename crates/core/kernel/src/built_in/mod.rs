@@ -233,7 +233,7 @@ impl BuiltInObjects<'_, '_> {
         if self.services.work_budget.has_budget_for_token(call.caller.account, is_delegated, self.context.clock.now) {
             return Ok(());
         }
-        Err(self.services.router.flow_control.count_refusal(OverloadCause::WorkRate).into())
+        Err(self.services.router.flow_control.count_refusal(call.caller.account, OverloadCause::OverRate).into())
     }
 
     /// Charges for work that the reads and writes of `call` do not show.

@@ -3,7 +3,7 @@
 use kenvat_protocol::message::ReplyTarget;
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::{AccountId, ShardId};
-use kenvat_shard_state::{AccountQuotas, Failure, NamedValues, QuotaOverrides, Value};
+use kenvat_shard_state::{AccountQuotas, DEFAULTS_ACCOUNT, Failure, NamedValues, QuotaOverrides, Value};
 use serde::{Deserialize, Serialize};
 
 use super::peer::{Caller, Continuation, PendingCall};
@@ -44,7 +44,7 @@ impl BuiltInObjects<'_, '_> {
 
     /// Returns every quota with the limit that the operator's settings give it.
     fn list_limits(&self, overrides: &QuotaOverrides) -> NamedValues {
-        self.context.runtime.options.vats.default_quotas.apply_overrides(overrides).list_limits()
+        self.services.vats.default_quotas().apply_overrides(overrides).list_limits()
     }
 
     /// Precedes a home's request to `shard`, which may have been added after the quotas were last changed.
@@ -67,6 +67,7 @@ impl BuiltInObjects<'_, '_> {
         let mut usage = vat_usage.list_values();
         let module_bytes = self.services.vats.read_module_bytes(account, &mut self.context.as_vat_context())?;
         usage.insert("module_bytes".into(), module_bytes);
+        usage.insert("refused_call_count".into(), self.services.router.flow_control.get_refusal_count(account));
         usage.insert(SHARD_COUNT_FIELD.into(), self.services.known_shard_count.into());
         Ok(Outcome::Reply(Value::from_data(usage)))
     }
@@ -82,7 +83,9 @@ impl BuiltInObjects<'_, '_> {
     }
 
     pub(super) fn change_quotas(&mut self, call: &Call<'_>, account: AccountId, changes: NamedValues) -> MethodResult {
-        self.read_account(account)?;
+        if account != DEFAULTS_ACCOUNT {
+            self.read_account(account)?;
+        }
         let mut quotas = self.get_overrides(account)?;
         let limits = self.list_limits(&quotas);
         if let Some(name) = changes.keys().find(|name| !limits.contains_key(*name)) {
@@ -183,4 +186,9 @@ pub fn get_account_usage(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) 
 pub fn set_quotas(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> MethodResult {
     let (selector, changes) = call.decode_arguments()?;
     objects.forward_to_home(call, selector, |account| PeerRequest::ChangeQuotas { account, changes })
+}
+
+pub fn set_default_quotas(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> MethodResult {
+    let (changes,) = call.decode_arguments()?;
+    objects.change_quotas(call, DEFAULTS_ACCOUNT, changes)
 }

@@ -68,13 +68,17 @@ impl ActiveSession<'_, '_> {
     }
 
     /// Admits `command` as the next in sequence. A refusal is saved like any reply, so a repeat cannot succeed later.
-    pub fn execute_command(&mut self, sequence: u64, command: Command) -> Result<(), StateError> {
+    pub fn execute_command(&mut self, sequence: u64, command: Command, has_space: bool) -> Result<(), StateError> {
         self.mark_dirty();
         if sequence - 1 > self.session.progress.admitted_sequence {
             self.session.skip_through(sequence - 1);
         }
         let is_replyless = matches!(command, Command::Drop { .. } | Command::Fence);
         let result = match command {
+            Command::Call { .. } | Command::Attenuate { .. } if !has_space => {
+                let account = self.session.record.token.account;
+                Err(self.services.router.flow_control.count_refusal(account, OverloadCause::QueueFull).into())
+            }
             Command::Call { target_slot, method, payload, handles, is_urgent } => {
                 self.send_call(sequence, target_slot, method, payload, &handles, is_urgent)
             }
@@ -123,7 +127,12 @@ impl ActiveSession<'_, '_> {
             && token.is_delegated()
             && !self.services.work_budget.has_budget_for_token(token.account, true, self.context.clock.now)
         {
-            return Err(self.services.router.flow_control.count_refusal(OverloadCause::WorkRate).into());
+            return Err(self
+                .services
+                .router
+                .flow_control
+                .count_refusal(self.session.record.token.account, OverloadCause::OverRate)
+                .into());
         }
         check_size("method name length", method.len(), MAX_METHOD_BYTES)?;
         check_size("reference count", handles.len(), MAX_REFERENCE_COUNT)?;
@@ -153,7 +162,12 @@ impl ActiveSession<'_, '_> {
             && self.services.vats.exceeds_rate(flow)
         {
             if !is_urgent {
-                return Err(self.services.router.flow_control.count_refusal(OverloadCause::WorkRate).into());
+                return Err(self
+                    .services
+                    .router
+                    .flow_control
+                    .count_refusal(self.session.record.token.account, OverloadCause::OverRate)
+                    .into());
             }
             // It costs what a refusal does, so a flood of urgent calls pauses its sessions.
             self.charge_work(MESSAGE_COST);
@@ -223,7 +237,12 @@ impl ActiveSession<'_, '_> {
                     && reply.is_some()
                     && !self.can_receive(get_content_bytes(&message))?
                 {
-                    result = Err(self.services.router.flow_control.count_refusal(OverloadCause::SessionFull).into());
+                    result = Err(self
+                        .services
+                        .router
+                        .flow_control
+                        .count_refusal(message.account, OverloadCause::QueueFull)
+                        .into());
                 }
                 if let Err(failure) = result {
                     self.services.router.refuse_message(message, &failure.into_refusal()?);

@@ -25,8 +25,10 @@ use kenvat_protocol::message::{Message, MessageKind};
 use kenvat_protocol::session::{SessionCredential, SessionKey, SessionRequest, SessionResponse};
 use kenvat_protocol::state::{StateError, StateKey, WriteBatch};
 use kenvat_protocol::tables::{REVOKED_TOKENS, SESSION_NUMBERING, SESSION_PROGRESS, SESSIONS, create_key};
-use kenvat_protocol::{AccountId, BatchId, HashMap, OverloadCause, Role, ShardId, Status, TokenHash, VatId};
-use kenvat_shard_state::{Failure, Flow, GatedOutput, Refusal, SYSTEM_ACCOUNT, check_quota, get_content_bytes};
+use kenvat_protocol::{AccountId, BatchId, HashMap, Role, ShardId, Status, TokenHash, VatId};
+use kenvat_shard_state::{
+    Failure, Flow, GatedOutput, Refusal, SYSTEM_ACCOUNT, StopReason, check_quota, get_content_bytes, select_stop,
+};
 
 use self::commands::ActiveSession;
 use self::early_commands::EarlyCommands;
@@ -310,37 +312,34 @@ impl Sessions {
         Ok(account.map_or((SYSTEM_ACCOUNT, None), |account| (account, Some(credential.session))))
     }
 
-    /// Returns `flow`, or the flow to all of the shard's sessions, if that must stop.
+    /// Returns `flow`, or the flow to all of the shard's sessions, if that must stop. Results have `margin_bytes` beyond the quota.
     pub fn find_stop(
         &mut self,
         flow: Flow,
+        margin_bytes: u64,
         services: &mut Services,
         context: &mut Context<'_>,
-    ) -> Result<Option<(Flow, OverloadCause)>, StateError> {
-        // Each of many sessions would otherwise take one large reply beyond the quota.
+    ) -> Result<Option<(Flow, StopReason)>, StateError> {
         let usage = services.vats.get_usage(flow.account, &mut context.as_vat_context())?;
-        let quotas = services.vats.get_quotas(flow.account, &mut context.as_vat_context())?;
-        if usage.session_event_bytes.max(usage.session_slot_bytes) / 2
-            > quotas.max_session_event_bytes.max(MIN_STOP_BYTES)
-        {
-            return Ok(Some((flow.widen_to_shard(), OverloadCause::UnconsumedReplies)));
-        }
-        if self.overflows.must_stop(flow.account, services, context)? {
-            return Ok(Some((flow.widen_to_shard(), OverloadCause::SessionFull)));
-        }
-        let Some(mut active) = self.find_session(flow.target, services, context)? else { return Ok(None) };
-        Ok((!active.can_receive(0)?).then_some((flow, OverloadCause::SessionFull)))
-    }
-
-    /// Returns whether large replies pass the stop of `flow`. They belong to commands, and so share their reserve.
-    pub fn admits_replies(
-        &mut self,
-        flow: Flow,
-        services: &mut Services,
-        context: &mut Context<'_>,
-    ) -> Result<bool, StateError> {
-        let Some(mut active) = self.find_session(flow.target, services, context)? else { return Ok(false) };
-        active.can_admit_replies()
+        let quota_bytes =
+            services.vats.get_quotas(flow.account, &mut context.as_vat_context())?.max_session_event_bytes;
+        let classify_results = |factor: u64| {
+            let size_bytes = usage.session_event_bytes.max(usage.session_slot_bytes);
+            StopReason::from_result_size(
+                size_bytes,
+                quota_bytes.max(MIN_STOP_BYTES).saturating_mul(factor),
+                margin_bytes,
+            )
+        };
+        // Each of many sessions would otherwise take one large reply beyond the quota.
+        let is_overflowing = self.overflows.must_stop(flow.account, services, context)?;
+        let shard_reason = classify_results(2).or(is_overflowing.then_some(StopReason::QueueFull));
+        let is_full = match self.find_session(flow.target, services, context)? {
+            Some(mut active) => !active.can_receive(0)?,
+            None => false,
+        };
+        let session_reason = is_full.then(|| classify_results(1).unwrap_or(StopReason::QueueFull));
+        Ok(select_stop(flow, session_reason, shard_reason))
     }
 
     pub fn has_changes(&self) -> bool {

@@ -184,12 +184,13 @@ impl ActiveSession<'_, '_> {
             || (matches!(command, Command::Fence) && skipped_count <= MAX_FENCED_SEQUENCE_COUNT)
             || (sender.epoch.is_some() && self.session.ownership.is_reserved(admitted_sequence, sequence));
         let is_valid_drop = matches!(&command, Command::Drop { slots } if slots.len() <= MAX_DROPPED_SLOT_COUNT);
-        if is_next && (is_valid_drop || self.can_admit_command()?) && self.has_budget() {
+        let is_admitted = is_next && (is_valid_drop || self.can_admit_command()?);
+        if (is_admitted || (is_next && self.must_refuse_command())) && self.has_budget() {
             if self.session.ownership.is_contested_by(sender.epoch) {
                 self.end_epoch();
             }
             self.session.next_gap_report = Timestamp::ZERO;
-            self.execute_command(sequence, command)?;
+            self.execute_command(sequence, command, is_admitted)?;
         } else if self.session.next_gap_report <= now {
             self.session.next_gap_report = now + GAP_REPORT_INTERVAL;
             self.services.gate.push_response(sender.address, self.session.report_position(0));

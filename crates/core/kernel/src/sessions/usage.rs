@@ -9,7 +9,6 @@ use kenvat_protocol::{Role, Status, VatId};
 use kenvat_shard_state::{Failure, QUEUED_MESSAGE_BYTES, Quotas, Usage, check_lowered_limit};
 use serde::{Deserialize, Serialize};
 
-use super::MIN_STOP_BYTES;
 use super::commands::ActiveSession;
 use super::tokens::TokenRecord;
 use crate::Context;
@@ -131,8 +130,7 @@ impl ActiveSession<'_, '_> {
     /// while there are such events, a client that confirms events has higher limits for its commands.
     pub fn can_admit_command(&mut self) -> Result<bool, StateError> {
         let backlog = self.session.message_backlog;
-        let min_confirmed_event = u64::from(!backlog.includes_first_event);
-        if !(min_confirmed_event..self.session.last_message_event).contains(&self.session.progress.confirmed_event) {
+        if !self.has_unhandled_message() {
             return Ok(!self.is_full(0, MAX_SAVED_EVENT_BYTES, |quota| quota)?);
         }
         let limit_bytes = backlog.event_bytes.max(MAX_SAVED_EVENT_BYTES) + MAX_SAVED_EVENT_BYTES / 8;
@@ -140,10 +138,18 @@ impl ActiveSession<'_, '_> {
             || !self.is_full(0, limit_bytes, |quota| quota.saturating_add(quota / 8))?)
     }
 
-    /// Returns whether large replies, and the calls that precede a reply, may pass the session's stop.
-    pub fn can_admit_replies(&mut self) -> Result<bool, StateError> {
-        let raise_quota = |quota: u64| quota.saturating_add((quota / 8).max(MIN_STOP_BYTES));
-        Ok(self.has_free_slot()? && self.can_admit_command()? && !self.is_full(0, u64::MAX, raise_quota)?)
+    /// Returns whether a command that [`Self::can_admit_command`] does not admit is refused instead of waiting. An event's handler
+    /// may have sent it, and would then never confirm that event. Refusals are saved too, so they have a limit of their own.
+    pub fn must_refuse_command(&self) -> bool {
+        self.has_unhandled_message()
+            && self.session.get_usage().event_bytes
+                < self.session.message_backlog.event_bytes.max(MAX_SAVED_EVENT_BYTES) + MAX_SAVED_EVENT_BYTES / 4
+    }
+
+    /// Returns whether the client confirms events, and has a call to one of its objects among the others.
+    fn has_unhandled_message(&self) -> bool {
+        let min_confirmed_event = u64::from(!self.session.message_backlog.includes_first_event);
+        (min_confirmed_event..self.session.last_message_event).contains(&self.session.progress.confirmed_event)
     }
 
     /// Returns whether the session is within its quotas with another event of `size_bytes`.

@@ -156,7 +156,7 @@ fn flood_of_built_in_calls_is_refused_for_its_account_only() {
     let homes = ["a", "b", "c", "d"].map(|name| harness.create_account(name));
     (0..25_000).for_each(|_| _ = harness.start_call(homes[0], "list_references", &NoArguments));
     let calls = [homes[0], homes[3]].map(|home| harness.start_call(home, "list_references", &NoArguments));
-    assert_error(harness.wait_for_reply::<()>(calls[0]), Status::Overloaded, "work_rate");
+    assert_error(harness.wait_for_reply::<()>(calls[0]), Status::Overloaded, "over_rate");
     harness.wait_for_reply::<Page<NamedEntry>>(calls[1]).unwrap();
     harness.advance_time(Duration::from_secs(1));
     get_usage(&mut harness, homes[0]);

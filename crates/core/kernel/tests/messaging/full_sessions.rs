@@ -212,16 +212,7 @@ fn lower_event_quota(harness: &mut Harness, _home: Handle, _sender: Handle) {
 }
 
 #[test]
-fn raised_quota_releases_a_reply_that_has_waited_through_a_failover() {
-    assert!(is_handler_answered(true, lower_event_quota, |harness, home, sender| {
-        crash_shards(harness, home, sender);
-        set_quota(harness, "max_session_event_bytes", 1 << 30);
-    }));
-}
-
-#[test]
-#[should_panic(expected = "the reply waits for the quota")]
-fn known_issue_handler_is_answered_far_beyond_the_event_quota() {
+fn handler_is_answered_far_beyond_the_event_quota() {
     assert!(is_handler_answered(true, lower_event_quota, |_, _, _| {}), "the reply waits for the quota");
 }
 
@@ -287,8 +278,7 @@ fn small_calls_do_not_renew_the_reserve_of_a_session() {
 }
 
 #[test]
-#[should_panic(expected = "the replies have used up the reserve")]
-fn known_issue_handlers_are_answered_beyond_the_reserve_of_their_session() {
+fn handlers_are_answered_beyond_the_reserve_of_their_session() {
     let (mut harness, home, credential) = fill_reserve_with_replies();
     assert!(is_call_answered(&mut harness, home, credential, 3));
     assert!(is_call_answered(&mut harness, home, credential, 109), "the replies have used up the reserve");

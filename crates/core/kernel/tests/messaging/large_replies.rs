@@ -3,17 +3,17 @@
 use std::time::Duration;
 
 use kenvat_harness::interface::{ByteString, encode_payload};
-use kenvat_harness::{
-    Handle, Harness, HarnessOptions, NoArguments, PendingCall, Result, ShardId, SpawnOptions, SpawnedVat, Status,
-};
+use kenvat_harness::{Handle, Harness, HarnessOptions, NoArguments, Result, ShardId, SpawnOptions, SpawnedVat, Status};
 use kenvat_modules::HOSTILE;
 use kenvat_protocol::AccountId;
 use kenvat_protocol::message::{Message, ReplyTarget};
-use kenvat_protocol::session::SessionKey;
+use kenvat_protocol::session::{EventKind, SessionKey, SessionRequest, SessionResponse};
 use kenvat_protocol::state::StateKey;
 
 use crate::queue_quotas::call_without_confirming;
-use crate::support::{assert_error, get_usage, measure_settled_state, set_quota};
+use crate::support::{get_usage, measure_settled_state, set_quota};
+
+use crate::work_limits::collect_responses;
 
 const REPLY_BYTES: usize = 200_000;
 /// What is in flight when a stop arrives: a window of 512 KiB, which one reply can overdraw, and another in the session's quota.
@@ -32,16 +32,10 @@ fn spawn_hostile(harness: &mut Harness, home: Handle, shard: u32) -> SpawnedVat 
     harness.spawn_with_options(home, HOSTILE, &NoArguments, options).unwrap()
 }
 
-/// Returns the call of `answer_calls` that waits because the results before it are not consumed.
-fn answer_all_calls(harness: &mut Harness, callee: Handle) -> Option<PendingCall> {
-    loop {
-        let call = harness.start_call(callee, "answer_calls", &(5, REPLY_BYTES));
+/// Answers all withheld calls of `callee` with large results. No such turn may wait.
+fn answer_all_calls(harness: &mut Harness, callee: Handle) {
+    while harness.call::<usize>(callee, "answer_calls", &(5, REPLY_BYTES)).unwrap() > 0 {
         harness.advance_time(Duration::from_secs(2));
-        match harness.poll_reply::<usize>(call).map(Result::unwrap) {
-            None => return Some(call),
-            Some(0) => return None,
-            Some(_) => {}
-        }
     }
 }
 
@@ -75,11 +69,9 @@ fn colluding_callee_cannot_fill_an_unconfirmed_session() {
     call_without_confirming(&mut harness, token, SessionKey([0; 16]), ("withhold_reply", &NoArguments), 300, 299);
     let other_root = harness.export_token(bob, callee).and_then(|token| harness.open_session(token)).unwrap();
     let initial_bytes = measure_settled_state(&mut harness).1;
-    let kept_call = answer_all_calls(&mut harness, other_root).expect("the callee cannot save all results");
+    answer_all_calls(&mut harness, other_root);
     assert_bounded_growth(&mut harness, initial_bytes);
 
-    let root = harness.open_session(token).unwrap();
-    assert_error(harness.call::<()>(root, "withhold_reply", &NoArguments), Status::Overloaded, "unconsumed replies");
     assert_eq!(request_large_reply(&mut harness, callee, callee), Ok(REPLY_BYTES));
     // The same sessions still get the large replies of another owner's contracts.
     let carol = harness.create_account("carol");
@@ -90,14 +82,13 @@ fn colluding_callee_cannot_fill_an_unconfirmed_session() {
 
     let token_hash = ByteString(kenvat_protocol::TokenHash::from_secret(&token.secret).0.into());
     harness.call::<()>(alice, "revoke_token", &(token_hash,)).unwrap();
-    harness.wait_for_reply::<usize>(kept_call).unwrap();
+
     assert_eq!(request_large_reply(&mut harness, target, callee), Ok(REPLY_BYTES));
 }
 
 /// `source` stands for the contract whose replies `callee` relays.
 #[test]
-#[should_panic(expected = "another account's result waits")]
-fn known_issue_caller_that_consumes_nothing_delays_no_other_result_from_the_same_source() {
+fn caller_that_consumes_nothing_delays_no_other_result_from_the_same_source() {
     let mut harness = create_harness();
     let [alice, bob] = ["alice", "bob"].map(|name| harness.create_account(name));
     set_quota(&mut harness, "max_session_event_bytes", QUOTA_BYTES as u64);
@@ -106,13 +97,39 @@ fn known_issue_caller_that_consumes_nothing_delays_no_other_result_from_the_same
     let token = harness.export_token(alice, target).unwrap();
     call_without_confirming(&mut harness, token, SessionKey([0; 16]), ("withhold_reply", &NoArguments), 300, 299);
     let source = harness.export_token(bob, callee).and_then(|token| harness.open_session(token)).unwrap();
-    answer_all_calls(&mut harness, source).expect("the callee cannot save all results");
+    answer_all_calls(&mut harness, source);
 
     let call = harness.start_call(callee, "withhold_reply", &NoArguments);
     harness.advance_time(Duration::from_millis(100));
     harness.start_call(source, "answer_calls", &(1, 1));
     harness.advance_time(Duration::from_secs(10));
     assert!(harness.poll_reply::<ByteString>(call).is_some(), "another account's result waits");
+}
+
+#[test]
+fn caller_far_beyond_its_quota_is_told_that_a_result_was_discarded() {
+    let mut harness = create_harness();
+    let [alice, bob] = ["alice", "bob"].map(|name| harness.create_account(name));
+    set_quota(&mut harness, "max_session_event_bytes", QUOTA_BYTES as u64);
+    let callee = spawn_hostile(&mut harness, bob, 1).root;
+    let target = harness.share_reference(callee, alice).unwrap();
+    let token = harness.export_token(alice, target).unwrap();
+    let credential =
+        call_without_confirming(&mut harness, token, SessionKey([0; 16]), ("withhold_reply", &NoArguments), 300, 299);
+    answer_all_calls(&mut harness, callee);
+    let request = SessionRequest::Resume {
+        credential,
+        epoch: Some(0),
+        probe_id: 1,
+        confirmed_event: 0,
+        received_event: 299,
+        is_renewal: false,
+    };
+    harness.cluster().send_request(credential.session.shard(), request);
+    let responses = collect_responses(&mut harness, Duration::from_millis(100));
+    let Some(SessionResponse::Event { event, .. }) = responses.first() else { panic!("no event 300 in {responses:?}") };
+    assert!(matches!(event.kind, EventKind::Reply { status, .. } if status == Status::Abandoned as u32), "{event:?}");
+    assert!(event.payload.starts_with(b"the call has run, but its result"), "{event:?}");
 }
 
 #[test]

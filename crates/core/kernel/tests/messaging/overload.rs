@@ -97,7 +97,7 @@ fn congested_ledger_still_takes_urgent_calls() {
     let cancel_call = harness.start_urgent_call(purse, "cancel_offer", &(1,));
     let ordinary_cancel_call = harness.start_call(purse, "cancel_offer", &(1,));
     let error = harness.call::<Amount>(purse, "get_balance", &NoArguments).unwrap_err();
-    assert_eq!(error.overload_cause(), Some(OverloadCause::FlowQueue));
+    assert_eq!(error.overload_cause(), Some(OverloadCause::OverRate));
     assert_error(harness.wait_for_reply::<()>(ordinary_cancel_call), Status::Overloaded, "retry");
     assert_eq!(harness.wait_for_reply::<()>(cancel_call), Ok(()));
 }

@@ -190,3 +190,25 @@ fn shard_that_is_in_use_starts_vats_while_the_source_of_its_copy_is_stopped() {
     let options = SpawnOptions { shard: Some(target_shard), ..Default::default() };
     harness.spawn_with_options(target_home, COUNTER, &NoArguments, options).unwrap();
 }
+
+#[test]
+fn default_quotas_apply_on_all_shards_to_accounts_without_their_own() {
+    let mut harness = Harness::default();
+    let alice = harness.create_account("alice");
+    crate::support::set_quota(&mut harness, "max_shard_heap_bytes", 1 << 30);
+    let changes = std::collections::BTreeMap::from([("max_shard_heap_bytes", 1)]);
+    let quotas: kenvat_shard_state::NamedValues =
+        harness.call(harness.administration(), "set_default_quotas", &(changes,)).unwrap();
+    assert_eq!(quotas["max_shard_heap_bytes"], 1);
+    for name in ["bob", "carol"] {
+        let home = harness.create_account(name);
+        for shard in (1..=3).map(kenvat_protocol::ShardId) {
+            let spawns = [alice, home].map(|home| {
+                let options = kenvat_harness::SpawnOptions { shard: Some(shard), ..Default::default() };
+                harness.spawn_with_options(home, kenvat_modules::COUNTER, &NoArguments, options).is_ok()
+            });
+            assert_eq!(spawns, [true, false], "{name} on shard {shard}");
+        }
+        harness.crash_all_shards();
+    }
+}

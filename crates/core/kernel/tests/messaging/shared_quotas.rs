@@ -60,11 +60,11 @@ fn token_holder_cannot_keep_the_owner_from_built_in_calls() {
     let token = harness.export_token(home, read_only_home).unwrap();
     let holder = harness.open_session(token).unwrap();
     (0..10_000).for_each(|_| _ = harness.start_call(holder, "list_references", &NoArguments));
-    assert_error(harness.call::<()>(holder, "list_references", &NoArguments), Status::Overloaded, "work_rate");
+    assert_error(harness.call::<()>(holder, "list_references", &NoArguments), Status::Overloaded, "over_rate");
     // These fit into one slice, so the owner's call does not pass them.
     let calls = Vec::from_iter((0..500).map(|_| harness.start_call(holder, "list_references", &NoArguments)));
     let owner_call = harness.start_call(home, "revoke_token", &(ByteString(token.to_hash().0.into()),));
-    assert_error(harness.wait_for_reply::<()>(calls[499]), Status::Overloaded, "work_rate");
+    assert_error(harness.wait_for_reply::<()>(calls[499]), Status::Overloaded, "over_rate");
     assert_eq!(harness.wait_for_reply(owner_call), Ok(()));
 }
 
@@ -140,5 +140,5 @@ fn listings_of_a_delegated_token_leave_work_for_the_owner_on_the_root_shard() {
     let errors =
         Vec::from_iter(listings.into_iter().filter_map(|call| harness.wait_for_reply::<Page<Data>>(call).err()));
     assert!(!errors.is_empty(), "the listings have not used up their half of the work");
-    assert!(errors.iter().all(|error| error.overload_cause() == Some(OverloadCause::WorkRate)), "{}", errors[0]);
+    assert!(errors.iter().all(|error| error.overload_cause() == Some(OverloadCause::OverRate)), "{}", errors[0]);
 }

@@ -224,7 +224,7 @@ fn session_on_the_shard_of_a_ledger_is_refused_beyond_its_rate() {
     let calls = clients.run_flood(1_000);
     let errors = Vec::from_iter(clients.poll_results(calls).into_iter().filter_map(Result::err));
     assert!(errors.len() > 10_000, "{} of 20,000 calls were refused", errors.len());
-    assert!(errors.iter().all(|error| error.overload_cause() == Some(OverloadCause::WorkRate)), "{:?}", errors[0]);
+    assert!(errors.iter().all(|error| error.overload_cause() == Some(OverloadCause::OverRate)), "{:?}", errors[0]);
 }
 
 #[test]
@@ -264,7 +264,7 @@ fn raised_rate_ends_the_refusals_that_the_lower_one_has_caused() {
         });
         let result = harness.poll_reply::<u64>(calls[1]).map(|result| result.map_err(|error| error.overload_cause()));
         // The ledger service keeps the call on its caller's shard until the other shard lifts the stop.
-        assert_eq!(result, is_local.then_some(Err(Some(OverloadCause::WorkRate))));
+        assert_eq!(result, is_local.then_some(Err(Some(OverloadCause::OverRate))));
         set_quota(&mut harness, "fuel_per_second", 1_000_000_000);
         harness.advance_time(Duration::from_secs(2));
         assert_eq!(harness.call(flooder, "get_balance", &NoArguments), Ok(1u64), "is_local {is_local}");

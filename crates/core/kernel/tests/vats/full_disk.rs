@@ -125,21 +125,17 @@ fn input_that_traps_after_a_full_disk_has_refused_its_call_is_kept() {
 }
 
 #[test]
-fn relay_beyond_its_reserve_waits_for_the_quota_of_pending_calls() {
+fn relay_far_beyond_the_quota_of_pending_calls_is_sent_and_stops_new_calls() {
     let mut harness = Harness::new();
     let vat = harness.spawn_contract(&[]);
     let call = || Send { call_id: 1, ..Send::to(create_own_handle(Literal(0))) };
-    for _ in 0..251 {
-        harness.run_program(vat, Program::new().send_call(call()).repeat(1000));
-        harness.advance_time(SECOND_US);
-    }
+    harness.run_program(vat, Program::new().send_call(call()).repeat(1000));
+    assert_eq!(harness.find_stop(vat, BOB), None);
     harness.set_quotas(ALICE, Quotas { max_pending_calls: 100, ..Quotas::default() });
     let relay = Program::new().send_call(Send { flags: SEND_FORWARDED, ..call() });
-    assert_eq!(harness.run_message(create_call(vat, &relay).without_reply()), []);
-    harness.set_quotas(ALICE, Quotas { max_pending_calls: 2000, ..Quotas::default() });
-    harness.advance_time(SECOND_US);
-    let output = harness.run_until_idle();
+    let output = harness.run_message(create_call(vat, &relay).without_reply());
     assert!(matches!(output[..], [Message { kind: MessageKind::Call { reply: Some(_), .. }, .. }]), "{output:?}");
+    assert_eq!(harness.find_stop(vat, BOB), Some(kenvat_protocol::OverloadCause::QueueFull));
 }
 
 #[test]

@@ -38,7 +38,7 @@ pub struct Sink {
 
 impl Admission for Sink {
     fn admit_call(&mut self, _: VatId, _: Flow, _: bool) -> Result<(), OverloadCause> {
-        if self.is_overloaded { Err(OverloadCause::FlowQueue) } else { Ok(()) }
+        if self.is_overloaded { Err(OverloadCause::OverRate) } else { Ok(()) }
     }
 
     fn has_reply_space(&self, _: VatId, _: AccountId, _: ReplyTarget) -> bool {
@@ -307,8 +307,8 @@ impl Harness {
     }
 
     pub fn find_stop(&mut self, target: VatId, account: AccountId) -> Option<OverloadCause> {
-        self.apply(|vats, context| vats.find_stop(Flow { target, account }, &Sink::default(), context.state))
-            .map(|(_, cause)| cause)
+        self.apply(|vats, context| vats.find_stop(Flow { target, account }, 0, context.state))
+            .map(|(_, reason)| reason.to_cause())
     }
 
     pub fn get_status(&self) -> ShardStatus {

@@ -240,7 +240,7 @@ impl EntryCall {
             .filter(|key| steady_time_us.saturating_sub(self.arrival_time_us) >= key.retention_us)?;
         let reason = format!(
             "{}: the call has waited for another shard for longer than the `retention_us` {} of its key",
-            OverloadCause::FlowQueue,
+            OverloadCause::OverRate,
             key.retention_us
         );
         Some(Refusal::new(Status::Overloaded, reason))
@@ -312,9 +312,9 @@ impl Entry {
         let Some(usage) = self.usages.get(&Owner::from_account(account)) else { return Ok(()) };
         let is_near_limit = |quota| usage.weight > get_weight_limit(quota, self.calls.len() / 3 * 4) / 4 * 3;
         match sender.role() {
-            Some(Role::Contract) if usage.max_pending_calls.is_some_and(is_near_limit) => Err(OverloadCause::QueueSize),
+            Some(Role::Contract) if usage.max_pending_calls.is_some_and(is_near_limit) => Err(OverloadCause::QueueFull),
             Some(Role::Contract | Role::Session) if self.overloaded_accounts.contains(&account) => {
-                Err(OverloadCause::FlowQueue)
+                Err(OverloadCause::OverRate)
             }
             _ => Ok(()),
         }

@@ -94,7 +94,7 @@ fn accounts_together_cannot_fill_a_shard_with_waiting_calls() {
     });
     assert_eq!(waiting_counts, [93_750, (1 << 17) - 93_750, 4_096]);
     let service = &cluster.shards[1].service;
-    assert_eq!(service.admit_call(get_caller(2), cluster.account, false), Err(OverloadCause::QueueSize));
+    assert_eq!(service.admit_call(get_caller(2), cluster.account, false), Err(OverloadCause::QueueFull));
     assert_eq!(service.admit_call(get_caller(2), ACCOUNT, false), Ok(()));
 }
 

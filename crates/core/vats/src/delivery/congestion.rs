@@ -5,8 +5,8 @@
 use std::time::Duration;
 
 use kenvat_protocol::state::{StateError, StateReader};
-use kenvat_protocol::{AccountId, OverloadCause, VatId};
-use kenvat_shard_state::{Admission, Flow, QUEUED_MESSAGE_BYTES, is_system_contract};
+use kenvat_protocol::{AccountId, VatId};
+use kenvat_shard_state::{Flow, QUEUED_MESSAGE_BYTES, StopReason, is_system_contract, select_stop};
 
 use super::inbox::Inbox;
 use crate::Vats;
@@ -46,108 +46,66 @@ impl Vats {
         self.shared.scheduling.system_load.is_excessive(flow.account) && is_system_contract(flow.target)
     }
 
-    /// Returns `flow`, or the flow to all of the shard's vats with its target's role, if that must stop.
+    /// Returns `flow`, or the flow to all of the shard's vats with its target's role, if that must stop. Results have `margin_bytes`
+    /// beyond the quota.
     #[inline]
     pub fn find_stop(
         &mut self,
         flow: Flow,
-        admission: &dyn Admission,
+        margin_bytes: u64,
         state: &mut dyn StateReader,
-    ) -> Result<Option<(Flow, OverloadCause)>, StateError> {
-        let (shared, is_system) = (&self.shared, is_system_contract(flow.target));
-        if is_system
+    ) -> Result<Option<(Flow, StopReason)>, StateError> {
+        let shared = &self.shared;
+        if is_system_contract(flow.target)
             && shared.scheduling.system_fuel_limiter.get_resume_time(flow.account) - shared.clock.updated_at()
                 > SYSTEM_BURST
         {
-            return Ok(Some((flow.widen_to_shard(), OverloadCause::WorkRate)));
+            return Ok(Some((flow.widen_to_shard(), StopReason::OverRate)));
         }
-        if shared.delivery.inbox_message_counts == [0, 0] {
-            return Ok(None);
+        if self.shared.delivery.inbox_message_counts == [0, 0] {
+            let is_full = self.table.get(&flow.target).is_some_and(|vat| self.exceeds_pending_calls(vat));
+            return Ok(is_full.then_some((flow, StopReason::QueueFull)));
         }
         self.shared.accounts.load_account(flow.account, state)?;
-        if self.exceeds_queue_quota(flow, 1) {
-            return Ok(Some((flow.widen_to_shard(), OverloadCause::QueueQuota)));
-        }
-        if !is_system && self.exceeds_reply_quota(flow.account, 2) {
-            return Ok(Some((flow.widen_to_shard(), OverloadCause::UnconsumedReplies)));
-        }
-        Ok(self
-            .table
-            .get(&flow.target)
-            .and_then(|vat| self.find_vat_stop(vat, flow, admission))
-            .map(|cause| (flow, cause)))
+        let result_reason =
+            self.classify_results(flow.account, 2, margin_bytes).filter(|_| !is_system_contract(flow.target));
+        let shard_reason = result_reason.or(self.exceeds_queue_quota(flow, 1).then_some(StopReason::QueueFull));
+        let vat_reason = self.table.get(&flow.target).and_then(|vat| self.find_vat_stop(vat, flow, margin_bytes));
+        Ok(select_stop(flow, vat_reason, shard_reason))
     }
 
-    /// Returns whether the accepted messages of `flow` may pass the `QueueQuota` stop for all contracts, which [`Self::find_stop`]
-    /// has just returned. A blocked forwarder that holds calls of the account may consume them only after those messages.
-    pub fn has_quota_reserve(&self, flow: Flow, admission: &dyn Admission) -> bool {
-        let holds_calls = |vat: &Vat| vat.inboxes.iter().flatten().any(|inbox| inbox.may_contain_account(flow.account));
-        self.shared.delivery.waiting_calls.get_count(flow) < self.shared.accounts.get_queue_reserve_limit(flow.account)
-            && !self.exceeds_reply_quota(flow.account, 2)
-            && self.has_blocked_forwarder(admission, holds_calls)
-    }
-
-    /// Returns why `flow` must stop although [`Self::has_quota_reserve`] holds. Only a target that has consumed all messages
-    /// of the account gets more, so that the vats which do not run leave the reserve to the others.
-    pub fn find_reserve_stop(&self, flow: Flow, admission: &dyn Admission) -> Option<OverloadCause> {
-        let vat = self.table.get(&flow.target)?;
-        if has_queued_messages(vat, flow.account) {
-            return Some(OverloadCause::QueueQuota);
-        }
-        self.find_vat_stop(vat, flow, admission)
-    }
-
-    /// Like [`Self::has_quota_reserve`], for the quota of the owner of `vat`. Other accounts reach only an empty inbox, because
-    /// each of them would otherwise add a window to a vat that does not run.
-    fn has_owner_reserve(&self, vat: &Vat, flow: Flow, admission: &dyn Admission) -> bool {
-        let (accounts, owner) = (&self.shared.accounts, vat.record.account);
-        let is_drained = if flow.account == owner {
-            !has_queued_messages(vat, owner)
-        } else {
-            vat.inboxes.iter().flatten().all(|inbox| inbox.counters().message_count == 0)
-        };
-        is_drained
-            && accounts.get_usage(owner).queued_message_count < accounts.get_queue_reserve_limit(owner)
-            && self.has_blocked_forwarder(admission, |forwarder| forwarder.record.account == owner)
-    }
-
-    fn has_blocked_forwarder(&self, admission: &dyn Admission, predicate: impl Fn(&Vat) -> bool) -> bool {
-        admission.has_blocked_forwarder(&|id| self.table.get(&id).is_some_and(|vat| predicate(vat)))
-    }
-
-    fn find_vat_stop(&self, vat: &Vat, flow: Flow, admission: &dyn Admission) -> Option<OverloadCause> {
+    fn find_vat_stop(&self, vat: &Vat, flow: Flow, margin_bytes: u64) -> Option<StopReason> {
         let (accounts, owner, is_system) = (&self.shared.accounts, vat.record.account, is_system_contract(vat.id));
-        if !is_system
-            && accounts.get_usage(owner).queued_message_count > accounts.get_quotas(owner).max_queued_messages
-            && !self.has_owner_reserve(vat, flow, admission)
-        {
-            return Some(OverloadCause::QueueQuota);
-        }
-        vat.inboxes.iter().flatten().find_map(|inbox| {
-            let message_count = inbox.get_account_share(flow.account).0;
-            if message_count > RESTRICTED_ACCOUNT_MESSAGE_COUNT && self.exceeds_queue_quota(flow, 2) {
-                Some(OverloadCause::QueueQuota)
-            } else if !is_system && inbox.counters().get_reply_bytes() > 0 && self.exceeds_reply_quota(owner, 1) {
-                Some(OverloadCause::UnconsumedReplies)
+        let is_full = self.exceeds_pending_calls(vat)
+            || (!is_system
+                && accounts.get_usage(owner).queued_message_count > accounts.get_quotas(owner).max_queued_messages);
+        let find_inbox_stop = |inbox: &Inbox| {
+            let has_results = !is_system && inbox.counters().get_reply_bytes() > 0;
+            if let Some(reason) = self.classify_results(owner, 1, margin_bytes).filter(|_| has_results) {
+                // Other accounts' calls to the vat are refused, but their results go elsewhere.
+                Some(if flow.account == owner { reason } else { StopReason::QueueFull })
+            } else if inbox.get_account_share(flow.account).0 > RESTRICTED_ACCOUNT_MESSAGE_COUNT
+                && self.exceeds_queue_quota(flow, 2)
+            {
+                Some(StopReason::QueueFull)
             } else if vat.drain.is_some() && flow.account == owner {
-                // The large replies that the drain awaits belong to the owner's flow, and deferred calls leave only after it.
+                // The tasks that the drain awaits may need further calls of the owner.
                 None
             } else {
-                is_share_full(inbox, vat.mean_turn_fuel, flow.account).then_some(OverloadCause::InboxShare)
+                is_share_full(inbox, vat.mean_turn_fuel, flow.account).then_some(StopReason::SlowTarget)
             }
-        })
+        };
+        let inbox_reason = vat.inboxes.iter().flatten().map(|inbox| &**inbox).filter_map(find_inbox_stop).max();
+        inbox_reason.max(is_full.then_some(StopReason::QueueFull))
     }
 
-    /// Returns whether a cycle of forwarders may pass the stop of `flow`, which [`Self::find_stop`] has just returned. It leaves an
-    /// eighth of each quota for messages in flight, since a whole quota also stops the calls that leave the cycle.
-    pub fn has_inbox_reserve(&self, flow: Flow) -> bool {
-        let accounts = &self.shared.accounts;
-        let get_limit = |account| accounts.get_quotas(account).max_queued_messages.saturating_mul(7) / 8;
-        self.find_loaded_owner(flow.target).is_some_and(|owner| {
-            let usage = accounts.get_usage(owner);
-            usage.queued_message_count.max(usage.queued_reply_bytes / QUEUED_MESSAGE_BYTES) < get_limit(owner)
-                && self.shared.delivery.waiting_calls.get_count(flow) < get_limit(flow.account)
-        })
+    /// Returns whether `vat` has relayed one-way calls, which no quota refuses, beyond the limit of urgent calls.
+    #[inline]
+    fn exceeds_pending_calls(&self, vat: &Vat) -> bool {
+        let (accounts, owner) = (&self.shared.accounts, vat.record.account);
+        vat.get_pending_call_count() > 0
+            && (accounts.get_usage(owner).contract_call_count + vat.get_pending_call_count()) / 4
+                > accounts.get_configured_quotas(owner).max_pending_calls
     }
 
     /// Returns whether the account's calls that wait for the shard's vats with the target's role exceed its quota.
@@ -162,16 +120,16 @@ impl Vats {
         call_count > 0 && call_count > self.shared.accounts.get_quotas(flow.account).max_queued_messages / divisor
     }
 
-    /// Returns whether the replies in the inboxes of the account's contracts exceed `factor` times its quota.
-    fn exceeds_reply_quota(&self, account: AccountId, factor: u64) -> bool {
-        let reply_count = self.shared.accounts.get_usage(account).queued_reply_bytes / QUEUED_MESSAGE_BYTES;
-        reply_count > 0 && reply_count / factor > self.shared.accounts.get_quotas(account).max_queued_messages
+    /// Compares the replies in the inboxes of the account's contracts with `factor` times its quota.
+    fn classify_results(&self, account: AccountId, factor: u64, margin_bytes: u64) -> Option<StopReason> {
+        let size_bytes = Some(self.shared.accounts.get_usage(account).queued_reply_bytes).filter(|&bytes| bytes > 0)?;
+        let quota = self.shared.accounts.get_quotas(account).max_queued_messages;
+        StopReason::from_result_size(
+            size_bytes,
+            quota.saturating_add(1).saturating_mul(factor * QUEUED_MESSAGE_BYTES),
+            margin_bytes,
+        )
     }
-}
-
-/// A new leader counts only the messages that it has received.
-fn has_queued_messages(vat: &Vat, account: AccountId) -> bool {
-    vat.inboxes.iter().flatten().any(|inbox| inbox.get_account_share(account).0 > 0)
 }
 
 /// Returns whether `inbox` is full, and `account` has queued at least the mean share of it.

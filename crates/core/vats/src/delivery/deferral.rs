@@ -62,7 +62,7 @@ impl Dispatcher<'_, '_> {
                     return Ok(Some((earlier_message, Some(InboxKind::Deferred))));
                 }
                 self.shared.consume_message(self.vat, Some(InboxKind::Deferred), earlier_message.account);
-                self.sink.count_refusal(OverloadCause::VatBusy);
+                self.sink.count_refusal(earlier_message.account, OverloadCause::VatBusy);
                 let (cause, id) = (OverloadCause::VatBusy, self.vat.id);
                 let reason =
                     format!("{cause}: the upgrade of vat {id} waits for a later reply of this session; retry later");

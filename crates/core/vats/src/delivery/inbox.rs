@@ -226,11 +226,6 @@ impl Inbox {
         (self.account_counts.get(&account).copied().unwrap_or(0), mean_count)
     }
 
-    /// Returns whether `account` has queued a message, or an earlier leader has queued one of an unknown account.
-    pub fn may_contain_account(&self, account: AccountId) -> bool {
-        self.account_counts.contains_key(&account) || self.counters.message_count > self.account_count_sum
-    }
-
     fn get_key(&self, sender: u64, sequence: u64) -> StateKey {
         StateKey::new(tables::INBOX_MESSAGES, [self.id, sender, sequence])
     }

@@ -10,7 +10,7 @@ use kenvat_sandbox::limits::MAX_HEAP_BYTES;
 use kenvat_sandbox::{TurnFailure, TurnLimits, TurnOutcome};
 use kenvat_shard_state::batch_limits::MAX_TURN_WRITTEN_BYTES;
 use kenvat_shard_state::object_ids::LEDGER_RECOVERY_OBJECT;
-use kenvat_shard_state::{SYSTEM_ACCOUNT, is_system_contract};
+use kenvat_shard_state::{Flow, SYSTEM_ACCOUNT, is_system_contract};
 
 use super::crash_defense::Activity;
 use super::guest_call::{GuestCall, GuestEnvironment, TimedOutcome};
@@ -315,6 +315,10 @@ impl Dispatcher<'_, '_> {
         if let Some(transfer) = &mut instance.transfer {
             transfer.messages.append(&mut effects.messages);
         } else {
+            if let Some(message) = effects.forwarded_call_index.and_then(|index| effects.messages.get(index)) {
+                let source = Flow { target: id, account: effects.forwarded_account };
+                self.sink.record_forward(source, Flow { target: message.receiver(), account });
+            }
             effects.messages.drain(..).for_each(|message| self.sink.send(message));
             let (heap_bytes, reply_count) = (instance.heap.size_bytes(), instance.clist.get_rounded_reply_count());
             if reply_count != self.vat.record.owed_reply_count && !is_system_contract(id) {

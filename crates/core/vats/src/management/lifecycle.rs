@@ -176,7 +176,7 @@ impl Vats {
     ) -> Result<Result<(), Refusal>, StateError> {
         let flow = Flow { target: VatId::new(self.shared.shard, role, 0), account };
         let is_exceeded = self.is_queue_quota_exceeded(flow, context.state)?;
-        Ok(if is_exceeded { Err(create_overload_refusal(OverloadCause::QueueQuota)) } else { Ok(()) })
+        Ok(if is_exceeded { Err(create_overload_refusal(OverloadCause::QueueFull)) } else { Ok(()) })
     }
 
     /// Refuses a partitioned ledger of `account` if an ordinary one could not start on this shard, once the

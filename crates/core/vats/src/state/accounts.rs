@@ -74,6 +74,10 @@ impl Vats {
         Ok(self.shared.accounts.get_quotas(account))
     }
 
+    pub fn default_quotas(&self) -> &Quotas {
+        self.shared.accounts.default_quotas()
+    }
+
     pub fn storage_allowance(&self) -> StorageAllowance {
         self.shared.accounts.allowance
     }

@@ -67,6 +67,7 @@ define_object! {
         fn get_usage(account: u64) -> AccountUsage;
         /// Changes the named quotas, and returns all of them.
         fn set_quotas(account: u64, quotas: &BTreeMap<String, u64>) -> BTreeMap<String, u64>;
+        fn set_default_quotas(quotas: &BTreeMap<String, u64>) -> BTreeMap<String, u64>;
         /// As a home's. Without `account`, they are the operator's own sessions.
         fn list_sessions(account: Option<u64>, min_idle_ms: u64, cursor: Option<Cursor>) -> ListPage<SessionEntry>;
         fn close_session(account: Option<u64>, session: u64, min_idle_ms: u64) -> bool;

@@ -538,7 +538,7 @@ impl<T> SessionTable<T> {
         if state.pending_command_count() >= MAX_PENDING_COMMAND_COUNT {
             return reject(
                 Status::Overloaded,
-                format!("{}: the session has {MAX_PENDING_COMMAND_COUNT} unanswered calls", OverloadCause::QueueSize),
+                format!("{}: the session has {MAX_PENDING_COMMAND_COUNT} unanswered calls", OverloadCause::QueueFull),
             );
         }
         if let Command::Call { payload, .. } = command

@@ -90,7 +90,7 @@ fn known_issue_flood_of_urgent_calls_is_refused_and_slows_only_its_account() {
     (0..ATTACK_S).for_each(|_| fleet.run_second(NORMAL_RATES, send_cancels));
     fleet.finish_run("cancels of unused keys");
     fleet.assert_undisturbed();
-    assert!(fleet.harness.cluster().sum_metric("overloaded_flow_queue_total") > 0, "the flood was never refused");
+    assert!(fleet.harness.cluster().sum_metric("overloaded_over_rate_total") > 0, "the flood was never refused");
 }
 
 /// Lets `account_count` accounts make 150,000 offers at the popular ledger, with one deadline and an agent on every shard.

@@ -20,9 +20,8 @@ use super::{
 
 /// The most message bytes that one turn can send, whatever its fuel.
 const MAX_TURN_SENT_BYTES: u64 = 16 << 20;
-/// Relayed one-way calls can exceed `max_pending_calls` by half, and at least by this. A sender's accepted calls do not shrink
-/// with the receiver's quota.
-const MIN_RELAY_RESERVE_COUNT: u64 = 250_000;
+/// A forwarded call inherits the space of the call that it passes on. If it is larger by more than this, it is a new call.
+const MAX_FORWARD_GROWTH_BYTES: u64 = 4096;
 
 impl TurnHost<'_> {
     pub(super) fn send_call(&mut self, words: [u64; 12], guest: &mut Guest) -> SyscallResult {
@@ -31,6 +30,7 @@ impl TurnHost<'_> {
         let is_forwarded = flags & SEND_FORWARDED != 0
             && self.input.is_one_way_call()
             && self.effects.forwarded_call_index.is_none()
+            && body[1] <= self.input.get_encoded_length() as u64 + MAX_FORWARD_GROWTH_BYTES
             && !is_system_contract(self.vat);
         let flags = flags & !(SEND_URGENT | SEND_FORWARDED);
         let is_pre_admitted = flags != 0;
@@ -68,27 +68,21 @@ impl TurnHost<'_> {
                 self.reserve_relayed_reply(is_urgent, flow.target.role() == Some(Role::Ledger))?;
             } else {
                 self.check_queue_quota()?;
-                self.reserve_reply(is_urgent, flow.target.role() == Some(Role::Ledger), 0)?;
+                self.reserve_reply(is_urgent, flow.target.role() == Some(Role::Ledger), false)?;
             }
         }
         if is_forwarded {
             self.effects.forwarded_call_index = Some(self.effects.messages.len());
+            self.effects.forwarded_account = self.input.account;
         }
         self.effects.messages.push(message);
         Ok(0)
     }
 
-    /// Nobody can repeat a relayed one-way call, so it has a reserve beyond `max_pending_calls`, and waits beyond that. A wait
-    /// at the quota itself would block its sender's later messages, which may be what frees the quota.
+    /// Nobody can repeat a relayed one-way call, so only a nearly full disk limits it. Far beyond `max_pending_calls`, flow control
+    /// refuses new calls to the vat instead.
     fn reserve_relayed_reply(&mut self, is_urgent: bool, is_for_ledger: bool) -> Result<(), TurnFailure> {
-        let quota = self.accounts.get_quotas(self.account).max_pending_calls;
-        let reserve_count = (quota / 2).max(MIN_RELAY_RESERVE_COUNT);
-        self.reserve_reply(is_urgent, is_for_ledger, reserve_count).map_err(|_| match self.lowered_quota {
-            Some(name) => create_disk_failure(name),
-            None => TurnFailure::Postponed(format!(
-                "its unanswered calls exceed max_pending_calls of {quota} by the reserve of {reserve_count} for relayed calls"
-            )),
-        })
+        self.reserve_reply(is_urgent, is_for_ledger, true).map_err(|_| create_disk_failure("max_pending_calls"))
     }
 
     fn record_overload(&mut self, cause: OverloadCause) -> Status {
@@ -102,21 +96,21 @@ impl TurnHost<'_> {
         if usage.queued_message_count / 4 > quotas.max_queued_messages {
             let limit = self.accounts.get_configured_quotas(self.account).max_queued_messages;
             self.lowered_quota = (usage.queued_message_count / 4 <= limit).then_some("max_queued_messages");
-            self.sink.count_refusal(OverloadCause::QueueQuota);
-            return Err(self.record_overload(OverloadCause::QueueQuota));
+            self.sink.count_refusal(self.account, OverloadCause::QueueFull);
+            return Err(self.record_overload(OverloadCause::QueueFull));
         }
         Ok(())
     }
 
     /// A small reply is never refused, so its call is.
-    fn reserve_reply(&mut self, is_urgent: bool, is_for_ledger: bool, reserve_count: u64) -> Result<(), Status> {
+    fn reserve_reply(&mut self, is_urgent: bool, is_for_ledger: bool, is_relayed: bool) -> Result<(), Status> {
         let (usage, quotas) = (self.accounts.get_usage(self.account), self.accounts.get_quotas(self.account));
         // A vat gets half of what the account's others leave, so one whose callees never answer stops no other.
         let call_count = (usage.contract_call_count + self.pending_call_count) / 2 + self.effects.call_count;
         let limit_factor = 1 + u64::from(is_urgent);
         // A ledger answers a cancel at once, and refuses a new offer by its own lowered quota.
         let unit_bytes = if is_urgent && is_for_ledger { 1 } else { QUEUED_MESSAGE_BYTES };
-        let limit = quotas.max_pending_calls.saturating_add(reserve_count);
+        let limit = if is_relayed { u64::MAX } else { quotas.max_pending_calls };
         let max_count = self.accounts.allowance.lower_limit(limit, unit_bytes).saturating_mul(limit_factor);
         let Some(spare_count) = max_count.checked_sub(call_count + 1) else {
             self.lowered_quota = (call_count / limit_factor < limit).then_some("max_pending_calls");

@@ -78,6 +78,8 @@ pub struct TurnEffects {
     pub reported_error: Option<Refusal>,
     /// The element of `messages` that passes on the turn's one-way call.
     pub forwarded_call_index: Option<usize>,
+    /// The account of the call that it passes on.
+    pub forwarded_account: AccountId,
     pub undo_log: UndoLog,
     /// The input's right to reply, followed by its references.
     input_handles: Vec<Handle>,
