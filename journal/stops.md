@@ -15,6 +15,8 @@ forwarders, the reserve for urgent calls and the reserve for a session's replies
   reports it with the stopped flow as its origin. Without the origin, the stops of a ring sustained each other after the ring had drained.
 - A result's size is unknown when its call is admitted. Reserving the largest size would allow few calls in flight, and waiting for space blocks the callee's other callers.
   A caller therefore has 1 GiB beyond its quota. From half of that its calls are refused before they run, and beyond it a large result becomes `Abandoned`.
+- That margin alone let one account destroy another's results: its one-way calls, which nothing holds any more, filled a victim's session, and a third account's result became
+  `Abandoned`. Each callee's account therefore has 64 MiB beyond the margin. That costs one read for each large result of a contract, which was not timed.
 - An event handler's call beyond its session's reserve is refused, because a handler that waits never confirms its event.
 
 ## What remains

@@ -44,7 +44,7 @@ pub enum StopReason {
     QueueFull,
     /// The target's own calls are also refused before they run, because it does not consume their results.
     UnconsumedResults,
-    /// Large results for the target are also replaced by an error.
+    /// Large results for the target are also replaced by an error, once their sender's account has used its allowance.
     DiscardedResults,
 }
 

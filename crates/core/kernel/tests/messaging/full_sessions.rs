@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use kenvat_harness::interface::{Encode, encode_payload};
-use kenvat_harness::{Handle, Harness, NoArguments, create_own_handle};
+use kenvat_harness::interface::{ByteString, Encode, encode_payload};
+use kenvat_harness::{Handle, Harness, HarnessOptions, NoArguments, create_own_handle};
+use kenvat_modules::HOSTILE;
 use kenvat_protocol::session::{
     CallState, ClientHandle, Command, EventKind, ROOT_SLOT, SessionCredential, SessionKey, SessionRequest,
     SessionResponse,
@@ -282,4 +283,29 @@ fn handlers_are_answered_beyond_the_reserve_of_their_session() {
     let (mut harness, home, credential) = fill_reserve_with_replies();
     assert!(is_call_answered(&mut harness, home, credential, 3));
     assert!(is_call_answered(&mut harness, home, credential, 109), "the replies have used up the reserve");
+}
+
+/// `bob` fills one session of `alice` far beyond her quota, while another of her sessions awaits a large result from `carol`.
+#[test]
+fn flood_of_one_account_discards_no_result_of_another() {
+    let mut options = HarnessOptions::default();
+    options.kernel.max_waiting_bytes = 3 << 20;
+    let mut harness = Harness::new(options);
+    let [alice, bob, carol] = ["alice", "bob", "carol"].map(|name| harness.create_account(name));
+    set_quota(&mut harness, "max_session_event_bytes", 1 << 20);
+    open_idle_session(&mut harness, alice, 0);
+    let callee = harness.spawn(carol, HOSTILE, &NoArguments).unwrap().root;
+    let target = harness.share_reference(callee, alice).unwrap();
+    let call = harness.start_call(target, "withhold_reply", &NoArguments);
+
+    let listener: Handle = harness.call(bob, "lookup", &("alice/listener-0",)).unwrap();
+    for sender in [1, 2, 3].map(|shard| spawn_checker(&mut harness, bob, shard).root) {
+        harness.start_call(sender, "send_messages", &(listener, 0, 4, PADDING_BYTES));
+    }
+    harness.advance_time(Duration::from_secs(10));
+    let event_bytes = get_usage(&mut harness, alice)["session_event_bytes"];
+    assert!(event_bytes > 8 << 20, "only {event_bytes} bytes are saved");
+
+    harness.call::<usize>(callee, "answer_calls", &(1, 1000)).unwrap();
+    assert_eq!(harness.wait_for_reply::<ByteString>(call).map(|result| result.0.len()), Ok(1000));
 }
