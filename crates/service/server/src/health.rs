@@ -94,6 +94,8 @@ enum ShardCause {
     Forked([BTreeSet<NodeId>; 2]),
     /// A restarted replica may not vote until these unreachable nodes have answered.
     RejoinBlocked(BTreeSet<NodeId>),
+    /// The same, but a voter has an empty disk, for which the operator cannot vouch.
+    EmptyDiskBlocked(BTreeSet<NodeId>),
     /// The replicas on these nodes may have made a quorum, and have lost their data.
     DisksLost(BTreeSet<NodeId>),
     /// The same, but the other voters are a quorum, as in a group of five.
@@ -102,6 +104,8 @@ enum ShardCause {
     QuorumLost(BTreeSet<NodeId>, usize),
     /// The group has only two voters, and one is on these unreachable nodes.
     RequiredVoterUnreachable(BTreeSet<NodeId>),
+    /// These nodes are unreachable, but the remaining replica is one of only two voters, and so has every committed turn.
+    OneVoterLeft(BTreeSet<NodeId>),
     /// Every reachable replica is rejoining, and has the reports that it can get.
     RejoinUnfinished,
     NoLeader,
@@ -260,6 +264,11 @@ fn diagnose_shard(
     let is_intact = |voter: &&WorkerId| !is_unreachable(voter) && !empty_nodes.contains(&voter.node());
     let has_intact_quorum = newest_replica
         .is_some_and(|replica| 2 * replica.voters.iter().filter(is_intact).count() > replica.voters.len());
+    // The control group refuses a declaration that would leave it one replica.
+    let has_surviving_voter = shard != ShardId::CONTROL && required_voters.iter().any(|voter| is_intact(&voter));
+    let is_empty_replica = |worker| replicas.get(worker).is_some_and(|replica| replica.last_index == 0);
+    let can_resume = replicas.values().any(|replica| replica.last_index > 0 && !replica.awaited_peers.is_empty())
+        && newest_replica.is_some_and(|replica| !replica.voters.iter().any(is_empty_replica));
     let fork = find_fork(shard, workers);
     let cause = match leader {
         _ if fork.is_some() => fork.map(ShardCause::Forked),
@@ -276,9 +285,14 @@ fn diagnose_shard(
         None if !unreachable_nodes.is_empty()
             && unreachable_nodes.len() + removed_nodes.len() > placement.replicas.len() / 2 =>
         {
-            Some(ShardCause::QuorumLost(unreachable_nodes, placement.replicas.len()))
+            Some(if has_surviving_voter {
+                ShardCause::OneVoterLeft(unreachable_nodes)
+            } else {
+                ShardCause::QuorumLost(unreachable_nodes, placement.replicas.len())
+            })
         }
-        _ if !awaited_nodes.is_empty() => Some(ShardCause::RejoinBlocked(awaited_nodes)),
+        _ if !awaited_nodes.is_empty() && can_resume => Some(ShardCause::RejoinBlocked(awaited_nodes)),
+        _ if !awaited_nodes.is_empty() => Some(ShardCause::EmptyDiskBlocked(awaited_nodes)),
         None if placement.is_initialized && replicas.len() > 1 && replicas.values().all(is_rejoining) => {
             Some(ShardCause::RejoinUnfinished)
         }
@@ -336,6 +350,18 @@ fn explain_shards(condition: Condition, cause: &ShardCause, shards: &[ShardId]) 
                 "{}; if it will return later, and no running node's disk was rolled back, run \
                  `kenvat cluster resume-without {} --yes --join-token-file FILE`",
                 format_awaited_node_remedy(nodes),
+                Vec::from_iter(nodes.iter().map(NodeId::to_string)).join(",")
+            ),
+        ),
+        ShardCause::EmptyDiskBlocked(nodes) => (
+            format!("an empty replica cannot rule out that only node {} has the newest turns", format_ids(nodes)),
+            format_awaited_node_remedy(nodes),
+        ),
+        ShardCause::OneVoterLeft(nodes) => (
+            format!("nodes {} are unreachable, and the remaining replica is one of only two voters", format_ids(nodes)),
+            format!(
+                "start those nodes; if their disks are gone for good, add nodes to replace them, and run \
+                 `kenvat cluster declare-lost {} --yes --join-token-file FILE`",
                 Vec::from_iter(nodes.iter().map(NodeId::to_string)).join(",")
             ),
         ),

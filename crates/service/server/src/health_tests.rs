@@ -3,7 +3,7 @@ use kenvat_protocol::problem::ProblemKind;
 use kenvat_protocol::status::{ReplicaRole, ReplicaStatus, WorkerStatus};
 use kenvat_protocol::{NodeId, ShardId, WorkerId};
 
-use crate::health::{ClusterHealth, Condition};
+use crate::health::{ClusterHealth, Condition, Problem};
 
 /// Returns the map of a control group on at least three nodes, and statuses with `roles` for the first nodes.
 fn create_cluster(roles: &[ReplicaRole]) -> (ClusterMap, Vec<WorkerStatus>) {
@@ -103,6 +103,34 @@ fn suggests_a_salvage_for_two_empty_disks_only_if_the_other_voters_are_no_quorum
         let remedy = diagnose_cluster(&map, &statuses).problems.remove(0).remedy;
         assert_eq!(remedy.contains("salvage"), voter_count == 3, "{remedy}");
         assert_eq!(remedy.contains("declare-lost 2,3 --yes"), voter_count == 5, "{remedy}");
+    }
+}
+
+#[test]
+fn suggests_no_resumption_for_an_empty_disk() {
+    for last_index in [9, 0] {
+        let (map, mut statuses) = create_cluster(&[ReplicaRole::Rejoining; 2]);
+        statuses.iter_mut().for_each(|status| status.replicas[0].awaited_peers.push(WorkerId::new(NodeId(3), 0)));
+        statuses[1].replicas[0].last_index = last_index;
+        let remedy = diagnose_cluster(&map, &statuses).problems.remove(0).remedy;
+        assert_eq!(remedy.contains("resume-without 3"), last_index > 0, "{remedy}");
+    }
+}
+
+#[test]
+fn suggests_no_salvage_while_one_of_two_voters_is_left() {
+    for voter_count in [3, 2] {
+        let (mut map, mut statuses) = create_cluster(&[ReplicaRole::Candidate]);
+        map.placements.push(map.placements[0].clone());
+        let mut replica = ReplicaStatus { shard: ShardId(1), ..statuses[0].replicas[0].clone() };
+        replica.voters.truncate(voter_count);
+        statuses[0].replicas.push(replica);
+        let problems = diagnose_cluster(&map, &statuses).problems;
+        let is_for_shard =
+            |problem: &&Problem| problem.kind == ProblemKind::UnhealthyShard && problem.summary.ends_with('1');
+        let remedy = &problems.iter().find(is_for_shard).unwrap().remedy;
+        assert_eq!(remedy.contains("salvage"), voter_count == 3, "{remedy}");
+        assert_eq!(remedy.contains("declare-lost 2,3 --yes"), voter_count == 2, "{remedy}");
     }
 }
 
