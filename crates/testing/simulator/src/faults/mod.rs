@@ -9,6 +9,7 @@ mod zones;
 
 use std::cell::Cell;
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 pub use backup::run_disturbed_backup;
 use kenvat_protocol::{Timestamp, WorkerId};
@@ -22,6 +23,9 @@ use crate::cluster::{Cluster, Partition};
 use crate::configuration::RandomChoices;
 use crate::simulation::{Simulation, run_concurrently};
 use crate::violation::Result;
+
+/// The clocks are corrected once the last fault has ended, and at most this long after the load.
+const CLOCK_REPAIR_DELAY: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, Debug)]
 enum Fault {
@@ -108,9 +112,15 @@ impl<'a> FaultInjector<'a> {
             if is_chosen { self.inject_fault(Fault::TwoUnmountedDisks).await } else { Ok(()) }
         };
         let sequences = (0..self.simulation.configuration.concurrent_fault_count).map(&inject_sequence);
-        futures::future::try_join(run_concurrently(sequences), unmount_early).await?;
+        let mut faults = std::pin::pin!(futures::future::try_join(run_concurrently(sequences), unmount_early));
+        // Two remaining nodes whose clocks disagree wait for the operator, and so does a fault that needs their shards.
+        let timeout = self.simulation.load_end.get().max(self.simulation.now()) - self.simulation.now();
+        let result = self.simulation.run_with_timeout(timeout + CLOCK_REPAIR_DELAY, faults.as_mut()).await;
         self.simulation.cluster.borrow_mut().nodes.iter_mut().for_each(|node| node.clock_offset_us = 0);
-        Ok(())
+        match result {
+            Some(result) => result.map(drop),
+            None => faults.await.map(drop),
+        }
     }
 
     async fn inject_fault(&self, fault: Fault) -> Result {
