@@ -18,10 +18,11 @@ waited. The only remedy was `declare-lost`, which is permanent. Since a pause of
 The two interact, which I missed at first. A resumption by the operator also bypasses a peer, so a later rollback could resume from the clean stop before it. The command
 therefore waits for the same record. The price is that it cannot resume a shard while the control group has no quorum.
 
-A review found a third way to bypass a peer, which the model lacks: a stalled disk reports without storing the epoch, and keeps its own record of a clean stop. After a power loss
+A review found a third way to bypass a peer, which the model lacked: a stalled disk reports without storing the epoch, and keeps its own record of a clean stop. After a power loss
 it confirmed a rolled-back disk, and confirmed entries were lost. Such a rejoin now waits for the record too. Withholding the report instead would let one full disk block a cluster's start.
 
-The model also passed once with one more restart than CI uses: four for three replicas, and three for four or five.
+The model also passed once with one more restart than CI uses: four for three replicas, and three for four or five. With one stalled disk, it passed once with the
+budgets that CI uses without one. Several stalled disks among five control replicas are not modelled.
 
 ## What stays impossible
 

@@ -420,7 +420,7 @@ impl Rejoin {
     fn needs_permit(&self, context: &Context) -> bool {
         let WorkerState { resume_permit, fencing, .. } = &*context.worker;
         context.shard != ShardId::CONTROL
-            && self.reports.iter().any(|(_, report)| report.is_unsynced && report.has_clean_stop)
+            && self.reports.iter().any(|(_, report)| report.needs_permit())
             && !resume_permit.covers(fencing.own_epoch().0, ResumeRequest::UnsyncedPeer)
     }
 

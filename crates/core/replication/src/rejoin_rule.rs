@@ -39,6 +39,11 @@ pub struct Report {
 }
 
 impl Report {
+    /// Returns whether a crash could make the reporter forget the recipient's process, and then confirm an earlier stop of it.
+    pub fn needs_permit(&self) -> bool {
+        self.is_unsynced && self.has_clean_stop
+    }
+
     /// Returns whether the process that sent this report as `reporter` is fenced, given that worker's `highest_epoch`.
     pub fn is_superseded(&self, reporter: WorkerId, highest_epoch: Option<Epoch>) -> bool {
         self.epochs.iter().any(|&(worker, epoch)| worker == reporter && Some(epoch) < highest_epoch)

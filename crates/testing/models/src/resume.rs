@@ -1,4 +1,5 @@
-//! One group whose replicas stop cleanly or crash, and rejoin while others are absent. One disk returns to an earlier stop.
+//! One group whose replicas stop cleanly or crash, and rejoin while others are absent. One disk returns to an earlier stop,
+//! and another stalls.
 //!
 //! Raft is abstracted to commits by any quorum of the replicas that have rejoined. The decisions are the product's own functions.
 
@@ -15,6 +16,8 @@ pub const KEEPS_COMMITTED_ENTRIES: &str = "no committed entry is lost";
 
 /// The replica whose disk is rolled back. The others are symmetric, so only its processes have epochs of their own.
 const FAULTY_INDEX: usize = 0;
+/// The peer whose disk may stall after a clean stop.
+const STALLED_INDEX: usize = 1;
 
 /// The product's rule, or a simpler one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,6 +29,8 @@ pub enum Rule {
     NoPermit,
     /// It records none that the operator has ordered.
     NoPermitForOperator,
+    /// It records no rejoin that relies on a stalled disk.
+    NoPermitForStalledDisk,
     /// The operator also vouches for a disk that was rolled back.
     WrongOperator,
 }
@@ -36,6 +41,7 @@ pub struct ResumeModel {
     pub replica_count: usize,
     /// The control group cannot record its own resumption.
     pub is_control_group: bool,
+    pub has_stalled_disk: bool,
     pub restart_count: u8,
     pub commit_count: u8,
 }
@@ -64,6 +70,8 @@ pub struct State {
     epoch: u64,
     clean_stop_epoch: Option<u64>,
     disk_copy: Option<Disk>,
+    /// While a peer's disk is stalled, the epoch that it has stored. Such a peer reports, but acknowledges nothing.
+    stalled_epoch: Option<u64>,
     /// Until its rejoin.
     is_rolled_back: bool,
     permit: ResumePermit,
@@ -81,6 +89,10 @@ pub enum Action {
     Rejoin { peers: u8, is_vouched: bool },
     /// The faulty replica's report reaches the control group.
     RequestPermit { is_vouched: bool },
+    /// A peer starts from a clean stop, and its disk stalls until the next restart of the peers.
+    Stall,
+    /// The control group records a rejoin that relies on that disk.
+    RequestPermitForStall,
     /// The replicas in this bit set elect the one with the longest log, which commits an entry. A peer's disk is intact, so it
     /// may take part at any time, which includes every way in which it could rejoin.
     Commit { quorum: u8 },
@@ -115,6 +127,9 @@ impl ResumeModel {
         state.clean_stop_epoch = disk.clean_stop_epoch;
         (replica.log_length, replica.has_rejoined) = (disk.log_length, false);
         state.replicas.iter_mut().filter(|_| includes_peers).for_each(|replica| replica.previous_epoch = None);
+        if let Some(epoch) = state.stalled_epoch.take_if(|_| includes_peers) {
+            state.replicas[STALLED_INDEX].known_epoch = epoch;
+        }
         Some(())
     }
 
@@ -145,8 +160,12 @@ impl ResumeModel {
             .map(Epoch),
             ..Report::default()
         };
-        let reports =
-            self.list_members(peers).map(|index| (WorkerId(index as u32), create_report(&state.replicas[index])));
+        let is_unsynced = |index| index == STALLED_INDEX && state.stalled_epoch.is_some();
+        let reports = self.list_members(peers).map(|index| {
+            let is_unsynced = is_unsynced(index);
+            let report = Report { is_unsynced, has_clean_stop: is_unsynced, ..create_report(&state.replicas[index]) };
+            (WorkerId(index as u32), report)
+        });
         let (id, own, reports) =
             (WorkerId(FAULTY_INDEX as u32), create_report(&state.replicas[FAULTY_INDEX]), Vec::from_iter(reports));
         let mut step = decide_rejoin_step(id, &own, &reports, &placement, |_| false);
@@ -154,6 +173,12 @@ impl ResumeModel {
             && let Some(resume_step) = decide_resume_step(id, &own, &reports, &placement, |_| false, attestation)
         {
             (step, state.has_resumed) = (resume_step, state.has_resumed || !is_vouched);
+        }
+        let has_permit = self.is_control_group
+            || self.rule == Rule::NoPermitForStalledDisk
+            || state.permit.covers(state.epoch, ResumeRequest::UnsyncedPeer);
+        if !has_permit && reports.iter().any(|(_, report)| report.needs_permit()) {
+            return Some(());
         }
         let replica = &mut state.replicas[FAULTY_INDEX];
         match step {
@@ -198,6 +223,7 @@ impl Model for ResumeModel {
             epoch: 0,
             clean_stop_epoch: None,
             disk_copy: None,
+            stalled_epoch: None,
             is_rolled_back: false,
             permit: ResumePermit::default(),
             restart_count: 0,
@@ -223,8 +249,13 @@ impl Model for ResumeModel {
             actions.extend(peer_sets.map(|peers| Action::Rejoin { peers, is_vouched }));
             actions.extend((!self.is_control_group).then_some(Action::RequestPermit { is_vouched }));
         }
+        match state.stalled_epoch {
+            None => actions.extend(self.has_stalled_disk.then_some(Action::Stall)),
+            Some(_) => actions.extend((!self.is_control_group).then_some(Action::RequestPermitForStall)),
+        }
         let is_quorum = |&bits: &u8| {
             bits.count_ones() as usize == self.replica_count / 2 + 1
+                && (state.stalled_epoch.is_none() || bits & 1 << STALLED_INDEX == 0)
                 && self.list_members(bits).all(|index| state.replicas[index].has_rejoined)
         };
         let quorums = sets.filter(|_| state.committed_length < self.commit_count).filter(is_quorum);
@@ -241,6 +272,11 @@ impl Model for ResumeModel {
             Action::RequestPermit { is_vouched } => {
                 state.permit.handle_request(state.epoch, Self::create_request(previous, is_vouched)?);
             }
+            Action::Stall => {
+                let peer = &mut state.replicas[STALLED_INDEX];
+                (state.stalled_epoch, peer.previous_epoch) = (Some(peer.known_epoch), None);
+            }
+            Action::RequestPermitForStall => state.permit.handle_request(state.epoch, ResumeRequest::UnsyncedPeer),
             Action::Commit { quorum } => {
                 let members = self.list_members(quorum);
                 state.has_lost_entry |=

@@ -2,8 +2,14 @@ use kenvat_models::resume::{KEEPS_COMMITTED_ENTRIES, ResumeModel, Rule};
 
 use crate::{assert_properties, assert_violation};
 
-const SHARD: ResumeModel =
-    ResumeModel { rule: Rule::Complete, replica_count: 3, is_control_group: false, restart_count: 3, commit_count: 3 };
+const SHARD: ResumeModel = ResumeModel {
+    rule: Rule::Complete,
+    replica_count: 3,
+    is_control_group: false,
+    has_stalled_disk: false,
+    restart_count: 3,
+    commit_count: 3,
+};
 
 #[test]
 fn rule_is_safe_for_a_shard() {
@@ -21,6 +27,13 @@ fn rule_is_safe_for_a_control_group() {
             ..SHARD
         });
     }
+}
+
+#[test]
+fn rejoin_that_relies_on_a_stalled_disk_is_safe_only_with_a_permit() {
+    let model = ResumeModel { has_stalled_disk: true, restart_count: 2, commit_count: 2, ..SHARD };
+    assert_violation(ResumeModel { rule: Rule::NoPermitForStalledDisk, ..model }, KEEPS_COMMITTED_ENTRIES);
+    assert_properties(model);
 }
 
 #[test]
