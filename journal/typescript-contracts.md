@@ -57,6 +57,10 @@ and 33,000 and 83,000 fuel. A profile is flat: 20% in the bytecode loop, 8% in f
 
 `-O2` ran those turns 22% faster under V8, but its code was 12 kB below the sandbox's limit of 1 MiB. We kept `-Os`.
 
+On a quiet host, TypeScript agents settle 0.62 times as many swaps per CPU-second, which is 60 µs more for a swap. The turns explain a quarter of that, and the rest is not
+profiled. The saturated p99 rises from 0.2-0.4 s to 0.7-2.8 s, and the cause is not confirmed. The first suspect is `fuel_per_second` for the busiest agents: their turns take
+over ten times the fuel of Rust's, at 0.1 to 0.2 ns per unit, because each load counts as a possible cache miss. The next steps are a profile of a node, fewer bigints in an offer, and direct calls of the allocator.
+
 ## Types
 
 A `Proxy` such as `E(purse).getBalance()` cannot know that the result is a `bigint`, and would trust whatever an untrusted callee answers. Instead every reference is decoded
