@@ -34,6 +34,9 @@ With the frames' numbers ignored (`--defect unordered-cuts`), the simulator find
 
 A base was first listed as soon as its parts were stored. A small one is complete before the segment around it, so a failover in that second found no log to continue, and left a gap.
 
+A new leader first read nothing until it had listed the store, and a returning one waited for its earlier queue. Any change of a leader during a store's outage then left a gap,
+although the queues had room. An added shard first started from a snapshot like any other, which left 2 to 4 s without a restorable cut.
+
 The search for a time first stopped at the next base with a later time. A unit test with clocks that had been a day ahead then got a cut from before the requested time.
 
 The retention first counted only cut numbers, so a jump of the clocks by a year deleted everything before the newest bases. It now also counts the hourly directories, which takes one listing.
@@ -66,7 +69,10 @@ because the client repeats a request after 400 ms, so the window halves at a slo
 
 ## Open
 
-- A new leader reads nothing until it has listed the store. A failover during a store's outage therefore leaves a gap once the log is truncated, although the queues have room.
+- A leader's crash loses its queue, and its successor has only the log. Late in a store's outage, that leaves a gap. Closing it needs a queue on a follower too, which doubles the
+  compression's cost, or a spool on disk.
+- A cause that a client carries from one session to another passes no frame, so a cut can have the later call alone. Both were confirmed after the cut's time. Ordering
+  them would need the number in every client's requests, also over HTTP, or a wait before each reply.
 - A restore reads every object twice, so that a damaged one is found before the new cluster is written.
 - Not measured: the restore at scale 1 after 10 minutes of 60,000 swaps per second, whose target is 5 minutes, and the loss when all nodes are killed at that rate.
   `ARCHIVE_S=600 scripts/bench-backup target/release/kenvat 1 66500` gives both in about 16 minutes. A development build on an overloaded host, at scale 0.05 and 11,000 per second

@@ -107,7 +107,9 @@ pub enum LogRead {
         has_more: bool,
     },
     /// The log no longer has the requested index.
-    Truncated,
+    Truncated {
+        oldest_index: u64,
+    },
     NotLeader,
 }
 

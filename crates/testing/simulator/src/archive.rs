@@ -52,6 +52,8 @@ impl ArchiveSource for WorkerSource<'_> {
 pub struct SimulatedArchive<'a> {
     simulation: &'a Simulation,
     pub store: Rc<BackupStore>,
+    /// Each process draws the size of its queue from these.
+    pub queue_sizes_bytes: &'static [u32],
     is_started: Cell<bool>,
 }
 
@@ -61,7 +63,8 @@ fn describe_error(error: anyhow::Error) -> Violation {
 
 impl<'a> SimulatedArchive<'a> {
     pub fn new(simulation: &'a Simulation) -> Self {
-        Self { simulation, store: Rc::new(BackupStore::new_in_memory()), is_started: Cell::new(false) }
+        let (store, queue_sizes_bytes) = (Rc::new(BackupStore::new_in_memory()), &[1, 4 << 10, 1 << 20, 1 << 20]);
+        Self { simulation, store, queue_sizes_bytes, is_started: Cell::new(false) }
     }
 
     /// Runs the nodes' uploaders beside `script`.
@@ -81,7 +84,7 @@ impl<'a> SimulatedArchive<'a> {
             simulation.wait_until(|cluster| self.is_started.get() && find_start_time(cluster).is_some()).await;
             let start_time = find_start_time(&simulation.cluster.borrow()).expect("the node is running");
             let worker_count = simulation.cluster.borrow().nodes[node_index].disks.len();
-            let limits = UploadLimits::new(simulation.random().choose_value(&[1, 4 << 10, 1 << 20, 1 << 20]), 1);
+            let limits = UploadLimits::new(simulation.random().choose_value(self.queue_sizes_bytes), 1);
             let create_source = |worker_index| WorkerSource { archive: self, node_index, worker_index, start_time };
             let sources = Vec::from_iter((0..worker_count).map(create_source));
             let uploaders = join_all(sources.iter().map(|source| run_uploader(source, &limits)));

@@ -10,7 +10,8 @@ const MAX_DEFECT_SEED_COUNT: u64 = 400;
 #[test]
 fn keeps_the_promises_and_reaches_the_recovery_paths() {
     let (simulator, mut coverage) = (Simulator::default(), Metrics::new());
-    for seed in 0..100 {
+    // Every fourth seed has an archive, and therefore a larger log. That leaves 100 with the smallest logs.
+    for seed in 0..133 {
         let report = simulator.run_seed(seed, &RunOptions::default());
         assert_eq!(report.violation, None, "seed {seed}");
         report.coverage.iter().for_each(|(name, &count)| coverage.add_by_name(name, count));

@@ -45,6 +45,8 @@ async fn restores_the_time_before_a_mistake_or_a_damaged_object() -> Result<()> 
     fixture.build_admin_command("cluster add-shards --total 4").capture_output(true)?;
     fixture.build_admin_command(&format!("archive start {location}")).capture_output(true)?;
     wait_until_archived(&fixture).await?;
+    // The added shard has an empty base, and then a snapshot.
+    wait_until(async || Ok(list_files(&path.join("shard-00004/bases")).len() > 1)).await?;
     fixture.build_admin_command("archive stop").capture_output(true)?;
     let token = fixture.token;
     drop(fixture);
@@ -73,7 +75,7 @@ async fn restores_the_time_before_a_mistake_or_a_damaged_object() -> Result<()> 
     assert!(message.contains(&format!("{part_name} is missing")), "{message}");
     let offered_time = message.split("--to-time ").nth(1).context("no time is offered")?.trim();
     assert!(offered_time > early_time.as_str(), "{message}");
-    build(&format!("backup verify archive --to-time {offered_time}")).assert_prints("3 shards");
+    build(&format!("backup verify archive --to-time {offered_time}")).assert_prints("4 shards");
 
     build_restore(&format!("--to-time {early_time}")).assert_prints("Restored archive");
     let fixture = open_restored_account(cluster, token).await?;

@@ -148,7 +148,7 @@ impl ShardLogs for Worker {
         let end_index = replica.applied.index + 1;
         let first_index = first_index.unwrap_or(end_index);
         if first_index <= replica.compacted.index {
-            return LogRead::Truncated;
+            return LogRead::Truncated { oldest_index: replica.compacted.index + 1 };
         }
         let mut batches = Vec::new();
         if first_index < end_index {

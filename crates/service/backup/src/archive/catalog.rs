@@ -16,6 +16,8 @@ use super::layout::{Base, Segment};
 const MAX_CONCURRENT_LIST_COUNT: usize = 32;
 /// Times are shown in whole seconds, and each shown time must select its cut.
 const SECOND_US: u64 = 1_000_000;
+/// Unless the cluster is down or its clocks jump.
+const MAX_CUT_DURATION_US: u64 = 2 * MAX_INTERVAL_S as u64 * SECOND_US;
 /// The last second of the year 9999, which is the last that RFC 3339 can show.
 const MAX_SHOWN_TIME_S: u64 = 253_402_300_799;
 
@@ -149,16 +151,20 @@ impl Catalog {
         let numbers = BTreeSet::from_iter(segments.map(|(segment, _)| segment.start.cut));
         let find_cut = |number| {
             let mut cut = Cut { number, next_number: u64::MAX, unix_time_us: u64::MAX, shard_count: 0 };
-            let mut covered_count = 0;
+            let mut covered_shards = Vec::new();
             for (shard, catalog) in &shards {
                 let Some(index) = catalog.find_segment_index(number) else { continue };
-                let end = catalog.usable_segments[index].0.end;
+                let segment @ Segment { end, .. } = catalog.usable_segments[index].0;
                 cut.next_number = cut.next_number.min(end.cut);
                 cut.unix_time_us = cut.unix_time_us.min(end.unix_time_us);
-                cut.shard_count = cut.shard_count.max(end.shard_count).max(shard.0);
-                covered_count += 1;
+                // An empty shard belongs to the cut only if another one knows it.
+                if !segment.is_origin() {
+                    cut.shard_count = cut.shard_count.max(end.shard_count).max(shard.0);
+                }
+                covered_shards.push(shard.0);
             }
-            (covered_count == cut.shard_count).then_some(cut)
+            let last_index = (cut.shard_count as usize).checked_sub(1)?;
+            (covered_shards.get(last_index) == Some(&cut.shard_count)).then_some(cut)
         };
         Self { cuts: numbers.into_iter().filter_map(find_cut).collect(), shards, is_whole }
     }
@@ -198,9 +204,13 @@ impl Catalog {
         loop {
             let catalog = Self::load(archive, target, base_count).await?;
             let cut = catalog.find_cut(target);
-            // A much later time can be that of a wrong clock, after which the unlisted segments go back in time.
+            // A jump of the time can be that of a wrong clock, so that the unlisted segments have `target` too.
             let is_close = |cut: Cut| match target {
-                Target::UnixTimeUs(time_us) => cut.unix_time_us - time_us <= 2 * u64::from(MAX_INTERVAL_S) * SECOND_US,
+                Target::UnixTimeUs(time_us) => {
+                    let previous = catalog.cuts.iter().find(|previous| previous.next_number == cut.number);
+                    cut.unix_time_us - previous.map_or(time_us, |previous| previous.unix_time_us.min(time_us))
+                        <= MAX_CUT_DURATION_US
+                }
                 Target::Newest | Target::Number(_) => true,
             };
             if catalog.is_whole || cut.is_some_and(is_close) {
@@ -215,8 +225,7 @@ impl Catalog {
             Target::Newest => self.cuts.last().copied(),
             Target::Number(number) => self.cuts.iter().find(|cut| cut.number == number).copied(),
             Target::UnixTimeUs(time_us) => {
-                // Searching from the newest skips the cuts of a period in which the clocks were ahead.
-                let previous_index = self.cuts.iter().rposition(|cut| cut.unix_time_us < time_us);
+                let previous_index = find_previous_index(&self.cuts, time_us);
                 let cut = *self.cuts.get(previous_index.map_or(0, |index| index + 1))?;
                 let is_adjacent = previous_index.is_some_and(|index| self.cuts[index].next_number == cut.number);
                 (is_adjacent || cut.unix_time_us - time_us < SECOND_US).then_some(cut)
@@ -290,6 +299,25 @@ impl Catalog {
             first_unix_time_s: cuts[0].unix_time_us / SECOND_US,
             last_unix_time_s: cuts[cuts.len() - 1].unix_time_us / SECOND_US,
         }))
+    }
+}
+
+/// Returns the last cut before `time_us`. Searching from the newest skips a period in which the clocks were ahead.
+fn find_previous_index(mut cuts: &[Cut], time_us: u64) -> Option<usize> {
+    loop {
+        let index = cuts.iter().rposition(|cut| cut.unix_time_us < time_us)?;
+        let Some(later_index) = cuts[..index].iter().rposition(|cut| cut.unix_time_us >= time_us) else {
+            return Some(index);
+        };
+        // The clocks were behind instead if they have jumped back, and then forward beyond their earlier time.
+        let were_behind = cuts.get(index + 1).is_some_and(|next| {
+            next.unix_time_us - cuts[index].unix_time_us > MAX_CUT_DURATION_US
+                && next.unix_time_us > cuts[later_index].unix_time_us
+        });
+        if !were_behind {
+            return Some(index);
+        }
+        cuts = &cuts[..=later_index];
     }
 }
 

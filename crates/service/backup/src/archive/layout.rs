@@ -57,6 +57,11 @@ fn parse_numbers<const N: usize>(name: &str) -> Option<[u64; N]> {
 }
 
 impl Segment {
+    /// Whether it says that the shard was empty before `end`, which is the stamp of its first batch.
+    pub fn is_origin(&self) -> bool {
+        self.start == CutStamp::default()
+    }
+
     /// Returns the start of the name of the segment that starts with `start`.
     pub fn get_name_prefix(shard: ShardId, start: CutStamp) -> String {
         format!("{}/log/{}/{}-", get_shard_directory(shard), get_directory_number(start.cut), format_stamp(start))

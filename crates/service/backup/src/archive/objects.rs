@@ -44,6 +44,11 @@ pub(super) struct ObjectCodec {
 }
 
 impl ObjectCodec {
+    /// Returns the codec of the archive `id`, provided that [`Archive::open`] succeeds. It needs no request.
+    pub fn for_writing(store: &BackupStore, id: u64) -> Self {
+        Self { archive_id: id.to_be_bytes(), key: store.key().cloned() }
+    }
+
     pub fn encode_object(&self, name: &str, operations: &[u8]) -> Vec<u8> {
         let output = Vec::with_capacity(operations.len() / 2 + 128);
         let mut encoder = DeflateEncoder::new(output, Compression::new(COMPRESSION_LEVEL));

@@ -33,7 +33,8 @@ pub(super) async fn enforce_retention(archive: &Archive<'_>, retention_s: u64) -
 /// Keeps the last base at or before `cut`, and everything after it.
 async fn delete_before_cut(archive: &Archive<'_>, shard: ShardId, cut: u64) -> Result<()> {
     let (store, bases) = (archive.store, archive.list_bases(shard).await?);
-    let Some(kept_cut) = bases.iter().map(|base| base.stamp.cut).rfind(|&base_cut| base_cut <= cut) else {
+    // Nothing precedes an added shard's empty base, whose cut is 0.
+    let Some(kept_cut) = bases.iter().map(|base| base.stamp.cut).rfind(|base_cut| (1..=cut).contains(base_cut)) else {
         return Ok(());
     };
     let delete_objects = async |names: Vec<String>| {
@@ -52,6 +53,6 @@ async fn delete_before_cut(archive: &Archive<'_>, shard: ShardId, cut: u64) -> R
             delete_objects(parts.iter().map(|(part, _)| format!("{directory}/{part}")).collect()).await?;
         }
     }
-    let segments = archive.list_segments(shard, 0..=kept_cut.saturating_sub(1)).await?;
+    let segments = archive.list_segments(shard, 0..=kept_cut - 1).await?;
     delete_objects(segments.iter().map(|segment| segment.get_name(shard)).collect()).await
 }

@@ -17,7 +17,7 @@ use kenvat_protocol::archive::{ArchiveProgress, CutStamp, LogRead};
 use kenvat_protocol::backup::is_portable_key;
 use kenvat_protocol::replica_storage::SnapshotId;
 use kenvat_storage::compact_batches;
-use tokio::sync::{SemaphorePermit, mpsc};
+use tokio::sync::{Notify, SemaphorePermit, mpsc};
 
 use super::Archive;
 use super::catalog::ShardCatalog;
@@ -34,6 +34,10 @@ const RETRY_DELAY: Duration = Duration::from_secs(1);
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_TIMEOUT_FACTOR: u32 = 64;
 const LIST_TIMEOUT: Duration = Duration::from_secs(120);
+/// After this, a new leader reads its log without knowing how much of it the store has.
+const SLOW_LISTING_DURATION: Duration = Duration::from_secs(1);
+/// A shard whose log starts more cuts ago is archived from a snapshot, which takes fewer requests.
+const MAX_ADDED_CUT_COUNT: usize = 60;
 /// An unfinished segment is compacted whenever it has grown by this much.
 const MAX_UNCOMPACTED_BYTES: usize = 32 << 20;
 
@@ -68,6 +72,17 @@ struct OpenSegment {
     uncompacted_bytes: usize,
 }
 
+/// The first batch that a read of the log takes.
+#[derive(Clone, Copy)]
+enum LogStart {
+    Oldest,
+    /// The next one that commits.
+    Next,
+    /// If the log does not continue this segment of the store, a new chain starts.
+    AfterStored(Segment),
+    AfterQueued(Segment),
+}
+
 type QueuedSegment<'a> = (Segment, Bytes, SemaphorePermit<'a>);
 
 pub(super) struct ShardUploader<'a, S> {
@@ -78,6 +93,8 @@ pub(super) struct ShardUploader<'a, S> {
     /// The last errors of the log, of the bases and of the retention.
     errors: RefCell<[Option<String>; 3]>,
     snapshot: Cell<Option<SnapshotId>>,
+    /// After its leadership, it only empties its queue. The next leadership has another uploader, which does not wait for that.
+    pub has_lost_leadership: Cell<bool>,
 }
 
 #[derive(Clone, Copy)]
@@ -89,12 +106,12 @@ enum Activity {
 
 impl<'a, S: ArchiveSource> ShardUploader<'a, S> {
     pub fn new(context: &'a UploadContext<'a, S>, shard: ShardId) -> Self {
-        let (chain, progress, errors, snapshot) = Default::default();
-        Self { context, shard, chain, progress, errors, snapshot }
+        let (chain, progress, errors, snapshot, has_lost_leadership) = Default::default();
+        Self { context, shard, chain, progress, errors, snapshot, has_lost_leadership }
     }
 
     pub async fn upload_while_leading(&self) {
-        while self.context.assignment.borrow().led_shards.contains(&self.shard) {
+        while !self.has_lost_leadership.get() && self.context.assignment.borrow().led_shards.contains(&self.shard) {
             let result = self.upload_chain().await;
             self.close_snapshot().await;
             self.progress.borrow_mut().is_writing_base = false;
@@ -102,28 +119,116 @@ impl<'a, S: ArchiveSource> ShardUploader<'a, S> {
             self.report_result(Activity::Log, &result).await;
             self.context.source.sleep(delay).await;
         }
+        self.has_lost_leadership.set(true);
     }
 
     /// Returns after the end of the leadership or a truncation of the log, once the queue is empty.
     async fn upload_chain(&self) -> Result<()> {
         let id = self.context.assignment.borrow().settings.id;
-        let archive =
-            &self.context.run_with_timeout(UPLOAD_TIMEOUT * 2, Archive::open(&self.context.store, id)).await?;
-        let (codec, catalog) = (&archive.create_codec()?, self.load_catalog(archive).await?);
+        let codec = &ObjectCodec::for_writing(&self.context.store, id);
+        let Some((archive, catalog, mut early_segments)) = self.read_log_until_listed(id, codec).await? else {
+            return Ok(());
+        };
         let last_segment = catalog.segments.last().copied();
         let plan = last_segment.and_then(|segment| catalog.find_plan(segment.start.cut));
         let log_bytes = plan.iter().flat_map(|plan| &plan.segments).map(get_counted_bytes).sum();
         self.chain.replace(Chain { end: None, base: plan.map(|plan| plan.base), log_bytes });
         self.progress.borrow_mut().restorable_time_us =
             catalog.find_last_usable_segment().map(|segment| segment.end.unix_time_us);
+
+        early_segments.retain(|(segment, ..)| last_segment.is_some_and(|last| segment.end.cut > last.end.cut));
+        if early_segments.first().zip(last_segment).is_some_and(|((first, ..), last)| first.start != last.end) {
+            self.record_gap();
+        }
+        let start = match early_segments.last() {
+            Some(&(segment, ..)) => LogStart::AfterQueued(segment),
+            None => last_segment.map_or(LogStart::Next, LogStart::AfterStored),
+        };
         self.errors.take();
         self.report_result(Activity::Log, &Ok(())).await;
 
         let (sender, receiver) = mpsc::unbounded_channel();
-        let copy_log = pin!(join(self.read_log(codec, last_segment, sender), self.upload_segments(receiver)));
-        let maintain_archive = pin!(join(self.write_due_bases(archive, codec), self.delete_old_objects(archive)));
+        early_segments.into_iter().for_each(|segment| _ = sender.send(segment));
+        let copy_log = pin!(join(self.read_log(codec, start, sender), self.upload_segments(receiver)));
+        let maintain_archive = pin!(join(self.write_due_bases(&archive, codec), self.delete_old_objects(&archive)));
         let Either::Left(((result, ()), _)) = select(copy_log, maintain_archive).await;
         result
+    }
+
+    /// Lists the store. While that is slow or fails, it turns the whole log into segments, before a truncation takes it.
+    /// Returns `None` if that read has ended without a segment.
+    async fn read_log_until_listed(
+        &self,
+        id: u64,
+        codec: &ObjectCodec,
+    ) -> Result<Option<(Archive<'a>, ShardCatalog, Vec<QueuedSegment<'a>>)>> {
+        let ((sender, mut receiver), has_failed) = (mpsc::unbounded_channel(), Notify::new());
+        let (source, origin) = (self.context.source, self.find_origin().await?);
+        let mut list_store = pin!(async {
+            loop {
+                match self.open_archive(id, origin).await {
+                    Ok(listing) => break listing,
+                    Err(error) => self.report_result(Activity::Log, &Err(error)).await,
+                }
+                has_failed.notify_one();
+                source.sleep(RETRY_DELAY).await;
+            }
+        });
+        let read_log = pin!(async {
+            select(pin!(has_failed.notified()), pin!(source.sleep(SLOW_LISTING_DURATION))).await;
+            self.read_log(codec, LogStart::Oldest, sender).await
+        });
+        let (archive, catalog) = match select(list_store.as_mut(), read_log).await {
+            Either::Left((listing, _)) => listing,
+            Either::Right((result, _)) if result.is_err() || receiver.is_empty() => return result.map(|()| None),
+            Either::Right(_) => list_store.await,
+        };
+        Ok(Some((archive, catalog, Vec::from_iter(std::iter::from_fn(|| receiver.try_recv().ok())))))
+    }
+
+    /// Returns the empty segment that precedes the first stamp of a shard that has just been added.
+    async fn find_origin(&self) -> Result<Option<Segment>> {
+        let (source, shard, mut next_index) = (self.context.source, self.shard, 1);
+        while shard != ShardId::ROOT
+            && let LogRead::Batches { batches, .. } =
+                source.call_logs(move |logs| logs.read_committed_batches(shard, Some(next_index))).await
+        {
+            for batch in &batches {
+                if let Some(end) = CutStamp::find_in_batch(batch)? {
+                    let cut_count = batches.iter().filter_map(|batch| CutStamp::find_in_batch(batch).ok()?).count();
+                    let origin = Segment {
+                        start: CutStamp::default(),
+                        end,
+                        end_index: next_index,
+                        is_first: true,
+                        size_bytes: 0,
+                    };
+                    return Ok((cut_count <= MAX_ADDED_CUT_COUNT).then_some(origin));
+                }
+                // Only replication's own entries may precede it.
+                if !compact_batches(std::slice::from_ref(batch), is_portable_key)?.is_empty() {
+                    return Ok(None);
+                }
+                next_index += 1;
+            }
+            source.sleep(READ_INTERVAL / 16).await;
+        }
+        Ok(None)
+    }
+
+    /// Gives an added shard an empty base and its `origin`, so that no cut waits for its first snapshot.
+    async fn open_archive(&self, id: u64, origin: Option<Segment>) -> Result<(Archive<'a>, ShardCatalog)> {
+        let (context, shard) = (self.context, self.shard);
+        let archive = context.run_with_timeout(UPLOAD_TIMEOUT * 2, Archive::open(&context.store, id)).await?;
+        let catalog = self.load_catalog(&archive).await?;
+        let Some(origin) = origin.filter(|_| catalog.bases.is_empty()) else { return Ok((archive, catalog)) };
+        let base = Base { stamp: origin.start, id: 0, part_count: 0, size_bytes: 0, admin_token_generation: 0 };
+        for name in [origin.get_name(shard), base.get_name(shard)] {
+            let contents = archive.create_codec()?.encode_object(&name, &[]).into();
+            context.run_with_timeout(UPLOAD_TIMEOUT * 2, context.store.put_archive_object(&name, contents)).await?;
+        }
+        let catalog = self.load_catalog(&archive).await?;
+        Ok((archive, catalog))
     }
 
     /// Lists the newest base and the segments after it.
@@ -142,23 +247,40 @@ impl<'a, S: ArchiveSource> ShardUploader<'a, S> {
     async fn read_log(
         &self,
         codec: &ObjectCodec,
-        mut continued_segment: Option<Segment>,
+        start: LogStart,
         queue: mpsc::UnboundedSender<QueuedSegment<'a>>,
     ) -> Result<()> {
         let (source, shard) = (self.context.source, self.shard);
-        let (mut next_index, mut open_segment) = (continued_segment.map(|segment| segment.end_index), None);
+        let (mut next_index, mut continued_segment) = match start {
+            LogStart::Oldest => (Some(1), None),
+            LogStart::Next => (None, None),
+            LogStart::AfterStored(segment) | LogStart::AfterQueued(segment) => (Some(segment.end_index), Some(segment)),
+        };
+        let mut open_segment = None;
         // The golden ratio spreads consecutive shards evenly.
         source.sleep(READ_INTERVAL.mul_f64((f64::from(shard.0) * 0.618).fract())).await;
         loop {
-            let (first_index, batches, has_more) =
-                match source.call_logs(move |logs| logs.read_committed_batches(shard, next_index)).await {
-                    LogRead::Batches { first_index, batches, has_more } => (first_index, batches, has_more),
-                    LogRead::Truncated if continued_segment.take().is_some() => {
-                        next_index = self.record_gap();
-                        continue;
-                    }
-                    LogRead::Truncated | LogRead::NotLeader => return Ok(()),
-                };
+            let (first_index, batches, has_more) = match source
+                .call_logs(move |logs| logs.read_committed_batches(shard, next_index))
+                .await
+            {
+                LogRead::Batches { first_index, batches, has_more } => (first_index, batches, has_more),
+                LogRead::Truncated { oldest_index } if matches!((start, &open_segment), (LogStart::Oldest, None)) => {
+                    next_index = Some(oldest_index);
+                    continue;
+                }
+                LogRead::Truncated { .. }
+                    if matches!(start, LogStart::AfterStored(_)) && continued_segment.take().is_some() =>
+                {
+                    next_index = self.record_gap();
+                    continue;
+                }
+                LogRead::Truncated { .. } => return Ok(()),
+                LogRead::NotLeader => {
+                    self.has_lost_leadership.set(true);
+                    return Ok(());
+                }
+            };
             let is_waiting = batches.is_empty();
             next_index = Some(first_index + batches.len() as u64);
             for (index, batch) in (first_index..).zip(batches) {
@@ -247,7 +369,7 @@ impl<'a, S: ArchiveSource> ShardUploader<'a, S> {
     /// Waits for the first uploaded segment, so that the snapshot is within the chain.
     fn is_base_due(&self) -> bool {
         let (Chain { end, base, log_bytes }, assignment) = (&*self.chain.borrow(), self.context.assignment.borrow());
-        end.is_some_and(|end| {
+        end.filter(|_| !self.has_lost_leadership.get()).is_some_and(|end| {
             base.is_none_or(|base| {
                 *log_bytes > MIN_LOG_BYTES.max(LOG_TO_BASE_RATIO * base.size_bytes)
                     || end.cut.saturating_sub(base.stamp.cut) > assignment.settings.retention_s
@@ -365,6 +487,9 @@ impl<'a, S: ArchiveSource> ShardUploader<'a, S> {
             tracing::warn!(%shard, error, "cannot continue the archive; retrying");
         }
         self.errors.borrow_mut()[activity as usize] = error;
+        if self.has_lost_leadership.get() {
+            return;
+        }
         let report = {
             let (progress, chain) = (&mut *self.progress.borrow_mut(), self.chain.borrow());
             if let Some((end, _)) = chain.end.zip(chain.base) {

@@ -32,7 +32,7 @@ async fn write_chain(archive: &Archive<'_>, shard: u32, stamps: &[CutStamp], bas
     for (index, pair) in stamps.windows(2).enumerate() {
         let segment = Segment { start: pair[0], end: pair[1], end_index: 0, is_first: index == 0, size_bytes: 0 };
         put_object(archive, segment.get_name(ShardId(shard))).await;
-        if base_offsets.contains(&(pair[0].cut - FIRST_CUT)) {
+        if base_offsets.iter().any(|offset| FIRST_CUT + offset == pair[0].cut) {
             let base = Base { stamp: pair[0], id: 7, part_count: 1, size_bytes: 0, admin_token_generation: 0 };
             put_object(archive, base.get_part_name(ShardId(shard), 0)).await;
             put_object(archive, base.get_name(ShardId(shard))).await;
@@ -100,6 +100,23 @@ async fn needs_an_added_shard_from_the_first_cut_that_knows_it() {
 }
 
 #[tokio::test]
+async fn added_shard_is_empty_before_its_first_stamp() {
+    let store = BackupStore::new_in_memory();
+    let archive = &Archive::create(&store, 1).await.unwrap();
+    write_chain(archive, 1, &[create_stamps(0..=5, 1), create_stamps(6..=20, 2)].concat(), &[0]).await;
+    write_chain(archive, 2, &[vec![CutStamp::default()], create_stamps(8..=20, 2)].concat(), &[12]).await;
+    let base = Base { stamp: CutStamp::default(), id: 0, part_count: 0, size_bytes: 0, admin_token_generation: 0 };
+    put_object(archive, base.get_name(ShardId(2))).await;
+    enforce_retention(archive, 15).await.unwrap();
+    assert_eq!(list_ranges(archive).await, [(1, 20)]);
+    for (time_s, shard_count) in [(5, 1), (6, 2), (10, 2)] {
+        assert_eq!(verify_time(archive, Some(time_s)).await, Ok((time_s, shard_count)));
+    }
+    enforce_retention(archive, 5).await.unwrap();
+    assert_eq!(archive.list_segments(ShardId(2), 0..=u64::MAX).await.unwrap()[0].start.cut, FIRST_CUT + 12);
+}
+
+#[tokio::test]
 async fn never_falls_back_silently_from_a_missing_segment() {
     let store = BackupStore::new_in_memory();
     let archive = &Archive::create(&store, 1).await.unwrap();
@@ -143,6 +160,19 @@ async fn skips_the_cuts_of_a_period_in_which_the_clocks_were_ahead() {
     write_chain(archive, 1, &stamps, &[0, 6]).await;
     let cut = Catalog::search_cut(archive, Target::UnixTimeUs(15_000_000)).await.unwrap().1.unwrap();
     assert_eq!(cut.number, FIRST_CUT + 14);
+}
+
+#[tokio::test]
+async fn period_in_which_the_clocks_were_behind_hides_no_earlier_time() {
+    let store = BackupStore::new_in_memory();
+    let archive = &Archive::create(&store, 1).await.unwrap();
+    let mut stamps = create_stamps((5000..=5400).step_by(20), 1);
+    stamps[15..18].iter_mut().for_each(|stamp| stamp.unix_time_us -= 3_600_000_000);
+    write_chain(archive, 1, &stamps, &[5000, 5320]).await;
+    for time_s in [5040, 5200, 5280, 5380] {
+        assert_eq!(verify_time(archive, Some(time_s)).await, Ok((time_s, 1)));
+    }
+    assert_eq!(verify_time(archive, Some(5310)).await, Ok((5360, 1)));
 }
 
 #[tokio::test]

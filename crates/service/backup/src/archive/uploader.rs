@@ -1,7 +1,7 @@
 //! Runs an uploader for each shard that a node leads, for as long as the cluster has an archive.
 
 use std::cell::RefCell;
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::pin::pin;
 use std::rc::Rc;
@@ -66,14 +66,14 @@ impl<S: ArchiveSource> UploadContext<'_, S> {
 
     /// Returns when the archive is stopped or replaced.
     async fn upload_shards(&self) {
-        let (mut uploaders, mut uploaded_shards) = (FuturesUnordered::new(), BTreeSet::new());
+        let (mut uploaders, mut leading_uploaders) = (FuturesUnordered::new(), BTreeMap::new());
         loop {
-            for shard in
-                self.assignment.borrow().led_shards.iter().copied().filter(|&shard| uploaded_shards.insert(shard))
-            {
-                uploaders.push(async move {
-                    ShardUploader::new(self, shard).upload_while_leading().await;
-                    shard
+            for &shard in &self.assignment.borrow().led_shards {
+                leading_uploaders.entry(shard).or_insert_with(|| {
+                    let uploader = Rc::new(ShardUploader::new(self, shard));
+                    let running_uploader = uploader.clone();
+                    uploaders.push(async move { running_uploader.upload_while_leading().await });
+                    uploader
                 });
             }
             let mut next_assignment = pin!(async {
@@ -83,10 +83,11 @@ impl<S: ArchiveSource> UploadContext<'_, S> {
             let assignment = loop {
                 match select(next_assignment.as_mut(), uploaders.next()).await {
                     Either::Left((assignment, _)) => break assignment,
-                    Either::Right((Some(shard), _)) => _ = uploaded_shards.remove(&shard),
+                    Either::Right((Some(()), _)) => {}
                     Either::Right((None, _)) => break next_assignment.await,
                 }
             };
+            leading_uploaders.retain(|_, uploader| !uploader.has_lost_leadership.get());
             let current = &mut *self.assignment.borrow_mut();
             let is_same_archive = |next: &ArchiveAssignment| {
                 (next.settings.id, &next.settings.location) == (current.settings.id, &current.settings.location)

@@ -1,13 +1,17 @@
 //! Random times of an archive that was written under faults are restored, and compared with what clients had been told.
 
 use std::cell::{Cell, RefCell};
+use std::rc::Rc;
 use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::try_join_all;
+use kenvat_backup::BackupStore;
 use kenvat_interface::Decode;
+use kenvat_protocol::operator::ControlRequest;
 use rand::seq::IndexedRandom;
 
+use super::membership::send_control_request;
 use super::restore::{audit_ledgers, run_after_restore_to_time};
 use super::simulate_script_with_options;
 use crate::RunOptions;
@@ -131,4 +135,78 @@ fn restored_time_has_every_confirmed_turn_and_each_message_once() {
         }
     }
     assert!(truncated_stream_count > 0, "no restored time was during the load");
+}
+
+/// Archives a cluster during `script`, and requires every second to be restorable. Returns the store and those seconds.
+fn archive_without_gap(seed: u64, script: impl AsyncFnOnce(&Simulation, &BackupStore)) -> (Rc<BackupStore>, Vec<u64>) {
+    let (mut result, options) = (None, RunOptions { node_count: Some(4), has_archive: true, ..RunOptions::default() });
+    let report = simulate_script_with_options(&options, seed, async |simulation| {
+        let (workloads, mut archive) = (set_up_workloads(simulation).await?, SimulatedArchive::new(simulation));
+        archive.queue_sizes_bytes = &[1 << 20];
+        let run_script = async {
+            archive.start(None).await?;
+            archive.wait_until_current().await?;
+            script(simulation, &archive.store).await;
+            workloads[0].run_probe().await?;
+            simulation.sleep(Duration::from_secs(5)).await;
+            archive.wait_until_current().await
+        };
+        archive.run_beside(run_script).await?;
+        result = Some((archive.store.clone(), archive.list_restorable_times_s().await?));
+        archive.verify_cuts().await
+    });
+    assert_eq!(report.violation, None, "seed {seed}");
+    let (store, times_s) = result.expect("the script has ended");
+    assert!(times_s.windows(2).all(|pair| pair[1] <= pair[0] + 1), "the archive has a gap: seed {seed}, {times_s:?}");
+    (store, times_s)
+}
+
+#[test]
+fn added_shards_leave_no_gap() {
+    for seed in 0..3 {
+        let mut growth_time_s = 0;
+        let (store, _) = archive_without_gap(seed, async |simulation, _| {
+            simulation.sleep_randomly(1..1_000_000).await;
+            growth_time_s = simulation.cluster.borrow().get_true_time_us() / 1_000_000;
+            send_control_request(simulation, ControlRequest::GrowShards { shard_count: 11 }).await;
+        });
+        let time_us = (growth_time_s + seed) * 1_000_000;
+        run_after_restore_to_time(seed, &store, Some(time_us), async |simulation| audit_ledgers(simulation).await);
+    }
+}
+
+/// A node loses power after `delay_s` of an outage of the store, which lasts longer than any log.
+fn fail_over_during_outage(seed: u64, delay_s: u64) {
+    archive_without_gap(seed, async |simulation, store| {
+        store.simulate_outage(true);
+        simulation.sleep(Duration::from_secs(delay_s)).await;
+        simulation.cluster.borrow_mut().stop_node(seed as usize % 4, true);
+        simulation.sleep(Duration::from_secs(30 - delay_s)).await;
+        store.simulate_outage(false);
+    });
+}
+
+#[test]
+fn new_leader_keeps_its_log_during_an_outage_of_the_store() {
+    (0..4).for_each(|seed| fail_over_during_outage(seed, 0));
+}
+
+#[test]
+fn returning_leader_does_not_wait_for_its_earlier_queue() {
+    for seed in 0..2 {
+        archive_without_gap(seed, async |simulation, store| {
+            store.simulate_outage(true);
+            simulation.sleep(Duration::from_secs(3)).await;
+            simulation.cluster.borrow_mut().nodes[1].paused_until = simulation.now() + Duration::from_secs(1);
+            simulation.sleep(Duration::from_secs(45)).await;
+            store.simulate_outage(false);
+        });
+    }
+}
+
+/// The queue of the lost leader had the only copy of the segments that are older than the logs.
+#[test]
+#[should_panic(expected = "the archive has a gap")]
+fn known_issue_crash_late_in_an_outage_of_the_store_leaves_no_gap() {
+    fail_over_during_outage(0, 25);
 }
