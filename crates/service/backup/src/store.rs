@@ -179,7 +179,12 @@ impl BackupStore {
 
     pub async fn read_manifest(&self) -> Result<Manifest> {
         let manifest = self.decode_manifest(self.read_object(MANIFEST_NAME).await?)?;
-        manifest.with_context(|| format!("{} holds no complete backup: it has no {MANIFEST_NAME}", self.location))
+        manifest.with_context(|| {
+            format!(
+                "{} holds no complete backup: it has no {MANIFEST_NAME}, and no {ARCHIVE_DESCRIPTOR_NAME}",
+                self.location
+            )
+        })
     }
 
     /// Returns `None` only if the store has answered that it has no manifest. It does not wait for the end of an outage.

@@ -121,6 +121,11 @@ async fn encrypts_archives_and_backups_and_deletes_what_is_older_than_the_retent
     build("archive start archive --retention 2s", Some(&key_path)).capture_output(true)?;
     let first_files = list_files(&path.join("shard-00003"));
     wait_until(async || Ok(first_files.iter().all(|path| !path.exists()))).await?;
+    // A store's rule for old objects deletes the descriptor first. Only the cluster that has written the rest can replace it.
+    fs::remove_file(path.join("archive.json"))?;
+    build("backup verify archive", Some(&key_path)).assert_fails_with("archive.json");
+    build("archive start archive", Some(&other_key_path)).assert_fails_with("holds objects of another archive or key");
+    build("archive start archive", Some(&key_path)).capture_output(true)?;
     build("backup create backup", Some(&key_path)).assert_prints("encrypted");
     build("backup create plain-backup", None).capture_output(true)?;
     build("archive stop", None).capture_output(true)?;

@@ -147,7 +147,8 @@ impl ShardLogs for Worker {
         let replica = self.storage.get_replica(shard);
         let end_index = replica.applied.index + 1;
         let first_index = first_index.unwrap_or(end_index);
-        if first_index <= replica.compacted.index {
+        // An archived index is beyond the log after a rollback of all replicas.
+        if first_index <= replica.compacted.index || first_index > end_index {
             return LogRead::Truncated { oldest_index: replica.compacted.index + 1 };
         }
         let mut batches = Vec::new();

@@ -40,7 +40,7 @@ pub async fn start_archive(
     options: ArchiveOptions,
 ) -> Result<ArchiveSettings> {
     let (location, current) = (store.resolve_location()?, get_archive_settings(transport).await?);
-    let archive = Archive::find(store).await?;
+    let archive = Archive::find_or_repair(store, current.as_ref().map_or(options.new_id, |current| current.id)).await?;
     let continued = current.as_ref().filter(|current| archive.as_ref().map(Archive::id) == Some(current.id));
     if let Some(current) = current.as_ref().filter(|current| current.is_running && continued.is_none()) {
         bail!("the cluster is archived to {}; run `kenvat archive stop` first", current.location);

@@ -29,6 +29,12 @@ struct Descriptor {
     key_id: Option<String>,
 }
 
+impl Descriptor {
+    fn new(store: &BackupStore, id: u64) -> Self {
+        Self { id: id.to_be_bytes(), key_id: store.key().map(EncryptionKey::compute_id) }
+    }
+}
+
 /// A location that holds an archive.
 pub struct Archive<'a> {
     pub(super) store: &'a BackupStore,
@@ -98,7 +104,7 @@ impl<'a> Archive<'a> {
         let descriptor_path = store.describe_object(ARCHIVE_DESCRIPTOR_NAME);
         let archive = Self::find(store).await?;
         let archive =
-            archive.with_context(|| format!("{descriptor_path} is missing; every node needs the same store"))?;
+            archive.with_context(|| format!("{descriptor_path} is missing; every node needs the same store; if it was deleted, repeat `kenvat archive start`"))?;
         ensure!(archive.id() == id, "{descriptor_path} is that of another archive");
         ensure!(
             archive.is_encrypted() || store.key().is_none(),
@@ -109,10 +115,33 @@ impl<'a> Archive<'a> {
 
     /// Writes the descriptor of a new archive, which is encrypted if `store` has a key.
     pub(super) async fn create(store: &'a BackupStore, id: u64) -> Result<Self> {
-        let descriptor = Descriptor { id: id.to_be_bytes(), key_id: store.key().map(EncryptionKey::compute_id) };
+        let descriptor = Descriptor::new(store, id);
         let result = store.create_object(ARCHIVE_DESCRIPTOR_NAME, encode_file(&descriptor)?.into()).await;
         result.with_context(|| format!("cannot write {}", store.describe_object(ARCHIVE_DESCRIPTOR_NAME)))?;
         Self::open(store, id).await
+    }
+
+    /// Like [`Self::find`], but writes a deleted descriptor again if the objects are those of the archive `id`. It refuses any
+    /// others, because a new archive would continue their chains, and could not read them.
+    pub(super) async fn find_or_repair(store: &'a BackupStore, id: u64) -> Result<Option<Self>> {
+        if let Some(archive) = Self::find(store).await? {
+            return Ok(Some(archive));
+        }
+        let archive = Self { store, descriptor: Descriptor::new(store, id) };
+        for shard in archive.list_shards().await? {
+            let Some(base) = archive.list_bases(shard).await?.pop() else { continue };
+            let name = base.get_name(shard);
+            let contents = store.read_object(&name).await?.unwrap_or_default();
+            // Without its key, an encrypted object has a valid checksum too, but is longer.
+            ensure!(
+                archive.create_codec()?.decode_object(&name, &contents).is_ok()
+                    && contents.len() == archive.create_codec()?.encode_object(&name, &[]).len(),
+                "{} holds objects of another archive or key; choose another location, or delete them",
+                store.location()
+            );
+            return Self::create(store, id).await.map(Some);
+        }
+        Ok(None)
     }
 
     pub fn id(&self) -> u64 {

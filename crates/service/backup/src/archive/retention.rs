@@ -13,8 +13,9 @@ const MAX_CONCURRENT_SHARD_COUNT: usize = 8;
 const MAX_CONCURRENT_DELETION_COUNT: usize = 8;
 
 /// The retention counts back from the newest restorable cut, so no outage makes it delete that one. It fails if a
-/// missing or forked segment keeps that cut from advancing, which the leaders cannot see.
+/// missing or forked segment keeps that cut from advancing, or if the descriptor is gone, which the leaders cannot see.
 pub(super) async fn enforce_retention(archive: &Archive<'_>, retention_s: u64) -> Result<()> {
+    Archive::open(archive.store, archive.id()).await?;
     let (catalog, Some(newest_cut)) = Catalog::search_cut(archive, Target::Newest).await? else { return Ok(()) };
     catalog.check_cut(archive, Target::Newest, Some(newest_cut))?;
     let mut oldest_cut = newest_cut.number.saturating_sub(retention_s);

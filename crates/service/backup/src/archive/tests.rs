@@ -194,6 +194,18 @@ async fn retention_keeps_its_period_before_the_newest_restorable_time() {
 }
 
 #[tokio::test]
+async fn retention_reports_a_deleted_descriptor() {
+    let store = BackupStore::new_in_memory();
+    let archive = &Archive::create(&store, 1).await.unwrap();
+    write_chain(archive, 1, &create_stamps(0..=5, 1), &[0]).await;
+    store.delete_object("archive.json").await.unwrap();
+    assert_mentions(
+        enforce_retention(archive, 8).await.map_err(|error| error.to_string()),
+        &["archive.json is missing"],
+    );
+}
+
+#[tokio::test]
 async fn jump_of_the_clocks_does_not_expire_the_history() {
     let (store, hour_s, year_s) = (BackupStore::new_in_memory(), 3600, 365 * 86_400);
     let archive = &Archive::create(&store, 1).await.unwrap();

@@ -204,6 +204,30 @@ fn returning_leader_does_not_wait_for_its_earlier_queue() {
     }
 }
 
+#[test]
+fn cluster_whose_disks_are_all_rolled_back_starts_a_new_chain() {
+    let options = RunOptions { node_count: Some(3), has_archive: true, ..RunOptions::default() };
+    let report = simulate_script_with_options(&options, 0, async |simulation| {
+        let (_workloads, archive) = (set_up_workloads(simulation).await?, SimulatedArchive::new(simulation));
+        let stop_nodes = || (0..3).for_each(|node_index| simulation.cluster.borrow_mut().stop_node(node_index, true));
+        let disks = Vec::from_iter(simulation.cluster.borrow().nodes.iter().flat_map(|node| node.disks.clone()));
+        let run_script = async {
+            archive.start(None).await?;
+            archive.wait_until_current().await?;
+            stop_nodes();
+            let images = Vec::from_iter(disks.iter().map(|disk| disk.copy_image()));
+            simulation.sleep(Duration::from_secs(40)).await;
+            stop_nodes();
+            disks.iter().zip(&images).for_each(|(disk, image)| disk.restore_image(image));
+            let result = simulation.run_with_timeout(Duration::from_secs(20), archive.wait_until_current()).await;
+            result.expect("the archive waits for the log to reach its earlier index")
+        };
+        archive.run_beside(run_script).await?;
+        archive.verify_cuts().await
+    });
+    assert_eq!(report.violation, None);
+}
+
 /// The queue of the lost leader had the only copy of the segments that are older than the logs.
 #[test]
 #[should_panic(expected = "the archive has a gap")]
