@@ -66,6 +66,7 @@ Detection does not say who wins. Only the last option was built:
 
 A node counts for the leader's side only once it has a version of that leadership. Otherwise the first reports would be corrected one by one before the majority had been heard. The winner's version is
 raised above the loser's, so versions still never decrease on a worker. A worker refuses a correction that would drop a shard of which it has turns, revive a token or undo a removal, and asks for an operator.
+It also refuses one that [undoes a completed move](bugs/corrected-map-hides-a-rollback.md).
 
 ## Checks
 

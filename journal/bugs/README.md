@@ -64,6 +64,7 @@ Each note records how a bug was found, its cause, its fix and its test. The open
 | [control-rollback-drops-intact-shards](control-rollback-drops-intact-shards.md) | An accepted loss in the control group later removed intact shards |
 | [control-survives-rotation](control-survives-rotation.md) | A stolen control reference survives a rotation |
 | [converted-offer-of-ended-session](converted-offer-of-ended-session.md) | An offer to a session that ended under 0.1.0 was never refunded |
+| [corrected-map-hides-a-rollback](corrected-map-hides-a-rollback.md) | The correction of a map hides a rollback |
 | [crash-during-era-start](crash-during-era-start.md) | A crash at the start of an era discarded two intact replicas |
 | [create-backup-behind-balancer](create-backup-behind-balancer.md) | Behind a load balancer, `createBackup` started several jobs |
 | [create-backup-reads-stale-failure](create-backup-reads-stale-failure.md) | A repeated `createBackup` reported the failure of an earlier job |

@@ -166,7 +166,7 @@ pub fn decide_rejoin_step(
 }
 
 /// Returns whether `membership` may name replicas that erased their data when the group reached `version`.
-fn precedes_version(membership: &Membership, version: u64) -> bool {
+pub fn precedes_version(membership: &Membership, version: u64) -> bool {
     membership.placement_version < version
         || membership.placement_version == version && membership.electors().any(|id| !membership.target.contains(&id))
 }

@@ -20,7 +20,7 @@ use crate::log::ReplicaLog;
 use crate::message::{GroupMessage, LeaderEligibility, RaftEnvelope, RaftMessage};
 use crate::participant::Participant;
 use crate::rejoin::{Rejoin, answer_query};
-use crate::rejoin_rule::list_initial_reports;
+use crate::rejoin_rule::{list_initial_reports, precedes_version};
 use crate::snapshot::{Download, DownloadState};
 use crate::source::Source;
 
@@ -275,6 +275,13 @@ impl Replica {
             context.storage.discard_outdated_replica(shard);
             self.erase(context);
             context.worker.counters.repairs += 1;
+        }
+        // Either this leader was deposed, or its whole group has returned to before a move. A rejoin tells which.
+        if self.leader().is_some()
+            && self.placement.is_initialized
+            && precedes_version(self.log.membership(), self.placement.reached_version)
+        {
+            self.restart_rejoin(context);
         }
         if self.forks.is_empty() && !matches!(&self.phase, Phase::Rejoining(rejoin) if rejoin.has_unverified_end) {
             self.source.advance(&self.placement, &self.log, context)?;

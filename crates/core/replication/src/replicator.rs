@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kenvat_protocol::cluster::{Placement, ResumePermit, ResumeRequest};
-use kenvat_protocol::replica_storage::{ReplicaStorage, WriteSequence};
+use kenvat_protocol::replica_storage::{LogPosition, ReplicaStorage, WriteSequence};
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::status::{Metric, Metrics, ReplicaStatus};
 use kenvat_protocol::topology::Topology;
@@ -15,7 +15,7 @@ use kenvat_protocol::{BatchId, HashMap, HashSet, NodeId, ShardId, Timestamp, Wor
 use crate::context::{Context, WorkerState};
 use crate::fencing::{Epoch, FencingError, FencingRecord, MAX_PAUSE};
 use crate::leader::Leader;
-use crate::message::{LeaderEligibility, Message};
+use crate::message::{GroupMessage, LeaderEligibility, Message};
 use crate::replica::Replica;
 use crate::{Event, ReplicationOptions, Transport, Urgency};
 
@@ -181,6 +181,13 @@ impl Replicator {
             storage.discard_damaged_replica(shard);
         }
         self.run_replica(shard, now, storage, |_, _| Err(StateError("it was reported as damaged".into())));
+    }
+
+    /// Stops the replica of `shard` on `peer`, whose group lacks entries that this worker knows to be committed, although it may
+    /// have no replica. The effect ends unless the call is repeated at every tick.
+    pub fn report_fork(&mut self, shard: ShardId, peer: WorkerId) {
+        let message = Message::Group(shard, GroupMessage::Fork { last: LogPosition::default() });
+        self.worker.outbox.push((peer, message, Urgency::Immediate));
     }
 
     /// Fences `node` and stops waiting for it. It must have stopped for good. Repeat the call after every start.

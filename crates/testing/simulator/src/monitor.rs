@@ -48,9 +48,13 @@ pub async fn monitor_workers(simulation: &Simulation, first_alarm: &OnceCell<Vio
             check_shard_times(&status, cluster)?;
             check_zones(&status, cluster)?;
             status.replicas.iter().try_for_each(|replica| monitor.check_replica(status.worker, replica))?;
-            if let Err(alarm) =
-                check_alarms(&status, has_faulty_disk, cluster.wrong_clock_index.is_none(), monitor.is_rolled_back)
-                && first_alarm.set(alarm).is_ok()
+            if let Err(alarm) = check_alarms(
+                &status,
+                has_faulty_disk,
+                cluster.wrong_clock_index.is_none(),
+                monitor.is_rolled_back,
+                simulation.expects_fork.get(),
+            ) && first_alarm.set(alarm).is_ok()
             {
                 tracing::warn!(?first_alarm);
             }
@@ -116,9 +120,11 @@ fn check_alarms(
     has_faulty_disk: bool,
     has_several_wrong_clocks: bool,
     is_rolled_back: bool,
+    expects_fork: bool,
 ) -> Result {
     let WorkerStatus { worker, alarms, .. } = status;
-    ensure!(status.metrics["replication_forks_total"] == 0, NoUnexpectedError, "worker {worker} has found a fork");
+    let has_found_fork = status.metrics["replication_forks_total"] > 0;
+    ensure!(!has_found_fork || expects_fork, NoUnexpectedError, "worker {worker} has found a fork");
     for name in DAMAGE_METRICS {
         let is_explained = has_faulty_disk || status.metrics[name] == 0;
         ensure!(is_explained, NoUnexpectedError, "worker {worker} has an intact disk, but counts {name}: {alarms:?}");

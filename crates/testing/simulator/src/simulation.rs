@@ -46,6 +46,8 @@ pub struct Simulation {
     pub is_loss_accepted: Cell<bool>,
     /// Whether a script has just rolled back a quorum of disks, so that terms and indexes recur.
     pub is_history_reset: Cell<bool>,
+    /// Set by a script in which replicas must stop for a fork.
+    pub expects_fork: Cell<bool>,
     timers: RefCell<EventQueue<oneshot::Sender<()>>>,
 }
 
@@ -70,6 +72,7 @@ impl Simulation {
             is_overload_permitted: Cell::new(true),
             is_loss_accepted: Cell::new(false),
             is_history_reset: Cell::new(false),
+            expects_fork: Cell::new(false),
             timers: RefCell::default(),
         }
     }

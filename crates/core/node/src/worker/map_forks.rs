@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use kenvat_protocol::cluster::ClusterMap;
+use kenvat_protocol::cluster::{ClusterMap, Placement};
 use kenvat_protocol::eras::ERA_VERSION_COUNT;
 use kenvat_protocol::map_lineage::MapPosition;
 use kenvat_protocol::problem::{Alarm, ProblemKind};
@@ -20,8 +20,15 @@ const REFUSAL_BACKOFF: Duration = Duration::from_secs(5);
 pub(super) struct MapForks {
     /// The version that was last refused from each peer, and when.
     refusals: BTreeMap<WorkerId, (u64, Timestamp)>,
-    /// The own position at which the control group's map was refused, and the reason.
-    refused_correction: Option<(MapPosition, String)>,
+    refused_correction: Option<RefusedCorrection>,
+}
+
+struct RefusedCorrection {
+    /// That of the own map. The refusal ends with it.
+    position: MapPosition,
+    reason: String,
+    /// The replicas, in the control group's map, of the shards that lack a move which the own map shows as complete.
+    rolled_back_replicas: Vec<(ShardId, WorkerId)>,
 }
 
 impl MapForks {
@@ -39,6 +46,13 @@ pub(super) fn continues_map(map: &ClusterMap, known_map: &ClusterMap) -> bool {
 fn revives_token(map: &ClusterMap, known_map: &ClusterMap) -> bool {
     let get_token_order = |map: &ClusterMap| (map.version / ERA_VERSION_COUNT, map.admin_token.generation);
     get_token_order(map) < get_token_order(known_map)
+}
+
+/// Returns whether a group that has `placement` in one history has never completed the move of `known` in another.
+fn lacks_move(placement: &Placement, known: &Placement) -> bool {
+    let is_same_target = (placement.version, &placement.replicas) == (known.version, &known.replicas);
+    let has_other_target = placement.version == known.version && known.reached_version == known.version;
+    !is_same_target && (placement.reached_version < known.reached_version || has_other_target)
 }
 
 impl Worker {
@@ -66,19 +80,43 @@ impl Worker {
             return self.replace_map(map);
         }
         let dropped_shards = (map.shard_count() + 1..=self.cluster_map().shard_count()).map(ShardId);
+        // The drained node of a move has erased its replicas, so its map may be the only evidence of the later turns.
+        let is_rolled_back = |&(shard, placement): &(ShardId, &Placement)| {
+            let known_placement = self.cluster_map().get_placement(shard);
+            shard != ShardId::CONTROL && known_placement.is_some_and(|known| lacks_move(placement, known))
+        };
+        let rolled_back_replicas: Vec<_> = (map.shards().filter(is_rolled_back))
+            .flat_map(|(shard, placement)| placement.members().map(move |member| (shard, member)))
+            .collect();
         // Only this map could tell a salvage of such a shard.
         let reason = match dropped_shards.clone().find(|&shard| self.storage.get_replica(shard).last.index > 0) {
             Some(shard) => format!("it has turns of shard {shard}, which the control group does not know"),
             None if revives_token(&map, self.cluster_map()) => "it has a newer administrator token".to_owned(),
             None if map.members().any(|node| self.is_removed(node.id)) => "it has removed a member".to_owned(),
+            None if !rolled_back_replicas.is_empty() => {
+                format!("it shows a move of shard {} that the control group does not know", rolled_back_replicas[0].0)
+            }
             None => {
                 tracing::warn!(worker = %self.id, version = map.version, "replacing a cluster map that the control group contradicts");
                 dropped_shards.for_each(|shard| self.replicator.remove_replica(shard, &mut self.storage));
                 return self.replace_map(map);
             }
         };
-        self.map_forks.refused_correction = Some((self.cluster_map().position(), reason));
+        let position = self.cluster_map().position();
+        self.map_forks.refused_correction = Some(RefusedCorrection { position, reason, rolled_back_replicas });
         None
+    }
+
+    /// Must be called at every tick. Those replicas continue when this worker's directory is erased, as after any fork.
+    pub(super) fn stop_rolled_back_replicas(&mut self) {
+        let map = self.router.map();
+        self.map_forks.refused_correction.take_if(|refusal| refusal.position != map.position());
+        for &(shard, peer) in self.map_forks.refused_correction.iter().flat_map(|refusal| &refusal.rolled_back_replicas)
+        {
+            if peer != self.id {
+                self.replicator.report_fork(shard, peer);
+            }
+        }
     }
 
     pub(super) fn explain_map_fork(&self) -> Option<Alarm> {
@@ -86,8 +124,8 @@ impl Worker {
         let remedy = "copy the data directories; to give up the history of a single node, start it with an empty data \
                       directory; otherwise stop all nodes and run `kenvat backup salvage`";
         let position = self.cluster_map().position();
-        let cause = match forks.refused_correction.as_ref().filter(|(refused_at, _)| *refused_at == position) {
-            Some((_, reason)) => format!("several disks were rolled back, and {reason}"),
+        let cause = match forks.refused_correction.as_ref().filter(|refusal| refusal.position == position) {
+            Some(RefusedCorrection { reason, .. }) => format!("several disks were rolled back, and {reason}"),
             None => {
                 let is_current = |&(version, time): &(u64, Timestamp)| {
                     version > position.version && self.clock.now < time + 2 * REFUSAL_BACKOFF

@@ -422,6 +422,7 @@ impl Worker {
         self.send_due_working_set();
         self.release_rebuilt_files();
         self.handle_archive_tick();
+        self.stop_rolled_back_replicas();
         if now - self.last_report_at >= self.options.control.report_interval || self.leads_uninitialized_shard() {
             self.retry_stopped_shards();
             self.send_report();

@@ -311,3 +311,13 @@ fn wiped_leader_does_not_answer_the_comparison_of_its_earlier_append() {
     cluster.assert_recovery();
     assert_eq!(cluster.sum_metric("replication_forks_total"), 0);
 }
+
+/// The replicas have rejoined before any of them hears of the move.
+#[test]
+fn running_group_stops_when_its_placement_shows_a_move_that_its_log_lacks() {
+    let mut cluster = Cluster::with_one_shard(3);
+    let placement = cluster.placements.get_mut(&SHARD).unwrap();
+    (placement.version, placement.reached_version) = (1, 1);
+    cluster.run_for(seconds(1));
+    cluster.assert_unavailable();
+}

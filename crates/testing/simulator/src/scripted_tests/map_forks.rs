@@ -5,7 +5,8 @@ use std::time::Duration;
 use kenvat_protocol::cluster::{AdminToken, ClusterMap};
 use kenvat_protocol::operator::ControlRequest;
 use kenvat_protocol::problem::ProblemKind;
-use kenvat_protocol::{NodeId, Timestamp, TokenHash};
+use kenvat_protocol::status::ReplicaRole;
+use kenvat_protocol::{NodeId, ShardId, Timestamp, TokenHash};
 use kenvat_storage::DiskImage;
 
 use super::membership::send_control_request;
@@ -40,6 +41,11 @@ fn get_map(simulation: &Simulation) -> ClusterMap {
 fn has_one_map(cluster: &Cluster) -> bool {
     let mut maps = cluster.iter_workers().map(|(_, worker)| worker.cluster_map());
     cluster.is_ready() && maps.all(|map| Some(map) == cluster.find_newest_map())
+}
+
+fn has_leader(cluster: &Cluster, shard: ShardId) -> bool {
+    let mut replicas = cluster.iter_workers().flat_map(|(_, worker)| worker.get_status().replicas);
+    replicas.any(|replica| (replica.shard, replica.role) == (shard, ReplicaRole::Leader))
 }
 
 async fn start_cluster(simulation: &Simulation) {
@@ -151,4 +157,37 @@ fn rolled_back_control_group_continues_from_the_map_of_the_other_nodes() {
             Ok(())
         });
     }
+}
+
+/// The drained node has erased its replicas, so its map is the only evidence of the later state.
+#[test]
+fn returning_map_stops_the_shards_that_were_rolled_back_to_before_a_move() {
+    run_script_with_seed(NODE_COUNT, 0, async |simulation| {
+        start_cluster(simulation).await;
+        let node = add_drained_node(simulation).await;
+        let directories = Vec::from_iter((0..=NODE_COUNT).map(|index| copy_directory(simulation, index)));
+        let (map, moved_node) = (get_map(simulation), get_map(simulation).placements[1].replicas[1].node());
+        let request = ControlRequest::SetDraining { node: moved_node, is_draining: true, map_version: u64::MAX };
+        send_control_request(simulation, request).await;
+        simulation.sleep(Duration::from_secs(20)).await;
+        assert!(get_map(simulation).placements[1].reached_version > map.placements[1].version);
+        let abandoned_directory = copy_directory(simulation, NODE_COUNT);
+        directories.iter().for_each(|directory| restore_directory(simulation, directory));
+        simulation.is_history_reset.set(true);
+        simulation.sleep(Duration::from_secs(5)).await;
+        assert!(has_leader(&simulation.cluster.borrow(), ShardId(1)));
+
+        simulation.expects_fork.set(true);
+        restore_directory(simulation, &abandoned_directory);
+        simulation.sleep(Duration::from_secs(5)).await;
+        for _ in 0..20 {
+            assert!(!has_leader(&simulation.cluster.borrow(), ShardId(1)), "the shard serves a rolled-back state");
+            simulation.sleep(Duration::from_millis(500)).await;
+        }
+        assert_eq!(list_nodes_with_fork_alarm(&simulation.cluster.borrow()), [node]);
+
+        restore_directory(simulation, &Directory(NODE_COUNT, DiskImage::new(), None));
+        simulation.wait_until(|cluster| has_one_map(cluster) && has_leader(cluster, ShardId(1))).await;
+        Ok(())
+    });
 }
