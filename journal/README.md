@@ -94,6 +94,7 @@ current figures.
 | [resuming](resuming.md) | When shards may resume although a node has not returned |
 | [failure-detection](failure-detection.md) | How a paused node is found in 100 ms, and an unhealthy one in seconds |
 | [recovery-latency](recovery-latency.md) | Standbys, catch-up rates and backlogs |
+| [slow-catch-up](slow-catch-up.md) | Transfers that complete on starved machines |
 | [forks](forks.md) | Why leadership ids replaced eras, and what a quorum that returns to an earlier state can still lose |
 | [admin-token-lease](admin-token-lease.md) | How a node that is cut off stops obeying a replaced administrator token |
 | [cluster-time](cluster-time.md) | Why one wrong clock cannot move a shard's time |

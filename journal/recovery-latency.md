@@ -76,7 +76,7 @@ the catch-up.
 That is not the only limit. With four clusters on one shared disk (490 MiB/s, 100% busy), leaders rarely waited for the budget
 and still sent less than they proposed. With a balance that expired while the follower's window was full, one of two such runs
 again missed the 90 s. With twice the credit, the slowest recovery of two runs took 55 s; that was not kept, since its effect on
-live latency is unmeasured. A follower whose disk is as busy as the leader's gains only if the leader slows down, which is
+live latency is unmeasured (it was [adopted later](slow-catch-up.md)). A follower whose disk is as busy as the leader's gains only if the leader slows down, which is
 [not built](lagging-replicas.md).
 
 ## Backlogs

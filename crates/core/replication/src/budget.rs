@@ -16,6 +16,8 @@ const MAX_COMMIT_LATENCY: Duration = Duration::from_millis(20);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 /// Credit expires this long after its last renewal, so that the next catch-up does not start with a burst.
 const CREDIT_LIFETIME: Duration = Duration::from_millis(250);
+/// One byte keeps up with the leader, and the other gains on it. A catch-up then takes no longer than the lag that has caused it.
+const CREDIT_PER_PROPOSED_BYTE: usize = 2;
 const MAX_CREDIT_BYTES: usize = 256 << 20;
 
 /// A token bucket, expressed as the time at which the bytes already sent are paid for. Groups take turns.
@@ -25,7 +27,7 @@ pub struct CatchUpBudget {
     /// A moving average over the groups that this worker leads.
     commit_latency: Duration,
     latency_expiry: Timestamp,
-    /// Proposed bytes that may be sent at no cost. They are separate from `paid_at`, because one batch can exceed `MAX_BURST`.
+    /// The bytes that may be sent at no cost. They are separate from `paid_at`, because one batch can exceed `MAX_BURST`.
     credit_bytes: usize,
     credit_expiry: Timestamp,
     waiting_shards: VecDeque<ShardId>,
@@ -63,8 +65,12 @@ impl CatchUpBudget {
         self.paid_at = Timestamp(self.paid_at.0.max(earliest) + self.compute_cost_us(size_bytes - credited_bytes));
     }
 
-    /// Raises the budget by newly proposed bytes, so that a follower gains on a leader at any load.
-    pub fn credit_bytes(&mut self, size_bytes: usize) {
+    /// Raises the budget for `size_bytes` of new proposals, so that a follower gains on a leader at any load.
+    pub fn record_proposal(&mut self, size_bytes: usize) {
+        self.credit_bytes(CREDIT_PER_PROPOSED_BYTE * size_bytes);
+    }
+
+    fn credit_bytes(&mut self, size_bytes: usize) {
         self.credit_bytes = (self.credit_bytes + size_bytes).min(MAX_CREDIT_BYTES);
     }
 
@@ -74,6 +80,11 @@ impl CatchUpBudget {
             self.credit_bytes = 0;
         }
         self.credit_expiry = now.max(self.paid_at) + CREDIT_LIFETIME;
+    }
+
+    /// Records that the worker has not run for `duration`, in which no catch-up could renew the credit.
+    pub fn record_stall(&mut self, duration: Duration) {
+        self.credit_expiry = self.credit_expiry + duration;
     }
 
     pub fn record_commit(&mut self, latency: Duration, now: Timestamp) {
@@ -119,6 +130,15 @@ mod tests {
             budget.credit_bytes(20 << 20);
             assert_eq!(measure_sent_mib(&mut budget, second, None), expected_mib, "second {second}");
         }
+    }
+
+    #[test]
+    fn stall_of_the_worker_does_not_end_the_credit() {
+        let mut budget = CatchUpBudget::new(3 << 20);
+        budget.renew_credit(Timestamp::ZERO);
+        budget.credit_bytes(20 << 20);
+        budget.record_stall(Duration::from_secs(1));
+        assert_eq!(measure_sent_mib(&mut budget, 1, None), 23);
     }
 
     #[test]

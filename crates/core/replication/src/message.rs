@@ -88,10 +88,27 @@ pub enum GroupMessage {
         request: Fetch,
         segment: LogSegment,
     },
-    ChunkRequest(ChunkId),
+    ChunkRequest(ChunkRequest),
     Chunk(Chunk),
-    /// Answers a repeated request for a chunk that waits for the catch-up budget.
-    ChunkDelayed(ChunkId),
+    UploadStatus(UploadStatus),
+}
+
+/// Acknowledges the chunks before `id`, and asks for a window of further ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChunkRequest {
+    pub id: ChunkId,
+    /// How often the receiver has found a chunk to be lost. An increase makes the sender repeat its window.
+    pub loss_count: u64,
+}
+
+/// Answers a request that asks for nothing new. It follows the chunks on their link, so any that it overtakes is lost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UploadStatus {
+    /// The first chunk that has not been sent since the last increase of `loss_count`.
+    pub next: ChunkId,
+    pub loss_count: u64,
+    /// `None` if the sender has closed the snapshot.
+    pub upload_nonce: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -15,7 +15,7 @@ pub struct ReplicationOptions {
     pub handover_delay: Duration,
     /// How long a hand-over waits for the confirmation that its successor is prepared.
     pub preparation_timeout: Duration,
-    /// The highest rate at which a worker sends old entries and snapshots, in addition to the rate of its own proposals.
+    /// The highest rate at which a worker sends old entries and snapshots, in addition to twice the rate of its proposals.
     pub catch_up_bytes_per_s: u64,
     /// The target size of an append or a snapshot chunk. A larger entry travels alone.
     pub max_message_bytes: usize,

@@ -222,11 +222,11 @@ impl Participant {
         Ok(())
     }
 
-    /// Returns whether this replica leads and is streaming committed entries to `peer`.
+    /// Returns whether this replica leads, and has committed entries that it has yet to send to `peer`.
     pub fn is_catching_up(&self, peer: WorkerId, log: &ReplicaLog) -> bool {
         self.leader.is_some() && log.membership().members().any(|member| member == peer) && {
             let progress = self.consensus.get_progress(peer);
-            progress.state == ProgressState::Replicate && progress.next_idx <= log.commit_index()
+            progress.state != ProgressState::Replicate || progress.next_idx <= log.commit_index()
         }
     }
 

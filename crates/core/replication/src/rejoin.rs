@@ -21,8 +21,10 @@ use crate::message::{EntryChecksum, Fetch, GroupMessage, LogSegment};
 use crate::rejoin_rule::{RejoinStep, Report, decide_rejoin_step};
 use crate::resume_rule::{Attestation, decide_resume_step};
 
-/// The time without a response after which a fetch is repeated, and the peers are queried again.
-const FETCH_TIMEOUT: Duration = Duration::from_millis(300);
+/// The time without a response after which a fetch is repeated, or the peers are queried again if its source is unreachable.
+const FETCH_INTERVAL: Duration = Duration::from_millis(300);
+/// The time without a response after which a reachable source is presumed to have no replica any more.
+const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
 /// The time after which a wait for lost disks is logged. A shorter one may come from an old report.
 const DISK_WAIT_LOG_DELAY: Duration = Duration::from_secs(1);
 /// How long a rejoin with only one other elector waits for the first message of a further member, and for its report.
@@ -248,7 +250,9 @@ impl Rejoin {
         }
         if let Some(copy) = &mut self.copy {
             copy.unanswered_duration += tick_interval;
-            if copy.unanswered_duration < FETCH_TIMEOUT {
+            let timeout = if context.worker.peers.is_reachable(copy.source) { FETCH_TIMEOUT } else { FETCH_INTERVAL };
+            if copy.unanswered_duration < timeout {
+                copy.is_request_due |= context.worker.options.is_period_start(copy.unanswered_duration, FETCH_INTERVAL);
                 return;
             }
             // The rule does not need a learner's report, so a failed learner must not remain the source.

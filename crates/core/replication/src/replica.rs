@@ -180,12 +180,12 @@ impl Replica {
             }
             (GroupMessage::Report { .. } | GroupMessage::Fetched { .. }, Phase::Participating(_)) => {}
             (GroupMessage::Fetch { request, evidence }, _) => self.source.handle_fetch(from, request, *evidence),
-            (GroupMessage::ChunkRequest(id), _) => self.source.handle_chunk_request(from, id, context)?,
+            (GroupMessage::ChunkRequest(request), _) => self.source.handle_chunk_request(from, request, context)?,
             // The state must not be replaced under a running kernel.
-            (GroupMessage::Chunk(_) | GroupMessage::ChunkDelayed(_), Phase::Participating(participant))
+            (GroupMessage::Chunk(_) | GroupMessage::UploadStatus(_), Phase::Participating(participant))
                 if participant.leader.is_some() => {}
-            (GroupMessage::ChunkDelayed(id), _) => {
-                self.download.iter_mut().for_each(|download| download.handle_delay(id))
+            (GroupMessage::UploadStatus(status), _) => {
+                self.download.iter_mut().for_each(|download| download.handle_status(status))
             }
             (GroupMessage::Chunk(chunk), _) => {
                 if let Some(download) = &mut self.download {

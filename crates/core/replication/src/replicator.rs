@@ -485,6 +485,7 @@ impl Replicator {
             tracing::warn!(?duration, "the worker has paused, and may have been resumed from a snapshot; rejoining");
             self.restart_rejoins(now, storage);
         }
+        self.worker.budget.record_stall(now - self.next_tick);
         self.next_tick = now + tick_interval;
         self.worker.has_started_handover = false;
         self.worker.peers.handle_tick(tick_interval);

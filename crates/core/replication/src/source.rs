@@ -9,7 +9,7 @@ use kenvat_protocol::state::StateError;
 use crate::context::Context;
 use crate::lineage::Evidence;
 use crate::log::ReplicaLog;
-use crate::message::{ChunkId, Fetch, GroupMessage};
+use crate::message::{ChunkRequest, Fetch, GroupMessage, UploadStatus};
 use crate::rejoin::answer_query;
 use crate::snapshot::Upload;
 
@@ -36,14 +36,16 @@ impl Source {
     pub fn handle_chunk_request(
         &mut self,
         from: WorkerId,
-        id: ChunkId,
+        request: ChunkRequest,
         context: &mut Context,
     ) -> Result<(), StateError> {
+        let ChunkRequest { id, loss_count } = request;
         if let Some(upload) = self.uploads.get_mut(&from).filter(|upload| upload.transfer() == id.transfer) {
-            upload.handle_request(from, id.index, context);
-        } else if id.index == 0
-            && let Some(replaced) = self.uploads.insert(from, Upload::open(id, context)?)
-        {
+            upload.handle_request(from, request, context);
+        } else if id.index > 0 {
+            let status = UploadStatus { next: id, loss_count, upload_nonce: None };
+            context.send_message(from, GroupMessage::UploadStatus(status));
+        } else if let Some(replaced) = self.uploads.insert(from, Upload::open(id, context)?) {
             replaced.close(context);
         }
         Ok(())
@@ -51,11 +53,10 @@ impl Source {
 
     /// Closes idle uploads, except those whose receiver still needs the log that they pin.
     pub fn handle_tick(&mut self, is_catching_up: impl Fn(WorkerId) -> bool, context: &mut Context) {
-        let tick_interval = context.worker.options.tick_interval;
         let expired_uploads = self
             .uploads
-            .extract_if(.., |&receiver, upload| !is_catching_up(receiver) && upload.handle_tick(tick_interval));
-        expired_uploads.for_each(|(_, upload)| upload.close(context));
+            .extract_if(.., |&receiver, upload| upload.handle_tick(receiver, is_catching_up(receiver), context));
+        Vec::from_iter(expired_uploads).into_iter().for_each(|(_, upload)| upload.close(context));
     }
 
     pub fn advance(

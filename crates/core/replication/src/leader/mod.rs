@@ -128,7 +128,7 @@ impl Leader {
                 size_bytes,
                 appended_at: context.now,
             });
-            context.worker.budget.credit_bytes(size_bytes);
+            context.worker.budget.record_proposal(size_bytes);
             context.worker.counters.proposed_batches += 1;
             context.worker.counters.proposed_bytes += size_bytes as u64;
         }

@@ -1,5 +1,6 @@
 //! Replicators on real storage, with a simulated clock, network and disks. All durations are simulated time.
 
+mod catch_up;
 mod commit;
 mod failover;
 mod forks;

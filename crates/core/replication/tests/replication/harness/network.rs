@@ -17,6 +17,8 @@ pub enum Input {
 
 pub struct Network {
     pub round_trip: Duration,
+    /// Added to the delay of every message to each of these workers.
+    pub input_delays: BTreeMap<WorkerId, Duration>,
     /// How long a deferrable message waits. A later message of its link waits for it.
     pub deferral: Duration,
     pub deferrable_count: u64,
@@ -39,6 +41,7 @@ impl Network {
     pub fn new(seed: u64) -> Self {
         Self {
             round_trip: Duration::from_millis(2),
+            input_delays: BTreeMap::new(),
             deferral: Duration::ZERO,
             deferrable_count: 0,
             departure_times: BTreeMap::new(),
@@ -81,7 +84,8 @@ impl Network {
     pub fn send_input(&mut self, from: WorkerId, to: WorkerId, input: Input, now: Timestamp) {
         if !self.blocked_links.contains(&(from, to)) {
             self.input_count += 1;
-            self.inputs.insert((to, now + self.round_trip / 2, self.input_count), (from, input));
+            let delay = self.round_trip / 2 + self.input_delays.get(&to).copied().unwrap_or_default();
+            self.inputs.insert((to, now + delay, self.input_count), (from, input));
         }
     }
 

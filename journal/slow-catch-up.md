@@ -1,0 +1,36 @@
+# Catch-up on starved machines
+
+## Problem
+
+At a load average of 250 on 32 cores, both tests of the history checker failed: a node was not replaced within 90 s or 120 s. One shard's snapshot was downloaded three times, the last 70 s after the second.
+
+## Causes
+
+The figures are those of the old code in the replication tests' virtual time (`tests/replication/catch_up.rs`).
+
+| Cause | Evidence | Now |
+|---|---|---|
+| The budget let a follower gain only at its fixed rate, which is 3 MiB/s whenever commits take 20 ms. Each entry's header was charged and not credited. | With a negligible fixed rate, a lag of 60 entries grew to 69 in 600 ms. | Proposals earn twice their size. That lag is gone in 600 ms. |
+| The credit expired after 250 ms without a send: in every stall of the worker, and while a receiver wrote. | By reading | Neither time counts. |
+| A request that was repeated after 300 ms sent the whole window again. | A round trip of 800 ms sent 6.7 MB for a snapshot of 2.2 MB. | The sender reports its position behind its chunks, and repeats only those that this report overtakes. |
+| A download ended after 2 s without a chunk. An upload ended after 5 s without a request, which the receiver did not send while it wrote. | One write of 12 s restarted the download. | Both sides signal at any speed. The leader keeps the log for as long as the receiver runs and is behind. |
+| A snapshot had 512 KiB in flight, and appends 4 MiB. Each window waits for the receiver's background disk thread. | By construction | The same window for both |
+| A rejoin's fetch that took 300 ms caused new reports, and so a later target. | With a round trip of 400 ms, the rejoin did not end in 60 s. | The fetch is repeated for the same target. |
+
+The timeouts were the first guess, but the budget mattered most. With the other changes in place and the checker on two cores, a temporary trace recorded what each lagging follower waited for. The longest
+lag, over 20 s, waited for the budget in about half of that time, and otherwise mostly for the disk thread's read-ahead. Its leader proposed up to 25 MiB/s in bursts.
+
+## Options for the budget
+
+| Option | Result |
+|---|---|
+| A higher fixed floor | Not built. 48 MiB/s has [tripled the p99 of bystanders](recovery-latency.md#catch-up), and any constant is too low for some load. |
+| A floor that rises with the age of the catch-up | Not built. Every long catch-up would reach that same rate. |
+| Twice the proposals | Chosen. It is what the worker already sends to two followers, and a lag is removed in the time in which it arose. Its effect on live latency is unmeasured. |
+| The leader slows down | Still [not built](lagging-replicas.md). Only this helps a follower whose disk is the limit. |
+
+## What remains
+
+The checker did not fail before the change when it was pinned to one core, because its load falls with the nodes' speed. So the failure itself was not reproduced on real nodes.
+
+A change of leader during a download loses the entries behind the snapshot, and may cost a second one. A rejoin fetches 64 KiB per round trip and sync. The end of each download is now logged, with its outcome, size and duration.
