@@ -32,5 +32,6 @@ lag, over 20 s, waited for the budget in about half of that time, and otherwise 
 ## What remains
 
 The checker did not fail before the change when it was pinned to one core, because its load falls with the nodes' speed. So the failure itself was not reproduced on real nodes.
+In one run of all four at once on four cores, its two tests took 265 and 231 s before, and 190 and 166 s after.
 
 A change of leader during a download loses the entries behind the snapshot, and may cost a second one. A rejoin fetches 64 KiB per round trip and sync. The end of each download is now logged, with its outcome, size and duration.

@@ -6,6 +6,7 @@
 
 **Cause:** Not the joint configuration, which was suspected first. The drained node has erased its replicas, so its map is the only evidence. If the others fetch that map at their start, their rejoins
 wait. If their control group elects a leader first, it begins [another history of the map](../forks.md#the-cluster-map), has the majority, and replaced the drained node's map.
+The test failed in 1 of 16 runs, and in 2 of 4 when that node started 8 s late. After the fix it passed in 32 of 32, and in 4 of 4.
 
 A second gap was older: only a rejoin compared a log with the last move. A group that was already running adopted the placement and continued.
 
