@@ -320,9 +320,11 @@ fn diagnose_shard(
 fn find_fork(shard: ShardId, workers: &BTreeMap<WorkerId, &WorkerStatus>) -> Option<[BTreeSet<NodeId>; 2]> {
     let replicas = workers.values().flat_map(|status| status.replicas.iter().map(|replica| (status.worker, replica)));
     let forked_replicas = replicas.filter(|(_, replica)| replica.shard == shard && !replica.forked_peers.is_empty());
-    let (worker, replica) = forked_replicas.clone().max_by_key(|(_, replica)| replica.forked_peers.len())?;
+    let (_, replica) = forked_replicas.clone().max_by_key(|(_, replica)| replica.forked_peers.len())?;
+    let allies = forked_replicas.clone().filter(|(_, ally)| ally.forked_peers == replica.forked_peers);
     let opponents = forked_replicas.filter(|(opponent, _)| replica.forked_peers.contains(opponent));
-    let own_side = opponents.flat_map(|(_, opponent)| &opponent.forked_peers).chain([&worker]);
+    let own_side =
+        opponents.flat_map(|(_, opponent)| opponent.forked_peers.iter().copied()).chain(allies.map(|(ally, _)| ally));
     let mut sides: [BTreeSet<NodeId>; 2] =
         [own_side.map(|id| id.node()).collect(), replica.forked_peers.iter().map(|id| id.node()).collect()];
     sides.sort();

@@ -153,3 +153,11 @@ fn names_the_salvage_while_two_replicas_of_the_control_group_are_unreachable() {
     assert!(problems[0].remedy.contains("`kenvat backup salvage`"), "{problems:?}");
     assert!(problems[1].remedy.contains("wait until shard 0 (control) is available"), "{problems:?}");
 }
+
+#[test]
+fn names_all_replicas_on_one_side_of_a_fork_whose_other_side_has_no_replica() {
+    let (map, mut statuses) = create_cluster(&[ReplicaRole::Rejoining; 3]);
+    statuses.iter_mut().for_each(|status| status.replicas[0].forked_peers = vec![WorkerId::new(NodeId(4), 0)]);
+    let problem = diagnose_cluster(&map, &statuses).problems.remove(0);
+    assert!(problem.cause.starts_with("nodes 1, 2, 3 hold another history than nodes 4,"), "{problem:?}");
+}
