@@ -109,6 +109,7 @@ Each note records how a bug was found, its cause, its fix and its test. The open
 | [fenced-reply-hangs](fenced-reply-hangs.md) | `getReply` hung for a number that an earlier resume had skipped |
 | [floods-shrink-honest-share](floods-shrink-honest-share.md) | Floods shrank the share of a busy honest account |
 | [forwarded-audit-outlasts-revocation](forwarded-audit-outlasts-revocation.md) | An auditor's forwarded read outlasts `revoke_mint` |
+| [forwarded-calls-grow-past-stops](forwarded-calls-grow-past-stops.md) | Forwarded calls grow with each hop, past every stop (open) |
 | [forwarder-drops-messages](forwarder-drops-messages.md) | A forwarder dropped accepted one-way calls |
 | [forwarders-deadlock-at-queue-quota](forwarders-deadlock-at-queue-quota.md) | Forwarders and their receiver on one shard deadlocked at `max_queued_messages` |
 | [forwarders-in-a-cycle-deadlock](forwarders-in-a-cycle-deadlock.md) | Contracts that forward one-way calls to each other deadlocked |

@@ -138,6 +138,26 @@ fn relay_far_beyond_the_quota_of_pending_calls_is_sent_and_stops_new_calls() {
     assert_eq!(harness.find_stop(vat, BOB), Some(kenvat_protocol::OverloadCause::QueueFull));
 }
 
+/// Each hop's input has the size of the previous hop's output, and the sink refuses every new call.
+#[test]
+#[should_panic(expected = "has grown past the stop")]
+fn known_issue_forwarded_call_does_not_grow_with_each_hop() {
+    let mut harness = Harness::new();
+    let vat = harness.spawn_contract(&[]);
+    harness.sink.is_overloaded = true;
+    let mut size_bytes = 1000;
+    for _ in 0..8 {
+        let payload = [Literal(0), Literal(size_bytes as u64 + 4000)];
+        let send = Send { flags: SEND_FORWARDED, payload, ..Send::to(create_own_handle(Literal(0))) };
+        let program = Program::new().send_call(send);
+        let mut input = program.encode().to_vec();
+        input.resize(size_bytes, 0);
+        let call = Message { payload: input.into(), ..create_call(vat, &program).without_reply() };
+        size_bytes = harness.run_message(call).first().map_or(size_bytes, |output| output.payload.len());
+    }
+    assert!(size_bytes <= 16 << 10, "a call of 1000 bytes has grown past the stop, to {size_bytes} bytes");
+}
+
 #[test]
 fn relay_keeps_its_right_to_reply_on_a_full_disk() {
     let mut harness = Harness::new();
