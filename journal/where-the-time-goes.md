@@ -81,3 +81,8 @@ Two first guesses were wrong. The 2.4 million timeouts of channels were no storm
 the throughput, which fell at the outage and not at the return.
 
 So the order of work is: the ledger's queue; moving leaders and relays off slow machines; fewer waits per round; and only then the CPU time of a turn.
+
+## Second table: commit `91edceaa`
+
+Since the first, an offer no longer waits for its escrow's window before its debit, an overdue cancel no longer scans its caller's calls, a failed zone's leaderships spread
+evenly, an agent's rate limit is four times as high, and the execution profile is new. The question for 200 machines: does the cluster now recover from the loss of a zone at 600,000 swaps/s?
