@@ -374,6 +374,8 @@ async fn operator_chooses_the_side_of_a_fork() -> Result<()> {
     roll_back_nodes(&fixture, &[0, 1, 2])?;
     restart_all_nodes(&fixture)?;
     assert_eq!(add_in_new_session(100).await?, 100);
+    // Two replicas suffice for a commit, but `--prefer 1` needs the second history on node 1.
+    fixture.wait_until_healthy()?;
     collect_all_nodes(&fixture)?;
 
     build_salvage_command(&fixture, "--force").assert_fails_with("these shards have two histories");
