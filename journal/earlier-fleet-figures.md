@@ -73,3 +73,24 @@ These clusters ran the standard workload, the first two with version 0.1.0, and 
 | 24,000 | 40,000 | 2 million | 20 with 2 cores | 12 cores | 0.4 GiB |
 | 122,000 | 400,000 | 20 million | 200 with 2 cores | 84 cores | 0.8 GiB |
 | 408,000 | 400,000 | 20 million | 200 with 2 cores | 116 cores | 0.5 GiB |
+
+## The last runs with Wasm ledgers
+
+200 virtual machines with two AMD EPYC cores and 8 GiB each ran one node each, with default settings and the profile-guided release build. Ten eight-core machines
+generated the load. Their traffic is tunnelled in software on the same cores, and their processors differ in speed by up to a factor of two.
+Each row is one run. Each checked all 20 million purses, and none had a violation or an unfinished swap. The set-up takes 1 to 2 minutes.
+
+```sh
+kenvat bench swap --profile admin.toml --scale 1 --partitions 48 --rate 445000 --warmup-s 30 --duration-s 310 \
+    --deployment market --run-name first --process-count 10 --process-index "$INDEX" --threads 3
+```
+
+| Options | Commit | Duration | Settled/s | p50, ms | p99, ms | Rejected | Per CPU-second |
+|---|---|---|---|---|---|---|---|
+| `--rate 133000`, no partitions | `55541e6` | 30 s | 122,312 | 87 | 163 | 0 | 1,679 |
+| `--rate 222000 --hot-share 1 --partitions 128` | `fe9a9cd` | 300 s | 204,277 | 113 | 208 | 0 | 2,556 |
+| `--rate 445000 --partitions 48 --external-faults` | `55541e6` | 310 s | 408,366 | 134 | 252 | 0 | 4,121 |
+
+In the last run, the machine that led the first partition at the start lost its power for 12 s. The longest stall of a shard was 1.4 s.
+These commits precede 0.4.0 and have Wasm ledgers, whose one thread ran 130,000 to 170,000 turns per second, two for each swap. They needed
+`--partitions` for more.

@@ -86,3 +86,55 @@ So the order of work is: the ledger's queue; moving leaders and relays off slow 
 
 Since the first, an offer no longer waits for its escrow's window before its debit, an overdue cancel no longer scans its caller's calls, a failed zone's leaderships spread
 evenly, an agent's rate limit is four times as high, and the execution profile is new. The question for 200 machines: does the cluster now recover from the loss of a zone at 600,000 swaps/s?
+
+These were other machines, some without AVX-512, with eight load machines. Their rounds took 17.7 ms against 13.9, so the two tables do not compare the commits. Each row is one run, and neither had a violation or an unfinished swap.
+
+| Load | Duration | Settled/s | p50, ms | p99, ms | Rejected | Node CPU per swap |
+|---|---|---|---|---|---|---|
+| `--rate 660000` | 20 s | 601,864 | 141 | 602 | 31,337, nearly all in two seconds and as `inbox_share` | 179 µs |
+| The same, with one zone without power from second 14 to 74 | 115 s | 568,227 | 251 | 285 to 401 before; then over 1% rejected | 3.6 million, nearly all as `flow_queue` | 181 µs |
+| The limit | | About 10 million | 13 | 17 | | 25 µs |
+
+The 134 remaining machines during the outage:
+
+| | Median machine | 90% | Last | Mean of the last tenth by Commit, p99, ms |
+|---|---|---|---|---|
+| Commit, p50, ms | 9.8 | 24.1 | 96.0 | 43.7 |
+| Commit, p99, ms | 53.6 | 184 | 445 | 250 |
+| Hop, mean, ms | 4.7 | 8.1 | 41.7 | 13.6 |
+| Round, ms | 24.5 | 24.5 | 24.5 | 24.5 |
+| Turns per second | 28,012 | 42,565 | 74,761 | 39,408 |
+| Frames sent per second | 1,966 | 2,567 | 3,125 | 1,336 |
+| MB sent per second | 13.2 | 16.9 | 27.2 | 15.7 |
+| Syncs per second | 166 | 249 | 343 | 75.2 |
+| Workers run, % of a core | 60.2 | 71.3 | 85.2 | 67.3 |
+| Workers wait for a core, % | 17.3 | 28.2 | 33.8 | 19.2 |
+| Log and disk threads run, % | 5.7 | 7.1 | 12.2 | 6.8 |
+| Other threads run, % | 1.3 | 1.6 | 2.1 | 1.5 |
+| Other processes and interrupts, % | 49.2 | 60.1 | 65.2 | 38.9 |
+| Stolen by the hypervisor, % | 2.0 | 22.8 | 120 | 25.0 |
+| Idle with disk I/O pending, % | 4.9 | 6.9 | 9.2 | 2.7 |
+| Idle, % | 71.8 | 84.6 | 97.7 | 57.7 |
+| Workers: system calls and page faults, % | 12.8 | 16.6 | 20.7 | 14.5 |
+| Workers: contracts, % | 5.8 | 8.9 | 15.8 | 7.8 |
+| Workers: TLS, % | 3.9 | 4.9 | 5.8 | 3.8 |
+| Workers: copies and allocation, % | 5.5 | 7.3 | 13.3 | 6.9 |
+| Workers: ledger and escrow, % | 8.7 | 11.8 | 15.2 | 10.2 |
+| Workers: scheduling and sessions, % | 13.1 | 16.4 | 19.4 | 14.0 |
+| Workers: channels, % | 2.5 | 3.3 | 4.2 | 2.6 |
+| Workers: storage, % | 0.6 | 1.4 | 2.3 | 1.1 |
+| Workers: replication, % | 0.6 | 1.0 | 1.6 | 0.3 |
+| Workers: routing and sockets, % | 1.8 | 2.5 | 3.8 | 1.5 |
+| Workers: other, % | 4.4 | 5.5 | 7.5 | 4.8 |
+
+The ledger's queues stayed short, and the longest stall was 3.3 s. The two zones settled 530,000 to 690,000 swaps per second from the third second on. **But the cluster
+does not recover:** about 4% of the swaps were refused, also for the 40 s of load after the zone's return. What stands in the way:
+
+| Obstacle | Measurement | Next |
+|---|---|---|
+| A node has one worker thread, and the busiest are saturated beside an idle core. | The last worker ran for 0.85 of a core and waited for one for 0.14, with 75,000 turns/s, while its machine was idle for 0.66. The median machine was idle for 0.72. | Run kernels, TLS and sockets on separate threads. |
+| Slow machines lead and relay. | The one that lost 1.2 cores to the hypervisor had 14,000 waiting messages for its one shard, and hops of 42 ms against 4.7. | Balance by commit delay, and prefer the faster relay. |
+| Rounds reach their longest length, and flows are refused when their round trips grow. | 24.5 ms on every machine. 3.8 million `flow_queue` refusals. Which flows they were is not known. | The [limiter](cost-limiter.md) |
+| TLS costs three times as much during the outage. | 0.039 of a core against 0.013, and one worker's profile has the modular multiplication of handshakes. The cause is not established. | Find who repeats handshakes, and move them off the workers. |
+| The zone's return interrupts the whole cluster. | In five of the ten seconds from second 76 on, 40,000 to 102,000 swaps settled. The network's tunnel was reconfigured just before, so the cause is not established. | Repeat it with a kill and no partition. |
+| An agent's turn copies more as its open offers grow. | `memmove` and compiled contract code were the first symbols on the two workers with 6,000 open offers. | Profile the example agent with a backlog. |
