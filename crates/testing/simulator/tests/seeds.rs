@@ -73,14 +73,18 @@ fn keeps_the_promises_on_a_relay_grid() {
 fn keeps_the_promises_with_zones() {
     let (simulator, options) = (Simulator::default(), RunOptions { zone_count: Some(3), ..RunOptions::default() });
     let mut coverage = Metrics::new();
-    for seed in 0..30 {
+    let expected_names =
+        ["fault Zone(Isolation)", "fault Leaders(Cordon)", "fault Membership(DrainAndActivate)", "availability checks"];
+    // Any change of the code changes each seed's faults, so further seeds follow the first 30 until all are reached.
+    for seed in 0..200 {
+        if seed >= 30 && expected_names.iter().all(|&name| coverage.get(name) > Some(&0)) {
+            break;
+        }
         let report = simulator.run_seed(seed, &options);
         assert_eq!(report.violation, None, "seed {seed}");
         report.coverage.iter().for_each(|(name, &count)| coverage.add_by_name(name, count));
     }
-    for name in
-        ["fault Zone(Isolation)", "fault Leaders(Cordon)", "fault Membership(DrainAndActivate)", "availability checks"]
-    {
+    for name in expected_names {
         assert!(coverage.get(name) > Some(&0), "no seed reached {name}");
     }
 }
