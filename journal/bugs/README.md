@@ -52,6 +52,7 @@ Each note records how a bug was found, its cause, its fix and its test. The open
 | [colluding-floods](colluding-floods.md) | Colluding accounts still delay others (open) |
 | [combined-floods-fill-ledger-queue](combined-floods-fill-ledger-queue.md) | Four floods together tripled the latency at a ledger |
 | [concurrent-backups-overwrite](concurrent-backups-overwrite.md) | Two backups to one location both succeeded |
+| [call-overtakes-confirmation](call-overtakes-confirmation.md) | A fast caller's handled replies filled its session |
 | [confirmation-ignored-beyond-full-inbox](confirmation-ignored-beyond-full-inbox.md) | A node ignored `confirm_replies` beyond its full inbox |
 | [confirmation-redirects-events](confirmation-redirects-events.md) | The confirmation of single replies stalled calls behind a load balancer |
 | [confirmed-replies-fill-other-nodes](confirmed-replies-fill-other-nodes.md) | Replies that were confirmed through one node filled the caches of the others |

@@ -47,7 +47,7 @@ export interface PipelineOwner {
   expectsEvents(): boolean;
   /** Returns the first event that the cluster must keep. */
   getFirstRetainedIndex(): number;
-  takeReplyConfirmation(): ReplyConfirmation | undefined;
+  takeReplyConfirmation(hasCommands: boolean): ReplyConfirmation | undefined;
   handleEvent(event: EventBody): void;
   /** Reports that `placeholderCommand` replaces a command that cannot be sent. */
   handleRefusedCommand(sequence: number, error: KenvatError): void;
@@ -227,7 +227,9 @@ export class Pipeline {
     const [waitMs, afterIndex] =
       isReceiving || this.#flush ? [0, MAX_EVENT_INDEX] : [this.#chooseWaitMs(), this.#receivedIndex];
     const confirmation =
-      performance.now() >= this.#confirmationTimeMs ? this.#owner.takeReplyConfirmation() : undefined;
+      performance.now() >= this.#confirmationTimeMs
+        ? this.#owner.takeReplyConfirmation(batch.commandCount > 0)
+        : undefined;
     let path = this.#owner.getPath(
       "/calls",
       `pipelined=true&after=${afterIndex}&confirm=${this.confirmableIndex}&wait_ms=${waitMs}`,

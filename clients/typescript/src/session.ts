@@ -29,8 +29,7 @@ const SECRET_PATTERN = /^kvs1_(\d+)_(\d+)_([0-9a-f]{8})[0-9a-f]{24}$/i;
 const MAX_COMMAND_BYTES = (16 << 20) - 64;
 /** No session reaches the slots from here on. */
 const FIRST_UNUSED_SLOT = 2 ** 52;
-/** `confirm_replies` delays a batch by a commit, so batches carry it at this interval unless a full list is waiting. */
-const REPLY_CONFIRMATION_INTERVAL_MS = 100;
+const REPLY_CONFIRMATION_RETRY_DELAY_MS = 100;
 /**
  * Replies that no batch has confirmed within this time get a request of their own. Behind a load balancer, that request
  * directs the session's events away from the node at which a call waits.
@@ -62,8 +61,8 @@ export class Session {
   /** The event indexes of the handled replies that a retained event keeps from being confirmed with all earlier ones. */
   readonly #consumedReplies = {
     indexes: [] as number[],
-    /** The indexes of each unanswered request. */
-    sentLists: new Set<number[]>(),
+    /** The indexes of each unanswered request, and whether it has commands. */
+    sentLists: new Map<number[], boolean>(),
     /** The most indexes in one request. */
     maxCount: MAX_CONFIRMED_REPLY_COUNT,
     /** The length of the last list that failed, and the number of successful requests since. */
@@ -72,8 +71,6 @@ export class Session {
     /** The `successCount` at which `maxCount` is reset. It doubles each time, until a list of `refusedCount` succeeds. */
     resetThreshold: 1,
     isConfirming: false,
-    /** When a batch may next carry `indexes`. */
-    batchTimeMs: 0,
     /** When `indexes` get a request of their own. */
     deadlineMs: 0,
   };
@@ -137,19 +134,23 @@ export class Session {
     void this.#confirmConsumedReplies();
   }
 
-  /** Removes the indexes for one request from the queue. They return to it if that request fails. */
-  #takeReplyConfirmation(): ReplyConfirmation | undefined {
+  /**
+   * Removes the indexes for one request from the queue. They return to it if that request fails. A session full of handled
+   * replies would refuse commands, so these also take the indexes of the requests that they may overtake.
+   */
+  #takeReplyConfirmation(hasCommands: boolean): ReplyConfirmation | undefined {
     const [replies, { confirmableIndex }] = [this.#consumedReplies, this.#pipeline];
+    for (const [indexes, precedesCommands] of replies.sentLists)
+      if (hasCommands && !precedesCommands && replies.sentLists.delete(indexes)) replies.indexes.unshift(...indexes);
     replies.indexes = replies.indexes.filter((index) => index > confirmableIndex);
     const indexes = replies.indexes.splice(0, replies.maxCount);
     if (indexes.length === 0) return undefined;
-    replies.batchTimeMs = performance.now() + REPLY_CONFIRMATION_INTERVAL_MS;
-    replies.sentLists.add(indexes);
+    replies.sentLists.set(indexes, hasCommands);
     const handleResult = (error?: KenvatError) => {
-      replies.sentLists.delete(indexes);
+      const isLastRequest = replies.sentLists.delete(indexes);
       if (!error) return this.#recordConfirmationSuccess(indexes.length);
       if (isPossibleProxyRefusal(error)) this.#shortenConfirmations(indexes.length);
-      replies.indexes.unshift(...indexes);
+      if (isLastRequest) replies.indexes.unshift(...indexes);
       void this.#confirmConsumedReplies();
     };
     return { indexes, handleResult };
@@ -183,7 +184,7 @@ export class Session {
         await new Promise((resolve) => setTimeout(resolve, delayMs));
         continue;
       }
-      const confirmation = this.#takeReplyConfirmation();
+      const confirmation = this.#takeReplyConfirmation(false);
       if (!confirmation) break;
       const path = this.#getPath("", `confirm_replies=${confirmation.indexes.join()}`);
       const failure = await this.#nodes
@@ -193,7 +194,7 @@ export class Session {
           (error: KenvatError) => (error.code === "Unavailable" ? error : undefined),
         );
       hasFailed = failure !== undefined;
-      if (hasFailed) replies.deadlineMs = performance.now() + REPLY_CONFIRMATION_INTERVAL_MS;
+      if (hasFailed) replies.deadlineMs = performance.now() + REPLY_CONFIRMATION_RETRY_DELAY_MS;
       confirmation.handleResult(failure);
     }
     replies.isConfirming = false;
@@ -223,7 +224,7 @@ export class Session {
    */
   async detach(): Promise<void> {
     const [replies, { confirmableIndex }] = [this.#consumedReplies, this.#pipeline];
-    const indexes = [...replies.sentLists, replies.indexes].flat().filter((index) => index > confirmableIndex);
+    const indexes = [...replies.sentLists.keys(), replies.indexes].flat().filter((index) => index > confirmableIndex);
     this.#flush ??= this.#pipeline.flushCommands(this.#options.timeoutMs);
     this.#rejectWaiters(createStopError("detach"));
     // A successor handles the events that remain.
@@ -364,11 +365,7 @@ export class Session {
         const [[inboxIndex = Infinity], [replyIndex = Infinity]] = [this.#inbox.keys(), this.#retainedIndexes.values()];
         return Math.min(inboxIndex, replyIndex);
       },
-      takeReplyConfirmation: () => {
-        const { indexes, maxCount, batchTimeMs } = this.#consumedReplies;
-        const isDue = indexes.length >= maxCount || performance.now() >= batchTimeMs;
-        return isDue ? this.#takeReplyConfirmation() : undefined;
-      },
+      takeReplyConfirmation: (hasCommands: boolean) => this.#takeReplyConfirmation(hasCommands),
       handleEvent: (event: EventBody) => this.#handleEvent(event),
       handleRefusedCommand: (sequence: number, error: KenvatError) => {
         const pendingReply = this.#pendingReplies.get(sequence);

@@ -2,7 +2,7 @@
 
 import { createInterface } from "node:readline";
 
-import { Client, type KenvatError, type Session, type SessionEvent, type Value } from "../src/node.js";
+import { Client, type KenvatError, OwnObject, type Session, type SessionEvent, type Value } from "../src/node.js";
 import { decodeValue, encodeValue } from "../src/values.js";
 
 interface Operation {
@@ -25,6 +25,11 @@ let events: AsyncGenerator<SessionEvent, void>;
 
 const bindSlot = (slot: number) => session.restoreReference({ $ref: slot, vat: "0" });
 
+function decodeArgument(argument: unknown): Value {
+  const objectId = (argument as { $own?: number } | null)?.$own;
+  return objectId === undefined ? decodeValue(argument, session) : new OwnObject(BigInt(objectId));
+}
+
 function useSession(newSession: Session): string {
   [session, events] = [newSession, newSession.receiveEvents()];
   return session.exposeSecret();
@@ -35,7 +40,7 @@ const handlers: Record<string, (operation: Operation) => Value | Promise<Value |
     client.openSession(token, { retainsReplies: retains_replies, idleTimeoutMs: idle_timeout_ms }).then(useSession),
   resume: ({ secret, sequences, retains_replies }) =>
     client.resumeSession(secret, { sequences, retainsReplies: retains_replies }).then(useSession),
-  call: (call) => bindSlot(call.target).call(call.method, ...(decodeValue(call.arguments, session) as Value[])),
+  call: (call) => bindSlot(call.target).call(call.method, ...call.arguments.map(decodeArgument)),
   release: ({ target }) => void bindSlot(target).release(),
   receive_event: async () => {
     const event = (await events.next()).value!;

@@ -2,8 +2,10 @@
 
 import asyncio
 import contextlib
+import itertools
 import time
 from collections import OrderedDict
+from collections.abc import Iterable
 
 from .answers import is_position
 from .errors import KenvatError
@@ -25,8 +27,9 @@ class Confirmations:
         self.received_index = 0
         #: The events that the application has not handled, in ascending order.
         self._retained_indexes: OrderedDict[int, None] = OrderedDict()
-        #: The handled replies that a retained event keeps from being confirmed with all earlier ones.
-        self._reply_indexes: list[int] = []
+        #: The handled replies that a retained event keeps from being confirmed with all earlier ones, unless an
+        #: unanswered batch carries them.
+        self._reply_indexes: dict[int, None] = {}
         self._max_reply_count = MAX_REPLY_COUNT
         #: The highest `confirm` of any request, and of a request that has made it durable.
         self._sent_index = 0
@@ -42,14 +45,32 @@ class Confirmations:
     def release_event(self, index: int, *, is_reply: bool) -> None:
         self._retained_indexes.pop(index, None)
         if is_reply and index > self._get_confirmable_index():
-            self._reply_indexes.append(index)
-        if not (self._task or self._is_stopped):
-            self._task = self._thread.create_task(self._confirm_in_background())
+            self._reply_indexes[index] = None
+        self._start_background_task()
 
     def take_confirmable_index(self) -> int:
         """Returns the `confirm` of a request."""
         self._sent_index = self._get_confirmable_index()
         return self._sent_index
+
+    def take_reply_indexes(self) -> list[int]:
+        """Returns the `confirm_replies` of a batch with commands, which a session full of handled replies would refuse.
+
+        It includes those of an unanswered request of their own, which the batch may overtake. `finish_batch` must follow.
+        """
+        indexes = self._list_reply_indexes()
+        self._remove_reply_indexes(indexes)
+        return indexes
+
+    def finish_batch(self, indexes: list[int], *, is_answered: bool) -> None:
+        if indexes and is_answered:
+            self._lengthen_lists()
+        elif indexes:
+            self._reply_indexes = dict.fromkeys(indexes) | self._reply_indexes
+            self._start_background_task()
+
+    def shorten_lists(self, refused_count: int) -> None:
+        self._max_reply_count = max(min(self._max_reply_count, refused_count // 2), MIN_REPLY_COUNT)
 
     def stop(self) -> None:
         self._is_stopped = True
@@ -71,6 +92,21 @@ class Confirmations:
     def _get_confirmable_index(self) -> int:
         return next(iter(self._retained_indexes), self.received_index + 1) - 1
 
+    def _lengthen_lists(self) -> None:
+        self._max_reply_count = min(self._max_reply_count + 1, MAX_REPLY_COUNT)
+
+    def _list_reply_indexes(self) -> list[int]:
+        self._discard_covered_replies()
+        return list(itertools.islice(self._reply_indexes, self._max_reply_count))
+
+    def _remove_reply_indexes(self, indexes: Iterable[int]) -> None:
+        for index in indexes:
+            self._reply_indexes.pop(index, None)
+
+    def _start_background_task(self) -> None:
+        if not (self._task or self._is_stopped):
+            self._task = self._thread.create_task(self._confirm_in_background())
+
     async def _confirm_in_background(self) -> None:
         """Without this, a session that is full would wait for its next batch, which it cannot admit."""
         # The session's own requests report its end.
@@ -87,17 +123,17 @@ class Confirmations:
 
     def _discard_covered_replies(self) -> None:
         confirmable_index = self._get_confirmable_index()
-        self._reply_indexes = [index for index in self._reply_indexes if index > confirmable_index]
+        self._remove_reply_indexes([index for index in self._reply_indexes if index <= confirmable_index])
 
     async def _send_confirmation(self) -> None:
-        confirmed_index, indexes = self._get_confirmable_index(), self._reply_indexes[: self._max_reply_count]
+        confirmed_index, indexes = self._get_confirmable_index(), self._list_reply_indexes()
         path = self._requester.get_path(confirm=confirmed_index, confirm_replies=",".join(map(str, indexes)))
         try:
             await self._requester.send_request(Request("GET", path, is_position))
         except AttemptError as error:
             if error.is_possible_refusal:
-                self._max_reply_count = max(min(self._max_reply_count, len(indexes) // 2), MIN_REPLY_COUNT)
+                self.shorten_lists(len(indexes))
             raise
-        self._max_reply_count = min(self._max_reply_count + 1, MAX_REPLY_COUNT)
-        del self._reply_indexes[: len(indexes)]
+        self._lengthen_lists()
+        self._remove_reply_indexes(indexes)
         self._saved_index, self._sent_index = confirmed_index, max(self._sent_index, confirmed_index)

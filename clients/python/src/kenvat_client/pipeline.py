@@ -4,11 +4,11 @@ import asyncio
 import contextlib
 import math
 import time
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Protocol
 
 from .answers import Answer, is_event_page, is_position
-from .confirmations import Confirmations
+from .confirmations import MIN_REPLY_COUNT, Confirmations
 from .errors import KenvatError
 from .futures import IoThread
 from .nodes import MIN_UPLOAD_BYTES, AttemptError, Failure, Request, SessionRequester
@@ -60,6 +60,8 @@ class Batch:
     first_sequence: int
     #: Each command as it was sent. The refusal of another batch may have replaced one since.
     commands: list[bytes]
+    #: Its `confirm_replies`.
+    reply_indexes: list[int] = field(default_factory=list)
     wait_s: int = 0
     size_bytes: int = 0
     is_recent: bool = True
@@ -154,6 +156,9 @@ class Pipeline:
             path = self._requester.get_path(
                 "/calls", pipelined="true", after=after_index, confirm=confirmed_index, wait_ms=1000 * batch.wait_s
             )
+            if batch.commands and (indexes := self._confirmations.take_reply_indexes()):
+                batch.reply_indexes = indexes
+                path += f"&confirm_replies={','.join(map(str, indexes))}"
             self._tasks[batch] = self._thread.create_task(self._send_batch(batch, batch.create_request(path)))
 
     def _is_window_full(self) -> bool:
@@ -206,16 +211,23 @@ class Pipeline:
                 self._window_bytes = MIN_BATCH_BYTES
             # A small request that fails slowly may only have waited for an earlier command.
             is_large_and_first = batch.size_bytes > MIN_BATCH_BYTES and batch.contains(self.admitted_sequence + 1)
-            refusal = None
-            if isinstance(error, AttemptError) and error.is_possible_refusal and (is_large_and_first or not is_slow):
+            refusal: KenvatError | None = None
+            is_refused = error.is_possible_refusal if isinstance(error, AttemptError) else _is_too_large(error)
+            if is_refused and len(batch.reply_indexes) > MIN_REPLY_COUNT:
+                # A proxy may have refused only the URL's length. The repeat with a shorter list decides.
+                self._confirmations.shorten_lists(len(batch.reply_indexes))
+                refusal = AttemptError("unknown", "Unavailable", error.message)
+            elif is_refused and isinstance(error, AttemptError) and (is_large_and_first or not is_slow):
                 refusal = await self._diagnose_failure(error, batch)
             if self._tasks.pop(batch, None):
+                self._confirmations.finish_batch(batch.reply_indexes, is_answered=False)
                 self._handle_failure(refusal or error, batch)
         else:
             if batch.commands:
                 growth = SLOW_WINDOW_GROWTH if time.monotonic() - start_s > SLOW_REQUEST_S else FAST_WINDOW_GROWTH
                 self._window_bytes = min(self._window_bytes + growth * batch.size_bytes, MAX_WINDOW_BYTES)
             if self._tasks.pop(batch, None):
+                self._confirmations.finish_batch(batch.reply_indexes, is_answered=True)
                 self._handle_page(page)
             if page["admitted_sequence"] < known_sequence:
                 self._start_position_check()
@@ -313,7 +325,7 @@ class Pipeline:
 
     def _handle_failure(self, error: KenvatError, batch: Batch) -> None:
         command_count, placeholder = len(batch.commands), self._owner._placeholder_command
-        is_too_large = error.code == "LimitExceeded" and error.sequence is None
+        is_too_large = _is_too_large(error)
         sequence = batch.first_sequence if is_too_large and command_count == 1 else error.sequence
         if sequence is not None and batch.contains(sequence):
             if batch.commands[sequence - batch.first_sequence] == placeholder:
@@ -343,3 +355,9 @@ class Pipeline:
     def _abort_batches(self, batches: list[Batch]) -> None:
         for batch in batches:
             self._tasks.pop(batch).cancel()
+            self._confirmations.finish_batch(batch.reply_indexes, is_answered=False)
+
+
+def _is_too_large(error: KenvatError) -> bool:
+    """Returns whether a request was refused for its size, and not for that of one command."""
+    return error.code == "LimitExceeded" and error.sequence is None

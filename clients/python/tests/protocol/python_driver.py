@@ -4,7 +4,7 @@ import json
 import sys
 from functools import partial
 
-from kenvat_client import Client, Future, KenvatError, Reference, ReplyEvent
+from kenvat_client import Client, Future, KenvatError, OwnObject, Reference, ReplyEvent
 from kenvat_client.futures import get_io_thread
 from kenvat_client.values import decode_value, encode_command
 
@@ -26,7 +26,11 @@ class Operations:
         return self.use_session(self.client.resume_session(**arguments))
 
     def call(self, target, method, arguments):
-        return Reference(self.session, target, 0).call(method, *decode_value(arguments, self.session))
+        return Reference(self.session, target, 0).call(method, *map(self.decode_argument, arguments))
+
+    def decode_argument(self, argument):
+        is_own_object = isinstance(argument, dict) and "$own" in argument
+        return OwnObject(argument["$own"]) if is_own_object else decode_value(argument, self.session)
 
     def release(self, target):
         Reference(self.session, target, 0).release()

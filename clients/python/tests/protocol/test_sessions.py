@@ -1,6 +1,7 @@
 """What the manual promises about the sessions of every client."""
 
 import asyncio
+from base64 import b64decode
 
 import pytest
 from cluster import read_module
@@ -165,3 +166,21 @@ async def test_session_has_the_idle_timeout_of_its_creator_and_its_account_can_c
     assert (entry["idle_timeout_ms"], entry["pending_call_count"]) == (3_600_000, 1)
     assert [await home.close_session(entry["session"], min_idle_ms=idle_ms) for idle_ms in [10**6, 0]] == [False, True]
     assert (await get_error(open_call)).outcome == "unknown"
+
+
+async def test_call_never_overtakes_the_confirmation_of_a_handled_reply(
+    name, home, token, administration, account_name, start_driver
+):
+    registry = (await home.spawn(read_module("registry"))).root
+    # One such reply exceeds what a session can hold while its account is at the quota.
+    await registry.call("put", "large", bytes(40_000), [])
+    await home.set_reference("registry", registry)
+    driver = await start_driver(name)
+    await driver.send_operation("open", token=token)
+    slot = (await driver.call_method("get_reference", "registry"))["$ref"]
+    await driver.call_method("set_reference", "listener", {"$own": 1})
+    await (await home.get_reference("listener")).call("stay_unhandled")
+    await administration.set_quotas(account_name, {"max_session_event_bytes": 1})
+    for _ in range(30):
+        data, _ = await driver.call_method("get", "large", target=slot)
+        assert b64decode(data["$bytes"]) == bytes(40_000)

@@ -9,7 +9,11 @@ use kenvat_protocol::session::{Event, EventKind, MAX_CONFIRMED_REPLY_COUNT};
 const MAX_REORDERED_EVENT_COUNT: usize = 65_536;
 /// Beyond this size, events are confirmed without waiting for a command to carry the confirmation.
 const MAX_UNCONFIRMED_BYTES: usize = 256 << 10;
-const EVENT_OVERHEAD_BYTES: usize = 64;
+/// Beyond this size, single replies are confirmed at once, and so before the caller's next command. It is half of what a session
+/// may hold beyond its unhandled messages whatever its account's quota, so consumed replies never get a command refused.
+const MAX_CONSUMED_BYTES: usize = 16 << 10;
+/// What the shard adds to the size of a saved event.
+const EVENT_OVERHEAD_BYTES: usize = 128;
 
 #[derive(Default)]
 pub(super) struct Inbox {
@@ -132,8 +136,8 @@ impl Inbox {
             return false;
         }
         self.consumed_replies.insert(event.index);
-        self.consumed_bytes += EVENT_OVERHEAD_BYTES + event.payload.len();
-        self.consumed_bytes > MAX_UNCONFIRMED_BYTES
+        self.consumed_bytes += EVENT_OVERHEAD_BYTES + event.payload.len() + size_of_val(&*event.references);
+        self.consumed_bytes > MAX_CONSUMED_BYTES
     }
 
     pub fn confirm_events(&mut self, last_index: u64) {

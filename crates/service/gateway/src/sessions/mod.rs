@@ -137,11 +137,20 @@ impl SessionRequest {
                 // The replies may have reached the client through another node.
                 Box::pin(lease.session.synchronize()).await?;
             }
-            if last_index > 0 {
-                Box::pin(lease.session.confirm_replies(&self.confirmed_replies)).await?;
+            let mut confirmation = (last_index > 0).then(|| {
+                let session = lease.session.clone();
+                Box::pin(async move { ApiResult::Ok(session.confirm_replies(&self.confirmed_replies).await?) })
+            });
+            // Unless the answer could list these replies, the commands follow the confirmation at once and share its commit.
+            if let Some(confirmation) = confirmation.take_if(|_| last_index > self.after_index) {
+                confirmation.await?;
             }
-            lease.evict_if_blocked(self.after_index.max(last_index))?;
-            serve_request(lease).await
+            let confirm = async { if let Some(confirmation) = confirmation { confirmation.await } else { Ok(()) } };
+            let serve = async {
+                lease.evict_if_blocked(self.after_index.max(last_index))?;
+                serve_request(lease).await
+            };
+            tokio::try_join!(biased; confirm, serve).map(|((), answer)| answer)
         };
         self.state.cluster.run_in_session(self.saved, self.epoch, confirm_and_serve).await
     }
