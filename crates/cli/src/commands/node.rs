@@ -145,6 +145,7 @@ fn apply_next_faults(faults: &Faults) -> Result<()> {
     faults.set_blocked_nodes(settings.blocked_nodes);
     faults.set_sync_delay(settings.sync_delay);
     faults.set_clock_offset_us(settings.clock_offset_us);
+    faults.set_disk_space(settings.disk_space);
     Ok(control_pipe::write_record(io::stdout(), &NodeEvent::FaultsApplied)?)
 }
 

@@ -9,7 +9,7 @@ use indicatif::HumanBytes;
 use kenvat_backup::archive::ArchiveHealth;
 use kenvat_client::{ClientError, Operator, Profile};
 use kenvat_protocol::problem::format_ids;
-use kenvat_server::health::{ClusterHealth, Condition};
+use kenvat_server::health::{ClusterHealth, Condition, Problem};
 use tokio::time::timeout;
 
 use crate::connection::{Authority, ConnectionArguments, create_operator};
@@ -181,6 +181,13 @@ fn format_health(health: &ClusterHealth, includes_shards: bool) -> String {
     sections.extend(health.problems.iter().map(|problem| {
         escape_control_characters(&format!("{}\nwhy: {}\nfix: {}", problem.summary, problem.cause, problem.remedy))
     }));
+    let mut kinds = BTreeSet::new();
+    for warning in health.warnings.iter().filter(|warning| kinds.insert(warning.kind)) {
+        let Problem { kind, summary, cause, remedy, .. } = warning;
+        let other_count = health.warnings.iter().filter(|other| other.kind == *kind).count() - 1;
+        let others = if other_count == 0 { String::new() } else { format!(" (and {other_count} more; see --json)") };
+        sections.push(format!("Warning: {summary}{others}\nwhy: {cause}\nfix: {remedy}"));
+    }
     sections.join("\n\n")
 }
 

@@ -21,6 +21,7 @@ mod interposer;
 mod lost_nodes;
 mod membership;
 mod operations;
+mod prometheus;
 mod promises;
 mod purse_placement;
 mod records;

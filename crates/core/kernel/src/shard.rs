@@ -696,6 +696,10 @@ impl Shard {
         self.services.vats.get_recent_load(now)
     }
 
+    pub fn get_reloads_per_mille(&self, now: Timestamp) -> u64 {
+        self.services.vats.get_reloads_per_mille(now)
+    }
+
     pub fn get_status(&self) -> ShardStatus {
         let mut status = ShardStatus { shard: self.services.shard, ..ShardStatus::default() };
         self.services.vats.collect_status(&mut status);

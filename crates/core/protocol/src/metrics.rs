@@ -103,6 +103,7 @@ define_metrics! {
     ResidentVatBytes = "resident_vat_bytes", "Memory of the resident vats";
     VatLoadsTotal = "vat_loads_total", "Loads of a vat from the stored state";
     VatEvictionsTotal = "vat_evictions_total", "Evictions of a vat from memory";
+    VatReloadsPerMille = "vat_reloads_per_mille", "Of 1,000 recent turns, those that loaded a vat while vats in use were being evicted";
     AdoptedVatsTotal = "adopted_vats_total", "Vats that the leader took over from its standby";
     AdoptedVatBytesTotal = "adopted_vat_bytes_total", "Memory that the leader took over from its standby";
     BlockedVats = "blocked_vats", "Vats with an input that is being retried";
@@ -157,6 +158,9 @@ define_metrics! {
     PressurePercent = "pressure_percent", "Mean fill of the queues that the worker's messages meet";
 
     // Worker
+    ClusterShards = "cluster_shards", "Shards in the worker's cluster map, including the control group";
+    DiskAvailableBytes = "disk_available_bytes", "Free space of the data directory's disk, less what a merge needs";
+    DiskSizeBytes = "disk_size_bytes", "Size of the data directory's disk";
     LedShards = "led_shards", "Shards that the worker leads";
     StandbyVats = "standby_vats", "Vats that the worker holds ready for shards that it follows";
     StandbyBytes = "standby_bytes", "Memory of the worker's standbys";

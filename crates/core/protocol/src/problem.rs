@@ -35,6 +35,10 @@ pub enum ProblemKind {
     CrashLoop,
     WrongClock,
 
+    // Warnings, which do not change the cluster's condition.
+    DiskFilling,
+    WorkingSetExceedsMemory,
+
     // Storage.
     DiskNearlyFull,
     IndexMemoryFull,

@@ -1,5 +1,6 @@
 //! What a worker reports to operators. Status commands, metrics and the console all derive from it.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -53,6 +54,10 @@ pub struct WorkerStatus {
     /// The shards that this worker leads.
     pub shards: Vec<ShardStatus>,
     pub alarms: Vec<Alarm>,
+    /// What will become a problem unless the operator adds capacity.
+    pub warnings: Vec<Alarm>,
+    /// The zones of the cluster's members, each with whether it is this node's.
+    pub zones: BTreeMap<String, bool>,
     /// Whether [`Self::redact`] has removed what concerns vats and accounts.
     pub is_redacted: bool,
 }

@@ -16,8 +16,9 @@ use kenvat_shard_state::SYSTEM_ACCOUNT;
 use self::extended_turns::ExtendedTurns;
 pub use self::extended_turns::{ThreadTimer, TurnProgress};
 use self::load_tracker::LoadTracker;
-use super::state::vat::{InboxKind, Vat};
-use crate::{VatContext, Vats};
+use super::state::vat::{InboxKind, Vat, VatState};
+use crate::residency::reloads::{ReloadTracker, WORKING_SET_PERIOD};
+use crate::{Shared, VatContext, Vats};
 
 const HOTTEST_VAT_COUNT: usize = 8;
 const MAX_ALARM_COUNT: usize = 16;
@@ -31,6 +32,7 @@ pub struct Counters {
     pub long_turn_count: u64,
     pub load_count: u64,
     pub eviction_count: u64,
+    reloads: ReloadTracker,
     /// What the leader took over from its standby.
     pub adopted_vat_count: u64,
     pub adopted_bytes: u64,
@@ -76,7 +78,20 @@ fn sort_by_activity(vats: &mut [VatActivity]) {
     vats.sort_by_key(|activity| Reverse(activity.turn_count));
 }
 
+impl Shared {
+    pub(crate) fn count_load(&mut self, state: VatState, now: Timestamp) {
+        self.counters.load_count += 1;
+        if state != VatState::Starting && self.resident_set.has_evicted_vat_used_within(WORKING_SET_PERIOD, now) {
+            self.counters.reloads.record_reload(self.counters.turn_count, now);
+        }
+    }
+}
+
 impl Vats {
+    pub fn get_reloads_per_mille(&self, now: Timestamp) -> u64 {
+        self.shared.counters.reloads.get_reloads_per_mille(now)
+    }
+
     /// Counts a call that the ledger service has taken like a turn, in the usage of `account` and in the recent load.
     #[inline]
     pub fn count_ledger_call(

@@ -28,7 +28,8 @@ export function showCluster(cluster, timeS) {
   points = [...points.filter((point) => timeS - point.timeS <= MAX_WINDOW_S), rates.point];
   const { health } = cluster;
   getElement("condition").replaceChildren(createBadge(health.condition));
-  getElement("problems").replaceChildren(...health.problems.map(createProblem));
+  const warnings = health.warnings.map((warning) => ({ ...warning, condition: "degraded" }));
+  getElement("problems").replaceChildren(...[...health.problems, ...warnings].map(createProblem));
   getElement("totals").replaceChildren(...createTotals(health));
   getElement("nodes").replaceChildren(createNodeTable(health));
   getElement("hottest-vats").replaceChildren(createVatTable(cluster.load));

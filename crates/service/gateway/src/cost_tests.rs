@@ -37,12 +37,12 @@ const BASE_BYTES: usize = 1 << 20;
 const INPUT_MULTIPLE: usize = 160;
 
 /// A gateway on the current thread, and its cluster.
-struct TestGateway {
+pub struct TestGateway {
     runtime: Runtime,
     /// Runs the test's own client, whose allocations must not be counted.
     client_runtime: Runtime,
     router: Router,
-    nodes: Vec<Node>,
+    pub nodes: Vec<Node>,
     admin_token: Token,
     token: Token,
     home: Home,
@@ -64,7 +64,7 @@ impl Drop for TestGateway {
 }
 
 impl TestGateway {
-    fn start(repeat_count: usize) -> Result<Self> {
+    pub fn start(repeat_count: usize) -> Result<Self> {
         let directory = tempfile::tempdir()?;
         let addresses = [(); 3].map(|()| TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap());
         let addresses = addresses.map(|listener| listener.local_addr().unwrap().to_string().parse().unwrap());

@@ -1,6 +1,9 @@
 //! Liveness, readiness and Prometheus metrics. They concern this node alone and hold no user data, so they need no token.
 
-use std::collections::BTreeMap;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::time::{Duration, Instant};
 
@@ -9,6 +12,7 @@ use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::IntoResponse;
 use bytes::Bytes;
 use kenvat_protocol::eras::ERA_TERM_COUNT;
+use kenvat_protocol::problem::ProblemKind;
 use kenvat_protocol::status::{LatencyHistogram, Metric, ReplicaRole, WorkerStatus};
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, text};
@@ -36,7 +40,6 @@ impl Monitor {
     }
 }
 
-/// Label values are numeric ids and fixed names, which need no escaping.
 type Labels = Vec<(&'static str, String)>;
 
 /// One scrape, with its samples grouped by name as the format requires.
@@ -83,19 +86,13 @@ pub async fn get_metrics(State(state): State<SharedState>, headers: HeaderMap) -
 /// Prometheus's older format names a counter with its suffix also in the descriptors, and has no end marker.
 fn convert_to_plain_text(open_metrics: &[u8]) -> Bytes {
     let text = String::from_utf8_lossy(open_metrics);
-    let convert_family = |family: &str| {
-        let name = family.split(' ').next().unwrap_or_default();
-        let suffix = if family.lines().nth(1).is_some_and(|line| line.ends_with(" counter")) { "_total" } else { "" };
-        format!(
-            "# HELP {}",
-            family.replacen(&format!("\n# TYPE {name}"), &format!("\n# TYPE {name}{suffix}"), 1).replacen(
-                name,
-                &format!("{name}{suffix}"),
-                1
-            )
-        )
+    let counters = text.lines().filter_map(|line| line.strip_prefix("# TYPE ")?.strip_suffix(" counter"));
+    let counters = BTreeSet::from_iter(counters);
+    let convert_line = |line: &str| match Vec::from_iter(line.splitn(4, ' '))[..] {
+        ["#", keyword, name, rest] if counters.contains(name) => format!("# {keyword} {name}_total {rest}\n"),
+        _ => format!("{line}\n"),
     };
-    String::from_iter(text.trim_end_matches("# EOF\n").split("# HELP ").skip(1).map(convert_family)).into()
+    String::from_iter(text.trim_end_matches("# EOF\n").lines().map(convert_line)).into()
 }
 
 async fn get_recent_scrape(state: SharedState) -> anyhow::Result<Bytes> {
@@ -108,14 +105,16 @@ async fn get_recent_scrape(state: SharedState) -> anyhow::Result<Bytes> {
     let mut samples = Samples::default();
     samples.add_node(&state, statuses.len());
     statuses.into_iter().for_each(|status| samples.add_worker(status));
-
-    let (mut registry, mut text) = (Registry::with_prefix("kenvat"), String::new());
-    registry.register_collector(Box::new(samples));
-    text::encode(&mut text, &registry)?;
-    Ok(last_scrape.insert((Instant::now(), text.into())).1.clone())
+    Ok(last_scrape.insert((Instant::now(), samples.encode_text()?.into())).1.clone())
 }
 
 impl Samples {
+    fn encode_text(self) -> Result<String, fmt::Error> {
+        let (mut registry, mut text) = (Registry::with_prefix("kenvat"), String::new());
+        registry.register_collector(Box::new(self));
+        text::encode(&mut text, &registry).map(|()| text)
+    }
+
     fn add_sample(&mut self, name: impl Into<String>, labels: &[(&'static str, String)], value: u64) {
         self.families.entry(name.into()).or_default().push((labels.to_vec(), value));
     }
@@ -153,12 +152,23 @@ impl Samples {
         let create_shard_labels = |shard: u32| [&labels[..], &[("shard", shard.to_string())]].concat();
         let alarms = status.alarms.iter().chain(status.shards.iter().flat_map(|shard| &shard.alarms));
         let mut alarm_counts = BTreeMap::new();
-        for kind in alarms.map(|alarm| alarm.kind) {
+        let exclusion = status.leader_exclusion.filter(|exclusion| !exclusion.is_requested());
+        for kind in alarms.map(|alarm| alarm.kind).chain(exclusion.map(|_| ProblemKind::ExcludedLeader)) {
             *alarm_counts.entry(kind).or_default() += 1;
         }
         self.add_sample("alarms", &labels, alarm_counts.values().sum());
+        let create_kind_labels = |kind: ProblemKind| [&labels[..], &[("kind", kind.to_string())]].concat();
         for (kind, count) in alarm_counts {
-            self.add_sample("alarms_by_kind", &[&labels[..], &[("kind", kind.to_string())]].concat(), count);
+            self.add_sample("alarms_by_kind", &create_kind_labels(kind), count);
+        }
+        for kind in [ProblemKind::DiskFilling, ProblemKind::WorkingSetExceedsMemory] {
+            let is_present = status.warnings.iter().any(|warning| warning.kind == kind);
+            self.add_sample("warning", &create_kind_labels(kind), is_present.into());
+        }
+        if !self.families.contains_key("is_in_zone") {
+            for (zone, is_own) in status.zones {
+                self.add_sample("is_in_zone", &[labels[0].clone(), ("zone", zone)], is_own.into());
+            }
         }
         for (name, &value) in status.metrics.iter() {
             // Every worker reports the figures of the process, which a sum must count once.

@@ -14,6 +14,7 @@ pub struct Faults {
     blocked_nodes: RwLock<Vec<NodeId>>,
     sync_delay: RwLock<Duration>,
     clock_offset_us: AtomicI64,
+    disk_space: RwLock<Option<DiskSpace>>,
 }
 
 impl Faults {
@@ -29,6 +30,12 @@ impl Faults {
     /// Shifts the wall clock that the workers see.
     pub fn set_clock_offset_us(&self, clock_offset_us: i64) {
         self.clock_offset_us.store(clock_offset_us, Ordering::Relaxed);
+    }
+
+    /// Replaces the available and the total bytes that the disk reports.
+    pub fn set_disk_space(&self, space: Option<(u64, u64)>) {
+        *self.disk_space.write() =
+            space.map(|(available_bytes, total_bytes)| DiskSpace { available_bytes, total_bytes });
     }
 
     pub(crate) fn clock_offset_us(&self) -> i64 {
@@ -79,7 +86,7 @@ impl FileSystem for SlowDisk<OsFileSystem> {
     }
 
     fn read_space(&self) -> io::Result<DiskSpace> {
-        self.inner.read_space()
+        self.faults.disk_space.read().map_or_else(|| self.inner.read_space(), Ok)
     }
 
     fn sync_directory(&self) -> io::Result<()> {

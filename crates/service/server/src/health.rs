@@ -40,6 +40,8 @@ pub struct ClusterHealth {
     pub shards: Vec<ShardHealth>,
     /// Worst first.
     pub problems: Vec<Problem>,
+    /// What will become a problem unless the operator adds capacity.
+    pub warnings: Vec<Problem>,
     /// Only while an archive is running.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub archive: Option<ArchiveHealth>,
@@ -178,6 +180,7 @@ impl ClusterHealth {
             nodes,
             shards,
             problems,
+            warnings: explain_warnings(statuses),
             archive,
         }
     }
@@ -519,6 +522,22 @@ fn explain_alarms(statuses: &[WorkerStatus]) -> Vec<Problem> {
             }
         }
     }
+    problems.sort_by_key(|problem| problem.kind);
+    problems
+}
+
+/// The workers of a node repeat its warnings.
+fn explain_warnings(statuses: &[WorkerStatus]) -> Vec<Problem> {
+    let mut summaries = BTreeSet::new();
+    let warnings = statuses.iter().flat_map(|status| &status.warnings);
+    let warnings = warnings.filter(|warning| summaries.insert(&warning.summary)).cloned();
+    let mut problems = Vec::from_iter(warnings.map(|Alarm { kind, summary, cause, remedy }| Problem {
+        kind,
+        condition: Condition::Healthy,
+        summary,
+        cause,
+        remedy,
+    }));
     problems.sort_by_key(|problem| problem.kind);
     problems
 }

@@ -19,6 +19,8 @@ pub struct FaultSettings {
     pub sync_delay: Duration,
     /// Is added to the wall clock.
     pub clock_offset_us: i64,
+    /// Replaces the available and the total bytes that the disk reports.
+    pub disk_space: Option<(u64, u64)>,
 }
 
 /// From the node.

@@ -36,6 +36,7 @@ pub(crate) struct FaultState {
     created_partition_count: u64,
     sync_delays: BTreeMap<usize, Duration>,
     clock_skews_us: BTreeMap<usize, i64>,
+    disk_spaces: BTreeMap<usize, (u64, u64)>,
 }
 
 impl LocalCluster {
@@ -116,6 +117,14 @@ impl LocalCluster {
         self.publish_faults(&faults)
     }
 
+    /// Makes the node's disk report this space, whatever is written to it.
+    pub fn set_disk_space(&self, node_index: usize, available_bytes: u64, total_bytes: u64) -> Result<()> {
+        drop(self.lock_node(node_index)?);
+        let mut faults = self.faults.lock();
+        faults.disk_spaces.insert(node_index, (available_bytes, total_bytes));
+        self.publish_faults(&faults)
+    }
+
     pub(crate) fn compute_fault_settings(&self, faults: &FaultState, node_index: usize) -> FaultSettings {
         let is_blocked = |&peer_index: &usize| {
             faults.partitions.values().any(|partition| partition.is_blocking(node_index, peer_index))
@@ -125,6 +134,7 @@ impl LocalCluster {
             blocked_nodes: blocked_indexes.filter_map(|peer_index| self.get_node_id(peer_index)).collect(),
             sync_delay: faults.sync_delays.get(&node_index).copied().unwrap_or_default(),
             clock_offset_us: self.options.clock_offset_us + faults.clock_skews_us.get(&node_index).unwrap_or(&0),
+            disk_space: faults.disk_spaces.get(&node_index).copied(),
         }
     }
 

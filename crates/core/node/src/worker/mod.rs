@@ -4,6 +4,7 @@ mod alarms;
 mod archive;
 mod authorization;
 mod backup;
+mod capacity;
 mod control;
 mod disk_space;
 mod dispatch;

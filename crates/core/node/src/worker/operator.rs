@@ -1,5 +1,7 @@
 //! Answers authorized operator requests.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use kenvat_kernel::{Context, Shard};
 use kenvat_protocol::client::{ClientAddress, ClientResponse};
 use kenvat_protocol::events::{Actor, AdministrativeEvent};
@@ -21,6 +23,7 @@ impl Worker {
         self.router.links.collect_metrics(&mut metrics);
         metrics.add(Metric::NodeSilencesTotal, self.liveness.silence_count);
         metrics.add(Metric::LedShards, self.led_shards.len() as u64);
+        metrics.add(Metric::ClusterShards, self.cluster_map().placements.len() as u64);
         let mut shards = Vec::from_iter(self.led_shards.values().map(|shard| ShardStatus {
             recent_load: shard.kernel.get_recent_load(self.clock.now),
             ..shard.kernel.get_status()
@@ -39,10 +42,21 @@ impl Worker {
             replicas: self.replicator.get_status(),
             shards,
             alarms: self.list_alarms(),
+            warnings: Vec::new(),
+            zones: self.list_zones(),
             is_redacted: false,
         };
+        self.add_capacity_status(&mut status);
         self.add_archive_status(&mut status);
         status
+    }
+
+    fn list_zones(&self) -> BTreeMap<String, bool> {
+        let map = self.cluster_map();
+        let own_zone = map.get_node(self.id.node()).map(|node| &node.descriptor.zone);
+        let zones =
+            BTreeSet::from_iter(map.members().map(|node| &node.descriptor.zone).filter(|zone| !zone.is_empty()));
+        zones.into_iter().map(|zone| (zone.clone(), Some(zone) == own_zone)).collect()
     }
 
     /// Answers an authorized request, or forwards it to the worker that can.

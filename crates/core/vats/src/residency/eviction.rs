@@ -199,6 +199,12 @@ impl ResidentSet {
         self.budget.used_bytes.load(Relaxed) > self.budget.limit_bytes
     }
 
+    /// Returns whether the worker has evicted a vat that was in use during the last `period`.
+    pub fn has_evicted_vat_used_within(&self, period: Duration, now: Timestamp) -> bool {
+        let horizon = Timestamp(self.budget.eviction_horizon.load(Relaxed));
+        horizon > Timestamp::ZERO && now < horizon + period
+    }
+
     pub fn is_half_full(&self) -> bool {
         self.budget.used_bytes.load(Relaxed) > self.budget.limit_bytes / 2
     }

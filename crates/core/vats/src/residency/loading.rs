@@ -96,7 +96,7 @@ impl Dispatcher<'_, '_> {
         self.shared.charge_module_memory(self.vat.get_memory_owner(), &mut instance);
         self.shared.update_memory_charge(self.vat.get_memory_owner(), self.vat.instance.insert(instance));
         self.shared.resident_set.insert_vat(self.vat.id, self.context.clock.now);
-        self.shared.counters.load_count += 1;
+        self.shared.count_load(self.vat.record.state, self.context.clock.now);
         self.fuel_used += LOAD_FUEL;
         Ok(())
     }

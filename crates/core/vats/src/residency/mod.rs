@@ -4,5 +4,6 @@ pub mod eviction;
 pub mod instance;
 pub mod loading;
 pub mod memory_holders;
+pub mod reloads;
 pub mod standby;
 pub mod working_set;
