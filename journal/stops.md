@@ -13,14 +13,32 @@ forwarders, the reserve for urgent calls and the reserve for a session's replies
 
 - A forwarded call inherits the space of the call that it passes on, so the stop must reach the first sender. The forwarder's shard
   reports it with the stopped flow as its origin. Without the origin, the stops of a ring sustained each other after the ring had drained.
-- A result's size is unknown when its call is admitted. Reserving the largest size would allow few calls in flight, and waiting for space blocks the callee's other callers.
-  A caller therefore has 1 GiB beyond its quota. From half of that its calls are refused before they run, and beyond it a large result becomes `Abandoned`.
-- That margin alone let one account destroy another's results: its one-way calls, which nothing holds any more, filled a victim's session, and a third account's result became
-  `Abandoned`. Each callee's account therefore has 64 MiB beyond the margin. That costs one read for each large result of a contract, which was not timed.
 - An event handler's call beyond its session's reserve is refused, because a handler that waits never confirms its event.
+
+## Results
+
+A result's size is unknown when its call is admitted, and a callee can collect millions of rights to reply. Bounded storage therefore needs one of these:
+
+| Option | Outcome |
+|---|---|
+| Reserve the largest size with each call | On paper: 4,096 calls in flight for a quota of 4 GiB, where a client has 2 million open offers. |
+| Hold the result until the caller has space (0.3.0) | Deadlocks: an event's handler awaits the result before it confirms anything. The callee's turns waited from 1 GiB, and with them its other callers. |
+| Replace it by `Abandoned` from 1 GiB beyond the quota | Built, and removed. It lost the results and references of calls that had run. One account could destroy another's results, which took a further margin and a table. |
+| Fail the turn that produces it | On paper: a caller chooses the point at which an honest contract's task dies. |
+| Save it at the receiver, and refuse the producer's new work | On paper: replies to its own earlier calls still start turns, so it is no bound unless all of the producer's calls are refused. |
+| Hold it, but let the flow continue at a low rate | Chosen. |
+
+The rate makes every queue drain with time alone. No wait then depends on another message, whatever the bounds are, so a turn can wait for a
+queue. Results beyond the caller's space count towards a quota of their producer, of 8 GiB. An honest callee therefore waits only after it has
+deferred that much for callers that consume nothing: their further calls are refused before they run. The price is that a colluding pair exceeds the caller's quota at
+that rate, 2 MiB/s from all shards together, until the calls that it had made are answered.
+
+A receiver with less than 2 GiB to spare used to hold accepted calls, which brought the old cycles back. It now paces them too. With that alone a ring
+would drain at the paced rate, so a forwarder does not wait for a paced flow: it only moves a call from its inbox to a queue on the same disk.
+
+A new leader first charges a paced flow for one message of the largest size. Without that, 60 failovers passed 12 MB.
 
 ## What remains
 
-- A receiver with less than 2 GiB to spare still makes its senders hold messages, so the old cycles are possible there until space is freed.
 - Refusals are saved too. A handler that repeats refused calls without confirming its event waits once they fill a further 8 MiB.
 - The remaining calls of a dropped Rust `Session` still [wait](bugs/rust-dropped-calls-stall.md).

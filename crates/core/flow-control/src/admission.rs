@@ -1,7 +1,6 @@
 //! Refuses a new call before it is saved, and postpones the work that would add to a full queue.
 
 use kenvat_channels::{Channels, MAX_WAIT};
-use kenvat_protocol::message::ReplyTarget;
 use kenvat_protocol::{AccountId, Clock, OverloadCause, Role, VatId};
 use kenvat_shard_state::{Flow, StopReason, is_trusted};
 
@@ -12,9 +11,6 @@ use super::{FlowControl, LoadShedder};
 const OWN_WAIT_FACTOR: u32 = 2;
 /// A light flow may wait in a channel this many times as long, so that the accounts which fill it are refused first.
 const LIGHT_WAIT_FACTOR: u64 = 2;
-/// A receiver accepts all messages that wait for it. In a cluster of more shards than this, each sender therefore has only its part
-/// of this multiple of `max_waiting_bytes`.
-const FULL_SPACE_SHARD_COUNT: u64 = 16;
 
 impl FlowControl {
     /// Counts a refusal of a call of `account`, and returns its cause.
@@ -118,54 +114,6 @@ impl FlowControl {
         is_refused.then_some(OverloadCause::LoadShedding)
     }
 
-    #[inline]
-    fn get_waiting_limit(&self) -> u64 {
-        let divisor = u64::from(self.shard_count).div_ceil(FULL_SPACE_SHARD_COUNT).max(1);
-        self.storage_allowance.lower_limit(self.max_waiting_bytes / divisor, 1)
-    }
-
-    /// Decides whether a call may run whose reply would go from `vat` to `target`, in a turn that is charged to `account`.
-    /// New calls can fill half of the caller's space. The rest is for the results of calls that have run.
-    #[inline]
-    pub fn admit_turn(
-        &mut self,
-        vat: VatId,
-        account: AccountId,
-        target: ReplyTarget,
-        is_urgent: bool,
-    ) -> Result<(), OverloadCause> {
-        let (owner, divisor) = (SpaceOwner::from_reply(vat, account, target), if is_urgent { 1 } else { 2 });
-        let min_reason = if is_urgent { StopReason::DiscardedResults } else { StopReason::UnconsumedResults };
-        if self.queues.has_space(owner, self.get_waiting_limit(), divisor)
-            && !self.is_result_stopped(target, min_reason)
-        {
-            return Ok(());
-        }
-        Err(self.count_refusal(target.account, OverloadCause::QueueFull))
-    }
-
-    /// Returns whether the receiver of the results for `target` has reported at least `min_reason`, and still accepts messages.
-    #[inline]
-    pub fn is_result_stopped(&self, target: ReplyTarget, min_reason: StopReason) -> bool {
-        let mut reports = self
-            .stops
-            .find_stops(Flow { target: target.vat, account: target.account })
-            .filter_map(|(_, stop)| stop.report);
-        reports.any(|report| report.reason >= min_reason && !report.is_holding)
-    }
-
-    /// Returns whether a contract's large reply can be saved. If not, its turn is undone, and runs once the receiving shard
-    /// has accepted earlier ones.
-    pub fn has_reply_space(&self, vat: VatId, account: AccountId, target: ReplyTarget) -> bool {
-        self.queues.has_space(SpaceOwner::from_reply(vat, account, target), self.get_waiting_limit(), 1)
-    }
-
-    /// Like [`Self::has_reply_space`], for a forwarded one-way call. Other accounts cause such calls, so they get only half of the
-    /// space that the account's own calls can use.
-    pub fn has_call_space(&self, flow: Flow) -> bool {
-        self.queues.has_space(SpaceOwner::from_call(flow), self.get_waiting_limit(), 4)
-    }
-
     /// See [`Admission::record_forward`](kenvat_shard_state::Admission::record_forward).
     pub fn record_forward(&mut self, source: Flow, flow: Flow) {
         self.stops.record_forward(source, flow, self.now);
@@ -193,7 +141,7 @@ impl FlowControl {
 
 #[cfg(test)]
 mod tests {
-    use kenvat_protocol::message::Message;
+    use kenvat_protocol::message::{Message, ReplyTarget};
     use kenvat_protocol::state::MemoryState;
     use kenvat_protocol::{ShardId, Status, Timestamp};
 

@@ -18,8 +18,10 @@ pub struct GrantRequest {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct StopReport {
     pub reason: StopReason,
-    /// Whether accepted messages wait too, until the account has work budget again, or because the receiver has almost no disk space.
+    /// Whether accepted messages wait too, until the account has work budget again.
     pub is_holding: bool,
+    /// The rate at which accepted messages follow, if the receiver has no space for them.
+    pub bytes_per_second: Option<u64>,
     /// If the target only forwards the flow's calls, the stopped flow in which they end.
     pub origin: Option<Flow>,
 }

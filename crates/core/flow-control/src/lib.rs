@@ -12,6 +12,7 @@ mod load_shedding;
 mod queues;
 mod receiver;
 mod request_queue;
+mod space;
 mod stops;
 #[cfg(test)]
 mod tests;
@@ -130,11 +131,12 @@ impl FlowControl {
         let (charge, pair) = (Charge::from_message(&message), (message.sender, message.receiver()));
         let is_immediate = is_immediate(&message, transport.shard);
         let must_wait = self.is_behind(pair)
-            || find_holding_stop(&self.stops, charge).is_some()
+            || self.stops.find_holding_stop(charge, self.now).is_some()
             || (needs_window(charge, is_immediate) && !self.windows.is_open(charge.flow.widen_to_shard(), self.now));
         if must_wait {
             self.enqueue_message(&message, charge);
         } else {
+            self.stops.charge_message(charge, self.now);
             transmit_message(message, charge, is_immediate, &mut self.windows, transport, self.now);
         }
     }
@@ -222,7 +224,7 @@ impl FlowControl {
 
     /// Makes the queue of `pair` wait for what its first message, which has `charge`, needs.
     fn schedule_pair(&mut self, pair: Pair, charge: Charge) {
-        if let Some(flow) = find_holding_stop(&self.stops, charge) {
+        if let Some(flow) = self.stops.find_holding_stop(charge, self.now) {
             return self.stops.park_pair(flow, pair, self.now);
         }
         let flow = charge.flow.widen_to_shard();
@@ -249,10 +251,11 @@ impl FlowControl {
                 let lacks_room =
                     needs_window(charge, is_immediate) && !windows.has_room(charge.flow.widen_to_shard(), now);
                 step_bytes += charge.size_bytes;
-                if lacks_room || find_holding_stop(stops, charge).is_some() {
+                if lacks_room || stops.find_holding_stop(charge, now).is_some() {
                     next_charge = Some(charge);
                     return false;
                 }
+                stops.charge_message(charge, now);
                 last_charge = Some(Charge { class: Class::Windowed, ..charge });
                 transmit_message(message, charge, is_immediate, windows, transport, now);
                 true
@@ -275,7 +278,7 @@ impl FlowControl {
 
     #[cfg(test)]
     fn handle_stop(&mut self, flow: Flow, reason: kenvat_shard_state::StopReason, is_holding: bool) {
-        self.update_stop(flow, Some(StopReport { reason, is_holding, origin: None }));
+        self.update_stop(flow, Some(StopReport { reason, is_holding, bytes_per_second: None, origin: None }));
     }
 
     fn update_stop(&mut self, flow: Flow, report: Option<StopReport>) {
@@ -341,12 +344,6 @@ impl FlowControl {
 #[inline]
 fn needs_window(charge: Charge, is_immediate: bool) -> bool {
     !is_immediate && matches!(charge.class, Class::Windowed | Class::Stoppable)
-}
-
-#[inline]
-fn find_holding_stop(stops: &Stops, charge: Charge) -> Option<Flow> {
-    let stop = stops.find_stops(charge.flow).find(|(_, stop)| stop.is_holding());
-    stop.filter(|_| charge.class == Class::Stoppable).map(|(flow, _)| flow)
 }
 
 #[inline]

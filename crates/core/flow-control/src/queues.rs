@@ -112,7 +112,9 @@ impl Queue {
 struct Space {
     /// The size of each owner's messages, and whether the open batch has changed it.
     sizes: HashMap<SpaceOwner, (u64, bool)>,
+    /// The sums of `sizes` by the calling account, and by the account that has produced the messages.
     account_sizes: HashMap<AccountId, u64>,
+    producer_sizes: HashMap<AccountId, u64>,
     dirty_owners: Vec<SpaceOwner>,
 }
 
@@ -123,10 +125,18 @@ impl Space {
         if !std::mem::replace(is_dirty, true) {
             self.dirty_owners.push(owner);
         }
-        let account_bytes = self.account_sizes.entry(owner.flow.account).or_default();
-        *account_bytes = account_bytes.strict_add_signed(difference_bytes);
-        if *account_bytes == 0 {
-            self.account_sizes.remove(&owner.flow.account);
+        self.change_sums(owner, difference_bytes);
+    }
+
+    fn change_sums(&mut self, owner: SpaceOwner, difference_bytes: i64) {
+        for (sizes, account) in
+            [(&mut self.account_sizes, owner.flow.account), (&mut self.producer_sizes, owner.callee)]
+        {
+            let size_bytes = sizes.entry(account).or_default();
+            *size_bytes = size_bytes.strict_add_signed(difference_bytes);
+            if *size_bytes == 0 {
+                sizes.remove(&account);
+            }
         }
     }
 }
@@ -156,8 +166,9 @@ impl WaitingQueues {
         for (key, size_bytes) in this.overlay.scan_records::<u64>(state, get_range(WAITING_BYTES), usize::MAX)? {
             let [account, target, callee] = key.parts;
             let flow = Flow { target: VatId(target), account: AccountId(account) };
-            this.space.sizes.insert(SpaceOwner { flow, callee: AccountId(callee) }, (size_bytes, false));
-            *this.space.account_sizes.entry(flow.account).or_default() += size_bytes;
+            let owner = SpaceOwner { flow, callee: AccountId(callee) };
+            this.space.sizes.insert(owner, (size_bytes, false));
+            this.space.change_sums(owner, size_bytes as i64);
         }
         Ok(this)
     }
@@ -182,6 +193,11 @@ impl WaitingQueues {
 
     pub fn sum_bytes(&self) -> u64 {
         self.space.account_sizes.values().sum()
+    }
+
+    #[inline]
+    pub fn get_produced_bytes(&self, account: AccountId) -> u64 {
+        self.space.producer_sizes.get(&account).copied().unwrap_or(0)
     }
 
     /// Returns whether `owner` may add a message. An account has twice `limit_bytes`, of which each of its owners gets half

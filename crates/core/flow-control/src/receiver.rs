@@ -1,7 +1,7 @@
 //! Handles feedback, and queues the answers of the receiving side.
 
 use kenvat_protocol::ShardId;
-use kenvat_shard_state::{Flow, StopReason};
+use kenvat_shard_state::Flow;
 
 use crate::{Feedback, FlowControl, GrantBudget, StopReport};
 
@@ -38,18 +38,6 @@ impl FlowControl {
     #[inline]
     pub fn find_forwarded_stop(&self, flow: Flow) -> Option<StopReport> {
         self.stops.find_forwarded_stop(flow)
-    }
-
-    /// Returns the stop for a `reason` on this shard.
-    pub fn create_stop(&self, reason: StopReason) -> StopReport {
-        let is_holding = reason == StopReason::OverRate
-            || self.storage_allowance.get_bytes().is_some_and(|bytes| bytes / 2 < self.max_waiting_bytes);
-        StopReport { reason, is_holding, origin: None }
-    }
-
-    /// Returns the space beyond an account's quotas for the results of its calls in progress.
-    pub fn get_result_margin_bytes(&self) -> u64 {
-        self.max_waiting_bytes
     }
 
     /// Tells `peer` that `flow` is stopped, or that it may continue if `report` is `None`.

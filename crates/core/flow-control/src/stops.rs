@@ -1,17 +1,18 @@
 //! The flows that their receivers have stopped, as the sender knows them.
 //!
-//! A stop refuses new calls. The accepted messages still follow, so that none waits for another to be consumed. Only a receiver
-//! with almost no disk space holds them back.
+//! A stop refuses new calls. The accepted messages still follow, so that none waits for another to be consumed. A receiver
+//! without space for them [paces](crate::space) them.
 //!
 //! A stop does not expire, because each expiry would admit more calls to a vat that consumes nothing. The sender asks until the
 //! receiver lifts it, so the receiver keeps no state.
 
-use std::collections::BTreeSet;
 use std::collections::hash_map::Entry;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
+use kenvat_protocol::message::MAX_PAYLOAD_BYTES;
 use kenvat_protocol::{AccountId, HashMap, Timestamp};
-use kenvat_shard_state::{Flow, StopReason};
+use kenvat_shard_state::{Charge, Class, Flow, StopReason};
 
 use super::feedback::StopReport;
 use super::queues::Pair;
@@ -19,6 +20,8 @@ use super::queues::Pair;
 /// The time between two queries is a quarter of the stop's age, within these.
 const MIN_QUERY_INTERVAL: Duration = Duration::from_millis(2);
 const MAX_QUERY_INTERVAL: Duration = Duration::from_secs(1);
+/// How far a paced flow can run ahead of its rate.
+const PACING_BURST: Duration = Duration::from_millis(100);
 /// Bounds the memory and the queries that one account causes. The stops for whole shards still bound its messages.
 const MAX_VAT_STOPS_PER_ACCOUNT: usize = 4096;
 /// The most origins that one flow to a forwarder remembers. It stays stopped until all are lifted.
@@ -30,14 +33,27 @@ pub struct Stop {
     pub start: Timestamp,
     next_query: Timestamp,
     /// The queues whose first message waits for this stop.
-    pairs: Vec<Pair>,
+    pairs: VecDeque<Pair>,
+    /// When the paced rate has covered the messages sent so far.
+    pacing_end: Timestamp,
     /// The flows to this shard's forwarders of which this stop is an origin.
     sources: Vec<Flow>,
 }
 
 impl Stop {
-    pub fn is_holding(&self) -> bool {
-        self.report.is_none_or(|report| report.is_holding)
+    fn is_holding(&self, now: Timestamp) -> bool {
+        self.report.is_none_or(|report| report.is_holding) || (self.is_paced() && self.pacing_end > now + PACING_BURST)
+    }
+
+    fn charge_bytes(&mut self, size_bytes: u64, now: Timestamp) {
+        if let Some(bytes_per_second) = self.report.and_then(|report| report.bytes_per_second) {
+            let duration = Duration::from_micros(size_bytes * 1_000_000 / bytes_per_second.max(1));
+            self.pacing_end = self.pacing_end.max(now) + duration;
+        }
+    }
+
+    pub fn is_paced(&self) -> bool {
+        self.report.is_some_and(|report| report.bytes_per_second.is_some())
     }
 }
 
@@ -62,25 +78,55 @@ impl Stops {
         [flow, flow.widen_to_shard()].into_iter().filter_map(|flow| Some((flow, self.stops.get(&flow)?)))
     }
 
+    /// Returns the flow of a stop for which the message with `charge` must wait.
+    #[inline]
+    pub fn find_holding_stop(&self, charge: Charge, now: Timestamp) -> Option<Flow> {
+        let stop = self.find_stops(charge.flow).find(|(_, stop)| stop.is_holding(now));
+        stop.filter(|_| charge.class == Class::Stoppable).map(|(flow, _)| flow)
+    }
+
+    /// Counts a message that is being sent towards the rates of its paced flows.
+    #[inline]
+    pub fn charge_message(&mut self, charge: Charge, now: Timestamp) {
+        if self.stops.is_empty() || charge.class != Class::Stoppable {
+            return;
+        }
+        for flow in [charge.flow, charge.flow.widen_to_shard()] {
+            self.stops.get_mut(&flow).into_iter().for_each(|stop| stop.charge_bytes(charge.size_bytes, now));
+        }
+    }
+
     /// Records the receiver's answer. Returns the waiting pairs to whose first messages it may not apply.
-    pub fn update_stop(&mut self, flow: Flow, report: Option<StopReport>, now: Timestamp) -> Vec<Pair> {
+    pub fn update_stop(&mut self, flow: Flow, report: Option<StopReport>, now: Timestamp) -> VecDeque<Pair> {
         if report.is_none_or(|report| report.origin.is_some()) {
             self.remove_origin(flow);
         }
         let Some(report) = report else { return self.lift_stop(flow) };
         let is_full = self.counts.get(&flow.account).is_some_and(|&count| count >= MAX_VAT_STOPS_PER_ACCOUNT);
-        if !is_full || flow == flow.widen_to_shard() || self.stops.contains_key(&flow) {
-            let stop = self.get_or_insert_stop(flow, now);
-            if stop.report.replace(report).is_none() || !report.is_holding {
-                return std::mem::take(&mut stop.pairs);
-            }
+        if is_full && flow != flow.widen_to_shard() && !self.stops.contains_key(&flow) {
+            return VecDeque::new();
         }
-        Vec::new()
+        let stop = self.get_or_insert_stop(flow, now);
+        let is_first_answer = stop.report.replace(report).is_none();
+        if is_first_answer && !stop.pairs.is_empty() {
+            // The previous leader may just have sent a message of the largest size.
+            stop.charge_bytes(MAX_PAYLOAD_BYTES as u64, now);
+        }
+        if is_first_answer || !(report.is_holding || stop.is_paced()) {
+            return std::mem::take(&mut stop.pairs);
+        }
+        // The pairs of a paced flow take turns, one for each answer.
+        let Some(pair) = stop.pairs.front().copied().filter(|_| !stop.is_holding(now)) else { return VecDeque::new() };
+        stop.pairs.pop_front();
+        let previous_query = std::mem::replace(&mut stop.next_query, now + PACING_BURST);
+        self.queries.remove(&(previous_query, flow));
+        self.queries.insert((now + PACING_BURST, flow));
+        VecDeque::from([pair])
     }
 
     /// Keeps `pair` while the stop of `flow` holds messages. If there is none, it waits for the receiver's answer.
     pub fn park_pair(&mut self, flow: Flow, pair: Pair, now: Timestamp) {
-        self.get_or_insert_stop(flow, now).pairs.push(pair);
+        self.get_or_insert_stop(flow, now).pairs.push_back(pair);
     }
 
     /// Records that a call of `source` was forwarded to `flow`.
@@ -101,7 +147,7 @@ impl Stops {
         let origin = *self.origins.get(&source)?.first()?;
         let report = self.stops[&origin].report;
         let reason = report.map_or(StopReason::SlowTarget, |report| report.reason.min(StopReason::QueueFull));
-        Some(StopReport { reason, is_holding: false, origin: Some(origin) })
+        Some(StopReport { reason, is_holding: false, bytes_per_second: None, origin: Some(origin) })
     }
 
     fn remove_origin(&mut self, origin: Flow) {
@@ -120,13 +166,13 @@ impl Stops {
             *self.counts.entry(flow.account).or_default() += 1;
             let next_query = now + MIN_QUERY_INTERVAL;
             self.queries.insert((next_query, flow));
-            Stop { report: None, start: now, next_query, pairs: Vec::new(), sources: Vec::new() }
+            Stop { report: None, start: now, next_query, pairs: VecDeque::new(), pacing_end: now, sources: Vec::new() }
         })
     }
 
     /// Returns the pairs that have waited for the stop.
-    fn lift_stop(&mut self, flow: Flow) -> Vec<Pair> {
-        let Some(stop) = self.stops.remove(&flow) else { return Vec::new() };
+    fn lift_stop(&mut self, flow: Flow) -> VecDeque<Pair> {
+        let Some(stop) = self.stops.remove(&flow) else { return VecDeque::new() };
         self.queries.remove(&(stop.next_query, flow));
         if let Entry::Occupied(mut entry) = self.counts.entry(flow.account) {
             *entry.get_mut() -= 1;

@@ -1,18 +1,13 @@
 //! The receiving side of flow control: answers requests for grants, and stops the flows that it cannot consume.
 
 use kenvat_flow_control::{Feedback, StopReport};
-use kenvat_protocol::message::{Message, MessageKind};
-use kenvat_protocol::state::{StateError, StateKey};
-use kenvat_protocol::tables::EXCESS_RESULT_BYTES;
+use kenvat_protocol::state::StateError;
 use kenvat_protocol::{Role, ShardId};
-use kenvat_shard_state::{Flow, StopReason, get_content_bytes};
+use kenvat_shard_state::{Flow, StopReason};
 
 use crate::Context;
 use crate::services::Services;
 use crate::sessions::Sessions;
-
-/// Beyond a caller's margin for results, each callee's account can add this part of that margin.
-const CALLEE_ALLOWANCE_DIVISOR: u64 = 16;
 
 pub struct FlowReceiver<'a, 'context> {
     pub services: &'a mut Services,
@@ -51,41 +46,17 @@ impl FlowReceiver<'_, '_> {
         Ok(())
     }
 
-    /// Returns a contract's large `reply` in `flow`, or an error in its place if its receiver is far beyond its quota.
-    ///
-    /// One account can cause that excess with its calls or results, so each callee's account has a further allowance. Its use is
-    /// saved, because each failover would otherwise renew it.
-    pub fn admit_result(&mut self, reply: Message, flow: Flow) -> Result<Message, StateError> {
-        let MessageKind::Reply { target, .. } = reply.kind else { return Ok(reply) };
-        let is_beyond_margin =
-            self.find_stop(flow)?.is_some_and(|(_, report)| report.reason == StopReason::DiscardedResults);
-        let Services { overlay, router, .. } = &mut *self.services;
-        let key = StateKey::new(EXCESS_RESULT_BYTES, [flow.account.0, reply.account.0, 0]);
-        let excess_bytes: u64 = overlay.read_record(self.context.state, key)?.unwrap_or(0);
-        if !is_beyond_margin {
-            if excess_bytes > 0 {
-                overlay.delete(key);
-            }
-        } else if excess_bytes < router.flow_control.get_result_margin_bytes() / CALLEE_ALLOWANCE_DIVISOR {
-            overlay.put_record(key, &(excess_bytes + get_content_bytes(&reply)));
-        } else {
-            return Ok(router.discard_result(reply, target));
-        }
-        Ok(reply)
-    }
-
     /// Returns the flow that covers `flow` and must stop for the most severe reason.
     #[inline]
     fn find_stop(&mut self, flow: Flow) -> Result<Option<(Flow, StopReport)>, StateError> {
         let (services, context) = (&mut *self.services, &mut *self.context);
-        let margin_bytes = services.router.flow_control.get_result_margin_bytes();
         let stop = match flow.target.role() {
-            Some(Role::Session) => self.sessions.find_stop(flow, margin_bytes, services, context)?,
+            Some(Role::Session) => self.sessions.find_stop(flow, services, context)?,
             Some(Role::Kernel | Role::Account) => {
                 let has_budget = services.work_budget.has_budget(flow.account, context.clock.now);
                 (!has_budget).then_some((flow.widen_to_shard(), StopReason::OverRate))
             }
-            _ => services.vats.find_stop(flow, margin_bytes, context.state)?,
+            _ => services.vats.find_stop(flow, context.state)?,
         };
         let flow_control = &services.router.flow_control;
         Ok(match stop {

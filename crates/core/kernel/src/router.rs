@@ -7,8 +7,8 @@ use kenvat_protocol::abi::is_required_reply;
 use kenvat_protocol::message::{Message, MessageKind, ReplyTarget};
 use kenvat_protocol::{AccountId, OverloadCause, Role, ShardId, Status, VatId};
 use kenvat_shard_state::{
-    Admission, Flow, MAX_SMALL_REPLY_BYTES, MessageSink, Refusal, StopReason, Value, get_content_bytes, is_service_vat,
-    is_trusted, refuse_message,
+    Admission, Flow, MAX_SMALL_REPLY_BYTES, MessageSink, Refusal, Value, get_content_bytes, is_service_vat, is_trusted,
+    refuse_message,
 };
 
 pub struct Router {
@@ -65,19 +65,6 @@ impl Router {
         refuse_message(message, refusal, |reply| self.send(reply));
     }
 
-    /// Returns the error that replaces a large `reply`. Waiting for its space would block the other callers of its sender.
-    #[cold]
-    pub fn discard_result(&mut self, reply: Message, target: ReplyTarget) -> Message {
-        let reason = format!(
-            "the call has run, but its result of {} bytes was discarded, because account {} has not consumed its earlier results",
-            reply.payload.len(),
-            target.account
-        );
-        let error = Message::new_error_reply(reply.sender, reply.account, target, Status::Abandoned, reason.as_str());
-        self.refuse_message(reply, &Refusal::new(Status::Abandoned, reason));
-        error
-    }
-
     /// Sends only the status of a large `reply`, and the start of its error.
     #[cold]
     fn shorten_reply(&mut self, reply: Message, target: ReplyTarget, status: Status) {
@@ -130,10 +117,15 @@ impl Admission for Router {
         self.is_draining_ledgers || self.flow_control.has_call_space(flow)
     }
 
+    #[inline]
     fn has_reply_space(&self, vat: VatId, account: AccountId, target: ReplyTarget) -> bool {
         // A ledger's large result is that of a read, which its caller can repeat.
-        let is_refused = is_trusted(vat) && self.flow_control.is_result_stopped(target, StopReason::UnconsumedResults);
+        let is_refused = is_trusted(vat) && self.flow_control.is_behind_unconsumed_results(vat, target);
         self.is_draining_ledgers || (!is_refused && self.flow_control.has_reply_space(vat, account, target))
+    }
+
+    fn has_producer_space(&self, account: AccountId, quota_bytes: u64) -> bool {
+        self.flow_control.get_produced_bytes(account) < quota_bytes
     }
 
     #[inline]

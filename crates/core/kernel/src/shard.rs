@@ -518,11 +518,6 @@ impl Shard {
         }
         let Charge { flow, class, .. } = Charge::from_message(&message);
         let is_call = matches!(message.kind, MessageKind::Call { .. });
-        let message = if !is_call && class == Class::Stoppable && message.sender.role() == Some(Role::Contract) {
-            FlowReceiver { services, sessions, context }.admit_result(message, flow)?
-        } else {
-            message
-        };
 
         match message.receiver().role() {
             Some(Role::Session) => sessions.deliver_message(from, message, services, context),

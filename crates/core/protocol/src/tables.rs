@@ -197,8 +197,6 @@ define_tables! {
     WAITING_PAIRS = 113;
     /// `[caller's account, receivers, callee's account]`: the size of the waiting messages that count for that caller.
     WAITING_BYTES = 114;
-    /// `[caller's account, callee's account]`: the size of the callee's results that were saved beyond the caller's margin.
-    EXCESS_RESULT_BYTES = 115;
 
     // Sessions and tokens
     /// `[token serial]`: what the sessions of a token use.

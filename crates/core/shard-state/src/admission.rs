@@ -21,9 +21,14 @@ pub trait Admission {
         true
     }
 
-    /// Returns whether a large reply of the contract `vat`, which `account` owns, can be saved.
+    /// Returns whether a reply of `vat`, in a turn that is charged to `account`, fits into the space of its caller.
     fn has_reply_space(&self, _vat: VatId, _account: AccountId, _target: ReplyTarget) -> bool {
         true
+    }
+
+    /// Returns whether the waiting messages that `account` has produced leave room for a reply beyond its caller's space.
+    fn has_producer_space(&self, _account: AccountId, _quota_bytes: u64) -> bool {
+        false
     }
 
     /// Returns whether the inputs that make system contracts add to `flow` should wait.

@@ -42,20 +42,16 @@ pub enum StopReason {
     OverRate,
     /// A quota of unconsumed messages is exceeded.
     QueueFull,
-    /// The target's own calls are also refused before they run, because it does not consume their results.
+    /// The account's unconsumed results exceed their quota. Further ones wait at their senders.
     UnconsumedResults,
-    /// Large results for the target are also replaced by an error, once their sender's account has used its allowance.
-    DiscardedResults,
 }
 
 impl StopReason {
-    /// Classifies `size_bytes` of unconsumed results. `margin_bytes` beyond their quota is for those of calls in progress.
-    pub fn from_result_size(size_bytes: u64, quota_bytes: u64, margin_bytes: u64) -> Option<Self> {
-        match size_bytes.checked_sub(quota_bytes.saturating_add(1))? {
-            excess_bytes if excess_bytes >= margin_bytes => Some(Self::DiscardedResults),
-            excess_bytes if excess_bytes >= margin_bytes / 2 => Some(Self::UnconsumedResults),
-            _ => Some(Self::QueueFull),
-        }
+    /// Classifies `size_bytes` of an account's unconsumed results, for a vat that holds some and for all vats of its shard.
+    /// Each of many vats would otherwise take one large result beyond the quota.
+    pub fn classify_results(size_bytes: u64, quota_bytes: u64) -> [Option<Self>; 2] {
+        let is_unconsumed = size_bytes > quota_bytes;
+        [is_unconsumed, size_bytes / 2 > quota_bytes].map(|is_stopped| is_stopped.then_some(Self::UnconsumedResults))
     }
 
     pub fn to_cause(self) -> OverloadCause {
@@ -84,7 +80,7 @@ pub enum Class {
     /// A small reply of a contract or a session, or a kernel's request, which can carry a module. It waits for its flow's
     /// window. A stop would hold all accounts' requests to that kernel, since they share one queue.
     Windowed,
-    /// Any other call, or a large reply. It also waits while its receiver holds its flow.
+    /// Any other call, or a large reply. It also waits while its receiver holds or paces its flow.
     Stoppable,
 }
 

@@ -64,6 +64,8 @@ define_quotas! {
     max_pending_calls = 3_000_000, "Unanswered calls on one shard";
     /// It bounds their references separately.
     max_session_event_bytes = 4 << 30, "Unconfirmed events of the account's sessions on one shard";
+    /// Its waiting calls count too.
+    max_shard_result_bytes = 8 << 30, "Results of the account's contracts that wait on one shard beyond their callers' space";
     max_purses = 5_000_000, "Purses in one ledger on one shard";
     max_open_offers = 2_500_000, "The weight of open offers in one ledger on one shard, or in one escrow. An ordinary offer weighs 1.";
     max_sessions = 200_000, "Sessions on one shard";

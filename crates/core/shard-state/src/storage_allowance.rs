@@ -64,6 +64,7 @@ impl StorageAllowance {
             max_shard_heap_bytes: quotas.max_shard_heap_bytes.min(bytes),
             max_shard_ledger_bytes: quotas.max_shard_ledger_bytes.min(bytes),
             max_session_event_bytes: quotas.max_session_event_bytes.min(bytes),
+            max_shard_result_bytes: quotas.max_shard_result_bytes.min(bytes),
             max_references: quotas.max_references.min(max_entry_count),
             max_timers: quotas.max_timers.min(max_entry_count),
             max_queued_messages: quotas.max_queued_messages.min(bytes / QUEUED_MESSAGE_BYTES),

@@ -227,10 +227,12 @@ struct Ring {
 impl Ring {
     /// Suspends each hub in turn during the flood, and then continues it with all of them running.
     fn flood_hubs(shards: &[u32], max_queued_messages: u64, call_count: u64, padding_bytes: u64) -> Result<Self> {
-        let mut options = HarnessOptions::default();
-        options.kernel.max_waiting_bytes = 8 << 20;
-        let mut market = Market::new(options);
+        let mut market = create_market(8 << 20);
         market.set_quota("alice", "max_queued_messages", max_queued_messages);
+        Self::flood_market(market, shards, call_count, padding_bytes)
+    }
+
+    fn flood_market(mut market: Market, shards: &[u32], call_count: u64, padding_bytes: u64) -> Result<Self> {
         let (home, administration) = (market.home, market.administration());
         let on_shard = |shard| SpawnOptions { shard: Some(ShardId(shard)), ..SpawnOptions::default() };
         let mut spawn_hub = |shard| market.spawn_with_options(home, FIXTURE, &(0,), on_shard(shard)).unwrap().root;
@@ -509,6 +511,17 @@ fn calls_through_forwarders_to_a_suspended_target_are_refused_at_their_source() 
 #[test]
 fn ring_of_three_passes_on_a_flood_of_large_calls() -> Result {
     Ring::flood_hubs(&[1, 2, 3], 50_000, 8, 500_000).map(|mut ring| ring.assert_calls_arrive())
+}
+
+#[test]
+fn rings_pass_on_a_flood_on_a_nearly_full_disk() -> Result {
+    for (shards, call_count, padding_bytes) in [(&[1][..], 8, 100_000), (&[1, 2], 1000, 100), (&[1, 2, 3], 8, 500_000)]
+    {
+        let mut market = Market::default();
+        market.cluster().set_spare_disk_bytes(Some(0));
+        Ring::flood_market(market, shards, call_count, padding_bytes)?.assert_calls_arrive();
+    }
+    Ok(())
 }
 
 /// One call exceeds the whole quota.

@@ -312,33 +312,25 @@ impl Sessions {
         Ok(account.map_or((SYSTEM_ACCOUNT, None), |account| (account, Some(credential.session))))
     }
 
-    /// Returns `flow`, or the flow to all of the shard's sessions, if that must stop. Results have `margin_bytes` beyond the quota.
+    /// Returns `flow`, or the flow to all of the shard's sessions, if that must stop.
     pub fn find_stop(
         &mut self,
         flow: Flow,
-        margin_bytes: u64,
         services: &mut Services,
         context: &mut Context<'_>,
     ) -> Result<Option<(Flow, StopReason)>, StateError> {
         let usage = services.vats.get_usage(flow.account, &mut context.as_vat_context())?;
         let quota_bytes =
             services.vats.get_quotas(flow.account, &mut context.as_vat_context())?.max_session_event_bytes;
-        let classify_results = |factor: u64| {
-            let size_bytes = usage.session_event_bytes.max(usage.session_slot_bytes);
-            StopReason::from_result_size(
-                size_bytes,
-                quota_bytes.max(MIN_STOP_BYTES).saturating_mul(factor),
-                margin_bytes,
-            )
-        };
-        // Each of many sessions would otherwise take one large reply beyond the quota.
+        let size_bytes = usage.session_event_bytes.max(usage.session_slot_bytes);
+        let [session_reason, shard_reason] = StopReason::classify_results(size_bytes, quota_bytes.max(MIN_STOP_BYTES));
         let is_overflowing = self.overflows.must_stop(flow.account, services, context)?;
-        let shard_reason = classify_results(2).or(is_overflowing.then_some(StopReason::QueueFull));
+        let shard_reason = shard_reason.or(is_overflowing.then_some(StopReason::QueueFull));
         let is_full = match self.find_session(flow.target, services, context)? {
             Some(mut active) => !active.can_receive(0)?,
             None => false,
         };
-        let session_reason = is_full.then(|| classify_results(1).unwrap_or(StopReason::QueueFull));
+        let session_reason = is_full.then_some(session_reason.unwrap_or(StopReason::QueueFull));
         Ok(select_stop(flow, session_reason, shard_reason))
     }
 

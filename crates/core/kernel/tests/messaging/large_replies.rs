@@ -1,4 +1,4 @@
-//! Replies to calls that were admitted earlier are bounded, at the expense of the account that does not consume them.
+//! Replies to calls that were admitted earlier are bounded, at the expense of their caller and then of their producer.
 
 use std::time::Duration;
 
@@ -7,7 +7,7 @@ use kenvat_harness::{Handle, Harness, HarnessOptions, NoArguments, Result, Shard
 use kenvat_modules::HOSTILE;
 use kenvat_protocol::AccountId;
 use kenvat_protocol::message::{Message, ReplyTarget};
-use kenvat_protocol::session::{EventKind, SessionKey, SessionRequest, SessionResponse};
+use kenvat_protocol::session::{EventKind, SessionCredential, SessionKey, SessionRequest, SessionResponse};
 use kenvat_protocol::state::StateKey;
 
 use crate::queue_quotas::call_without_confirming;
@@ -25,6 +25,43 @@ fn create_harness() -> Harness {
     let mut options = HarnessOptions::default();
     options.kernel.max_waiting_bytes = HELD_BYTES as u64;
     Harness::new(options)
+}
+
+/// Leaves the results of all contracts only their callers' space.
+fn create_harness_without_producer_space() -> Harness {
+    let mut options = HarnessOptions::default();
+    options.kernel.max_waiting_bytes = HELD_BYTES as u64;
+    options.kernel.vats.default_quotas.max_shard_result_bytes = 0;
+    Harness::new(options)
+}
+
+/// Confirms all events of the session until it has `event_count`, and returns the sizes of the successful replies among them.
+fn collect_result_sizes(harness: &mut Harness, credential: SessionCredential, event_count: u64) -> Vec<usize> {
+    let mut sizes = Vec::new();
+    for _ in 0..1000 {
+        let confirmed_event = sizes.len() as u64;
+        if confirmed_event == event_count {
+            break;
+        }
+        let request = SessionRequest::Resume {
+            credential,
+            epoch: Some(0),
+            probe_id: 1,
+            confirmed_event,
+            received_event: confirmed_event,
+            is_renewal: false,
+        };
+        harness.cluster().send_request(credential.session.shard(), request);
+        for response in collect_responses(harness, Duration::from_millis(500)) {
+            if let SessionResponse::Event { session, event } = response
+                && (session, event.index) == (credential.session, sizes.len() as u64 + 1)
+            {
+                assert!(matches!(event.kind, EventKind::Reply { status: 0, .. }), "{event:?}");
+                sizes.push(event.payload.len());
+            }
+        }
+    }
+    sizes
 }
 
 fn spawn_hostile(harness: &mut Harness, home: Handle, shard: u32) -> SpawnedVat {
@@ -60,7 +97,7 @@ fn assert_bounded_growth(harness: &mut Harness, initial_bytes: usize) {
 
 #[test]
 fn colluding_callee_cannot_fill_an_unconfirmed_session() {
-    let mut harness = create_harness();
+    let mut harness = create_harness_without_producer_space();
     let [alice, bob] = ["alice", "bob"].map(|name| harness.create_account(name));
     set_quota(&mut harness, "max_session_event_bytes", QUOTA_BYTES as u64);
     let callee = spawn_hostile(&mut harness, bob, 1).root;
@@ -69,7 +106,10 @@ fn colluding_callee_cannot_fill_an_unconfirmed_session() {
     call_without_confirming(&mut harness, token, SessionKey([0; 16]), ("withhold_reply", &NoArguments), 300, 299);
     let other_root = harness.export_token(bob, callee).and_then(|token| harness.open_session(token)).unwrap();
     let initial_bytes = measure_settled_state(&mut harness).1;
-    answer_all_calls(&mut harness, other_root);
+    for _ in 0..300 {
+        harness.start_call(other_root, "answer_calls", &(1, REPLY_BYTES));
+        harness.advance_time(Duration::from_millis(100));
+    }
     assert_bounded_growth(&mut harness, initial_bytes);
 
     assert_eq!(request_large_reply(&mut harness, callee, callee), Ok(REPLY_BYTES));
@@ -106,8 +146,9 @@ fn caller_that_consumes_nothing_delays_no_other_result_from_the_same_source() {
     assert!(harness.poll_reply::<ByteString>(call).is_some(), "another account's result waits");
 }
 
+/// The results are 15 times the caller's quota, and 20 times its space at the callee's shard.
 #[test]
-fn caller_far_beyond_its_quota_is_told_that_a_result_was_discarded() {
+fn caller_far_beyond_its_quota_gets_every_result() {
     let mut harness = create_harness();
     let [alice, bob] = ["alice", "bob"].map(|name| harness.create_account(name));
     set_quota(&mut harness, "max_session_event_bytes", QUOTA_BYTES as u64);
@@ -117,24 +158,36 @@ fn caller_far_beyond_its_quota_is_told_that_a_result_was_discarded() {
     let credential =
         call_without_confirming(&mut harness, token, SessionKey([0; 16]), ("withhold_reply", &NoArguments), 300, 299);
     answer_all_calls(&mut harness, callee);
-    let request = SessionRequest::Resume {
-        credential,
-        epoch: Some(0),
-        probe_id: 1,
-        confirmed_event: 0,
-        received_event: 299,
-        is_renewal: false,
-    };
-    harness.cluster().send_request(credential.session.shard(), request);
-    let responses = collect_responses(&mut harness, Duration::from_millis(100));
-    let Some(SessionResponse::Event { event, .. }) = responses.first() else { panic!("no event 300 in {responses:?}") };
-    assert!(matches!(event.kind, EventKind::Reply { status, .. } if status == Status::Abandoned as u32), "{event:?}");
-    assert!(event.payload.starts_with(b"the call has run, but its result"), "{event:?}");
+    harness.crash_all_shards();
+    let event_bytes = get_usage(&mut harness, alice)["session_event_bytes"] as usize;
+    assert!(event_bytes < QUOTA_BYTES + WINDOW_BYTES + 2 * REPLY_BYTES, "the session has saved {event_bytes} bytes");
+
+    let sizes = collect_result_sizes(&mut harness, credential, 300);
+    assert!(sizes.len() == 300 && sizes.iter().all(|&size_bytes| size_bytes > REPLY_BYTES), "{sizes:?}");
+}
+
+/// The client could be waiting for the last result before it confirms any.
+#[test]
+fn results_arrive_although_neither_their_caller_nor_their_producer_has_space() {
+    let mut harness = create_harness_without_producer_space();
+    let [alice, bob] = ["alice", "bob"].map(|name| harness.create_account(name));
+    set_quota(&mut harness, "max_session_event_bytes", QUOTA_BYTES as u64);
+    let callee = spawn_hostile(&mut harness, bob, 1).root;
+    let target = harness.share_reference(callee, alice).unwrap();
+    let token = harness.export_token(alice, target).unwrap();
+    call_without_confirming(&mut harness, token, SessionKey([0; 16]), ("withhold_reply", &NoArguments), 50, 49);
+    let calls = [(); 50].map(|()| harness.start_call(callee, "answer_calls", &(1, REPLY_BYTES)));
+    harness.advance_time(Duration::from_secs(30));
+    assert_eq!(harness.cluster().sum_metric("blocked_vats"), 1);
+
+    harness.advance_time(Duration::from_secs(5 * 3600));
+    assert_eq!(harness.poll_reply::<usize>(calls[49]), Some(Ok(0)));
+    assert!(get_usage(&mut harness, alice)["session_event_bytes"] as usize > 50 * REPLY_BYTES - (32 << 10));
 }
 
 #[test]
 fn replies_to_a_suspended_contract_are_bounded_across_failovers() {
-    let mut harness = create_harness();
+    let mut harness = create_harness_without_producer_space();
     let [alice, bob] = ["alice", "bob"].map(|name| harness.create_account(name));
     set_quota(&mut harness, "max_queued_messages", QUOTA_BYTES as u64 / 4096);
     let [caller, callee] = [(alice, 1), (bob, 2)].map(|(home, shard)| spawn_hostile(&mut harness, home, shard).root);
@@ -199,7 +252,7 @@ fn burst_of_large_replies_for_an_unavailable_shard_arrives_whole_and_in_order() 
 
 #[test]
 fn callee_waits_while_its_results_have_no_space_and_loses_none() {
-    for result in answer_during_outage(create_harness()) {
+    for result in answer_during_outage(create_harness_without_producer_space()) {
         assert_eq!(result.unwrap().0.len(), REPLY_BYTES);
     }
 }

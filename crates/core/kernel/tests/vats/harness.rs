@@ -307,7 +307,7 @@ impl Harness {
     }
 
     pub fn find_stop(&mut self, target: VatId, account: AccountId) -> Option<OverloadCause> {
-        self.apply(|vats, context| vats.find_stop(Flow { target, account }, 0, context.state))
+        self.apply(|vats, context| vats.find_stop(Flow { target, account }, context.state))
             .map(|(_, reason)| reason.to_cause())
     }
 

@@ -46,13 +46,11 @@ impl Vats {
         self.shared.scheduling.system_load.is_excessive(flow.account) && is_system_contract(flow.target)
     }
 
-    /// Returns `flow`, or the flow to all of the shard's vats with its target's role, if that must stop. Results have `margin_bytes`
-    /// beyond the quota.
+    /// Returns `flow`, or the flow to all of the shard's vats with its target's role, if that must stop.
     #[inline]
     pub fn find_stop(
         &mut self,
         flow: Flow,
-        margin_bytes: u64,
         state: &mut dyn StateReader,
     ) -> Result<Option<(Flow, StopReason)>, StateError> {
         let shared = &self.shared;
@@ -67,21 +65,20 @@ impl Vats {
             return Ok(is_full.then_some((flow, StopReason::QueueFull)));
         }
         self.shared.accounts.load_account(flow.account, state)?;
-        let result_reason =
-            self.classify_results(flow.account, 2, margin_bytes).filter(|_| !is_system_contract(flow.target));
+        let result_reason = self.classify_results(flow.account)[1].filter(|_| !is_system_contract(flow.target));
         let shard_reason = result_reason.or(self.exceeds_queue_quota(flow, 1).then_some(StopReason::QueueFull));
-        let vat_reason = self.table.get(&flow.target).and_then(|vat| self.find_vat_stop(vat, flow, margin_bytes));
+        let vat_reason = self.table.get(&flow.target).and_then(|vat| self.find_vat_stop(vat, flow));
         Ok(select_stop(flow, vat_reason, shard_reason))
     }
 
-    fn find_vat_stop(&self, vat: &Vat, flow: Flow, margin_bytes: u64) -> Option<StopReason> {
+    fn find_vat_stop(&self, vat: &Vat, flow: Flow) -> Option<StopReason> {
         let (accounts, owner, is_system) = (&self.shared.accounts, vat.record.account, is_system_contract(vat.id));
         let is_full = self.exceeds_pending_calls(vat)
             || (!is_system
                 && accounts.get_usage(owner).queued_message_count > accounts.get_quotas(owner).max_queued_messages);
         let find_inbox_stop = |inbox: &Inbox| {
             let has_results = !is_system && inbox.counters().get_reply_bytes() > 0;
-            if let Some(reason) = self.classify_results(owner, 1, margin_bytes).filter(|_| has_results) {
+            if let Some(reason) = self.classify_results(owner)[0].filter(|_| has_results) {
                 // Other accounts' calls to the vat are refused, but their results go elsewhere.
                 Some(if flow.account == owner { reason } else { StopReason::QueueFull })
             } else if inbox.get_account_share(flow.account).0 > RESTRICTED_ACCOUNT_MESSAGE_COUNT
@@ -120,15 +117,14 @@ impl Vats {
         call_count > 0 && call_count > self.shared.accounts.get_quotas(flow.account).max_queued_messages / divisor
     }
 
-    /// Compares the replies in the inboxes of the account's contracts with `factor` times its quota.
-    fn classify_results(&self, account: AccountId, factor: u64, margin_bytes: u64) -> Option<StopReason> {
-        let size_bytes = Some(self.shared.accounts.get_usage(account).queued_reply_bytes).filter(|&bytes| bytes > 0)?;
+    /// Compares the replies in the inboxes of the account's contracts with its quota.
+    fn classify_results(&self, account: AccountId) -> [Option<StopReason>; 2] {
+        let size_bytes = self.shared.accounts.get_usage(account).queued_reply_bytes;
+        if size_bytes == 0 {
+            return [None; 2];
+        }
         let quota = self.shared.accounts.get_quotas(account).max_queued_messages;
-        StopReason::from_result_size(
-            size_bytes,
-            quota.saturating_add(1).saturating_mul(factor * QUEUED_MESSAGE_BYTES),
-            margin_bytes,
-        )
+        StopReason::classify_results(size_bytes, quota.saturating_add(1).saturating_mul(QUEUED_MESSAGE_BYTES))
     }
 }
 

@@ -22,13 +22,14 @@ use kenvat_protocol::usage::UsageCounters;
 use kenvat_protocol::{AccountId, OverloadCause, VatId};
 use kenvat_sandbox::{Executor, TurnFailure, TurnLimits};
 use kenvat_shard_state::Admission;
-use kenvat_shard_state::{Charge, Class, Flow, MessageSink};
+use kenvat_shard_state::{Accounts, Flow, MessageSink};
 use rand_chacha::ChaCha12Rng;
 
 use super::crash_defense::Activity;
 use super::guest_call::{GuestCall, GuestEnvironment, TimedOutcome};
 use super::large_checkpoint::{LargeCheckpoint, MAX_SINGLE_BATCH_BYTES};
 use super::syscalls::TurnEffects;
+use super::syscalls::messages::has_result_space;
 use super::trigger::{Trigger, Turn};
 use super::turn_budget::TurnBudget;
 use crate::residency::instance::Instance;
@@ -105,7 +106,7 @@ impl Vat {
 struct PresumedAdmission {
     /// By the target and the urgency.
     refused_calls: BTreeMap<(VatId, bool), OverloadCause>,
-    /// The accounts that have no space for another large reply.
+    /// The accounts that have no space for another reply.
     full_accounts: BTreeSet<AccountId>,
     /// The targets that have no space for a forwarded call.
     full_targets: BTreeSet<VatId>,
@@ -136,12 +137,12 @@ impl MessageSink for PresumedAdmission {
 
 impl PresumedAdmission {
     /// Returns whether `sink` admits all messages of `effects`, and records those that it does not.
-    fn verify_messages(&mut self, effects: &TurnEffects, sink: &mut dyn MessageSink) -> bool {
+    fn verify_messages(&mut self, effects: &TurnEffects, accounts: &Accounts, sink: &mut dyn MessageSink) -> bool {
         let mut is_admitted = true;
         for (index, message) in effects.messages.iter().enumerate() {
-            let Charge { flow, class, .. } = Charge::from_message(message);
+            let flow = Flow { target: message.receiver(), account: message.account };
             if let MessageKind::Reply { target, .. } = message.kind {
-                if class == Class::Stoppable && !sink.has_reply_space(message.sender, message.account, target) {
+                if !has_result_space(message, target, accounts, sink) {
                     self.full_accounts.insert(target.account);
                     is_admitted = false;
                 }
@@ -352,7 +353,8 @@ impl Dispatcher<'_, '_> {
         self.vat.instance.insert(instance).unblock_timers();
         self.fuel_used += effects.get_count() * EFFECT_FUEL
             + (effects.get_output_bytes() + outcome.turn.written_bytes) * OUTPUT_BYTE_FUEL;
-        let is_admitted = outcome.turn.result.is_err() || long_turn.admission.verify_messages(&effects, self.sink);
+        let is_admitted = outcome.turn.result.is_err()
+            || long_turn.admission.verify_messages(&effects, &self.shared.accounts, self.sink);
         self.context.runtime.effects = effects;
         self.charge_contract_turn(&outcome, outcome.scheduling_fuel, false);
         // The reclamation of a deleted vat may have begun, so nothing must write its instance again.

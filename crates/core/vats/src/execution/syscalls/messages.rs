@@ -8,7 +8,7 @@ use kenvat_protocol::message::{Message, MessageKind, MethodName, Payload, Refere
 use kenvat_protocol::{OverloadCause, Role, Status};
 use kenvat_sandbox::{Guest, TurnFailure};
 use kenvat_shard_state::{
-    Charge, Class, Flow, QUEUED_MESSAGE_BYTES, Refusal, format_report, is_refusal_report, is_system_contract,
+    Accounts, Flow, MessageSink, QUEUED_MESSAGE_BYTES, Refusal, format_report, is_refusal_report, is_system_contract,
 };
 use smallvec::SmallVec;
 
@@ -22,6 +22,13 @@ use super::{
 const MAX_TURN_SENT_BYTES: u64 = 16 << 20;
 /// A forwarded call inherits the space of the call that it passes on. If it is larger by more than this, it is a new call.
 const MAX_FORWARD_GROWTH_BYTES: u64 = 4096;
+
+/// Returns whether a contract's `reply` can be saved, in the space of its caller or else at the expense of the contract's owner.
+#[inline]
+pub fn has_result_space(reply: &Message, target: ReplyTarget, accounts: &Accounts, sink: &dyn MessageSink) -> bool {
+    sink.has_reply_space(reply.sender, reply.account, target)
+        || sink.has_producer_space(reply.account, accounts.get_quotas(reply.account).max_shard_result_bytes)
+}
 
 impl TurnHost<'_> {
     pub(super) fn send_call(&mut self, words: [u64; 12], guest: &mut Guest) -> SyscallResult {
@@ -137,11 +144,11 @@ impl TurnHost<'_> {
             return Ok(0);
         }
         // A system contract's results are bounded by the calls that it was allowed to run.
-        if !is_system_contract(self.vat)
-            && Charge::from_message(&message).class == Class::Stoppable
-            && !self.sink.has_reply_space(self.vat, self.account, target)
-        {
-            let reason = format!("account {} has not consumed the vat's earlier replies", target.account);
+        if !is_system_contract(self.vat) && !has_result_space(&message, target, self.accounts, self.sink) {
+            let reason = format!(
+                "the results that wait for account {} exceed their space and max_shard_result_bytes",
+                target.account
+            );
             return Err(TurnFailure::Postponed(reason).into());
         }
         self.effects.messages.push(message);

@@ -1,7 +1,7 @@
 //! The kernel's side of the contract ABI. A syscall changes only the c-list, under an undo log, and [`TurnEffects`].
 
 mod handles;
-mod messages;
+pub mod messages;
 mod records;
 
 use std::collections::BTreeMap;
