@@ -16,6 +16,7 @@ current figures.
 | [heap-storage](heap-storage.md) | Why a vat is bytes and not an engine instance |
 | [typescript-contracts](typescript-contracts.md) | How scripts share an engine, and why a branch pays only for what it runs |
 | [guest-code-cost](guest-code-cost.md) | The size and cache misses of the SDK, and of the Wasm ledger and escrow |
+| [await-cost](await-cost.md) | What a suspended task writes, and what else a contract's turn costs |
 | [rights-protocol](rights-protocol.md) | The messages and data structures of the Wasm ledger and escrow |
 | [partitioned-ledgers](partitioned-ledgers.md) | How a Wasm ledger ran on many threads: ids, payments, order and audits |
 | [ledger-pools](ledger-pools.md) | What accounts without funds could take from a Wasm ledger |

@@ -157,6 +157,16 @@ impl Drop for RestartGuard {
     }
 }
 
+/// Logs its number when it is dropped.
+#[derive(Decode)]
+struct LoggedValue(u64);
+
+impl Drop for LoggedValue {
+    fn drop(&mut self) {
+        kenvat::log!("dropped {}", self.0);
+    }
+}
+
 struct UndecodableResult;
 
 impl Decode<'_> for UndecodableResult {
@@ -367,6 +377,32 @@ impl Probe {
         let promise = target.create_request::<_, UndecodableResult>("add", (1,)).start()?;
         kenvat::sleep(DELAY).await?;
         Ok(alloc::format!("{:?}", promise.await.map(drop).map_err(|error| error.status())))
+    }
+
+    /// Holds three arguments and a local variable across a sleep, and then divides 100 by `divisor`.
+    pub async fn hold_values(
+        _this: Shared<Self>,
+        _unused: LoggedValue,
+        mut divisor: LoggedValue,
+        last: LoggedValue,
+    ) -> Result<u64> {
+        let _local = LoggedValue(last.0 + 1);
+        kenvat::sleep(DELAY).await?;
+        divisor.0 -= 2;
+        Ok(100 / divisor.0)
+    }
+
+    /// Sends `call_count` calls, polls every second one, and then awaits their results from the last to the first.
+    pub async fn add_in_reverse(_this: Shared<Self>, target: AccountRef, call_count: usize) -> Result<Vec<u64>> {
+        let mut promises = (0..call_count).map(|_| target.add(1).start()).collect::<Result<Vec<_>>>()?;
+        for promise in promises.iter_mut().step_by(2) {
+            assert!(poll_fn(|context| Poll::Ready(Pin::new(&mut *promise).poll(context))).await.is_pending());
+        }
+        let mut totals = Vec::new();
+        while let Some(promise) = promises.pop() {
+            totals.push(promise.await?);
+        }
+        Ok(totals)
     }
 
     pub fn set_options(&mut self) {

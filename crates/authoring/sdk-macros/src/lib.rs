@@ -1,5 +1,6 @@
 //! The procedural macros of the contract SDK. Use them through `kenvat` or `kenvat_interface`.
 
+mod async_method;
 mod interface;
 mod method;
 mod object;
@@ -33,7 +34,7 @@ pub fn interface(arguments: TokenStream, item: TokenStream) -> TokenStream {
 #[proc_macro_attribute]
 pub fn object(arguments: TokenStream, item: TokenStream) -> TokenStream {
     let interfaces = parse_macro_input!(arguments with Punctuated::<syn::Path, syn::Token![,]>::parse_terminated);
-    emit_tokens(object::expand_object(&parse_macro_input!(item), interfaces.into_iter().collect()))
+    emit_tokens(object::expand_object(parse_macro_input!(item), interfaces.into_iter().collect()))
 }
 
 /// Lists `impl Interface for Type` in the module's description, for an interface that `Contract::dispatch_facet` serves.

@@ -122,12 +122,12 @@ impl Method {
     /// Returns statements that call the Rust function and answer `call`.
     fn generate_invocation(&self, owner: &TokenStream) -> TokenStream {
         let Self { identifier, call_arguments, .. } = self;
-        let await_suffix = self.is_async.then(|| quote!(.await));
-        let output = quote!(#owner::#identifier(#(#call_arguments),*) #await_suffix);
-        let result = match self.returns_result {
+        let invocation = quote!(#owner::#identifier(#(#call_arguments),*));
+        let convert_output = |output: &TokenStream| match self.returns_result {
             true => quote!(#output.map_err(::kenvat::__private::convert_method_error)),
             false => quote!(::core::result::Result::Ok(#output)),
         };
+        let (result, async_result) = (convert_output(&invocation), convert_output(&quote!(output)));
         match (self.is_async, self.has_reply_parameter) {
             // The result may borrow from the receiver, so it is sent within the same statement.
             (false, false) => quote!(::kenvat::__private::answer_call(#result, call);),
@@ -138,16 +138,24 @@ impl Method {
                     ::kenvat::__private::fail_call(&mut reply, error);
                 }
             },
-            (true, has_reply_parameter) => {
-                let send = if has_reply_parameter { quote!(send_if_error) } else { quote!(send_result) };
-                quote! {
-                    let (this, mut reply) = (this.clone(), call.take_reply());
-                    ::kenvat::__private::spawn_method(async move {
-                        let result = ::kenvat::__private::run_async_method(::core::pin::pin!(async { #result })).await;
-                        reply.#send(result);
-                    });
-                }
-            }
+            (true, false) => quote! {
+                let mut reply = call.take_reply();
+                ::kenvat::__private::spawn_method(#invocation, move |output| match #async_result {
+                    ::core::result::Result::Ok(value) => reply.send_result(::core::result::Result::Ok(value)),
+                    ::core::result::Result::Err(error) => ::kenvat::__private::fail_async_call(&mut reply, error),
+                });
+            },
+            (true, true) => quote! {
+                let (this, mut reply) = (this.clone(), call.take_reply());
+                let future = async move {
+                    let output = #invocation.await;
+                    let result: ::kenvat::Result = #async_result;
+                    if let ::core::result::Result::Err(error) = result {
+                        ::kenvat::__private::fail_async_call(&mut reply, error);
+                    }
+                };
+                ::kenvat::__private::spawn_method(future, ::core::mem::drop);
+            },
         }
     }
 

@@ -4,21 +4,22 @@ use proc_macro2::TokenStream;
 use quote::quote;
 use syn::{ImplItem, ItemImpl, Path, Visibility};
 
+use crate::async_method::capture_arguments_in_place;
 use crate::method::{Method, MethodTable};
 use crate::syntax::format_type;
 
-pub fn expand_object(item: &ItemImpl, mut interfaces: Vec<Path>) -> syn::Result<TokenStream> {
+pub fn expand_object(mut item: ItemImpl, mut interfaces: Vec<Path>) -> syn::Result<TokenStream> {
     if !item.generics.params.is_empty() {
         return Err(syn::Error::new_spanned(&item.generics, "an object cannot have generic parameters"));
     }
     interfaces.extend(item.trait_.as_ref().map(|(_, path, _)| path.clone()));
     let mut methods = Vec::new();
-    for impl_item in &item.items {
-        if let ImplItem::Fn(function) = impl_item
-            && matches!(function.vis, Visibility::Public(_))
-        {
+    for impl_item in &mut item.items {
+        let ImplItem::Fn(function) = impl_item else { continue };
+        if matches!(function.vis, Visibility::Public(_)) {
             methods.extend(Method::parse(&function.sig, &function.attrs)?);
         }
+        capture_arguments_in_place(function);
     }
     let self_type = &item.self_ty;
     let MethodTable { names, description, dispatch } =

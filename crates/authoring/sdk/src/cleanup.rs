@@ -9,8 +9,8 @@ use core::cell::{Cell, RefCell};
 use kenvat_abi::{CLEANUP_REPEAT, Handle, InputKind, Status, Syscall};
 
 use crate::local::VatLocal;
-use crate::task::{self, TaskId};
-use crate::{input, reply, syscall};
+use crate::task::Task;
+use crate::{executor, input, reply, syscall};
 
 /// Leaves a third of a turn's limit on effects to the task's timers and destructors.
 const MAX_EFFECT_BYTES: usize = 16 << 20;
@@ -60,34 +60,31 @@ pub fn is_cleanup_turn() -> bool {
     input::get_header().kind == InputKind::Cleanup as u32
 }
 
-/// Ends the task whose turn has failed. Returns false if `task_id` names no task.
+/// Ends the task whose turn has failed. It has no effect on a task that has ended.
 #[cold]
 #[inline(never)]
-pub fn clean_up_task(task_id: Option<TaskId>) -> bool {
+pub fn clean_up_task(task: &Task) {
     if input::get_header().status < CLEANUP_REPEAT {
         syscall::invoke_syscall(Syscall::RepeatCleanup, &[]);
-        return task_id.is_some_and(drop_failed_task);
+        drop_failed_task(task);
+    } else if task.leak_future() {
+        // The right may have moved to other code that still acts for the call, so `TurnFailed` could be wrong.
+        let handle = Handle { kind: Handle::SLOT, value: task.reply_slot };
+        input::inspect_payload(|failure| reply::send_message(handle, Status::Application, failure));
     }
-    let Some(reply_slot) = task_id.and_then(task::leak_task) else { return false };
-    // The right may have moved to other code that still acts for the call, so `TurnFailed` could be wrong.
-    let handle = Handle { kind: Handle::SLOT, value: reply_slot };
-    input::inspect_payload(|failure| reply::send_message(handle, Status::Application, failure));
-    true
 }
 
-/// Returns whether the task existed.
-fn drop_failed_task(task_id: TaskId) -> bool {
+fn drop_failed_task(task: &Task) {
     CLEANUP.defer_hook.set(Some(defer_excess_slot));
-    let has_existed = task::drop_task(task_id);
+    task.drop_future();
     CLEANUP.defer_hook.set(None);
     CLEANUP.effect_bytes.set(0);
     let mut failure: Option<Rc<[u8]>> = None;
     for slots in CLEANUP.batches.take() {
         let failure = failure.get_or_insert_with(|| input::inspect_payload(|text| Rc::from(text))).clone();
         let batch = SlotBatch { slots, failure };
-        task::spawn_delayed(async move { drop(batch) });
+        executor::spawn_delayed(async move { drop(batch) });
     }
-    has_existed
 }
 
 /// Returns true if a later turn will free `slot`, and false if the caller must.

@@ -14,7 +14,7 @@ use crate::object::{call_exported_object, call_object};
 use crate::reply::fail_call;
 use crate::syscall::{get_address, invoke_syscall};
 use crate::waiter;
-use crate::{Call, DecodeOwned, Error, Object, Reply, Response, Result, Shared, Status, task};
+use crate::{Call, DecodeOwned, Error, Object, Reply, Response, Result, Shared, Status, executor};
 
 /// The root object of a vat, which its creator receives. [`crate::export_contract!`] makes it the module's entry point.
 pub trait Contract: Object {
@@ -168,7 +168,7 @@ fn handle_call<T: Contract>(this: &Shared<T>, input: Input<'_>) {
     if let Err(error) = result {
         reject_call(&mut call, error);
     }
-    task::run_tasks();
+    executor::run_tasks();
 }
 
 /// Answers a call that has reached no method. Undoing its turn frees all that its input and its arguments have allocated.
@@ -204,7 +204,7 @@ fn handle_other_input<T: Contract>(
         (Some(Kind::Cleanup), Route::Relay(reply), _) => drop(Reply::<()>::new(reply)),
         _ => {}
     }
-    task::run_tasks();
+    executor::run_tasks();
 }
 
 #[inline(never)]

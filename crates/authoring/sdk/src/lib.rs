@@ -35,6 +35,7 @@ mod call_id;
 mod cleanup;
 mod context;
 mod contract;
+mod executor;
 mod forwarder;
 mod groups;
 mod id_epoch;
@@ -57,6 +58,7 @@ mod waiter;
 
 pub use context::{fill_random, get_own_vat, get_sender_vat, get_target_object, get_time_us, is_sent_by};
 pub use contract::Contract;
+pub use executor::{spawn, spawn_isolated};
 pub use forwarder::Forwarder;
 pub use id_epoch::FacetResult;
 pub use id_map::IdMap;
@@ -71,7 +73,6 @@ pub use promise::{CallSet, Promise, Response};
 pub use reference::{Attestation, Reference};
 pub use reply::Reply;
 pub use request::Request;
-pub use task::{spawn, spawn_isolated};
 pub use timer::{cancel_timer, set_timer, sleep, sleep_until, with_timeout};
 pub use upgrade::{StateReader, StateWriter, Upgrade};
 
@@ -81,9 +82,9 @@ pub mod __private {
     pub use alloc::vec::Vec;
 
     pub use crate::contract::{Root, convert_method_error, run_turn};
+    pub use crate::executor::spawn_method;
     pub use crate::id_epoch::has_only_exported_objects;
     pub use crate::object::{answer_call, run_method};
-    pub use crate::reply::{fail_call, run_async_method};
-    pub use crate::task::spawn_method;
+    pub use crate::reply::{fail_async_call, fail_call};
     pub use crate::upgrade::{refuse_upgrade, run_upgrade_turn};
 }

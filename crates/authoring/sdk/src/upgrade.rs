@@ -21,9 +21,11 @@ use crate::local::VatLocal;
 use crate::log::{abort_turn, install_panic_hook};
 use crate::object::{LAST_OBJECT_ID, check_pending_objects, find_object_from};
 use crate::syscall::{check_result, get_address, invoke_syscall};
+use crate::task::Task;
 use crate::waiter::LAST_ID;
 use crate::{
-    DecodeOwned, Decoder, Encode, Encoder, Exported, Forwarder, IdMap, Object, Reference, Result, Shared, ensure, task,
+    DecodeOwned, Decoder, Encode, Encoder, Exported, Forwarder, IdMap, Object, Reference, Result, Shared, ensure,
+    executor,
 };
 
 const FORMAT_VERSION: u64 = 1;
@@ -200,12 +202,10 @@ fn poll_transfer<F: Future<Output = ()> + 'static>(create_future: impl FnOnce() 
 
 fn export_chunk<T: Upgrade>(this: &'static Shared<T>) -> Result {
     let future = TRANSFER.future.take();
-    if future.is_none() && task::has_tasks() {
+    if future.is_none() && Task::find_newest().is_some() {
         // The tasks' destructors may clone references, which the kernel permits after an empty chunk.
         write_chunk(false)?;
-        iter::from_fn(task::find_any_task)
-            .take(DROPPED_TASKS_PER_TURN)
-            .for_each(|task_id| _ = task::drop_task(task_id));
+        iter::from_fn(Task::find_newest).take(DROPPED_TASKS_PER_TURN).for_each(|task| _ = task.drop_future());
         return Ok(());
     }
     TRANSFER.future.set(future);
@@ -225,7 +225,7 @@ fn import_chunk<T: Upgrade>(root: &'static Root<T>, input: &Input<'_>) -> Result
     ensure!(!has_unread_record(), "import_state did not read every record that export_state wrote");
     ensure!(is_finished || input.header.status == 0, "import_state reads more records than export_state wrote");
     if input.header.status != 0 {
-        task::delay_ready_tasks().map_err(|error| error.add_context("cannot start the tasks of import_state"))?;
+        executor::delay_ready_tasks().map_err(|error| error.add_context("cannot start the tasks of import_state"))?;
     }
     Ok(())
 }
@@ -235,7 +235,7 @@ pub fn run_upgrade_turn<T: Upgrade>(root: &'static Root<T>, input: Input<'_>) {
     TRANSFER.chunk.borrow_mut().clear();
     let result = match root.get() {
         Some(_) if input.header.kind == InputKind::Export as u32 && input.header.status == EXPORT_TRIAL => {
-            invoke_syscall(Syscall::ReportTasks, &[task::has_tasks().into()]);
+            invoke_syscall(Syscall::ReportTasks, &[Task::find_newest().is_some().into()]);
             return;
         }
         Some(this) if input.header.kind == InputKind::Export as u32 => export_chunk(this),

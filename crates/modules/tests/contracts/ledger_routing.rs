@@ -55,12 +55,34 @@ fn count_commits(market: &mut Market, operation: impl FnOnce(&mut Market)) -> u6
 }
 
 fn swap_units(market: &mut Market, traders: [Handle; 2], agent: Handle) {
+    swap_with_method(market, traders, agent, "await_trade");
+}
+
+fn swap_with_method(market: &mut Market, traders: [Handle; 2], agent: Handle, method: &str) {
     let calls = [0, 1].map(|side| {
-        market.start_call(traders[side], "await_trade", &(1, agent, side, 1 - side, create_terms(5, 5).with_data(&1)))
+        market.start_call(traders[side], method, &(1, agent, side, 1 - side, create_terms(5, 5).with_data(&1)))
     });
     calls.into_iter().for_each(|call| {
         assert_eq!(market.wait_for_reply::<Receipt>(call).map(remove_settlement), Ok(create_payout_receipt(5)))
     });
+}
+
+#[test]
+fn await_logs_little_more_than_a_relayed_reply() {
+    let [relay_bytes, await_bytes] = ["trade", "await_trade"].map(|method| {
+        let mut market = Market::new(create_options());
+        let ledgers = [(); 2].map(|()| market.open_ledger(UNITS));
+        let shards = list_free_shards(&mut market, &ledgers);
+        let traders = [0, 1].map(|index| spawn_trader(&mut market, &ledgers, shards[index]));
+        let agent = spawn_on_shard(&mut market, SWAP_AGENT, shards[2]);
+        let totals = [(); 3].map(|()| {
+            swap_with_method(&mut market, traders, agent, method);
+            market.run_until_idle();
+            market.cluster().sum_metric("batch_bytes_total")
+        });
+        totals[2] - totals[1]
+    });
+    assert!(await_bytes < relay_bytes + 2 * 200, "a swap logs {await_bytes} bytes against {relay_bytes}");
 }
 
 #[test]

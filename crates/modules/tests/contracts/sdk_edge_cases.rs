@@ -57,6 +57,36 @@ fn sleep_finishes_before_a_timeout_with_the_same_deadline() {
 }
 
 #[test]
+fn async_method_drops_its_arguments_like_a_function() -> Result {
+    for (divisor, expected_result, last_divisor) in [(7, Ok(20), 5), (2, Err(Status::TurnFailed), 2)] {
+        let Setup { mut market, control, probe, .. } = create_probe();
+        let result = market.call::<u64>(probe, "hold_values", &(1, divisor, 30));
+        assert_eq!(result.map_err(|error| error.status()), expected_result);
+        let mut logs = market.read_logs(control)?;
+        logs.retain(|text| text.starts_with("dropped"));
+        assert_eq!(logs, [31, 30, last_divisor, 1].map(|number| format!("dropped {number}")));
+    }
+    Ok(())
+}
+
+#[test]
+fn results_wait_for_a_task_that_awaits_another_promise() {
+    let Setup { mut market, probe, target, .. } = create_probe();
+    assert_eq!(market.call(probe, "add_in_reverse", &(target, 50)), Ok(Vec::from_iter((1..=50_u64).rev())));
+}
+
+#[test]
+fn tasks_that_end_in_any_order_delay_an_upgrade_until_the_last() {
+    let Setup { mut market, control, probe, .. } = create_probe();
+    let delays_ms = (0..40).map(|index| if index == 17 { 60_000 } else { 1 + index * 7 % 40 });
+    let calls = Vec::from_iter(delays_ms.map(|delay_ms| market.start_call(probe, "answer_replies", &(delay_ms,))));
+    market.advance_time(Duration::from_secs(1));
+    assert_eq!(market.upgrade_vat(control, FIXTURE).map_err(|error| error.status()), Err(Status::LimitExceeded));
+    calls.into_iter().for_each(|call| assert_eq!(market.wait_for_reply(call), Ok(())));
+    assert_eq!(market.upgrade_vat(control, FIXTURE), Ok(()));
+}
+
+#[test]
 fn failed_reply_turn_is_not_reported_as_a_failure_of_the_callee() {
     let Setup { mut market, probe, target, .. } = create_probe();
     assert_eq!(market.call(probe, "add_with_failing_decoder", &(target,)), Ok("Err(Application)".to_owned()));
