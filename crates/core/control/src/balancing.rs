@@ -73,8 +73,8 @@ impl<'a> Balancer<'a> {
             let leader = occupancy.find_leader(&placement.replicas);
             loads.entry(leader).and_modify(|load| *load += condition.get_weight(leader));
         }
-        let best_exclusion = loads.keys().map(|&worker| occupancy.get_exclusion(worker)).min();
-        let leader_count = loads.keys().filter(|&&id| Some(occupancy.get_exclusion(id)) == best_exclusion).count();
+        let best_rank = loads.keys().map(|&worker| occupancy.get_leader_rank(worker)).min();
+        let leader_count = loads.keys().filter(|&&id| Some(occupancy.get_leader_rank(id)) == best_rank).count();
         let mean_load = loads.values().sum::<f64>() / leader_count.max(1) as f64;
         for (placement, condition) in map.placements.iter().zip(&conditions) {
             // Each move has put its target last.
@@ -225,8 +225,9 @@ impl<'a> Balancer<'a> {
         best.map(|(_, shard, source)| (shard, source))
     }
 
+    /// Returns whether `worker` is slow, or has much more load than the mean.
     pub fn is_hot(&self, worker: WorkerId) -> bool {
-        self.loads[&worker] > HOT_LOAD_RATIO * self.mean_load
+        self.occupancy.is_slow(worker) || self.loads[&worker] > HOT_LOAD_RATIO * self.mean_load
     }
 
     fn list_remaining_replicas(&self, shard: ShardId, source: WorkerId) -> Vec<WorkerId> {

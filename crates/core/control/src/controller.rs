@@ -19,6 +19,7 @@ use crate::occupancy::Occupancy;
 use crate::outages::{Outages, Silence};
 use crate::partition_spread::PartitionSpread;
 use crate::settings::{self, Settings};
+use crate::slow_nodes::SlowNodes;
 use crate::{REPLICA_COUNT, membership, placement};
 
 /// A node or leader counts as responsive for this many report intervals after its last report.
@@ -61,6 +62,8 @@ pub struct WorkerReport {
     /// Whether its writes have been waiting for seconds, so that its replicas store nothing.
     pub is_disk_stalled: bool,
     pub disk_space: DiskReport,
+    /// The mean time for which received frames have waited. It is `None` without a grid.
+    pub queueing_delay_us: Option<u32>,
     pub leader_exclusion: Option<LeaderExclusion>,
     pub led_shards: Vec<LeaderReport>,
     /// Nodes that an operator declared lost and that the map does not show as removed yet.
@@ -113,6 +116,7 @@ pub struct Controller {
     /// The exclusions that are not in the map.
     faults: BTreeMap<WorkerId, LeaderExclusion>,
     outages: Outages,
+    slow_nodes: SlowNodes,
     disks: DiskObservations,
     shards: Vec<ShardObservation>,
     /// For how many consecutive rounds each worker has had a leadership that should move.
@@ -138,6 +142,7 @@ impl Controller {
             disk_stall_times: BTreeMap::new(),
             faults: BTreeMap::new(),
             outages: Outages::default(),
+            slow_nodes: SlowNodes::default(),
             disks: DiskObservations::default(),
             imbalance_round_counts: BTreeMap::new(),
         }
@@ -270,6 +275,10 @@ impl Controller {
             Some(fault) => self.faults.insert(worker, fault),
             None => self.faults.remove(&worker),
         };
+        if let Some(delay_us) = report.queueing_delay_us {
+            let turns_per_s = report.led_shards.iter().map(|shard| shard.load.turns_per_s);
+            self.slow_nodes.record_delay(worker, delay_us, turns_per_s.fold(0, u64::saturating_add));
+        }
         self.disks.handle_report(worker, &report.disk_space, now);
         self.remove_lost_nodes(&report.lost_nodes);
         if let Some(request) = report.resume_request
@@ -308,6 +317,7 @@ impl Controller {
         }
         self.next_balancing_at = now + self.options.report_interval;
         self.sample_loads(now);
+        self.slow_nodes.update_marks(&mut self.map, now);
         settings::end_expired_maintenance(&mut self.map, self.cluster_time_us);
 
         let evacuated_nodes = self.list_evacuated_nodes(now);
@@ -322,6 +332,7 @@ impl Controller {
         balancer.resize_control_group(&evacuated_nodes);
         balancer.evacuate_nodes(&evacuated_nodes);
         balancer.relieve_excluded_leaders();
+        balancer.relieve_slow_leaders();
         balancer.balance_leaders(&mut self.imbalance_round_counts);
         balancer.balance_replicas();
     }

@@ -1,4 +1,4 @@
-//! Moves leaderships off excluded workers, and evens out leader load.
+//! Moves leaderships off excluded and slow workers, and evens out leader load.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,12 +14,14 @@ const LOW_LOAD_RATIO: f64 = 0.6;
 /// After a move, its target has at most this fraction of the load that its source had. The loads must therefore change by
 /// more than half before the move is reversed, however light the shard is.
 const MAX_TARGET_LOAD_RATIO: f64 = 0.8;
+/// A follower takes a leadership from a slow worker if it then has at most this multiple of the mean load.
+const MAX_RELIEF_LOAD_RATIO: f64 = 2.0;
 /// A leadership moves only after its worker's imbalance has lasted for this many rounds.
 const MIN_IMBALANCE_ROUND_COUNT: u32 = 5;
 
 impl Balancer<'_> {
-    /// Gives each shard whose leader is excluded the least loaded of its best available replicas, and makes excluded followers
-    /// the last choice of a failover.
+    /// Gives each shard whose leader is excluded the least loaded of its best available replicas, and makes excluded and slow
+    /// followers the last choice of a failover.
     pub fn relieve_excluded_leaders(&mut self) {
         let has_exclusions = self.occupancy.has_exclusions();
         for index in (0..self.map.placements.len()).filter(|_| has_exclusions) {
@@ -31,7 +33,7 @@ impl Balancer<'_> {
             let first_incoming_index = placement.replicas.len().saturating_sub(placement.outgoing.len());
             let candidates = placement.replicas.iter().enumerate().filter(|(_, worker)| is_available(worker));
             let best = candidates.min_by_key(|&(replica_index, worker)| {
-                (occupancy.get_exclusion(*worker), replica_index >= first_incoming_index, self.loads[worker] as u64)
+                (occupancy.get_leader_rank(*worker), replica_index >= first_incoming_index, self.loads[worker] as u64)
             });
             if let Some((replica_index, &worker)) = best
                 && occupancy.get_exclusion(worker) < occupancy.get_exclusion(occupancy.find_leader(&placement.replicas))
@@ -39,11 +41,35 @@ impl Balancer<'_> {
                 self.move_leader(ShardId(index as u32), replica_index);
             }
             let (placement, occupancy) = (&mut self.map.placements[index], &self.occupancy);
-            let get_exclusion = |&follower: &WorkerId| occupancy.get_exclusion(follower);
-            if placement.outgoing.is_empty() && !placement.replicas[1..].iter().is_sorted_by_key(get_exclusion) {
-                placement.replicas[1..].sort_by_key(get_exclusion);
+            // During an outage the order decides who leads, and that follows the loads.
+            let is_complete = placement.replicas.iter().all(|&worker| occupancy.is_responsive(worker));
+            let get_rank = |&id: &WorkerId| (occupancy.get_exclusion(id), is_complete && occupancy.is_slow(id));
+            if placement.outgoing.is_empty() && !placement.replicas[1..].iter().is_sorted_by_key(get_rank) {
+                placement.replicas[1..].sort_by_key(get_rank);
                 placement.version += 1;
                 self.conditions[index].unsettle();
+            }
+        }
+    }
+
+    /// Gives each shard of a slow worker to its least loaded follower that is not slow, unless that would overload it. A hot
+    /// shard, which may itself be why its worker is slow, therefore moves only if it is expected to run faster there.
+    pub fn relieve_slow_leaders(&mut self) {
+        for index in 0..self.map.placements.len() {
+            let (replicas, condition, occupancy) =
+                (&self.map.placements[index].replicas, &self.conditions[index], &self.occupancy);
+            let Some(source) = condition.leader.filter(|&id| condition.is_leader_settled && occupancy.is_slow(id))
+            else {
+                continue;
+            };
+            let max_load = condition.get_weight(source).max(MAX_RELIEF_LOAD_RATIO * self.mean_load);
+            let candidates = replicas.iter().enumerate().filter_map(|(replica_index, &follower)| {
+                let load = self.loads.get(&follower)? + condition.get_weight(follower);
+                let is_better = occupancy.get_leader_rank(follower) < occupancy.get_leader_rank(source);
+                (is_better && load <= max_load).then_some((load as u64, replica_index))
+            });
+            if let Some((_, replica_index)) = candidates.min() {
+                self.move_leader(ShardId(index as u32), replica_index);
             }
         }
     }
@@ -82,7 +108,7 @@ impl Balancer<'_> {
                 continue;
             }
             for (replica_index, follower) in replicas.iter().enumerate().filter(|(_, id)| **id != source) {
-                let is_eligible = self.occupancy.get_exclusion(*follower) <= self.occupancy.get_exclusion(source);
+                let is_eligible = self.occupancy.get_leader_rank(*follower) <= self.occupancy.get_leader_rank(source);
                 let Some(&load) = self.loads.get(follower).filter(|_| is_eligible) else { continue };
                 let is_imbalanced =
                     source_load > HIGH_LOAD_RATIO * self.mean_load || load < LOW_LOAD_RATIO * self.mean_load;

@@ -16,6 +16,7 @@ mod outages;
 mod partition_spread;
 mod placement;
 mod settings;
+mod slow_nodes;
 
 pub use controller::{ControlOptions, Controller, LeaderReport, WorkerReport};
 pub use disk_space::DiskReport;

@@ -24,6 +24,7 @@ pub(crate) struct Occupancy {
     pub zones: BTreeMap<Option<usize>, Vec<WorkerId>>,
     /// Includes those that are not active.
     responsive_nodes: BTreeSet<NodeId>,
+    slow_nodes: BTreeSet<NodeId>,
     pub topology: Topology,
     /// The workers, responsive or not, that should not lead.
     exclusions: BTreeMap<WorkerId, LeaderExclusion>,
@@ -56,11 +57,16 @@ impl Occupancy {
         });
         let mut zones = BTreeMap::<_, Vec<_>>::new();
         workers.keys().for_each(|&worker| zones.entry(topology.get_zone_index(worker)).or_default().push(worker));
-        Self { workers, zones, responsive_nodes, topology, exclusions: exclusions.collect() }
+        let slow_nodes = map.members().filter(|node| node.is_slow).map(|node| node.id).collect();
+        Self { workers, zones, responsive_nodes, slow_nodes, topology, exclusions: exclusions.collect() }
     }
 
     pub fn is_responsive(&self, worker: WorkerId) -> bool {
         self.responsive_nodes.contains(&worker.node())
+    }
+
+    pub fn is_slow(&self, worker: WorkerId) -> bool {
+        self.slow_nodes.contains(&worker.node())
     }
 
     /// Returns the index of the one of `replicas` to which a leader hands over: the first that is not down.
@@ -73,7 +79,12 @@ impl Occupancy {
     }
 
     pub fn has_exclusions(&self) -> bool {
-        !self.exclusions.is_empty()
+        !self.exclusions.is_empty() || !self.slow_nodes.is_empty()
+    }
+
+    /// Like [`Self::get_exclusion`], but a slow worker is the worse of two with the same exclusion.
+    pub fn get_leader_rank(&self, worker: WorkerId) -> (Option<LeaderExclusion>, bool) {
+        (self.get_exclusion(worker), self.is_slow(worker))
     }
 
     /// The worker with the lower result is the better leader.

@@ -70,6 +70,8 @@ pub struct NodeEndpoint {
     pub worker_count: u8,
     pub zone: String,
     pub is_in_leader_zone: bool,
+    /// See [`NodeRecord::is_slow`].
+    pub is_slow: bool,
 }
 
 impl NodeEndpoint {
@@ -80,6 +82,7 @@ impl NodeEndpoint {
             worker_count: record.descriptor.worker_count,
             zone: record.descriptor.zone.clone(),
             is_in_leader_zone: map.is_leader_zone(&record.descriptor.zone),
+            is_slow: record.is_slow,
         };
         map.members().map(describe_node).collect()
     }

@@ -72,6 +72,8 @@ pub struct NodeRecord {
     pub descriptor: NodeDescriptor,
     pub state: NodeState,
     pub is_cordoned: bool,
+    /// Whether the node reads its frames much later than its peers do. Other nodes then relay and lead in its place.
+    pub is_slow: bool,
     /// Until this cluster time, in microseconds since the Unix epoch, the node leads nothing and its silence starts no
     /// rebuild. The control group clears it then.
     pub maintenance_end_us: Option<u64>,
@@ -123,6 +125,7 @@ impl NodeRecord {
             descriptor,
             state: NodeState::Active,
             is_cordoned: false,
+            is_slow: false,
             maintenance_end_us: None,
             resume_permit: ResumePermit::default(),
         }

@@ -20,3 +20,15 @@ pub fn build_grid_rows<'a>(workers: impl IntoIterator<Item = (WorkerId, &'a str)
     let width = zones.clone().map(|zone| zone.len().div_ceil(zone.len().div_ceil(width))).max().unwrap_or(1);
     zones.flat_map(|zone| zone.chunks(width)).map(|row| row.iter().map(|&(worker, _)| worker).collect()).collect()
 }
+
+/// Returns a worker in `column` to use in place of a slow or missing one. It is in one of `rows`, and `is_usable` accepts it.
+/// Different values of `selector` spread over all such workers.
+pub fn choose_substitute(
+    rows: &[Vec<WorkerId>],
+    column: usize,
+    selector: usize,
+    is_usable: impl Fn(WorkerId) -> bool,
+) -> Option<WorkerId> {
+    let mut candidates = rows.iter().filter_map(|row| row.get(column).copied()).filter(|&worker| is_usable(worker));
+    candidates.nth(selector.checked_rem(candidates.clone().count())?)
+}

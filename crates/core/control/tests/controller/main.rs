@@ -1,4 +1,5 @@
 mod leadership;
+mod slow_nodes;
 mod zones;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -36,6 +37,9 @@ struct TestCluster {
     capacities: BTreeMap<NodeId, usize>,
     /// What nodes report as the reason to lead nothing.
     exclusions: BTreeMap<NodeId, LeaderExclusion>,
+    /// The queueing delays of some nodes. The others report `default_delay_us`.
+    delays_us: BTreeMap<NodeId, u32>,
+    default_delay_us: Option<u32>,
     lost_nodes: Vec<NodeId>,
     longest_tick: Duration,
 }
@@ -80,6 +84,8 @@ impl TestCluster {
             partition_shards,
             capacities: BTreeMap::new(),
             exclusions: BTreeMap::new(),
+            delays_us: BTreeMap::new(),
+            default_delay_us: None,
             lost_nodes: Vec::new(),
             longest_tick: Duration::ZERO,
         };
@@ -150,6 +156,7 @@ impl TestCluster {
                     is_disk_stalled: false,
                     disk_space: self.report_disk_space(worker),
                     led_shards,
+                    queueing_delay_us: self.delays_us.get(&worker.node()).copied().or(self.default_delay_us),
                     leader_exclusion: self.exclusions.get(&worker.node()).copied(),
                     lost_nodes: self.lost_nodes.clone(),
                 };

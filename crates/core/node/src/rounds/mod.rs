@@ -112,16 +112,18 @@ impl RoundClock {
         RoundStamp { time_us: self.get_time_us(now), plan: self.plan }
     }
 
-    /// `is_hop` says whether the frame brought routed records over the network.
-    pub fn handle_stamp(&mut self, stamp: RoundStamp, is_hop: bool, now: Timestamp) {
+    /// `is_hop` says whether the frame brought routed records over the network. `now` must not be before its arrival, or all
+    /// round clocks would jump ahead by the difference. Returns the frame's delay.
+    pub fn handle_stamp(&mut self, stamp: RoundStamp, is_hop: bool, now: Timestamp) -> Duration {
         self.offset_us = self.offset_us.max(stamp.time_us.saturating_sub(now.0));
         self.plan = self.plan.max(stamp.plan);
+        let delay = Duration::from_micros(self.get_time_us(now) - stamp.time_us);
         if is_hop {
-            let delay = Duration::from_micros(self.get_time_us(now) - stamp.time_us);
             self.hop_delays.record_delay(delay, *self.lengths.end());
             self.hop_count += 1;
             self.total_hop_delay = self.total_hop_delay.saturating_add(delay);
         }
+        delay
     }
 
     pub fn record_commit(&mut self, delay: Duration) {

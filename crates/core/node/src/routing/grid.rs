@@ -1,7 +1,9 @@
 //! The two-dimensional grid over which a large cluster routes messages.
 //!
-//! A worker has links to its row and its column, and reaches any other worker through either of two corners.
+//! A worker has links to its row and its column, and reaches any other worker through either of two corners. Every worker of the
+//! destination's column has a link to it, so one of them substitutes for a corner that is slow or missing.
 
+use kenvat_protocol::grid::choose_substitute;
 use kenvat_protocol::{HashMap, HashSet, WorkerId};
 
 /// One worker's view of the grid. A small cluster is a single row.
@@ -9,23 +11,35 @@ use kenvat_protocol::{HashMap, HashSet, WorkerId};
 pub(crate) struct Grid {
     row: Vec<WorkerId>,
     column: Vec<WorkerId>,
+    /// The workers of other rows that relay in place of those of `row`.
+    substitutes: Vec<WorkerId>,
     /// The preferred and the alternative relay for each worker that is not a neighbor.
     relays: HashMap<WorkerId, [WorkerId; 2]>,
 }
 
 impl Grid {
-    pub fn new(own_id: WorkerId, rows: &[Vec<WorkerId>]) -> Self {
+    /// `can_relay` accepts the workers that are in the own zone and not slow.
+    pub fn new(own_id: WorkerId, rows: &[Vec<WorkerId>], can_relay: impl Fn(WorkerId) -> bool) -> Self {
         let mut grid = Self::default();
         let find_own_column = |row: &[WorkerId]| row.iter().position(|&worker| worker == own_id);
         let Some((own_row, own_column)) = rows.iter().find_map(|row| Some((row, find_own_column(row)?))) else {
             return grid;
         };
         grid.row.extend(own_row.iter().filter(|&&worker| worker != own_id));
+        let row_relays = Vec::from_iter((0..rows.iter().map(Vec::len).max().unwrap_or(0)).map(|column| {
+            let corner = own_row.get(column).copied();
+            if column == own_column || corner.is_some_and(&can_relay) {
+                return corner;
+            }
+            let substitute = choose_substitute(rows, column, own_column, &can_relay);
+            grid.substitutes.extend(substitute);
+            substitute.or(corner)
+        }));
         for row in rows.iter().filter(|row| row[0] != own_row[0]) {
             let in_column = row.get(own_column);
             grid.column.extend(in_column);
             for (column, &worker) in row.iter().enumerate().filter(|&(column, _)| column != own_column) {
-                let in_row = own_row.get(column);
+                let in_row = row_relays[column].as_ref();
                 let relays = [in_row.or(in_column), in_column.or(in_row)];
                 grid.relays.insert(worker, relays.map(|relay| *relay.expect("the longer row has both columns")));
             }
@@ -49,7 +63,7 @@ impl Grid {
     }
 
     pub fn neighbors(&self) -> impl Iterator<Item = WorkerId> + Clone {
-        self.row.iter().chain(&self.column).copied()
+        self.row.iter().chain(&self.column).chain(&self.substitutes).copied()
     }
 
     /// Returns the neighbors to which a broadcast by neighbor `origin` is passed on.
@@ -79,9 +93,15 @@ mod tests {
     }
 
     fn build_grids(worker_count: u32, zone_count: u32) -> Vec<Grid> {
+        build_grids_with_slow_workers(worker_count, zone_count, &[])
+    }
+
+    fn build_grids_with_slow_workers(worker_count: u32, zone_count: u32, slow_workers: &[u32]) -> Vec<Grid> {
         let workers: Vec<_> = (0..worker_count).map(WorkerId).collect();
         let rows = build_grid_rows(workers.iter().map(|&worker| (worker, get_zone(worker, zone_count))));
-        workers.iter().map(|&worker| Grid::new(worker, &rows)).collect()
+        let is_in_zone = |worker, own_id| get_zone(worker, zone_count) == get_zone(own_id, zone_count);
+        let can_relay = |worker: WorkerId, own_id| is_in_zone(worker, own_id) && !slow_workers.contains(&worker.0);
+        workers.iter().map(|&own_id| Grid::new(own_id, &rows, |worker| can_relay(worker, own_id))).collect()
     }
 
     #[test]
@@ -114,10 +134,28 @@ mod tests {
     }
 
     #[test]
+    fn substitutes_in_the_own_zone_share_the_work_of_slow_and_missing_relays() {
+        let slow_workers = Vec::from_iter((0..200).step_by(10));
+        let grids = build_grids_with_slow_workers(200, 3, &slow_workers);
+        let mut sender_counts = HashMap::<WorkerId, usize>::default();
+        for (source, grid) in (0..).map(WorkerId).zip(&grids) {
+            for destination in (0..200).map(WorkerId).filter(|&id| grid.neighbors().all(|neighbor| neighbor != id)) {
+                let [hop, _] = grid.get_next_hops(destination);
+                if hop != source {
+                    assert!(!slow_workers.contains(&hop.0) && get_zone(hop, 3) == get_zone(source, 3));
+                    assert!(grids[hop.0 as usize].column.contains(&destination));
+                }
+            }
+            grid.substitutes.iter().for_each(|&worker| *sender_counts.entry(worker).or_default() += 1);
+        }
+        assert!(sender_counts.values().all(|&count| count <= 14), "sender_counts {sender_counts:?}");
+    }
+
+    #[test]
     fn sends_to_one_worker_of_each_other_node_or_to_its_partners() {
         let get_worker = |node, index| WorkerId::new(kenvat_protocol::NodeId(node), index);
         let workers: Vec<_> = (1..=3).flat_map(|node| (0..3).map(move |index| get_worker(node, index))).collect();
-        let mut grid = Grid::new(get_worker(1, 1), std::slice::from_ref(&workers));
+        let mut grid = Grid::new(get_worker(1, 1), std::slice::from_ref(&workers), |_| true);
         grid.add_node_relays(get_worker(1, 1), &[get_worker(3, 0), get_worker(3, 2)].into_iter().collect());
         for (&destination, expected_index) in workers.iter().zip([0, 1, 2, 1, 1, 1, 0, 0, 2]) {
             let expected_hop = WorkerId::new(destination.node(), expected_index);

@@ -9,6 +9,7 @@ use kenvat_protocol::status::{Metric, Metrics};
 use kenvat_protocol::{HashMap, NodeId, Timestamp, WorkerId};
 use kenvat_replication::{Transport, Urgency};
 
+use super::frame_delays::{FrameDelays, compute_queueing_delay};
 use super::frame_pacer::{Direction, FramePacer};
 use crate::cut_clock::CutClock;
 use crate::frame::{self, FrameHeader, LinkMessage, RoutedRecord};
@@ -42,6 +43,7 @@ struct PeerLink {
     unanswered_since: Option<Timestamp>,
     /// When the oldest frame arrived that this worker has not answered.
     answer_owed_since: Option<Timestamp>,
+    delays: FrameDelays,
 }
 
 pub(crate) struct Links {
@@ -115,9 +117,22 @@ impl Links {
         self.open_frame(peer).expects_answer = true;
     }
 
+    /// `read_time` is a time after the frame was read, unlike the start of the iteration.
+    pub fn handle_stamp(&mut self, peer: WorkerId, header: FrameHeader, read_time: Timestamp) {
+        let is_remote = peer.node() != self.own_node;
+        let delay = self.pacer.round_clock.handle_stamp(header.round, header.expects_answer && is_remote, read_time);
+        if is_remote && self.pacer.is_on_grid() {
+            self.links.entry(peer).or_default().delays.record_delay(delay);
+        }
+    }
+
+    /// Returns the mean time for which frames have waited since the last call, or `None` without a grid or frames.
+    pub fn take_queueing_delay(&mut self) -> Option<Duration> {
+        compute_queueing_delay(self.links.values_mut().map(|link| std::mem::take(&mut link.delays)))
+    }
+
     pub fn handle_frame(&mut self, peer: WorkerId, header: FrameHeader, now: Timestamp) {
         self.cut_clock.observe_cut(header.cut, now);
-        self.pacer.round_clock.handle_stamp(header.round, header.expects_answer && peer.node() != self.own_node, now);
         let link = self.links.entry(peer).or_default();
         if header.expects_answer {
             link.answer_owed_since.get_or_insert(now);

@@ -1,5 +1,6 @@
 //! Delivers records to workers and to the leaders of shards. Delivery is best effort: every sender retransmits.
 
+mod frame_delays;
 mod frame_pacer;
 mod grid;
 mod links;
@@ -78,6 +79,11 @@ impl PeerRouter {
         self.links.pacer.is_on_grid()
     }
 
+    /// Returns whether the map marks this worker's node as slow.
+    pub fn is_slow(&self) -> bool {
+        self.map.get_node(self.own_id.node()).is_some_and(|node| node.is_slow)
+    }
+
     /// Routes by `map` from now on, and lets the neighbors know its version.
     pub fn set_map(&mut self, map: ClusterMap) {
         // Every join reshapes the grid, so none is built while the initial nodes are joining.
@@ -89,7 +95,9 @@ impl PeerRouter {
             } else {
                 vec![workers.into_iter().map(|(worker, _)| worker).collect()]
             };
-            self.grid = Grid::new(self.own_id, &rows);
+            let own_zone = map.get_node(self.own_id.node()).map(|node| &node.descriptor.zone);
+            let can_relay = |node: &NodeRecord| !node.is_slow && Some(&node.descriptor.zone) == own_zone;
+            self.grid = Grid::new(self.own_id, &rows, |worker| map.get_node(worker.node()).is_some_and(can_relay));
             // All workers must agree on the length of a round, so each counts the links of the longest row and column.
             let width = rows.iter().map(Vec::len).max().unwrap_or(0);
             self.links.set_grid((rows.len() > 1).then(|| width + rows.len() - 2), self.grid.column());

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use kenvat_protocol::client::{ClientResponse, NodeEndpoint};
 use kenvat_protocol::cluster::{ClusterMap, NodeState, Placement};
 use kenvat_protocol::codec::{DecodeError, Reader, encode_value};
 use kenvat_protocol::eras::{ERA_TERM_COUNT, ERA_VERSION_COUNT};
@@ -167,7 +168,12 @@ impl Worker {
         self.replicator
             .set_resume_permit(map.get_node(self.id.node()).map(|node| node.resume_permit).unwrap_or_default());
         self.replicator.set_topology(Topology::new(&map));
+        let was_slow = self.router.is_slow();
         self.router.set_map(map);
+        if self.router.is_slow() && !was_slow {
+            // The clients choose other gateways.
+            self.clients.broadcast_response(&ClientResponse::Nodes(NodeEndpoint::list_members(self.router.map())));
+        }
         let write = self.save_membership();
         for (shard, placement) in self.router.map().shards() {
             if placement.members().any(|member| member == self.id) {

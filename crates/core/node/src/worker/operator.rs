@@ -21,6 +21,7 @@ impl Worker {
         self.replicator.collect_metrics(&mut metrics);
         self.standby_shards.values().for_each(|shard| shard.standby.collect_metrics(&mut metrics));
         self.router.links.collect_metrics(&mut metrics);
+        metrics.add(Metric::SlowWorkers, u64::from(self.router.is_slow()));
         metrics.add(Metric::NodeSilencesTotal, self.liveness.silence_count);
         metrics.add(Metric::LedShards, self.led_shards.len() as u64);
         metrics.add(Metric::ClusterShards, self.cluster_map().placements.len() as u64);

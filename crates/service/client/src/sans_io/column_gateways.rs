@@ -1,13 +1,13 @@
 //! Through which workers a client enters the routing grid of a large cluster.
 
 use kenvat_protocol::client::NodeEndpoint;
-use kenvat_protocol::grid::build_grid_rows;
+use kenvat_protocol::grid::{build_grid_rows, choose_substitute};
 use kenvat_protocol::{HashMap, WorkerId};
 
 /// The workers that share a leader's column, and so reach it without a relay.
 #[derive(Clone, Copy)]
 pub(super) struct ColumnGateways {
-    /// It is in the same row for all leaders.
+    /// It is in the same row for all leaders, unless that row's worker is slow.
     pub preferred: WorkerId,
     /// It is in a row of another zone, if there is one, and serves during an outage of the preferred row's zone.
     pub fallback: Option<WorkerId>,
@@ -33,9 +33,16 @@ pub(super) fn choose_column_gateways(nodes: &[NodeEndpoint], row_selector: u64) 
     };
     let Some(preferred_row) = choose_row(None) else { return HashMap::default() };
     let fallback_row = choose_row(Some(&worker_nodes[&preferred_row[0]].zone));
-    let get_gateways = |column: usize| ColumnGateways {
-        preferred: preferred_row[column],
-        fallback: fallback_row.map(|row| row[column]),
+    let choose_gateway = |row: &[WorkerId], column: usize| {
+        let node = worker_nodes[&row[column]];
+        let is_usable = |worker| !worker_nodes[&worker].is_slow && worker_nodes[&worker].zone == node.zone;
+        let substitute =
+            node.is_slow.then(|| choose_substitute(&rows, column, (row_selector >> 32) as usize, is_usable));
+        substitute.flatten().unwrap_or(row[column])
     };
-    rows.iter().flat_map(|row| row.iter().enumerate()).map(|(column, &worker)| (worker, get_gateways(column))).collect()
+    let gateways = Vec::from_iter((0..width).map(|column| ColumnGateways {
+        preferred: choose_gateway(preferred_row, column),
+        fallback: fallback_row.map(|row| choose_gateway(row, column)),
+    }));
+    rows.iter().flat_map(|row| row.iter().copied().zip(gateways.iter().copied())).collect()
 }

@@ -181,6 +181,22 @@ fn enters_a_large_cluster_in_the_leaders_column_through_one_row() {
 }
 
 #[test]
+fn enters_the_leaders_column_through_another_row_if_its_gateway_is_slow() {
+    for seed in 0..8 {
+        // The first three of four rows are slow.
+        let mut model = Model::new(create_gateway_options(), seed);
+        (model.node_count, model.slow_nodes) = (16, (1..=12).collect());
+        let (mut model, session) = discover_nodes(model);
+        let initial_nodes = BTreeSet::from_iter(model.links.values().copied());
+        for leader in (1..=16).filter(|node| !initial_nodes.contains(node)) {
+            model.elect_leader(leader, true);
+            (0..3).for_each(|index| _ = complete_call(&mut model, session, u64::from(3 * leader + index)));
+            assert_eq!(model.request_nodes.last(), Some(&(13 + (leader - 1) % 4)), "seed {seed}, leader {leader}");
+        }
+    }
+}
+
+#[test]
 fn enters_through_a_row_of_another_zone_while_its_own_is_down() {
     for seed in 0..8 {
         // Each zone has two rows of four nodes, so the nodes of one column are 12 apart in it.

@@ -36,6 +36,7 @@ pub struct Model {
     pub paused_nodes: BTreeSet<u32>,
     /// These nodes answer pings, but reach no other node.
     pub isolated_nodes: BTreeSet<u32>,
+    pub slow_nodes: BTreeSet<u32>,
     /// The probability of each of loss, duplication and a long delay, for session records.
     pub fault_probability: f64,
     /// The node through which each session request was sent.
@@ -67,6 +68,7 @@ impl Model {
             leader: Some(NODE_COUNT),
             paused_nodes: BTreeSet::new(),
             isolated_nodes: BTreeSet::new(),
+            slow_nodes: BTreeSet::new(),
             fault_probability: 0.0,
             request_nodes: Vec::new(),
             links: BTreeMap::new(),
@@ -239,6 +241,7 @@ impl Model {
             worker_count: 1,
             zone: (node % self.zone_count).to_string(),
             is_in_leader_zone: true,
+            is_slow: self.slow_nodes.contains(&node),
         };
         let response = match request {
             ClientRequest::Ping => ClientResponse::Pong,
