@@ -113,6 +113,7 @@ current figures.
 | [links](links.md) | Connections and TLS between workers |
 | [node-relays](node-relays.md) | Routing in a small cluster |
 | [grid-routing](grid-routing.md) | Routing and pacing on many machines |
+| [slow-nodes](slow-nodes.md) | Finding slow nodes of a grid, and relaying and leading without them |
 | [grid-rounds](grid-rounds.md) | Aligned bursts, their adaptive length, direct links and output from a follower |
 | [column-gateway-fallback](column-gateway-fallback.md) | When a client leaves its entry worker |
 | [client-failure-detection](client-failure-detection.md) | How a client notices a failover |

@@ -1,0 +1,50 @@
+# Slow nodes on a grid
+
+## Problem
+
+On 200 machines, 600,000 swaps/s had a p99 of 393 to 602 ms ([where-the-time-goes.md](where-the-time-goes.md)). A tenth of the machines lost 0.6 to 1.2 cores to the hypervisor, and read their frames after
+9 ms instead of 3. A swap touches three or four leaders, about eight relays and its clients' gateways, so most swaps met one. Nothing moved: the machines were far from `cpu_starvation`, and
+with two shards per worker, balancing by time relieves no worker within 1.8 times the mean.
+
+## The signal
+
+| Option | Why not, or result |
+|---|---|
+| Stolen time | Not built. It misses a slower processor and a starved network stack, and a container reads its host's. |
+| Commit delay | Not built. It includes the followers' delays, and a node that leads nothing has none by which to recover. |
+| The delay of frames on the round clock | It includes the distance, so a distant zone would be slow. A node without routed records gets frames only from other zones, and would never recover. |
+| That, less the fastest frame of the same link and second | Chosen |
+
+A saturated worker is late too. Moving its shards would only make their next workers late, so the delay is divided by the node's rate of turns over the median's, and a leadership moves only if
+its target stays within twice the mean load, or below what the shard took on the slow worker. A hot shard thus stays, and its worker stops relaying.
+
+The control leader decides, since only it knows the median, and clients need the result too. A mark ends 60 s after its symptom. The symptom may end only because the work did, so each relapse makes that four times as long.
+
+## Avoiding a relay
+
+| Option | Why not, or result |
+|---|---|
+| The other corner | Not built. The columns' burst follows the rows', so column and then row takes a further round. |
+| A grid without the slow nodes | Not built. Each mark would shift the rows and replace most links of a zone. |
+| Another worker of the destination's column, in the sender's zone | Chosen. It takes one link per sender, the senders of a row choose different ones, and no two workers need to agree. |
+
+The same rule serves the senders of a short row, 3.5% of all pairs among 200 workers, whose records took the other corner and its further round.
+
+Zones save no hop. The hop along the row stays in the zone, so a record already crosses between zones at most once. One hop needs a link to every worker, which was [twice as slow](grid-routing.md#relays-for-hot-destinations-only).
+
+## Jumps of the round clock
+
+A worker compared a frame's stamp with the start of its iteration. If it stalled between that and the read, the stamp seemed to be from the future, and every round clock of the cluster jumped ahead by the stall. The comparison now uses
+the time after the read. This was found by reading the code, and its share of the gain was not measured.
+
+## Result
+
+`scripts/bench-slow-nodes BINARY SLOW_COUNT 33000` on a 32-core host: 66 nodes in three zones settle 30,400 swaps/s. Builds had no link-time optimization. No run had a rejection or a violation.
+
+| Nodes that are stopped for 40% of the time | Before: p50 / p99, ms | After | Hand-overs after |
+|---|---|---|---|
+| 0 | 26 / 125 | 26 / 44 | 0 |
+| 7 | 34 / 111 | 25 / 44 | 11 |
+| 7 | 29 / 83 | 24 / 40 | 8 |
+
+The first figure of 125 ms fell steadily during its run, from 131 to 109. Its cause is not known, so it is no gain of this change.
