@@ -11,6 +11,8 @@ use kenvat_storage::StorageOptions;
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
+use crate::faults::Fault;
+
 pub const ADMIN_TOKEN: Token = Token { shard: ShardId::ROOT, secret: [1; 32] };
 pub const JOIN_SECRET: [u8; 32] = [2; 32];
 
@@ -22,6 +24,8 @@ pub struct RunOptions {
     /// Node `n` is in zone `n % zone_count`. It adds the faults of whole zones, and draws up to 9 nodes.
     pub zone_count: Option<usize>,
     pub defect: Option<Defect>,
+    /// Is injected at the start of the load, besides the faults that the seed draws.
+    pub forced_fault: Option<Fault>,
     /// `Simulator::run_seed` gives every fourth seed an archive anyway.
     pub has_archive: bool,
 }
@@ -29,6 +33,7 @@ pub struct RunOptions {
 pub struct Configuration {
     pub settings: ClusterSettings,
     pub zone_count: Option<usize>,
+    pub forced_fault: Option<Fault>,
     pub worker_options: WorkerOptions,
     pub max_worker_count: u8,
     /// Whether each process starts with an empty module cache, and so reads its contracts from disk.
@@ -88,6 +93,7 @@ impl Configuration {
                 restore: None,
             },
             zone_count: options.zone_count,
+            forced_fault: options.forced_fault,
             worker_options,
             max_worker_count: if is_small && random.random_ratio(1, 5) { 2 } else { 1 },
             has_cold_engines: is_small && random.random_ratio(1, 20),

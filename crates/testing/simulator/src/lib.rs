@@ -20,6 +20,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
 pub use configuration::RunOptions;
+pub use faults::{Fault, find_fault};
 use kenvat_protocol::defect::inject_defect;
 use kenvat_protocol::status::Metrics;
 use kenvat_sandbox::{Engine, Module};

@@ -11,7 +11,7 @@ use clap::Parser;
 use clap::builder::{PossibleValuesParser, RangedU64ValueParser, TypedValueParser};
 use kenvat_protocol::defect::Defect;
 use kenvat_protocol::status::Metrics;
-use kenvat_simulator::{Report, RunOptions, Simulator};
+use kenvat_simulator::{Fault, Report, RunOptions, Simulator, find_fault};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -52,6 +52,9 @@ struct Arguments {
     /// Injects a deliberate defect, which the checks should report.
     #[arg(long, value_parser = PossibleValuesParser::new(DEFECTS.map(|(name, _)| name)).map(find_defect))]
     defect: Option<Defect>,
+    /// Injects this fault at the start of each load, such as "Zone(Isolation)".
+    #[arg(long, value_parser = find_fault)]
+    force: Option<Fault>,
     /// Archives the cluster in every run, instead of every fourth.
     #[arg(long)]
     archive: bool,
@@ -89,6 +92,7 @@ fn run_seeds(arguments: &Arguments) -> Summary {
         node_count: arguments.nodes,
         zone_count: arguments.zones,
         defect: arguments.defect,
+        forced_fault: arguments.force,
         has_archive: arguments.archive,
     };
     let thread_count = arguments.threads.or(std::thread::available_parallelism().ok()).map_or(1, NonZeroUsize::get);

@@ -4,7 +4,7 @@ use std::cell::{Cell, OnceCell};
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{OptionFuture, select_all, try_join, try_join_all, try_join3};
+use futures::future::{OptionFuture, select_all, try_join, try_join_all, try_join4};
 use kenvat_protocol::Timestamp;
 use kenvat_protocol::operator::{ControlRequest, OperatorRequest, OperatorResponse};
 use rand::Rng;
@@ -16,7 +16,7 @@ use crate::faults::{self, MAX_ADDED_NODE_COUNT};
 use crate::monitor::{monitor_workers, wait_for_empty_reply_windows};
 use crate::simulation::{Simulation, run_concurrently};
 use crate::violation::Result;
-use crate::workload::Workload;
+use crate::workload::{Wallet, Workload};
 use crate::{Check, Violation};
 
 /// How long each phase may take once no fault is injected.
@@ -51,8 +51,12 @@ async fn run_phases(simulation: &Simulation, archive: Option<&SimulatedArchive<'
     let early_fault_duration = if configuration.has_early_faults { EARLY_FAULT_DURATION } else { Duration::ZERO };
     simulation.load_end.set(Timestamp::ZERO + early_fault_duration);
     simulation.is_overload_permitted.set(false);
-    let set_up = try_join(set_up_workloads(simulation), injector.inject_faults());
-    let (workloads, ()) = run_phase(simulation, "set-up", set_up).await?;
+    let set_up = async {
+        let workloads = set_up_workloads(simulation).await?;
+        Ok((workloads, Wallet::set_up(simulation, simulation.open_session(&ADMIN_TOKEN).await?).await?))
+    };
+    let ((workloads, wallet), ()) = run_phase(simulation, "set-up", try_join(set_up, injector.inject_faults())).await?;
+    simulation.cluster.borrow_mut().correct_clocks();
     if let Some(archive) = archive {
         run_phase(simulation, "start of the archive", archive.start(archive.draw_retention_s())).await?;
         if simulation.random().random_ratio(3, 4) {
@@ -65,7 +69,8 @@ async fn run_phases(simulation: &Simulation, archive: Option<&SimulatedArchive<'
     let open_offer_count = Cell::new(0);
     let load = run_concurrently(workloads.iter().map(|workload| workload.run_load(&open_offer_count)));
     let outages = OptionFuture::from(archive.map(SimulatedArchive::inject_outages)).map(Ok);
-    match run_phase(simulation, "load", try_join3(load, injector.inject_faults(), outages)).await {
+    let faults = try_join(injector.inject_forced_fault(), injector.inject_faults());
+    match run_phase(simulation, "load", try_join4(load, wallet.run_load(), faults, outages)).await {
         Err(Violation { check: Check::Liveness, .. })
             if open_offer_count.get() > 0 && simulation.cluster.borrow().is_ready() =>
         {
@@ -74,12 +79,14 @@ async fn run_phases(simulation: &Simulation, archive: Option<&SimulatedArchive<'
         }
         result => result?,
     };
+    simulation.cluster.borrow_mut().correct_clocks();
 
     if simulation.random().random_ratio(1, 3) {
         faults::stop_all_nodes(&mut simulation.cluster.borrow_mut(), true);
     }
     simulation.is_overload_permitted.set(false);
-    run_phase(simulation, "verification", run_concurrently(workloads.iter().map(Workload::verify_final_state))).await?;
+    let verification = run_concurrently(workloads.iter().map(Workload::verify_final_state));
+    run_phase(simulation, "verification", try_join(verification, wallet.verify_final_state())).await?;
     run_phase(simulation, "recovery", simulation.wait_until(Cluster::is_ready).map(Ok)).await?;
     run_phase(simulation, "release of replies", wait_for_empty_reply_windows(simulation).map(Ok)).await?;
     if let Some(archive) = archive {

@@ -2,7 +2,7 @@
 
 use kenvat_protocol::defect::Defect;
 use kenvat_protocol::status::Metrics;
-use kenvat_simulator::{Check, RunOptions, Simulator};
+use kenvat_simulator::{Check, RunOptions, Simulator, find_fault};
 
 /// The search for a defect stops at the first seed that reveals it, which is usually among the first twenty.
 const MAX_DEFECT_SEED_COUNT: u64 = 400;
@@ -21,6 +21,10 @@ fn keeps_the_promises_and_reaches_the_recovery_paths() {
         "fills",
         "swap Refunded",
         "keyed repeats",
+        "seizures",
+        "debits beyond a spending limit",
+        "debits beyond a balance",
+        "debits of a frozen purse",
         "numbered messages",
         "refused calls",
         "channel_timeouts_total",
@@ -71,21 +75,26 @@ fn keeps_the_promises_on_a_relay_grid() {
 
 #[test]
 fn keeps_the_promises_with_zones() {
-    let (simulator, options) = (Simulator::default(), RunOptions { zone_count: Some(3), ..RunOptions::default() });
-    let mut coverage = Metrics::new();
-    let expected_names =
-        ["fault Zone(Isolation)", "fault Leaders(Cordon)", "fault Membership(DrainAndActivate)", "availability checks"];
-    // Any change of the code changes each seed's faults, so further seeds follow the first 30 until all are reached.
-    for seed in 0..200 {
-        if seed >= 30 && expected_names.iter().all(|&name| coverage.get(name) > Some(&0)) {
-            break;
-        }
-        let report = simulator.run_seed(seed, &options);
-        assert_eq!(report.violation, None, "seed {seed}");
+    const FORCED_FAULTS: [&str; 8] = [
+        "Zone(Crash)",
+        "Zone(PowerLoss)",
+        "Zone(Pause)",
+        "Zone(Isolation)",
+        "Leaders(Cordon)",
+        "Leaders(Maintenance)",
+        "Leaders(LeaderZone)",
+        "Membership(DrainAndActivate)",
+    ];
+    let (simulator, mut coverage) = (Simulator::default(), Metrics::new());
+    // Each fault has several seeds, since a cluster of three nodes cannot drain one.
+    for seed in 0..40 {
+        let forced_fault = Some(find_fault(FORCED_FAULTS[seed as usize / 5]).unwrap());
+        let report = simulator.run_seed(seed, &RunOptions { zone_count: Some(3), forced_fault, ..Default::default() });
+        assert_eq!(report.violation, None, "seed {seed} with {forced_fault:?}");
         report.coverage.iter().for_each(|(name, &count)| coverage.add_by_name(name, count));
     }
-    for name in expected_names {
-        assert!(coverage.get(name) > Some(&0), "no seed reached {name}");
+    for name in FORCED_FAULTS.map(|name| format!("fault {name}")).into_iter().chain(["availability checks".into()]) {
+        assert!(coverage.get(&name) > Some(&0), "no seed reached {name}");
     }
 }
 

@@ -153,6 +153,10 @@ impl Cluster {
         self.iter_workers().map(|(_, worker)| worker.cluster_map()).max_by_key(|map| map.version)
     }
 
+    pub fn correct_clocks(&mut self) {
+        self.nodes.iter_mut().for_each(|node| node.clock_offset_us = 0);
+    }
+
     pub fn get_true_time_us(&self) -> u64 {
         node::START_UNIX_TIME_US + self.now.0
     }

@@ -24,11 +24,11 @@ use crate::configuration::RandomChoices;
 use crate::simulation::{Simulation, run_concurrently};
 use crate::violation::Result;
 
-/// The clocks are corrected once the last fault has ended, and at most this long after the load.
+/// Clocks that need the operator are corrected once the last fault has ended, and at most this long after the load.
 const CLOCK_REPAIR_DELAY: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, Debug)]
-enum Fault {
+pub enum Fault {
     Transient(TransientFault),
     DataLoss(data_loss::DataLoss),
     Membership(membership::Change),
@@ -42,7 +42,7 @@ enum Fault {
 
 /// A fault that takes effect at once and ends by itself.
 #[derive(Clone, Copy, Debug)]
-enum TransientFault {
+pub enum TransientFault {
     Crash,
     PowerLoss,
     CrashDuringRecovery,
@@ -71,6 +71,14 @@ fn list_faults(has_zones: bool) -> impl Iterator<Item = Fault> {
         .chain(membership::Change::ALL.map(Fault::Membership))
         .chain([Fault::FullDisk, Fault::TwoUnmountedDisks, Fault::ReadErrors, Fault::Backup])
         .chain(zone_faults.filter(move |_| has_zones))
+}
+
+/// Returns the fault whose coverage counter is `fault {name}`.
+pub fn find_fault(name: &str) -> std::result::Result<Fault, String> {
+    let list_names = || Vec::from_iter(list_faults(true).map(|fault| format!("{fault:?}"))).join(", ");
+    list_faults(true)
+        .find(|fault| format!("{fault:?}") == name)
+        .ok_or_else(|| format!("expected one of {}", list_names()))
 }
 
 pub struct FaultInjector<'a> {
@@ -113,23 +121,50 @@ impl<'a> FaultInjector<'a> {
         };
         let sequences = (0..self.simulation.configuration.concurrent_fault_count).map(&inject_sequence);
         let mut faults = std::pin::pin!(futures::future::try_join(run_concurrently(sequences), unmount_early));
-        // Two remaining nodes whose clocks disagree wait for the operator, and so does a fault that needs their shards.
+        // A fault that needs a shard waits for the operator if that shard does.
         let timeout = self.simulation.load_end.get().max(self.simulation.now()) - self.simulation.now();
         let result = self.simulation.run_with_timeout(timeout + CLOCK_REPAIR_DELAY, faults.as_mut()).await;
-        self.simulation.cluster.borrow_mut().nodes.iter_mut().for_each(|node| node.clock_offset_us = 0);
-        match result {
-            Some(result) => result.map(drop),
-            None => faults.await.map(drop),
+        self.correct_ambiguous_clocks();
+        if result.transpose()?.is_none() {
+            faults.await?;
+            self.correct_ambiguous_clocks();
+        }
+        Ok(())
+    }
+
+    /// Leaves one wrong clock as it is while two others can outvote it, so that a stall that it causes ends no phase.
+    fn correct_ambiguous_clocks(&self) {
+        let cluster = &mut *self.simulation.cluster.borrow_mut();
+        let member_count = cluster.nodes.iter().filter(|node| node.id.is_some() && !node.is_decommissioned).count();
+        if cluster.wrong_clock_index.is_none() || member_count < 3 {
+            cluster.correct_clocks();
         }
     }
 
+    /// Injects the run's forced fault at the first node that permits it.
+    pub async fn inject_forced_fault(&self) -> Result {
+        let Some(fault) = self.simulation.configuration.forced_fault else { return Ok(()) };
+        let node_count = self.simulation.cluster.borrow().nodes.len();
+        for node_index in 0..node_count {
+            if self.inject_fault_at(fault, node_index).await? {
+                break;
+            }
+        }
+        Ok(())
+    }
+
     async fn inject_fault(&self, fault: Fault) -> Result {
+        let node_count = self.simulation.cluster.borrow().nodes.len();
+        let node_index = self.simulation.random().random_range(0..node_count);
+        self.inject_fault_at(fault, node_index).await.map(drop)
+    }
+
+    /// Returns whether the fault was possible.
+    async fn inject_fault_at(&self, fault: Fault, node_index: usize) -> Result<bool> {
         let simulation = self.simulation;
         let duration_us = 30_000..simulation.configuration.max_fault_duration_us;
         let duration =
             (simulation.load_end.get() - simulation.now()).min(simulation.random().draw_duration(duration_us));
-        let node_count = simulation.cluster.borrow().nodes.len();
-        let node_index = simulation.random().random_range(0..node_count);
         let end = simulation.now() + duration;
         tracing::info!(?fault, node = ?simulation.cluster.borrow().nodes[node_index].id, ?duration, "injecting");
         let is_injected = match fault {
@@ -161,7 +196,7 @@ impl<'a> FaultInjector<'a> {
             Fault::Membership(change) => self.change_membership(change, node_index, duration).await?,
         };
         simulation.record_coverage(&format!("fault {fault:?}"), is_injected.into());
-        Ok(())
+        Ok(is_injected)
     }
 }
 

@@ -30,7 +30,7 @@ fn run_script(node_count: usize, zone_count: usize, seed: u64, script: impl Asyn
 }
 
 async fn run_probes(simulation: &Simulation, workloads: &[Workload<'_>]) -> Result {
-    let probes = run_concurrently(workloads.iter().map(Workload::run_message_probe));
+    let probes = run_concurrently(workloads.iter().map(Workload::run_paid_probe));
     let start = simulation.now();
     simulation.run_with_timeout(PROBE_TIMEOUT, probes).await.expect("a shard is unavailable")?;
     println!("{} probes took {:?}", workloads.len(), simulation.now() - start);

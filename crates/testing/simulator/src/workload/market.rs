@@ -80,6 +80,20 @@ async fn create_ledger<'a>(
     Ok((ledger.treasury, owner.fetch_reference(&ledger.mint, "get_auditor").await?))
 }
 
+/// Checks the ledger's total, and returns its number of holds.
+pub async fn audit_ledger(auditor: Object<'_>, supply_count: u64) -> Result<u64> {
+    let mut audit: Audit = auditor.call_until_admitted("audit", &NoArguments).await?;
+    let report = loop {
+        match audit.report {
+            Some(report) => break report,
+            None => audit = auditor.call_until_admitted("audit", &(audit.run,)).await?,
+        }
+    };
+    let is_constant = report.is_balanced && report.purse_total + report.hold_total == supply_count.into();
+    ensure!(is_constant, Conservation, "a ledger with supply {supply_count} reports {report:?}");
+    Ok(report.hold_count)
+}
+
 impl<'a> Market<'a> {
     pub async fn set_up(simulation: &'a Simulation, owner: &Account<'a>, partner: &Account<'a>) -> Result<Self> {
         let second_session = Account { token: partner.token, home: simulation.open_session(&partner.token).await? };
@@ -165,18 +179,7 @@ impl<'a> Market<'a> {
 
     /// Checks each ledger's total, and returns the number of holds.
     pub async fn audit_ledgers(&self) -> Result<u64> {
-        let hold_counts = try_join_all(self.auditors.iter().map(async |auditor| {
-            let mut audit: Audit = auditor.call_until_admitted("audit", &NoArguments).await?;
-            let report = loop {
-                match audit.report {
-                    Some(report) => break report,
-                    None => audit = auditor.call_until_admitted("audit", &(audit.run,)).await?,
-                }
-            };
-            let is_constant = report.is_balanced && report.purse_total + report.hold_total == SUPPLY_COUNT.into();
-            ensure!(is_constant, Conservation, "a ledger with supply {SUPPLY_COUNT} reports {report:?}");
-            Ok(report.hold_count)
-        }));
+        let hold_counts = try_join_all(self.auditors.iter().map(|&auditor| audit_ledger(auditor, SUPPLY_COUNT)));
         Ok(hold_counts.await?.into_iter().sum())
     }
 

@@ -8,6 +8,7 @@ mod repeats;
 mod sales;
 mod streams;
 mod swaps;
+mod wallet;
 
 use std::cell::Cell;
 use std::time::Duration;
@@ -17,6 +18,7 @@ use futures::future::{try_join, try_join4, try_join5};
 use market::Market;
 use rand::Rng;
 use streams::Streams;
+pub use wallet::Wallet;
 
 use crate::client::Object;
 use crate::simulation::{Simulation, run_concurrently};
@@ -31,6 +33,16 @@ fn stall_quorums(simulation: &Simulation) {
     for (_, node) in cluster.nodes.iter_mut().enumerate().filter(|(index, _)| *index != working_index) {
         node.disk_stalled_until = cluster.now + GATE_CHECK_DURATION;
     }
+}
+
+async fn repeat_at_random_times(simulation: &Simulation, count: usize, operation: impl AsyncFn() -> Result) -> Result {
+    let operation = &operation;
+    run_concurrently((0..count).map(|_| async move {
+        let delay = simulation.random().random_range(Duration::ZERO..simulation.configuration.load_duration);
+        simulation.sleep(delay).await;
+        operation().await
+    }))
+    .await
 }
 
 /// Two accounts that trade with each other, and a set of message streams.
@@ -60,21 +72,22 @@ impl<'a> Workload<'a> {
 
     /// Starts operations at random times of the load phase, and returns when all have ended.
     pub async fn run_load(&self, open_offer_count: &Cell<u64>) -> Result {
+        let simulation = self.simulation;
         let swap_burst = async || {
-            let swap_count = self.simulation.random().random_range(1..=3);
+            let swap_count = simulation.random().random_range(1..=3);
             run_concurrently((0..swap_count).map(|_| swaps::run_swap(&self.market, open_offer_count))).await
         };
         try_join5(
             try_join4(
-                self.repeat_at_random_times(24, swap_burst),
-                self.repeat_at_random_times(3, async || sales::run_sale(&self.market, open_offer_count).await),
-                self.repeat_at_random_times(8, async || self.market.run_transfer().await),
-                self.repeat_at_random_times(4, async || self.market.run_keyed_transfer().await),
+                repeat_at_random_times(simulation, 24, swap_burst),
+                repeat_at_random_times(simulation, 3, async || sales::run_sale(&self.market, open_offer_count).await),
+                repeat_at_random_times(simulation, 8, async || self.market.run_transfer().await),
+                repeat_at_random_times(simulation, 4, async || self.market.run_keyed_transfer().await),
             ),
-            self.repeat_at_random_times(30, async || self.streams.send_burst().await),
-            self.repeat_at_random_times(2, async || self.intervene().await),
+            repeat_at_random_times(simulation, 30, async || self.streams.send_burst().await),
+            repeat_at_random_times(simulation, 2, async || self.intervene().await),
             self.run_audits(),
-            self.repeat_at_random_times(4, async || {
+            repeat_at_random_times(simulation, 4, async || {
                 authority::attempt_call(&self.market, self.unprivileged_home).await
             }),
         )
@@ -91,16 +104,6 @@ impl<'a> Workload<'a> {
         Ok(())
     }
 
-    async fn repeat_at_random_times(&self, count: usize, operation: impl AsyncFn() -> Result) -> Result {
-        let (simulation, operation) = (self.simulation, &operation);
-        run_concurrently((0..count).map(|_| async move {
-            let delay = simulation.random().random_range(Duration::ZERO..simulation.configuration.load_duration);
-            simulation.sleep(delay).await;
-            operation().await
-        }))
-        .await
-    }
-
     pub async fn verify_final_state(&self) -> Result {
         try_join(self.market.verify_purses(), self.streams.verify_delivery()).await.map(drop)
     }
@@ -111,10 +114,10 @@ impl<'a> Workload<'a> {
         self.verify_final_state().await
     }
 
-    /// Like [`Self::run_probe`] without the swap, which may wait for its deadline.
+    /// Like [`Self::run_probe`] with a swap that must be paid, and so waits for no deadline.
     #[cfg(test)]
-    pub async fn run_message_probe(&self) -> Result {
-        self.streams.send_burst().await?;
+    pub async fn run_paid_probe(&self) -> Result {
+        try_join(swaps::run_paid_swap(&self.market), self.streams.send_burst()).await?;
         self.verify_final_state().await
     }
 

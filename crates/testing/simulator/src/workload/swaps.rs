@@ -52,6 +52,17 @@ pub async fn run_one_sided_swap(market: &Market<'_>, timeout: Duration) -> Resul
     swap.make_offer(0).await.map(drop)
 }
 
+/// Runs a swap that nothing races. The caller bounds its time.
+#[cfg(test)]
+pub async fn run_paid_swap(market: &Market<'_>) -> Result {
+    let (id, open_offer_count) = (market.swap_count.replace(market.swap_count.get() + 1), &Cell::new(0));
+    let (agent_index, timeout) = (id as usize % AGENT_COUNT, Duration::from_secs(60));
+    let swap = Swap { market, id, agent_index, sides: draw_sides(market), timeout, open_offer_count };
+    let outcomes = futures::future::try_join(swap.make_offer(0), swap.make_offer(1)).await?;
+    ensure!(outcomes == (Outcome::Paid, Outcome::Paid), Availability, "swap {id} ended with {outcomes:?}");
+    Ok(())
+}
+
 pub async fn run_swap(market: &Market<'_>, open_offer_count: &Cell<u64>) -> Result {
     let (simulation, sides) = (market.simulation, draw_sides(market));
     let [has_short_timeout, is_cancelled, is_one_sided] =
