@@ -365,12 +365,26 @@ fn accepts_holds_only_in_an_audit_that_began_before_the_last_receipt() {
         let mut script = create_script();
         script[find_call_id("final audit")].2 = create_result(report);
         let first_call = ("first call", Operation::Audit { ledger: MONEY }, create_result(json!({"run": 1})));
-        script.insert(0, first_call);
+        script.insert(find_call_id("early audit") + 1, first_call);
         convert_script(script)
     };
     let report = check_history(&create_history_with_run(1));
     assert!(report.violations.is_empty(), "{report}");
     assert_violation(&create_history_with_run(2), Guarantee::Atomicity, "held after the last receipt");
+}
+
+#[test]
+fn audit_that_began_before_the_last_receipt_holds_only_what_was_then_in_progress() {
+    // The last swap gives 14 units.
+    for (next_label, held_units, is_violation) in
+        [("settled ask", 14, false), ("settled ask", 15, true), ("change", 1, true)]
+    {
+        let (mut script, first_call) = (create_script(), create_result(json!({"run": 1})));
+        let report = json!({"purse_total": 100 - held_units, "hold_total": held_units, "hold_count": 1});
+        script[find_call_id("final audit")].2 = create_result(json!({"run": 1, "report": report}));
+        script.insert(find_call_id(next_label), ("first call", Operation::Audit { ledger: MONEY }, first_call));
+        assert_eq!(!check_history(&convert_script(script)).violations.is_empty(), is_violation, "{next_label}");
+    }
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Replays confirmed transfers and receipts, and compares the result with the purses and the audits.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use serde::Deserialize;
 
@@ -62,20 +63,38 @@ pub fn check_balances(calls: &[Call<'_>], report: &mut Report) {
 fn check_released_holds(calls: &[Call<'_>], report: &mut Report) {
     let offers = calls.iter().filter(|call| matches!(call.operation, Operation::Offer(_)));
     let last_receipt_line = offers.map(|call| call.response_line).max().unwrap_or(0);
-    // A report is of any moment after its audit's first call, which may precede the last receipt.
-    let get_run = |call: &Call<'_>| match call.operation {
-        Operation::Audit { ledger } => Some((*ledger, call.get_result()?["run"].as_u64()?)),
-        _ => None,
-    };
-    let is_unfinished = |call: &&Call<'_>| call.get_result().is_some_and(|result| result["report"].is_null());
-    let (later_calls, earlier_calls): (Vec<_>, Vec<_>) =
-        calls.iter().partition(|call| call.request_line > last_receipt_line);
-    let earlier_runs = BTreeSet::from_iter(earlier_calls.into_iter().filter(is_unfinished).filter_map(get_run));
-    for call in later_calls.into_iter().filter(|call| get_run(call).is_none_or(|run| !earlier_runs.contains(&run))) {
-        if call.get_result().is_some_and(|result| result["report"]["hold_total"].as_u64() > Some(0)) {
-            report.add_violation(Guarantee::Atomicity, call, "units are held after the last receipt");
+    // The first request of each ledger's audit in progress, and its `run`.
+    let mut open_audits = BTreeMap::new();
+    for call in calls {
+        let (Operation::Audit { ledger }, Some(result)) = (call.operation, call.get_result()) else { continue };
+        let open_audit = open_audits.remove(ledger).filter(|&(_, run)| run == &result["run"]);
+        let first_line = open_audit.map_or(call.request_line, |(line, _)| line);
+        if result["report"].is_null() {
+            open_audits.insert(ledger, (first_line, &result["run"]));
+        } else if call.request_line > last_receipt_line {
+            let max_total = sum_unsettled_amounts(calls, *ledger, first_line..call.response_line);
+            if result["report"]["hold_total"].as_u64() > Some(max_total) {
+                let cause = format!("units are held after the last receipt, beyond the {max_total} in progress");
+                report.add_violation(Guarantee::Atomicity, call, cause);
+            }
         }
     }
+}
+
+/// Returns the most that `ledger` can hold at a moment within `lines`: what swaps and transfers in progress have debited.
+fn sum_unsettled_amounts(calls: &[Call<'_>], ledger: usize, lines: Range<usize>) -> u64 {
+    let is_in_progress = |call: &Call<'_>| call.request_line < lines.end && call.response_line > lines.start;
+    let get_swap = |call: &Call<'_>| if let Operation::Offer(offer) = call.operation { Some(offer.swap) } else { None };
+    // The units that one side gives are in transit until the other side's receipt.
+    let open_swaps = BTreeSet::from_iter(calls.iter().filter(|call| is_in_progress(call)).filter_map(get_swap));
+    let debits = calls.iter().filter_map(|call| match call.operation {
+        Operation::Offer(offer) if open_swaps.contains(&offer.swap) => Some((offer.source, &offer.give)),
+        Operation::Transfer { source, amount, .. } | Operation::KeyedTransfer { source, amount, .. } => {
+            is_in_progress(call).then_some((*source, amount))
+        }
+        _ => None,
+    });
+    debits.filter(|(source, _)| source.ledger == ledger).map(|(_, amount)| amount.count()).fold(0, u64::saturating_add)
 }
 
 impl<'a> Replay<'a> {
