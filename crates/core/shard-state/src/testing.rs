@@ -7,6 +7,7 @@ use kenvat_protocol::message::{ExpiryOrigin, Message, ReplyTarget, ShardTime};
 use kenvat_protocol::state::{MemoryState, StateError, StateKey, StateReader, WriteBatch};
 use kenvat_protocol::{AccountId, BatchId, HashMap, OverloadCause, ShardId, Timestamp, VatId};
 
+pub use crate::usage_log::invariants::assert_bounded_usage_journal;
 use crate::{AccountQuotas, Accounts, Admission, Flow, Host, Quotas, StateOverlay, Usage, VatStatus};
 
 /// One shard with a manual clock. It admits every call, and collects the messages that it is given.

@@ -93,11 +93,12 @@ pub fn list_items<T: for<'a> Decode<'a>>(harness: &mut Harness, target: Handle, 
 }
 
 /// Returns the number of state records and their total size, once temporary records are gone. It omits the usage journal,
-/// which has one record per batch until it is merged.
+/// after a check of its bound.
 pub fn measure_settled_state(harness: &mut Harness) -> (usize, usize) {
     harness.advance_time(Duration::from_secs(30));
     let cluster = harness.cluster();
     cluster.shard_ids().fold((0, 0), |(record_count, size_bytes), shard| {
+        kenvat_shard_state::testing::assert_bounded_usage_journal(cluster.get_state(shard));
         let values = cluster.get_state(shard).values.iter();
         values
             .filter(|(key, _)| key.table != kenvat_protocol::tables::USAGE_JOURNAL)

@@ -321,9 +321,10 @@ impl Harness {
         self.get_status().metrics[name]
     }
 
-    /// Omits the usage counters, which outlive the vats by design.
+    /// Omits the usage journal, which outlives the vats by design, after a check of its bound.
     pub fn get_stored_keys(&self) -> Vec<StateKey> {
-        self.state.stored.values.keys().filter(|key| !USAGE_TABLES.contains(&key.table)).copied().collect()
+        kenvat_shard_state::testing::assert_bounded_usage_journal(&self.state.stored);
+        self.state.stored.values.keys().filter(|key| key.table != USAGE_JOURNAL).copied().collect()
     }
 }
 

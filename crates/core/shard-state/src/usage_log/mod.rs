@@ -4,6 +4,7 @@
 //! records to the rows of hours, in bounded steps that each save their progress. `journal/usage-counters.md` has the reasons.
 
 mod fold;
+pub mod invariants;
 mod rows;
 #[cfg(test)]
 mod tests;
