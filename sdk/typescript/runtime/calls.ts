@@ -1,17 +1,19 @@
 // Outgoing calls, and the replies of methods that outlast their first turn.
 
-import type { Attestation, OneWay, Reference } from "../src/types.js";
+import type { Attestation, OneWay, Reference, Reply } from "../src/types.js";
 import { checkSyscall, KenvatError, logError, sendErrorReply } from "./errors.js";
-import { ANY_TYPE, HandleKind, host, type RemoteMethod, Syscall } from "./host.js";
-import { waitForReply } from "./tasks.js";
+import { ANY_TYPE, host, type RemoteMethod, Syscall, type Word } from "./host.js";
+import { encodeRelayId, getOwnReply, sendReply, toReference } from "./replies.js";
+import { encodeExplicitId, waitForReply } from "./tasks.js";
 
 type Method = (...methodArguments: unknown[]) => unknown;
+type Submit = (target: Reference, method: RemoteMethod, values: unknown[]) => unknown;
 
 const FORWARDED_FLAG = 8;
 /** Code that inspects an object reads these. `await reference` must not call a remote `then`. */
 const INSPECTED_NAMES = ["then", "toJSON"];
 
-export function sendCall(target: Reference, method: string, values: unknown[], callId: number, flags: number): void {
+export function sendCall(target: Reference, method: string, values: unknown[], callId: Word, flags: number): void {
   checkSyscall(host.invokeWithPayload(Syscall.Send, values, target, method, null, callId, 0, 0, flags), method);
 }
 
@@ -23,20 +25,20 @@ function sendOneWay(target: Reference, [method, , flags]: RemoteMethod, values: 
   sendCall(target, method, values, 0, flags);
 }
 
-function forwardCall(target: Reference, [method, , flags]: RemoteMethod, values: unknown[]): Promise<void> {
-  const reply = host.getReply();
-  if (!reply) throw new TypeError("forward works once in a call, and only before its first await");
-  const words = [target, method, null, 0, ...reply, flags | FORWARDED_FLAG];
-  checkSyscall(host.invokeWithPayload(Syscall.Send, values, ...words), method);
-  host.consumeReply();
-  return Promise.resolve();
+/** Sends a call that uses up `reply`, or else the current call's right to reply. */
+function passReply(action: "forward" | "relay", reply: Reply<never> | undefined): Submit {
+  return (target, [method, , flags], values) => {
+    const [kind, slot] = reply ? host.inspectReference(toReference(reply)) : getOwnReply(action);
+    const route = action === "relay" ? [encodeRelayId(slot), 0, 0] : [0, kind, slot];
+    const words = [target, method, null, ...route, flags | FORWARDED_FLAG];
+    checkSyscall(host.invokeWithPayload(Syscall.Send, values, ...words), method);
+    if (reply) host.clearReference(toReference(reply));
+    else host.consumeReply();
+    return Promise.resolve();
+  };
 }
 
-function bindMethod(
-  target: Reference,
-  name: string | symbol,
-  submit: (target: Reference, method: RemoteMethod, values: unknown[]) => unknown,
-): Method | undefined {
+function bindMethod(target: Reference, name: string | symbol, submit: Submit): Method | undefined {
   const method = typeof name === "string" && host.isReference(target) ? host.findMethod(target, name) : undefined;
   if (method) return (...values) => submit(target, method, values);
   if (typeof name !== "string" || INSPECTED_NAMES.includes(name)) return undefined;
@@ -52,16 +54,31 @@ export const referencePrototype = new Proxy(
   { get: (_, name, target: Reference) => bindMethod(target, name, startCall) },
 );
 const oneWayHandler: ProxyHandler<Reference> = { get: (target, name) => bindMethod(target, name, sendOneWay) };
-const forwardHandler: ProxyHandler<Reference> = { get: (target, name) => bindMethod(target, name, forwardCall) };
+
+function bindMethods(reference: Reference, submit: Submit): unknown {
+  return new Proxy(reference, { get: (target, name) => bindMethod(target, name, submit) });
+}
 
 /** `send(shop).restock(5n)` requests no reply. It throws if the call is refused, and a later error goes to the log. */
 export function send<Target extends Reference>(target: Target): OneWay<Target> {
   return new Proxy(target, oneWayHandler) as unknown as OneWay<Target>;
 }
 
-/** `return forward(purse).getBalance()` lets `purse` answer the caller directly. Use it before any `await`. */
-export function forward<Target extends Reference>(target: Target): Target {
-  return new Proxy<Target>(target, forwardHandler);
+/** `sendWithId(shop, 7n).getPrice()` passes the result to the contract's `handleReply(7n, response)`, also after an upgrade. */
+export function sendWithId<Target extends Reference>(target: Target, callId: bigint): OneWay<Target> {
+  const id = encodeExplicitId("callId", callId);
+  const submit: Submit = (_, [method, , flags], values) => sendCall(target, method, values, id, flags);
+  return bindMethods(target, submit) as OneWay<Target>;
+}
+
+/** `return forward(purse).getBalance()` lets `purse` answer the caller directly. Without `reply`, use it before any `await`. */
+export function forward<Target extends Reference>(target: Target, reply?: Reply<never>): Target {
+  return bindMethods(target, passReply("forward", reply)) as Target;
+}
+
+/** Like `forward`, but the result goes to the contract's `handleRelayedReply(response, reply)`, also after an upgrade. */
+export function relay<Target extends Reference>(target: Target, reply?: Reply<never>): Target {
+  return bindMethods(target, passReply("relay", reply)) as Target;
 }
 
 /** Calls any method by its name on the wire. The result is not checked, and its integers are numbers up to 2^53. */
@@ -80,10 +97,8 @@ export function replyWhenSettled(promise: Promise<unknown>, reply: Reference, me
     host.clearReference(reply);
   };
   const handleResult = (result: unknown) => {
-    if (host.inspectReference(reply)[0] === HandleKind.None) return;
     try {
-      checkSyscall(host.invokeWithPayload(Syscall.Reply, result, reply, 0, null), "the result");
-      host.clearReference(reply);
+      sendReply(reply as unknown as Reply, result);
     } catch (error) {
       handleError(error);
     }

@@ -66,6 +66,10 @@ export function getStatusName(status: number): Status {
   return STATUS_NAMES[status - 1] ?? "Application";
 }
 
+export function getStatusCode(error: KenvatError): number {
+  return STATUS_NAMES.indexOf(error.code as Status) + 1 || APPLICATION_STATUS;
+}
+
 export function throwRefusal(result: Word, action: string): never {
   const code = getStatusName(-Number(result));
   const causes: Partial<Record<Status, string>> = {
@@ -103,8 +107,7 @@ export function sendErrorReply(reply: Parameters<typeof host.clearReference>[0],
 /** Undoes the turn. Its call has no effect then, so a `KenvatError` keeps its status. */
 export function failTurn(error: unknown): void {
   if (error instanceof KenvatError && Number(host.readHeader(HeaderField.Kind)) === Number(InputKind.Call)) {
-    const status = STATUS_NAMES.indexOf(error.code as Status) + 1 || APPLICATION_STATUS;
-    host.invokeSyscall(Syscall.Reject, status, error.message);
+    host.invokeSyscall(Syscall.Reject, getStatusCode(error), error.message);
   }
   host.invokeSyscall(Syscall.Abort, describeError(error));
 }

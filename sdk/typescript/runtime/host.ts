@@ -1,6 +1,6 @@
 // The functions of engine/src/host.rs, and the constants of docs/abi.md. Scripts cannot reach `host`.
 
-import type { Reference } from "../src/types.js";
+import type { Reference, Reply } from "../src/types.js";
 
 /** A bigint only beyond 2^53. */
 export type Word = number | bigint;
@@ -29,6 +29,8 @@ interface Host {
   getRoot(index: number): Schema;
   /** The object takes over the slot. */
   createReference(kind: HandleKind, value: Word, methods: Schema): Reference;
+  /** The object takes over the slot, and does not count as a task. */
+  createReply(kind: HandleKind, value: Word): Reply;
   isReference(value: unknown): value is Reference;
   inspectReference(reference: Reference): [kind: HandleKind, value: Word, methods: Schema];
   /** Records that the slot was freed. */

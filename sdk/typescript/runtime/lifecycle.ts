@@ -5,10 +5,11 @@ import { agentState } from "./agent.js";
 import { idCounter } from "./context.js";
 import { host, InputKind, Syscall, type Word } from "./host.js";
 import { addForwarder, forwarders, ROOT_OBJECT_ID } from "./objects.js";
+import { deliverResponse, failRelayedCall, type ReplyHooks } from "./replies.js";
 import { Root } from "./roots.js";
-import { cleanUpTask, handleReply, handleTimer, hasWaiters } from "./tasks.js";
+import { cleanUpTask, handleTimer, hasWaiters, settleCall } from "./tasks.js";
 
-interface Contract {
+interface Contract extends ReplyHooks {
   handleTimer?(timerId: bigint): unknown;
   exportState?(): unknown;
 }
@@ -54,11 +55,12 @@ function importState([runtimeState, state]: unknown[]): void {
 
 export function handleInput(kind: InputKind, id: Word, status: number): void {
   if (kind === InputKind.Reply) {
-    handleReply(id, status);
+    if (!settleCall(id, status)) deliverResponse(contract, BigInt(id), status);
   } else if (kind === InputKind.Timer) {
     const timerId = handleTimer(id);
     if (timerId !== undefined) contract.handleTimer?.(timerId);
   } else if (kind === InputKind.Cleanup) {
+    failRelayedCall(BigInt(id));
     cleanUpTask(id, status);
   } else if (kind === InputKind.Start) {
     host.evaluateContract();

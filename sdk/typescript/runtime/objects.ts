@@ -12,7 +12,7 @@ export const ROOT_OBJECT_ID = 0;
 /** The target of each forwarder, by its object id. They pass to the new code in an upgrade. */
 export const forwarders = new Map<Word, Reference>();
 
-function getSchema(root: number | undefined): Schema {
+export function getSchema(root: number | undefined): Schema {
   if (root === undefined) throw new TypeError("call this function directly, so that `kenvat build` sees its types");
   return host.getRoot(root);
 }

@@ -14,7 +14,7 @@ interface Waiter {
 
 /** The kernel counts a call or timer as a task if its id is a multiple of this. */
 const ID_FACTOR = 4;
-const EXPLICIT_TIMER_TAG = 2n;
+const EXPLICIT_ID_TAG = 2n;
 const MAX_WORD = 2n ** 64n - 1n;
 /** What each repeat adds to the status of a `Cleanup` turn. */
 const CLEANUP_REPEAT = 256;
@@ -44,21 +44,31 @@ function takeWaiter(id: Word): Waiter | undefined {
   return waiter;
 }
 
-export function handleReply(id: Word, status: number): void {
-  const waiter = takeWaiter(id);
-  if (!waiter) return;
-  if (status) return waiter.reject(new KenvatError(host.readText(), getStatusName(status)));
+/** Returns the result of this turn's reply, or throws its error. */
+export function readResult(method: string, status: number, resultType: Schema): unknown {
+  if (status) throw new KenvatError(host.readText(), getStatusName(status));
   try {
-    waiter.resolve(host.readResult(waiter.resultType!));
+    return host.readResult(resultType);
   } catch (error) {
-    waiter.reject(new KenvatError(`the result of ${waiter.method}: ${(error as Error).message}`, "UnexpectedReply"));
+    throw new KenvatError(`the result of ${method}: ${(error as Error).message}`, "UnexpectedReply");
   }
+}
+
+/** Returns false if no promise waits for the call `id`. */
+export function settleCall(id: Word, status: number): boolean {
+  const waiter = takeWaiter(id);
+  try {
+    waiter?.resolve(readResult(waiter.method!, status, waiter.resultType!));
+  } catch (error) {
+    waiter!.reject(error);
+  }
+  return !!waiter;
 }
 
 /** Returns the id that `setTimer` was given, unless a promise waits for the timer. */
 export function handleTimer(id: Word): bigint | undefined {
   takeWaiter(id)?.resolve(undefined);
-  return (BigInt(id) & 3n) === EXPLICIT_TIMER_TAG ? BigInt(id) >> 2n : undefined;
+  return (BigInt(id) & 3n) === EXPLICIT_ID_TAG ? BigInt(id) >> 2n : undefined;
 }
 
 /** Follows a failed turn of the reply or timer `id`. Its `await` throws, and if that fails too, its task is dropped. */
@@ -114,9 +124,14 @@ export function withTimeout<T>(promise: Promise<T>, timeoutMs: number): Promise<
   });
 }
 
+/** Returns the kernel's id for one that the contract has chosen. `name` is its parameter. */
+export function encodeExplicitId(name: string, id: bigint): bigint {
+  if (id < 0n || id >= 2n ** 62n) throw new RangeError(`${name} ${id} is not from 0 to 2^62 - 1`);
+  return (id << 2n) | EXPLICIT_ID_TAG;
+}
+
 function updateTimer(operation: Syscall, timerId: bigint, deadlineUs: bigint): void {
-  if (timerId < 0n || timerId >= 2n ** 62n) throw new RangeError(`timerId ${timerId} is not from 0 to 2^62 - 1`);
-  checkSyscall(host.invokeSyscall(operation, (timerId << 2n) | EXPLICIT_TIMER_TAG, clampTime(deadlineUs)), "a timer");
+  checkSyscall(host.invokeSyscall(operation, encodeExplicitId("timerId", timerId), clampTime(deadlineUs)), "a timer");
 }
 
 /** Calls the contract's `handleTimer(timerId)` once at `deadlineUs`. Unlike `sleep`, it survives an upgrade. */

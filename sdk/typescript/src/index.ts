@@ -7,6 +7,8 @@ export {
   cancelTimer,
   castReference,
   createForwarder,
+  decodeResponse,
+  deferReply,
   ensure,
   exportObject,
   findOwnObject,
@@ -21,9 +23,13 @@ export {
   isSentBy,
   KenvatError,
   rejectOffer,
+  relay,
   restoreObject,
   retireObject,
   send,
+  sendError,
+  sendReply,
+  sendWithId,
   setTimer,
   settleSwap,
   sleep,
@@ -34,4 +40,4 @@ export type { ErrorCode, Outcome, Status } from "../runtime/errors.js";
 export * from "./offers.js";
 export type * from "./rights.js";
 export * from "./sales.js";
-export type { Attestation, Integer, Reference, Remote, Role, Unsigned } from "./types.js";
+export type { Attestation, Integer, Reference, Remote, Reply, Response, Role, Unsigned } from "./types.js";

@@ -6,6 +6,21 @@ export interface Reference {
   readonly __reference: true;
 }
 
+/**
+ * The single-use right to answer a call with a `Result`. It can be stored, also in the state of an upgrade, and sending it moves it
+ * to the receiver. If it is dropped unused, the caller gets `Abandoned`.
+ */
+export interface Reply<Result = unknown> {
+  /** Exists only in the type. */
+  readonly __reply: (result: Result) => void;
+}
+
+/** The reply to a call of `sendWithId` or `relay`. `decodeResponse` reads it. */
+export interface Response {
+  /** Exists only in the type. */
+  readonly __response: true;
+}
+
 /** A bigint from 0 to 2^64 - 1. As a parameter, it refuses negative integers, which `bigint` accepts. */
 export type Unsigned = bigint & { readonly __unsigned?: true };
 
@@ -18,6 +33,8 @@ type AnyFunction = (...values: never[]) => unknown;
 export type HookName =
   | "exportState"
   | "handleTimer"
+  | "handleReply"
+  | "handleRelayedReply"
   | "handleOffer"
   | "handleGroupOffer"
   | "handleOfferClosed"

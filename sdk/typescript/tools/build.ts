@@ -47,9 +47,13 @@ function writeSchema(program: ts.Program, entryPath: string, roots: TypeRoot[], 
       ["state", writeState],
     ]),
   );
-  for (const [index, { isServed, type, node }] of roots.entries()) {
-    const writeMethods = () => (isServed ? writer.writeServedMethods(type) : writer.writeRemoteMethods(type));
-    if (isInScript(node, words)) writer.setRoot(Root.FirstCallSite + index, writer.writeAt(node, writeMethods));
+  for (const [index, { usage, type, node }] of roots.entries()) {
+    const write = {
+      served: () => writer.writeServedMethods(type),
+      called: () => writer.writeRemoteMethods(type),
+      received: () => writer.writeResult(type),
+    }[usage];
+    if (isInScript(node, words)) writer.setRoot(Root.FirstCallSite + index, writer.writeAt(node, write));
   }
   return writer.encode();
 }
@@ -78,7 +82,7 @@ export async function run(
   const { script, locations } = await bundleContract({ directory, entryPath, sources, runtimeNames });
   const schema = writeSchema(program, entryPath, roots, script);
   const exportedTypes = roots
-    .filter(({ isServed, node }) => isServed && !isSdkFile(node.getSourceFile()))
+    .filter(({ usage, node }) => usage === "served" && !isSdkFile(node.getSourceFile()))
     .map(({ type }) => type);
   const sections = [
     createCustomSection("kenvat.engine", Buffer.from(engineHash, "hex")),

@@ -25,6 +25,8 @@ const MAX_METHOD_BYTES = 64;
 const HOOK_NAMES: string[] = [
   "exportState",
   "handleTimer",
+  "handleReply",
+  "handleRelayedReply",
   "handleOffer",
   "handleGroupOffer",
   "handleOfferClosed",

@@ -33,6 +33,7 @@ const enum Kind {
   Union,
   Reference,
   Fallible,
+  Reply,
 }
 
 /** A function stands for a word that can be known only once its record has an offset, as in a recursive type. */
@@ -172,6 +173,8 @@ export class SchemaWriter {
       return [Kind.Union, members.length, ...members.map((member) => () => this.writeType(member))];
     }
     if (type.getProperty("__reference")) return [Kind.Reference, () => this.writeRemoteMethods(type)];
+    if (type.getProperty("__reply")) return [Kind.Reply];
+    if (type.getProperty("__response")) this.throwError("a Response cannot be sent or stored; use decodeResponse");
     if (type.getProperty("__unsigned")) return [Kind.Unsigned];
     if (type.getProperty("__integer")) return [Kind.Integer];
     const brandedType = type.isIntersection()

@@ -7,14 +7,20 @@ import ts from "typescript";
 import { listExports, resolveAlias, SDK_DIRECTORY } from "./program.js";
 
 export interface TypeRoot {
-  /** Whether the vat serves the methods of `type`, or calls them. */
-  isServed: boolean;
+  /** Whether the vat serves the methods of `type`, calls them, or receives a value of it. */
+  usage: "served" | "called" | "received";
   type: ts.Type;
   node: ts.Node;
 }
 
-/** For each function, whether it takes an object to serve as its last argument. Each returns a reference. */
-const FUNCTIONS = { exportObject: true, restoreObject: true, castReference: false, getRootReference: false };
+/** The usages of each function's roots. `served` applies to its last argument, and the others to its result. */
+const FUNCTIONS: Record<string, TypeRoot["usage"][]> = {
+  exportObject: ["served", "called"],
+  restoreObject: ["served", "called"],
+  castReference: ["called"],
+  getRootReference: ["called"],
+  decodeResponse: ["received"],
+};
 
 export interface TypeArguments {
   /** They are numbered from the `firstRoot` of `appendTypeArguments`. */
@@ -26,9 +32,7 @@ export interface TypeArguments {
 export function appendTypeArguments(program: ts.Program, firstRoot: number): TypeArguments {
   const checker = program.getTypeChecker();
   const sdkExports = listExports(program, join(SDK_DIRECTORY, "runtime/api.ts"));
-  const functions = new Map(
-    Object.entries(FUNCTIONS).map(([name, servesArgument]) => [sdkExports.get(name), servesArgument]),
-  );
+  const functions = new Map(Object.entries(FUNCTIONS).map(([name, usages]) => [sdkExports.get(name), usages]));
   const [roots, sources] = [[] as TypeRoot[], new Map<string, string>()];
   const addRoot = (root: TypeRoot) => firstRoot + roots.push(root) - 1;
 
@@ -36,12 +40,14 @@ export function appendTypeArguments(program: ts.Program, firstRoot: number): Typ
     node.forEachChild((child) => findCalls(child, insertions));
     if (!ts.isCallExpression(node)) return;
     const symbol = checker.getSymbolAtLocation(node.expression);
-    const servesArgument = symbol && functions.get(resolveAlias(checker, symbol));
-    if (servesArgument === undefined) return;
+    const usages = symbol && functions.get(resolveAlias(checker, symbol));
+    if (!usages) return;
     const signature = checker.getResolvedSignature(node)!;
-    const servedType = servesArgument && checker.getTypeOfSymbol(signature.parameters.at(-1)!);
-    const indexes = servedType ? [addRoot({ isServed: true, type: servedType, node })] : [];
-    indexes.push(addRoot({ isServed: false, type: signature.getReturnType(), node }));
+    const indexes = usages.map((usage) => {
+      const type =
+        usage === "served" ? checker.getTypeOfSymbol(signature.parameters.at(-1)!) : signature.getReturnType();
+      return addRoot({ usage, type, node });
+    });
     const needsComma = node.arguments.length > 0 && !node.arguments.hasTrailingComma;
     insertions.push([node.end - 1, `${needsComma ? ", " : ""}${indexes.join(", ")}`]);
   };

@@ -108,6 +108,7 @@ impl Item {
             Kind::Struct(layout) => self == Self::Map || self == Self::Array && layout.is_positional(),
             Kind::Union(members) => members.iter().any(|[member]| self.may_be(Type(member.get()).get_kind())),
             Kind::Reference(_) => self == Self::Reference,
+            Kind::Reply => matches!(self, Self::Reference | Self::Null),
         }
     }
 }
@@ -138,6 +139,7 @@ fn describe_kind(kind: Kind) -> String {
                 .join(" or ");
         }
         Kind::Reference(_) => "a reference",
+        Kind::Reply => "a right to reply",
     })
 }
 
@@ -293,8 +295,8 @@ impl<'a> Decoder<'a> {
             (Item::Map, Kind::Struct(layout)) => self.read_named_fields(layout),
             (Item::Array, _) => self.read_array(kind),
             (Item::Map, _) => self.read_map(kind),
-            (Item::Reference, Kind::Reference(interface)) => self.read_reference(interface),
-            (Item::Reference, _) => self.read_reference(Interface::EMPTY),
+            (Item::Reference, _) => self.read_reference(kind),
+            (Item::Null, Kind::Reply) => Ok(self.cbor.skip().map(|()| Reference::create_stored_reply(Handle::NONE))?),
             _ => self.read_scalar(item, kind),
         }
     }
@@ -545,7 +547,8 @@ impl<'a> Decoder<'a> {
     }
 
     #[inline(never)]
-    fn read_reference(&mut self, interface: Interface) -> Result {
+    fn read_reference(&mut self, kind: Kind) -> Result {
+        let interface = if let Kind::Reference(interface) = kind { interface } else { Interface::EMPTY };
         self.cbor.tag()?;
         let index = self.cbor.u32()? as usize;
         if self.is_trial {
@@ -556,7 +559,10 @@ impl<'a> Decoder<'a> {
         }
         let handle = self.handles.get(index).map(Cell::take).filter(|&handle| handle != Handle::NONE);
         let handle = handle.ok_or_else(|| Mismatch(format!("reference {index} is missing, or is used twice")))?;
-        let object = Reference::create_object(handle, interface);
+        let object = match kind {
+            Kind::Reply => Reference::create_stored_reply(handle),
+            _ => Reference::create_object(handle, interface),
+        };
         if let Some(tables) = &mut self.tables {
             tables.references.insert(index, object.clone());
         }

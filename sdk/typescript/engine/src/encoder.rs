@@ -157,7 +157,10 @@ impl Encoder {
     #[inline(never)]
     fn write_object(&mut self, value: &Value, depth: u32) -> JsResult<()> {
         if let Some(reference) = Reference::find_in(value) {
-            return self.write_reference(value, reference.handle.get());
+            return match reference.handle.get() {
+                Handle::NONE if reference.is_reply() => self.write_value(&Value::NULL, depth),
+                handle => self.write_reference(value, handle),
+            };
         }
         if value.is_plain_object() {
             let parts = Value::from_items(value.list_fields()?.into_flattened());

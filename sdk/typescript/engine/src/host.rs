@@ -111,6 +111,7 @@ const NATIVES: &[(&CStr, Native)] = &[
     (c"countOpenReplies", |_| Ok(Value::from_word(OPEN_REPLY_COUNT.get().into()))),
     (c"getRoot", |arguments| Ok(Value::from_word(get_root(arguments[0].get_bits()).into()))),
     (c"createReference", create_reference),
+    (c"createReply", |arguments| read_handle(arguments).map(Reference::create_stored_reply)),
     (c"isReference", |arguments| Ok(Value::from_bool(Reference::find_in(&arguments[0]).is_some()))),
     (c"inspectReference", inspect_reference),
     (c"clearReference", |arguments| {
@@ -227,9 +228,12 @@ fn split_handle(handle: Handle) -> Vec<Value> {
     [handle.kind, handle.value].map(Value::from_word).into()
 }
 
+fn read_handle(arguments: &[Value]) -> JsResult<Handle> {
+    Ok(Handle { kind: arguments[0].to_word()?, value: arguments[1].to_word()? })
+}
+
 fn create_reference(arguments: &[Value]) -> JsResult {
-    let handle = Handle { kind: arguments[0].to_word()?, value: arguments[1].to_word()? };
-    Ok(Reference::create_object(handle, Interface(arguments[2].get_bits())))
+    Ok(Reference::create_object(read_handle(arguments)?, Interface(arguments[2].get_bits())))
 }
 
 fn inspect_reference(arguments: &[Value]) -> JsResult {

@@ -20,7 +20,16 @@ pub struct Reference {
     pub handle: Cell<Handle>,
     /// The methods that a script can call.
     pub interface: Interface,
-    is_reply: bool,
+    usage: Usage,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Usage {
+    Object,
+    /// The right to reply of a suspended method, which counts as a task.
+    MethodReply,
+    /// A right to reply that the script holds.
+    StoredReply,
 }
 
 pub fn register_class(prototype: Value) {
@@ -35,7 +44,7 @@ extern "C" fn finalize_reference(_: Runtime, object: RawValue) {
     // SAFETY: `into_object` has stored a box in each object of this class.
     let reference = unsafe { Box::from_raw(JS_GetOpaque(object, CLASS_ID.get()).cast::<Reference>()) };
     let (handle, input) = (reference.take_handle(), kernel::get_input());
-    if reference.is_reply && handle != Handle::NONE && input.header.kind == InputKind::Cleanup as u32 {
+    if reference.is_reply() && handle != Handle::NONE && input.header.kind == InputKind::Cleanup as u32 {
         // The task that served this call is dropped because its turn has failed.
         kernel::send_reply(handle, Status::TurnFailed, input.payload, &[]);
     } else {
@@ -45,13 +54,21 @@ extern "C" fn finalize_reference(_: Runtime, object: RawValue) {
 
 impl Reference {
     pub fn create_object(handle: Handle, interface: Interface) -> Value {
-        Self { handle: Cell::new(handle), interface, is_reply: false }.into_object()
+        Self { handle: Cell::new(handle), interface, usage: Usage::Object }.into_object()
     }
 
     /// `handle` is [`Handle::NONE`] for a one-way call.
     pub fn create_reply(handle: Handle) -> Value {
         OPEN_REPLY_COUNT.update(|count| count + u32::from(handle != Handle::NONE));
-        Self { handle: Cell::new(handle), interface: Interface::EMPTY, is_reply: true }.into_object()
+        Self { handle: Cell::new(handle), interface: Interface::EMPTY, usage: Usage::MethodReply }.into_object()
+    }
+
+    pub fn create_stored_reply(handle: Handle) -> Value {
+        Self { handle: Cell::new(handle), interface: Interface::EMPTY, usage: Usage::StoredReply }.into_object()
+    }
+
+    pub fn is_reply(&self) -> bool {
+        self.usage != Usage::Object
     }
 
     fn into_object(self) -> Value {
@@ -72,7 +89,7 @@ impl Reference {
 
     pub fn take_handle(&self) -> Handle {
         let handle = self.handle.take();
-        OPEN_REPLY_COUNT.update(|count| count - u32::from(self.is_reply && handle != Handle::NONE));
+        OPEN_REPLY_COUNT.update(|count| count - u32::from(self.usage == Usage::MethodReply && handle != Handle::NONE));
         handle
     }
 

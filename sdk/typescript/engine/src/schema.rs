@@ -81,6 +81,8 @@ pub enum Kind {
     Reference(Interface),
     /// Yields an `Error` for a value of another type.
     Fallible(Type),
+    /// A right to reply, or null for one that is empty.
+    Reply,
 }
 
 impl Type {
@@ -114,6 +116,7 @@ impl Type {
             20 => Kind::Union(read_list(self.0 + 1)),
             21 => Kind::Reference(Interface(read_operand(0))),
             22 => Kind::Fallible(Self(read_operand(0))),
+            23 => Kind::Reply,
             _ => Kind::Any,
         }
     }
