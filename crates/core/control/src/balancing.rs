@@ -30,7 +30,7 @@ pub(crate) struct ShardCondition {
     pub size_bytes: u64,
     /// The replicas that have been refusing a snapshot for lack of disk space.
     pub refusing_replicas: Vec<WorkerId>,
-    /// The load that leading the shard puts on each of its replicas' workers.
+    /// The load that leading the shard puts on each kernel thread of each of its replicas' workers.
     pub weights: Vec<(WorkerId, f64)>,
 }
 
@@ -53,7 +53,7 @@ pub(crate) struct Balancer<'a> {
     space: SpareSpace,
     /// Indexed by shard id.
     pub conditions: Vec<ShardCondition>,
-    /// The weight of the shards that each worker of `occupancy` should lead now.
+    /// The weight of the shards that each worker of `occupancy` should lead now, per kernel thread.
     pub loads: BTreeMap<WorkerId, f64>,
     /// Of the workers that should lead.
     pub mean_load: f64,
@@ -74,8 +74,10 @@ impl<'a> Balancer<'a> {
             loads.entry(leader).and_modify(|load| *load += condition.get_weight(leader));
         }
         let best_rank = loads.keys().map(|&worker| occupancy.get_leader_rank(worker)).min();
-        let leader_count = loads.keys().filter(|&&id| Some(occupancy.get_leader_rank(id)) == best_rank).count();
-        let mean_load = loads.values().sum::<f64>() / leader_count.max(1) as f64;
+        let leaders = loads.keys().filter(|&&id| Some(occupancy.get_leader_rank(id)) == best_rank);
+        let thread_count: usize = leaders.map(|&id| occupancy.get_thread_count(id)).sum();
+        let total_load: f64 = loads.iter().map(|(&id, load)| load * occupancy.get_thread_count(id) as f64).sum();
+        let mean_load = total_load / thread_count.max(1) as f64;
         for (placement, condition) in map.placements.iter().zip(&conditions) {
             // Each move has put its target last.
             let targets = placement.replicas.iter().rev().take(placement.outgoing.len());
@@ -137,7 +139,7 @@ impl<'a> Balancer<'a> {
                 // The machine of the source or of an outgoing replica is the last resort, since its fault may be the cause.
                 let shares_machine =
                     placement.members().any(|member| member != **id && topology.shares_machine(**id, &[member]));
-                let cost = worker.shards.len() + self.count_new_partners(**id, &remaining);
+                let cost = worker.shards.len() / worker.thread_count + self.count_new_partners(**id, &remaining);
                 (shares_machine, self.is_hot(**id), cost, **id)
             });
         target.map(|(&id, _)| id)
@@ -149,29 +151,31 @@ impl<'a> Balancer<'a> {
         self.space.has_room(target.node(), if is_outgoing { 0 } else { self.conditions[shard.0 as usize].size_bytes })
     }
 
-    /// Moves follower replicas to workers that hold clearly fewer than the mean, one per worker at a time.
+    /// Moves follower replicas to workers that hold clearly fewer per thread than the mean, one per worker at a time.
     pub fn balance_replicas(&mut self) {
-        let (workers, topology) = (&self.occupancy.workers, &self.occupancy.topology);
+        let Occupancy { workers, topology, .. } = &self.occupancy;
         let get_zone = |id: WorkerId| topology.get_zone_index(id).filter(|_| topology.enforces_zones());
         let mut zone_totals = BTreeMap::<_, (usize, usize)>::new();
         for (&id, worker) in workers {
-            let (replica_count, worker_count) = zone_totals.entry(get_zone(id)).or_default();
-            (*replica_count, *worker_count) = (*replica_count + worker.shards.len(), *worker_count + 1);
+            let (replica_count, thread_count) = zone_totals.entry(get_zone(id)).or_default();
+            (*replica_count, *thread_count) =
+                (*replica_count + worker.shards.len(), *thread_count + worker.thread_count);
         }
-        let mean_count = zone_totals.values().map(|totals| totals.0).sum::<usize>() / workers.len().max(1);
+        let totals = zone_totals.values().fold((0, 0), |sum, totals| (sum.0 + totals.0, sum.1 + totals.1));
         let get_expected_count = |id| {
-            let (replica_count, worker_count) = zone_totals[&get_zone(id)];
+            let get_share = |(replica_count, thread_count)| replica_count * workers[&id].thread_count / thread_count;
+            let own_totals = zone_totals[&get_zone(id)];
             // A zone with a replica of every shard can take none from another zone.
-            let is_zone_full = get_zone(id).is_some() && replica_count >= self.map.placements.len();
-            (replica_count / worker_count).max(if is_zone_full { 0 } else { mean_count })
+            let is_zone_full = get_zone(id).is_some() && own_totals.0 >= self.map.placements.len();
+            get_share(own_totals).max(if is_zone_full { 0 } else { get_share(totals) })
         };
-        let mut targets = Vec::from_iter(workers.iter().map(|(&id, worker)| (worker.shards.len(), id)));
-        let mut sources = targets.clone();
-        targets.retain(|&(replica_count, id)| replica_count < get_expected_count(id) && !self.is_hot(id));
+        let [mut targets, mut sources] = [1, -1]
+            .map(|change| Vec::from_iter(workers.keys().map(|&id| (self.occupancy.predict_density(id, change), id))));
+        targets.retain(|&(_, id)| workers[&id].shards.len() < get_expected_count(id) && !self.is_hot(id));
         targets.sort_unstable();
         sources.sort_unstable_by(|left, right| right.cmp(left));
-        let Some(&(lowest_count, _)) = targets.first() else { return };
-        let sources = sources.into_iter().take_while(|&(replica_count, _)| replica_count >= lowest_count + 2);
+        let Some(&(lowest_density, _)) = targets.first() else { return };
+        let sources = sources.into_iter().take_while(|&(density, _)| density >= lowest_density);
         let replicas = sources.flat_map(|(_, id)| workers[&id].shards.iter().map(move |&shard| (shard, id)));
         let mut replicas = Vec::from_iter(replicas.filter(|&replica| self.is_movable(replica)));
         let mut replicas_by_zone = BTreeMap::new();
@@ -211,10 +215,10 @@ impl<'a> Balancer<'a> {
     /// `replicas` are the movable ones, those of the fullest workers first.
     fn find_replica_for(&self, target: WorkerId, replicas: &[(ShardId, WorkerId)]) -> Option<(ShardId, WorkerId)> {
         let (workers, topology) = (&self.occupancy.workers, &self.occupancy.topology);
-        let min_source_count = workers[&target].shards.len() + 2;
-        let replicas = replicas.iter().map(|&(shard, source)| (shard, source, workers[&source].shards.len()));
-        let replicas = replicas.take_while(|&(.., source_count)| source_count >= min_source_count);
-        let candidates = replicas.filter_map(|(shard, source, source_count)| {
+        let target_density = self.occupancy.predict_density(target, 1);
+        let replicas = replicas.iter().take_while(|(_, id)| self.occupancy.predict_density(*id, -1) >= target_density);
+        let candidates = replicas.filter_map(|&(shard, source)| {
+            let source_count = workers[&source].shards.len() / workers[&source].thread_count;
             let remaining = self.list_remaining_replicas(shard, source);
             let is_possible =
                 topology.permits_replica(target, &remaining, remaining.len() + 1) && self.has_room(target, shard);

@@ -15,7 +15,7 @@ use crate::balancing::{Balancer, ShardCondition};
 use crate::disk_space::{DiskObservations, DiskReport};
 use crate::load::{AverageLoad, CostModel, ShardLoad};
 use crate::map_forks::{ForkResolution, MapReports};
-use crate::occupancy::Occupancy;
+use crate::occupancy::{Occupancy, WorkerObservation};
 use crate::outages::{Outages, Silence};
 use crate::partition_spread::PartitionSpread;
 use crate::settings::{self, Settings};
@@ -64,6 +64,8 @@ pub struct WorkerReport {
     pub disk_space: DiskReport,
     /// The mean time for which received frames have waited. It is `None` without a grid.
     pub queueing_delay_us: Option<u32>,
+    /// The threads on which the kernels of its shards run.
+    pub kernel_thread_count: u8,
     pub leader_exclusion: Option<LeaderExclusion>,
     pub led_shards: Vec<LeaderReport>,
     /// Nodes that an operator declared lost and that the map does not show as removed yet.
@@ -109,12 +111,10 @@ pub struct Controller {
     next_balancing_at: Timestamp,
     /// When each node last sent a report or a join request.
     last_contact_times: BTreeMap<NodeId, Timestamp>,
-    /// The workers that have reported to this controller, each with its disk.
-    incarnations: BTreeMap<WorkerId, (u64, Option<DiskId>)>,
+    /// The workers that have reported to this controller.
+    workers: BTreeMap<WorkerId, WorkerObservation>,
     /// Since when each worker has reported a stalled disk.
     disk_stall_times: BTreeMap<WorkerId, Timestamp>,
-    /// The exclusions that are not in the map.
-    faults: BTreeMap<WorkerId, LeaderExclusion>,
     outages: Outages,
     slow_nodes: SlowNodes,
     disks: DiskObservations,
@@ -138,9 +138,8 @@ impl Controller {
             map,
             started_at: now,
             last_contact_times: BTreeMap::new(),
-            incarnations: BTreeMap::new(),
+            workers: BTreeMap::new(),
             disk_stall_times: BTreeMap::new(),
-            faults: BTreeMap::new(),
             outages: Outages::default(),
             slow_nodes: SlowNodes::default(),
             disks: DiskObservations::default(),
@@ -265,16 +264,18 @@ impl Controller {
     pub fn handle_report(&mut self, worker: WorkerId, report: &WorkerReport, now: Timestamp) {
         self.last_contact_times.insert(worker.node(), now);
         self.map_reports.handle_report(worker, report.map_position, &self.map);
-        self.incarnations.insert(worker, (report.incarnation, report.disk));
+        let observation = WorkerObservation {
+            incarnation: report.incarnation,
+            disk: report.disk,
+            thread_count: report.kernel_thread_count,
+            fault: report.leader_exclusion.filter(|exclusion| !exclusion.is_requested()),
+        };
+        self.workers.insert(worker, observation);
         if report.is_disk_stalled {
             self.disk_stall_times.entry(worker).or_insert(now);
         } else {
             self.disk_stall_times.remove(&worker);
         }
-        match report.leader_exclusion.filter(|exclusion| !exclusion.is_requested()) {
-            Some(fault) => self.faults.insert(worker, fault),
-            None => self.faults.remove(&worker),
-        };
         if let Some(delay_us) = report.queueing_delay_us {
             let turns_per_s = report.led_shards.iter().map(|shard| shard.load.turns_per_s);
             self.slow_nodes.record_delay(worker, delay_us, turns_per_s.fold(0, u64::saturating_add));
@@ -386,7 +387,7 @@ impl Controller {
             ));
         }
         membership::check_founding_zones(&self.map, is_running)?;
-        let occupancy = Occupancy::new(&self.map, &self.faults, |node| is_running(node.id));
+        let occupancy = Occupancy::new(&self.map, &self.workers, |node| is_running(node.id));
         let shard_count = self.settings.shards_per_worker.saturating_mul(occupancy.workers.len() as u32);
         let shard_count = self.settings.restore.map_or(shard_count, |restore| restore.shard_count);
         self.grow_shards(&occupancy, shard_count.clamp(1, placement::MAX_SHARD_COUNT))?;
@@ -396,13 +397,14 @@ impl Controller {
 
     fn add_shards(&mut self, shard_count: u32, now: Timestamp) -> Result<(), String> {
         let first_index = self.map.placements.len();
-        let occupancy = Occupancy::new(&self.map, &self.faults, |node| {
+        let occupancy = Occupancy::new(&self.map, &self.workers, |node| {
             self.is_responsive(node, now) && self.has_reported_disks(node)
         });
         self.grow_shards(&occupancy, shard_count)?;
         for placement in &mut self.map.placements[first_index..] {
-            let founders = placement.replicas.iter().map(|id| self.incarnations[id]);
-            let founders = founders.map(|(incarnation, disk)| (incarnation, disk.expect("the worker has reported it")));
+            let founders = placement.replicas.iter().map(|id| &self.workers[id]);
+            let founders =
+                founders.map(|worker| (worker.incarnation, worker.disk.expect("the worker has reported it")));
             placement.set_founders(&Vec::from_iter(founders));
         }
         Ok(())
@@ -430,11 +432,11 @@ impl Controller {
     }
 
     fn has_reported(&self, node: &NodeRecord) -> bool {
-        node.workers().all(|worker| self.incarnations.contains_key(&worker))
+        node.workers().all(|worker| self.workers.contains_key(&worker))
     }
 
     fn has_reported_disks(&self, node: &NodeRecord) -> bool {
-        node.workers().all(|worker| self.incarnations.get(&worker).is_some_and(|(_, disk)| disk.is_some()))
+        node.workers().all(|worker| self.workers.get(&worker).is_some_and(|worker| worker.disk.is_some()))
     }
 
     fn get_leader(&self, shard: &ShardObservation, now: Timestamp) -> Option<WorkerId> {
@@ -442,7 +444,7 @@ impl Controller {
     }
 
     fn build_occupancy(&self, now: Timestamp) -> Occupancy {
-        Occupancy::new(&self.map, &self.faults, |node| self.is_responsive(node, now) && self.has_reported(node))
+        Occupancy::new(&self.map, &self.workers, |node| self.is_responsive(node, now) && self.has_reported(node))
     }
 
     fn list_evacuated_nodes(&mut self, now: Timestamp) -> BTreeSet<NodeId> {
@@ -476,7 +478,9 @@ impl Controller {
                     weights: placement
                         .replicas
                         .iter()
-                        .map(|&id| (id, costs.estimate_weight(&shard.average_load, id)))
+                        .map(|&id| {
+                            (id, costs.estimate_weight(&shard.average_load, id) / occupancy.get_thread_count(id) as f64)
+                        })
                         .collect(),
                 }
             })

@@ -14,6 +14,8 @@ const LOW_LOAD_RATIO: f64 = 0.6;
 /// After a move, its target has at most this fraction of the load that its source had. The loads must therefore change by
 /// more than half before the move is reversed, however light the shard is.
 const MAX_TARGET_LOAD_RATIO: f64 = 0.8;
+/// Replaces that fraction if the source is above [`HIGH_LOAD_RATIO`] and the target stays below it.
+const MAX_UNLOADED_TARGET_RATIO: f64 = 0.9;
 /// A follower takes a leadership from a slow worker if it then has at most this multiple of the mean load.
 const MAX_RELIEF_LOAD_RATIO: f64 = 2.0;
 /// A leadership moves only after its worker's imbalance has lasted for this many rounds.
@@ -115,7 +117,9 @@ impl Balancer<'_> {
                 let target_load = load + condition.get_weight(*follower);
                 let [source_peer_count, target_peer_count] =
                     [source, *follower].map(|worker| self.spread.count_peers(self.map, shard, worker));
-                let evens_load = is_imbalanced && target_load <= MAX_TARGET_LOAD_RATIO * source_load;
+                let ends_overload = (target_load..source_load).contains(&(HIGH_LOAD_RATIO * self.mean_load));
+                let max_ratio = if ends_overload { MAX_UNLOADED_TARGET_RATIO } else { MAX_TARGET_LOAD_RATIO };
+                let evens_load = is_imbalanced && target_load <= max_ratio * source_load;
                 let has_room = target_load <= source_load.max(HIGH_LOAD_RATIO * self.mean_load);
                 if (evens_load && target_peer_count <= source_peer_count)
                     || (has_room && target_peer_count < source_peer_count)

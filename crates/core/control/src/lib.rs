@@ -23,6 +23,7 @@ pub use disk_space::DiskReport;
 pub use load::ShardLoad;
 pub use map_forks::ForkResolution;
 pub use membership::{check_location, create_founding_map};
+pub use placement::choose_shards_per_worker;
 
 /// The number of replicas of every shard.
 pub const REPLICA_COUNT: usize = 3;

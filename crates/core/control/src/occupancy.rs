@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use kenvat_protocol::cluster::{ClusterMap, NodeRecord, NodeState};
 use kenvat_protocol::leadership::LeaderExclusion;
+use kenvat_protocol::replica_storage::DiskId;
 use kenvat_protocol::topology::Topology;
 use kenvat_protocol::{NodeId, ShardId, WorkerId};
 
@@ -14,7 +15,22 @@ pub(crate) struct WorkerOccupancy {
     pub partners: BTreeSet<WorkerId>,
     /// The number of this worker's shards that are moving a replica.
     pub move_count: usize,
+    /// The threads that run its kernels. Its share of replicas and load is in proportion.
+    pub thread_count: usize,
 }
+
+/// What a worker has last reported of itself.
+pub(crate) struct WorkerObservation {
+    pub incarnation: u64,
+    pub disk: Option<DiskId>,
+    pub thread_count: u8,
+    /// An exclusion that is not in the map.
+    pub fault: Option<LeaderExclusion>,
+}
+
+/// A number of shards per kernel thread, in a unit that is small enough to compare them as integers.
+pub(crate) type Density = usize;
+const DENSITY_OF_ONE_SHARD: Density = 720_720;
 
 /// An index of a cluster map, for one round of decisions.
 pub(crate) struct Occupancy {
@@ -31,10 +47,9 @@ pub(crate) struct Occupancy {
 }
 
 impl Occupancy {
-    /// `faults` are the exclusions that workers have reported of themselves.
     pub fn new(
         map: &ClusterMap,
-        faults: &BTreeMap<WorkerId, LeaderExclusion>,
+        observations: &BTreeMap<WorkerId, WorkerObservation>,
         is_responsive: impl Fn(&NodeRecord) -> bool,
     ) -> Self {
         let topology = Topology::new(map);
@@ -43,7 +58,11 @@ impl Occupancy {
         let nodes = map.members().filter(|node| node.state == NodeState::Active && responsive_nodes.contains(&node.id));
         let has_zone = |&worker: &WorkerId| !topology.enforces_zones() || topology.get_zone_index(worker).is_some();
         let workers = nodes.flat_map(|node| node.workers()).filter(has_zone);
-        let mut workers = BTreeMap::from_iter(workers.map(|worker| (worker, WorkerOccupancy::default())));
+        let mut workers = BTreeMap::from_iter(workers.map(|worker| {
+            let thread_count =
+                observations.get(&worker).map_or(1, |observation| observation.thread_count.max(1).into());
+            (worker, WorkerOccupancy { thread_count, ..WorkerOccupancy::default() })
+        }));
         for (shard, placement) in map.shards() {
             for replica in &placement.replicas {
                 let Some(worker) = workers.get_mut(replica) else { continue };
@@ -53,7 +72,8 @@ impl Occupancy {
             }
         }
         let exclusions = map.members().flat_map(NodeRecord::workers).filter_map(|worker| {
-            Some((worker, faults.get(&worker).copied().or_else(|| map.get_leader_exclusion(worker.node()))?))
+            let fault = observations.get(&worker).and_then(|observation| observation.fault);
+            Some((worker, fault.or_else(|| map.get_leader_exclusion(worker.node()))?))
         });
         let mut zones = BTreeMap::<_, Vec<_>>::new();
         workers.keys().for_each(|&worker| zones.entry(topology.get_zone_index(worker)).or_default().push(worker));
@@ -63,6 +83,19 @@ impl Occupancy {
 
     pub fn is_responsive(&self, worker: WorkerId) -> bool {
         self.responsive_nodes.contains(&worker.node())
+    }
+
+    pub fn get_thread_count(&self, worker: WorkerId) -> usize {
+        self.workers.get(&worker).map_or(1, |worker| worker.thread_count)
+    }
+
+    pub fn compute_density(&self, worker: WorkerId, shard_count: usize) -> Density {
+        shard_count * DENSITY_OF_ONE_SHARD / self.get_thread_count(worker)
+    }
+
+    /// Returns the density of the replicas of `worker` after it has gained `change` of them.
+    pub fn predict_density(&self, worker: WorkerId, change: isize) -> Density {
+        self.compute_density(worker, self.workers[&worker].shards.len().saturating_add_signed(change))
     }
 
     pub fn is_slow(&self, worker: WorkerId) -> bool {

@@ -15,6 +15,20 @@ use crate::{CONTROL_REPLICA_COUNT, REPLICA_COUNT};
 /// Dedup state and the cluster map grow with the shard count.
 pub(crate) const MAX_SHARD_COUNT: u32 = 16_384;
 
+/// With two, a failed worker's shards go to different successors. Each further one makes batches and packets smaller.
+const MIN_SHARDS_PER_THREAD: u32 = 2;
+/// A smaller cluster gets the shards with which it can grow to this many nodes: one per thread, and three per node, since fewer
+/// cannot be balanced. See `journal/growth.md`.
+const GROWN_NODE_COUNT: u32 = 12;
+const MIN_SHARDS_PER_GROWN_NODE: u32 = 3;
+
+/// Returns the default for a cluster of `node_count` nodes, each with `worker_count` workers of `thread_count` kernel threads.
+pub fn choose_shards_per_worker(node_count: u32, worker_count: u8, thread_count: u8) -> u32 {
+    let (worker_count, thread_count) = (u32::from(worker_count), u32::from(thread_count));
+    let grown_shard_count = GROWN_NODE_COUNT * (worker_count * thread_count).max(MIN_SHARDS_PER_GROWN_NODE);
+    grown_shard_count.div_ceil(node_count * worker_count).max(MIN_SHARDS_PER_THREAD * thread_count)
+}
+
 /// Adds placements until the map has the control group and `shard_count` shards.
 pub(crate) fn grow_shards(map: &mut ClusterMap, occupancy: &Occupancy, shard_count: u32) -> Result<(), String> {
     if !(map.shard_count()..=MAX_SHARD_COUNT).contains(&shard_count) {
@@ -34,7 +48,8 @@ pub(crate) fn grow_shards(map: &mut ClusterMap, occupancy: &Occupancy, shard_cou
     let mut ranks =
         Vec::from_iter(ring.iter().enumerate().map(|(index, id)| (get_exclusion(index), get_led_count(id))));
     for _ in map.shard_count()..shard_count {
-        let leader_index = (0..ring.len()).min_by_key(|&index| ranks[index]).expect("the ring is not empty");
+        let get_rank = |&index: &usize| (ranks[index].0, occupancy.compute_density(ring[index], ranks[index].1));
+        let leader_index = (0..ring.len()).min_by_key(get_rank).expect("the ring is not empty");
         placements.push(place_shard(&ring, occupancy, leader_index, ranks[leader_index].1, REPLICA_COUNT)?);
         ranks[leader_index].1 += 1;
     }

@@ -101,6 +101,13 @@ pub fn create_cluster(
     Ok(credentials)
 }
 
+impl NodeConfig {
+    /// Returns the default for a cluster of `node_count` nodes like this one.
+    pub fn choose_shards_per_worker(&self, node_count: u32) -> u32 {
+        kenvat_control::choose_shards_per_worker(node_count, self.get_worker_count(), 1)
+    }
+}
+
 /// Writes the successor of `join_token`, a transitional token, and the successor's certificate authority, alone and in a
 /// profile with `admin_token` and `addresses`. No node is affected until it is started with one of the tokens.
 pub fn rotate_join_token(

@@ -40,7 +40,7 @@ pub struct LocalClusterOptions {
     pub first_port: Option<u16>,
     /// `None` divides this machine's cores among the nodes.
     pub workers_per_node: Option<u8>,
-    /// `None` uses the default of `kenvat cluster create`.
+    /// `None` uses the default of `kenvat cluster create`, which has more shards so that the cluster can grow.
     pub shards_per_worker: Option<u32>,
     /// Creates the cluster for this backup. It then waits for `kenvat restore`.
     pub restore_location: Option<String>,
@@ -64,7 +64,7 @@ impl LocalClusterOptions {
             ip_address: Ipv4Addr::LOCALHOST,
             first_port: None,
             workers_per_node: None,
-            shards_per_worker: None,
+            shards_per_worker: Some(2),
             restore_location: None,
             node_configuration: String::new(),
             environment: Vec::new(),
@@ -341,8 +341,7 @@ fn create_cluster(options: &LocalClusterOptions, layout: &Layout) -> Result<()> 
     command.arg("--output-directory").arg(layout.credentials_directory());
     if let Some(location) = &options.restore_location {
         command.args(["--restore-from", location]);
-    }
-    if let Some(shards_per_worker) = options.shards_per_worker {
+    } else if let Some(shards_per_worker) = options.shards_per_worker {
         command.arg("--shards-per-worker").arg(shards_per_worker.to_string());
     }
     let output = command.output().with_context(|| format!("cannot start {}", options.binary.display()))?;

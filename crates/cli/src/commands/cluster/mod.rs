@@ -81,9 +81,9 @@ pub struct CreateArguments {
     /// `kenvat cluster form` waits until this many nodes, on at least 3 machines, have joined
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u32).range(3..=4096))]
     nodes: u32,
-    /// Shards that each worker of those nodes leads
-    #[arg(long, value_name = "COUNT", default_value_t = 2, value_parser = clap::value_parser!(u32).range(1..=64))]
-    shards_per_worker: u32,
+    /// Shards that each worker of those nodes leads [default: 2 per kernel thread, or enough to grow to 12 nodes]
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u32).range(1..=64))]
+    shards_per_worker: Option<u32>,
     /// Give the cluster the shards of this backup or archive, which `kenvat restore` then writes into it
     #[arg(long, value_name = "LOCATION", conflicts_with = "shards_per_worker")]
     restore_from: Option<String>,
@@ -147,8 +147,8 @@ fn print_node_state(nodes: &[NodeId], state: &str, output: Output) -> Result<()>
 async fn create_cluster(arguments: &CreateArguments, output: Output) -> Result<()> {
     let CreateArguments { nodes, shards_per_worker, restore_from, output_directory, founder } = arguments;
     let config = founder.clone().load_config()?;
-    let mut settings =
-        ClusterSettings { initial_node_count: *nodes, shards_per_worker: *shards_per_worker, restore: None };
+    let shards_per_worker = shards_per_worker.unwrap_or_else(|| config.choose_shards_per_worker(*nodes));
+    let mut settings = ClusterSettings { initial_node_count: *nodes, shards_per_worker, restore: None };
     let (mut token_generation, mut formation_command) = (0, "cluster form".to_owned());
     if let Some(location) = restore_from {
         let (restore, generation) = read_restore_settings(&BackupStore::open(location)?).await?;

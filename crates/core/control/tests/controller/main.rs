@@ -1,3 +1,4 @@
+mod growth;
 mod leadership;
 mod slow_nodes;
 mod zones;
@@ -40,6 +41,8 @@ struct TestCluster {
     /// The queueing delays of some nodes. The others report `default_delay_us`.
     delays_us: BTreeMap<NodeId, u32>,
     default_delay_us: Option<u32>,
+    /// The kernel threads of each worker of some nodes. The others have one.
+    thread_counts: BTreeMap<NodeId, u8>,
     lost_nodes: Vec<NodeId>,
     longest_tick: Duration,
 }
@@ -65,7 +68,15 @@ impl TestCluster {
     }
 
     fn join_described_nodes(node_count: u32, create_descriptor: impl Fn(u32) -> NodeDescriptor) -> Self {
-        let settings = ClusterSettings { initial_node_count: node_count, shards_per_worker: 4, restore: None };
+        Self::join_with_shards(node_count, 4, create_descriptor)
+    }
+
+    fn join_with_shards(
+        node_count: u32,
+        shards_per_worker: u32,
+        create_descriptor: impl Fn(u32) -> NodeDescriptor,
+    ) -> Self {
+        let settings = ClusterSettings { initial_node_count: node_count, shards_per_worker, restore: None };
         let map = create_founding_map(create_descriptor(0), TokenHash::default());
         let now = Timestamp::ZERO;
         let controller = Controller::new(map.clone(), settings, ControlOptions::default(), now);
@@ -86,6 +97,7 @@ impl TestCluster {
             exclusions: BTreeMap::new(),
             delays_us: BTreeMap::new(),
             default_delay_us: None,
+            thread_counts: BTreeMap::new(),
             lost_nodes: Vec::new(),
             longest_tick: Duration::ZERO,
         };
@@ -157,6 +169,7 @@ impl TestCluster {
                     disk_space: self.report_disk_space(worker),
                     led_shards,
                     queueing_delay_us: self.delays_us.get(&worker.node()).copied().or(self.default_delay_us),
+                    kernel_thread_count: self.thread_counts.get(&worker.node()).copied().unwrap_or(1),
                     leader_exclusion: self.exclusions.get(&worker.node()).copied(),
                     lost_nodes: self.lost_nodes.clone(),
                 };

@@ -186,6 +186,7 @@ impl Worker {
             },
             led_shards: led_shards.collect(),
             queueing_delay_us: self.router.links.take_queueing_delay().map(|delay| delay.as_micros() as u32),
+            kernel_thread_count: 1,
             leader_exclusion: self.get_leader_exclusion(),
             resume_request: self.replicator.get_resume_request(),
             lost_nodes: self.list_unremoved_lost_nodes().collect(),
