@@ -1,12 +1,14 @@
-# Forwarded calls grow with each hop, past every stop (open)
+# Forwarded calls grew with each hop, past every stop
 
-A forwarded one-way call inherits the space of the call that it passes on, so no stop refuses it. It may be 4 KiB larger than that call, and that
-limit applies to each hop. A ring of one account's forwarders can therefore grow every accepted call to the largest message size. The number of calls stays bounded,
-but the default quota of 50,000 small ones can become tens of gigabytes on a shard. Senders hold messages again once the disk has less than 2 GiB to spare, and by then the
-quotas of the shard's other accounts have fallen.
+**Found by** a review. The rate on real nodes was not measured.
 
-Each hop writes the whole message, so the work grows with the square of the size. A review found this; the rate on real nodes has not been measured.
+**Symptom.** A ring of one account's forwarders could grow every accepted call to the largest message size, so the default quota of 50,000 small calls
+could become tens of gigabytes on a shard.
 
-A smaller limit only slows the growth, and refusing all growth would lose the one-way calls of relays that add an argument. A fix lets a call carry how much it has grown since its admission.
+**Cause.** A forwarded one-way call inherits the space of the call that it passes on, so no stop refuses it. It could be 4 KiB larger than that call at
+each hop, and added references were not counted at all.
 
-The test is `known_issue_forwarded_call_does_not_grow_with_each_hop`.
+**Fix.** A call carries how much it has grown since its admission, with its references. Beyond 4 KiB it is a new call. A smaller limit per hop only slows
+the growth, and refusing all growth would lose the one-way calls of relays that add an argument.
+
+**Test.** `forwarded_call_does_not_grow_with_each_hop`.

@@ -17,7 +17,8 @@ fn count_messages_sent_after_failover(role: Role, is_holding: bool) -> [u64; 2] 
     let mut old_leader = FlowControl::open(&mut state, options, now).unwrap();
     for account in [STOPPED_ACCOUNT, AccountId(2)] {
         let (target, method) = (ObjectReference::new(receiver, 1), Default::default());
-        let kind = MessageKind::Call { target, method, reply: None, is_pre_admitted: true, is_urgent: false };
+        let kind =
+            MessageKind::Call { target, method, reply: None, is_pre_admitted: true, is_urgent: false, growth_bytes: 0 };
         let message = Message { sender, account, kind, references: Default::default(), payload: Bytes::new().into() };
         old_leader.enqueue_message(&message, Charge::from_message(&message));
     }

@@ -48,7 +48,8 @@ impl EscrowMessage {
         reply: Option<ReplyTarget>,
     ) -> Message {
         let (target, method) = (ObjectReference::new(get_escrow_vat(escrow), PEER_OBJECT), MethodName::new());
-        let kind = MessageKind::Call { target, method, reply, is_pre_admitted: true, is_urgent: false };
+        let kind =
+            MessageKind::Call { target, method, reply, is_pre_admitted: true, is_urgent: false, growth_bytes: 0 };
         Message { sender, account, kind, references: Default::default(), payload: encode_peer_payload(self) }
     }
 }

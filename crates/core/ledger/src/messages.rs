@@ -192,7 +192,8 @@ impl Envelope {
     #[inline]
     pub fn to_message(&self, sender: VatId, account: AccountId, receiver: ShardId) -> Message {
         let (target, method) = (ObjectReference::new(get_service_vat(receiver), PEER_OBJECT), MethodName::new());
-        let kind = MessageKind::Call { target, method, reply: None, is_pre_admitted: true, is_urgent: false };
+        let kind =
+            MessageKind::Call { target, method, reply: None, is_pre_admitted: true, is_urgent: false, growth_bytes: 0 };
         Message { sender, account, kind, references: Default::default(), payload: encode_peer_payload(self) }
     }
 }

@@ -31,6 +31,7 @@ const FLAG_HAS_REFERENCES: u8 = 1 << 4;
 /// The account of the reply target is not that of the message.
 const FLAG_HAS_REPLY_ACCOUNT: u8 = 1 << 5;
 const FLAG_IS_URGENT: u8 = 1 << 6;
+const FLAG_HAS_GROWTH: u8 = 1 << 7;
 
 /// The capacity leaves it as small as [`Bytes`].
 pub type MethodName = InlineBytes<23>;
@@ -75,6 +76,8 @@ pub enum MessageKind {
         reply: Option<ReplyTarget>,
         is_pre_admitted: bool,
         is_urgent: bool,
+        /// What forwarders have added to the call since it was admitted.
+        growth_bytes: u16,
     },
     Reply {
         target: ReplyTarget,
@@ -231,7 +234,7 @@ impl Message {
             write_varint(output, target.account.0);
         }
         match &self.kind {
-            MessageKind::Call { target, method, reply, is_pre_admitted, is_urgent } => {
+            MessageKind::Call { target, method, reply, is_pre_admitted, is_urgent, growth_bytes } => {
                 target.encode(output);
                 write_bytes(output, method);
                 if *is_pre_admitted {
@@ -247,6 +250,10 @@ impl Message {
                         flags |= FLAG_HAS_REPLY_VAT;
                         write_varint(output, reply.vat.0);
                     }
+                }
+                if *growth_bytes > 0 {
+                    flags |= FLAG_HAS_GROWTH;
+                    output.extend_from_slice(&growth_bytes.to_le_bytes());
                 }
             }
             MessageKind::Reply { target, status } => {
@@ -291,8 +298,13 @@ impl Message {
                 let vat = if flags & FLAG_HAS_REPLY_VAT == 0 { sender } else { VatId(reader.read_varint()?) };
                 reply = Some(ReplyTarget { vat, call_id, account: reply_account });
             }
+            let growth_bytes = if flags & FLAG_HAS_GROWTH == 0 {
+                0
+            } else {
+                u16::from_le_bytes([reader.read_u8()?, reader.read_u8()?])
+            };
             let (is_pre_admitted, is_urgent) = (flags & FLAG_IS_PRE_ADMITTED != 0, flags & FLAG_IS_URGENT != 0);
-            MessageKind::Call { target, method, reply, is_pre_admitted, is_urgent }
+            MessageKind::Call { target, method, reply, is_pre_admitted, is_urgent, growth_bytes }
         } else {
             let (vat, call_id) = (VatId(reader.read_varint()?), reader.read_varint()?);
             let target = ReplyTarget { vat, call_id, account: reply_account };

@@ -56,7 +56,14 @@ impl Call {
     #[inline]
     pub fn into_message(self, sender: VatId, account: AccountId) -> Message {
         let Self { target, method, payload, references, reply, is_pre_admitted } = self;
-        let kind = MessageKind::Call { target, method: method.into(), reply, is_pre_admitted, is_urgent: false };
+        let kind = MessageKind::Call {
+            target,
+            method: method.into(),
+            reply,
+            is_pre_admitted,
+            is_urgent: false,
+            growth_bytes: 0,
+        };
         Message { sender, account, kind, references, payload }
     }
 }

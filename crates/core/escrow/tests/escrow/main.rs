@@ -100,7 +100,14 @@ fn contract_of_the_same_shard_gets_at_once_only_the_answers_to_its_decisions() {
     let mut count_commits = |sender, object_id, method: &'static str, arguments: &dyn Encode| {
         let (target, reply) =
             (ObjectReference::new(escrow, object_id), Some(ReplyTarget { vat: agent, call_id: 1, account }));
-        let kind = MessageKind::Call { target, method: method.into(), reply, is_pre_admitted: false, is_urgent: false };
+        let kind = MessageKind::Call {
+            target,
+            method: method.into(),
+            reply,
+            is_pre_admitted: false,
+            is_urgent: false,
+            growth_bytes: 0,
+        };
         let mut message = Message {
             sender,
             account,
@@ -151,6 +158,7 @@ fn every_refused_add_is_refunded() {
             reply: Some(reply),
             is_pre_admitted: true,
             is_urgent: false,
+            growth_bytes: 0,
         };
         let payload = encode_payload(&(7, (3, 4), account.0, handle, handle, terms)).0.into();
         let passed_right_count = usize::from(matches!(agent, Reference::Reply(_)));

@@ -246,7 +246,14 @@ impl Driver {
     fn send_call(&mut self, sender: VatId, object_id: u64, method: &'static str, payload: Vec<u8>, objects: &[VatId]) {
         let (account, target) = (get_account(0), ObjectReference::new(self.escrow.id(), object_id));
         let reply = (object_id != ROOT_OBJECT).then_some(ReplyTarget { vat: SESSION, call_id: 1, account });
-        let kind = MessageKind::Call { target, method: method.into(), reply, is_pre_admitted: false, is_urgent: false };
+        let kind = MessageKind::Call {
+            target,
+            method: method.into(),
+            reply,
+            is_pre_admitted: false,
+            is_urgent: false,
+            growth_bytes: 0,
+        };
         let references = objects.iter().map(|&vat| Reference::Object(ObjectReference::new(vat, 9))).collect();
         let message = Message { sender, account, kind, references, payload: payload.into() };
         self.escrow.handle_message(message, &mut self.current.host).unwrap();

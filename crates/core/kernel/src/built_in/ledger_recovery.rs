@@ -47,8 +47,14 @@ impl BuiltInObjects<'_, '_> {
         let (account, method) = (call.owner_account(), call.signature.0.into());
         self.services.router.admit_call(account.home_vat(), Flow { target: target.vat, account }, false)?;
         let (payload, references) = Value::Array(arguments).encode();
-        let kind =
-            MessageKind::Call { target, method, reply: call.caller.reply, is_pre_admitted: false, is_urgent: false };
+        let kind = MessageKind::Call {
+            target,
+            method,
+            reply: call.caller.reply,
+            is_pre_admitted: false,
+            is_urgent: false,
+            growth_bytes: 0,
+        };
         self.services.router.send(Message {
             sender: account.home_vat(),
             account,

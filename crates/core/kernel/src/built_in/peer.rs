@@ -173,6 +173,7 @@ pub(super) fn create_request_message(
             reply: caller.reply,
             is_pre_admitted: true,
             is_urgent: false,
+            growth_bytes: 0,
         },
         references: References::new(),
         payload: encode_value(request).into(),

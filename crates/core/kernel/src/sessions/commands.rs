@@ -174,7 +174,14 @@ impl ActiveSession<'_, '_> {
         }
         self.services.router.admit_call(sender, flow, is_urgent)?;
         let reply = Some(ReplyTarget { vat: sender, call_id: sequence, account });
-        let kind = MessageKind::Call { target, method: method.into(), reply, is_pre_admitted: false, is_urgent };
+        let kind = MessageKind::Call {
+            target,
+            method: method.into(),
+            reply,
+            is_pre_admitted: false,
+            is_urgent,
+            growth_bytes: 0,
+        };
         let message = Message { sender, account, kind, references, payload: payload.into() };
         // A slot can stand for a reference that is a thousand times larger.
         self.services.retained_bytes += get_content_bytes(&message) as usize - message.payload.len();

@@ -138,24 +138,29 @@ fn relay_far_beyond_the_quota_of_pending_calls_is_sent_and_stops_new_calls() {
     assert_eq!(harness.find_stop(vat, BOB), Some(kenvat_protocol::OverloadCause::QueueFull));
 }
 
-/// Each hop's input has the size of the previous hop's output, and the sink refuses every new call.
+/// Each hop's input has the size and the growth of the previous hop's output, and the sink refuses every new call.
 #[test]
-#[should_panic(expected = "has grown past the stop")]
-fn known_issue_forwarded_call_does_not_grow_with_each_hop() {
-    let mut harness = Harness::new();
-    let vat = harness.spawn_contract(&[]);
-    harness.sink.is_overloaded = true;
-    let mut size_bytes = 1000;
-    for _ in 0..8 {
-        let payload = [Literal(0), Literal(size_bytes as u64 + 4000)];
-        let send = Send { flags: SEND_FORWARDED, payload, ..Send::to(create_own_handle(Literal(0))) };
-        let program = Program::new().send_call(send);
-        let mut input = program.encode().to_vec();
-        input.resize(size_bytes, 0);
-        let call = Message { payload: input.into(), ..create_call(vat, &program).without_reply() };
-        size_bytes = harness.run_message(call).first().map_or(size_bytes, |output| output.payload.len());
+fn forwarded_call_does_not_grow_with_each_hop() {
+    for (added_bytes, expected_size_bytes) in [(4000, 5000), (1000, 5000), (500, 5000), (0, 1000)] {
+        let mut harness = Harness::new();
+        let vat = harness.spawn_contract(&[]);
+        harness.sink.is_overloaded = true;
+        let (mut size_bytes, mut kind) = (1000, create_call(vat, &Program::new()).without_reply().kind);
+        let mut hop_count = 0;
+        while hop_count < 20 {
+            let payload = [Literal(0), Literal(size_bytes as u64 + added_bytes)];
+            let send = Send { flags: SEND_FORWARDED, payload, ..Send::to(create_own_handle(Literal(0))) };
+            let program = Program::new().send_call(send);
+            let mut input = program.encode().to_vec();
+            input.resize(size_bytes, 0);
+            let call = Message { kind, payload: input.into(), ..create_call(vat, &program) };
+            let mut encoded = Vec::new();
+            call.encode(&mut encoded);
+            let Some(output) = harness.run_message(Message::decode(&encoded.into()).unwrap()).pop() else { break };
+            (size_bytes, kind, hop_count) = (output.payload.len(), output.kind, hop_count + 1);
+        }
+        assert_eq!((size_bytes, hop_count == 20), (expected_size_bytes, added_bytes == 0), "{added_bytes} per hop");
     }
-    assert!(size_bytes <= 16 << 10, "a call of 1000 bytes has grown past the stop, to {size_bytes} bytes");
 }
 
 #[test]

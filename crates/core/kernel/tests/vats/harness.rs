@@ -340,7 +340,14 @@ pub fn create_remote_object(object_id: u64) -> Reference {
 /// Returns a call of method `run` from [`CALLER`], with call id 1.
 pub fn create_object_call(target: ObjectReference, program: &Program) -> Message {
     let reply = Some(create_reply_target(1));
-    let kind = MessageKind::Call { target, method: "run".into(), reply, is_pre_admitted: false, is_urgent: false };
+    let kind = MessageKind::Call {
+        target,
+        method: "run".into(),
+        reply,
+        is_pre_admitted: false,
+        is_urgent: false,
+        growth_bytes: 0,
+    };
     Message { sender: CALLER, account: ALICE, kind, references: Default::default(), payload: program.encode().into() }
 }
 

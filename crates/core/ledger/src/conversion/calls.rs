@@ -248,7 +248,14 @@ impl ExportDecoder {
             Some(_) => get_kernel_vat(self.settings.ledger.shard()),
             None => caller.unwrap_or(get_kernel_vat(self.vat.shard())),
         };
-        let kind = MessageKind::Call { target, method: method.into(), reply, is_pre_admitted: true, is_urgent: false };
+        let kind = MessageKind::Call {
+            target,
+            method: method.into(),
+            reply,
+            is_pre_admitted: true,
+            is_urgent: false,
+            growth_bytes: 0,
+        };
         let (account, references) =
             (pending.get_account(), purse.map(Reference::Object).into_iter().chain(references).collect());
         let call = EncodedMessage::new(&Message { sender, account, kind, references, payload }, treasury_epoch);

@@ -194,6 +194,7 @@ impl Cluster {
             reply,
             is_pre_admitted: false,
             is_urgent: false,
+            growth_bytes: 0,
         };
         let references = references.iter().map(|&reference| Reference::Object(reference.clone())).collect();
         let message = Message {

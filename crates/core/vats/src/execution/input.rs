@@ -22,6 +22,8 @@ pub struct Input<'a> {
     pub is_guaranteed: bool,
     /// The turn's calls are urgent.
     pub is_urgent: bool,
+    /// What forwarders have added to a call since it was admitted.
+    pub growth_bytes: u16,
 }
 
 impl<'a> Input<'a> {
@@ -40,18 +42,20 @@ impl<'a> Input<'a> {
             payload,
             is_guaranteed: false,
             is_urgent: false,
+            growth_bytes: 0,
         }
     }
 
     pub fn from_message(message: &'a Message) -> Self {
         let Message { sender, account, references, payload, .. } = message;
         let input = match &message.kind {
-            MessageKind::Call { target, method, reply, is_pre_admitted, .. } => {
+            MessageKind::Call { target, method, reply, is_pre_admitted, growth_bytes, .. } => {
                 let is_between_peers =
                     target.object_id == PEER_OBJECT && is_system_contract(target.vat) && is_system_contract(*sender);
                 let is_guaranteed = *is_pre_admitted && is_between_peers;
                 let object_id = find_auditor_generation(target).map_or(target.object_id, |_| LEDGER_AUDIT_OBJECT);
-                Self { reply: *reply, method, is_guaranteed, ..Self::new(InputKind::Call, object_id, *account) }
+                let input = Self::new(InputKind::Call, object_id, *account);
+                Self { reply: *reply, method, is_guaranteed, growth_bytes: *growth_bytes, ..input }
             }
             MessageKind::Reply { target, status } => {
                 let is_guaranteed = is_required_reply(target.vat.0, target.call_id);

@@ -127,8 +127,14 @@ impl Vats {
         }
 
         let target = ObjectReference::new(id, ROOT_OBJECT);
-        let kind =
-            MessageKind::Call { target, method: Default::default(), reply, is_pre_admitted: false, is_urgent: false };
+        let kind = MessageKind::Call {
+            target,
+            method: Default::default(),
+            reply,
+            is_pre_admitted: false,
+            is_urgent: false,
+            growth_bytes: 0,
+        };
         let sender = VatId::new(shared.shard, Role::Kernel, 0);
         self.deliver(Message { sender, account, kind, references, payload: payload.into() }, context)?;
         Ok(Ok(id))

@@ -47,7 +47,13 @@ pub fn create_transfer_reversal(message: &Message, refusal: &Refusal) -> Option<
         decode_payload(&message.payload, &mut []).ok()?;
     let payload = encode_payload(&(cut_number, source, amount, (refusal.status as u32, &refusal.reason))).0;
     let (sender, target) = (target.vat, ObjectReference::new(message.sender, PEER_OBJECT));
-    let kind =
-        MessageKind::Call { target, method: "reverse".into(), reply: *reply, is_pre_admitted: true, is_urgent: false };
+    let kind = MessageKind::Call {
+        target,
+        method: "reverse".into(),
+        reply: *reply,
+        is_pre_admitted: true,
+        is_urgent: false,
+        growth_bytes: 0,
+    };
     Some(Message { sender, account: message.account, kind, references: Default::default(), payload: payload.into() })
 }

@@ -8,7 +8,8 @@ use kenvat_protocol::message::{Message, MessageKind, MethodName, Payload, Refere
 use kenvat_protocol::{OverloadCause, Role, Status};
 use kenvat_sandbox::{Guest, TurnFailure};
 use kenvat_shard_state::{
-    Accounts, Flow, MessageSink, QUEUED_MESSAGE_BYTES, Refusal, format_report, is_refusal_report, is_system_contract,
+    Accounts, Flow, MessageSink, QUEUED_MESSAGE_BYTES, Refusal, format_report, get_body_bytes, is_refusal_report,
+    is_system_contract,
 };
 use smallvec::SmallVec;
 
@@ -20,7 +21,8 @@ use super::{
 
 /// The most message bytes that one turn can send, whatever its fuel.
 const MAX_TURN_SENT_BYTES: u64 = 16 << 20;
-/// A forwarded call inherits the space of the call that it passes on. If it is larger by more than this, it is a new call.
+/// A forwarded call inherits the space of the call that it passes on. Once all of its hops together have added more than
+/// this, it is a new call.
 const MAX_FORWARD_GROWTH_BYTES: u64 = 4096;
 
 /// Returns whether a contract's `reply` can be saved, in the space of its caller or else at the expense of the contract's owner.
@@ -34,10 +36,9 @@ impl TurnHost<'_> {
     pub(super) fn send_call(&mut self, words: [u64; 12], guest: &mut Guest) -> SyscallResult {
         let [kind, value, method_pointer, method_length, body @ .., call_id, reply_kind, reply_value, flags] = words;
         let is_urgent = self.input.is_urgent || flags & SEND_URGENT != 0;
-        let is_forwarded = flags & SEND_FORWARDED != 0
+        let can_forward = flags & SEND_FORWARDED != 0
             && self.input.is_one_way_call()
             && self.effects.forwarded_call_index.is_none()
-            && body[1] <= self.input.get_encoded_length() as u64 + MAX_FORWARD_GROWTH_BYTES
             && !is_system_contract(self.vat);
         let flags = flags & !(SEND_URGENT | SEND_FORWARDED);
         let is_pre_admitted = flags != 0;
@@ -59,8 +60,10 @@ impl TurnHost<'_> {
             reply,
             is_pre_admitted,
             is_urgent,
+            growth_bytes: 0,
         };
-        let message = self.read_message(kind, body, guest)?;
+        let mut message = self.read_message(kind, body, guest)?;
+        let is_forwarded = can_forward && self.inherit_space(&mut message);
         let flow = Flow { target: message.receiver(), account: self.account };
         if is_forwarded && !self.sink.has_call_space(self.vat, flow) {
             let reason = format!("too many of the calls that it has forwarded wait for vat {}", flow.target);
@@ -84,6 +87,17 @@ impl TurnHost<'_> {
         }
         self.effects.messages.push(message);
         Ok(0)
+    }
+
+    /// Returns whether `call` fits into the space of the turn's input. If so, it records its growth.
+    fn inherit_space(&self, call: &mut Message) -> bool {
+        let total_bytes = (u64::from(self.input.growth_bytes) + get_body_bytes(&call.payload, &call.references))
+            .saturating_sub(get_body_bytes(self.input.payload, self.input.references));
+        let is_inherited = total_bytes <= MAX_FORWARD_GROWTH_BYTES;
+        if is_inherited && let MessageKind::Call { growth_bytes, .. } = &mut call.kind {
+            *growth_bytes = total_bytes as u16;
+        }
+        is_inherited
     }
 
     /// Nobody can repeat a relayed one-way call, so only a nearly full disk limits it. Far beyond `max_pending_calls`, flow control
