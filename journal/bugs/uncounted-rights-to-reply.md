@@ -1,4 +1,4 @@
-# Rights to reply that pass as arguments take no granted space (open)
+# Rights to reply that pass as arguments took no granted space
 
 **Found** by reading the code. No disk was filled.
 
@@ -11,4 +11,9 @@ them answered there.
 Keeping such a message until the replies have space would cover contracts. Escrows, sessions and built-in objects answer `Abandoned` on delivery,
 and have no inbox in which to keep one.
 
-**Test.** `known_issue_rights_to_reply_in_an_inbox_count_as_granted_space`, which is expected to fail.
+**Fix.** A reply is charged where it is saved, and not where its right has been. Small replies of contracts wait for [space](../stops.md#results) like large ones, and so does an
+input with rights among its arguments. The refusals of an account's calls count as its own results, and beyond their quota its calls to that shard's contracts are stopped.
+Escrows, sessions and built-in objects still answer at once.
+
+**Tests.** `rights_to_reply_in_an_inbox_are_answered_only_once_the_replies_have_space`, `turn_with_a_small_reply_waits_for_its_space`,
+`refusals_that_wait_behind_results_stop_their_caller`.

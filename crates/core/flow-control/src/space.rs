@@ -77,6 +77,15 @@ impl FlowControl {
         self.queues.get_produced_bytes(account)
     }
 
+    /// Returns the part of [`Self::get_produced_bytes`] beyond the whole space of one caller.
+    #[inline]
+    pub fn get_excess_bytes(&self, account: AccountId) -> u64 {
+        match self.get_produced_bytes(account) {
+            0 => 0,
+            size_bytes => size_bytes.saturating_sub(self.get_waiting_limit().saturating_mul(2)),
+        }
+    }
+
     /// Like [`Self::has_reply_space`], for a forwarded one-way call. Other accounts cause such calls, so they get only half of the
     /// space that the account's own calls can use.
     ///

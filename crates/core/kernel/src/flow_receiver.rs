@@ -59,6 +59,16 @@ impl FlowReceiver<'_, '_> {
             _ => services.vats.find_stop(flow, context.state)?,
         };
         let flow_control = &services.router.flow_control;
+        // A refusal cannot wait for its space, so the calls that would cause more are stopped.
+        let excess_bytes = flow_control.get_excess_bytes(flow.account);
+        if stop.is_none()
+            && excess_bytes > 0
+            && flow.target.role() == Some(Role::Contract)
+            && excess_bytes
+                > services.vats.get_quotas(flow.account, &mut context.as_vat_context())?.max_shard_result_bytes
+        {
+            return Ok(Some((flow, flow_control.create_stop(StopReason::QueueFull))));
+        }
         Ok(match stop {
             Some((flow, reason)) => Some((flow, flow_control.create_stop(reason))),
             None => flow_control.find_forwarded_stop(flow).map(|report| (flow, report)),

@@ -218,6 +218,38 @@ fn replies_to_a_suspended_contract_are_bounded_across_failovers() {
     assert_eq!(request_large_reply(&mut harness, target, callee), Ok(REPLY_BYTES));
 }
 
+/// One of the caller's contracts is suspended, so the callee's results for another wait, and the refusals of its calls behind them.
+#[test]
+fn refusals_that_wait_behind_results_stop_their_caller() {
+    let mut options = HarnessOptions::default();
+    options.kernel.max_waiting_bytes = 100_000;
+    let mut harness = Harness::new(options);
+    let [alice, bob] = ["alice", "bob"].map(|name| harness.create_account(name));
+    let [caller, suspended_caller, callee] =
+        [(alice, 1), (alice, 1), (bob, 2)].map(|(home, shard)| spawn_hostile(&mut harness, home, shard).root);
+    let target = harness.share_reference(callee, alice).unwrap();
+    for caller in [caller, suspended_caller] {
+        assert_eq!(harness.call(caller, "send_calls", &(target, 10)), Ok(10));
+        harness.run_until_idle();
+    }
+    let shared_caller = harness.share_reference(caller, bob).unwrap();
+    let (administration, vat) = (harness.administration(), harness.get_vat_id(suspended_caller).0);
+    harness.call::<()>(administration, "suspend_vat", &(vat,)).unwrap();
+    assert_eq!(harness.call(callee, "answer_calls", &(10, REPLY_BYTES)), Ok(10));
+    harness.run_until_idle();
+    set_quota(&mut harness, "max_queued_messages", 100);
+    set_quota(&mut harness, "max_shard_result_bytes", 100_000);
+    answer_all_calls(&mut harness, callee);
+    let initial_bytes = harness.cluster().sum_metric("waiting_bytes");
+    for _ in 0..100 {
+        harness.call::<u64>(shared_caller, "send_calls", &(callee, 100)).unwrap();
+        harness.advance_time(Duration::from_millis(200));
+    }
+    // The limit is the quota and twice `max_waiting_bytes`.
+    let added_bytes = harness.cluster().sum_metric("waiting_bytes").saturating_sub(initial_bytes);
+    assert!((300_000..400_000).contains(&added_bytes), "the refusals take {added_bytes} bytes");
+}
+
 /// Answers 100 calls with large results, and then one with a small result, while the caller's shard is down for 10 s.
 fn answer_during_outage(mut harness: Harness) -> Vec<Result<ByteString>> {
     let [alice, bob] = ["alice", "bob"].map(|name| harness.create_account(name));

@@ -178,19 +178,45 @@ fn relay_keeps_its_right_to_reply_on_a_full_disk() {
     assert!(matches!(output[..], [Message { kind: MessageKind::Call { reply: Some(_), .. }, .. }]), "{output:?}");
 }
 
+/// The turn would drop its arguments, fail or not run at all, each of which answers 1000 rights.
 #[test]
-#[should_panic(expected = "the replies can exceed the granted space")]
-fn known_issue_rights_to_reply_in_an_inbox_count_as_granted_space() {
+fn rights_to_reply_in_an_inbox_are_answered_only_once_the_replies_have_space() {
+    for is_deleted in [false, true] {
+        let mut harness = Harness::new();
+        let vat = harness.spawn_contract(&[]);
+        if is_deleted {
+            harness.apply(|vats, context| vats.delete(vat, context)).unwrap();
+        }
+        harness.sink.is_reply_space_full = true;
+        let call = create_call(vat, &Program::new().abort_turn("failure")).without_reply();
+        for index in 0..100u64 {
+            let create_right =
+                |offset: u64| ReplyTarget { vat: CALLER, call_id: 1 + 1000 * index + offset, account: ALICE };
+            let references = (0..1000).map(create_right).map(Reference::Reply).collect();
+            assert_eq!(harness.run_message(Message { references, ..call.clone() }).len(), 0, "is_deleted {is_deleted}");
+        }
+        harness.fail_over();
+        harness.sink.is_reply_space_full = false;
+        harness.advance_time(SECOND_US);
+        let output = harness.run_until_idle();
+        let is_abandoned =
+            |reply: &&Message| matches!(reply.kind, MessageKind::Reply { status: Status::Abandoned, .. });
+        assert_eq!(output.iter().filter(is_abandoned).count(), 100_000, "is_deleted {is_deleted}");
+    }
+}
+
+#[test]
+fn turn_with_a_small_reply_waits_for_its_space() {
     let mut harness = Harness::new();
     let vat = harness.spawn_contract(&[]);
-    harness.apply(|vats, context| vats.set_suspended(vat, true, context)).unwrap();
-    for index in 0..100 {
-        let create_right = |offset| ReplyTarget { vat: CALLER, call_id: 1 + 1000 * index + offset, account: ALICE };
-        let references = (0..1000).map(create_right).map(Reference::Reply).collect();
-        assert_eq!(harness.run_message(Message { references, ..create_report_message(vat, index) }), []);
-    }
-    // 100,000 small replies take 55 MiB, of which the disk's reserve covers 8.
-    assert!(harness.get_metric("granted_disk_bytes") > 40 << 20, "the replies can exceed the granted space");
+    harness.sink.is_reply_space_full = true;
+    assert_eq!(harness.run_message(create_call(vat, &Program::new().send_reply(load_handle(REPLY_ADDRESS)))), []);
+    harness.sink.is_reply_space_full = false;
+    harness.advance_time(SECOND_US);
+    assert!(matches!(
+        harness.run_until_idle()[..],
+        [Message { kind: MessageKind::Reply { status: Status::Ok, .. }, .. }]
+    ));
 }
 
 /// Returns the indexes that a log retains of 100 failed turns, if its owner has `vat_count` vats.

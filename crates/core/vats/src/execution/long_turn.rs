@@ -142,7 +142,7 @@ impl PresumedAdmission {
         for (index, message) in effects.messages.iter().enumerate() {
             let flow = Flow { target: message.receiver(), account: message.account };
             if let MessageKind::Reply { target, .. } = message.kind {
-                if !has_result_space(message, target, accounts, sink) {
+                if !has_result_space((message.sender, message.account), target, accounts, sink) {
                     self.full_accounts.insert(target.account);
                     is_admitted = false;
                 }

@@ -14,6 +14,7 @@ use kenvat_shard_state::{
 };
 
 use super::blocked_inputs::InputSource;
+use crate::execution::syscalls::messages::has_result_space;
 use crate::execution::trigger::{Trigger, Turn};
 use crate::execution::turn::TURN_OVERHEAD_FUEL;
 use crate::management::lifecycle::{create_deleted_refusal, create_suspended_refusal};
@@ -273,6 +274,11 @@ impl Dispatcher<'_, '_> {
             self.shared.postpone_message(self.vat, source, &message, flow);
             return Ok(true);
         }
+        if !self.has_space_for_answers(&message)? {
+            self.shared.block_message(self.vat, source, &message);
+            self.schedule_retry(InputSource::Sender(sender), &"the answers to the rights to reply in it have no space");
+            return Ok(true);
+        }
         self.charge_message_copy(&message);
         if let Some(refusal) = self.find_refusal(&message) {
             match create_transfer_reversal(&message, &refusal) {
@@ -295,6 +301,20 @@ impl Dispatcher<'_, '_> {
         }
         self.shared.consume_message(self.vat, source, account);
         self.shared.scheduling.blocked_inputs.finish_retry(self.vat.id, InputSource::Sender(sender));
+        Ok(true)
+    }
+
+    /// The kernel answers the rights to reply among the arguments of a message that fails, and an answer is larger than a right.
+    #[inline]
+    fn has_space_for_answers(&mut self, message: &Message) -> Result<bool, StateError> {
+        for reference in &message.references {
+            if let Reference::Reply(target) = *reference {
+                self.shared.accounts.load_account(message.account, self.context.state)?;
+                if !has_result_space((self.vat.id, message.account), target, &self.shared.accounts, self.sink) {
+                    return Ok(is_system_contract(self.vat.id));
+                }
+            }
+        }
         Ok(true)
     }
 

@@ -5,7 +5,7 @@ use kenvat_protocol::abi::{
     SEND_PRE_ADMITTED, SEND_URGENT, SYSTEM_LIMIT_FACTOR,
 };
 use kenvat_protocol::message::{Message, MessageKind, MethodName, Payload, Reference, ReplyTarget};
-use kenvat_protocol::{OverloadCause, Role, Status};
+use kenvat_protocol::{AccountId, OverloadCause, Role, Status, VatId};
 use kenvat_sandbox::{Guest, TurnFailure};
 use kenvat_shard_state::{
     Accounts, Flow, MessageSink, QUEUED_MESSAGE_BYTES, Refusal, format_report, get_body_bytes, is_refusal_report,
@@ -25,11 +25,16 @@ const MAX_TURN_SENT_BYTES: u64 = 16 << 20;
 /// this, it is a new call.
 const MAX_FORWARD_GROWTH_BYTES: u64 = 4096;
 
-/// Returns whether a contract's `reply` can be saved, in the space of its caller or else at the expense of the contract's owner.
+/// Returns whether a reply of `vat` can be saved, in the space of its caller or else at the expense of the loaded `account`.
 #[inline]
-pub fn has_result_space(reply: &Message, target: ReplyTarget, accounts: &Accounts, sink: &dyn MessageSink) -> bool {
-    sink.has_reply_space(reply.sender, reply.account, target)
-        || sink.has_producer_space(reply.account, accounts.get_quotas(reply.account).max_shard_result_bytes)
+pub fn has_result_space(
+    (vat, account): (VatId, AccountId),
+    target: ReplyTarget,
+    accounts: &Accounts,
+    sink: &dyn MessageSink,
+) -> bool {
+    sink.has_reply_space(vat, account, target)
+        || sink.has_producer_space(account, accounts.get_quotas(account).max_shard_result_bytes)
 }
 
 impl TurnHost<'_> {
@@ -158,7 +163,9 @@ impl TurnHost<'_> {
             return Ok(0);
         }
         // A system contract's results are bounded by the calls that it was allowed to run.
-        if !is_system_contract(self.vat) && !has_result_space(&message, target, self.accounts, self.sink) {
+        if !is_system_contract(self.vat)
+            && !has_result_space((self.vat, self.account), target, self.accounts, self.sink)
+        {
             let reason = format!(
                 "the results that wait for account {} exceed their space and max_shard_result_bytes",
                 target.account
