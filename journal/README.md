@@ -92,6 +92,7 @@ current figures.
 | [rejoin-rule](rejoin-rule.md) | How a replica with an old or empty disk returns |
 | [fencing](fencing.md) | How two processes of one node, resumed snapshots and two empty disks are kept from losing data |
 | [lagging-replicas](lagging-replicas.md) | Why a leader does not wait for a slow replica |
+| [rolling-updates](rolling-updates.md) | How adjacent releases share a cluster, and how that is tested without a second build |
 | [resuming](resuming.md) | When shards may resume although a node has not returned |
 | [failure-detection](failure-detection.md) | How a paused node is found in 100 ms, and an unhealthy one in seconds |
 | [recovery-latency](recovery-latency.md) | Standbys, catch-up rates and backlogs |

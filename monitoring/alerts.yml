@@ -113,3 +113,11 @@ groups:
         annotations:
           summary: "{{ $labels.job }} refuses {{ $value | humanize }} calls a second"
           description: The cluster is overloaded, or an account is at its limit. `kenvat top` names the busiest accounts.
+
+      - alert: KenvatUpdateNotFinalized
+        expr: max by (job) (kenvat_newest_format_version) > max by (job) (kenvat_active_format_version)
+        for: 7d
+        labels: { severity: warning }
+        annotations:
+          summary: "The update of {{ $labels.job }} has not been finalized for a week"
+          description: Update the remaining nodes and run `kenvat cluster finalize-upgrade`, or go back.

@@ -173,6 +173,7 @@ fn format_health(health: &ClusterHealth, includes_shards: bool) -> String {
         });
         sections.push(format_table(["SHARD", "CONDITION", "LEADER", "REPLICAS", "HEALTHY"], shard_rows));
     }
+    sections.push(format!("Format version: {}", health.format_version));
     if !health.leader_zones.is_empty() {
         sections.push(format!("Leader zones: {}", format_ids(&health.leader_zones)));
     }

@@ -8,7 +8,8 @@ use std::sync::Arc;
 use anyhow::Result;
 use kenvat_modules::COUNTER;
 use kenvat_protocol::client::{CLIENT_ALPN, ClientHello, ClientResponse, SERVER_NAME};
-use kenvat_protocol::codec::{WIRE_VERSION, decode_value, encode_value};
+use kenvat_protocol::codec::{decode_value, encode_value};
+use kenvat_protocol::versions::{RELEASE_VERSIONS, VersionRange};
 use kenvat_server::{JoinToken, PEER_ALPN};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
@@ -17,12 +18,12 @@ use serde_json::json;
 
 use crate::fixture::{Fixture, RunCommand, TEST_TIMEOUT, build_command, call_method};
 
-fn encode_frame(body: &[u8]) -> Vec<u8> {
+pub fn encode_frame(body: &[u8]) -> Vec<u8> {
     [&(body.len() as u32).to_le_bytes(), body].concat()
 }
 
 /// Sends `request` over TLS with no client certificate, and returns what arrives until the node closes the connection.
-fn exchange_bytes(fixture: &Fixture, alpn: &[u8], request: &[u8]) -> Result<Vec<u8>> {
+pub fn exchange_bytes(fixture: &Fixture, alpn: &[u8], request: &[u8]) -> Result<Vec<u8>> {
     let mut roots = RootCertStore::empty();
     roots.add(CertificateDer::from_pem_slice(fixture.cluster.admin_profile().ca_certificate.as_bytes())?)?;
     let builder = ClientConfig::builder_with_provider(kenvat_server::build_tls_provider())
@@ -45,11 +46,17 @@ async fn malformed_frames_and_modules_harm_no_node() -> Result<()> {
     let response = exchange_bytes(&fixture, CLIENT_ALPN, &encode_frame(&[0xff; 8]))?;
     assert!(String::from_utf8_lossy(&response).contains("malformed record"));
 
-    let encode_hello = |wire_version| encode_frame(&encode_value(&ClientHello { wire_version, worker_index: None }));
-    let response = exchange_bytes(&fixture, CLIENT_ALPN, &encode_hello(99))?;
-    assert!(response.ends_with(format!("wire version 99 is not supported; this node uses {WIRE_VERSION}").as_bytes()));
+    let encode_hello = |versions| encode_frame(&encode_value(&ClientHello { versions, worker_index: None }));
+    let response = exchange_bytes(&fixture, CLIENT_ALPN, &encode_hello(VersionRange { oldest: 99, newest: 99 }))?;
+    let expected_text =
+        format!("wire version 99 is not supported; this node uses {RELEASE_VERSIONS}; use an earlier client");
+    assert!(String::from_utf8_lossy(&response).contains(&expected_text));
+    let response = exchange_bytes(&fixture, CLIENT_ALPN, &encode_frame(&[3, 0]))?;
+    assert!(response.ends_with(
+        format!("version 3 is not supported; this node uses {RELEASE_VERSIONS}; update the client").as_bytes()
+    ));
     let response =
-        exchange_bytes(&fixture, CLIENT_ALPN, &[encode_hello(WIRE_VERSION), encode_frame(&[0xff; 64])].concat())?;
+        exchange_bytes(&fixture, CLIENT_ALPN, &[encode_hello(RELEASE_VERSIONS), encode_frame(&[0xff; 64])].concat())?;
     let second_frame = &response[4 + usize::from(response[0]) + 4..];
     assert!(matches!(decode_value(second_frame)?, ClientResponse::ProtocolError { .. }));
 
@@ -73,7 +80,7 @@ async fn malformed_frames_and_modules_harm_no_node() -> Result<()> {
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn peers_and_operators_without_credentials_get_nothing() -> Result<()> {
     let fixture = Fixture::start(3).await?;
-    let response = exchange_bytes(&fixture, PEER_ALPN, &encode_frame(&encode_value(&WIRE_VERSION)))?;
+    let response = exchange_bytes(&fixture, PEER_ALPN, &encode_frame(&encode_value(&RELEASE_VERSIONS)))?;
     assert!(response.ends_with(b"a peer must present a certificate of this cluster"));
     fixture.build_account_command("status").assert_fails_with("the token does not permit this request");
     fixture.build_account_command("account create other").assert_fails_with("needs the administrator token");

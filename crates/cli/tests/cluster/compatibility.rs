@@ -1,4 +1,4 @@
-//! Every version opens the data directories and the backups of every earlier release. `docs/compatibility.md` has the rules.
+//! Every version opens the data directories and the backups of every earlier release. `docs/internals/formats.md` has the rules.
 //!
 //! An archive fixes its nodes' addresses and its deadlines. The nodes therefore have a loopback address of their own,
 //! and a wall clock that starts at a fixed date.
@@ -105,7 +105,7 @@ fn write_archive(archive_path: &Path, directory: &Path, entries: &[&str]) -> Res
 
 fn extract_archive(archive_path: &Path) -> Result<TempDir> {
     println!(
-        "Opening {}. After a failure, see \"Changing a format\" in docs/compatibility.md.",
+        "Opening {}. After a failure, see \"Stored data of earlier releases\" in docs/internals/formats.md.",
         archive_path.display()
     );
     let (directory, mut tar) = (tempfile::tempdir()?, Command::new("tar"));

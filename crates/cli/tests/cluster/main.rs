@@ -39,5 +39,6 @@ mod tutorial;
 mod typescript_contracts;
 mod unlisted_ledgers;
 mod unreachable_nodes;
+mod updates;
 mod users;
 mod zones;

@@ -255,6 +255,7 @@ impl Controller {
             }
             ControlRequest::GetCurrentMap | ControlRequest::ReadEvents { .. } => {}
             ControlRequest::SetArchive(ref settings) => settings.replace_settings(&mut self.map.archive)?,
+            ControlRequest::RaiseFormatVersions(versions) => self.map.formats.raise_versions(versions)?,
             ControlRequest::Form => self.form_cluster(now)?,
             ControlRequest::RotateAdminToken(token) => membership::rotate_admin_token(&mut self.map, token)?,
         }

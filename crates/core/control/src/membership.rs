@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 use kenvat_protocol::cluster::{AdminToken, ClusterMap, NodeDescriptor, NodeRecord, NodeState, normalize_zone};
 use kenvat_protocol::problem::format_ids;
 use kenvat_protocol::topology::{MIN_ZONE_COUNT, Topology};
+use kenvat_protocol::versions::{ClusterVersions, get_supported_versions};
 use kenvat_protocol::{NodeId, ShardId, TokenHash};
 
 use crate::REPLICA_COUNT;
@@ -18,7 +19,8 @@ const MAX_NAME_BYTES: usize = 255;
 pub fn create_founding_map(descriptor: NodeDescriptor, admin_token_hash: TokenHash) -> ClusterMap {
     let founder = NodeRecord::new(NodeId::FOUNDER, descriptor);
     let admin_token = AdminToken { generation: 0, hash: admin_token_hash };
-    ClusterMap { version: 1, nodes: vec![founder], admin_token, ..ClusterMap::default() }
+    let formats = ClusterVersions::new(get_supported_versions().newest);
+    ClusterMap { version: 1, formats, nodes: vec![founder], admin_token, ..ClusterMap::default() }
 }
 
 fn check_name(field: &str, value: &str) -> Result<(), String> {

@@ -7,6 +7,7 @@ use kenvat_flow_control::{FlowOptions, GrantBudget, LoadShedder};
 use kenvat_ledger::store::{PageBudget, StoreOptions};
 use kenvat_protocol::cluster::AdminToken;
 use kenvat_protocol::state::StateReader;
+use kenvat_protocol::versions::{FormatVersion, RELEASE_VERSIONS};
 use kenvat_protocol::{Clock, TokenHash};
 use kenvat_sandbox::Engine;
 use kenvat_vats::{JobQueues, VatContext, VatOptions, VatRuntime};
@@ -73,6 +74,8 @@ const MAX_SPARE_BUSY_FRACTION: f64 = 0.7;
 pub struct Runtime {
     pub(crate) options: KernelOptions,
     pub(crate) admin_token: AdminToken,
+    /// The cluster's active one. Each shard adopts it at the end of its next batch.
+    pub format_version: FormatVersion,
     pub(crate) credit: CreditBudget,
     pub(crate) grants: GrantBudget,
     pub(crate) load_shedder: LoadShedder,
@@ -101,6 +104,7 @@ impl Runtime {
             },
             options,
             admin_token,
+            format_version: RELEASE_VERSIONS.oldest,
             rng,
             busy_fraction: 1.0,
             vats,

@@ -28,6 +28,7 @@ use kenvat_vats::{Standby, StandbyRole, WorkingSet};
 use crate::built_in::BuiltInObjects;
 use crate::delivery_queue::DeliveryQueue;
 use crate::flow_receiver::FlowReceiver;
+use crate::format_version::ShardFormat;
 use crate::input_queue::InputQueue;
 use crate::ledger_dispatcher::LedgerDispatcher;
 use crate::migrations::{EscrowConversion, LedgerKind, ReplyWindowMigration, is_conversion_packet};
@@ -61,6 +62,7 @@ pub trait Output {
 pub struct Shard {
     services: Services,
     sessions: Sessions,
+    format: ShardFormat,
     undelivered: DeliveryQueue,
     /// Input that arrived while the shard was saturated, and the shard's packets to itself.
     queued_packets: InputQueue<(ShardId, Bytes, PacketPart)>,
@@ -95,6 +97,7 @@ impl Shard {
     pub fn open(id: ShardId, standby: Option<Standby>, context: &mut Context<'_>) -> Result<Self, StateError> {
         // A hand-over leaves no backlog, and short slices would give a busy shard one.
         let is_hand_over = standby.as_ref().is_some_and(|standby| standby.role == StandbyRole::Successor);
+        let format = ShardFormat::open(context.state)?;
         let mut overlay = StateOverlay::default();
         let ledger_kind = LedgerKind::open(id, &mut overlay, context)?;
         let mut services = Services::open(id, standby, overlay, ledger_kind.has_service(), context)?;
@@ -112,6 +115,7 @@ impl Shard {
         Ok(Self {
             services,
             sessions,
+            format,
             undelivered: DeliveryQueue::open(context.state)?,
             queued_packets: InputQueue::new(options.max_queued_input_bytes),
             queued_requests: RequestQueue::new(options.max_queued_input_bytes),
@@ -577,7 +581,7 @@ impl Shard {
             router.transport.channels.release_output(batch_id);
         }
         let next_batch = WriteBatch::with_capacity(MAX_RESERVED_BATCH_BYTES.min(batch.len()));
-        Some((batch_id, std::mem::replace(batch, next_batch).into_bytes()))
+        Some((batch_id, self.format.finish_batch(std::mem::replace(batch, next_batch), context.runtime.format_version)))
     }
 
     /// Makes [`Self::take_batch`] return the open batch even if it is empty, and returns its id.

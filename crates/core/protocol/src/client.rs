@@ -12,6 +12,7 @@ pub use self::party::{Holding, Party, select_evictions};
 use crate::cluster::{ClusterMap, NodeRecord};
 use crate::operator::{OperatorRequest, OperatorResult};
 use crate::session::{SessionRequest, SessionResponse};
+use crate::versions::{FormatVersion, VersionRange};
 use crate::{ConnectionId, NodeId, ShardId, WorkerId};
 
 pub const CLIENT_ALPN: &[u8] = b"kenvat-client";
@@ -27,15 +28,21 @@ pub const HTTP_PORT_OFFSET: u16 = 1000;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClientHello {
-    pub wire_version: u16,
+    pub versions: VersionRange,
     /// The worker that should serve the connection. `None` lets the node choose.
     pub worker_index: Option<u8>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ServerHello {
-    Refused { reason: String },
-    Accepted { worker: WorkerId },
+    Refused {
+        reason: String,
+    },
+    /// All further frames of the connection have the format of `version`.
+    Accepted {
+        version: FormatVersion,
+        worker: WorkerId,
+    },
 }
 
 /// Where a session's responses go.

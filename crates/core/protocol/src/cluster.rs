@@ -8,6 +8,7 @@ use crate::eras::{ERA_TOKEN_GENERATION_COUNT, ERA_VERSION_COUNT};
 use crate::leadership::LeaderExclusion;
 use crate::map_lineage::{MapLineage, MapPosition};
 use crate::replica_storage::DiskId;
+use crate::versions::ClusterVersions;
 use crate::{NodeId, ShardId, TokenHash, WorkerId};
 
 /// What is fixed when a cluster is created. Every node stores it.
@@ -185,6 +186,8 @@ impl Placement {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterMap {
     pub version: u64,
+    /// Stays the second field in every format version.
+    pub formats: ClusterVersions,
     /// Node `n` is at index `n - 1`.
     pub nodes: Vec<NodeRecord>,
     /// Indexed by shard id, starting with the control group.

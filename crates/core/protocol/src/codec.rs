@@ -2,8 +2,6 @@
 
 use serde::{Deserialize, Serialize};
 
-/// The version of the peer and client protocols, exchanged when a connection opens.
-pub const WIRE_VERSION: u16 = 4;
 /// The largest frame on a peer or client connection.
 pub const MAX_FRAME_BYTES: usize = 64 << 20;
 /// The largest frame between workers, so that a full frame can still take a batch of any size.

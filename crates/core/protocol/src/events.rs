@@ -100,6 +100,10 @@ impl AdministrativeEvent {
                     ],
                 )
             }
+            ControlRequest::RaiseFormatVersions(versions) => create_event(
+                "finalize_upgrade",
+                &[("required_version", &u64::from(versions.required)), ("active_version", &u64::from(versions.active))],
+            ),
             ControlRequest::ConfirmMap { .. } | ControlRequest::GetCurrentMap | ControlRequest::ReadEvents { .. } => {
                 create_event("read", &[])
             }
@@ -116,6 +120,7 @@ impl AdministrativeEvent {
             OperatorRequest::GetClusterMap
             | OperatorRequest::GetWorkerStatus { .. }
             | OperatorRequest::ConfirmJoin { .. }
+            | OperatorRequest::CheckVersions(_)
             | OperatorRequest::QueryShard { .. } => None,
             // The control group records these when they change its map.
             OperatorRequest::Control(_) | OperatorRequest::DeclareLost { .. } => None,

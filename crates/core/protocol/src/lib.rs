@@ -27,11 +27,13 @@ pub mod state;
 pub mod status;
 pub mod stored_map;
 pub mod tables;
+pub mod test_version;
 pub mod throttle;
 pub mod time;
 pub mod token;
 pub mod topology;
 pub mod usage;
+pub mod versions;
 
 pub use ids::{AccountId, BatchId, CodeHash, ConnectionId, NodeId, ShardId, VatId, WorkerId};
 pub use kenvat_abi::{self as abi, OverloadCause, Role, Status};

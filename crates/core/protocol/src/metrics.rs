@@ -159,6 +159,8 @@ define_metrics! {
 
     // Worker
     ClusterShards = "cluster_shards", "Shards in the worker's cluster map, including the control group";
+    ActiveFormatVersion = "active_format_version", "The cluster's format version";
+    NewestFormatVersion = "newest_format_version", "The newest format version that the node's executable supports";
     DiskAvailableBytes = "disk_available_bytes", "Free space of the data directory's disk, less what a merge needs";
     DiskSizeBytes = "disk_size_bytes", "Size of the data directory's disk";
     LedShards = "led_shards", "Shards that the worker leads";

@@ -11,6 +11,7 @@ use crate::events::{EventKey, EventPage};
 use crate::settlement_feed::{FeedPage, FeedQuery};
 use crate::status::WorkerStatus;
 use crate::usage::{UsageAnswer, UsageQuery};
+use crate::versions::{ClusterVersions, VersionRange};
 use crate::{NodeId, ShardId, VatId, WorkerId};
 
 /// A worker obeys an administrator token for this long after it has asked the control group, which confirmed the token.
@@ -42,6 +43,8 @@ pub enum OperatorRequest {
     /// Is passed to the presumed leader of `shard`, and is refused if that does not lead it. With `is_retry`, the connected
     /// worker also asks the replicas for their leader.
     QueryShard { shard: ShardId, query: ShardQuery, is_retry: bool },
+    /// Is sent with the join token before a join, and is refused if a node with these versions cannot be a member.
+    CheckVersions(VersionRange),
 }
 
 /// A read of a shard's records whose answer is not written to its log. The answer reflects every change that was confirmed before the request.
@@ -69,7 +72,11 @@ impl OperatorRequest {
             Self::ResetTime { worker, .. } | Self::VouchForDisk { worker, .. } | Self::Backup { worker, .. } => {
                 Some(worker)
             }
-            Self::GetClusterMap | Self::Control(_) | Self::ConfirmJoin { .. } | Self::QueryShard { .. } => None,
+            Self::GetClusterMap
+            | Self::CheckVersions(_)
+            | Self::Control(_)
+            | Self::ConfirmJoin { .. }
+            | Self::QueryShard { .. } => None,
         }
     }
 }
@@ -171,6 +178,8 @@ pub enum ControlRequest {
     },
     /// Starts, changes or stops the archive.
     SetArchive(ArchiveSettings),
+    /// One of the two steps of `kenvat cluster finalize-upgrade`, which checks the nodes before each.
+    RaiseFormatVersions(ClusterVersions),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

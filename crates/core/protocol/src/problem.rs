@@ -29,6 +29,7 @@ pub enum ProblemKind {
     RepeatedElections,
     RemovedNode,
     JoinTokenRotation,
+    UnfinalizedUpgrade,
     LedgerConversion,
 
     // The host and its process.
@@ -60,7 +61,7 @@ pub enum ProblemKind {
 
 impl ProblemKind {
     /// Returns whether the problem makes `kenvat status` fail although every shard is available. The exceptions are the
-    /// ordinary steps of a restart, a rotation or a change of zones.
+    /// ordinary steps of a restart, an update, a rotation or a change of zones.
     pub fn needs_operator(self) -> bool {
         use ProblemKind::*;
         !matches!(
@@ -69,6 +70,7 @@ impl ProblemKind {
                 | UnreachableZone
                 | UnhealthyShard
                 | JoinTokenRotation
+                | UnfinalizedUpgrade
                 | CriticalZone
                 | NodeWithoutZone
                 | RequestedExclusion

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{DecodeError, Reader, write_bytes, write_varint};
+use crate::test_version;
 
 /// A key, ordered by table and then by parts. [`crate::tables`] lists the tables.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -147,6 +148,7 @@ pub fn read_operation<'a>(reader: &mut Reader<'a>) -> Result<(StateKey, Operatio
         0 => Operation::Put(reader.read_bytes()?),
         1 => Operation::Patch(reader.read_bytes()?),
         2 => Operation::Delete,
+        test_version::PUT_KIND if test_version::is_enabled() => Operation::Put(reader.read_bytes()?),
         kind => return Err(DecodeError::InvalidValue { field: "operation kind", value: kind.into() }),
     };
     Ok((key, operation))

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::leadership::LeaderExclusion;
 pub use crate::metrics::{Metric, Metrics};
 use crate::problem::Alarm;
+use crate::versions::VersionRange;
 use crate::{AccountId, ShardId, VatId, WorkerId};
 
 /// Counts durations in buckets whose bounds double.
@@ -39,6 +40,8 @@ pub struct WorkerStatus {
     pub incarnation: u64,
     /// The release of the node's executable.
     pub version: String,
+    /// From the version of its data directory to the newest that its executable supports.
+    pub format_versions: VersionRange,
     pub map_version: u64,
     /// The median of the wall clocks of this worker's machine and its peers', or 0 until a peer has answered.
     pub cluster_time_us: u64,

@@ -23,6 +23,8 @@ define_tables! {
     // Replication
     /// `[0]`: the group's membership. `[1]`: the epochs of its members.
     REPLICATION = 0;
+    /// `[]`: the [format version](crate::versions) of the shard's state.
+    FORMAT_VERSION = 254;
 
     // Vats
     /// `[vat, section, index]`: what a vat's turns change.

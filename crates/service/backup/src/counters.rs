@@ -1,10 +1,12 @@
 //! Reads the counters of a backup's shards, and checks that they agree on every channel, as the states of one point in time must.
 
 use anyhow::{Result, bail, ensure};
+use bytes::Bytes;
 use kenvat_kernel::restore::{ChannelPosition, is_counter_key, read_channel_positions, read_last_serial};
 use kenvat_protocol::ShardId;
 use kenvat_protocol::codec::Reader;
 use kenvat_protocol::state::{MemoryState, StateKey, WriteBatch, read_operation};
+use kenvat_protocol::versions::{check_shard_version, get_supported_versions};
 
 /// Applies the operations of `chunk` whose keys pass `is_needed`. Fails if any operation is malformed.
 pub(crate) fn apply_operations(
@@ -12,14 +14,25 @@ pub(crate) fn apply_operations(
     chunk: &[u8],
     is_needed: impl Fn(StateKey) -> bool,
 ) -> Result<()> {
-    let (mut reader, mut batch) = (Reader::new(chunk), WriteBatch::default());
+    Ok(state.apply_batch(&filter_batch(chunk, is_needed)?)?)
+}
+
+/// A shard's state is that of a later release.
+#[derive(Debug, thiserror::Error)]
+#[error("a shard's state is from a later release: {0}; use the `kenvat` of that release")]
+pub(crate) struct LaterFormat(String);
+
+/// Returns the operations of `chunk` whose keys pass `is_needed`.
+pub(crate) fn filter_batch(chunk: &[u8], is_needed: impl Fn(StateKey) -> bool) -> Result<Bytes> {
+    let (mut reader, mut batch, newest) = (Reader::new(chunk), WriteBatch::default(), get_supported_versions().newest);
     while !reader.is_empty() {
         let (key, operation) = read_operation(&mut reader)?;
+        check_shard_version(key, operation, newest, "this executable").map_err(|error| LaterFormat(error.0))?;
         if is_needed(key) {
             batch.push(key, operation);
         }
     }
-    Ok(state.apply_batch(&batch.into_bytes())?)
+    Ok(batch.into_bytes())
 }
 
 /// Collects the counters of one shard from its chunks.

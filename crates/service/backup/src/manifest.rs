@@ -12,7 +12,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-/// Covers the manifest, the parts and the shard state in them.
+/// Covers the manifest and the parts. From 0.4.0 on, the shard state in them names [its own version](kenvat_protocol::versions).
 const FORMAT_VERSION: u32 = 3;
 /// Versions 1 and 2 have the same layout, without `loss`. Their shard states lack the records that later releases added.
 const OLDEST_FORMAT_VERSION: u32 = 1;

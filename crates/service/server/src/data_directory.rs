@@ -6,17 +6,17 @@ use std::{fs, io};
 
 use anyhow::{Context, Result, bail, ensure};
 use kenvat_protocol::cluster::{ClusterMap, ClusterSettings, NodeDescriptor};
-use kenvat_protocol::codec::{Reader, encode_value};
+use kenvat_protocol::codec::{Reader, decode_value, encode_value};
 use kenvat_protocol::stored_map::{DescriptorWithoutZone, read_map};
+use kenvat_protocol::versions::{FIRST_NEGOTIATED_VERSION, FormatVersion, get_supported_versions};
 use kenvat_protocol::{NodeId, WorkerId};
 use kenvat_storage::{FileSystem, OsFileSystem};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use tracing::warn;
 
-/// Covers the directory's layout and the identity file. The workers' files carry their own version.
-const FORMAT_VERSION: u32 = 4;
-const OLDEST_FORMAT_VERSION: u32 = 1;
+const OLDEST_FORMAT_VERSION: FormatVersion = 1;
 /// A SHA-256 checksum of the rest, then the format version, then the [`Identity`].
 const IDENTITY_FILE: &str = "identity";
 /// It is written first, so it is never the older of the two. A join could replace both, but only at the node's last address.
@@ -39,19 +39,22 @@ pub(crate) struct DataDirectory {
     path: PathBuf,
     cluster_id: String,
     root: OsFileSystem,
+    /// The version in the identity file. It follows the one that the cluster requires, and never decreases. Each write of the
+    /// file holds the lock.
+    version: Mutex<FormatVersion>,
 }
 
 impl DataDirectory {
     /// Creates the directory if it is absent. Fails if it holds another cluster's data.
     pub fn open(path: &Path, cluster_id: String) -> Result<Self> {
         let root = OsFileSystem::new(path).context("cannot open the data directory")?;
-        let directory = Self { path: path.to_owned(), cluster_id, root };
+        let directory = Self { path: path.to_owned(), cluster_id, root, version: FIRST_NEGOTIATED_VERSION.into() };
         directory.check_worker_directories("", "cluster")?;
         Ok(directory)
     }
 
-    /// Returns `None` if both files are absent or damaged. If one is not intact, both are written again. So is an older version,
-    /// which makes the release that wrote it refuse the directory from now on.
+    /// Returns `None` if both files are absent or damaged. If one is not intact, both are written again. So is that of a release
+    /// before 0.4.0, which refuses the directory from now on.
     pub fn load_identity(&self) -> Result<Option<Identity>> {
         let [original, copy] = [IDENTITY_FILE, IDENTITY_COPY_FILE].map(|name| self.read_identity_body(name));
         let (body, are_both_intact) = match (original, copy) {
@@ -65,13 +68,15 @@ impl DataDirectory {
             ),
         };
         let mut reader = Reader::new(&body);
-        let version: u32 = reader.read_value()?;
+        let (version, supported): (FormatVersion, _) = (reader.read_value()?, get_supported_versions());
         ensure!(
-            (OLDEST_FORMAT_VERSION..=FORMAT_VERSION).contains(&version),
-            "data directory {} has format version {version}; \
-             this build supports versions {OLDEST_FORMAT_VERSION} to {FORMAT_VERSION}",
-            self.path.display()
+            (OLDEST_FORMAT_VERSION..=supported.newest).contains(&version),
+            "data directory {} has format version {version}; this build supports versions {OLDEST_FORMAT_VERSION} to {}; \
+             a node cannot return to an earlier release after `kenvat cluster finalize-upgrade`",
+            self.path.display(),
+            supported.newest
         );
+        supported.check_cluster_version(version.max(FIRST_NEGOTIATED_VERSION)).map_err(anyhow::Error::msg)?;
         let mut identity =
             if version < 4 { read_identity_without_zone(&mut reader, version)? } else { reader.read_value()? };
         if identity.cluster_id != self.cluster_id {
@@ -80,7 +85,8 @@ impl DataDirectory {
         if version < 4 && has_default_machine(&identity) {
             identity.descriptor.machine.clear();
         }
-        if version < FORMAT_VERSION {
+        *self.version.lock() = version.max(FIRST_NEGOTIATED_VERSION);
+        if version < FIRST_NEGOTIATED_VERSION {
             self.save_identity(&identity)?;
         } else if !are_both_intact && let Err(error) = self.save_identity(&identity) {
             warn!(error = format!("{error:#}"), "the identity has only one intact copy");
@@ -105,12 +111,37 @@ impl DataDirectory {
         Ok(parts.map(|(_, body)| body.to_vec()))
     }
 
+    pub fn get_version(&self) -> FormatVersion {
+        *self.version.lock()
+    }
+
+    /// Also raises the directory to the version that the identity's map requires, which this executable must support.
     pub fn save_identity(&self, identity: &Identity) -> Result<()> {
+        self.write_identity(identity, identity.initial_map.formats.required, &mut self.version.lock())
+    }
+
+    /// Makes the releases before `version` refuse the directory.
+    pub fn raise_version(&self, version: FormatVersion) -> Result<()> {
+        let stored_version = &mut *self.version.lock();
+        let mut bodies =
+            [IDENTITY_FILE, IDENTITY_COPY_FILE].into_iter().filter_map(|name| self.read_identity_body(name).ok()?);
+        let (_, identity): (FormatVersion, _) = decode_value(&bodies.next().context("no identity file is intact")?)?;
+        self.write_identity(&identity, version, stored_version)
+    }
+
+    fn write_identity(
+        &self,
+        identity: &Identity,
+        min_version: FormatVersion,
+        version: &mut FormatVersion,
+    ) -> Result<()> {
         self.check_worker_directories(&format!("{}.", identity.node), "node")?;
-        let contents = encode_identity(FORMAT_VERSION, identity);
-        [IDENTITY_COPY_FILE, IDENTITY_FILE]
-            .iter()
-            .try_for_each(|name| write_private_file(&self.path.join(name), &contents))
+        let contents = encode_identity(min_version.max(*version), identity);
+        for name in [IDENTITY_COPY_FILE, IDENTITY_FILE] {
+            write_private_file(&self.path.join(name), &contents)?;
+        }
+        *version = min_version.max(*version);
+        Ok(())
     }
 
     /// The name holds the cluster and the worker, so that even without the identity file no worker opens another's log.
@@ -158,7 +189,7 @@ fn has_default_machine(Identity { descriptor, initial_map, node, .. }: &Identity
                 || remote_members.iter().all(|other| other.machine != descriptor.machine))
 }
 
-fn read_identity_without_zone(reader: &mut Reader<'_>, version: u32) -> Result<Identity> {
+fn read_identity_without_zone(reader: &mut Reader<'_>, version: FormatVersion) -> Result<Identity> {
     let (cluster_id, node, descriptor): (_, _, DescriptorWithoutZone) = reader.read_value()?;
     let (initial_node_count, shards_per_worker) = reader.read_value()?;
     let restore = if version == 1 { None } else { reader.read_value()? };
@@ -166,7 +197,7 @@ fn read_identity_without_zone(reader: &mut Reader<'_>, version: u32) -> Result<I
     Ok(Identity { cluster_id, node, descriptor: descriptor.into(), settings, initial_map: read_map(reader)? })
 }
 
-fn encode_identity(version: u32, identity: &impl Serialize) -> Vec<u8> {
+fn encode_identity(version: FormatVersion, identity: &impl Serialize) -> Vec<u8> {
     let body = encode_value(&(version, identity));
     [&Sha256::digest(&body)[..], &body].concat()
 }
@@ -203,7 +234,7 @@ mod tests {
     }
 
     fn encode_old_identity(
-        version: u32,
+        version: FormatVersion,
         Identity { cluster_id, node, descriptor, initial_map: map, .. }: &Identity,
     ) -> Vec<u8> {
         let omit_zone = |node: &NodeDescriptor| (node.address.clone(), node.machine.clone(), node.worker_count);
@@ -274,12 +305,20 @@ mod tests {
     }
 
     #[test]
+    fn raised_version_outlasts_the_saving_of_an_earlier_map() {
+        let (_root, directory, identity) = create_directory();
+        directory.raise_version(5).unwrap();
+        directory.save_identity(&identity).unwrap();
+        assert!(directory.load_identity().unwrap_err().to_string().contains("has format version 5"));
+    }
+
+    #[test]
     fn raises_the_version_of_an_older_directory() {
         let (root, directory, identity) = create_directory();
         let path = root.path().join(IDENTITY_FILE);
         fs::write(&path, encode_old_identity(1, &identity)).unwrap();
         assert_eq!(directory.load_identity().unwrap().as_ref(), Some(&identity));
-        assert_eq!(fs::read(&path).unwrap(), encode_identity(FORMAT_VERSION, &identity));
+        assert_eq!(fs::read(&path).unwrap(), encode_identity(FIRST_NEGOTIATED_VERSION, &identity));
     }
 
     #[test]

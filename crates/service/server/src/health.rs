@@ -10,10 +10,11 @@ use kenvat_protocol::leadership::LeaderExclusion;
 use kenvat_protocol::problem::{Alarm, ProblemKind, format_ids};
 use kenvat_protocol::status::{Metric, ReplicaRole, ReplicaStatus, WorkerStatus};
 use kenvat_protocol::topology::{MIN_ZONE_COUNT, Topology};
+use kenvat_protocol::versions::FormatVersion;
 use kenvat_protocol::{NodeId, ShardId, WorkerId};
 use serde::Serialize;
 
-use crate::zone_health;
+use crate::{version_health, zone_health};
 
 /// Ordered from best to worst.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -31,6 +32,8 @@ pub struct ClusterHealth {
     pub condition: Condition,
     /// Without the [era](kenvat_protocol::eras), with which a JSON number would lose precision.
     pub map_version: u64,
+    /// The active one.
+    pub format_version: FormatVersion,
     /// The shards, including the control group, that have a replica that is not healthy.
     pub under_replicated_shard_count: usize,
     /// If it is empty, all zones lead.
@@ -61,6 +64,7 @@ pub struct NodeHealth {
     pub is_reachable: bool,
     /// The release of its executable, if a worker has answered.
     pub version: Option<String>,
+    pub newest_format_version: Option<FormatVersion>,
     pub leader_count: usize,
     pub replica_count: usize,
     pub vat_count: u64,
@@ -165,6 +169,7 @@ impl ClusterHealth {
         problems.extend(explain_leader_exclusions(&nodes));
         problems.extend(explain_alarms(statuses));
         problems.extend(explain_join_token_rotation(statuses));
+        problems.extend(version_health::explain_upgrade(map.formats, &nodes));
         problems.sort_by_key(|problem| std::cmp::Reverse(problem.condition));
         let condition = problems.first().map_or(Condition::Healthy, |problem| problem.condition);
         let under_replicated_shard_count =
@@ -175,6 +180,7 @@ impl ClusterHealth {
         Self {
             condition,
             map_version,
+            format_version: map.formats.active,
             under_replicated_shard_count,
             leader_zones: map.leader_zones.clone(),
             nodes,
@@ -205,6 +211,7 @@ fn summarize_node(record: &NodeRecord, map: &ClusterMap, workers: &BTreeMap<Work
         maintenance_end_us: record.maintenance_end_us,
         is_reachable: statuses.len() == usize::from(record.descriptor.worker_count),
         version: statuses.first().map(|status| status.version.clone()),
+        newest_format_version: statuses.first().map(|status| status.format_versions.newest),
         leader_count: led_shards.clone().count(),
         replica_count: statuses.iter().map(|status| status.replicas.len()).sum(),
         vat_count: led_shards.filter_map(|shard| shard.metrics.find_value(Metric::Vats)).sum(),

@@ -30,6 +30,8 @@ mod scheduling;
 mod spare_cores;
 mod superseded;
 mod threads;
+mod version_health;
+mod versions;
 mod zone_health;
 
 pub use address::{Address, DEFAULT_PORT};

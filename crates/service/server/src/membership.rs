@@ -10,6 +10,7 @@ use futures_util::stream::FuturesUnordered;
 use kenvat_client::{Client, ClientError, ClientOptions, Profile};
 use kenvat_protocol::cluster::{ClusterMap, ClusterSettings, NodeDescriptor, NodeRecord, normalize_zone};
 use kenvat_protocol::operator::{ControlRequest, OperatorError, OperatorRequest, OperatorResponse};
+use kenvat_protocol::versions::get_supported_versions;
 use kenvat_protocol::{NodeId, ShardId, Token, WorkerId};
 use serde::Serialize;
 use tokio::net::TcpStream;
@@ -146,6 +147,7 @@ pub(crate) fn join_cluster(
     let OperatorResponse::Joined { node, settings, map } = response.context("cannot join the cluster")? else {
         bail!("a seed answered the join request with another kind of response");
     };
+    get_supported_versions().check_cluster_version(map.formats.required).map_err(anyhow::Error::msg)?;
     // Of several members with this address, only the directory shows which one has moved here.
     let is_stored = |record: &&NodeRecord| {
         record.descriptor.address == descriptor.address && data_directory.has_worker(WorkerId::new(record.id, 0))
@@ -242,6 +244,11 @@ async fn attempt_join(
     let deadline = Instant::now() + JOIN_ATTEMPT_DURATION;
     // During a rotation, the seed may know only one of the secrets.
     for secret in join_token.derive_request_secrets() {
+        // A member that cannot run would count as a failed one.
+        match client.send_operator_request(secret, OperatorRequest::CheckVersions(get_supported_versions())).await {
+            Err(ClientError::Operator(OperatorError::Unauthorized)) => continue,
+            result => _ = result?,
+        }
         loop {
             match client.send_operator_request(secret, request.clone()).await {
                 Ok(OperatorResponse::AwaitingFormation) if Instant::now() < deadline => {

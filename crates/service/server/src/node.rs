@@ -12,6 +12,7 @@ use kenvat_node::{Worker, WorkerConfig};
 use kenvat_protocol::cluster::ClusterMap;
 use kenvat_protocol::problem::Alarm;
 use kenvat_protocol::status::WorkerStatus;
+use kenvat_protocol::versions::ClusterVersions;
 use kenvat_protocol::{NodeId, TokenHash, WorkerId};
 use kenvat_sandbox::{CompileLane, Engine, EngineOptions};
 use kenvat_storage::FileSystem;
@@ -37,6 +38,7 @@ use crate::run_history::RunHistory;
 use crate::scheduling::avoid_disk_interrupt_core;
 use crate::spare_cores::SpareCore;
 use crate::threads::{DiskThreads, LifecycleEvent, Supervisor, run_compile_jobs, spawn_job_threads};
+use crate::versions::NodeVersions;
 use crate::{Address, Faults, JoinToken, NodeConfig, TlsMaterial, superseded};
 
 /// Lets 1,000 nodes join at once. The kernel caps it at `net.core.somaxconn`.
@@ -53,6 +55,7 @@ pub struct Node {
     identity: Identity,
     join_token_hashes: Vec<TokenHash>,
     data_directory: Arc<DataDirectory>,
+    versions: Arc<NodeVersions>,
     engine: Engine,
     run_history: RunHistory,
     /// If this start continues a crash loop, its alarm and that alarm's duration.
@@ -133,6 +136,8 @@ impl Node {
         let join_token_hashes =
             join_token.derive_request_secrets().map(|secret| TokenHash::from_secret(&secret)).collect();
         let (monitor_inputs, monitor_receiver) = mpsc::channel();
+        let data_directory = Arc::new(data_directory);
+        let versions = Arc::new(create_versions(&identity, data_directory.clone(), &handle));
         let node = Self {
             handle,
             lifecycle_events,
@@ -140,7 +145,8 @@ impl Node {
             config,
             identity,
             join_token_hashes,
-            data_directory: Arc::new(data_directory),
+            data_directory,
+            versions,
             engine,
             run_history,
             crash_loop,
@@ -152,7 +158,14 @@ impl Node {
         if has_moved || reclaims_address {
             let (seeds, secrets) = (node.config.seeds.clone(), join_token.derive_request_secrets().collect());
             let (mailboxes, descriptor) = (node.handle.mailboxes.clone(), node.identity.descriptor.clone());
-            let relocation = Relocation { node: node.handle.clone(), descriptor, mailboxes, seeds, secrets };
+            let relocation = Relocation {
+                node: node.handle.clone(),
+                descriptor,
+                mailboxes,
+                versions: node.versions.clone(),
+                seeds,
+                secrets,
+            };
             let directory = node.config.get_data_directory()?.to_owned();
             let relocate = move || relocation.run().map(|()| superseded::clear_displacement(&directory));
             node.handle.supervisor.spawn_thread("relocation", relocate)?;
@@ -232,12 +245,13 @@ impl Node {
     fn spawn_map_saver(&self) -> Result<mpsc::Sender<ClusterMap>> {
         let (sender, maps) = mpsc::channel();
         let (data_directory, mut identity) = (self.data_directory.clone(), self.identity.clone());
-        let supervisor = self.handle.supervisor.clone();
+        let (supervisor, versions) = (self.handle.supervisor.clone(), self.versions.clone());
         self.handle.supervisor.spawn_thread("map-saver", move || {
             while let Ok(map) = maps.recv() {
                 let (map_count, newest_map) = maps.try_iter().fold((1, map), |(count, _), map| (count + 1, map));
                 identity.initial_map = newest_map;
-                if let Err(error) = data_directory.save_identity(&identity) {
+                let result = versions.adopt_cluster_versions(identity.initial_map.formats);
+                if let Err(error) = result.and_then(|()| data_directory.save_identity(&identity)) {
                     warn!(error = format!("{error:#}"), "cannot save the cluster map in the identity file");
                 }
                 supervisor.report_event(LifecycleEvent::MapsSaved { map_count });
@@ -262,8 +276,14 @@ impl Node {
             self.spawn_worker(WorkerId::new(*id, worker_index), incarnation, poll, spare_core)?;
         }
         let monitor_mailboxes = self.spawn_monitor(incarnation, monitor_inputs)?;
-        let acceptor =
-            Acceptor::new(*id, listener, tls_material.build_acceptor_config()?, mailboxes.clone(), monitor_mailboxes)?;
+        let acceptor = Acceptor::new(
+            *id,
+            listener,
+            tls_material.build_acceptor_config()?,
+            self.versions.clone(),
+            mailboxes.clone(),
+            monitor_mailboxes,
+        )?;
         supervisor.spawn_thread("acceptor", || acceptor.run())?;
         let archived_workers = mailboxes.clone();
         supervisor.spawn_thread("archive", move || run_archiver(&archived_workers))?;
@@ -277,8 +297,15 @@ impl Node {
         let NodeHandle { id, tls_material, mailboxes: worker_mailboxes, supervisor, .. } = self.handle.clone();
         let (poll, tls_config) = (Poll::new()?, tls_material.build_dialer_config()?);
         let mailboxes: Arc<[Mailbox]> = Arc::new([Mailbox::new(&poll)?]);
-        let network =
-            Network::new(WorkerId::new(id, 0), poll, mailboxes.clone(), tls_config, self.faults.clone(), &self.config)?;
+        let network = Network::new(
+            WorkerId::new(id, 0),
+            poll,
+            mailboxes.clone(),
+            tls_config,
+            self.versions.clone(),
+            self.faults.clone(),
+            &self.config,
+        )?;
         let map = self.identity.initial_map.clone();
         let thread = MonitorThread::new(network.into_monitor_network(), map, inputs, worker_mailboxes);
         supervisor.spawn_thread("monitor", move || thread.run(id, incarnation)).map(|()| mailboxes)
@@ -306,12 +333,21 @@ impl Node {
         };
         let disk_threads = DiskThreads::spawn(&supervisor, &mailboxes, id.index())?;
         let tls_config = tls_material.build_dialer_config()?;
-        let network = Network::new(id, poll, mailboxes.clone(), tls_config, self.faults.clone(), &self.config)?;
+        let network = Network::new(
+            id,
+            poll,
+            mailboxes.clone(),
+            tls_config,
+            self.versions.clone(),
+            self.faults.clone(),
+            &self.config,
+        )?;
         let [pacer, grid_pacer] = [self.config.loop_period_us, self.config.grid_loop_period_us]
             .map(|period_us| LoopPacer::new(Duration::from_micros(period_us.into())));
         let readiness = Readiness::new(worker_readiness[usize::from(id.index())].clone());
         let (engine, faults) = (self.engine.clone(), self.faults.clone());
         let (crash_loop, monitor_inputs) = (self.crash_loop.clone(), self.monitor_inputs.clone());
+        let directory_version = self.data_directory.get_version();
         let reported_engine = (id.index() == 0).then(|| engine.clone());
         let (address, reclaims_address) = (self.identity.descriptor.address.clone(), self.reclaims_address);
         let saved_map_version = (id.index() == 0).then_some(self.identity.initial_map.version);
@@ -327,6 +363,7 @@ impl Node {
                 warn!(cause = alarm.cause, "this node is in a crash loop");
                 worker.raise_process_alarm(alarm, duration);
             }
+            worker.record_directory_version(directory_version);
             worker.set_address(address, reclaims_address);
             spawn_job_threads(&supervisor, worker.job_queues(), &engine, &spare_core, &mailboxes, id.index())?;
             EventLoop {
@@ -402,6 +439,22 @@ impl NodeHandle {
         self.is_shutting_down.store(true, Ordering::Relaxed);
         self.supervisor.report_event(LifecycleEvent::ShutdownRequested);
     }
+}
+
+fn create_versions(identity: &Identity, directory: Arc<DataDirectory>, handle: &NodeHandle) -> NodeVersions {
+    let NodeHandle { mailboxes, supervisor, .. } = handle.clone();
+    let versions = ClusterVersions { required: directory.get_version(), ..identity.initial_map.formats };
+    let raise_directory = move |version| {
+        directory.raise_version(version)?;
+        info!(version, "the data directory has a new format version, which earlier releases refuse");
+        for mailbox in &*mailboxes {
+            mailbox.send(Input::Call(Box::new(move |worker| worker.record_directory_version(version))));
+        }
+        Ok(())
+    };
+    NodeVersions::new(versions, raise_directory, move |error| {
+        supervisor.report_event(LifecycleEvent::ThreadFailed(error))
+    })
 }
 
 /// Keeps half of the file limit from clients, because a worker that cannot open a log segment stops the node.

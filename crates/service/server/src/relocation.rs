@@ -14,8 +14,9 @@ use kenvat_client::{Client, ClientOptions, Profile};
 use kenvat_protocol::NodeId;
 use kenvat_protocol::client::SERVER_NAME;
 use kenvat_protocol::cluster::NodeDescriptor;
-use kenvat_protocol::codec::{MAX_FRAME_BYTES, WIRE_VERSION, decode_value, encode_value};
+use kenvat_protocol::codec::{MAX_FRAME_BYTES, decode_value, encode_value};
 use kenvat_protocol::operator::{ControlRequest, OperatorRequest};
+use kenvat_protocol::versions::VersionRange;
 use rustls::{ClientConfig, ClientConnection, StreamOwned};
 use serde::{Deserialize, Serialize};
 use tracing::{debug, info, warn};
@@ -23,6 +24,7 @@ use tracing::{debug, info, warn};
 use crate::credentials::ANNOUNCEMENT_ALPN;
 use crate::mailbox::Mailbox;
 use crate::network::NetworkInput;
+use crate::versions::NodeVersions;
 use crate::{Address, NodeHandle};
 
 const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(500);
@@ -36,7 +38,7 @@ const READINESS_TIMEOUT: Duration = Duration::from_secs(20);
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Announcement {
     /// Stays the first field in every version.
-    pub wire_version: u16,
+    pub versions: VersionRange,
     pub node: NodeId,
     pub address: String,
 }
@@ -52,6 +54,7 @@ pub(crate) struct Relocation {
     pub node: NodeHandle,
     pub descriptor: NodeDescriptor,
     pub mailboxes: Arc<[Mailbox]>,
+    pub versions: Arc<NodeVersions>,
     pub seeds: Vec<Address>,
     /// Each may authorize the change. There are two while the join token is being rotated.
     pub secrets: Vec<[u8; 32]>,
@@ -92,7 +95,7 @@ impl Relocation {
         socket.set_read_timeout(Some(SOCKET_TIMEOUT))?;
         let mut stream = StreamOwned::new(ClientConnection::new(tls_config, SERVER_NAME.try_into()?)?, socket);
         let (node, address) = (self.node.id(), self.node.address().to_string());
-        let frame = encode_value(&Announcement { wire_version: WIRE_VERSION, node, address });
+        let frame = encode_value(&Announcement { versions: self.versions.get_peer_versions(), node, address });
         stream.write_all(&[&(frame.len() as u32).to_le_bytes()[..], &frame].concat())?;
 
         let mut header = [0; 4];

@@ -84,6 +84,20 @@ pub fn record_local_run(
     })
 }
 
+/// Records load on `cluster` for as long as `run_procedure` takes. That may block, and may stop nodes.
+pub fn record_procedure(
+    cluster: &Arc<LocalCluster>,
+    load: LoadOptions,
+    history_path: &Path,
+    run_procedure: fn(&LocalCluster) -> Result<()>,
+) -> Result<()> {
+    record_run(cluster.admin_profile(), None, load, history_path, async |context| {
+        context.recorder.write_entry(Entry::FaultInjected("a procedure".to_owned()));
+        let cluster = cluster.clone();
+        tokio::task::spawn_blocking(move || run_procedure(&cluster)).await?
+    })
+}
+
 /// Once the cluster has answered, a failure goes into the history, where the check reports it.
 fn record_run(
     profile: Profile,

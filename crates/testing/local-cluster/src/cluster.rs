@@ -80,6 +80,7 @@ pub(crate) struct NodeSlot {
     /// Known once the node has been ready.
     id: Option<NodeId>,
     ended_processes_cpu_time: Duration,
+    environment: Vec<(String, String)>,
 }
 
 impl NodeSlot {
@@ -233,7 +234,14 @@ impl LocalCluster {
         }
         let mut command = self.build_node_command(node_index, &self.get_data_directory(node_index))?;
         command.arg("--http-listen-address").arg(self.layout.http_addresses[node_index].to_string());
+        command.envs(slot.environment.clone());
         slot.process = Some(NodeProcess::spawn(command, &fault_settings)?);
+        Ok(())
+    }
+
+    /// Sets the variables that the node's later starts have in addition to those of the options.
+    pub fn set_node_environment(&self, node_index: usize, environment: Vec<(String, String)>) -> Result<()> {
+        self.lock_node(node_index)?.environment = environment;
         Ok(())
     }
 

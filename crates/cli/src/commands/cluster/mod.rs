@@ -11,6 +11,7 @@ pub(super) mod reconciliation;
 mod resume;
 mod time;
 mod tokens;
+mod upgrade;
 
 use std::path::PathBuf;
 use std::time::Duration;
@@ -64,6 +65,8 @@ pub enum Command {
         #[command(flatten)]
         connection: ConnectionArguments,
     },
+    /// Switch to the formats of the release that all nodes run; no node can go back afterwards
+    FinalizeUpgrade(ConnectionArguments),
     /// Replace the administrator token, and end its sessions
     RotateAdminToken(tokens::AdminTokenArguments),
     /// Write a new join token and certificate authority, for two rolling restarts
@@ -106,6 +109,7 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
     let (member, state) = match &command {
         Command::Create(arguments) => return create_cluster(arguments, output).await,
         Command::Form(connection) => return form_cluster(connection, output).await,
+        Command::FinalizeUpgrade(connection) => return upgrade::finalize_upgrade(connection, output).await,
         Command::RotateAdminToken(arguments) => return tokens::rotate_admin_token(arguments, output).await,
         Command::RotateJoinToken(arguments) => return tokens::rotate_join_token(arguments, output).await,
         Command::Reconcile(arguments) => return reconciliation::reconcile_cluster(arguments, output).await,

@@ -39,7 +39,7 @@ async fn open_restored_account(cluster: LocalCluster, token: Token) -> Result<Fi
 }
 
 /// Returns a whole second after this call, once the leaders report it as restorable.
-async fn wait_until_archived(fixture: &Fixture) -> Result<u64> {
+pub async fn wait_until_archived(fixture: &Fixture) -> Result<u64> {
     let (operator, time_us) = (create_operator(fixture)?, (get_unix_time_us() + 100_000).next_multiple_of(1_000_000));
     wait_until(async || {
         let (_, map, statuses) = operator.get_cluster_status().await?;

@@ -169,6 +169,7 @@ async fn lack_of_capacity_and_a_stale_archive_fire_their_alerts_and_every_panel_
 /// Covers the delays, and the rules that need hours of samples.
 #[test]
 fn rules_pass_their_unit_tests() {
-    let path = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/cluster/prometheus/rule-tests.yml");
-    Command::new("promtool").args(["test", "rules"]).arg(path).assert_prints("SUCCESS");
+    let directory = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/prometheus");
+    let arguments = ["test", "rules", "rule-tests.yml", "slow-rule-tests.yml"];
+    Command::new("promtool").args(arguments).current_dir(directory).assert_prints("SUCCESS");
 }

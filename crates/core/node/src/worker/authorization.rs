@@ -85,6 +85,7 @@ impl Worker {
             request,
             OperatorRequest::Control(ControlRequest::Join(_) | ControlRequest::ChangeAddress { .. })
                 | OperatorRequest::ConfirmJoin { .. }
+                | OperatorRequest::CheckVersions(_)
                 | OperatorRequest::DeclareLost { .. }
                 | OperatorRequest::VouchForDisk { .. }
         );

@@ -39,6 +39,7 @@ use kenvat_protocol::problem::Alarm;
 use kenvat_protocol::replica_storage::{DiskId, ReplicaStorage, WriteSequence};
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::status::{LatencyHistogram, Metrics};
+use kenvat_protocol::versions::{VersionRange, get_supported_versions};
 use kenvat_protocol::{Clock, ConnectionId, HashSet, NodeId, ShardId, Timestamp, TokenHash, WorkerId};
 use kenvat_replication::{FencingError, Replicator};
 use kenvat_sandbox::Engine;
@@ -167,6 +168,7 @@ pub struct Worker {
     last_report_at: Timestamp,
     /// When a worker of another node last answered a frame.
     last_peer_answer_at: Option<Timestamp>,
+    format_versions: VersionRange,
     process_metrics: Metrics,
     commit_latency: LatencyHistogram,
 }
@@ -223,6 +225,7 @@ impl Worker {
             next_tick_at: clock.now,
             last_report_at: clock.now,
             last_peer_answer_at: None,
+            format_versions: get_supported_versions(),
             process_metrics: Metrics::new(),
             commit_latency: LatencyHistogram::default(),
             settings,

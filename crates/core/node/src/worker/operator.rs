@@ -8,6 +8,7 @@ use kenvat_protocol::events::{Actor, AdministrativeEvent};
 use kenvat_protocol::operator::{ControlRequest, OperatorError, OperatorRequest, OperatorResponse};
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::status::{Metric, ShardStatus, WorkerStatus};
+use kenvat_protocol::versions::FormatVersion;
 use kenvat_protocol::{NodeId, ShardId};
 
 use super::Worker;
@@ -24,6 +25,8 @@ impl Worker {
         metrics.add(Metric::SlowWorkers, u64::from(self.router.is_slow()));
         metrics.add(Metric::NodeSilencesTotal, self.liveness.silence_count);
         metrics.add(Metric::LedShards, self.led_shards.len() as u64);
+        metrics.add(Metric::ActiveFormatVersion, self.cluster_map().formats.active.into());
+        metrics.add(Metric::NewestFormatVersion, self.format_versions.newest.into());
         metrics.add(Metric::ClusterShards, self.cluster_map().placements.len() as u64);
         let mut shards = Vec::from_iter(self.led_shards.values().map(|shard| ShardStatus {
             recent_load: shard.kernel.get_recent_load(self.clock.now),
@@ -34,6 +37,7 @@ impl Worker {
             worker: self.id,
             incarnation: self.incarnation,
             version: env!("CARGO_PKG_VERSION").to_owned(),
+            format_versions: self.format_versions,
             map_version: self.cluster_map().version,
             cluster_time_us: self.clock.unix_time_us,
             is_rotating_join_token: self.join_token_hashes.len() > 1,
@@ -50,6 +54,11 @@ impl Worker {
         self.add_capacity_status(&mut status);
         self.add_archive_status(&mut status);
         status
+    }
+
+    /// Reports that the node's data directory durably has `version`.
+    pub fn record_directory_version(&mut self, version: FormatVersion) {
+        self.format_versions.oldest = self.format_versions.oldest.max(version);
     }
 
     fn list_zones(&self) -> BTreeMap<String, bool> {
@@ -150,6 +159,10 @@ impl Worker {
                 } else {
                     Ok(OperatorResponse::Done)
                 }
+            }
+            OperatorRequest::CheckVersions(versions) => {
+                let result = versions.check_cluster_version(map.formats.required);
+                result.map(|()| OperatorResponse::Done).map_err(OperatorError::Refused)
             }
             OperatorRequest::Control(request) => match self.find_returning_node(&request) {
                 Some(node) => Ok(self.build_join_response(node)),

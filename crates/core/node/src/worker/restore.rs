@@ -12,6 +12,7 @@ use kenvat_protocol::codec::{Reader, decode_value, encode_value};
 use kenvat_protocol::events::{Actor, AdministrativeEvent, create_event_key};
 use kenvat_protocol::replica_storage::ReplicaStorage;
 use kenvat_protocol::state::{MAX_BATCH_BYTES, StateError, WriteBatch, read_operation};
+use kenvat_protocol::versions::{FormatVersion, check_shard_version};
 use kenvat_protocol::{BatchId, ShardId};
 use rand::SeedableRng;
 use rand_chacha::ChaCha12Rng;
@@ -109,7 +110,10 @@ impl Worker {
                     let received_bytes = received.len();
                     return self.describe_restore(shard, progress, received_bytes);
                 }
-                (decode_chunk(&std::mem::take(received)), RestoreProgress { chunk_count: chunk_index + 1, ..progress })
+                (
+                    decode_chunk(&std::mem::take(received), self.router.map().formats.active),
+                    RestoreProgress { chunk_count: chunk_index + 1, ..progress },
+                )
             }
             RestoreStep::Finish { chunk_count, revoked_serials }
                 if chunk_count == progress.chunk_count && requesters.is_empty() =>
@@ -183,11 +187,14 @@ impl Worker {
 }
 
 /// A malformed batch would count as damage on every replica.
-fn decode_chunk(operations: &[u8]) -> Result<WriteBatch, StateError> {
+fn decode_chunk(operations: &[u8], active_version: FormatVersion) -> Result<WriteBatch, StateError> {
     let (mut reader, mut batch) = (Reader::new(operations), WriteBatch::with_capacity(operations.len()));
     while !reader.is_empty() {
         match read_operation(&mut reader)? {
-            (key, operation) if is_portable_key(key) => batch.push(key, operation),
+            (key, operation) if is_portable_key(key) => {
+                check_shard_version(key, operation, active_version, "this cluster")?;
+                batch.push(key, operation);
+            }
             (key, _) => return Err(StateError(format!("a backup must not hold {key:?}"))),
         }
     }

@@ -13,7 +13,7 @@ use kenvat_kernel::restore::is_counter_key;
 use kenvat_protocol::ShardId;
 use kenvat_protocol::backup::{MAX_FRAGMENT_BYTES, RestoreSettings, TokenPolicy, is_portable_key};
 use kenvat_protocol::codec::{Reader, decode_value, encode_value};
-use kenvat_protocol::state::{StateKey, WriteBatch, read_operation};
+use kenvat_protocol::state::{StateKey, read_operation};
 use kenvat_storage::compact_batches;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
@@ -22,7 +22,7 @@ use super::Archive;
 use super::catalog::{Catalog, Cut, RestorableRange, ShardPlan, Target, format_time_us, suggest_cut};
 use super::layout::{Base, Segment};
 use super::objects::ObjectCodec;
-use crate::counters::{CounterTables, ShardCounters, check_channels};
+use crate::counters::{CounterTables, LaterFormat, ShardCounters, check_channels, filter_batch};
 use crate::manifest::SKIPPED_TOKEN_GENERATION_COUNT;
 use crate::parts::map_shards;
 use crate::shard_writer::{READ_AHEAD_CHUNK_COUNT, Restore};
@@ -328,6 +328,7 @@ impl<'a> ArchiveReader<'a> {
                 let decode = move || filter_batch(&codec.decode_object(&name, &contents)?, is_needed);
                 match store.run_computation(decode).await {
                     Ok(batch) => return Ok(Some(batch)),
+                    Err(error) if error.is::<LaterFormat>() => format!("{path} is unreadable: {error}"),
                     Err(error) => format!("{path} is damaged: {error:#}"),
                 }
             }
@@ -348,17 +349,6 @@ fn get_cut_bytes(catalog: &Catalog, cut: Cut) -> u64 {
 
 fn sum_sizes(bases: &[Base], segments: &[Segment]) -> u64 {
     bases.iter().map(|base| base.size_bytes).chain(segments.iter().map(|segment| segment.size_bytes)).sum()
-}
-
-fn filter_batch(batch: &[u8], is_needed: fn(StateKey) -> bool) -> Result<Bytes> {
-    let (mut reader, mut filtered) = (Reader::new(batch), WriteBatch::default());
-    while !reader.is_empty() {
-        let (key, operation) = read_operation(&mut reader)?;
-        if is_needed(key) {
-            filtered.push(key, operation);
-        }
-    }
-    Ok(filtered.into_bytes())
 }
 
 /// Divides `batch` into chunks that each fit one request, unless they are a single operation.

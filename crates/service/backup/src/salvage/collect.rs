@@ -10,6 +10,7 @@ use kenvat_protocol::cluster::{ClusterMap, NodeState};
 use kenvat_protocol::codec::decode_value;
 use kenvat_protocol::replica_storage::ReplicaStorage;
 use kenvat_protocol::state::{MemoryState, StateError};
+use kenvat_protocol::versions::get_supported_versions;
 use kenvat_protocol::{NodeId, ShardId, WorkerId};
 use kenvat_replication::{LogSummary, read_log_summary};
 use kenvat_storage::{FileSystem, OverlayFileSystem, Storage, StorageOptions};
@@ -108,6 +109,7 @@ pub async fn collect_node(directory: NodeDirectory, collection: &BackupStore, pr
             Ok((kenvat_node::read_stored_map(&storage)?, storage))
         };
         let (map, mut storage) = open_storage().with_context(|| format!("cannot read worker {worker}"))?;
+        get_supported_versions().check_cluster_version(map.formats.required).map_err(anyhow::Error::msg)?;
         copy.knowledge.merge_knowledge(&MapKnowledge::from_map(&map));
         copy.faults.extend(storage.list_damage().into_iter().map(|damage| format!("worker {worker}: {damage}")));
         for shard in storage.list_replicas().into_iter().filter(|&shard| shard != ShardId::CONTROL) {

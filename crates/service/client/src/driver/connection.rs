@@ -6,13 +6,15 @@ use std::time::{Duration, Instant};
 
 use bytes::{BufMut, BytesMut};
 use kenvat_protocol::client::{CLIENT_ALPN, ClientHello, PROGRESS_REPORT_INTERVAL, SERVER_NAME, ServerHello};
-use kenvat_protocol::codec::{MAX_FRAME_BYTES, WIRE_VERSION, decode_value, encode_value};
+use kenvat_protocol::codec::{MAX_FRAME_BYTES, decode_value, encode_value};
+use kenvat_protocol::test_version::convert_client_frame;
+use kenvat_protocol::versions::{FormatVersion, get_supported_versions};
 use parking_lot::Mutex;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 use tokio_rustls::TlsConnector;
 use tokio_util::codec::{Decoder, LengthDelimitedCodec};
 use tokio_util::io::InspectReader;
@@ -84,11 +86,13 @@ pub(super) async fn run_connection(
         let socket = InspectReader::new(socket, report_progress);
         let server_name = ServerName::try_from(SERVER_NAME).map_err(io::Error::other)?;
         let (read_half, mut write_half) = tokio::io::split(connector.connect(server_name, socket).await?);
-        let hello = encode_value(&ClientHello { wire_version: WIRE_VERSION, worker_index });
+        let hello = encode_value(&ClientHello { versions: get_supported_versions(), worker_index });
         write_frame(&mut write_half, &mut Vec::new(), &hello).await?;
+        // The node's hello sets it.
+        let version = watch::Sender::new(None);
         tokio::select! {
-            result = receive_frames(&shared, link, read_half, &progress_time) => result,
-            result = send_frames(&shared, link, write_half, &output_ready) => result,
+            result = receive_frames(&shared, link, read_half, &version, &progress_time) => result,
+            result = send_frames(&shared, link, write_half, &version, &output_ready) => result,
         }
     }
     .await;
@@ -109,11 +113,12 @@ async fn receive_frames(
     shared: &Weak<Shared>,
     link: LinkId,
     mut stream: impl AsyncRead + Unpin,
+    version: &watch::Sender<Option<FormatVersion>>,
     progress_time: &Mutex<Option<Instant>>,
 ) -> io::Result<()> {
     let mut codec = LengthDelimitedCodec::builder().little_endian().max_frame_length(MAX_FRAME_BYTES).new_codec();
     let mut buffer = BytesMut::new();
-    let mut is_accepted = false;
+    let mut accepted_version = None;
     loop {
         buffer.reserve(READ_BUFFER_BYTES);
         if stream.read_buf(&mut buffer).await? == 0 {
@@ -122,15 +127,19 @@ async fn receive_frames(
         let Some(shared) = shared.upgrade() else { return Ok(()) };
         while let Some(frame) = codec.decode(&mut buffer)? {
             *progress_time.lock() = None;
-            if is_accepted {
+            if let Some(version) = accepted_version {
+                let frame = convert_client_frame(version, frame.freeze());
                 shared.update_state(|state, now| state.endpoint.handle_frame(link, &frame, now));
                 continue;
             }
             let worker = match decode_value(&frame).map_err(io::Error::other)? {
-                ServerHello::Accepted { worker } => worker,
+                ServerHello::Accepted { version, worker } => {
+                    accepted_version = Some(version);
+                    worker
+                }
                 ServerHello::Refused { reason } => return Err(io::Error::other(reason)),
             };
-            is_accepted = true;
+            version.send_replace(accepted_version);
             shared.update_state(|state, now| {
                 state.has_connected = true;
                 state.endpoint.handle_link_opened(link, worker, now);
@@ -145,8 +154,10 @@ async fn send_frames(
     shared: &Weak<Shared>,
     link: LinkId,
     mut stream: impl AsyncWrite + Unpin,
+    version: &watch::Sender<Option<FormatVersion>>,
     output_ready: &Notify,
 ) -> io::Result<()> {
+    let version = version.subscribe().wait_for(Option::is_some).await.map_err(io::Error::other)?.expect("it is set");
     let mut buffer = Vec::new();
     let poll_frame = |shared: Arc<Shared>| {
         let endpoint = &mut shared.state.lock().endpoint;
@@ -154,7 +165,7 @@ async fn send_frames(
     };
     while let Some((frame, frame_interval)) = shared.upgrade().map(poll_frame) {
         match frame {
-            Some(frame) => write_frame(&mut stream, &mut buffer, &frame).await?,
+            Some(frame) => write_frame(&mut stream, &mut buffer, &convert_client_frame(version, frame)).await?,
             None if frame_interval.is_zero() => output_ready.notified().await,
             None => _ = tokio::join!(output_ready.notified(), tokio::time::sleep(frame_interval)),
         }

@@ -8,15 +8,15 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use kenvat_protocol::client::{CLIENT_ALPN, ClientHello, ServerHello};
-use kenvat_protocol::codec::{WIRE_VERSION, decode_value, encode_value};
+use kenvat_protocol::codec::{decode_value, encode_value};
+use kenvat_protocol::versions::{FIRST_NEGOTIATED_VERSION, FormatVersion, VersionRange};
 use kenvat_protocol::{NodeId, WorkerId};
 use mio::event::Event;
 use mio::net::{TcpListener, TcpStream};
 use mio::{Events, Interest, Poll, Token};
 use rustls::{ServerConfig, ServerConnection};
-use serde::de::DeserializeOwned;
 use tracing::{debug, warn};
 
 use super::hello::{PeerHello, PeerReply};
@@ -26,6 +26,7 @@ use crate::credentials::{ANNOUNCEMENT_ALPN, PEER_ALPN};
 use crate::mailbox::Mailbox;
 use crate::process::get_file_limit;
 use crate::relocation::{Announcement, AnnouncementReply};
+use crate::versions::NodeVersions;
 
 /// At this limit the oldest handshake is dropped, so silent connections cannot keep new ones out.
 const MAX_HANDSHAKE_COUNT: usize = 2048;
@@ -48,6 +49,7 @@ pub(crate) struct Acceptor {
     poll: Poll,
     listener: TcpListener,
     tls_config: Arc<ServerConfig>,
+    versions: Arc<NodeVersions>,
     mailboxes: Arc<[Mailbox]>,
     /// It has one element.
     monitor_mailboxes: Arc<[Mailbox]>,
@@ -65,6 +67,7 @@ impl Acceptor {
         node: NodeId,
         listener: std::net::TcpListener,
         tls_config: Arc<ServerConfig>,
+        versions: Arc<NodeVersions>,
         mailboxes: Arc<[Mailbox]>,
         monitor_mailboxes: Arc<[Mailbox]>,
     ) -> io::Result<Self> {
@@ -77,6 +80,7 @@ impl Acceptor {
             poll,
             listener,
             tls_config,
+            versions,
             mailboxes,
             monitor_mailboxes,
             handshakes: BTreeMap::new(),
@@ -162,7 +166,8 @@ impl Acceptor {
 
     fn answer_announcement(&mut self, mut stream: FrameStream, frame: &[u8]) -> Result<()> {
         ensure!(stream.tls().peer_certificates().is_some(), "a node must present a certificate of this cluster");
-        let Announcement { node, address, .. } = decode_hello(frame)?;
+        self.check_peer_versions(frame)?;
+        let Announcement { node, address, .. } = decode_value(frame)?;
         for mailbox in self.mailboxes.iter().chain(&*self.monitor_mailboxes) {
             mailbox.send(NetworkInput::AnnouncedAddresses(vec![(node, address.clone())]));
         }
@@ -175,6 +180,16 @@ impl Acceptor {
 
     fn hand_over_peer(&self, stream: FrameStream, hello_frame: &[u8]) -> Result<()> {
         match self.check_peer_hello(&stream, hello_frame) {
+            Ok((hello, _))
+                if let version = self.versions.get_peer_versions().oldest
+                    && hello.versions.oldest < version =>
+            {
+                return refuse_connection(
+                    stream,
+                    &PeerReply::VersionRequired { version },
+                    anyhow!("its version is older"),
+                );
+            }
             Ok((hello, mailbox)) => mailbox.send(NetworkInput::PeerConnection { hello, stream }),
             Err(error) => return refuse_connection(stream, &PeerReply::Refused { reason: error.to_string() }, error),
         }
@@ -184,30 +199,46 @@ impl Acceptor {
     fn check_peer_hello(&self, stream: &FrameStream, hello_frame: &[u8]) -> Result<(PeerHello, &Mailbox)> {
         // The TLS layer has verified any certificate that was presented.
         ensure!(stream.tls().peer_certificates().is_some(), "a peer must present a certificate of this cluster");
-        let hello: PeerHello = decode_hello(hello_frame)?;
+        self.check_peer_versions(hello_frame)?;
+        let hello: PeerHello = decode_value(hello_frame)?;
         ensure!(hello.to.node() == self.node, "this is node {}, not node {}", self.node, hello.to.node());
         Ok((hello, if hello.is_monitor { &self.monitor_mailboxes[0] } else { self.get_mailbox(hello.to.index())? }))
     }
 
+    fn check_peer_versions(&self, hello_frame: &[u8]) -> Result<()> {
+        let (peer_versions, versions) = (read_versions(hello_frame)?, self.versions.get_peer_versions());
+        ensure!(
+            peer_versions.oldest >= FIRST_NEGOTIATED_VERSION,
+            "wire version {peer_versions} is not supported; this node uses {versions}"
+        );
+        self.versions.require_version(peer_versions.oldest)
+    }
+
     fn hand_over_client(&mut self, mut stream: FrameStream, hello_frame: &[u8]) -> Result<()> {
-        let worker_index = match self.choose_client_worker(&stream, hello_frame) {
-            Ok(worker_index) => worker_index,
+        let (version, worker_index) = match self.check_client_hello(&stream, hello_frame) {
+            Ok(choices) => choices,
             Err(error) => return refuse_connection(stream, &ServerHello::Refused { reason: error.to_string() }, error),
         };
-        stream.queue_frame(&encode_value(&ServerHello::Accepted { worker: WorkerId::new(self.node, worker_index) }));
+        stream.client_version = version;
+        stream.queue_frame(&encode_value(&ServerHello::Accepted {
+            version,
+            worker: WorkerId::new(self.node, worker_index),
+        }));
         self.get_mailbox(worker_index)?.send(NetworkInput::ClientConnection(stream));
         Ok(())
     }
 
-    fn choose_client_worker(&mut self, stream: &FrameStream, hello_frame: &[u8]) -> Result<u8> {
+    /// Returns the connection's format version and the index of its worker.
+    fn check_client_hello(&mut self, stream: &FrameStream, hello_frame: &[u8]) -> Result<(FormatVersion, u8)> {
         let has_client_alpn = stream.tls().alpn_protocol() == Some(CLIENT_ALPN);
         ensure!(has_client_alpn, "a client must negotiate the ALPN protocol {}", CLIENT_ALPN.escape_ascii());
-        let hello: ClientHello = decode_hello(hello_frame)?;
+        let version = self.versions.choose_client_version(read_versions(hello_frame)?)?;
+        let hello: ClientHello = decode_value(hello_frame)?;
         let worker_index = hello.worker_index.unwrap_or_else(|| {
             self.assigned_client_count += 1;
             (self.assigned_client_count % self.mailboxes.len()) as u8
         });
-        self.get_mailbox(worker_index).map(|_| worker_index)
+        self.get_mailbox(worker_index).map(|_| (version, worker_index))
     }
 
     fn get_mailbox(&self, worker_index: u8) -> Result<&Mailbox> {
@@ -216,14 +247,12 @@ impl Acceptor {
     }
 }
 
-/// Checks the leading version first, because the rest of another version's hello may not decode.
-fn decode_hello<T: DeserializeOwned>(frame: &[u8]) -> Result<T> {
-    let wire_version: u16 = decode_value(frame)?;
-    ensure!(
-        wire_version == WIRE_VERSION,
-        "wire version {wire_version} is not supported; this node uses {WIRE_VERSION}"
-    );
-    Ok(decode_value(frame)?)
+/// The rest of another version's hello may not decode.
+fn read_versions(hello_frame: &[u8]) -> Result<VersionRange> {
+    match decode_value(hello_frame)? {
+        newest @ ..FIRST_NEGOTIATED_VERSION => Ok(VersionRange { newest, oldest: newest }),
+        _ => Ok(decode_value(hello_frame)?),
+    }
 }
 
 fn refuse_connection(mut stream: FrameStream, reply: &impl serde::Serialize, error: anyhow::Error) -> Result<()> {

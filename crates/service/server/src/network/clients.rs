@@ -1,10 +1,12 @@
 //! One worker's client connections.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 use std::{io, mem};
 
 use kenvat_protocol::client::{Holding, PROGRESS_REPORT_INTERVAL, Party, select_evictions};
+use kenvat_protocol::test_version::convert_client_frame;
 use kenvat_protocol::{ConnectionId, HashMap, Timestamp};
 use mio::Registry;
 use mio::event::Event;
@@ -112,7 +114,8 @@ impl Clients {
             let (received_bytes, event_count) = (client.stream.received_bytes(), self.events.len());
             let outcome = client.stream.read_socket(buffer);
             while let Some(frame) = client.stream.pop_frame() {
-                self.events.push(NetworkEvent::ClientFrame(id, frame));
+                self.events
+                    .push(NetworkEvent::ClientFrame(id, convert_client_frame(client.stream.client_version, frame)));
             }
             if self.events.len() > event_count {
                 client.progress_time = None;
@@ -138,7 +141,7 @@ impl Clients {
     pub fn send_frame(&mut self, id: ConnectionId, frame: &[u8]) -> bool {
         let client = self.clients.get_mut(&id).filter(|client| client.stream.unsent_bytes() < MAX_UNSENT_BYTES);
         let Some(client) = client else { return false };
-        client.stream.queue_frame(frame);
+        client.stream.queue_frame(&convert_client_frame(client.stream.client_version, Cow::from(frame)));
         if !mem::replace(&mut client.needs_flush, true) {
             self.unflushed.push(id);
         }

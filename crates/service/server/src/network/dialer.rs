@@ -7,7 +7,7 @@ use std::{io, thread};
 
 use anyhow::{Context, Result};
 use kenvat_protocol::client::SERVER_NAME;
-use kenvat_protocol::codec::{WIRE_VERSION, encode_value};
+use kenvat_protocol::codec::encode_value;
 use kenvat_protocol::{HashMap, NodeId, Timestamp, WorkerId};
 use mio::net::TcpStream;
 use rustls::{ClientConfig, ClientConnection};
@@ -16,6 +16,7 @@ use super::NetworkInput;
 use super::hello::{DialId, PeerHello};
 use super::stream::FrameStream;
 use crate::mailbox::Mailbox;
+use crate::versions::NodeVersions;
 
 /// A dial repeats a lookup that is older than this, and uses the old result meanwhile.
 const LOOKUP_LIFETIME: Duration = Duration::from_secs(2);
@@ -33,6 +34,7 @@ pub(super) struct Dialer {
     worker: WorkerId,
     tls_config: Arc<ClientConfig>,
     mailboxes: Arc<[Mailbox]>,
+    pub versions: Arc<NodeVersions>,
     pub is_monitor: bool,
     last_dial: DialId,
     lookups: HashMap<String, Lookup>,
@@ -41,12 +43,18 @@ pub(super) struct Dialer {
 }
 
 impl Dialer {
-    pub fn new(worker: WorkerId, tls_config: Arc<ClientConfig>, mailboxes: Arc<[Mailbox]>) -> Self {
+    pub fn new(
+        worker: WorkerId,
+        tls_config: Arc<ClientConfig>,
+        mailboxes: Arc<[Mailbox]>,
+        versions: Arc<NodeVersions>,
+    ) -> Self {
         let last_dial = DialId { incarnation: rand::random(), sequence: 0 };
         Self {
             worker,
             tls_config,
             mailboxes,
+            versions,
             is_monitor: false,
             last_dial,
             lookups: HashMap::default(),
@@ -80,7 +88,7 @@ impl Dialer {
             FrameStream::new(socket, ClientConnection::new(self.tls_config.clone(), SERVER_NAME.try_into()?)?)?;
         self.last_dial.sequence += 1;
         let hello = PeerHello {
-            wire_version: WIRE_VERSION,
+            versions: self.versions.get_peer_versions(),
             from: self.worker,
             to: peer,
             dial: self.last_dial,

@@ -1,6 +1,7 @@
 //! The first frame in each direction of a link between workers.
 
 use kenvat_protocol::WorkerId;
+use kenvat_protocol::versions::{FormatVersion, VersionRange};
 use serde::{Deserialize, Serialize};
 
 /// Orders the connection attempts of one worker.
@@ -13,8 +14,8 @@ pub(crate) struct DialId {
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct PeerHello {
-    /// Stays the first field in every version.
-    pub wire_version: u16,
+    /// Stays the first field in every version. It begins with the version of the dialer's data directory.
+    pub versions: VersionRange,
     pub from: WorkerId,
     pub to: WorkerId,
     pub dial: DialId,
@@ -26,6 +27,8 @@ pub(crate) struct PeerHello {
 pub(crate) enum PeerReply {
     /// Stays the first variant in every version.
     Refused { reason: String },
+    /// Stays the second variant. The dialer must raise its data directory to `version`, and dial again.
+    VersionRequired { version: FormatVersion },
     /// The acceptor has abandoned its own attempts through `last_dial`, whose hellos may still arrive.
     Accepted { last_dial: DialId },
     /// Both workers dialed at once, and the acceptor's connection is the one that stays.

@@ -192,6 +192,10 @@ impl Links {
             }
             match decode_value(&frame)? {
                 PeerReply::Refused { reason } => bail!("the peer refused the connection: {reason}"),
+                PeerReply::VersionRequired { version } => {
+                    self.dialer.versions.require_version(version)?;
+                    bail!("the peer has reached format version {version} first")
+                }
                 PeerReply::Accepted { last_dial } => self.open_link(peer, last_dial),
                 // The peer's connection is about to arrive. If it does not, the next check dials again.
                 PeerReply::Superseded => link.stream = None,

@@ -34,6 +34,7 @@ use self::hello::PeerHello;
 use self::links::Links;
 use self::stream::FrameStream;
 use crate::mailbox::{Mailbox, WAKER_TOKEN, Wakeup};
+use crate::versions::NodeVersions;
 use crate::{Faults, NodeConfig};
 
 const MAX_EVENTS_PER_POLL: usize = 1024;
@@ -112,10 +113,11 @@ impl Network {
         poll: Poll,
         mailboxes: Arc<[Mailbox]>,
         tls_config: Arc<ClientConfig>,
+        versions: Arc<NodeVersions>,
         faults: Option<Arc<Faults>>,
         config: &NodeConfig,
     ) -> io::Result<Self> {
-        let dialer = Dialer::new(worker, tls_config, mailboxes.clone());
+        let dialer = Dialer::new(worker, tls_config, mailboxes.clone(), versions);
         let link_timeout = Duration::from_millis(config.link_timeout_ms.get().into());
         Ok(Self {
             worker,

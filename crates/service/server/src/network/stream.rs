@@ -5,6 +5,7 @@ use std::os::fd::AsRawFd;
 use std::time::Duration;
 
 use bytes::Bytes;
+use kenvat_protocol::versions::{FIRST_NEGOTIATED_VERSION, FormatVersion};
 use mio::event::Event;
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
@@ -30,6 +31,8 @@ pub(crate) struct FrameStream {
     socket: TcpStream,
     tls: Box<Connection>,
     decoder: FrameDecoder,
+    /// What the hellos of a client connection have agreed on.
+    pub client_version: FormatVersion,
     unsent_bytes: usize,
     received_bytes: u64,
     is_write_blocked: bool,
@@ -47,6 +50,7 @@ impl FrameStream {
             socket,
             tls,
             decoder,
+            client_version: FIRST_NEGOTIATED_VERSION,
             unsent_bytes: 0,
             received_bytes: 0,
             is_write_blocked: false,

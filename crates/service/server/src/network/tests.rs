@@ -9,7 +9,8 @@ use std::time::Instant;
 use kenvat_protocol::NodeId;
 use kenvat_protocol::client::{CLIENT_ALPN, ClientHello, SERVER_NAME, ServerHello};
 use kenvat_protocol::cluster::{NodeDescriptor, NodeRecord};
-use kenvat_protocol::codec::{WIRE_VERSION, decode_value, encode_value};
+use kenvat_protocol::codec::{decode_value, encode_value};
+use kenvat_protocol::versions::{ClusterVersions, RELEASE_VERSIONS, VersionRange};
 use rustls::{ClientConnection, RootCertStore, ServerConnection, StreamOwned};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -85,11 +86,13 @@ impl TestCluster {
         let poll = Poll::new().unwrap();
         let mailboxes: Arc<[Mailbox]> = Arc::new([Mailbox::new(&poll).unwrap()]);
         let acceptor_config = self.tls_material.build_acceptor_config().unwrap();
+        let versions = Arc::new(NodeVersions::new(ClusterVersions::default(), |_| Ok(()), drop));
         let acceptor =
-            Acceptor::new(id.node(), listener, acceptor_config, mailboxes.clone(), mailboxes.clone()).unwrap();
+            Acceptor::new(id.node(), listener, acceptor_config, versions.clone(), mailboxes.clone(), mailboxes.clone())
+                .unwrap();
         thread::spawn(|| acceptor.run());
         let dialer_config = self.tls_material.build_dialer_config().unwrap();
-        let network = Network::new(id, poll, mailboxes, dialer_config, None, &self.config).unwrap();
+        let network = Network::new(id, poll, mailboxes, dialer_config, versions, None, &self.config).unwrap();
         self.workers.push(TestWorker { network, events: Vec::new() });
     }
 
@@ -131,11 +134,14 @@ impl TestCluster {
     /// Sends one frame right behind the hello, and returns the id under which it arrived.
     fn connect_client(&mut self) -> (BlockingStream, ConnectionId) {
         let mut stream = self.connect_to_first(self.build_anonymous_config(CLIENT_ALPN));
-        stream.write_record(&ClientHello { wire_version: WIRE_VERSION, worker_index: None }).unwrap();
+        stream.write_record(&ClientHello { versions: RELEASE_VERSIONS, worker_index: None }).unwrap();
         stream.write_record(&"request").unwrap();
         self.workers[0].events.clear();
         self.wait_until(|workers| !workers[0].list_frames().is_empty());
-        assert_eq!(stream.read_record::<ServerHello>().unwrap(), ServerHello::Accepted { worker: FIRST });
+        assert_eq!(
+            stream.read_record::<ServerHello>().unwrap(),
+            ServerHello::Accepted { version: RELEASE_VERSIONS.newest, worker: FIRST }
+        );
         let get_sender = |event: &NetworkEvent| match *event {
             NetworkEvent::ClientFrame(connection, _) => Some(connection),
             _ => None,
@@ -167,7 +173,7 @@ fn build_config(link_timeout: Duration) -> NodeConfig {
 
 fn build_peer_hello() -> PeerHello {
     PeerHello {
-        wire_version: WIRE_VERSION,
+        versions: RELEASE_VERSIONS,
         from: SECOND,
         to: FIRST,
         dial: DialId { incarnation: 1, sequence: 1 },
@@ -292,7 +298,14 @@ fn corrupt_record_behind_the_reply_to_a_hello_fails_only_the_link() {
 fn refusals_name_their_cause() {
     let cluster = TestCluster::start(NodeConfig::default());
     for (hello, expected_reason) in [
-        (PeerHello { wire_version: 99, ..build_peer_hello() }, "wire version 99 is not supported"),
+        (
+            PeerHello { versions: VersionRange { newest: 3, oldest: 1 }, ..build_peer_hello() },
+            "wire version 3 is not supported",
+        ),
+        (
+            PeerHello { versions: VersionRange { newest: 99, oldest: 99 }, ..build_peer_hello() },
+            "the cluster has format version 99",
+        ),
         (PeerHello { to: WorkerId::new(NodeId(7), 0), ..build_peer_hello() }, "this is node 1, not node 7"),
     ] {
         let mut stream = cluster.connect_to_first(cluster.tls_material.build_dialer_config().unwrap());
@@ -301,7 +314,7 @@ fn refusals_name_their_cause() {
         assert!(matches!(&reply, PeerReply::Refused { reason } if reason.starts_with(expected_reason)), "{reply:?}");
     }
     let mut stream = cluster.connect_to_first(cluster.build_anonymous_config(CLIENT_ALPN));
-    stream.write_record(&ClientHello { wire_version: WIRE_VERSION, worker_index: Some(3) }).unwrap();
+    stream.write_record(&ClientHello { versions: RELEASE_VERSIONS, worker_index: Some(3) }).unwrap();
     let expected_reply = ServerHello::Refused { reason: "worker_index 3 is outside 0..1".to_owned() };
     assert_eq!(stream.read_record::<ServerHello>().unwrap(), expected_reply);
 }
