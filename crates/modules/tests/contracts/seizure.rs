@@ -7,6 +7,7 @@ use kenvat_interface::{
     Amount, EntryKind, Handle, LedgerInfo, LedgerOptions, NoArguments, Page, Placement, PurseId, PurseInfo, Result,
     Status, Supply,
 };
+use kenvat_protocol::ShardId;
 
 use crate::history::read_statement;
 use crate::market::{
@@ -233,23 +234,71 @@ fn waiting_freeze_fails_after_the_revocation_of_its_mint() -> Result {
     Ok(())
 }
 
+/// A seizable ledger whose mint a thief holds. The owner, the thief, the mint and the purse each have a shard of their own.
+struct Theft {
+    market: Market,
+    ledger: Ledger,
+    stolen_mint: Handle,
+    purse: Handle,
+    purse_id: PurseId,
+    thief_shard: ShardId,
+    mint_shard: ShardId,
+    purse_shard: ShardId,
+}
+
+impl Theft {
+    fn new() -> Result<Self> {
+        let mut market = Market::new(HarnessOptions { shard_count: 5, ..HarnessOptions::default() });
+        let (home, thief) = (market.home, market.create_account("thief"));
+        let used_shards = [home, thief].map(|object| market.get_vat_id(object).shard());
+        let (ledger, mint_shard) = loop {
+            let ledger = open_seizable_ledger(&mut market, UNITS, None);
+            let shard = market.get_vat_id(ledger.mint).shard();
+            if !used_shards.contains(&shard) {
+                break (ledger, shard);
+            }
+        };
+        let is_unused = |shard: &_| !used_shards.contains(shard) && *shard != mint_shard;
+        let purse_shard = market.cluster().shard_ids().filter(is_unused).last().unwrap();
+        let (purse, purse_id) = open_user_purse(&mut market, ledger, home, 100, u64::from(purse_shard.0) - 1);
+        let stolen_mint = market.share_reference(ledger.mint, thief)?;
+        Ok(Self { market, ledger, stolen_mint, purse, purse_id, thief_shard: used_shards[1], mint_shard, purse_shard })
+    }
+}
+
+#[test]
+fn freeze_in_flight_of_a_revoked_mint_runs_only_if_it_reaches_the_purse_before_the_revocation() -> Result {
+    for is_freeze_first in [true, false] {
+        let Theft { mut market, ledger, stolen_mint, purse, purse_id, thief_shard, mint_shard, purse_shard } =
+            Theft::new()?;
+        let home = market.home;
+        market.cluster().stop_shard(purse_shard);
+        let freeze = market.start_call(stolen_mint, "set_purse_frozen", &(purse_id, true));
+        market.advance_time(Duration::from_secs(1));
+        let mint: Handle = market.call(home, "revoke_mint", &(ledger.mint,))?;
+        let delayed_shard = if is_freeze_first { mint_shard } else { thief_shard };
+        market.cluster().stop_shard(delayed_shard);
+        market.cluster().start_shard(purse_shard);
+        market.advance_time(Duration::from_secs(1));
+        market.cluster().start_shard(delayed_shard);
+        if is_freeze_first {
+            market.wait_for_reply::<()>(freeze)?;
+            assert_error(market.transfer(purse, purse, 1), Status::Forbidden, "frozen the purse");
+            market.call::<()>(mint, "set_purse_frozen", &(purse_id, false))?;
+        } else {
+            assert_error(market.wait_for_reply::<()>(freeze), Status::Retired, "revoked");
+        }
+        assert_error(market.call::<()>(stolen_mint, "set_purse_frozen", &(purse_id, true)), Status::Retired, "revoked");
+        market.transfer(purse, purse, 1)?;
+    }
+    Ok(())
+}
+
 #[test]
 fn delayed_call_of_a_revoked_mint_undoes_no_freeze_of_its_successor() -> Result {
-    let mut market = Market::new(HarnessOptions { shard_count: 5, ..HarnessOptions::default() });
-    let (home, thief) = (market.home, market.create_account("thief"));
-    let used_shards = [home, thief].map(|object| market.get_vat_id(object).shard());
-    let (ledger, mint_shard) = loop {
-        let ledger = open_seizable_ledger(&mut market, UNITS, None);
-        let shard = market.get_vat_id(ledger.mint).shard();
-        if !used_shards.contains(&shard) {
-            break (ledger, shard);
-        }
-    };
-    let is_unused = |shard: &_| !used_shards.contains(shard) && *shard != mint_shard;
-    let purse_shard = market.cluster().shard_ids().filter(is_unused).last().unwrap();
-    let (purse, id) = open_user_purse(&mut market, ledger, home, 100, u64::from(purse_shard.0) - 1);
-    let stolen_mint = market.share_reference(ledger.mint, thief)?;
-
+    let Theft { mut market, ledger, stolen_mint, purse, purse_id: id, thief_shard, mint_shard, purse_shard } =
+        Theft::new()?;
+    let home = market.home;
     market.cluster().stop_shard(purse_shard);
     let unfreeze = market.start_call(stolen_mint, "set_purse_frozen", &(id, false));
     market.advance_time(Duration::from_secs(1));
@@ -257,10 +306,10 @@ fn delayed_call_of_a_revoked_mint_undoes_no_freeze_of_its_successor() -> Result 
     let freeze = market.start_call(mint, "set_purse_frozen", &(id, true));
     market.advance_time(Duration::from_secs(1));
     // The purse's shard gets the freeze first, then the thief's call, and the new settings last.
-    [used_shards[1], mint_shard].into_iter().for_each(|shard| market.cluster().stop_shard(shard));
+    [thief_shard, mint_shard].into_iter().for_each(|shard| market.cluster().stop_shard(shard));
     market.cluster().start_shard(purse_shard);
     market.wait_for_reply::<()>(freeze)?;
-    market.cluster().start_shard(used_shards[1]);
+    market.cluster().start_shard(thief_shard);
     assert_error(market.wait_for_reply::<()>(unfreeze), Status::Retired, "revoked");
     market.cluster().start_shard(mint_shard);
     assert_error(market.transfer(purse, purse, 1), Status::Forbidden, "frozen the purse");

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use kenvat_interface::{Amount, ItemRange, Supply};
 use kenvat_ledger::ids::{MAX_FIXED_EPOCH, MAX_LOCAL_EPOCH, Owner, PurseKey, split_local_id};
-use kenvat_ledger::store::{FixedPurse, NewPurse, PageBudget, StoreOptions};
+use kenvat_ledger::store::{FixedPurse, NewPurse, PageBudget, SHARD_PURSE_CAPACITY, StoreOptions};
 use kenvat_protocol::codec::encode_value;
 use kenvat_protocol::{AccountId, Role, Status, VatId, tables};
 use kenvat_shard_state::{Host, Quotas};
@@ -39,6 +39,30 @@ fn rows_are_reused_until_their_last_generation_and_no_id_repeats() {
         (1025..4000).contains(&row_count),
         "{row_count} rows were used, although some must be retired and most reused"
     );
+}
+
+/// With the shard's other rows in use, each new purse gets the row of the last one.
+#[test]
+fn row_is_retired_after_its_documented_number_of_uses() {
+    for (partition_count, expected_use_counts) in [(1, 12_400..12_600), (16, 770..800)] {
+        let mut fixture = Fixture::with_ledger(UNITS, Quotas::default());
+        let row_state = encode_value(&[SHARD_PURSE_CAPACITY - 1, 0, 0, 0, 0, 0]);
+        fixture.host.put_value(tables::create_key(tables::LEDGER_STORE_VALUES, 0), row_state.into());
+        fixture.reopen_store();
+        let (new_purse, mut ids) = (NewPurse { partition_count, ..NEW_PURSE }, BTreeSet::new());
+        while let Ok(purse) = fixture.store.create_purse(new_purse, OWNER, &mut fixture.host) {
+            assert_eq!((purse.shard(), split_local_id(purse.id).2), (SHARD, SHARD_PURSE_CAPACITY - 1));
+            assert!(ids.insert(purse.id), "id {} was reused", purse.id);
+            into_refusal(fixture.store.close_purse(purse, &mut fixture.host)).unwrap();
+        }
+        assert!(expected_use_counts.contains(&ids.len()), "the row had {} uses", ids.len());
+
+        fixture.reopen_store();
+        let Fixture { store, host, .. } = &mut fixture;
+        assert_refused(store.create_purse(new_purse, OWNER, host), Status::QuotaExceeded, "no row left");
+        assert!(ids.iter().all(|&id| store.find_purse(PurseKey::new(LEDGER, id), host).unwrap().is_none()));
+        assert!(store.open_overflow_purse(new_purse, ACCOUNT, host).unwrap().is_some(), "a payout still finds a row");
+    }
 }
 
 #[test]

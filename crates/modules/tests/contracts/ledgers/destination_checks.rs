@@ -128,6 +128,47 @@ fn revocation_diverts_only_later_offers_whichever_message_reaches_the_escrow_fir
 }
 
 #[test]
+fn revocation_diverts_an_offer_that_has_a_hold_only_if_it_precedes_the_check() {
+    for is_revoked_first in [true, false] {
+        let mut layout = Layout::new();
+        let (ledger, source, destination_shard) = (layout.ledger, layout.source, layout.destination_shard);
+        let (home, market) = (layout.market.home, &mut layout.market);
+        let (payee, payee_shard) = (0..)
+            .map(|index| {
+                let payee = market.create_account(&format!("payee-{index}"));
+                (payee, market.get_vat_id(payee).shard())
+            })
+            .find(|(_, shard)| ![layout.escrow_shard, layout.source_shard, destination_shard].contains(shard))
+            .unwrap();
+        let treasury = market.share_reference(ledger.treasury, payee).unwrap();
+        let placement = Placement::<Handle>::Spread(u64::from(destination_shard.0) - 1);
+        let payee_purse: Handle = market.call(treasury, "withdraw", &(0, placement)).unwrap();
+        let [destination, payee_source] = [(payee_purse, home), (source, payee)]
+            .map(|(purse, recipient)| market.share_reference(purse, recipient).unwrap());
+
+        market.cluster().stop_shard(destination_shard);
+        let offer = layout.make_offer(destination, 5);
+        layout.assert_agent_has_no_message();
+        let market = &mut layout.market;
+        market.assert_balance(payee_source, 95);
+        let revocation = market.start_call(payee, "revoke_purse", &(payee_purse,));
+        market.advance_time(SECOND);
+        let delayed_shard = if is_revoked_first { layout.escrow_shard } else { payee_shard };
+        market.cluster().stop_shard(delayed_shard);
+        market.cluster().start_shard(destination_shard);
+        market.advance_time(SECOND);
+        market.cluster().start_shard(delayed_shard);
+        let payee_purse: Handle = market.wait_for_reply(revocation).unwrap();
+
+        let new_purse = layout.settle_offer(offer).purse;
+        assert_eq!(new_purse.is_some(), is_revoked_first);
+        new_purse.into_iter().for_each(|purse| layout.market.assert_balance(purse, 5));
+        layout.market.assert_balance(payee_purse, if is_revoked_first { 0 } else { 5 });
+        layout.market.audit_ledger(ledger);
+    }
+}
+
+#[test]
 fn escrow_declines_an_accounts_offers_beyond_its_limit_of_unopened_ones() {
     const LIMIT: usize = 4_096;
     let mut layout = Layout::new();
