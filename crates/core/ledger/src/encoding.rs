@@ -1,8 +1,9 @@
 //! `serde` encodings of the types of other crates that the service stores or sends to its peers.
 
+use std::cell::RefCell;
+
 use kenvat_interface::{Amount, Group, ItemRange, Supply};
 use kenvat_protocol::Status;
-use kenvat_protocol::codec::encode_value;
 use kenvat_protocol::message::Payload;
 use kenvat_shard_state::Refusal;
 use serde::{Deserialize, Serialize};
@@ -120,13 +121,18 @@ impl From<Refusal> for EncodedRefusal {
     }
 }
 
-/// A message of ordinary size is encoded on the stack, and so needs at most the payload's own allocation.
+/// Returns what `encode` appends to an empty buffer. It needs at most the payload's own allocation.
 #[inline]
-pub fn encode_peer_payload(value: &impl Serialize) -> Payload {
-    match postcard::to_slice(value, &mut [0; 256]) {
-        Ok(bytes) => Payload::copy_from_slice(bytes),
-        Err(_) => encode_value(value).into(),
-    }
+pub fn build_payload(encode: impl FnOnce(&mut Vec<u8>)) -> Payload {
+    const MAX_RETAINED_BYTES: usize = 4 << 10;
+    thread_local!(static BUFFER: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) });
+    BUFFER.with_borrow_mut(|buffer| {
+        encode(buffer);
+        let payload = Payload::copy_from_slice(buffer);
+        buffer.clear();
+        buffer.shrink_to(MAX_RETAINED_BYTES);
+        payload
+    })
 }
 
 /// Lets a `SlotTable` store `$record`, whose size `$estimate` computes from `$name`.

@@ -2,12 +2,13 @@
 
 use kenvat_interface::{OfferId, PurseId, Terms};
 use kenvat_protocol::abi::PEER_OBJECT;
+use kenvat_protocol::codec::write_value;
 use kenvat_protocol::message::{Message, MessageKind, MethodName, ObjectReference, ReplyTarget};
 use kenvat_protocol::{AccountId, ShardId, VatId};
 use serde::{Deserialize, Serialize};
 
 use crate::destination_check::CheckId;
-use crate::encoding::{encode_peer_payload, terms_encoding};
+use crate::encoding::{build_payload, terms_encoding};
 use crate::ids::get_escrow_vat;
 use crate::offer_extension::User;
 
@@ -40,6 +41,12 @@ pub struct FundedOffer {
 }
 
 impl EscrowMessage {
+    /// Returns the id of the offer, if `payload` is an [`Self::Add`].
+    #[inline]
+    pub fn peek_added_id(payload: &[u8]) -> Option<OfferId> {
+        payload.strip_prefix(&[0])?.first_chunk().copied().map(OfferId::from_le_bytes)
+    }
+
     #[inline]
     pub(crate) fn to_message(
         &self,
@@ -50,6 +57,12 @@ impl EscrowMessage {
         let (target, method) = (ObjectReference::new(get_escrow_vat(escrow), PEER_OBJECT), MethodName::new());
         let kind =
             MessageKind::Call { target, method, reply, is_pre_admitted: true, is_urgent: false, growth_bytes: 0 };
-        Message { sender, account, kind, references: Default::default(), payload: encode_peer_payload(self) }
+        Message {
+            sender,
+            account,
+            kind,
+            references: Default::default(),
+            payload: build_payload(|output| write_value(output, self)),
+        }
     }
 }

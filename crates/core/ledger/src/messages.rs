@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use kenvat_interface::PurseId;
 use kenvat_protocol::abi::PEER_OBJECT;
+use kenvat_protocol::codec::{DecodeError, Reader, write_value, write_varint};
 use kenvat_protocol::message::{Message, MessageKind, MethodName, ObjectReference, ReplyTarget};
 use kenvat_protocol::{AccountId, ShardId, VatId};
 use serde::{Deserialize, Serialize};
@@ -12,7 +13,7 @@ use crate::audit::AuditMessage;
 use crate::call::Call;
 use crate::conversion::ConversionMessage;
 use crate::destination_check::CheckRequest;
-use crate::encoding::{EncodedRefusal, encode_peer_payload};
+use crate::encoding::{EncodedRefusal, build_payload};
 use crate::ids::{Epoch, LedgerObject, PurseKey, get_service_vat};
 use crate::journal::JournalMessage;
 use crate::queries::QueryMessage;
@@ -23,7 +24,7 @@ use crate::settings::Settings;
 use crate::settlement::{Apply, HoldId};
 
 /// The payload of every call of a service's vat.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug)]
 pub struct Envelope {
     /// The sender's latest audit cut.
     pub cut_number: u64,
@@ -37,8 +38,6 @@ pub struct Envelope {
     reason = "the large variants are the frequent ones, and a box would allocate for each"
 )]
 pub enum PeerMessage {
-    /// From an escrow.
-    Apply(Apply),
     /// From an escrow, which has passed a keyed offer to its agent. It has the offer's right to reply.
     OfferOpened(ReplyTarget),
     /// To the shard of a hold, from one that has credited a part of its settlement.
@@ -76,6 +75,10 @@ pub enum PeerMessage {
     Journal(JournalMessage),
     Query(QueryMessage),
     Conversion(ConversionMessage),
+
+    /// From an escrow. It has [its own encoding](crate::settlement::Apply::encode). `serde` can skip only the last variant.
+    #[serde(skip)]
+    Apply(Apply),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -194,6 +197,26 @@ impl Envelope {
         let (target, method) = (ObjectReference::new(get_service_vat(receiver), PEER_OBJECT), MethodName::new());
         let kind =
             MessageKind::Call { target, method, reply: None, is_pre_admitted: true, is_urgent: false, growth_bytes: 0 };
-        Message { sender, account, kind, references: Default::default(), payload: encode_peer_payload(self) }
+        // The lowest bit of the first number selects the encoding.
+        let payload = build_payload(|output| match &self.message {
+            PeerMessage::Apply(apply) => {
+                write_varint(output, self.cut_number << 1 | 1);
+                apply.encode(receiver, account, output);
+            }
+            message => write_value(output, &(self.cut_number << 1, message)),
+        });
+        Message { sender, account, kind, references: Default::default(), payload }
+    }
+
+    /// Decodes the payload of `message`, which was sent to the service of shard `receiver`.
+    #[inline]
+    pub(crate) fn decode(message: &Message, receiver: ShardId) -> Result<Self, DecodeError> {
+        let reader = &mut Reader::new(&message.payload);
+        let header = reader.read_varint()?;
+        let message = match header & 1 {
+            0 => reader.read_value()?,
+            _ => PeerMessage::Apply(Apply::decode(receiver, message.account, reader)?),
+        };
+        Ok(Self { cut_number: header >> 1, message })
     }
 }

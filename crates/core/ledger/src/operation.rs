@@ -1,7 +1,6 @@
 //! One run of the service: dispatches a message, follows its consequences on this shard, and counts the work.
 
 use kenvat_interface::{Encode, Error, Handle};
-use kenvat_protocol::codec::decode_value;
 use kenvat_protocol::message::{Message, MessageKind, ObjectReference, Payload, Reference, ReplyTarget};
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::{AccountId, OverloadCause, Role, ShardId, Status, VatId};
@@ -140,7 +139,7 @@ impl<'a> Operation<'a> {
             MessageKind::Call { ref target, .. }
                 if target.vat.index() == 0 && message.sender.role().is_some_and(Role::is_system_contract) =>
             {
-                let Envelope { cut_number, message: peer_message } = decode_value(&message.payload)?;
+                let Envelope { cut_number, message: peer_message } = Envelope::decode(&message, self.shard())?;
                 self.observe_message(cut_number, &peer_message);
                 self.handle_peer_message(origin, message.account, peer_message)
             }
@@ -156,12 +155,7 @@ impl<'a> Operation<'a> {
         message: PeerMessage,
     ) -> Result<(), StateError> {
         match message {
-            PeerMessage::Apply(apply) => {
-                for credit in &apply.credits {
-                    self.service.store.prefetch_purse(&credit.destination);
-                }
-                self.apply_decision(origin, apply)?
-            }
+            PeerMessage::Apply(apply) => self.apply_decision(origin, apply)?,
             PeerMessage::OfferOpened(reply) => self.record_acceptance(reply)?,
             PeerMessage::Notice(hold, notice) => self.handle_notice(hold, notice)?,
             PeerMessage::Step(number, request) => {

@@ -3,6 +3,8 @@
 //! A hold and the purses that it pays can be on different shards, so conservation depends on these messages. Nothing else
 //! builds one.
 
+mod encoding;
+
 use kenvat_interface::{Amount, OfferId};
 use kenvat_protocol::message::{Message, ObjectReference, ReplyTarget};
 use kenvat_protocol::{AccountId, Role, ShardId, VatId};
@@ -54,7 +56,7 @@ pub struct FeeShare<'a> {
 }
 
 /// One shard's part of a decision. It has at least one release or credit.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug)]
 pub struct Apply {
     /// Counts the settlements of the sending escrow. A refund has none.
     pub(crate) settlement_number: Option<u64>,
@@ -62,7 +64,6 @@ pub struct Apply {
     /// The fees come first, so that no receipt of this shard precedes them.
     pub(crate) credits: SmallVec<[Credit; 1]>,
     /// The account whose flow the message counts against.
-    #[serde(skip)]
     account: AccountId,
 }
 
