@@ -20,6 +20,7 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use kenvat_protocol::codec::{DecodeError, Reader, write_value};
 use kenvat_protocol::message::Message;
+use kenvat_protocol::prefetch::{LOOKAHEAD_COUNT, prefetch_value};
 use kenvat_protocol::state::{StateError, StateKey, StateReader, WriteBatch};
 use kenvat_protocol::status::{Metric, ShardStatus};
 use kenvat_protocol::tables::{CHANNEL_COUNTERS, UNVERIFIED_CHANNELS, create_key};
@@ -217,6 +218,12 @@ impl Channels {
 
     pub fn list_stopped_peers(&self) -> impl Iterator<Item = ShardId> {
         (0..).zip(&self.channels).filter(|(_, channel)| channel.is_stopped).map(|(peer, _)| ShardId(peer))
+    }
+
+    /// Starts to load the channel with `peer` into the cache.
+    #[inline]
+    pub fn prefetch_channel(&self, peer: ShardId) {
+        self.channels.get(peer.0 as usize).into_iter().for_each(prefetch_value);
     }
 
     #[inline]
@@ -427,7 +434,10 @@ impl Channels {
 
     /// Opens the output gate for the batches through `batch`.
     pub fn release_output(&mut self, batch: BatchId) {
+        let updates = self.gated_updates.iter().take_while(|update| update.batch <= batch);
+        updates.take(LOOKAHEAD_COUNT).for_each(|update| self.prefetch_channel(update.peer));
         while let Some(update) = self.gated_updates.pop_front_if(|update| update.batch <= batch) {
+            self.gated_updates.get(LOOKAHEAD_COUNT - 1).inspect(|later| self.prefetch_channel(later.peer));
             self.has_found_loss |= update.is_regression_suspected;
             let channel = &mut self.channels[update.peer.0 as usize];
             channel.sender.committed_sequence = update.last_sequence;
@@ -468,6 +478,7 @@ impl Channels {
         if self.next_tick <= now {
             self.handle_tick(now);
         }
+        self.ready_peers.iter().for_each(|peer| self.channels[peer.0 as usize].sender.prefetch_next_message(&self.log));
         while let Some(peer) = self.ready_peers.pop() {
             self.drain_packet(peer, state, credit, now, &mut send_packet)?;
         }

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use kenvat_protocol::codec::{DecodeError, Reader, write_bytes, write_varint};
 use kenvat_protocol::message::Message;
+use kenvat_protocol::prefetch::prefetch_line;
 use kenvat_protocol::state::{StateError, StateKey, StateReader, WriteBatch};
 use kenvat_protocol::tables::{CHANNEL_LOG, create_key};
 use kenvat_protocol::{BatchId, ShardId, Timestamp};
@@ -131,6 +132,16 @@ impl ChannelLog {
 
     pub fn append_accepted_sequence(&mut self, peer: ShardId, sequence: u64) {
         self.append_entry(Entry { peer, sequence, is_message: false });
+    }
+
+    /// Starts to load the first bytes of a message into the cache, if its record is sealed.
+    #[inline]
+    pub fn prefetch_message(&self, location: MessageLocation) {
+        let start = location.offset.wrapping_sub(self.first_offset) as usize;
+        [0, 64, 128]
+            .into_iter()
+            .filter_map(|offset| self.encoded.get(start + offset))
+            .for_each(|byte| prefetch_line(byte));
     }
 
     /// Appends a message of a sealed record to `output`, after its length.

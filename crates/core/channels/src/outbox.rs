@@ -127,7 +127,8 @@ impl Outbox {
         self.last_sequence += 1;
     }
 
-    fn get_recent_message(&self, sequence: u64) -> Option<MessageLocation> {
+    #[inline]
+    pub fn get_recent_message(&self, sequence: u64) -> Option<MessageLocation> {
         self.recent_messages.get(sequence.checked_sub(self.get_last_older_sequence() + 1)? as usize).copied()
     }
 

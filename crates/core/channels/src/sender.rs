@@ -86,6 +86,12 @@ impl Sender {
         self.sent_sequence < self.committed_sequence
     }
 
+    /// Starts to load the first unsent message into the cache.
+    #[inline]
+    pub fn prefetch_next_message(&self, log: &ChannelLog) {
+        self.outbox.get_recent_message(self.sent_sequence + 1).inspect(|&location| log.prefetch_message(location));
+    }
+
     pub fn has_messages_in_flight(&self) -> bool {
         self.outbox.acknowledged_sequence() < self.sent_sequence
     }

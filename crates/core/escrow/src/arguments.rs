@@ -1,7 +1,8 @@
 //! Decodes the arguments of a call, whose references are in the message's table.
 
-use kenvat_interface::{Handle, Result, format_error};
-use kenvat_protocol::message::{Message, ObjectReference, Reference};
+use kenvat_interface::{Decoder, Handle, OfferId, Result, format_error};
+use kenvat_ledger::escrow_messages::EscrowMessage;
+use kenvat_protocol::message::{Message, MessageKind, ObjectReference, Reference};
 use smallvec::SmallVec;
 
 /// Declares the named variables with the arguments of `$message`, or returns an error that names the parameter.
@@ -20,6 +21,21 @@ macro_rules! decode_arguments {
     };
 }
 pub(crate) use decode_arguments;
+
+/// Returns the ids of the offers that `message` names, if it is an `add` or a `swap`.
+#[inline]
+pub fn peek_offer_ids(message: &Message) -> Option<[Option<OfferId>; 2]> {
+    let MessageKind::Call { method, .. } = &message.kind else { return None };
+    match &method[..] {
+        b"" => Some([EscrowMessage::peek_added_id(&message.payload), None]),
+        b"swap" => {
+            let mut decoder = Decoder::new(&message.payload, &mut []);
+            decoder.begin_array().ok()?;
+            Some([(); 2].map(|()| decoder.read_u64().ok()))
+        }
+        _ => None,
+    }
+}
 
 /// Returns a handle for each reference of `message`. Its value is the reference's index.
 #[inline]

@@ -27,12 +27,14 @@ mod time_reset;
 mod wasm_ledger;
 
 use kenvat_protocol::message::Message;
+use kenvat_protocol::prefetch::Lookahead;
 use kenvat_protocol::settlement_feed::{FeedPage, FeedQuery};
 use kenvat_protocol::state::{StateError, StateReader, WriteBatch};
 use kenvat_protocol::{BatchId, Role, ShardId, VatId};
 use kenvat_shard_state::Host;
 
 pub use self::account_offers::OfferPosition;
+use self::arguments::peek_offer_ids;
 pub use self::feed::MAX_FEED_BYTES;
 use self::feed::SettlementFeed;
 pub use self::offer::BYTES_PER_WEIGHT;
@@ -101,6 +103,12 @@ impl Escrow {
     #[inline]
     pub fn handle_message(&mut self, message: Message, host: &mut dyn Host) -> Result<u64, StateError> {
         Operation::run(self, host, |operation| operation.dispatch_message(message))
+    }
+
+    /// Loads the offers that `messages` will look up into the cache.
+    pub fn prefetch_messages(&self, messages: &[&Message]) {
+        let ids = messages.iter().filter_map(|message| peek_offer_ids(message)).flatten().flatten();
+        self.offers.resident.prefetch_offers(&Lookahead::from_iter(ids));
     }
 
     /// Refunds expired offers and those of deleted agents, and maintains the settlement feed, for about `max_fuel`.

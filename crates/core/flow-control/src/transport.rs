@@ -19,6 +19,8 @@ pub struct Transport {
     pub immediate_messages: VecDeque<Message>,
     /// For a ledger and a contract of this shard, the sequence number of their last message in the shard's channel to itself.
     ledger_sequences: HashMap<Pair, u64>,
+    /// The highest of those numbers.
+    last_ledger_sequence: u64,
     /// The size of `ledger_sequences` at which its accepted messages are removed.
     purge_length: usize,
     /// The last message in that channel that an earlier leader has sent. Its sender and receiver are unknown.
@@ -34,6 +36,7 @@ impl Transport {
             channels,
             immediate_messages,
             ledger_sequences,
+            last_ledger_sequence: 0,
             purge_length: MIN_PURGE_LENGTH,
             inherited_sequence,
         }
@@ -45,6 +48,7 @@ impl Transport {
         let (sequence, pair) = (self.channels.send_message(message), (message.sender, message.receiver()));
         if self.is_from_ledger_to_own_contract(pair) {
             self.ledger_sequences.insert(pair, sequence);
+            self.last_ledger_sequence = sequence;
             if self.ledger_sequences.len() >= self.purge_length {
                 let (accepted_sequence, _) = self.channels.get_loopback_sequences(self.shard);
                 self.ledger_sequences.retain(|_, sequence| *sequence > accepted_sequence);
@@ -65,7 +69,8 @@ impl Transport {
         let (accepted_sequence, _) = self.channels.get_loopback_sequences(self.shard);
         self.is_from_ledger_to_own_contract(pair)
             && self.inherited_sequence <= accepted_sequence
-            && self.ledger_sequences.get(&pair).is_none_or(|&sequence| sequence <= accepted_sequence)
+            && (self.last_ledger_sequence <= accepted_sequence
+                || self.ledger_sequences.get(&pair).is_none_or(|&sequence| sequence <= accepted_sequence))
     }
 }
 

@@ -60,9 +60,6 @@ impl LedgerDispatcher<'_, '_> {
     #[inline]
     fn run_call(&mut self, message: Message) -> Result<(), StateError> {
         let (sender, account, router) = (message.sender, message.account, &mut self.services.router);
-        if let (Some(ledger), Some(next_message)) = (&router.ledger, router.transport.immediate_messages.front()) {
-            ledger.prefetch_call(next_message);
-        }
         if let MessageKind::Call { method, reply, .. } = &message.kind {
             if method == ATTEST_METHOD {
                 send_attestation(message, CodeHash::default(), false, router);

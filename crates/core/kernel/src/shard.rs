@@ -1,5 +1,7 @@
 //! The leader's state machine for one shard.
 
+mod lookahead;
+
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -13,6 +15,7 @@ use kenvat_protocol::defect::{Defect, is_injected};
 use kenvat_protocol::events::AdministrativeEvent;
 use kenvat_protocol::message::{Message, MessageKind};
 use kenvat_protocol::operator::{PayoutReport, PayoutRequest, ShardAnswer, ShardQuery};
+use kenvat_protocol::prefetch::LOOKAHEAD_COUNT;
 use kenvat_protocol::session::{SessionRequest, SessionResponse};
 use kenvat_protocol::state::{StateError, WriteBatch};
 use kenvat_protocol::status::{Metric, ShardStatus};
@@ -25,6 +28,7 @@ use kenvat_shard_state::{
 };
 use kenvat_vats::{Standby, StandbyRole, WorkingSet};
 
+use self::lookahead::InputGroup;
 use crate::built_in::BuiltInObjects;
 use crate::delivery_queue::DeliveryQueue;
 use crate::flow_receiver::FlowReceiver;
@@ -75,7 +79,7 @@ pub struct Shard {
     escrow_conversion: Option<EscrowConversion>,
     reply_window_migration: Option<ReplyWindowMigration>,
     ledger_kind: LedgerKind,
-    received_messages: Vec<Message>,
+    group: InputGroup,
     /// Each with its size, and the time at which it was taken.
     uncommitted_batches: VecDeque<(BatchId, usize, Timestamp)>,
     uncommitted_bytes: usize,
@@ -125,7 +129,7 @@ impl Shard {
             escrow_conversion,
             reply_window_migration,
             ledger_kind,
-            received_messages: Vec::new(),
+            group: InputGroup::default(),
             uncommitted_batches: VecDeque::new(),
             uncommitted_bytes: 0,
             max_batch_bytes: options.max_batch_bytes.min(MAX_INPUT_BYTES),
@@ -145,11 +149,12 @@ impl Shard {
     }
 
     fn can_take_input(&self) -> bool {
-        self.remaining_input_count > 0 && !self.is_saturated() && self.undelivered.is_empty()
+        self.remaining_input_count > self.group.messages.len() as i64
+            && !self.is_saturated()
+            && self.undelivered.is_empty()
     }
 
-    /// Handles a packet that shard `from` passed to [`Output::send_packet`].
-    pub fn handle_packet(&mut self, from: ShardId, packet: Bytes, context: &mut Context<'_>) -> Result<(), StateError> {
+    fn accept_packet(&mut self, from: ShardId, packet: Bytes, context: &mut Context<'_>) -> Result<(), StateError> {
         // Feedback does not wait, because it is what shortens the queue.
         if is_feedback(&packet)
             || is_conversion_packet(&packet)
@@ -168,7 +173,7 @@ impl Shard {
         Ok(())
     }
 
-    pub fn handle_session_request(
+    fn accept_request(
         &mut self,
         from: ClientAddress,
         request: SessionRequest,
@@ -254,6 +259,7 @@ impl Shard {
 
     /// Handles queued input, then runs due timers and turns for one fuel slice.
     pub fn run(&mut self, context: &mut Context<'_>) -> Result<(), StateError> {
+        self.accept_inputs(context)?;
         let now = context.clock.now;
         let Services { shard, router, .. } = &mut self.services;
         router.flow_control.now = now;
@@ -402,7 +408,7 @@ impl Shard {
                 self.process_request(from, request, wait, context)?;
             }
         }
-        Ok(())
+        self.deliver_received_messages(context)
     }
 
     fn process_request(
@@ -412,6 +418,7 @@ impl Shard {
         wait: RequestWait,
         context: &mut Context<'_>,
     ) -> Result<(), StateError> {
+        self.deliver_received_messages(context)?;
         self.services.router.flow_control.now = context.clock.now;
         self.services.router.flow_control.request_wait = wait;
         let generation = context.runtime.admin_token.generation;
@@ -433,6 +440,9 @@ impl Shard {
         part: PacketPart,
         context: &mut Context<'_>,
     ) -> Result<(), StateError> {
+        if is_conversion_packet(packet) || is_feedback(packet) {
+            self.deliver_received_messages(context)?;
+        }
         if is_conversion_packet(packet) {
             let result = self.ledger_kind.handle_packet(from, packet, &mut self.services, context);
             self.malformed_packet_count += u64::from(result.is_err());
@@ -446,31 +456,17 @@ impl Shard {
             return FlowReceiver { services: &mut self.services, sessions: &mut self.sessions, context }
                 .handle_feedback(from, items);
         }
-        let mut messages = std::mem::take(&mut self.received_messages);
-        if transport
-            .channels
-            .handle_packet(from, (packet, part), &mut context.runtime.credit, now, &mut messages)
-            .is_err()
-        {
-            messages.clear();
+        let InputGroup { messages, origins, .. } = &mut self.group;
+        if transport.channels.handle_packet(from, (packet, part), &mut context.runtime.credit, now, messages).is_err() {
+            messages.truncate(origins.len());
             self.malformed_packet_count += u64::from(part != PacketPart::Acknowledgment);
         }
         flow_control.handle_acknowledgment(from, &transport.channels);
-        messages.iter().for_each(|message| self.services.vats.prefetch_entry(message.receiver()));
-        for message in messages.drain(..) {
-            self.services.retained_bytes += size_of::<Message>() + get_content_bytes(&message) as usize;
-            self.deliver_message(from, message, context)?;
-            self.deliver_immediate_messages(context)?;
+        for message in &messages[origins.len()..] {
+            self.services.retained_bytes += size_of::<Message>() + get_content_bytes(message) as usize;
         }
-        self.received_messages = messages;
-        Ok(())
-    }
-
-    fn deliver_immediate_messages(&mut self, context: &mut Context<'_>) -> Result<(), StateError> {
-        while let Some(message) = self.services.router.transport.immediate_messages.pop_front() {
-            self.deliver_message(self.services.shard, message, context)?;
-        }
-        Ok(())
+        origins.resize(messages.len(), from);
+        if messages.len() < LOOKAHEAD_COUNT { Ok(()) } else { self.deliver_received_messages(context) }
     }
 
     /// Returns whether the open batch has room for the effects of a delivery, and the slice has time for it.
@@ -559,8 +555,8 @@ impl Shard {
             return None;
         }
         assert!(
-            router.transport.immediate_messages.is_empty(),
-            "immediate messages are delivered in the batch that sent them"
+            router.transport.immediate_messages.is_empty() && self.group.messages.is_empty(),
+            "messages are delivered in the batch that sent or accepted them"
         );
         let batch_id = gate.seal_batch();
         vats.write_changes(batch, batch_id, &mut context.as_vat_context());
@@ -612,6 +608,8 @@ impl Shard {
 
     /// Sends the output that commits and timers have released.
     pub fn drain_output(&mut self, context: &mut Context<'_>, output: &mut dyn Output) -> Result<(), StateError> {
+        // Their acknowledgments may open a channel's window.
+        self.accept_inputs(context)?;
         let Services { shard, router, gate, .. } = &mut self.services;
         let (credit, now) = (&context.runtime.credit, context.clock.now);
         let send_packet = |to, is_retry, packet: &[u8]| {
@@ -651,6 +649,7 @@ impl Shard {
     pub fn next_deadline(&self) -> Timestamp {
         let Services { vats, escrow, router, gate, .. } = &self.services;
         if gate.has_released_output()
+            || !self.group.inputs.is_empty()
             || (self.has_queued_input() && !self.is_saturated() && self.undelivered.is_empty())
         {
             return Timestamp::ZERO;

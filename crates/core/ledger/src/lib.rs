@@ -29,6 +29,7 @@ mod operation;
 mod outbox;
 mod payouts;
 mod policy;
+mod prefetch;
 mod queries;
 mod receipts;
 mod registration;
@@ -42,10 +43,10 @@ use std::collections::VecDeque;
 
 use kenvat_interface::LedgerOptions;
 use kenvat_protocol::codec::{decode_value, encode_value};
-use kenvat_protocol::message::{Message, MessageKind, ObjectReference, Reference};
+use kenvat_protocol::message::{Message, ObjectReference};
 use kenvat_protocol::state::{StateError, StateKey, StateReader, WriteBatch};
 use kenvat_protocol::tables::{LEDGER_SERVICE_VALUES, create_key};
-use kenvat_protocol::{AccountId, BatchId, OverloadCause, Role, ShardId, VatId};
+use kenvat_protocol::{AccountId, BatchId, OverloadCause, ShardId, VatId};
 use kenvat_shard_state::{Failure, Host};
 use serde::{Deserialize, Serialize};
 
@@ -152,20 +153,6 @@ impl LedgerService {
     #[inline]
     pub fn admit_call(&self, sender: VatId, account: AccountId, is_urgent: bool) -> Result<(), OverloadCause> {
         if is_urgent { Ok(()) } else { self.entry.admit_call(sender, account) }
-    }
-
-    /// Starts to load the records that `message` will read, if it is a call of a ledger's object.
-    #[inline]
-    pub fn prefetch_call(&self, message: &Message) {
-        if let MessageKind::Call { target, .. } = &message.kind
-            && target.vat.role() == Some(Role::Ledger)
-        {
-            self.store.prefetch_purse(target);
-            if let Some(Reference::Object(destination)) = message.references.last() {
-                self.store.prefetch_purse(destination);
-            }
-            self.settings.prefetch_settings(target.vat.get_ledger_vat());
-        }
     }
 
     /// Handles a call of a ledger's object from this shard, or a message for the [service's vat](ids::get_service_vat) from

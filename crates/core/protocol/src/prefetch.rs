@@ -4,6 +4,13 @@
 #[cfg(target_arch = "x86_64")]
 use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
 
+/// The messages whose records are loaded together. A core has about as many cache misses in flight.
+pub const LOOKAHEAD_COUNT: usize = 16;
+
+/// The keys that such messages will look up. A loop that only looks them up overlaps its misses, although a hash table offers
+/// no address to prefetch.
+pub type Lookahead<T> = smallvec::SmallVec<[T; 2 * LOOKAHEAD_COUNT]>;
+
 /// Starts to load the cache line at `pointer`, so that its cache and TLB misses overlap with other work.
 #[inline(always)]
 pub fn prefetch_line<T>(pointer: *const T) {

@@ -8,6 +8,7 @@ use std::collections::BinaryHeap;
 
 use bytes::Bytes;
 use kenvat_interface::OfferId;
+use kenvat_protocol::prefetch::prefetch_value;
 use kenvat_protocol::state::{StateError, StateKey, StateReader, WriteBatch};
 use kenvat_protocol::tables::RESIDENT_OFFERS;
 use kenvat_protocol::{AccountId, HashMap, VatId};
@@ -93,6 +94,14 @@ impl ResidentOffers {
     pub fn find_offer(&self, id: OfferId) -> Result<Option<StoredOffer>, StateError> {
         let decode_slot = |&index: &u32| StoredOffer::decode(&self.slots[index as usize].record, Some(index));
         self.indexes_by_id.get(&id).map(decode_slot).transpose()
+    }
+
+    /// Starts to load the slots of `ids`, or the positions that new ones would have in the index.
+    #[inline]
+    pub fn prefetch_offers(&self, ids: &[OfferId]) {
+        let indexes = ids.iter().filter_map(|id| self.indexes_by_id.get(id));
+        indexes.for_each(|&index| prefetch_value(&self.slots[index as usize]));
+        self.free_indexes.iter().rev().take(ids.len()).for_each(|&index| prefetch_value(&self.slots[index as usize]));
     }
 
     /// Returns the ids from `first_id` on, in ascending order.

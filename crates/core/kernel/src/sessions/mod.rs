@@ -22,6 +22,7 @@ use kenvat_protocol::abi::DELEGATED_SESSION_FLAG;
 use kenvat_protocol::client::{ClientAddress, Party};
 use kenvat_protocol::codec::encode_value;
 use kenvat_protocol::message::{Message, MessageKind};
+use kenvat_protocol::prefetch::Lookahead;
 use kenvat_protocol::session::{SessionCredential, SessionKey, SessionRequest, SessionResponse};
 use kenvat_protocol::state::{StateError, StateKey, WriteBatch};
 use kenvat_protocol::tables::{REVOKED_TOKENS, SESSION_NUMBERING, SESSION_PROGRESS, SESSIONS, create_key};
@@ -180,6 +181,11 @@ impl Sessions {
         let reason = UNKNOWN_SESSION_REASON.to_owned();
         services.gate.push_response(from, SessionResponse::Ended { session, key, reason });
         Ok(None)
+    }
+
+    /// Loads the slots that `requests` name, and returns the targets of their calls.
+    pub fn prefetch_requests(&self, requests: Lookahead<&SessionRequest>) -> Lookahead<VatId> {
+        self.slots.prefetch_references(requests)
     }
 
     pub fn handle_request(

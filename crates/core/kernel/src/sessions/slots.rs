@@ -1,7 +1,8 @@
 //! The c-lists of all sessions. They hold object references only.
 
 use kenvat_protocol::message::ObjectReference;
-use kenvat_protocol::session::ROOT_SLOT;
+use kenvat_protocol::prefetch::{Lookahead, prefetch_value};
+use kenvat_protocol::session::{ClientHandle, Command, ROOT_SLOT, SessionRequest};
 use kenvat_protocol::state::{StateError, StateKey, StateReader};
 use kenvat_protocol::tables::SESSION_SLOTS;
 use kenvat_protocol::{HashMap, VatId};
@@ -61,6 +62,23 @@ impl Slots {
             self.cache.insert((session.id, key.parts[1]), reference);
         }
         Ok(self.cache.get(&(session.id, slot)).cloned())
+    }
+
+    /// Loads the cached references that the calls among `requests` name, and returns the vats of their targets.
+    pub fn prefetch_references(&self, requests: Lookahead<&SessionRequest>) -> Lookahead<VatId> {
+        let (mut targets, mut arguments) = (Lookahead::new(), Lookahead::new());
+        for request in requests {
+            if let SessionRequest::Submit { credential, command: Command::Call { target_slot, handles, .. }, .. } =
+                request
+            {
+                targets.push((credential.session, *target_slot));
+                if let Some(&ClientHandle::Slot(slot)) = handles.first() {
+                    arguments.push((credential.session, slot));
+                }
+            }
+        }
+        arguments.iter().filter_map(|key| self.cache.get(key)).for_each(prefetch_value);
+        targets.iter().filter_map(|key| Some(self.cache.get(key)?.vat)).collect()
     }
 
     /// Frees `slot` unless it is empty or the root. The caller saves the session's progress.

@@ -12,6 +12,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use kenvat_protocol::codec::{decode_value, write_value};
+use kenvat_protocol::prefetch::prefetch_value;
 use kenvat_protocol::state::{StateError, StateReader, WriteBatch};
 use kenvat_protocol::{AccountId, HashMap, HashSet, OverloadCause, Role, ShardId, Status, VatId, tables};
 use kenvat_shard_state::{Flow, Refusal};
@@ -318,6 +319,12 @@ impl Entry {
             }
             _ => Ok(()),
         }
+    }
+
+    /// Loads the entries of `callers`, or the positions that they would have in their table.
+    #[inline]
+    pub fn prefetch_callers(&self, callers: &[CallerKey]) {
+        callers.iter().filter_map(|caller| self.callers.get(caller)).for_each(prefetch_value);
     }
 
     pub fn has_call(&self, number: u64) -> bool {

@@ -247,6 +247,13 @@ impl Store {
         self.holds.slots.len()
     }
 
+    /// Starts to load the resident holds of `keys`, or the positions that their purses would have in the index.
+    #[inline]
+    pub fn prefetch_holds(&self, keys: &[HoldKey]) {
+        let indexes = keys.iter().filter_map(|&key| self.holds.slot_indexes.get(key));
+        indexes.for_each(|index| self.holds.slots.prefetch_slot(index));
+    }
+
     /// Succeeds if `key` is unused, and `owner` has room for a hold of `amount`.
     #[inline]
     pub fn check_hold(

@@ -309,6 +309,10 @@ impl PageCache {
     }
 
     pub fn write_changes(&mut self, batch: &mut WriteBatch, batch_id: BatchId) {
+        for &BlockChange { page_key: PageKey { table, page_index }, block_index, .. } in &self.changes {
+            let row_index = page_index * ROWS_PER_PAGE + u32::from(block_index) * ROWS_PER_BLOCK;
+            self.prefetch_row(RowAddress { table, row_index });
+        }
         self.changes.sort_unstable();
         for page_changes in self.changes.chunk_by(|first, second| first.page_key == second.page_key) {
             let page_key = page_changes[0].page_key;

@@ -1,15 +1,14 @@
 //! The 32 bytes that hold a purse or a spending facet, and the only function that changes them.
 
 use kenvat_interface::PurseId;
-use kenvat_protocol::message::ObjectReference;
 use kenvat_protocol::state::StateError;
-use kenvat_protocol::{AccountId, Role, ShardId, VatId};
+use kenvat_protocol::{AccountId, ShardId, VatId};
 use kenvat_shard_state::Host;
 
 use super::Store;
 use super::ids::GENERATION_SHIFT;
 use super::pages::{ROW_BYTES, RowAddress};
-use crate::ids::{Epoch, PurseKey, PurseObject, create_local_id, is_local_purse};
+use crate::ids::{Epoch, PurseKey, create_local_id, is_local_purse};
 
 const KIND_MASK: u8 = 3;
 pub const HAS_LISTENER: u8 = 1 << 2;
@@ -112,15 +111,13 @@ impl Row {
 }
 
 impl Store {
-    /// Starts to load the row that `object` names, if that is a purse of this shard.
+    /// Starts to load the rows of those `purses` that are on this shard.
     #[inline]
-    pub fn prefetch_purse(&self, object: &ObjectReference) {
-        if object.vat.role() == Some(Role::Ledger)
-            && let Some(purse) = PurseObject::parse(object.vat, object.object_id)
-            && purse.key.shard() == self.shard
-        {
-            self.pages.prefetch_row(purse.key.into());
-        }
+    pub fn prefetch_purses(&self, purses: &[PurseKey]) {
+        purses
+            .iter()
+            .filter(|purse| purse.shard() == self.shard)
+            .for_each(|&purse| self.pages.prefetch_row(purse.into()));
     }
 
     #[inline]

@@ -5,6 +5,7 @@
 
 use std::ops::ControlFlow;
 
+use kenvat_protocol::prefetch::prefetch_value;
 use kenvat_protocol::state::{StateError, StateKey, StateReader, WriteBatch};
 
 use super::records::scan_committed;
@@ -94,6 +95,11 @@ impl<T: SlotRecord> SlotTable<T> {
         self.slots.get(index as usize)?.record.as_ref()
     }
 
+    #[inline]
+    pub fn prefetch_slot(&self, index: u32) {
+        self.slots.get(index as usize).into_iter().for_each(prefetch_value);
+    }
+
     /// Returns a record for a change, which the next batch writes.
     #[inline]
     pub fn get_mut(&mut self, index: u32) -> Option<&mut T> {
@@ -144,6 +150,7 @@ impl<T: SlotRecord> SlotTable<T> {
 
     pub fn write_changes(&mut self, batch: &mut WriteBatch) {
         self.unwritten_bytes = 0;
+        self.dirty_indexes.iter().for_each(|&index| self.prefetch_slot(index));
         for index in self.dirty_indexes.drain(..) {
             let (slot, key) = (&mut self.slots[index as usize], StateKey::new(self.table, [0, index.into(), 0]));
             let record = slot.record.as_ref().filter(|record| record.needs_storage());
