@@ -13,7 +13,7 @@ use kenvat_protocol::prefetch::{prefetch_line, prefetch_value};
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::tables::{LEDGER_SETTINGS, create_key};
 use kenvat_protocol::{AccountId, HashMap, ShardId, Status, VatId};
-use kenvat_shard_state::{Failure, Refusal};
+use kenvat_shard_state::{Failure, Host, Refusal};
 use serde::{Deserialize, Serialize};
 
 use crate::call::{Call, Method, Setting};
@@ -130,6 +130,11 @@ impl Settings {
     }
 }
 
+/// Reads past the cache.
+pub fn read_settings(ledger: VatId, host: &mut dyn Host) -> Result<Option<Arc<Settings>>, StateError> {
+    read_record(create_key(LEDGER_SETTINGS, ledger.0), host)
+}
+
 impl Operation<'_> {
     /// Returns the settings of a ledger for which this shard is registered.
     #[inline]
@@ -137,7 +142,7 @@ impl Operation<'_> {
         if let Some(CacheEntry { settings, .. }) = self.service.settings.0.get(&ledger) {
             return Ok(Some(settings.clone()));
         }
-        let settings = read_record::<Arc<Settings>>(create_key(LEDGER_SETTINGS, ledger.0), self.host)?;
+        let settings = read_settings(ledger, self.host)?;
         settings.iter().for_each(|settings| self.cache_settings(settings.clone()));
         Ok(settings)
     }

@@ -31,6 +31,8 @@ struct Count {
     max_peer: ShardId,
     /// The shards that the round omits. Present while the coordinator awaits [`AuditMessage::Flushed`].
     omitted_shards: Option<Vec<ShardId>>,
+    /// The only ledgers that the round needs, until the scan has been told of them.
+    selected_ledgers: Option<Vec<VatId>>,
     next_step_us: u64,
 }
 
@@ -75,6 +77,7 @@ impl<Step> Audit<Step> {
             max_peer: unacknowledged.iter().map(|&(peer, _)| peer).max().unwrap_or(COORDINATOR),
             unacknowledged,
             omitted_shards: None,
+            selected_ledgers: None,
             // A message that this shard's escrow has just sent to its service is applied before then.
             next_step_us: start_us + SCAN_INTERVAL_US,
         };
@@ -98,10 +101,16 @@ impl<Step> Audit<Step> {
         self.messages.push((COORDINATOR, AuditMessage::Lost(round, self.counters.cut_number)));
     }
 
-    pub(super) fn handle_cut(&mut self, round: u64, omitted_shards: Vec<ShardId>, host: &mut impl AuditHost) {
+    pub(super) fn handle_cut(
+        &mut self,
+        round: u64,
+        omitted_shards: Vec<ShardId>,
+        ledgers: Option<Vec<VatId>>,
+        host: &mut impl AuditHost,
+    ) {
         self.observe_cut(round, host);
         match self.find_count(round) {
-            Some(count) => count.omitted_shards = Some(omitted_shards),
+            Some(count) => (count.omitted_shards, count.selected_ledgers) = (Some(omitted_shards), ledgers),
             None => self.report_loss(round),
         }
     }
@@ -112,6 +121,7 @@ impl<Step> Audit<Step> {
         let Some(count) = self.cut.count.as_mut().filter(|_| is_due) else { return Ok(()) };
         count.next_step_us = now_us + SCAN_INTERVAL_US;
         if count.scan_time_us.is_none() {
+            count.selected_ledgers.take().map_or(Ok(()), |ledgers| host.narrow_scan(&ledgers))?;
             let Some(sums) = host.advance_scan()? else { return Ok(()) };
             add_sums(&mut count.sums, sums);
             count.scan_time_us = Some(now_us - count.start_us);

@@ -76,8 +76,8 @@ pub enum AuditMessage {
     /// To a home, with the shards that the sums omit.
     Report(Vec<(VatId, u64, Sums)>, Vec<ShardId>),
 
-    /// From the coordinator to every shard except the listed ones.
-    Cut(u64, Vec<ShardId>),
+    /// From the coordinator to every shard except the listed ones. It has the round's ledgers if they are few.
+    Cut(u64, Vec<ShardId>, Option<Vec<VatId>>),
     /// The sender has counted its records, and its messages from before the cut have been applied. `max_peer` is the highest shard
     /// to which it had sent any.
     Flushed {
@@ -113,6 +113,8 @@ pub trait AuditHost {
     fn get_shard_count(&self) -> u32;
     /// Starts a scan that counts the purses and holds as they are now. Returns the sums of the reservations.
     fn start_scan(&mut self) -> LedgerSums;
+    /// Lets the scan omit the records of other ledgers than `ledgers`.
+    fn narrow_scan(&mut self, ledgers: &[VatId]) -> Result<(), StateError>;
     /// Continues the scan, and returns its result once.
     fn advance_scan(&mut self) -> Result<Option<LedgerSums>, StateError>;
     /// Returns the sequence number of the last message to each shard that has been sent one, this one included.
@@ -155,7 +157,7 @@ impl<Step> Audit<Step> {
             Request(subjects) => self.handle_request(origin, subjects, host),
             Status(missing_shards) => self.calls.handle_status(missing_shards),
             Report(entries, omitted_shards) => self.handle_report(entries, &omitted_shards),
-            Cut(round, omitted_shards) => self.handle_cut(round, omitted_shards, host),
+            Cut(round, omitted_shards, ledgers) => self.handle_cut(round, omitted_shards, ledgers, host),
             Flushed { round, max_peer, scan_time_us } => self.handle_flush(origin, round, max_peer, scan_time_us, host),
             Poll(round) => self.handle_poll(round, host),
             Progress(round, awaited_shards) => self.handle_progress(origin, round, awaited_shards, host),

@@ -12,6 +12,9 @@ use super::{
 
 /// The coordinator adds the sums of at most this many groups of shards.
 const MAX_GROUP_COUNT: usize = 64;
+/// With more ledgers in a round, the shards scan all of their records. A page can have rows of 128 ledgers, so reading all pages then
+/// costs less than reading the indexes.
+const MAX_SELECTED_LEDGER_COUNT: usize = 16;
 /// The pause after a round, as a multiple of its longest scan. Anyone can call `audit`, so this bounds what scans cost others.
 const PAUSE_FACTOR: u64 = 3;
 
@@ -57,6 +60,12 @@ struct AwaitedShard {
 impl Round {
     fn list_shards(&self) -> Vec<ShardId> {
         (1..=self.shard_count).map(ShardId).filter(|shard| self.omitted_shards.binary_search(shard).is_err()).collect()
+    }
+
+    fn list_ledgers(&self) -> Vec<VatId> {
+        let mut ledgers = Vec::from_iter(self.subjects.keys().map(|subject| subject.ledger));
+        ledgers.dedup();
+        ledgers
     }
 
     fn await_shard(&mut self, shard: ShardId, send_time_us: u64) {
@@ -162,9 +171,10 @@ impl<Step> Audit<Step> {
         };
         // This makes the round's number durable before any other shard learns it.
         self.observe_cut(round.number, host);
+        let ledgers = Some(round.list_ledgers()).filter(|ledgers| ledgers.len() <= MAX_SELECTED_LEDGER_COUNT);
         for shard in round.list_shards() {
             round.await_shard(shard, now_us);
-            self.messages.push((shard, AuditMessage::Cut(round.number, round.omitted_shards.clone())));
+            self.messages.push((shard, AuditMessage::Cut(round.number, round.omitted_shards.clone(), ledgers.clone())));
         }
         self.rounds.round = Some(round);
     }
@@ -190,9 +200,7 @@ impl<Step> Audit<Step> {
             return;
         }
         round.sums = Some(HashMap::default());
-        let (shards, mut ledgers) =
-            (round.list_shards(), Vec::from_iter(round.subjects.keys().map(|subject| subject.ledger)));
-        ledgers.dedup();
+        let (shards, ledgers) = (round.list_shards(), round.list_ledgers());
         for group in shards.chunks(shards.len().div_ceil(MAX_GROUP_COUNT)) {
             round.await_shard(group[0], now_us);
             self.messages.push((group[0], AuditMessage::CollectGroup(number, ledgers.clone(), group.into())));

@@ -1,5 +1,7 @@
 //! Connects the audit to the service's records, messages and steps.
 
+use std::collections::BTreeSet;
+
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::{ShardId, VatId};
 use kenvat_shard_state::{Host, SYSTEM_ACCOUNT};
@@ -8,6 +10,7 @@ use super::{Audit, AuditCall, AuditHost, AuditMessage, LedgerSums, Sums};
 use crate::LedgerService;
 use crate::messages::PeerMessage;
 use crate::operation::{Answer, Operation};
+use crate::settings::read_settings;
 use crate::steps::{StepId, Steps};
 use crate::store::{Store, Totals};
 
@@ -33,6 +36,15 @@ impl AuditHost for ServiceHost<'_> {
         self.store.start_totals();
         let reservations = self.steps.iterate_reservations();
         reservations.map(|(ledger, count)| (ledger, Sums { hold_total: count.into(), ..Sums::default() })).collect()
+    }
+
+    fn narrow_scan(&mut self, ledgers: &[VatId]) -> Result<(), StateError> {
+        let mut vats = BTreeSet::from_iter(ledgers.iter().copied());
+        for &ledger in ledgers {
+            vats.extend(read_settings(ledger, self.host)?.iter().flat_map(|settings| &settings.partitions));
+        }
+        self.store.narrow_totals(&vats);
+        Ok(())
     }
 
     fn advance_scan(&mut self) -> Result<Option<LedgerSums>, StateError> {

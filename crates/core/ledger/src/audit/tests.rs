@@ -51,6 +51,11 @@ impl AuditHost for Host {
         vec![(get_ledger(), Sums { hold_total: self.reserved_count, ..Sums::default() })]
     }
 
+    fn narrow_scan(&mut self, ledgers: &[VatId]) -> Result<(), StateError> {
+        assert_eq!(ledgers, [get_ledger()]);
+        Ok(())
+    }
+
     fn advance_scan(&mut self) -> Result<Option<LedgerSums>, StateError> {
         self.scan.1 -= 1;
         let sums = Sums { purse_total: self.scan.0, purse_count: 1, ..Sums::default() };

@@ -2,12 +2,15 @@
 //!
 //! The scan passes over the records in the order of their keys. A record ahead of it is counted just before its first change, and the
 //! scan then skips it. So each record is counted once, with the value that it had at the start.
+//!
+//! A scan for a few ledgers finds their pages through the indexes. Those show the present, but a page whose entries have changed has
+//! changed itself, and so is counted already.
 
-use std::collections::BTreeSet;
-use std::ops::ControlFlow;
+use std::collections::{BTreeSet, VecDeque};
+use std::ops::{ControlFlow, RangeInclusive};
 
 use kenvat_protocol::state::{StateError, StateKey};
-use kenvat_protocol::tables::{ARCHIVED_HOLDS, ITEM_CHUNKS, PURSE_PAGES};
+use kenvat_protocol::tables::{ARCHIVED_HOLDS, FACET_ACCOUNTS, ITEM_CHUNKS, LEDGER_PAGES, PURSE_PAGES};
 use kenvat_protocol::{HashMap, VatId};
 use kenvat_shard_state::Host;
 
@@ -16,10 +19,11 @@ use serde::{Deserialize, Serialize};
 use super::Store;
 use super::holds::Hold;
 use super::items::{count_items, decode_ranges};
-use super::pages::{Page, PageKey, decode_page};
-use super::records::{get_range_from, scan_committed};
+use super::pages::{Page, PageKey, ROWS_PER_PAGE, RowAddress, decode_page};
+use super::records::scan_committed;
 use super::rows::{Row, RowKind};
 use super::slots::SlotRecord;
+use crate::ids::PurseKey;
 
 const SCANNED_TABLES: [u8; 3] = [PURSE_PAGES, ITEM_CHUNKS, ARCHIVED_HOLDS];
 const _: () = assert!(PURSE_PAGES < ITEM_CHUNKS && ITEM_CHUNKS < ARCHIVED_HOLDS);
@@ -49,7 +53,9 @@ impl Totals {
 
 pub struct TotalsScan {
     totals: HashMap<VatId, Totals>,
-    /// All records before it are counted.
+    /// What remains to be read: ranges of the indexes, and then those of [`SCANNED_TABLES`] in ascending order.
+    ranges: VecDeque<RangeInclusive<StateKey>>,
+    /// All records before it are counted, or belong to no selected ledger.
     position: StateKey,
     /// The further keys that are counted, including those that had no record at the start.
     counted_keys: BTreeSet<StateKey>,
@@ -105,40 +111,65 @@ impl TotalsScan {
         }
     }
 
+    fn count_stored_page(&mut self, key: PageKey, value: &[u8]) -> Result<(), StateError> {
+        let mut page = [0; size_of::<Page>()];
+        decode_page(value, &mut page).map(|()| self.count_page(key, &page))
+    }
+
     fn count_stored_record(&mut self, key: StateKey, value: &[u8]) -> Result<(), StateError> {
         match key.table {
             _ if self.counted_keys.contains(&key) => {}
-            PURSE_PAGES => {
-                let mut page = [0; size_of::<Page>()];
-                decode_page(value, &mut page)?;
-                self.count_page(PageKey::from_state_key(key), &page);
-            }
+            PURSE_PAGES => self.count_stored_page(PageKey::from_state_key(key), value)?,
             ITEM_CHUNKS => self.count_chunk(key, count_items(&decode_ranges(value)?)),
             _ => self.count_hold(&Hold::decode(value)?),
         }
         Ok(())
     }
 
-    /// Counts up to `limit` records of the table at `position`. Returns their number, and the key of the table's next record.
-    fn count_records(&mut self, limit: usize, host: &mut dyn Host) -> Result<(usize, Option<StateKey>), StateError> {
-        let (range, mut record_count, mut next_key) = (get_range_from(self.position, 0), 0, None);
-        let mut visit_record = |key: StateKey, value: &[u8]| {
-            if record_count >= limit {
-                next_key = Some(key);
-                return Ok(ControlFlow::Break(()));
-            }
-            record_count += if key.table == PURSE_PAGES { PAGE_RECORD_COUNT } else { 1 };
-            self.count_stored_record(key, value).map(ControlFlow::Continue)
-        };
+    /// Counts the page to which the index entry `key` leads, and returns whether that was uncounted.
+    fn count_indexed_page(&mut self, key: StateKey, host: &mut dyn Host) -> Result<bool, StateError> {
+        let id = if key.table == LEDGER_PAGES { key.parts[1] * u64::from(ROWS_PER_PAGE) } else { key.parts[1] };
+        let page_key = RowAddress::from(PurseKey::new(VatId(key.parts[0]), id)).get_page_key();
+        let is_uncounted = self.mark_counted(page_key.to_state_key());
+        if is_uncounted {
+            let value = host.get_committed_state().read_value(page_key.to_state_key())?;
+            self.count_stored_page(page_key, &value.unwrap_or_default())?;
+        }
+        Ok(is_uncounted)
+    }
+
+    /// Counts up to `limit` records of `range`. Returns their number, and the key of the range's next record.
+    fn count_records(
+        &mut self,
+        range: RangeInclusive<StateKey>,
+        limit: usize,
+        host: &mut dyn Host,
+    ) -> Result<(usize, Option<StateKey>), StateError> {
+        let (mut record_count, mut next_key) = (0, None);
         if range.start().table == PURSE_PAGES {
             // An uncounted page has no uncommitted change. Reading past the cache evicts nothing, and checks what is stored.
-            scan_committed(host.get_committed_state(), range, visit_record)?;
-        } else {
-            for (key, value) in host.scan_values(range, limit + 1)? {
-                _ = visit_record(key, &value)?;
+            scan_committed(host.get_committed_state(), range, |key, value| {
+                if record_count >= limit {
+                    next_key = Some(key);
+                    return Ok(ControlFlow::Break(()));
+                }
+                record_count += PAGE_RECORD_COUNT;
+                self.count_stored_record(key, value).map(ControlFlow::Continue)
+            })?;
+            return Ok((record_count, next_key));
+        }
+        for (key, value) in host.scan_values(range, limit + 1)? {
+            if record_count >= limit {
+                return Ok((record_count, Some(key)));
+            }
+            record_count += 1;
+            if SCANNED_TABLES.contains(&key.table) {
+                self.count_stored_record(key, &value)?;
+            } else if self.count_indexed_page(key, host)? {
+                record_count += PAGE_RECORD_COUNT;
             }
         }
-        Ok((record_count, next_key))
+        Ok((record_count, None))
     }
 }
 
@@ -146,10 +177,25 @@ impl Store {
     /// Starts to count the records as they are now. It replaces a count in progress.
     pub fn start_totals(&mut self) {
         let position = StateKey::new(SCANNED_TABLES[0], [0; 3]);
-        let mut scan = TotalsScan { totals: HashMap::default(), position, counted_keys: BTreeSet::new() };
+        let ranges = SCANNED_TABLES.map(|table| StateKey::get_prefix_range(table, &[])).into();
+        let mut scan = TotalsScan { totals: HashMap::default(), ranges, position, counted_keys: BTreeSet::new() };
         self.holds.iterate_resident_holds().for_each(|hold| scan.count_hold(hold));
         self.pages.iterate_uncommitted_pages().for_each(|(key, page)| scan.count_page_once(key, page));
         self.totals_scan = Some(Box::new(scan));
+    }
+
+    /// Lets the count in progress omit the records of other vats than `vats`. Only the totals of ledgers all of whose partitions are
+    /// among those are then complete.
+    pub fn narrow_totals(&mut self, vats: &BTreeSet<VatId>) {
+        let Some(scan) = &mut self.totals_scan else { return };
+        scan.ranges.clear();
+        for table in [LEDGER_PAGES, FACET_ACCOUNTS, ITEM_CHUNKS, ARCHIVED_HOLDS] {
+            for vat in vats {
+                let (start, end) = StateKey::get_prefix_range(table, &[vat.0]).into_inner();
+                let start = if SCANNED_TABLES.contains(&table) { start.max(scan.position) } else { start };
+                scan.ranges.extend((start <= end).then_some(start..=end));
+            }
+        }
     }
 
     /// Counts about `max_record_count` more records. Returns the totals of each ledger at [`Self::start_totals`] once, when they
@@ -161,13 +207,18 @@ impl Store {
     ) -> Result<Option<HashMap<VatId, Totals>>, StateError> {
         let mut remaining_count = max_record_count.clamp(1, u32::MAX as usize);
         while let Some(scan) = self.totals_scan.as_mut().filter(|_| remaining_count > 0) {
-            let (record_count, next_key) = scan.count_records(remaining_count, host)?;
-            remaining_count = remaining_count.saturating_sub(record_count);
-            let next_table = SCANNED_TABLES.into_iter().find(|&table| table > scan.position.table);
-            let Some(position) = next_key.or(next_table.map(|table| StateKey::new(table, [0; 3]))) else {
+            if let Some(range) = scan.ranges.pop_front() {
+                let end = *range.end();
+                let (record_count, next_key) = scan.count_records(range, remaining_count, host)?;
+                remaining_count = remaining_count.saturating_sub(record_count.max(1));
+                next_key.inspect(|&key| scan.ranges.push_front(key..=end));
+            }
+            let Some(&position) = scan.ranges.front().map(RangeInclusive::start) else {
                 return Ok(self.totals_scan.take().map(|scan| scan.totals));
             };
-            (scan.position, scan.counted_keys) = (position, scan.counted_keys.split_off(&position));
+            if SCANNED_TABLES.contains(&position.table) {
+                (scan.position, scan.counted_keys) = (position, scan.counted_keys.split_off(&position));
+            }
         }
         Ok(None)
     }

@@ -84,6 +84,25 @@ fn restored_store_issues_no_id_of_the_lost_turns_or_of_an_earlier_restore() {
 }
 
 #[test]
+fn audit_of_one_ledger_finds_its_lone_facet_and_reads_no_page_of_only_other_ledgers() {
+    let mut fixture = Fixture::with_ledger(UNITS, Quotas::default());
+    let other_purse = NewPurse { ledger: VatId::new(SHARD, Role::Ledger, 2), ..NEW_PURSE };
+    let fill_pages = |Fixture { store, host, .. }: &mut Fixture| {
+        (0..5_000).for_each(|_| _ = into_refusal(store.create_purse(other_purse, OWNER, host)).unwrap());
+    };
+    fill_pages(&mut fixture);
+    let purse = fixture.create_purse(OWNER).unwrap();
+    fill_pages(&mut fixture);
+    into_refusal(fixture.store.create_spending_facet(purse, 1, 0, 1, OWNER, &mut fixture.host)).unwrap();
+    fixture.reopen_store();
+    let Fixture { store, host, .. } = &mut fixture;
+    store.start_totals();
+    store.narrow_totals(&[LEDGER].into());
+    let totals = store.advance_totals(64, host).unwrap().expect("three pages fit into one step")[&LEDGER];
+    assert_eq!((totals.purse_total, totals.purse_count), (1 << 40, 3));
+}
+
+#[test]
 fn offer_ids_differ_after_a_failover() {
     let mut fixture = Fixture::with_ledger(UNITS, Quotas::default());
     let ids = BTreeSet::from_iter((0..300).map(|index| {

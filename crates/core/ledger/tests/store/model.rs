@@ -50,6 +50,9 @@ struct Run {
     rng: ChaCha8Rng,
     /// The model's totals at the start of the running audit.
     expected_totals: Option<BTreeMap<VatId, Totals>>,
+    /// Whether an audit narrows its scan at a random step, and the ledger that the running one has selected.
+    can_narrow_audits: bool,
+    selected_ledger: Option<VatId>,
     audit_count: usize,
 }
 
@@ -129,7 +132,15 @@ impl Run {
             .unwrap();
         store.import_spending_facet(facet_key, facet, host).unwrap();
         model.facets.insert(facet_key, (facet, ACCOUNT));
-        Self { fixture, model, rng: ChaCha8Rng::seed_from_u64(seed), expected_totals: None, audit_count: 0 }
+        Self {
+            fixture,
+            model,
+            rng: ChaCha8Rng::seed_from_u64(seed),
+            expected_totals: None,
+            can_narrow_audits: false,
+            selected_ledger: None,
+            audit_count: 0,
+        }
     }
 
     fn choose_owner(&mut self) -> Owner {
@@ -287,8 +298,16 @@ impl Run {
         if self.expected_totals.is_none() {
             store.start_totals();
             self.expected_totals = Some(self.model.sum_totals());
+        } else if self.can_narrow_audits && self.selected_ledger.is_none() && self.rng.random() {
+            let ledger = *self.selected_ledger.insert(LEDGERS[self.rng.random_range(0..LEDGERS.len())]);
+            let vats = LEDGERS.into_iter().chain([SECOND_PARTITION]).filter(|vat| vat.get_ledger_vat() == ledger);
+            store.narrow_totals(&vats.collect());
         } else if let Some(totals) = store.advance_totals(self.rng.random_range(1..20), host).unwrap() {
-            assert_eq!(Some(BTreeMap::from_iter(totals)), self.expected_totals.take());
+            let (totals, expected_totals) = (BTreeMap::from_iter(totals), self.expected_totals.take().unwrap());
+            match self.selected_ledger.take() {
+                Some(ledger) => assert_eq!(totals[&ledger], expected_totals[&ledger]),
+                None => assert_eq!(totals, expected_totals),
+            }
             self.audit_count += 1;
         }
     }
@@ -508,6 +527,16 @@ fn store_and_its_audits_equal_the_model_while_commits_are_delayed() {
         if run.rng.random_ratio(1, 4) {
             run.compare_all();
         }
+    });
+    assert!(audit_count > 200, "only {audit_count} audits have ended");
+}
+
+#[test]
+fn audits_of_one_ledger_equal_the_model_while_commits_are_delayed() {
+    let audit_count = run_batches(300..312, 24, |run| {
+        run.can_narrow_audits = true;
+        run.fixture.write_batch();
+        (0..run.rng.random_range(0..3)).for_each(|_| run.fixture.commit_oldest_batch());
     });
     assert!(audit_count > 200, "only {audit_count} audits have ended");
 }
