@@ -3,6 +3,7 @@
 
 extern crate alloc;
 
+mod described;
 mod pool;
 mod probe;
 

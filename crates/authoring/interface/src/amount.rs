@@ -3,7 +3,7 @@
 use alloc::vec::Vec;
 
 use crate::limits::MAX_ITEM_COUNT;
-use crate::{Decode, Decoder, Encode, Encoder, Result, cbor, ensure, format_error};
+use crate::{ConstText, Decode, Decoder, Encode, Encoder, Result, cbor, ensure, format_error};
 
 /// A quantity of one ledger's right: an integer, or an array of item ids.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -123,6 +123,8 @@ impl Encode for Amount {
 impl crate::EncodeAs<Amount> for u64 {}
 
 impl Decode<'_> for Amount {
+    const TYPE_NAME: ConstText = ConstText::Literal("Amount");
+
     #[inline]
     fn decode(decoder: &mut Decoder<'_>) -> Result<Self> {
         if decoder.has_major_type(cbor::UNSIGNED) { decoder.read_u64().map(Self::Units) } else { decode_items(decoder) }

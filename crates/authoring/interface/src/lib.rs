@@ -18,6 +18,7 @@ extern crate alloc;
 mod amount;
 mod buffer;
 mod cbor;
+mod const_text;
 mod decoder;
 mod encoded;
 mod encoder;
@@ -34,6 +35,7 @@ mod values;
 mod wallet;
 
 pub use amount::Amount;
+pub use const_text::ConstText;
 pub use decoder::{Decode, DecodeOwned, Decoder, decode_payload};
 pub use encoded::{Data, Encoded, List};
 pub use encoder::{Encode, EncodeAs, Encoder, encode_payload};

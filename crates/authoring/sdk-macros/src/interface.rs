@@ -24,7 +24,7 @@ pub fn expand_interface(mut item: ItemTrait) -> syn::Result<TokenStream> {
         /// The method names, separated by commas.
         const METHOD_NAMES: &'static str = #names;
         #[doc(hidden)]
-        const DESCRIPTION: &'static str = #description;
+        const DESCRIPTION: ::kenvat::ConstText = ::kenvat::ConstText::Literal(#description);
         /// Runs the method that `call` names, and returns false if this interface has no such method.
         #[inline]
         fn dispatch_method(this: &::kenvat::Shared<Self>, call: &mut ::kenvat::Call<'_>) -> ::kenvat::Result<bool> {

@@ -5,6 +5,7 @@ mod interface;
 mod method;
 mod object;
 mod syntax;
+mod type_description;
 mod value;
 
 use proc_macro::TokenStream;
@@ -53,7 +54,7 @@ pub fn facet(arguments: TokenStream, item: TokenStream) -> TokenStream {
 /// - `positional` makes named fields an array in field order, without its trailing `None` fields.
 /// - `compact` writes that array too, but also reads a map.
 /// - `extensible` makes the decoder skip unknown fields instead of refusing them.
-/// - `crate = path` names the crate that defines the traits. The default is `kenvat`.
+/// - `crate = path` names the crate that defines the traits. The default is `kenvat`. `kenvat describe` does not define such a type.
 #[proc_macro_derive(Encode, attributes(value))]
 pub fn derive_encode(input: TokenStream) -> TokenStream {
     emit_tokens(value::derive_encode(&parse_macro_input!(input)))

@@ -37,7 +37,7 @@ pub fn expand_object(mut item: ItemImpl, mut interfaces: Vec<Path>) -> syn::Resu
             }
         }
 
-        ::kenvat::__emit_description!(#description);
+        ::kenvat::__emit_description!(::kenvat::ConstText::Literal(#description));
         #(::kenvat::__emit_description!(<#self_type as #interfaces>::DESCRIPTION);)*
     })
 }

@@ -10,7 +10,9 @@ use kenvat_interface::{Allocation, CloseReason, Fill, OfferId, OfferView};
 use crate::local::VatLocal;
 use crate::object::run_method;
 use crate::rights::{EscrowRef, Fee};
-use crate::{Call, Decode, DecodeOwned, Encode, Error, Result, Role, Shared, Status, ensure, format_error, is_sent_by};
+use crate::{
+    Call, ConstText, Decode, DecodeOwned, Encode, Error, Result, Role, Shared, Status, ensure, format_error, is_sent_by,
+};
 
 const MIN_RETRY_DELAY_US: u64 = 10_000;
 const MAX_RETRY_DELAY_US: u64 = 500_000;
@@ -50,12 +52,15 @@ pub trait Agent: Sized + 'static {
     #[doc(hidden)]
     const METHOD_NAMES: &'static str = "handle_offer, handle_offer_closed, handle_settlement_refused";
     #[doc(hidden)]
-    const DESCRIPTION: &'static str = concat!(
-        r#"{"doc":"Called by the escrow. Pass this object to a purse's make_offer.","interface":"Agent","#,
-        r#""method":"handle_offer","parameters":[{"name":"escrow","type":"EscrowRef"},"#,
-        r#"{"name":"offer","type":"Offer"},{"name":"data","type":"Data"}],"result":"()"}"#,
-        "\n"
-    );
+    const DESCRIPTION: ConstText = ConstText::Parts(&[
+        ConstText::Literal(concat!(
+            r#"{"doc":"Called by the escrow. Pass this object to a purse's make_offer.","interface":"Agent","#,
+            r#""method":"handle_offer","parameters":[{"name":"escrow","type":"EscrowRef"},"#,
+            r#"{"name":"offer","type":"Offer"},{"name":"data","type":""#
+        )),
+        <Self::Data as Decode<'_>>::TYPE_NAME,
+        ConstText::Literal(concat!(r#""}],"result":"()"}"#, "\n")),
+    ]);
 
     #[doc(hidden)]
     #[inline]
@@ -111,6 +116,7 @@ fn accept_refusal<T: Agent>(this: &Shared<T>, call: &mut Call<'_>) -> Result {
 
 /// A funded offer that was made to this vat. It dereferences to its terms.
 #[derive(Debug, Encode, Decode)]
+#[value(crate = crate)]
 pub struct Offer(OfferView);
 
 impl Deref for Offer {

@@ -122,9 +122,9 @@ macro_rules! __emit_description {
         #[cfg(target_arch = "wasm32")]
         #[allow(unsafe_code, dead_code)]
         const _: () = {
-            const TEXT: &str = $text;
+            const TEXT: $crate::ConstText = $text;
             #[unsafe(link_section = "kenvat.interface")]
-            static DESCRIPTION: [u8; TEXT.len()] = *TEXT.as_bytes().first_chunk().unwrap();
+            static DESCRIPTION: [u8; TEXT.count_bytes()] = TEXT.to_bytes();
         };
     };
 }

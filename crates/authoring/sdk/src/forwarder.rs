@@ -7,6 +7,7 @@ use crate::{Call, Decode, Encode, Exported, Object, Reference, Result, Role, Sha
 
 /// Passes every call on to a target, until it is retired. References inside arguments and results are not wrapped.
 #[derive(Encode, Decode)]
+#[value(crate = crate)]
 pub struct Forwarder(Reference);
 
 impl Forwarder {

@@ -63,8 +63,8 @@ pub use forwarder::Forwarder;
 pub use id_epoch::FacetResult;
 pub use id_map::IdMap;
 pub use kenvat_interface::{
-    ByteString, Data, Decode, DecodeOwned, Decoder, Encode, EncodeAs, Encoded, Encoder, Error, List, NoArguments,
-    OverloadCause, Page, Result, Role, Schema, Status, ensure, format_error, refuse_option,
+    ByteString, ConstText, Data, Decode, DecodeOwned, Decoder, Encode, EncodeAs, Encoded, Encoder, Error, List,
+    NoArguments, OverloadCause, Page, Result, Role, Schema, Status, ensure, format_error, refuse_option,
 };
 pub use kenvat_sdk_macros::{facet, interface, object};
 pub use log::{LogLevel, write_log};

@@ -13,7 +13,7 @@ pub struct Reference(pub(crate) Handle);
 
 /// What the kernel certifies about the code behind a reference.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
-#[value(extensible)]
+#[value(crate = crate, extensible)]
 pub struct Attestation {
     pub role: String,
     /// The SHA-256 hash of the module, in hexadecimal.

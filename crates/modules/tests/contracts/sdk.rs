@@ -227,6 +227,34 @@ fn description_lists_served_interfaces() -> Result {
     Ok(())
 }
 
+/// Returns the lines of the description of `module`.
+fn describe_module(module: &[u8]) -> Vec<serde_json::Value> {
+    let mut market = Market::default();
+    let (home, arguments): (_, &[u64]) = (market.home, if module == FIXTURE { &[0] } else { &[] });
+    let root = market.spawn(home, module, &arguments).unwrap().root;
+    let Description { interface, .. } = market.call(home, "describe", &(root,)).unwrap();
+    Vec::from_iter(interface.lines().map(|line| serde_json::from_str(line).unwrap()))
+}
+
+#[test]
+fn description_has_the_type_of_an_offers_data() {
+    let lines = describe_module(kenvat_modules::SWAP_AGENT);
+    assert_eq!(lines[0]["parameters"][2], serde_json::json!({"name": "data", "type": "u64"}));
+}
+
+#[test]
+fn description_defines_the_types_that_it_names_and_no_others() {
+    let lines = describe_module(FIXTURE);
+    let find_definitions = |name: &str| Vec::from_iter(lines.iter().filter(|line| line["type"] == name).cloned());
+    assert!(lines.iter().any(|line| line["parameters"][2]["type"] == "Order<(u8, Option<String>)>"));
+    let fields = serde_json::json!([{"name": "side", "type": "Side"}, {"name": "type", "type": "Vec<T>"}]);
+    let expected_order = serde_json::json!({"type": "Order<T>", "doc": "A \"described\" type.", "fields": fields});
+    assert_eq!(find_definitions("Order<T>"), [expected_order]);
+    let expected_variants = [r#""any""#, "{ buy: u64 }", "{ sell_at: [price: u64, next: Box<Side>] }"];
+    assert_eq!(find_definitions("Side")[0]["variants"], serde_json::json!(expected_variants));
+    assert!(find_definitions("Options").is_empty(), "only the state has this type");
+}
+
 fn read_heap_bytes(market: &mut Market, control: Handle) -> Result<u64> {
     #[derive(kenvat_interface::Decode)]
     #[value(crate = kenvat_interface, extensible)]
