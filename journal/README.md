@@ -129,7 +129,8 @@ current figures.
 |---|---|
 | [baseline](baseline.md) | The commit with which later versions are compared |
 | [earlier-figures](earlier-figures.md) | One-host figures of version 0.1.0 and before |
-| [shared-nothing-workers](shared-nothing-workers.md) | Why each worker has its own log and sockets |
+| [shared-nothing-workers](shared-nothing-workers.md) | Why each thread had its own log and sockets |
+| [kernel-threads](kernel-threads.md) | Why a worker runs its turns on other threads, and a node has few workers |
 | [loop-pacing](loop-pacing.md) | Why a worker limits its rate of iterations |
 | [early-replies](early-replies.md) | A ledger's reply ahead of the session's commit |
 | [commit-latency](commit-latency.md) | Where a commit waits |

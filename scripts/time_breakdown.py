@@ -103,7 +103,7 @@ def compute_figures(increases: Values, gauges: Values, profile: dict[str, dict[s
 
     node_percent = get_percent(*(name for name in increases if name.startswith("running:")))
     busy_states = [f"machine:{state}" for state in ("user", "nice", "system", "irq", "softirq")]
-    workers_percent = get_percent("running:worker")
+    workers_percent = get_percent("running:worker", "running:kernel")
     figures = {
         "Commit, p50, ms": compute_commit_quantile_ms(increases, 0.5),
         "Commit, p99, ms": compute_commit_quantile_ms(increases, 0.99),
@@ -114,15 +114,16 @@ def compute_figures(increases: Values, gauges: Values, profile: dict[str, dict[s
         "MB sent per second": get_ratio("sent_bytes_total", "time") / 1e6,
         "Syncs per second": get_ratio("log_syncs_total", "time"),
         "Workers run, % of a core": workers_percent,
-        "Workers wait for a core, %": get_percent("runnable:worker"),
+        "Workers wait for a core, %": get_percent("runnable:worker", "runnable:kernel"),
+        "Of those, kernel threads run, %": get_percent("running:kernel"),
         "Log and disk threads run, %": get_percent("running:log", "running:disk"),
-        "Other threads run, %": node_percent - get_percent("running:worker", "running:log", "running:disk"),
+        "Other threads run, %": node_percent - workers_percent - get_percent("running:log", "running:disk"),
         "Other processes and interrupts, %": get_percent(*busy_states) - node_percent,
         "Stolen by the hypervisor, %": get_percent("machine:steal"),
         "Idle with disk I/O pending, %": get_percent("machine:iowait"),
         "Idle, %": get_percent("machine:idle"),
     }
-    samples = profile.get("worker", {})
+    samples = Counter(profile.get("worker", {})) + Counter(profile.get("kernel", {}))
     activities = dict.fromkeys(ACTIVITY_PATTERNS, 0)
     for symbol, count in samples.items():
         activities[next(name for name, pattern in ACTIVITY_PATTERNS.items() if re.search(pattern, symbol))] += count

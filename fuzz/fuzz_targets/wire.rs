@@ -136,7 +136,7 @@ impl Cluster {
                 }
             }
             for (index, worker) in self.workers.iter_mut().enumerate() {
-                worker.advance(self.clock);
+                worker.advance_with_turns(self.clock);
                 while worker.run_next_job() {}
                 while let Some(job) = worker.poll_disk_job() {
                     worker.handle_disk_completion(job.run()).unwrap();

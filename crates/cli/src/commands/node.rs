@@ -59,7 +59,7 @@ pub struct NodeArguments {
     /// Availability zone; with three or more, every shard survives the loss of one [default: the last one given]
     #[arg(long, value_name = "NAME")]
     zone: Option<String>,
-    /// Worker threads, fixed when the node first joins [default: three quarters of --cores]
+    /// Workers, each with its own log; fixed when the node first joins [default: one for about five --cores]
     #[arg(long, value_name = "COUNT")]
     workers: Option<NonZeroU8>,
     /// Cores that this node may count on [default: all]

@@ -105,8 +105,9 @@ impl CreditBudget {
         if demand.backlog_bytes > 0
             && let Some(total) = self.totals.get_mut((self.period - demand.period) as usize)
         {
-            total.channel_count -= 1;
-            total.backlog_bytes -= u64::from(demand.backlog_bytes);
+            // After its shard has moved to another thread, the demand is in the totals of another budget.
+            total.channel_count = total.channel_count.saturating_sub(1);
+            total.backlog_bytes = total.backlog_bytes.saturating_sub(demand.backlog_bytes.into());
         }
         (demand.period, demand.backlog_bytes) = (self.period, backlog_bytes.min(self.budget_bytes).max(1));
         self.totals[0].channel_count += 1;

@@ -1,5 +1,7 @@
 //! What the shards of one worker share, and the inputs of every kernel operation.
 
+mod fork;
+
 use std::time::Duration;
 
 use kenvat_channels::CreditBudget;

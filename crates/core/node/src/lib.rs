@@ -2,7 +2,7 @@
 //!
 //! A [`Worker`] joins storage, replication, the kernels of the shards that it leads, and routing. The server and the
 //! simulator drive the same code: they pass in frames, disk completions and the time, call [`Worker::advance`], and
-//! carry out the frames and disk jobs that result.
+//! carry out the frames, kernel jobs and disk jobs that result.
 
 mod clients;
 mod cluster_clock;
@@ -23,7 +23,9 @@ pub use liveness::{HostProbe, MonitorEvent, NodeMonitor};
 pub use options::{RoutingOptions, WorkerOptions};
 pub use recurrence::Recurrence;
 pub use rounds::Round;
-pub use worker::{Worker, WorkerConfig, WorkerError, read_stored_map};
+pub use worker::{
+    KernelCompletion, KernelJob, MAX_KERNEL_THREAD_COUNT, Worker, WorkerConfig, WorkerError, read_stored_map,
+};
 
 use kenvat_protocol::{ConnectionId, WorkerId};
 

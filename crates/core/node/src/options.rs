@@ -14,6 +14,9 @@ pub struct WorkerOptions {
     /// The number of batches that a shard may have in flight. Further turns join the next batch.
     pub max_uncommitted_batches: std::num::NonZeroUsize,
     pub routing: RoutingOptions,
+    /// The number of kernel jobs that may be in progress at once, from 1 to [`crate::MAX_KERNEL_THREAD_COUNT`].
+    #[serde(skip)]
+    pub kernel_thread_count: usize,
     /// Reads the monotonic clock, to time each shard's turns. Without it, all turns count as equally long.
     #[serde(skip)]
     pub read_time: Option<fn() -> Timestamp>,
@@ -32,12 +35,27 @@ impl Default for WorkerOptions {
         Self {
             max_uncommitted_batches: const { std::num::NonZeroUsize::new(2).unwrap() },
             routing: RoutingOptions::default(),
+            kernel_thread_count: 1,
             read_time: None,
             control: ControlOptions::default(),
             kernel: KernelOptions::default(),
             replication: ReplicationOptions::default(),
             storage: StorageOptions::default(),
         }
+    }
+}
+
+impl WorkerOptions {
+    /// Multiplies the limits that must grow with a worker's throughput by `kernel_thread_count`.
+    pub fn scale_limits_to_threads(&mut self) {
+        let Self { kernel_thread_count: factor, replication, storage, .. } = self;
+        storage.total_memtable_bytes *= *factor;
+        storage.entry_cache_bytes *= *factor;
+        storage.max_open_files *= *factor;
+        storage.max_log_bytes *= *factor as u64;
+        // A link drops frames at four times the unscaled limit.
+        replication.max_peer_inflight_bytes *= (*factor).min(2);
+        replication.catch_up_bytes_per_s *= *factor as u64;
     }
 }
 

@@ -163,11 +163,12 @@ define_metrics! {
     NewestFormatVersion = "newest_format_version", "The newest format version that the node's executable supports";
     DiskAvailableBytes = "disk_available_bytes", "Free space of the data directory's disk, less what a merge needs";
     DiskSizeBytes = "disk_size_bytes", "Size of the data directory's disk";
+    KernelThreads = "kernel_threads", "Threads on which the worker can run turns";
     LedShards = "led_shards", "Shards that the worker leads";
     StandbyVats = "standby_vats", "Vats that the worker holds ready for shards that it follows";
     StandbyBytes = "standby_bytes", "Memory of the worker's standbys";
     LoopIterationsTotal = "loop_iterations_total", "Iterations of the worker's event loop";
-    LoopBusyMicrosecondsTotal = "loop_busy_microseconds_total", "Time in which the worker did not wait for events";
+    LoopBusyMicrosecondsTotal = "loop_busy_microseconds_total", "Time in which the busiest of the worker's threads did not wait for events";
 
     // Worker: network
     OpenLinks = "open_links", "Open connections to other workers";

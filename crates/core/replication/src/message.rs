@@ -44,7 +44,7 @@ pub enum LeaderEligibility {
     SlowDisk,
     /// Its node is short of CPU time or has bad links. It hands its leaderships over to replicas that are more eligible.
     Degraded,
-    /// It hands over its leaderships, because it is shutting down or its disk has stalled.
+    /// It hands over its leaderships, because it is shutting down or its disk or its kernels have stalled.
     Resigning,
 }
 

@@ -34,6 +34,7 @@ pub struct Replicator {
     has_started: bool,
     is_shutting_down: bool,
     is_node_degraded: bool,
+    are_kernels_stalled: bool,
     has_stopped: bool,
     has_new_lost_node: bool,
     header_buffer: Vec<u8>,
@@ -77,6 +78,7 @@ impl Replicator {
             has_started: false,
             is_shutting_down: false,
             is_node_degraded: false,
+            are_kernels_stalled: false,
             has_stopped: false,
             has_new_lost_node: false,
             header_buffer: Vec::new(),
@@ -248,6 +250,11 @@ impl Replicator {
     /// While `is_degraded`, this worker leads only groups that have no more eligible replica in sync.
     pub fn set_node_degraded(&mut self, is_degraded: bool) {
         self.is_node_degraded = is_degraded;
+    }
+
+    /// While `are_stalled`, this worker hands over all leaderships, as with a stalled disk.
+    pub fn set_kernels_stalled(&mut self, are_stalled: bool) {
+        self.are_kernels_stalled = are_stalled;
     }
 
     pub fn next_deadline(&self) -> Timestamp {
@@ -492,8 +499,11 @@ impl Replicator {
         self.worker.fencing.handle_tick(tick_interval, now);
         let disk_eligibility = self.worker.disk.handle_tick(tick_interval);
         if !self.is_shutting_down {
-            let node_eligibility =
-                if self.is_node_degraded { LeaderEligibility::Degraded } else { LeaderEligibility::Healthy };
+            let node_eligibility = match (self.are_kernels_stalled, self.is_node_degraded) {
+                (true, _) => LeaderEligibility::Resigning,
+                (false, true) => LeaderEligibility::Degraded,
+                (false, false) => LeaderEligibility::Healthy,
+            };
             self.set_eligibility(disk_eligibility.max(node_eligibility));
         }
         while let Some(shard) = self.active_shards.pop() {

@@ -19,7 +19,7 @@ const MAX_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(60);
 const IDLE_CHECKPOINT_DIVISOR: u32 = 64;
 
 /// The period in which one worker has seen no forward step of the cluster's time.
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 pub struct ClockContinuity {
     /// Its start, and the least difference between the cluster's time and the monotonic clock since.
     period: Option<(Timestamp, i64)>,

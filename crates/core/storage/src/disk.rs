@@ -3,7 +3,7 @@
 use std::fmt;
 use std::io;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use kenvat_protocol::WorkerId;
 use kenvat_protocol::replica_storage::DiskId;
@@ -159,37 +159,43 @@ impl DiskFile {
     }
 }
 
-/// The files that the worker's thread has read most recently.
+/// The files that a worker and its kernels have read most recently. Clones share them.
+#[derive(Clone)]
 pub struct FileCache {
     disk: Disk,
     capacity: usize,
     /// The most recently used file is last.
-    files: Vec<DiskFile>,
+    files: Arc<Mutex<Vec<DiskFile>>>,
 }
 
 impl FileCache {
     pub fn new(disk: Disk, capacity: usize) -> Self {
-        Self { disk, capacity, files: Vec::new() }
+        Self { disk, capacity, files: Arc::default() }
     }
 
-    pub fn open_file(&mut self, name: FileName) -> Result<DiskFile, StorageError> {
-        let file = match self.files.iter().rposition(|file| file.name == name) {
-            Some(index) => self.files.remove(index),
+    pub fn open_file(&self, name: FileName) -> Result<DiskFile, StorageError> {
+        let mut files = self.lock_files();
+        let file = match files.iter().rposition(|file| file.name == name) {
+            Some(index) => files.remove(index),
             None => self.disk.open_file(name, Caching::Buffered)?,
         };
-        self.files.push(file.clone());
-        if self.files.len() > self.capacity {
-            self.files.remove(0);
+        files.push(file.clone());
+        if files.len() > self.capacity {
+            files.remove(0);
         }
         Ok(file)
     }
 
     /// Call this before the file is removed, because the last close of a removed file frees its blocks and is slow.
-    pub fn close_file(&mut self, name: FileName) {
-        self.files.retain(|file| file.name != name);
+    pub fn close_file(&self, name: FileName) {
+        self.lock_files().retain(|file| file.name != name);
     }
 
     pub fn file_count(&self) -> usize {
-        self.files.len()
+        self.lock_files().len()
+    }
+
+    fn lock_files(&self) -> MutexGuard<'_, Vec<DiskFile>> {
+        self.files.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }

@@ -20,7 +20,7 @@ pub use file_system::{
 };
 pub use job::{DiskCompletion, DiskJob, DiskQueue};
 pub use options::StorageOptions;
-pub use storage::{ReplicaReader, Storage};
+pub use storage::{ReplicaReader, ReplicaView, Storage};
 pub use store::compact_batches;
 
 /// The version of the log's format, and of the tables that the log names.

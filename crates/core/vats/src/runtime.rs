@@ -158,3 +158,19 @@ pub struct VatContext<'a> {
     /// The shards that hold vats are `1..=shard_count`.
     pub shard_count: u32,
 }
+
+impl VatRuntime {
+    pub fn engine(&self) -> &Engine {
+        self.executor.engine()
+    }
+
+    /// Returns a runtime for another thread, which shares the memory budgets and the jobs of this one.
+    pub fn fork_runtime(&self, seed: [u8; 32]) -> Self {
+        Self {
+            memory_budget: self.memory_budget.clone(),
+            standby_budget: self.standby_budget.clone(),
+            job_queues: self.job_queues.clone(),
+            ..Self::new(self.executor.engine().clone(), self.options.clone(), seed)
+        }
+    }
+}

@@ -74,7 +74,7 @@ impl GatewayState {
 impl Gateway {
     /// Starts serving on threads of its own, which sleep until a connection arrives.
     pub fn start(config: &HttpConfig, node: NodeHandle) -> Result<Self> {
-        let thread_count = config.threads.map_or(node.worker_count().div_ceil(3), |count| count.get().into());
+        let thread_count = config.threads.map_or(node.kernel_thread_count().div_ceil(3), |count| count.get().into());
         let runtime =
             Builder::new_multi_thread().worker_threads(thread_count).thread_name("http").enable_all().build()?;
         let listener = runtime.block_on(async { Listener::bind(config, &node) })?;

@@ -6,18 +6,20 @@ use std::num::{NonZeroU8, NonZeroU32, NonZeroUsize};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow};
-use kenvat_node::WorkerOptions;
+use kenvat_node::{MAX_KERNEL_THREAD_COUNT, WorkerOptions};
 use serde::Deserialize;
 
 use crate::Address;
 use crate::memory_limit::MemoryLimit;
 use crate::process::{count_cores, read_monotonic_time, read_thread_cpu_time, start_thread_timer};
 
+/// The most kernel threads that one worker's own thread keeps busy with swaps. See `journal/kernel-threads.md`.
+const DEFAULT_THREADS_PER_WORKER: usize = 4;
 /// Divided among the workers. The memory that a node gains under a burst of writes follows the size of its memtables.
 /// See `journal/recovery-latency.md`.
 const NODE_MEMTABLE_BYTES: usize = 128 << 20;
-/// The lowest share of one worker, because smaller memtables write more and smaller tables.
-const MIN_WORKER_MEMTABLE_BYTES: usize = 32 << 20;
+/// The lowest share of one kernel thread, because smaller memtables write more and smaller tables.
+const MIN_THREAD_MEMTABLE_BYTES: usize = 32 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -57,6 +59,8 @@ pub struct NodeConfig {
     pub zone: Option<String>,
     /// `None` derives the worker count from `cores`. It is fixed when the node first joins.
     pub workers: Option<NonZeroU8>,
+    /// The threads on which each worker runs turns. `None` divides the node's `cores` among its workers.
+    pub threads_per_worker: Option<NonZeroU8>,
     /// This node's share of a machine that runs several. `None` means all available cores.
     pub cores: Option<NonZeroUsize>,
     /// The shortest average iteration of a loaded worker. Zero turns pacing off.
@@ -64,12 +68,12 @@ pub struct NodeConfig {
     /// Replaces `loop_period_us` on a grid, for a worker whose frames do not wait for bursts yet. A period of 1,000 µs saves a
     /// sixth of that worker's CPU time, but adds a quarter to its latency. Set it where nodes share cores. See `journal/grid-rounds.md`.
     pub grid_loop_period_us: u16,
-    /// Per worker. Beyond it, the least recently used vats are evicted to disk. `None` divides half of the node's
+    /// Per kernel thread, and shared by those of a worker. Beyond it, the least recently used vats are evicted to disk. `None` divides half of the node's
     /// memory among its workers, and leaves the rest to storage, buffers and the page cache.
     pub vat_memory_mib: Option<NonZeroU32>,
     /// How long bytes to a peer may stay unacknowledged before the link is replaced.
     pub link_timeout_ms: NonZeroU32,
-    /// Per worker.
+    /// Per kernel thread, and shared by those of a worker.
     pub max_client_connections: NonZeroUsize,
     /// How long a shutdown may wait for other nodes to take over leadership.
     pub shutdown_timeout_ms: u32,
@@ -87,7 +91,7 @@ pub struct HttpConfig {
     pub listen_address: Option<SocketAddr>,
     /// A PEM file with a certificate chain and its private key. `None` uses the node's own certificate.
     pub certificate_file: Option<PathBuf>,
-    /// `None` uses one thread for every three workers.
+    /// `None` uses one thread for every three kernel threads.
     pub threads: Option<NonZeroU8>,
     /// Limits connections and, separately, requests in progress.
     pub max_connections: NonZeroU32,
@@ -113,6 +117,7 @@ impl Default for NodeConfig {
             machine: None,
             zone: None,
             workers: None,
+            threads_per_worker: None,
             cores: None,
             loop_period_us: 600,
             grid_loop_period_us: 0,
@@ -157,11 +162,13 @@ impl NodeConfig {
 
     pub(crate) fn build_worker_options(&self, worker_count: u8) -> Result<WorkerOptions> {
         let mut options = self.worker.clone();
+        let thread_count = usize::from(self.get_threads_per_worker(worker_count));
+        options.kernel_thread_count = thread_count;
         options.read_time = Some(read_monotonic_time);
         options.kernel.vats.read_cpu_time = Some(read_thread_cpu_time);
         options.kernel.vats.start_thread_timer = Some(start_thread_timer);
         options.kernel.vats.memory_budget_bytes = match self.vat_memory_mib {
-            Some(vat_memory_mib) => (vat_memory_mib.get() as usize) << 20,
+            Some(vat_memory_mib) => (vat_memory_mib.get() as usize * thread_count) << 20,
             None => {
                 let node_core_count = self.get_core_count().min(count_cores());
                 let limit = MemoryLimit::read();
@@ -173,8 +180,11 @@ impl NodeConfig {
         options.kernel.purse_cache_bytes = options.kernel.vats.memory_budget_bytes / 4;
         let index_bytes = options.kernel.vats.memory_budget_bytes as u64 / 4;
         options.storage.max_index_bytes = options.storage.max_index_bytes.max(index_bytes);
-        let memtable_share_bytes = (NODE_MEMTABLE_BYTES / usize::from(worker_count)).max(MIN_WORKER_MEMTABLE_BYTES);
-        options.storage.total_memtable_bytes = options.storage.total_memtable_bytes.min(memtable_share_bytes);
+        let memtable_share_bytes = NODE_MEMTABLE_BYTES / usize::from(worker_count) / thread_count;
+        let storage = &mut options.storage;
+        storage.total_memtable_bytes =
+            storage.total_memtable_bytes.min(memtable_share_bytes.max(MIN_THREAD_MEMTABLE_BYTES));
+        options.scale_limits_to_threads();
         Ok(options)
     }
 
@@ -182,11 +192,22 @@ impl NodeConfig {
         self.cores.map_or_else(count_cores, NonZeroUsize::get)
     }
 
-    /// Leaves a quarter of the cores, at least one, to disk threads, compilation and the kernel's network processing.
-    pub(crate) fn get_worker_count(&self) -> u8 {
+    /// Leaves a quarter of the cores, at least one, to the workers' own threads, the disks, compilation and the network.
+    fn count_turn_cores(&self) -> usize {
         let core_count = self.get_core_count();
-        let default_count = u8::try_from(core_count - (core_count / 4).max(1)).unwrap_or(u8::MAX).max(1);
+        (core_count - (core_count / 4).max(1)).max(1)
+    }
+
+    pub(crate) fn get_worker_count(&self) -> u8 {
+        let thread_count = self.threads_per_worker.map_or(DEFAULT_THREADS_PER_WORKER, |count| count.get().into());
+        let default_count = u8::try_from(self.count_turn_cores().div_ceil(thread_count)).unwrap_or(u8::MAX);
         self.workers.map_or(default_count, NonZeroU8::get)
+    }
+
+    /// `worker_count` is the node's stored one.
+    pub(crate) fn get_threads_per_worker(&self, worker_count: u8) -> u8 {
+        let default_count = self.count_turn_cores().div_ceil(worker_count.into()).min(DEFAULT_THREADS_PER_WORKER);
+        self.threads_per_worker.map_or(default_count, |count| count.get().into()).min(MAX_KERNEL_THREAD_COUNT) as u8
     }
 }
 
@@ -221,17 +242,29 @@ mod tests {
 
     #[test]
     fn workers_share_the_memtable_budget_of_the_node() {
-        for (worker_count, expected_mib) in [(1, 64), (2, 64), (3, 42), (4, 32), (24, 32)] {
-            let options = NodeConfig::default().build_worker_options(worker_count).unwrap();
+        for (core_count, worker_count, expected_mib) in [(2, 1, 64), (3, 2, 64), (4, 3, 42), (5, 1, 128), (32, 24, 32)]
+        {
+            let config = NodeConfig { cores: NonZeroUsize::new(core_count), ..NodeConfig::default() };
+            let options = config.build_worker_options(worker_count).unwrap();
             assert_eq!(options.storage.total_memtable_bytes >> 20, expected_mib);
         }
     }
 
     #[test]
-    fn worker_count_leaves_cores_for_other_threads() {
-        for (core_count, expected_count) in [(1, 1), (2, 1), (3, 2), (4, 3), (5, 4), (8, 6), (32, 24), (1000, 255)] {
+    fn kernel_threads_leave_cores_for_other_threads() {
+        let expected_counts = [(1, 1, 1), (2, 1, 1), (3, 1, 2), (5, 1, 4), (8, 2, 3), (32, 6, 4), (2000, 255, 4)];
+        for (core_count, expected_worker_count, expected_thread_count) in expected_counts {
             let config = NodeConfig { cores: NonZeroUsize::new(core_count), ..NodeConfig::default() };
-            assert_eq!(config.get_worker_count(), expected_count);
+            assert_eq!(config.get_worker_count(), expected_worker_count);
+            assert_eq!(config.get_threads_per_worker(expected_worker_count), expected_thread_count);
+        }
+    }
+
+    #[test]
+    fn workers_of_an_older_directory_get_one_thread_each() {
+        for (core_count, stored_worker_count) in [(2, 1), (5, 4), (8, 6), (32, 24), (4, 24)] {
+            let config = NodeConfig { cores: NonZeroUsize::new(core_count), ..NodeConfig::default() };
+            assert_eq!(config.get_threads_per_worker(stored_worker_count), 1);
         }
     }
 }

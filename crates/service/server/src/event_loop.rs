@@ -7,13 +7,14 @@ use std::time::Duration;
 use std::{iter, thread};
 
 use anyhow::Result;
-use kenvat_node::Worker;
+use kenvat_node::{KernelJob, Worker};
 use kenvat_protocol::status::{Metric, Metrics};
 use kenvat_protocol::{Clock, Timestamp};
 use kenvat_sandbox::Engine;
 
 use self::rounds::Rounds;
 use crate::Faults;
+use crate::kernel_threads::KernelThreads;
 use crate::mailbox::{Input, Wakeup};
 use crate::network::{Network, NetworkEvent, NetworkInput};
 use crate::pacer::LoopPacer;
@@ -29,6 +30,7 @@ pub(crate) struct EventLoop {
     pub worker: Worker,
     pub network: Network,
     pub disk_threads: DiskThreads,
+    pub kernel_threads: KernelThreads,
     pub pacer: LoopPacer,
     pub grid_pacer: LoopPacer,
     pub supervisor: Supervisor,
@@ -37,13 +39,17 @@ pub(crate) struct EventLoop {
     /// The version of the map in the identity file. Only one worker keeps that current.
     pub saved_map_version: Option<u64>,
     pub readiness: Readiness,
-    pub spare_core: SpareCore,
+    /// One for each kernel thread.
+    pub spare_cores: Vec<SpareCore>,
     pub faults: Option<Arc<Faults>>,
 }
 
 #[derive(Default)]
 struct LoopStatistics {
     iteration_count: u64,
+    /// The loop's own, since the last report.
+    recent_busy_time: Duration,
+    /// That of the busiest thread in each earlier report interval.
     busy_time: Duration,
 }
 
@@ -53,7 +59,6 @@ impl EventLoop {
         let mut inputs = Vec::new();
         let mut statistics = LoopStatistics::default();
         let mut next_report = Timestamp::ZERO;
-        let mut reported_busy_time = Duration::ZERO;
         let mut has_stopped = false;
         let mut rounds = Rounds::default();
         let mut client_read_time = Timestamp::MAX;
@@ -73,10 +78,8 @@ impl EventLoop {
             }
             if next_report <= clock.now {
                 next_report = clock.now + REPORT_INTERVAL;
+                self.record_load(&mut statistics);
                 self.publish_metrics(&statistics);
-                let busy_time = statistics.busy_time - std::mem::replace(&mut reported_busy_time, statistics.busy_time);
-                self.spare_core.record_load(busy_time, REPORT_INTERVAL);
-                self.worker.record_load(busy_time, REPORT_INTERVAL);
                 self.readiness.record_sample(self.worker.is_ready(), self.worker.can_serve_clients(), clock.now);
             }
             self.report_changed_map();
@@ -86,7 +89,7 @@ impl EventLoop {
             }
             let now = read_monotonic_time();
             statistics.iteration_count += 1;
-            statistics.busy_time += now - clock.now;
+            statistics.recent_busy_time += now - clock.now;
             client_read_time = if rounds.is_active() {
                 self.wait_in_round(&rounds, now)?
             } else {
@@ -121,6 +124,7 @@ impl EventLoop {
         self.worker.release_output_early(clock);
         self.send_frames();
         self.worker.advance(clock);
+        self.run_kernel_jobs(clock)?;
         // The local sync starts first, so that it overlaps the sends.
         self.submit_disk_jobs()?;
         self.send_frames();
@@ -139,7 +143,13 @@ impl EventLoop {
         self.send_frames();
         if is_turn_due {
             self.worker.advance(clock);
+        }
+        self.run_kernel_jobs(clock)?;
+        // The batches of all groups share their frames.
+        if !self.worker.has_busy_kernels() || !is_turn_due {
             self.send_frames();
+        }
+        if is_turn_due {
             rounds.end_turns(self.get_next_deadline() == Timestamp::ZERO);
         }
         if rounds.get_time_until_sync(read_monotonic_time()).is_zero() {
@@ -148,10 +158,23 @@ impl EventLoop {
         Ok(())
     }
 
+    /// Starts the long jobs on their threads, and runs the short ones.
+    fn run_kernel_jobs(&mut self, clock: Clock) -> Result<()> {
+        let mut jobs: Vec<KernelJob> = iter::from_fn(|| self.worker.poll_kernel_job()).collect();
+        self.kernel_threads.submit_long_jobs(&mut jobs)?;
+        if !jobs.is_empty() {
+            jobs.into_iter().for_each(|job| self.worker.handle_kernel_completion(job.run(), clock));
+            self.worker.release_output_early(clock);
+        }
+        Ok(())
+    }
+
     /// Returns when to read the clients' sockets, which the wait has left out.
     fn wait_in_round(&mut self, rounds: &Rounds, now: Timestamp) -> Result<Timestamp> {
         let sleep_duration = rounds.get_time_until_sync(now);
-        thread::sleep(sleep_duration);
+        if !sleep_duration.is_zero() {
+            self.network.mailbox().wait_for_kernels(sleep_duration);
+        }
         let may_wait = sleep_duration.is_zero() && self.network.next_deadline() != Timestamp::ZERO;
         let timeout = if may_wait { rounds.get_turn_time() - now } else { Duration::ZERO };
         self.network.wait_for_events(timeout, Wakeup::ForCommits)?;
@@ -186,6 +209,7 @@ impl EventLoop {
             Input::Network(input) => self.network.handle_input(input, clock.now),
             Input::LocalFrame { from, frame } => self.worker.handle_peer_frame(from, frame, clock),
             Input::DiskCompletion(completion) => self.worker.handle_disk_completion(completion)?,
+            Input::KernelCompletion(completion) => self.worker.handle_kernel_completion(completion, clock),
             Input::JobCompletion => {}
             Input::Call(call) => call(&mut self.worker),
             Input::Monitor(event) => self.worker.handle_monitor_event(event),
@@ -214,6 +238,12 @@ impl EventLoop {
         thread::sleep(delay);
         self.network.wait_for_events(deadline - (now + delay), Wakeup::Always)?;
         Ok(Timestamp::MAX)
+    }
+
+    fn record_load(&mut self, statistics: &mut LoopStatistics) {
+        let busy_times = self.worker.record_load(std::mem::take(&mut statistics.recent_busy_time), REPORT_INTERVAL);
+        iter::zip(&self.spare_cores, &busy_times).for_each(|(core, &time)| core.record_load(time, REPORT_INTERVAL));
+        statistics.busy_time += busy_times.into_iter().max().unwrap_or_default();
     }
 
     fn publish_metrics(&mut self, statistics: &LoopStatistics) {

@@ -13,6 +13,7 @@ mod faults;
 pub mod health;
 #[cfg(test)]
 mod health_tests;
+mod kernel_threads;
 mod mailbox;
 mod membership;
 mod memory_holder;

@@ -1,14 +1,14 @@
 //! The queue through which other threads reach a worker thread.
 
+use std::time::Duration;
 use std::{io, mem};
 
 use bytes::Bytes;
-use kenvat_node::MonitorEvent;
-use kenvat_node::Worker;
+use kenvat_node::{KernelCompletion, MonitorEvent, Worker};
 use kenvat_protocol::WorkerId;
 use kenvat_storage::DiskCompletion;
 use mio::{Poll, Token, Waker};
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use crate::network::NetworkInput;
 
@@ -23,6 +23,7 @@ pub(crate) enum Input {
         frame: Bytes,
     },
     DiskCompletion(DiskCompletion),
+    KernelCompletion(KernelCompletion),
     /// Wakes the worker for the outcome of a kernel's job.
     JobCompletion,
     /// Runs on the worker's thread, for another service of the process.
@@ -57,6 +58,9 @@ impl Wakeup {
 struct Queue {
     inputs: Vec<Input>,
     local_frame_bytes: usize,
+    running_kernel_job_count: usize,
+    /// Whether `inputs` has the completion of a kernel job after which none was running, or that has left work.
+    has_urgent_completion: bool,
     /// `None` while the worker is not blocked.
     wakeup: Option<Wakeup>,
 }
@@ -65,11 +69,16 @@ struct Queue {
 pub(crate) struct Mailbox {
     queue: Mutex<Queue>,
     waker: Waker,
+    kernels_done: Condvar,
 }
 
 impl Mailbox {
     pub fn new(poll: &Poll) -> io::Result<Self> {
-        Ok(Self { queue: Mutex::default(), waker: Waker::new(poll.registry(), WAKER_TOKEN)? })
+        Ok(Self {
+            queue: Mutex::default(),
+            waker: Waker::new(poll.registry(), WAKER_TOKEN)?,
+            kernels_done: Condvar::new(),
+        })
     }
 
     pub fn send(&self, input: impl Into<Input>) {
@@ -87,6 +96,27 @@ impl Mailbox {
         has_capacity
     }
 
+    /// Precedes the start of each kernel job on another thread.
+    pub fn expect_kernel_completion(&self) {
+        self.queue.lock().running_kernel_job_count += 1;
+    }
+
+    pub fn send_kernel_completion(&self, completion: KernelCompletion) {
+        let mut queue = self.queue.lock();
+        queue.running_kernel_job_count -= 1;
+        let is_urgent = queue.running_kernel_job_count == 0 || completion.has_leftover_work();
+        queue.has_urgent_completion |= is_urgent;
+        self.push_input(queue, Input::KernelCompletion(completion));
+        if is_urgent {
+            self.kernels_done.notify_one();
+        }
+    }
+
+    /// Sleeps for `timeout`, whatever arrives, unless the last kernel job ends or one leaves work.
+    pub fn wait_for_kernels(&self, timeout: Duration) {
+        self.kernels_done.wait_while_for(&mut self.queue.lock(), |queue| !queue.has_urgent_completion, timeout);
+    }
+
     /// Returns whether the worker may block. If so, the next input that `wakeup` includes wakes it.
     pub fn prepare_to_block(&self, wakeup: Wakeup) -> bool {
         let mut queue = self.queue.lock();
@@ -98,7 +128,7 @@ impl Mailbox {
     pub fn take_inputs(&self, inputs: &mut Vec<Input>) {
         let mut queue = self.queue.lock();
         queue.wakeup = None;
-        queue.local_frame_bytes = 0;
+        (queue.local_frame_bytes, queue.has_urgent_completion) = (0, false);
         mem::swap(&mut queue.inputs, inputs);
     }
 

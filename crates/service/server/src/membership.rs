@@ -105,7 +105,8 @@ pub fn create_cluster(
 impl NodeConfig {
     /// Returns the default for a cluster of `node_count` nodes like this one.
     pub fn choose_shards_per_worker(&self, node_count: u32) -> u32 {
-        kenvat_control::choose_shards_per_worker(node_count, self.get_worker_count(), 1)
+        let worker_count = self.get_worker_count();
+        kenvat_control::choose_shards_per_worker(node_count, worker_count, self.get_threads_per_worker(worker_count))
     }
 }
 

@@ -1,9 +1,10 @@
 //! The thread of the node's failure detector. It has a connection of its own to each peer, which no other frame delays.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
-use std::{fs, iter, mem};
+use std::{cmp, fs, iter, mem};
 
 use anyhow::Result;
 use kenvat_node::{FrameSink, HostProbe, MonitorEvent, NodeMonitor};
@@ -21,14 +22,31 @@ use crate::scheduling::request_short_time_slice;
 /// The thread reads these at its next heartbeat.
 pub(crate) enum MonitorInput {
     Map(ClusterMap),
-    /// The file with the scheduler's statistics of a worker thread.
-    WorkerStatistics(PathBuf),
+    Thread(WatchedThread),
 }
 
-impl MonitorInput {
-    pub fn describe_current_worker() -> Option<Self> {
-        let task = fs::read_link("/proc/thread-self").ok()?;
-        Some(Self::WorkerStatistics(Path::new("/proc").join(task).join("schedstat")))
+/// A worker's own thread, or one of its kernel threads.
+pub(crate) struct WatchedThread {
+    worker_index: u8,
+    is_kernel_thread: bool,
+    /// The file with the scheduler's statistics.
+    statistics_path: PathBuf,
+    /// The total nanoseconds of running and of waiting for a core, at the last sample.
+    scheduling_times_ns: [u64; 2],
+}
+
+impl WatchedThread {
+    pub fn describe_current(worker_index: u8, is_kernel_thread: bool) -> Option<Self> {
+        let statistics_path = Path::new("/proc").join(fs::read_link("/proc/thread-self").ok()?).join("schedstat");
+        Some(Self { worker_index, is_kernel_thread, statistics_path, scheduling_times_ns: [0; 2] })
+    }
+
+    /// Returns the times of running and of waiting since the last call.
+    fn take_scheduling_times(&mut self) -> Option<[Duration; 2]> {
+        let statistics = Schedstat::from_file(&self.statistics_path).ok()?;
+        let totals_ns = [statistics.sum_exec_runtime, statistics.run_delay];
+        let previous_ns = mem::replace(&mut self.scheduling_times_ns, totals_ns);
+        Some([0, 1].map(|index| Duration::from_nanos(totals_ns[index].saturating_sub(previous_ns[index]))))
     }
 }
 
@@ -38,9 +56,7 @@ pub(crate) struct MonitorThread {
     map: ClusterMap,
     inputs: mpsc::Receiver<MonitorInput>,
     worker_mailboxes: Arc<[Mailbox]>,
-    statistics_paths: Vec<PathBuf>,
-    /// The workers' total nanoseconds of running and of waiting for a core, at the last sample.
-    scheduling_times_ns: (u64, u64),
+    threads: Vec<WatchedThread>,
 }
 
 impl MonitorThread {
@@ -50,7 +66,7 @@ impl MonitorThread {
         inputs: mpsc::Receiver<MonitorInput>,
         worker_mailboxes: Arc<[Mailbox]>,
     ) -> Self {
-        Self { network, map, inputs, worker_mailboxes, statistics_paths: Vec::new(), scheduling_times_ns: (0, 0) }
+        Self { network, map, inputs, worker_mailboxes, threads: Vec::new() }
     }
 
     /// Returns only if polling fails.
@@ -95,7 +111,7 @@ impl MonitorThread {
                     monitor.set_map(&map);
                     self.map = map;
                 }
-                MonitorInput::WorkerStatistics(path) => self.statistics_paths.push(path),
+                MonitorInput::Thread(thread) => self.threads.push(thread),
             }
         }
     }
@@ -111,13 +127,18 @@ impl MonitorThread {
 }
 
 impl HostProbe for MonitorThread {
-    /// Both are zero on a kernel without scheduler statistics.
+    /// A turn passes through its worker's thread and one kernel thread, so a worker's times are its own and those of the kernel
+    /// thread that has waited longest. Both are zero on a system without scheduler statistics.
     fn take_scheduling_times(&mut self) -> (Duration, Duration) {
-        let statistics = self.statistics_paths.iter().filter_map(|path| Schedstat::from_file(path).ok());
-        let totals = statistics.fold((0, 0), |sum, worker| (sum.0 + worker.sum_exec_runtime, sum.1 + worker.run_delay));
-        let previous = mem::replace(&mut self.scheduling_times_ns, totals);
-        let get_mean = |total_ns| Duration::from_nanos(total_ns) / self.worker_mailboxes.len() as u32;
-        (get_mean(totals.0.saturating_sub(previous.0)), get_mean(totals.1.saturating_sub(previous.1)))
+        let mut stages = BTreeMap::<_, [Duration; 2]>::new();
+        for thread in &mut self.threads {
+            let times = stages.entry((thread.worker_index, thread.is_kernel_thread)).or_default();
+            *times = cmp::max_by_key(*times, thread.take_scheduling_times().unwrap_or_default(), |&[_, wait]| wait);
+        }
+        let get_mean = |index: usize| {
+            stages.values().map(|times| times[index]).sum::<Duration>() / self.worker_mailboxes.len() as u32
+        };
+        (get_mean(0), get_mean(1))
     }
 
     fn get_retransmission_count(&mut self, node: NodeId) -> u32 {

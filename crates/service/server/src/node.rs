@@ -25,6 +25,7 @@ use crate::crash_activity::{CrashEvidence, record_activity, start_recording, sto
 use crate::data_directory::{DataDirectory, Identity};
 use crate::event_loop::EventLoop;
 use crate::faults::SlowDisk;
+use crate::kernel_threads::{KernelThreads, prepare_turn_thread};
 use crate::mailbox::{Input, Mailbox};
 use crate::membership::{describe_node, join_cluster, update_descriptor};
 use crate::memory_limit::MemoryLimit;
@@ -35,7 +36,6 @@ use crate::process::{get_file_limit, read_clock};
 use crate::readiness::{Readiness, ReadinessFlags};
 use crate::relocation::Relocation;
 use crate::run_history::RunHistory;
-use crate::scheduling::avoid_disk_interrupt_core;
 use crate::spare_cores::SpareCore;
 use crate::threads::{DiskThreads, LifecycleEvent, Supervisor, run_compile_jobs, spawn_job_threads};
 use crate::versions::NodeVersions;
@@ -75,6 +75,7 @@ pub struct NodeHandle {
     listen_address: SocketAddr,
     tls_material: Arc<TlsMaterial>,
     mailboxes: Arc<[Mailbox]>,
+    threads_per_worker: usize,
     worker_readiness: Arc<[Arc<ReadinessFlags>]>,
     is_shutting_down: Arc<AtomicBool>,
     supervisor: Supervisor,
@@ -128,6 +129,7 @@ impl Node {
             listen_address,
             tls_material,
             mailboxes: polls.iter().map(Mailbox::new).collect::<io::Result<_>>()?,
+            threads_per_worker: config.get_threads_per_worker(identity.descriptor.worker_count).into(),
             worker_readiness: polls.iter().map(|_| Arc::default()).collect(),
             is_shutting_down: Arc::default(),
             supervisor,
@@ -270,10 +272,14 @@ impl Node {
         let NodeHandle { id, address, listen_address, tls_material, mailboxes, supervisor, .. } = &self.handle;
         let memory_limit_mib = MemoryLimit::read().map_or(0, |limit| limit.size_bytes) >> 20;
         info!(node = %id, cluster = %self.identity.cluster_id, %address, %listen_address, worker_count = polls.len(), memory_limit_mib, "starting");
-        let spare_cores = SpareCore::assign_cores(self.config.get_core_count(), polls.len());
+        let thread_count = self.handle.threads_per_worker;
+        let spare_cores =
+            Vec::from_iter(SpareCore::assign_cores(self.config.get_core_count(), polls.len() * thread_count));
         let incarnation = rand::random();
-        for ((poll, spare_core), worker_index) in polls.into_iter().zip(spare_cores).zip(0..=u8::MAX) {
-            self.spawn_worker(WorkerId::new(*id, worker_index), incarnation, poll, spare_core)?;
+        for ((poll, spare_cores), worker_index) in
+            polls.into_iter().zip(spare_cores.chunks(thread_count)).zip(0..=u8::MAX)
+        {
+            self.spawn_worker(WorkerId::new(*id, worker_index), incarnation, poll, spare_cores.to_vec())?;
         }
         let monitor_mailboxes = self.spawn_monitor(incarnation, monitor_inputs)?;
         let acceptor = Acceptor::new(
@@ -311,7 +317,7 @@ impl Node {
         supervisor.spawn_thread("monitor", move || thread.run(id, incarnation)).map(|()| mailboxes)
     }
 
-    fn spawn_worker(&self, id: WorkerId, incarnation: u64, poll: Poll, spare_core: SpareCore) -> Result<()> {
+    fn spawn_worker(&self, id: WorkerId, incarnation: u64, poll: Poll, spare_cores: Vec<SpareCore>) -> Result<()> {
         let NodeHandle { tls_material, mailboxes, supervisor, worker_readiness, .. } = self.handle.clone();
         let directory = self.data_directory.open_worker_directory(id)?;
         let file_system: Arc<dyn FileSystem> = match self.faults.clone() {
@@ -322,6 +328,8 @@ impl Node {
         options.kernel.vats.record_activity = Some(record_activity);
         options.kernel.vats.crash_suspects = self.crash_evidence.suspects.clone();
         options.kernel.vats.interrupted_activities = self.crash_evidence.interrupted_activities.clone();
+        let thread_count = options.kernel_thread_count;
+        let kernel_threads = KernelThreads::spawn(&supervisor, &mailboxes, &self.monitor_inputs, id, thread_count)?;
         let worker_config = WorkerConfig {
             id,
             settings: self.identity.settings.clone(),
@@ -353,10 +361,7 @@ impl Node {
         let saved_map_version = (id.index() == 0).then_some(self.identity.initial_map.version);
         self.handle.supervisor.spawn_thread(&format!("worker-{}", id.index()), move || {
             let _span = error_span!("worker", %id).entered();
-            if let Err(error) = avoid_disk_interrupt_core() {
-                warn!(%error, "cannot set the worker's core affinity");
-            }
-            MonitorInput::describe_current_worker().into_iter().for_each(|input| _ = monitor_inputs.send(input));
+            prepare_turn_thread(&monitor_inputs, id, false);
             // Each worker recovers its log on its own thread, in parallel with the others.
             let mut worker = Worker::new(worker_config, file_system, engine.clone(), read_clock(faults.as_deref()))?;
             if let Some((alarm, duration)) = crash_loop {
@@ -365,18 +370,21 @@ impl Node {
             }
             worker.record_directory_version(directory_version);
             worker.set_address(address, reclaims_address);
-            spawn_job_threads(&supervisor, worker.job_queues(), &engine, &spare_core, &mailboxes, id.index())?;
+            for spare_core in &spare_cores {
+                spawn_job_threads(&supervisor, worker.job_queues(), &engine, spare_core, &mailboxes, id.index())?;
+            }
             EventLoop {
                 worker,
                 network,
                 disk_threads,
+                kernel_threads,
                 pacer,
                 grid_pacer,
                 supervisor,
                 reported_engine,
                 saved_map_version,
                 readiness,
-                spare_core,
+                spare_cores,
                 faults,
             }
             .run()
@@ -409,6 +417,10 @@ impl NodeHandle {
         self.mailboxes.len()
     }
 
+    pub fn kernel_thread_count(&self) -> usize {
+        self.mailboxes.len() * self.threads_per_worker
+    }
+
     /// Returns whether every replica has caught up, and no shutdown has been requested. It never blocks.
     pub fn is_ready(&self) -> bool {
         !self.is_shutting_down.load(Ordering::Relaxed)
@@ -425,7 +437,8 @@ impl NodeHandle {
     pub fn get_worker_statuses(&self, timeout: Duration) -> Vec<WorkerStatus> {
         let (sender, replies) = mpsc::channel();
         for (mailbox, sender) in iter::zip(&*self.mailboxes, vec![sender; self.mailboxes.len()]) {
-            mailbox.send(Input::Call(Box::new(move |worker| _ = sender.send(worker.get_status()))));
+            let request_status = |worker: &mut Worker| worker.request_status(move |_, status| _ = sender.send(status));
+            mailbox.send(Input::Call(Box::new(request_status)));
         }
         let start = Instant::now();
         let mut statuses: Vec<WorkerStatus> =
@@ -457,8 +470,12 @@ fn create_versions(identity: &Identity, directory: Arc<DataDirectory>, handle: &
     })
 }
 
-/// Keeps half of the file limit from clients, because a worker that cannot open a log segment stops the node.
+/// Makes `max_client_connections` the limit of a whole worker. It keeps half of the file limit from clients,
+/// because a worker that cannot open a log segment stops the node.
 fn limit_client_connections(config: &mut NodeConfig, worker_count: u8) {
+    let thread_count =
+        NonZeroUsize::new(config.get_threads_per_worker(worker_count).into()).unwrap_or(NonZeroUsize::MIN);
+    config.max_client_connections = config.max_client_connections.saturating_mul(thread_count);
     let file_limit = get_file_limit();
     let connection_limit = NonZeroUsize::new(file_limit / 2 / usize::from(worker_count)).unwrap_or(NonZeroUsize::MIN);
     if connection_limit < config.max_client_connections {

@@ -28,7 +28,7 @@ const TICK_US: u64 = 1_000;
 const SATURATED_TICK_US: u64 = 4_000;
 /// With this many calls in flight, replies are read once in each round instead of as they arrive.
 const BUSY_CALL_COUNT: usize = 256;
-const IN_FLIGHT_COUNT_PER_WORKER: usize = 768;
+const IN_FLIGHT_COUNT_PER_KERNEL_THREAD: usize = 768;
 /// Keeps the queue of the hot mint, which has a fifth of the swaps, below what admission control refuses.
 const MAX_DEFAULT_IN_FLIGHT_COUNT: usize = 65_536;
 /// Bounds the memory of an open-loop generator whose cluster does not keep up. Latency still runs from the schedule.
@@ -116,7 +116,8 @@ pub struct ArrivalSchedule {
 impl ArrivalSchedule {
     /// `share` is the generator's fraction of the load.
     pub fn new(options: &LoadOptions, generator: &Generator, share: f64) -> Self {
-        let default_count = MAX_DEFAULT_IN_FLIGHT_COUNT.min(IN_FLIGHT_COUNT_PER_WORKER * generator.run.worker_count);
+        let default_count =
+            MAX_DEFAULT_IN_FLIGHT_COUNT.min(IN_FLIGHT_COUNT_PER_KERNEL_THREAD * generator.run.kernel_thread_count);
         let in_flight_count =
             options.in_flight.unwrap_or(if options.rate.is_some() { usize::MAX } else { default_count });
         let convert_rate = |rate: usize| SECOND_US as f64 / (rate as f64 * share);

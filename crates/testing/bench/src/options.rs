@@ -30,7 +30,7 @@ pub struct RunOptions {
     /// Divide the local nodes evenly among this many zones
     #[arg(long, global = true, value_name = "N", value_parser = parse_count(1_000))]
     pub local_zones: Option<usize>,
-    /// Worker threads of each local node [default: this machine's cores, divided among the nodes]
+    /// Workers of each local node [default: by its share of this machine's cores]
     #[arg(long, global = true, value_name = "N")]
     pub workers_per_node: Option<u8>,
     /// Shards that each worker of a local cluster leads

@@ -52,6 +52,7 @@ pub struct Run {
     /// Is weak so that the nodes stop when the supervising thread returns, whatever the generators are doing.
     pub local_cluster: Weak<LocalCluster>,
     pub worker_count: usize,
+    pub kernel_thread_count: usize,
     pub thread_count: usize,
     pub deployment: Deployment,
     /// With several processes, the one session through which this process's threads make the set-up. Every such session

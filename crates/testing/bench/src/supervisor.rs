@@ -111,6 +111,7 @@ impl Supervisor {
             profile,
             admin_token,
             local_cluster: local_cluster.as_ref().map(Arc::downgrade).unwrap_or_default(),
+            kernel_thread_count: observer.count_kernel_threads().await,
             worker_count: observer.view().list_workers().len(),
             thread_count,
             shared_home: (options.process_count > 1).then(|| store.home.clone()),

@@ -121,9 +121,19 @@ fn reduce_limits(options: &mut WorkerOptions, random: &mut ChaCha8Rng) {
             }
         )*};
     }
-    let WorkerOptions { max_uncommitted_batches, routing, control, kernel, replication, storage, .. } = options;
+    let WorkerOptions {
+        max_uncommitted_batches,
+        kernel_thread_count,
+        routing,
+        control,
+        kernel,
+        replication,
+        storage,
+        ..
+    } = options;
     reduce! {
         *max_uncommitted_batches => std::num::NonZeroUsize::MIN,
+        *kernel_thread_count => 3,
         routing.max_direct_workers => 2,
         control.report_interval => Duration::from_millis(200),
         control.replacement_timeout => control.report_interval * 8,

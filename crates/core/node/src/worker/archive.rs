@@ -76,10 +76,10 @@ impl Worker {
         Ok(encoded.map(|encoded| decode_value(&encoded)).transpose()?.unwrap_or_default())
     }
 
-    /// Returns the stamp for the next batch of a shard whose last one is in `last_cut`, if that cut has ended.
-    pub(super) fn find_due_stamp(&self, last_cut: u64) -> Option<CutStamp> {
+    /// Returns the stamp for the next batch of each shard whose last one is in an earlier cut.
+    pub(super) fn create_stamp(&self) -> CutStamp {
         let (cut, unix_time_us) = (self.router.links.cut_clock.cut(), self.clock.unix_time_us);
-        (cut > last_cut).then(|| CutStamp { cut, unix_time_us, shard_count: self.cluster_map().shard_count() })
+        CutStamp { cut, unix_time_us, shard_count: self.cluster_map().shard_count() }
     }
 
     pub(super) fn add_archive_status(&self, status: &mut WorkerStatus) {

@@ -193,7 +193,9 @@ impl Worker {
         let batch = match self.renew_snapshot(shard, attempt, Some(snapshot))?.phase {
             Phase::Confirmed => return Ok(Some(BackupResponse::Done)),
             Phase::Fencing(batch, _) => batch,
-            Phase::Holding => self.led_shards.get_mut(&shard).expect("only a leader holds").kernel.request_batch(),
+            Phase::Holding => {
+                self.led_shards.get_mut(&shard).expect("only a leader holds").kernel_mut().request_batch()
+            }
         };
         self.renew_snapshot(shard, attempt, None)?.phase = Phase::Fencing(batch, requester);
         self.end_hold(shard, attempt);

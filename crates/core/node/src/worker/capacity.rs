@@ -32,9 +32,8 @@ impl Worker {
             }
         }
         let (mut reloading_shards, mut max_per_mille) = (Vec::new(), 0);
-        for shard in &mut status.shards {
-            let per_mille = self.led_shards[&shard.shard].kernel.get_reloads_per_mille(self.clock.now);
-            shard.metrics.add(Metric::VatReloadsPerMille, per_mille);
+        for shard in &status.shards {
+            let per_mille = shard.metrics.get_value(Metric::VatReloadsPerMille);
             reloading_shards.extend((per_mille >= MAX_RELOADS_PER_MILLE).then_some(shard.shard));
             max_per_mille = max_per_mille.max(per_mille);
         }

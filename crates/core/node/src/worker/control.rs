@@ -151,15 +151,24 @@ impl Worker {
         shards.any(|&shard| self.is_uninitialized(shard))
     }
 
-    pub(super) fn send_report(&mut self) {
+    /// Sends the report once the load of every kernel has been sampled.
+    pub(super) fn start_report(&mut self) {
+        let sample_loads = |worker: &mut Self, group_index| {
+            let now = worker.clock.now;
+            worker.iter_group_shards(group_index).for_each(|led_shard| led_shard.sample_load(now));
+        };
+        self.last_report_at = self.clock.now;
+        self.visit_groups(sample_loads, Self::send_report);
+    }
+
+    fn send_report(&mut self) {
+        self.plan_kernel_move();
         // These run no kernel until the control group has marked them as initialized, or has given them a replica.
         let mut waiting_shards = self.replicator.list_sole_survivor_shards();
         waiting_shards.retain(|shard| *shard != ShardId::CONTROL && !self.led_shards.contains_key(shard));
         waiting_shards.extend(self.deferred_leaderships.keys().filter(|&&shard| self.is_uninitialized(shard)));
         waiting_shards.extend(self.restoring_shards.keys());
-        let elapsed = self.clock.now - self.last_report_at;
-        self.last_report_at = self.clock.now;
-        let loads = self.led_shards.iter_mut().map(|(&shard, led_shard)| (shard, led_shard.sample_load(elapsed)));
+        let loads = self.led_shards.iter().map(|(&shard, led_shard)| (shard, led_shard.load.clone()));
         // The founding worker runs a controller before the control group exists, and must not report it as formed.
         let leads_control_group = self.control_leader.is_some() && self.router.map().is_formed();
         let control_group = leads_control_group.then_some((ShardId::CONTROL, Default::default()));
@@ -186,7 +195,7 @@ impl Worker {
             },
             led_shards: led_shards.collect(),
             queueing_delay_us: self.router.links.take_queueing_delay().map(|delay| delay.as_micros() as u32),
-            kernel_thread_count: 1,
+            kernel_thread_count: self.kernel_groups.len() as u8,
             leader_exclusion: self.get_leader_exclusion(),
             resume_request: self.replicator.get_resume_request(),
             lost_nodes: self.list_unremoved_lost_nodes().collect(),

@@ -75,7 +75,7 @@ impl Worker {
     }
 
     fn report_grants(&mut self) {
-        let grants = self.led_shards.iter().map(|(&shard, led_shard)| (shard, led_shard.kernel.granted_bytes()));
+        let grants = self.led_shards.iter().map(|(&shard, led_shard)| (shard, led_shard.granted_bytes));
         let is_due = |&(shard, granted_bytes): &(ShardId, u64)| match self.disk_reports.granted_space.get(&shard) {
             Some(report) => {
                 report.size_bytes != granted_bytes || report.time + GRANT_RENEWAL_INTERVAL <= self.clock.now
@@ -119,7 +119,7 @@ impl Worker {
         for (&shard, led_shard) in &mut self.led_shards {
             let replicas = self.router.map().get_placement(shard).into_iter().flat_map(|placement| &placement.replicas);
             let spare_bytes = replicas.filter_map(|&replica| self.disk_reports.get_spare_bytes(replica)).min();
-            led_shard.kernel.set_storage_allowance(StorageAllowance { spare_bytes, shard_reserve_bytes });
+            led_shard.storage_allowance = StorageAllowance { spare_bytes, shard_reserve_bytes };
         }
     }
 }

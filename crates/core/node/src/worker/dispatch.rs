@@ -7,6 +7,7 @@ use kenvat_protocol::session::SessionRequest;
 use kenvat_protocol::{Clock, ConnectionId, ShardId, WorkerId};
 
 use super::Worker;
+use super::kernel_job::KernelInput;
 use crate::frame::{self, Content, ControlMessage, FrameHeader, LinkMessage, Record, RoutedRecord, WorkerMessage};
 
 /// Above the largest module upload, and small enough that a forwarded request always fits a peer frame.
@@ -37,12 +38,12 @@ impl Worker {
         while !reader.is_empty() {
             match read_client_request(&mut reader) {
                 // The map of a removed node is never updated, so it may hold a replaced token. The client sees a failed node.
-                Ok(ClientRequest::Ping) if self.is_own_node_removed() => {}
+                Ok((ClientRequest::Ping, _)) if self.is_own_node_removed() => {}
                 Ok(_) if self.is_own_node_removed() => {
                     let reason = format!("node {} is removed from the cluster", self.id.node());
                     return self.clients.send_response(connection, &ClientResponse::ProtocolError { reason });
                 }
-                Ok(request) => self.handle_client_request(connection, request),
+                Ok((request, size_bytes)) => self.handle_client_request(connection, request, size_bytes),
                 Err(reason) => {
                     return self.clients.send_response(connection, &ClientResponse::ProtocolError { reason });
                 }
@@ -135,16 +136,17 @@ impl Worker {
     /// Delivers a record whose destination is this worker. Its body is a part of `records`.
     fn deliver_record(&mut self, record: RoutedRecord<'_>, records: &Bytes) -> Result<(), DecodeError> {
         let RoutedRecord { content, origin, body, .. } = record;
-        match (content, &mut self.control_leader) {
-            (Content::Packet { from, to }, _) if self.led_shards.contains_key(&to) => {
-                self.call_kernel(to, |kernel, context, _| kernel.handle_packet(from, records.slice_ref(body), context));
+        let led_shard = content.shard().and_then(|shard| self.led_shards.get_mut(&shard));
+        match (content, led_shard, &mut self.control_leader) {
+            (Content::Packet { from, .. }, Some(led_shard), _) => {
+                led_shard.queue_input(KernelInput::Packet { from, packet: records.slice_ref(body) }, body.len());
             }
-            (Content::Session { shard, connection }, _) if self.led_shards.contains_key(&shard) => {
-                let (client, request) = (ClientAddress { worker: origin, connection }, decode_value(body)?);
-                self.call_kernel(shard, |kernel, context, _| kernel.handle_session_request(client, request, context));
+            (Content::Session { connection, .. }, Some(led_shard), _) => {
+                let (from, request) = (ClientAddress { worker: origin, connection }, decode_value(body)?);
+                led_shard.queue_input(KernelInput::Request { from, request }, body.len());
             }
-            (Content::Control, Some(leader)) => leader.handle_message(origin, decode_value(body)?, self.clock.now),
-            (Content::Worker, _) => self.handle_worker_message(origin, decode_value(body)?),
+            (Content::Control, _, Some(leader)) => leader.handle_message(origin, decode_value(body)?, self.clock.now),
+            (Content::Worker, ..) => self.handle_worker_message(origin, decode_value(body)?),
             _ => self.redirect_record(record),
         }
         Ok(())
@@ -203,13 +205,13 @@ impl Worker {
         }
     }
 
-    fn handle_client_request(&mut self, connection: ConnectionId, request: ClientRequest) {
+    fn handle_client_request(&mut self, connection: ConnectionId, request: ClientRequest, size_bytes: usize) {
         let client = ClientAddress { worker: self.id, connection };
         match request {
-            ClientRequest::Session { shard, request } if self.led_shards.contains_key(&shard) => {
-                self.call_kernel(shard, |kernel, context, _| kernel.handle_session_request(client, request, context));
-            }
-            ClientRequest::Session { shard, request } => self.forward_session_request(connection, shard, &request),
+            ClientRequest::Session { shard, request } => match self.led_shards.get_mut(&shard) {
+                Some(led_shard) => led_shard.queue_input(KernelInput::Request { from: client, request }, size_bytes),
+                None => self.forward_session_request(connection, shard, &request),
+            },
             ClientRequest::Operator { request_id, secret, request } => {
                 self.handle_operator_request(client, request_id, &secret, request);
             }
@@ -239,11 +241,12 @@ impl Worker {
     }
 }
 
-fn read_client_request(reader: &mut Reader<'_>) -> Result<ClientRequest, String> {
+/// Also returns the request's encoded size.
+fn read_client_request(reader: &mut Reader<'_>) -> Result<(ClientRequest, usize), String> {
     let initial_length = reader.remaining().len();
     let request = reader.read_value().map_err(|error| error.to_string())?;
     match initial_length - reader.remaining().len() {
-        ..=MAX_CLIENT_REQUEST_BYTES => Ok(request),
+        size_bytes @ ..=MAX_CLIENT_REQUEST_BYTES => Ok((request, size_bytes)),
         size_bytes => Err(format!("request size {size_bytes} exceeds the limit of {MAX_CLIENT_REQUEST_BYTES} bytes")),
     }
 }

@@ -4,62 +4,117 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use kenvat_control::ShardLoad;
-use kenvat_kernel::{Context, Output, Shard};
+use kenvat_kernel::{Context, Output, Shard, StorageAllowance};
 use kenvat_protocol::client::{ClientAddress, ClientResponse};
 use kenvat_protocol::operator::OperatorResponse;
 use kenvat_protocol::session::SessionResponse;
-use kenvat_protocol::state::{MAX_BATCH_BYTES, StateError};
+use kenvat_protocol::state::StateError;
 use kenvat_protocol::status::{Metric, ShardStatus};
 use kenvat_protocol::{BatchId, ShardId, Timestamp, VatId, WorkerId};
 use kenvat_replication::Event;
 
 use super::Worker;
 use super::backup::Requester;
+use super::kernel_job::{Kernel, KernelInput};
 use super::standby::WORKING_SET_INTERVAL;
 use crate::clients::Clients;
 use crate::frame::{LeaderHint, WorkerMessage};
 use crate::routing::PeerRouter;
 
+/// Beyond this much input for its next slice, a shard drops packets and requests. Their senders repeat them.
+const MAX_QUEUED_INPUT_BYTES: usize = 64 << 20;
+
 pub(super) struct LedShard {
-    pub kernel: Box<Shard>,
+    /// `None` while a job has it.
+    pub kernel: Option<Box<Kernel>>,
+    pub group_index: usize,
+    /// Tells this kernel from the worker's earlier and later ones.
+    pub serial: u64,
+    /// What the next slice handles first, and its size.
+    pub inputs: Vec<KernelInput>,
+    pub input_bytes: usize,
+    /// The kernel has been called since its last slice.
+    pub needs_slice: bool,
+    pub has_unseen_tick: bool,
+    /// The last slice was not permitted to propose.
+    pub may_have_batch: bool,
+    pub storage_allowance: StorageAllowance,
+    /// As of the last slice.
+    pub granted_bytes: u64,
+    /// Stands in for the kernel's status while a job has the kernel.
+    last_status: ShardStatus,
     /// The kernel has found a loss of committed state, and proposes no more. The next one finds the stopped channel, and does not serve.
-    is_restarting: bool,
+    pub is_restarting: bool,
     term: u64,
     /// The cut of the last batch.
-    cut: u64,
-    reported_turn_count: u64,
-    /// The time that turns and batches have taken since the last report.
-    busy_time: Duration,
-    /// The rate in the last report.
-    turns_per_s: u64,
+    pub cut: u64,
+    /// The load between the last two samples.
+    pub load: ShardLoad,
+    sampled_at: Timestamp,
+    sampled_turn_count: u64,
+    /// The time that turns and batches have taken since the last sample.
+    pub busy_time: Duration,
     /// When the followers are next sent the working set. `None` while the shard is idle.
     pub working_set_deadline: Option<Timestamp>,
-    /// When each uncommitted batch was proposed.
-    proposal_times: VecDeque<(BatchId, Timestamp)>,
+    /// When the turns of each uncommitted batch began.
+    pub proposal_times: VecDeque<(BatchId, Timestamp)>,
     /// The answers to operators, each after the batch whose commit releases it.
     held_answers: VecDeque<(BatchId, Requester, OperatorResponse)>,
 }
 
 impl LedShard {
-    /// Holds a `response` that reveals the kernel's state, until a commit proves that state durable and current.
-    pub fn hold_answer(&mut self, requester: Requester, response: OperatorResponse) {
-        self.held_answers.push_back((self.kernel.request_batch(), requester, response));
+    /// The group must not be busy.
+    pub fn kernel(&self) -> &Shard {
+        &self.kernel.as_ref().expect("the group is not busy").shard
     }
 
-    /// Returns the load in the `elapsed` time since the last call.
-    pub fn sample_load(&mut self, elapsed: Duration) -> ShardLoad {
-        let ShardStatus { metrics, hottest_vats, .. } = self.kernel.get_status();
+    /// Like [`Self::kernel`], and schedules a slice.
+    pub fn kernel_mut(&mut self) -> &mut Shard {
+        self.needs_slice = true;
+        &mut self.kernel.as_mut().expect("the group is not busy").shard
+    }
+
+    /// Queues `input`, whose content has `size_bytes`, for the next slice.
+    pub fn queue_input(&mut self, input: KernelInput, size_bytes: usize) {
+        if self.input_bytes < MAX_QUEUED_INPUT_BYTES {
+            self.input_bytes += size_of::<KernelInput>() + size_bytes;
+            self.inputs.push(input);
+        }
+    }
+
+    /// Holds a `response` that reveals the kernel's state, until a commit proves that state durable and current.
+    pub fn hold_answer(&mut self, requester: Requester, response: OperatorResponse) {
+        let batch = self.kernel_mut().request_batch();
+        self.held_answers.push_back((batch, requester, response));
+    }
+
+    /// Returns the status of the last [`Self::save_status`] if a job has the kernel.
+    pub fn get_status(&self, now: Timestamp) -> ShardStatus {
+        self.kernel.as_ref().map_or_else(|| self.last_status.clone(), |kernel| kernel.get_status(now))
+    }
+
+    pub fn save_status(&mut self, now: Timestamp) {
+        self.last_status = self.get_status(now);
+    }
+
+    /// Sets `load` to that since the last call.
+    pub fn sample_load(&mut self, now: Timestamp) {
+        if now == self.sampled_at {
+            return;
+        }
+        self.save_status(now);
+        let ShardStatus { metrics, hottest_vats, .. } = &self.last_status;
+        let elapsed_s = (now - std::mem::replace(&mut self.sampled_at, now)).as_secs_f64();
         // A message of the ledger service loads a worker about as much as a turn.
         let total_count = metrics.get_value(Metric::TurnsTotal) + metrics.get_value(Metric::LedgerMessagesTotal);
-        let turn_count = total_count - std::mem::replace(&mut self.reported_turn_count, total_count);
-        self.turns_per_s = (turn_count as f64 / elapsed.as_secs_f64()) as u64;
+        let turn_count = total_count - std::mem::replace(&mut self.sampled_turn_count, total_count);
         let partitions = hottest_vats.iter().map(|activity| activity.vat).filter(|vat| vat.is_partition());
-        ShardLoad {
-            turns_per_s: self.turns_per_s,
-            busy_us_per_s: (std::mem::take(&mut self.busy_time).as_micros() as f64 / elapsed.as_secs_f64()) as u64,
+        self.load = ShardLoad {
+            turns_per_s: (turn_count as f64 / elapsed_s) as u64,
+            busy_us_per_s: (std::mem::take(&mut self.busy_time).as_micros() as f64 / elapsed_s) as u64,
             backlog_count: metrics.get_value(Metric::RunnableMessages),
             partitioned_ledgers: partitions.map(VatId::get_ledger_vat).collect(),
-        }
+        };
     }
 }
 
@@ -94,7 +149,12 @@ impl Output for KernelOutput<'_> {
 impl Worker {
     /// Returns the rate of turns of the shards that this worker leads, as of its last report.
     pub fn turns_per_s(&self) -> u64 {
-        self.led_shards.values().map(|shard| shard.turns_per_s).sum()
+        self.led_shards.values().map(|shard| shard.load.turns_per_s).sum()
+    }
+
+    /// Returns the shards of the group `group_index`.
+    pub(super) fn iter_group_shards(&mut self, group_index: usize) -> impl Iterator<Item = &mut LedShard> {
+        self.led_shards.values_mut().filter(move |led_shard| led_shard.group_index == group_index)
     }
 
     pub(super) fn advance_replication(&mut self) {
@@ -106,6 +166,10 @@ impl Worker {
         if self.replicator.is_fencing_record_changed() {
             self.save_membership();
         }
+        self.handle_replication_events();
+    }
+
+    pub(super) fn handle_replication_events(&mut self) {
         let events: Vec<_> = std::iter::from_fn(|| self.replicator.poll_event()).collect();
         // A successor's entries may already be applied, so a deposed kernel must not run even for earlier events.
         for event in &events {
@@ -133,9 +197,12 @@ impl Worker {
     /// Makes the running kernel and the next one compare the channels of `shard` with its peers.
     fn suspect_rollback(&mut self, shard: ShardId) {
         self.router.set_has_run(shard, false);
-        if let Some(led_shard) = self.led_shards.get_mut(&shard) {
-            led_shard.kernel.verify_channels(self.router.map().shard_count());
-        }
+        self.schedule_for_kernel(shard, move |worker| {
+            worker.call_kernel(shard, |kernel, context, _| {
+                kernel.verify_channels(context.shard_count);
+                Ok(())
+            });
+        });
     }
 
     fn handle_shard_commit(&mut self, shard: ShardId, batch: BatchId) {
@@ -149,101 +216,61 @@ impl Worker {
         if !self.backups.withhold_commit(shard, batch) {
             self.report_commit(shard, batch);
         }
-        if let Some(LedShard { is_restarting: true, proposal_times, term, .. }) = self.led_shards.get(&shard)
-            && proposal_times.is_empty()
-        {
-            let term = *term;
-            self.stop_leading(shard);
-            self.start_leading(shard, term);
-        }
+        self.schedule_for_kernel(shard, move |worker| {
+            if let LedShard { is_restarting: true, ref proposal_times, term, .. } = worker.led_shards[&shard]
+                && proposal_times.is_empty()
+            {
+                worker.stop_leading(shard);
+                worker.start_leading(shard, term);
+            }
+        });
     }
 
     /// Makes the kernel release the output of the batches through `batch`.
     pub(super) fn report_commit(&mut self, shard: ShardId, batch: BatchId) {
-        self.call_kernel(shard, |kernel, context, output| {
-            kernel.handle_commit(batch, context);
-            kernel.drain_output(context, output)
-        });
-        while let Some(led_shard) = self.led_shards.get_mut(&shard)
-            && let Some((_, requester, response)) = led_shard.held_answers.pop_front_if(|answer| answer.0 <= batch)
-        {
-            self.send_operator_result(requester.client, requester.request_id, Ok(response));
-        }
-    }
-
-    /// Gives each kernel one slice of turns, and proposes what it changed.
-    pub(super) fn run_shards(&mut self) {
-        let batch_limit = self.router.links.pacer.get_batch_limit(self.clock.now);
-        self.run_shards_with_limit(batch_limit.unwrap_or(self.options.max_uncommitted_batches.get()));
-    }
-
-    /// Saves the usage counters before a shutdown, whose hand-overs start at once and admit no later batch.
-    pub(super) fn propose_last_batches(&mut self) {
-        self.advance_replication();
-        self.led_shards.values_mut().for_each(|led_shard| led_shard.kernel.prepare_handover(self.clock.now));
-        self.run_shards_with_limit(usize::MAX);
-    }
-
-    /// A shard proposes nothing while it has `max_batch_count` uncommitted batches.
-    fn run_shards_with_limit(&mut self, max_batch_count: usize) {
-        let read_time = self.options.read_time.unwrap_or(|| Timestamp::ZERO);
-        let (mut previous_shard, mut start) = (ShardId::CONTROL, read_time());
-        while let Some((&shard, led_shard)) = self.led_shards.range(ShardId(previous_shard.0 + 1)..).next() {
-            previous_shard = shard;
-            let can_propose = !led_shard.is_restarting && self.replicator.get_uncommitted(shard).0 < max_batch_count;
-            let (stamp, mut proposal) = (self.find_due_stamp(led_shard.cut), None);
-            self.call_kernel(shard, |kernel, context, output| {
-                kernel.run(context)?;
-                kernel.drain_output(context, output)?;
-                if can_propose {
-                    // An idle shard must end its cut too.
-                    stamp.inspect(|_| _ = kernel.request_batch());
-                    proposal = kernel.take_batch(context);
-                    if let Some((stamp, (_, data))) = stamp.zip(proposal.as_mut()) {
-                        *data = stamp.prepend_to_batch(data);
-                    }
-                }
-                // Followers would drop their links, and every later leader would build the batch again.
-                match proposal.take_if(|(_, data)| data.len() > MAX_BATCH_BYTES) {
-                    Some((_, data)) => Err(StateError(format!(
-                        "a batch of {} bytes exceeds the limit of {MAX_BATCH_BYTES}",
-                        data.len()
-                    ))),
-                    None => Ok(()),
-                }
+        self.schedule_for_kernel(shard, move |worker| {
+            worker.call_kernel(shard, |kernel, context, output| {
+                kernel.handle_commit(batch, context);
+                kernel.drain_output(context, output)
             });
-            let Some(led_shard) = self.led_shards.get_mut(&shard) else { continue };
-            let end = read_time();
-            led_shard.busy_time += end - std::mem::replace(&mut start, end);
-            if let Some((batch, data)) = proposal {
-                led_shard.cut = stamp.map_or(led_shard.cut, |stamp| stamp.cut);
-                led_shard.proposal_times.push_back((batch, self.clock.now));
-                // This batch saves the stop of a channel.
-                led_shard.is_restarting = led_shard.kernel.has_found_loss();
-                self.replicator.propose(shard, batch, data);
+            while let Some(led_shard) = worker.led_shards.get_mut(&shard)
+                && let Some((_, requester, response)) = led_shard.held_answers.pop_front_if(|answer| answer.0 <= batch)
+            {
+                worker.send_operator_result(requester.client, requester.request_id, Ok(response));
             }
-        }
+        });
     }
 
-    /// Runs `operation` if this worker leads `shard`. A state error stops the kernel.
+    /// Runs `operation` if this worker leads `shard`, whose group must not be busy. A state error stops the kernel.
     pub(super) fn call_kernel(
         &mut self,
         shard: ShardId,
         operation: impl FnOnce(&mut Shard, &mut Context<'_>, &mut KernelOutput<'_>) -> Result<(), StateError>,
     ) {
         let Some(led_shard) = self.led_shards.get_mut(&shard) else { return };
+        let runtime = self.kernel_groups[led_shard.group_index].runtime.as_deref_mut();
+        let (runtime, kernel) = runtime.zip(led_shard.kernel.as_deref_mut()).expect("the group is not busy");
+        led_shard.needs_slice = true;
+        runtime.follow_runtime(&self.runtime);
+        self.storage.refresh_view(&mut kernel.state);
         let (clock, shard_count) = (self.clock, self.router.map().shard_count());
-        let state = &mut self.storage.state_reader(shard);
-        let mut context = Context { clock, state, runtime: &mut self.runtime, shard_count };
-        let mut output = KernelOutput {
+        let mut context = Context { clock, state: &mut kernel.state, runtime, shard_count };
+        let (own_id, router, clients) = (self.id, &mut self.router, &mut self.clients);
+        let mut output = KernelOutput { own_id, shard, now: clock.now, router, clients };
+        let result = operation(&mut kernel.shard, &mut context, &mut output);
+        self.storage.collect_view_results(&mut kernel.state);
+        if let Err(error) = result {
+            self.handle_state_error(shard, error);
+        }
+    }
+
+    pub(super) fn create_kernel_output(&mut self, shard: ShardId) -> KernelOutput<'_> {
+        KernelOutput {
             own_id: self.id,
             shard,
-            now: clock.now,
+            now: self.clock.now,
             router: &mut self.router,
             clients: &mut self.clients,
-        };
-        if let Err(error) = operation(&mut led_shard.kernel, &mut context, &mut output) {
-            self.handle_state_error(shard, error);
         }
     }
 
@@ -258,7 +285,7 @@ impl Worker {
 
     pub(super) fn probe_channels_to(&mut self, peer: ShardId) {
         for led_shard in self.led_shards.values_mut() {
-            led_shard.kernel.handle_leader_change(peer, self.clock.now);
+            led_shard.queue_input(KernelInput::LeaderChange { peer }, 0);
         }
     }
 
@@ -291,11 +318,19 @@ impl Worker {
         if self.is_uninitialized(shard) {
             self.router.set_has_run(shard, true);
         }
-        if shard != ShardId::CONTROL && (!self.cluster_clock.is_known() || self.is_uninitialized(shard)) {
+        let group_index = self.choose_group();
+        let is_group_busy = self.kernel_groups[group_index].runtime.is_none();
+        if shard != ShardId::CONTROL
+            && (!self.cluster_clock.is_known() || self.is_uninitialized(shard) || is_group_busy)
+        {
             self.deferred_leaderships.insert(shard, term);
             return;
         }
-        let result = if shard == ShardId::CONTROL { self.open_control_leader() } else { self.open_kernel(shard, term) };
+        let result = if shard == ShardId::CONTROL {
+            self.open_control_leader()
+        } else {
+            self.open_kernel(shard, term, group_index)
+        };
         if let Err(error) = result {
             return self.handle_state_error(shard, error);
         }
@@ -306,17 +341,21 @@ impl Worker {
         self.router.broadcast_leader(hint);
     }
 
-    fn open_kernel(&mut self, shard: ShardId, term: u64) -> Result<(), StateError> {
+    fn open_kernel(&mut self, shard: ShardId, term: u64, group_index: usize) -> Result<(), StateError> {
         if self.resume_restore(shard, term)? {
             return Ok(());
         }
         let cut = self.adopt_stored_cut(shard)?;
         let standby = self.take_standby(shard);
         let (clock, shard_count) = (self.clock, self.router.map().shard_count());
-        let state = &mut self.storage.state_reader(shard);
-        let mut kernel =
-            Shard::open(shard, standby, &mut Context { clock, state, runtime: &mut self.runtime, shard_count })?;
-        let stopped_peers = kernel.get_status().stopped_channels;
+        let runtime = self.kernel_groups[group_index].runtime.as_deref_mut().expect("the group is not busy");
+        runtime.follow_runtime(&self.runtime);
+        let mut state = self.storage.open_view(shard);
+        let result = Shard::open(shard, standby, &mut Context { clock, state: &mut state, runtime, shard_count });
+        self.storage.collect_view_results(&mut state);
+        let mut kernel = result?;
+        let last_status = kernel.get_status();
+        let stopped_peers = last_status.stopped_channels.clone();
         if !stopped_peers.is_empty() {
             tracing::error!(worker = %self.id, %shard, ?stopped_peers, "the shard has lost committed state, and does not serve");
             self.stopped_channels.insert(shard, stopped_peers);
@@ -325,16 +364,28 @@ impl Worker {
         if !self.router.has_shard_run(shard) {
             kernel.verify_channels(shard_count);
         }
+        self.opened_kernel_count += 1;
         self.led_shards.insert(
             shard,
             LedShard {
-                kernel: Box::new(kernel),
+                granted_bytes: kernel.granted_bytes(),
+                kernel: Some(Box::new(Kernel { shard: kernel, state, inputs: Vec::new() })),
+                group_index,
+                serial: self.opened_kernel_count,
+                inputs: Vec::new(),
+                input_bytes: 0,
+                needs_slice: true,
+                has_unseen_tick: false,
+                may_have_batch: false,
+                storage_allowance: StorageAllowance::default(),
+                last_status,
                 is_restarting: false,
                 term,
                 cut,
-                reported_turn_count: 0,
+                load: ShardLoad::default(),
+                sampled_at: self.last_report_at,
+                sampled_turn_count: 0,
                 busy_time: Duration::ZERO,
-                turns_per_s: 0,
                 working_set_deadline: None,
                 proposal_times: VecDeque::new(),
                 held_answers: VecDeque::new(),
@@ -346,7 +397,7 @@ impl Worker {
 
     /// Stops the shard's kernel until a later retry. Only storage decides that a replica is damaged: state that passes
     /// its checksums is the same on every replica, so erasing it would make each successive leader erase its copy.
-    fn handle_state_error(&mut self, shard: ShardId, error: StateError) {
+    pub(super) fn handle_state_error(&mut self, shard: ShardId, error: StateError) {
         tracing::error!(worker = %self.id, %shard, %error, "stopping the shard");
         self.stop_leading(shard);
         self.stopped_shards.insert(shard, error);

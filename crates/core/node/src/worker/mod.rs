@@ -8,7 +8,10 @@ mod capacity;
 mod control;
 mod disk_space;
 mod dispatch;
+mod group_balancing;
 mod kept_files;
+mod kernel_groups;
+mod kernel_job;
 mod leader_exclusion;
 mod leadership;
 mod liveness;
@@ -44,6 +47,7 @@ use kenvat_protocol::{Clock, ConnectionId, HashSet, NodeId, ShardId, Timestamp, 
 use kenvat_replication::{FencingError, Replicator};
 use kenvat_sandbox::Engine;
 use kenvat_storage::{DiskCompletion, DiskJob, FileSystem, Storage, StorageError};
+use kernel_groups::{DeferredAction, KernelGroup};
 use leadership::LedShard;
 use liveness::Liveness;
 use rand::{Rng, SeedableRng};
@@ -58,6 +62,8 @@ use crate::elections::ElectionHistory;
 use crate::routing::PeerRouter;
 use crate::{FrameSink, Round, WorkerOptions};
 pub use backup::read_stored_map;
+pub use kernel_groups::MAX_KERNEL_THREAD_COUNT;
+pub use kernel_job::{KernelCompletion, KernelJob};
 
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
 /// A worker that no other node has answered for this long is cut off. It probes all its neighbors after half of it.
@@ -122,12 +128,18 @@ pub struct Worker {
     replicator: Replicator,
     router: PeerRouter,
     clients: Clients,
+    /// Serves the standbys, and is the parent of the groups' runtimes.
     runtime: Runtime,
+    kernel_groups: Vec<KernelGroup>,
+    deferred_actions: Vec<DeferredAction>,
+    /// A shard, and the group that it is about to join.
+    planned_kernel_move: Option<(ShardId, usize)>,
+    opened_kernel_count: u64,
     led_shards: BTreeMap<ShardId, LedShard>,
     /// Shards that this worker leads, but whose state the kernel could not read.
     stopped_shards: BTreeMap<ShardId, StateError>,
-    /// The terms of the leaderships whose kernels wait until the cluster's time is known, and the map shows their shards
-    /// as initialized.
+    /// The terms of the leaderships whose kernels wait until the cluster's time is known, the map shows their shards
+    /// as initialized, and their group is not busy.
     deferred_leaderships: BTreeMap<ShardId, u64>,
     restoring_shards: BTreeMap<ShardId, RestoringShard>,
     /// The shards that this worker leads without a kernel, because their channels with these peers show a loss of committed state.
@@ -185,6 +197,9 @@ impl Worker {
         let mut storage = Storage::open(file_system, options.storage.clone())?;
         storage.assign_disk_id(DiskId(rng.random()))?;
         let (membership, fencing_record) = membership::read_worker_record(&storage)?;
+        let mut runtime = Runtime::new(engine, options.kernel.clone(), initial_map.admin_token.hash, rng.random());
+        let group_count = options.kernel_thread_count.clamp(1, MAX_KERNEL_THREAD_COUNT);
+        let kernel_groups = (0..group_count).map(|_| KernelGroup::new(runtime.fork_runtime())).collect();
         let mut worker = Self {
             id,
             incarnation,
@@ -195,7 +210,11 @@ impl Worker {
             replicator: Replicator::new(id, incarnation, fencing_record, options.replication.clone(), clock.now),
             router: PeerRouter::new(id, options.routing.clone()),
             clients: Clients::default(),
-            runtime: Runtime::new(engine, options.kernel.clone(), initial_map.admin_token.hash, rng.random()),
+            runtime,
+            kernel_groups,
+            deferred_actions: Vec::new(),
+            planned_kernel_move: None,
+            opened_kernel_count: 0,
             led_shards: BTreeMap::new(),
             stopped_shards: BTreeMap::new(),
             deferred_leaderships: BTreeMap::new(),
@@ -258,11 +277,6 @@ impl Worker {
         self.router.links.pacer.get_next_step(self.clock.now)
     }
 
-    /// Records that the worker ran for `busy_time` of the last `period`.
-    pub fn record_load(&mut self, busy_time: Duration, period: Duration) {
-        self.runtime.record_load(busy_time, period);
-    }
-
     pub fn handle_link_opened(&mut self, peer: WorkerId) {
         if !self.is_removed(peer.node()) {
             self.router.links.send_probe(peer);
@@ -315,7 +329,8 @@ impl Worker {
         self.advance_replication();
     }
 
-    /// Does the work that the inputs since the last call have made possible. Then drain the disk jobs and frames.
+    /// Does the work that the inputs since the last call have made possible. Then drain the kernel jobs, the disk jobs
+    /// and the frames.
     pub fn advance(&mut self, clock: Clock) {
         self.set_clock(clock);
         if clock.now >= self.next_tick_at {
@@ -327,10 +342,19 @@ impl Worker {
         self.advance_replication();
         self.start_deferred_leaderships();
         self.dispatch_local_records();
-        self.run_shards();
         self.run_control_leader();
         self.advance_replication();
         self.run_standbys();
+        self.kernel_groups.iter_mut().for_each(|group| group.is_due = true);
+    }
+
+    /// Like [`Self::advance`], and runs the kernel jobs on the calling thread.
+    pub fn advance_with_turns(&mut self, clock: Clock) {
+        self.advance(clock);
+        for job in Vec::from_iter(std::iter::from_fn(|| self.poll_kernel_job())) {
+            self.handle_kernel_completion(job.run(), clock);
+        }
+        self.advance_replication();
     }
 
     pub fn poll_disk_job(&mut self) -> Option<DiskJob> {
@@ -370,11 +394,7 @@ impl Worker {
         let deadline =
             self.next_tick_at.min(self.replicator.next_deadline()).min(link_deadline).min(self.backups.next_deadline());
         let standby_deadlines = self.standby_shards.values().map(|shard| shard.standby.next_deadline(self.clock.now));
-        self.led_shards
-            .values()
-            .map(|shard| shard.kernel.next_deadline())
-            .chain(standby_deadlines)
-            .fold(deadline, Timestamp::min)
+        standby_deadlines.fold(deadline.min(self.get_kernel_deadline()), Timestamp::min)
     }
 
     /// Sets measurements of the whole process, which every status of this worker includes.
@@ -384,8 +404,7 @@ impl Worker {
 
     /// Starts to hand over all leaderships.
     pub fn begin_shutdown(&mut self) {
-        self.propose_last_batches();
-        self.replicator.begin_shutdown();
+        self.visit_groups(Self::propose_last_batches, |worker| worker.replicator.begin_shutdown());
     }
 
     pub fn is_shutdown_complete(&self) -> bool {
@@ -420,8 +439,7 @@ impl Worker {
         self.request_clock_readings();
         self.retry_held_requests();
         self.storage.handle_tick(now);
-        // Otherwise a rare read, such as that of a spawn, would index seconds of batches at once.
-        self.led_shards.keys().for_each(|&shard| self.storage.index_memtable(shard));
+        self.handle_kernel_tick();
         self.check_disk_space();
         self.send_due_working_set();
         self.release_rebuilt_files();
@@ -429,7 +447,7 @@ impl Worker {
         self.stop_rolled_back_replicas();
         if now - self.last_report_at >= self.options.control.report_interval || self.leads_uninitialized_shard() {
             self.retry_stopped_shards();
-            self.send_report();
+            self.start_report();
             self.router.probe_next_neighbor();
             if !self.has_peer_answer_within(ISOLATION_TIMEOUT / 2) {
                 self.router.probe_all_neighbors();

@@ -7,16 +7,37 @@ use kenvat_protocol::client::{ClientAddress, ClientResponse};
 use kenvat_protocol::events::{Actor, AdministrativeEvent};
 use kenvat_protocol::operator::{ControlRequest, OperatorError, OperatorRequest, OperatorResponse};
 use kenvat_protocol::state::StateError;
-use kenvat_protocol::status::{Metric, ShardStatus, WorkerStatus};
+use kenvat_protocol::status::{Metric, WorkerStatus};
 use kenvat_protocol::versions::FormatVersion;
 use kenvat_protocol::{NodeId, ShardId};
 
-use super::Worker;
 use super::backup::Requester;
+use super::{KernelJob, Worker};
 use crate::frame::{Authority, Content, ControlMessage, WorkerMessage};
 
+/// Bounds the requests that wait for a kernel job.
+const MAX_DEFERRED_REQUEST_COUNT: usize = 4096;
+
 impl Worker {
+    /// Calls `respond` with a current status, once the kernel jobs in progress have ended.
+    pub fn request_status(&mut self, respond: impl FnOnce(&mut Self, WorkerStatus) + 'static) {
+        let save_statuses = |worker: &mut Self, group_index| {
+            let now = worker.clock.now;
+            worker.iter_group_shards(group_index).for_each(|led_shard| led_shard.save_status(now));
+        };
+        self.visit_groups(save_statuses, |worker| {
+            let status = worker.get_status();
+            respond(worker, status);
+        });
+    }
+
+    /// A shard whose job is in progress appears as at the last report, or the last [`Self::request_status`].
     pub fn get_status(&self) -> WorkerStatus {
+        self.get_status_with_jobs([])
+    }
+
+    /// Like [`Self::get_status`], and current for the shards of `jobs`, which have not started.
+    pub fn get_status_with_jobs<'a>(&self, jobs: impl IntoIterator<Item = &'a KernelJob>) -> WorkerStatus {
         let mut metrics = self.process_metrics.clone();
         self.storage.collect_metrics(&mut metrics);
         self.replicator.collect_metrics(&mut metrics);
@@ -24,14 +45,17 @@ impl Worker {
         self.router.links.collect_metrics(&mut metrics);
         metrics.add(Metric::SlowWorkers, u64::from(self.router.is_slow()));
         metrics.add(Metric::NodeSilencesTotal, self.liveness.silence_count);
+        metrics.add(Metric::KernelThreads, self.kernel_groups.len() as u64);
         metrics.add(Metric::LedShards, self.led_shards.len() as u64);
         metrics.add(Metric::ActiveFormatVersion, self.cluster_map().formats.active.into());
         metrics.add(Metric::NewestFormatVersion, self.format_versions.newest.into());
         metrics.add(Metric::ClusterShards, self.cluster_map().placements.len() as u64);
-        let mut shards = Vec::from_iter(self.led_shards.values().map(|shard| ShardStatus {
-            recent_load: shard.kernel.get_recent_load(self.clock.now),
-            ..shard.kernel.get_status()
-        }));
+        let mut shards = Vec::from_iter(self.led_shards.values().map(|shard| shard.get_status(self.clock.now)));
+        for slice in jobs.into_iter().flat_map(|job| &job.slices) {
+            let statuses = shards.iter_mut().filter(|status| status.shard == slice.shard);
+            let is_current = self.led_shards.get(&slice.shard).is_some_and(|shard| shard.serial == slice.serial);
+            statuses.filter(|_| is_current).for_each(|status| *status = slice.kernel.get_status(self.clock.now));
+        }
         shards.iter_mut().for_each(|shard| shard.alarms.extend(self.explain_shard_time(shard)));
         let mut status = WorkerStatus {
             worker: self.id,
@@ -96,6 +120,20 @@ impl Worker {
             let message = WorkerMessage::OperatorRequest { connection, request_id, authority, request };
             return self.router.send_to_worker(worker, &message);
         }
+        if let OperatorRequest::Payouts { shard, .. }
+        | OperatorRequest::ResetTime { shard, .. }
+        | OperatorRequest::QueryShard { shard, .. }
+        | OperatorRequest::Backup { shard, .. } = request
+            && let Some(group_index) = self.find_busy_group(shard)
+        {
+            // The client repeats a request that is dropped.
+            if self.deferred_actions.len() < MAX_DEFERRED_REQUEST_COUNT {
+                let execute =
+                    move |worker: &mut Self| worker.execute_operator_request(client, request_id, authority, request);
+                self.defer_action(group_index, execute);
+            }
+            return;
+        }
         if let Some((shard, event)) = AdministrativeEvent::from_operator_request(&request, authority.to_actor(map)) {
             self.call_kernel(shard, |kernel, context, _| kernel.record_request(event, context));
         }
@@ -109,11 +147,12 @@ impl Worker {
         let result = match request {
             OperatorRequest::GetClusterMap => Ok(self.build_map_response()),
             OperatorRequest::GetWorkerStatus { .. } => {
-                let mut status = self.get_status();
-                if let Authority::AdminToken { is_confirmed: false, .. } = authority {
-                    status.redact();
-                }
-                Ok(OperatorResponse::WorkerStatus(status))
+                return self.request_status(move |worker, mut status| {
+                    if let Authority::AdminToken { is_confirmed: false, .. } = authority {
+                        status.redact();
+                    }
+                    worker.send_operator_result(client, request_id, Ok(OperatorResponse::WorkerStatus(status)));
+                });
             }
             OperatorRequest::DeclareLost { nodes, .. } => match nodes.iter().find(|&&id| map.get_node(id).is_none()) {
                 Some(&unknown_node) => refuse_node(unknown_node),

@@ -53,16 +53,16 @@ impl Worker {
         let now = self.clock.now;
         let mut led_shards = self.led_shards.iter_mut();
         let due_shard = led_shards.find_map(|(&shard, led_shard)| {
-            led_shard.working_set_deadline.take_if(|deadline| *deadline <= now).map(|_| (shard, &led_shard.kernel))
+            led_shard.working_set_deadline.take_if(|deadline| *deadline <= now).map(|_| shard)
         });
-        let Some((shard, kernel)) = due_shard else { return };
-        let role = StandbyRole::Follower;
-        let message =
-            LinkMessage::WorkingSet { shard, role, working_set: kernel.describe_working_set(role, &self.runtime) };
-        let replicas = self.router.map().get_placement(shard).map(|placement| placement.replicas.clone());
-        for follower in replicas.into_iter().flatten().filter(|&replica| replica != self.id) {
-            self.router.links.send_link_message(follower, &message);
-        }
+        let Some(shard) = due_shard else { return };
+        self.schedule_for_kernel(shard, move |worker| {
+            let message = worker.describe_working_set(shard, StandbyRole::Follower);
+            let replicas = worker.router.map().get_placement(shard).map(|placement| placement.replicas.clone());
+            for follower in replicas.into_iter().flatten().filter(|&replica| replica != worker.id) {
+                worker.router.links.send_link_message(follower, &message);
+            }
+        });
     }
 
     pub(super) fn prepare_successor(&mut self, shard: ShardId, successor: WorkerId) {
@@ -70,12 +70,19 @@ impl Worker {
         let Some(led_shard) = self.led_shards.get_mut(&shard) else {
             return self.replicator.confirm_successor(shard, successor);
         };
-        led_shard.kernel.prepare_handover(self.clock.now);
         // A follower's smaller working set would undo the preparation.
         led_shard.working_set_deadline = Some(self.clock.now + WORKING_SET_INTERVAL);
-        let role = StandbyRole::Successor;
-        let working_set = led_shard.kernel.describe_working_set(role, &self.runtime);
-        self.router.links.send_link_message(successor, &LinkMessage::WorkingSet { shard, role, working_set });
+        self.schedule_for_kernel(shard, move |worker| {
+            let led_shard = worker.led_shards.get_mut(&shard).expect("the kernel is available");
+            led_shard.kernel_mut().prepare_handover(worker.clock.now);
+            let message = worker.describe_working_set(shard, StandbyRole::Successor);
+            worker.router.links.send_link_message(successor, &message);
+        });
+    }
+
+    fn describe_working_set(&self, shard: ShardId, role: StandbyRole) -> LinkMessage {
+        let working_set = self.led_shards[&shard].kernel().describe_working_set(role, &self.runtime);
+        LinkMessage::WorkingSet { shard, role, working_set }
     }
 
     pub(super) fn handle_working_set(

@@ -15,7 +15,7 @@ use kenvat_sandbox::{Engine, EngineOptions};
 use kenvat_storage::{DiskSpace, SimulatedFileSystem};
 
 use crate::frame::Authority;
-use crate::{FrameSink, Worker, WorkerConfig};
+use crate::{FrameSink, KernelJob, Worker, WorkerConfig};
 
 const SHARD: ShardId = ShardId(1);
 /// The first record of the channel journal, which a kernel decodes when it opens.
@@ -121,7 +121,7 @@ impl Cluster {
 
     fn run_worker(&mut self, index: usize) {
         let worker = &mut self.workers[index];
-        worker.advance(self.clock);
+        worker.advance_with_turns(self.clock);
         while let Some(job) = worker.poll_disk_job() {
             worker.handle_disk_completion(job.run()).unwrap();
         }
@@ -131,6 +131,14 @@ impl Cluster {
         for (to, frame) in frames.0 {
             self.workers[to.node().0 as usize - 1].handle_peer_frame(from, frame, self.clock);
         }
+    }
+
+    /// Starts a job of the first worker whose slice proposes a batch, and does not run it.
+    fn start_kernel_job(&mut self) -> KernelJob {
+        let worker = &mut self.workers[0];
+        worker.led_shards.get_mut(&SHARD).unwrap().kernel_mut().request_batch();
+        worker.advance(self.clock);
+        worker.poll_kernel_job().unwrap()
     }
 
     fn count_alarms(&self) -> Vec<usize> {
@@ -240,7 +248,7 @@ fn every_worker_adopts_a_round_length_that_follows_the_commits() {
         for _ in 0..8_000_000 / step_us {
             cluster.clock.now.0 += step_us;
             cluster.clock.unix_time_us += step_us;
-            cluster.workers[0].led_shards.get_mut(&SHARD).unwrap().kernel.request_batch();
+            cluster.workers[0].led_shards.get_mut(&SHARD).unwrap().kernel_mut().request_batch();
             (0..3).for_each(|index| cluster.run_worker(index));
         }
         let rounds = Vec::from_iter(cluster.workers.iter().map(|worker| worker.get_round(cluster.clock.now)));
@@ -305,4 +313,66 @@ fn follower_with_a_nearly_full_disk_frees_deleted_values() {
         cluster.workers[2].get_status().metrics["storage_table_bytes"] >> 20
     });
     assert_eq!(table_mib, [20, 15]);
+}
+
+#[test]
+fn batch_commits_during_a_kernel_job_and_its_answer_follows_the_job() {
+    let mut cluster = Cluster::start_workers();
+    let client = ClientAddress { worker: cluster.workers[0].id, connection: ConnectionId(1) };
+    let request = OperatorRequest::Payouts { worker: client.worker, shard: SHARD, request: Default::default() };
+    cluster.workers[0].clients.register_connection(client.connection);
+    cluster.workers[0].execute_operator_request(client, 1, Authority::JoinToken, request.clone());
+    cluster.workers[0].advance_with_turns(cluster.clock);
+    let job = cluster.start_kernel_job();
+    assert_eq!(cluster.workers[0].replicator.get_uncommitted(SHARD).0, 1);
+    cluster.workers[0].execute_operator_request(client, 2, Authority::JoinToken, request);
+    cluster.run_for_ms(300);
+    assert_eq!(cluster.workers[0].replicator.get_uncommitted(SHARD).0, 0);
+    assert!(cluster.client_responses.is_empty());
+
+    cluster.workers[0].handle_kernel_completion(job.run(), cluster.clock);
+    cluster.run_for_ms(100);
+    let answers = Vec::from_iter(cluster.client_responses.iter().filter_map(|response| match response {
+        ClientResponse::Operator { request_id, result } => Some((*request_id, result.is_ok())),
+        _ => None,
+    }));
+    assert_eq!(answers, [(1, true), (2, true)]);
+}
+
+#[test]
+fn stalled_kernel_job_ends_the_leadership_and_its_late_batch_is_dropped() {
+    let mut cluster = Cluster::start_workers();
+    let job = cluster.start_kernel_job();
+    let (sender, statuses) = std::sync::mpsc::channel();
+    cluster.workers[0].request_status(move |_, status| sender.send(status).unwrap());
+    cluster.run_for_ms(300);
+    assert!(statuses.try_recv().is_err() && cluster.workers[0].led_shards.contains_key(&SHARD));
+    cluster.run_for_ms(700);
+    assert!(statuses.try_recv().is_ok());
+    assert!(cluster.workers[1..].iter().any(|worker| worker.led_shards.contains_key(&SHARD)));
+
+    let count_batches =
+        |cluster: &Cluster| cluster.workers[0].get_status().metrics["replication_proposed_batches_total"];
+    let expected_count = count_batches(&cluster);
+    cluster.workers[0].handle_kernel_completion(job.run(), cluster.clock);
+    cluster.run_for_ms(1);
+    assert_eq!(count_batches(&cluster), expected_count);
+    cluster.run_for_ms(10_000);
+    assert!(cluster.workers[0].led_shards.contains_key(&SHARD), "the preferred leader returns");
+}
+
+#[test]
+fn kernel_of_an_earlier_leadership_does_not_replace_the_current_one() {
+    let mut cluster = Cluster::start_workers();
+    let worker = &mut cluster.workers[0];
+    worker.kernel_groups.push(super::KernelGroup::new(worker.runtime.fork_runtime()));
+    let job = cluster.start_kernel_job();
+    let worker = &mut cluster.workers[0];
+    let term = worker.router.get_leader_hint(SHARD).unwrap().term;
+    worker.stop_leading(SHARD);
+    worker.start_leading(SHARD, term);
+    assert_eq!(worker.led_shards[&SHARD].group_index, 1);
+    worker.handle_kernel_completion(job.run(), cluster.clock);
+    assert_eq!(worker.replicator.get_uncommitted(SHARD).0, 0);
+    assert_eq!(worker.get_status().shards[0].metrics["batches_total"], 0);
 }

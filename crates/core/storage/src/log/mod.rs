@@ -299,7 +299,7 @@ fn get_block_index(payload_offset: u64) -> u32 {
 }
 
 /// Reads the data of a durable record.
-pub fn read_data(files: &mut FileCache, address: LogAddress, length: usize) -> Result<Bytes, StorageError> {
+pub fn read_data(files: &FileCache, address: LogAddress, length: usize) -> Result<Bytes, StorageError> {
     if length == 0 {
         return Ok(Bytes::new());
     }
@@ -313,7 +313,7 @@ pub fn read_data(files: &mut FileCache, address: LogAddress, length: usize) -> R
 
 /// Reads and discards the data at each address, which leaves it in the operating system's cache.
 pub fn prefetch_data(disk: &Disk, locations: &[(LogAddress, u32)]) -> Result<(), StorageError> {
-    let (mut files, mut buffer) = (FileCache::new(disk.clone(), 1), Vec::new());
+    let (files, mut buffer) = (FileCache::new(disk.clone(), 1), Vec::new());
     let get_end = |&(address, length): &(LogAddress, u32)| address.offset + u64::from(length);
     for run in locations.chunk_by(|previous, (next, _)| {
         let gap_bytes = next.offset.checked_sub(get_end(previous));

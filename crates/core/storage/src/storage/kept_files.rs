@@ -176,10 +176,10 @@ pub fn copy_replica(
             table.read_blocks(&file, &mut block_indexes, VERIFICATION_STEP_BYTES, &mut Vec::new())?;
         }
     }
-    let (flushed, mut files) = (kept_replica.flushed, FileCache::new(disk.clone(), 1));
+    let (flushed, files) = (kept_replica.flushed, FileCache::new(disk.clone(), 1));
     let mut entries = Vec::new();
     for (index, slot) in (flushed.index + 1..).map_while(|index| Some((index, kept_replica.get_entry(index)?))) {
-        let data = log::read_data(&mut files, slot.address, slot.length as usize)?;
+        let data = log::read_data(&files, slot.address, slot.length as usize)?;
         entries.push(LogEntry { position: LogPosition { term: slot.term, index }, kind: slot.kind, data });
     }
 

@@ -14,10 +14,11 @@ mod scheduler;
 mod scrub;
 mod table_files;
 mod truncation;
+mod view;
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::{ControlFlow, RangeInclusive};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -31,6 +32,7 @@ use kenvat_protocol::{HashMap, ShardId, Timestamp};
 use kept_files::KeptFiles;
 use scrub::Scrubber;
 use table_files::TableFiles;
+pub use view::ReplicaView;
 
 use crate::disk::{Disk, FileCache};
 use crate::job::Owner;
@@ -45,7 +47,7 @@ use crate::{FileSystem, StorageError, StorageOptions};
 pub struct Storage {
     options: StorageOptions,
     disk: Disk,
-    files: RefCell<FileCache>,
+    files: FileCache,
     health: RefCell<Health>,
     log: Log,
     worker_record: Option<SavedRecord>,
@@ -114,7 +116,7 @@ impl Storage {
         let mut health = Health::default();
         let (log, recovered) = recovery::recover_directory(&disk, &options, &mut health)?;
         Ok(Self {
-            files: RefCell::new(FileCache::new(disk.clone(), options.max_open_files)),
+            files: FileCache::new(disk.clone(), options.max_open_files),
             options,
             disk,
             health: RefCell::new(health),
@@ -143,16 +145,6 @@ impl Storage {
 
     pub fn state_reader(&mut self, shard: ShardId) -> ReplicaReader<'_> {
         ReplicaReader { storage: self, shard }
-    }
-
-    /// Does the indexing that the next read of `shard` would do, which takes milliseconds for a full memtable. A failure
-    /// is reported by [`Self::poll_damaged_replica`].
-    pub fn index_memtable(&mut self, shard: ShardId) {
-        if let Some(replica) = self.replicas.get_mut(&shard)
-            && let Err(error) = replica.store.memtable.update_index()
-        {
-            self.health.get_mut().handle_read_error(Some(shard), error);
-        }
     }
 
     /// Call this about every 100 ms.
@@ -201,7 +193,7 @@ impl Storage {
             (Metric::StorageTables, tables.clone().count() as u64),
             (Metric::StorageTableBytes, tables.map(|table| table.size_bytes()).sum()),
             (Metric::StorageIndexBytes, self.sum_index_bytes()),
-            (Metric::StorageOpenFiles, self.files.borrow().file_count() as u64),
+            (Metric::StorageOpenFiles, self.files.file_count() as u64),
             (Metric::StorageFlushesTotal, self.counters.flush_count),
             (Metric::StorageFlushedBytesTotal, self.counters.flushed_bytes),
             (Metric::StorageMergesTotal, self.counters.merge_count),
@@ -257,19 +249,14 @@ pub struct ReplicaReader<'a> {
 
 impl StateReader for ReplicaReader<'_> {
     fn read_value(&mut self, key: StateKey) -> Result<Option<Bytes>, StateError> {
-        let mut result = None;
-        self.scan_range(key..=key, &mut |_, value| {
-            result = Some(Bytes::copy_from_slice(value));
-            ControlFlow::Break(())
-        })?;
-        Ok(result)
+        view::read_single_value(self, key)
     }
 
     fn scan_range(&mut self, range: RangeInclusive<StateKey>, visit: &mut ScanVisitor<'_>) -> Result<(), StateError> {
         let Storage { replicas, files, health, counters, .. } = &mut *self.storage;
         let Some(replica) = replicas.get_mut(&self.shard) else { return Ok(()) };
         counters.read_count += 1;
-        let result = replica.store.scan_range(files.get_mut(), range, visit);
+        let result = replica.store.scan_range(files, range, visit);
         result.map_err(|error| health.get_mut().handle_read_error(Some(self.shard), error))
     }
 }

@@ -39,7 +39,7 @@ impl Storage {
         if let Some(data) = &slot.data {
             return Ok(data.clone());
         }
-        let result = log::read_data(&mut self.files.borrow_mut(), slot.address, slot.length as usize);
+        let result = log::read_data(&self.files, slot.address, slot.length as usize);
         result.map_err(|error| self.health.borrow_mut().handle_read_error(Some(shard), error))
     }
 }
@@ -146,7 +146,7 @@ impl ReplicaStorage for Storage {
         let Some(&mut (owner, _, ref mut snapshot)) = self.snapshots.get_mut(&id) else {
             return Err(StateError(format!("{id:?} is not open")));
         };
-        snapshot.read_chunk(self.files.get_mut(), max_bytes).map_err(|error| {
+        snapshot.read_chunk(&self.files, max_bytes).map_err(|error| {
             let shard = self.find_replica(owner).map(|_| owner.shard);
             self.health.get_mut().handle_read_error(shard, error)
         })

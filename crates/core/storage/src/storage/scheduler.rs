@@ -89,14 +89,14 @@ impl Storage {
     fn plan_removal(&mut self) -> Option<Task> {
         let mut names = self.take_surplus_tables();
         names.extend(std::iter::from_fn(|| self.log.take_surplus_segment()).map(FileName::Segment));
-        names.iter().for_each(|&name| self.files.get_mut().close_file(name));
+        names.iter().for_each(|&name| self.files.close_file(name));
         (!names.is_empty()).then_some(Task::RemoveFiles(names))
     }
 
     fn plan_preparation(&mut self) -> Option<Task> {
         let preparation = self.log.plan_preparation(&self.options)?;
         if let Some(number) = preparation.recycled {
-            self.files.get_mut().close_file(FileName::Segment(number));
+            self.files.close_file(FileName::Segment(number));
         }
         Some(Task::PrepareSegment(preparation))
     }

@@ -85,7 +85,7 @@ impl Storage {
         for retired in retired_tables
             .extract_if(.., |retired| retired.sequence <= durable_sequence && retired.table.strong_count() == 0)
         {
-            self.files.get_mut().close_file(FileName::Table(retired.file.number));
+            self.files.close_file(FileName::Table(retired.file.number));
             spare_files.insert(spare_files.partition_point(|file| file.expiry <= retired.file.expiry), retired.file);
         }
         let live_bytes: u64 = self.replicas.values().map(|replica| sum_table_bytes(&replica.store.tables)).sum();

@@ -53,7 +53,7 @@ pub struct MergeRequest {
 impl PageStore {
     pub fn scan_range(
         &mut self,
-        files: &mut FileCache,
+        files: &FileCache,
         range: RangeInclusive<StateKey>,
         visit: &mut ScanVisitor<'_>,
     ) -> Result<(), StorageError> {

@@ -44,7 +44,7 @@ impl Snapshot {
         table_bytes + self.batch_bytes
     }
 
-    pub fn read_chunk(&mut self, files: &mut FileCache, max_bytes: usize) -> Result<Option<Bytes>, StorageError> {
+    pub fn read_chunk(&mut self, files: &FileCache, max_bytes: usize) -> Result<Option<Bytes>, StorageError> {
         let Some(table) = self.tables.front() else { return Ok(self.take_batches(max_bytes)) };
         let file = files.open_file(table.name())?;
         let mut block_indexes = self.next_block..table.block_count();

@@ -58,15 +58,21 @@ fn opens_a_log_with_malformed_records_under_valid_checksums() {
 #[test]
 fn indexing_a_memtable_preserves_its_state_and_detects_a_malformed_batch() {
     let mut harness = Harness::new(0);
+    let mut view = harness.storage.open_view(SHARD);
+    let mut index_memtable = |harness: &mut Harness| {
+        harness.storage.refresh_view(&mut view);
+        view.index_memtable();
+        harness.storage.collect_view_results(&mut view);
+    };
     for key_index in 0..3 {
-        harness.storage.index_memtable(SHARD);
+        index_memtable(&mut harness);
         apply_put(&mut harness.storage, SHARD, key_index, 10);
     }
     assert_eq!(harness.read_state(SHARD).unwrap().len(), 3);
     let entry = append_batch(&mut harness.storage, SHARD, vec![0xff].into());
     harness.storage.apply_entry(SHARD, entry.position, entry.data);
     assert_eq!(harness.storage.poll_damaged_replica(), None);
-    harness.storage.index_memtable(SHARD);
+    index_memtable(&mut harness);
     assert_eq!(harness.storage.poll_damaged_replica(), Some(SHARD));
 }
 

@@ -26,7 +26,7 @@ const PURSES_PER_CALL: usize = 64;
 /// Larger purses are opened empty and filled afterwards, so that a call stays within the payload limit.
 const MAX_INLINE_ITEM_COUNT: usize = 512;
 /// How many traders one worker of the cluster has in progress while purses are opened or read.
-const CONCURRENT_TRADERS_PER_WORKER: usize = 256;
+const CONCURRENT_TRADERS_PER_KERNEL_THREAD: usize = 256;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -108,7 +108,7 @@ impl MarketShare {
 }
 
 pub(super) fn get_trader_concurrency(generator: &Generator) -> usize {
-    (CONCURRENT_TRADERS_PER_WORKER * generator.run.worker_count).div_ceil(generator.count)
+    (CONCURRENT_TRADERS_PER_KERNEL_THREAD * generator.run.kernel_thread_count).div_ceil(generator.count)
 }
 
 impl Market {

@@ -128,6 +128,18 @@ impl Observer {
         self.view.borrow()
     }
 
+    /// A worker that does not answer counts as one thread.
+    pub async fn count_kernel_threads(&self) -> usize {
+        let count_threads = async |worker| {
+            let response =
+                tokio::time::timeout(STATUS_TIMEOUT, self.client.get_worker_status(&self.admin_token, worker));
+            let status = response.await.ok().and_then(Result::ok);
+            status.map_or(1, |status| status.metrics.get_value(Metric::KernelThreads).max(1) as usize)
+        };
+        let workers = self.view().list_workers();
+        join_all(workers.into_iter().map(count_threads)).await.into_iter().sum()
+    }
+
     /// Returns the usage that samples have shown since the previous call.
     pub fn take_usage(&self) -> Usage {
         let view = &mut *self.view.borrow_mut();

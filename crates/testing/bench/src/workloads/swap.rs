@@ -39,7 +39,7 @@ const REST_US: std::ops::RangeInclusive<u64> = SECOND_US..=15 * SECOND_US;
 /// How many swaps are planned with `--realistic`. A longer run repeats their parties, with new amounts and times.
 const PLANNED_SWAP_COUNTS: std::ops::RangeInclusive<usize> = 20_000..=4_000_000;
 /// The expected swaps per second of a saturated worker.
-const PLANNED_RATE_PER_WORKER: usize = 8_000;
+const PLANNED_RATE_PER_KERNEL_THREAD: usize = 8_000;
 
 #[derive(Clone, Debug, clap::Parser)]
 pub struct SwapOptions {
@@ -229,7 +229,8 @@ impl SwapSource<'_> {
     /// Draws the parties of the generator's swaps in advance, and returns the agents that each of `traders` needs.
     fn plan_swaps(&mut self, traders: &[u32]) -> BTreeMap<u32, BTreeSet<u32>> {
         let LoadOptions { rate, burst_rate, duration_s, warmup_s, .. } = self.options.load;
-        let rate = rate.max(burst_rate).unwrap_or(PLANNED_RATE_PER_WORKER * self.generator.run.worker_count);
+        let rate =
+            rate.max(burst_rate).unwrap_or(PLANNED_RATE_PER_KERNEL_THREAD * self.generator.run.kernel_thread_count);
         let swap_count = (rate * (duration_s + usize::from(warmup_s)))
             .clamp(*PLANNED_SWAP_COUNTS.start(), *PLANNED_SWAP_COUNTS.end());
         let mut held_agents = BTreeMap::from_iter(traders.iter().map(|&trader| (trader, BTreeSet::new())));

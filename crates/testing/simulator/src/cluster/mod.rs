@@ -17,8 +17,8 @@ use kenvat_protocol::{ConnectionId, HashMap, NodeId, Timestamp, TokenHash, Worke
 use kenvat_sandbox::{Engine, EngineOptions, ExecutionMode};
 use kenvat_storage::{DiskCompletion, DiskQueue, StorageError};
 pub use network::{ClientInput, Network, Partition};
-pub use node::Node;
-use node::WorkerThread;
+use node::Schedule;
+pub use node::{Node, WorkerThread};
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
@@ -29,6 +29,8 @@ use crate::violation::{Result, ensure};
 const SCHEDULING_DELAY_US: std::ops::Range<u64> = 30..500;
 /// The time from a loop iteration to the end of the kernel's jobs.
 const JOB_DELAY_US: std::ops::Range<u64> = 50..5_000;
+/// For a slice of turns on another thread. Commits and elections happen meanwhile.
+const SLICE_DURATION_US: std::ops::Range<u64> = 20..5_000;
 
 pub fn create_engine() -> Engine {
     Engine::new(EngineOptions { mode: ExecutionMode::Interpreted, ..EngineOptions::default() })
@@ -145,8 +147,8 @@ impl Cluster {
         call(&mut self.nodes[node_index].threads[worker_index].worker)
     }
 
-    pub fn iter_workers(&self) -> impl Iterator<Item = (&Node, &Worker)> {
-        self.nodes.iter().flat_map(|node| node.threads.iter().map(move |thread| (node, &thread.worker)))
+    pub fn iter_workers(&self) -> impl Iterator<Item = (&Node, &WorkerThread)> {
+        self.nodes.iter().flat_map(|node| node.threads.iter().map(move |thread| (node, thread)))
     }
 
     pub fn find_newest_map(&self) -> Option<&ClusterMap> {
@@ -285,17 +287,20 @@ impl Cluster {
         let node = &self.nodes[node_index];
         let (clock, paused_until) = (node.read_clock(now), node.paused_until);
         let runs_turns = self.random.random_ratio(7, 8);
+        let job_end = now + self.random.draw_duration(SLICE_DURATION_US);
+        let schedule = Schedule { now, runs_turns, offloaded_groups: self.random.random(), job_end };
         let Some(thread) = self.find_thread(id).filter(|thread| thread.next_run_time == now) else { return Ok(()) };
         thread.next_run_time = Timestamp::MAX;
         if now < paused_until {
             self.schedule_worker(id, paused_until);
             return Ok(());
         }
-        let (jobs, frames) = match thread.run_iteration(clock, runs_turns) {
+        let (jobs, frames) = match thread.run_iteration(clock, schedule) {
             Ok(output) => output,
             Err(error) => return self.handle_process_failure(node_index, &error),
         };
         let deadline = if runs_turns { now + (thread.worker.next_deadline() - clock.now) } else { now };
+        let deadline = thread.kernel_jobs.iter().map(|&(end, _)| end).fold(deadline, Timestamp::min);
         if thread.worker.job_queues().has_jobs() && !std::mem::replace(&mut thread.has_job_event, true) {
             self.events.schedule_event(now + self.random.draw_duration(JOB_DELAY_US), Event::RunKernelJobs(id));
         }

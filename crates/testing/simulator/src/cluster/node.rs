@@ -1,7 +1,8 @@
 //! One machine, and the worker threads of its process.
 
-use kenvat_node::{Worker, WorkerError};
+use kenvat_node::{KernelJob, Worker, WorkerError};
 use kenvat_protocol::cluster::{ClusterMap, NodeDescriptor};
+use kenvat_protocol::status::WorkerStatus;
 use kenvat_protocol::{Clock, NodeId, Timestamp, WorkerId};
 use kenvat_storage::{DiskJob, SimulatedFileSystem};
 use rand::Rng;
@@ -98,14 +99,35 @@ impl Node {
     }
 }
 
-pub(super) struct WorkerThread {
+/// The random choices for one iteration.
+#[derive(Clone, Copy)]
+pub(super) struct Schedule {
+    pub now: Timestamp,
+    /// Within a round, an iteration may postpone the turns.
+    pub runs_turns: bool,
+    /// A bit for each group of kernels whose job runs on another thread, until `job_end`.
+    pub offloaded_groups: u8,
+    pub job_end: Timestamp,
+}
+
+pub struct WorkerThread {
     pub worker: Worker,
-    pub inputs: Vec<WorkerInput>,
+    pub(super) inputs: Vec<WorkerInput>,
     pub next_run_time: Timestamp,
     /// By queue: the job in flight and when it ends. A job takes effect when it ends, or in part at a crash.
     pub disk_jobs: [Option<(Timestamp, DiskJob)>; 2],
+    /// The slices of turns that run on other threads, each with its end.
+    pub kernel_jobs: Vec<(Timestamp, KernelJob)>,
     /// Whether an event will run the kernel's jobs.
     pub has_job_event: bool,
+}
+
+impl std::ops::Deref for WorkerThread {
+    type Target = Worker;
+
+    fn deref(&self) -> &Worker {
+        &self.worker
+    }
 }
 
 impl WorkerThread {
@@ -115,17 +137,26 @@ impl WorkerThread {
             inputs: Vec::new(),
             next_run_time: Timestamp::MAX,
             disk_jobs: [None, None],
+            kernel_jobs: Vec::new(),
             has_job_event: false,
         }
     }
 
-    /// Makes the same calls as one iteration of the server's event loop. Within a round, that may postpone the turns.
-    pub fn run_iteration(
+    /// Unlike the worker's own status, it is current also for the shards whose jobs are in progress.
+    pub fn get_status(&self) -> WorkerStatus {
+        self.worker.get_status_with_jobs(self.kernel_jobs.iter().map(|(_, job)| job))
+    }
+
+    /// Makes the same calls as one iteration of the server's event loop.
+    pub(super) fn run_iteration(
         &mut self,
         clock: Clock,
-        runs_turns: bool,
+        schedule: Schedule,
     ) -> Result<(Vec<DiskJob>, WorkerOutput), WorkerError> {
-        let worker = &mut self.worker;
+        let (worker, Schedule { now, runs_turns, offloaded_groups, job_end }) = (&mut self.worker, schedule);
+        for (_, job) in self.kernel_jobs.extract_if(.., |(end, _)| *end <= now) {
+            worker.handle_kernel_completion(job.run(), clock);
+        }
         for input in self.inputs.drain(..) {
             match input {
                 WorkerInput::LinkOpened(peer) => worker.handle_link_opened(peer),
@@ -143,6 +174,14 @@ impl WorkerThread {
         worker.drain_frames(&mut output);
         if runs_turns {
             worker.advance(clock);
+        }
+        for job in Vec::from_iter(std::iter::from_fn(|| worker.poll_kernel_job())) {
+            if offloaded_groups >> job.group_index() & 1 == 1 {
+                self.kernel_jobs.push((job_end, job));
+            } else {
+                worker.handle_kernel_completion(job.run(), clock);
+                worker.release_output_early(clock);
+            }
         }
         jobs.extend(std::iter::from_fn(|| worker.poll_disk_job()));
         worker.drain_frames(&mut output);

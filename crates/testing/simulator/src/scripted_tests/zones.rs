@@ -4,7 +4,6 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use futures::future::try_join;
-use kenvat_node::Worker;
 use kenvat_protocol::operator::OperatorRequest;
 use kenvat_protocol::status::Metric;
 use kenvat_protocol::{Timestamp, WorkerId};
@@ -13,7 +12,7 @@ use kenvat_storage::DiskImage;
 use super::membership::{destroy_node, is_fully_replicated};
 use super::simulate_script_with_options;
 use crate::RunOptions;
-use crate::cluster::{Cluster, Node};
+use crate::cluster::{Cluster, Node, WorkerThread};
 use crate::configuration::JOIN_SECRET;
 use crate::faults::{ZoneOutage, inject_zone_outage};
 use crate::scenario::set_up_workloads;
@@ -54,7 +53,7 @@ fn zone_outage_stops_no_shard_and_moves_no_replica() {
             simulation.sleep(end - simulation.now() - 3 * PROBE_TIMEOUT).await;
             let zone = simulation.cluster.borrow().nodes[seed as usize].descriptor.zone.clone();
             let is_ready =
-                |(node, worker): (&Node, &Worker)| node.descriptor.zone == zone || worker.can_serve_clients();
+                |(node, worker): (&Node, &WorkerThread)| node.descriptor.zone == zone || worker.can_serve_clients();
             assert!(simulation.cluster.borrow().iter_workers().all(is_ready), "a load balancer would drop a survivor");
             run_probes(simulation, &workloads).await?;
             simulation.wait_until(|cluster| is_fully_replicated(cluster, 6 * zone_count) && cluster.is_ready()).await;

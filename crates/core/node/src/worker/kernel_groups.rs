@@ -1,0 +1,299 @@
+//! Divides the kernels of a worker into groups, whose turns run on other threads while the worker continues its I/O.
+//!
+//! A [`KernelJob`] owns its group's [`Runtime`] and kernels, and reads a fixed view of their states, so it takes no lock. Meanwhile the
+//! group is *busy*: its input is queued, and whatever else needs one of its kernels is deferred. See `journal/kernel-threads.md`.
+
+use std::time::Duration;
+
+use kenvat_kernel::Runtime;
+use kenvat_protocol::{Clock, ShardId, Timestamp};
+
+use super::Worker;
+use super::kernel_job::{KernelCompletion, KernelJob, Slice};
+
+/// Bounds the bit set of [`DeferredAction`].
+pub const MAX_KERNEL_THREAD_COUNT: usize = u64::BITS as usize;
+/// A worker hands over its leaderships while one job lasts this many ticks, which is when followers would suspect the worker
+/// itself. A pause of the whole process is one tick.
+const STALLED_TICK_COUNT: u32 = 5;
+/// A slice without input takes about as long as this much input.
+const SLICE_OVERHEAD_BYTES: usize = 256;
+/// The weight of the earlier jobs in [`KernelJob::estimated_time`], at each new one.
+const JOB_HISTORY_WEIGHT: f64 = 0.875;
+
+#[derive(Default)]
+pub(super) struct KernelGroup {
+    /// `None` while the group is busy.
+    pub runtime: Option<Box<Runtime>>,
+    /// Whether its next job may start: it has had none since the last [`Worker::advance`], or that one has left work.
+    pub is_due: bool,
+    /// The time and the input of the recent jobs, as weighted sums.
+    recent_time: Duration,
+    recent_input_bytes: f64,
+    /// The time of the last job if it has left work, or else zero.
+    unfinished_job_time: Duration,
+    /// The ticks since the job in progress began.
+    busy_tick_count: u32,
+    /// The time that the jobs have taken since the last [`Worker::record_load`].
+    busy_time: Duration,
+    /// What the next job passes to [`Runtime::record_load`].
+    unrecorded_load: Option<(Duration, Duration)>,
+}
+
+impl KernelGroup {
+    pub fn new(runtime: Runtime) -> Self {
+        Self { runtime: Some(Box::new(runtime)), ..Self::default() }
+    }
+
+    fn is_stalled(&self) -> bool {
+        self.busy_tick_count >= STALLED_TICK_COUNT
+    }
+
+    fn estimate_job_time(&self, input_bytes: usize) -> Duration {
+        self.recent_time.mul_f64(input_bytes as f64 / self.recent_input_bytes.max(1.0)).max(self.unfinished_job_time)
+    }
+
+    fn record_job(&mut self, job: &KernelJob) {
+        let job_time = job.slices.iter().map(|slice| slice.busy_time).sum();
+        self.recent_time = self.recent_time.mul_f64(JOB_HISTORY_WEIGHT) + job_time;
+        self.recent_input_bytes = self.recent_input_bytes * JOB_HISTORY_WEIGHT + job.input_bytes as f64;
+        self.unfinished_job_time = if job.has_leftover_work { job_time } else { Duration::ZERO };
+        self.is_due |= job.has_leftover_work;
+        (self.busy_time, self.busy_tick_count) = (self.busy_time + job_time, 0);
+    }
+}
+
+/// Calls `visit` with the index of each of `awaited_groups` when its job has ended, and then `finish`.
+pub(super) struct DeferredAction {
+    /// A bit for each group.
+    awaited_groups: u64,
+    /// `None` if `finish` needs the kernels of its one group, and so must wait even if that has stalled.
+    visit: Option<fn(&mut Worker, usize)>,
+    finish: Box<dyn FnOnce(&mut Worker)>,
+}
+
+impl Worker {
+    /// Returns the turns of one group. Call it after [`Self::advance`] and after completions, until it returns `None`.
+    pub fn poll_kernel_job(&mut self) -> Option<KernelJob> {
+        self.move_planned_kernel();
+        let batch_limit = self.router.links.pacer.get_batch_limit(self.clock.now);
+        let max_batch_count = batch_limit.unwrap_or(self.options.max_uncommitted_batches.get());
+        (0..self.kernel_groups.len()).find_map(|group_index| {
+            let group = &mut self.kernel_groups[group_index];
+            let is_due = group.runtime.is_some() && std::mem::take(&mut group.is_due);
+            is_due.then(|| self.create_kernel_job(group_index, max_batch_count))?
+        })
+    }
+
+    /// Proposes the job's batches. Then call [`Self::release_output_early`] or [`Self::advance`], which sends them.
+    pub fn handle_kernel_completion(&mut self, KernelCompletion(job): KernelCompletion, clock: Clock) {
+        self.set_clock(clock);
+        // A kernel that has been deposed meanwhile must neither send nor propose.
+        self.handle_replication_events();
+        self.kernel_groups[job.group_index].record_job(&job);
+        let KernelJob { group_index, runtime, slices, clock: start, .. } = job;
+        self.kernel_groups[group_index].runtime = Some(runtime);
+        for slice in slices {
+            self.finish_slice(slice, start.now);
+        }
+        self.resume_actions(group_index);
+    }
+
+    /// Returns whether the completion of a kernel job is outstanding.
+    pub fn has_busy_kernels(&self) -> bool {
+        self.kernel_groups.iter().any(|group| group.runtime.is_none())
+    }
+
+    /// Records that the worker's own thread ran for `busy_time` of the last `period`. Returns for each group the time of its
+    /// jobs, or `busy_time` if that is longer.
+    pub fn record_load(&mut self, busy_time: Duration, period: Duration) -> Vec<Duration> {
+        let record_load = |group: &mut KernelGroup| {
+            let busy_time = busy_time.max(std::mem::take(&mut group.busy_time));
+            match &mut group.runtime {
+                Some(runtime) => runtime.record_load(busy_time, period),
+                None => group.unrecorded_load = Some((busy_time, period)),
+            }
+            busy_time
+        };
+        self.kernel_groups.iter_mut().map(record_load).collect()
+    }
+
+    /// Returns the group of `shard`, if this worker leads it and that group is busy.
+    pub(super) fn find_busy_group(&self, shard: ShardId) -> Option<usize> {
+        let group_index = self.led_shards.get(&shard)?.group_index;
+        self.kernel_groups[group_index].runtime.is_none().then_some(group_index)
+    }
+
+    /// Runs `action` when the job of the busy group `group_index` has ended, and after the actions that were deferred before.
+    pub(super) fn defer_action(&mut self, group_index: usize, action: impl FnOnce(&mut Self) + 'static) {
+        let action = DeferredAction { awaited_groups: 1 << group_index, visit: None, finish: Box::new(action) };
+        self.deferred_actions.push(action);
+    }
+
+    /// Runs `action` as soon as the kernel of `shard` is available, unless that kernel has been dropped by then.
+    pub(super) fn schedule_for_kernel(&mut self, shard: ShardId, action: impl FnOnce(&mut Self) + 'static) {
+        let Some(serial) = self.led_shards.get(&shard).map(|led_shard| led_shard.serial) else { return };
+        let Some(group_index) = self.find_busy_group(shard) else { return action(self) };
+        self.defer_action(group_index, move |worker| {
+            if worker.led_shards.get(&shard).is_some_and(|led_shard| led_shard.serial == serial) {
+                action(worker);
+            }
+        });
+    }
+
+    /// Calls `visit` for each group while it is not busy, and then `finish`. No group waits for another, and stalled ones are left out.
+    pub(super) fn visit_groups(&mut self, visit: fn(&mut Self, usize), finish: impl FnOnce(&mut Self) + 'static) {
+        let mut awaited_groups = 0;
+        for group_index in 0..self.kernel_groups.len() {
+            match &self.kernel_groups[group_index] {
+                KernelGroup { runtime: Some(_), .. } => visit(self, group_index),
+                group => awaited_groups |= u64::from(!group.is_stalled()) << group_index,
+            }
+        }
+        if awaited_groups == 0 {
+            return finish(self);
+        }
+        self.deferred_actions.push(DeferredAction { awaited_groups, visit: Some(visit), finish: Box::new(finish) });
+    }
+
+    pub(super) fn is_visiting_groups(&self) -> bool {
+        self.deferred_actions.iter().any(|action| action.visit.is_some())
+    }
+
+    /// Continues the actions that await `group_index`, whose job has ended or stalled.
+    fn resume_actions(&mut self, group_index: usize) {
+        let (group_bit, is_busy) = (1 << group_index, self.kernel_groups[group_index].runtime.is_none());
+        let is_resumed = |action: &mut DeferredAction| {
+            action.awaited_groups & group_bit != 0 && (!is_busy || action.visit.is_some())
+        };
+        for mut action in Vec::from_iter(self.deferred_actions.extract_if(.., is_resumed)) {
+            if let Some(visit) = action.visit.filter(|_| !is_busy) {
+                visit(self, group_index);
+            }
+            action.awaited_groups &= !group_bit;
+            if action.awaited_groups == 0 {
+                (action.finish)(self);
+            } else {
+                self.deferred_actions.push(action);
+            }
+        }
+    }
+
+    /// Returns the group with the fewest shards, and of those one that is not busy.
+    pub(super) fn choose_group(&self) -> usize {
+        let rank_group = |&index: &usize| {
+            let shard_count = self.led_shards.values().filter(|led_shard| led_shard.group_index == index).count();
+            let group = &self.kernel_groups[index];
+            (group.is_stalled(), shard_count, group.runtime.is_none())
+        };
+        (0..self.kernel_groups.len()).min_by_key(rank_group).expect("kernel_thread_count is at least 1")
+    }
+
+    pub(super) fn has_stalled_kernels(&self) -> bool {
+        self.kernel_groups.iter().any(KernelGroup::is_stalled)
+    }
+
+    pub(super) fn handle_kernel_tick(&mut self) {
+        self.led_shards.values_mut().for_each(|led_shard| led_shard.has_unseen_tick = true);
+        for group_index in 0..self.kernel_groups.len() {
+            let group = &mut self.kernel_groups[group_index];
+            group.busy_tick_count = group.busy_tick_count.saturating_add(group.runtime.is_none().into());
+            if group.busy_tick_count == STALLED_TICK_COUNT {
+                tracing::warn!(group_index, "a slice of turns has not ended for 500 ms; handing over all leaderships");
+                self.resume_actions(group_index);
+            }
+        }
+        self.replicator.set_kernels_stalled(self.has_stalled_kernels());
+    }
+
+    /// Returns when a group that is not busy next has work without any input.
+    pub(super) fn get_kernel_deadline(&self) -> Timestamp {
+        let led_shards =
+            self.led_shards.values().filter(|shard| self.kernel_groups[shard.group_index].runtime.is_some());
+        led_shards.map(|led_shard| led_shard.kernel().next_deadline()).min().unwrap_or(Timestamp::MAX)
+    }
+
+    /// Saves the usage counters of a group before a shutdown, whose hand-overs admit no later batch.
+    pub(super) fn propose_last_batches(&mut self, group_index: usize) {
+        self.handle_replication_events();
+        for led_shard in self.led_shards.values_mut().filter(|led_shard| led_shard.group_index == group_index) {
+            led_shard.kernel_mut().prepare_handover(self.clock.now);
+        }
+        if let Some(job) = self.create_kernel_job(group_index, usize::MAX) {
+            self.handle_kernel_completion(job.run(), self.own_clock);
+        }
+    }
+
+    /// Gives a slice to each kernel of the group that has work. None proposes while it has `max_batch_count` uncommitted batches.
+    fn create_kernel_job(&mut self, group_index: usize, max_batch_count: usize) -> Option<KernelJob> {
+        let (stamp, mut slices, mut input_bytes) = (self.create_stamp(), Vec::new(), 0);
+        for (&shard, led_shard) in self.led_shards.iter_mut().filter(|(_, shard)| shard.group_index == group_index) {
+            let can_propose = !led_shard.is_restarting && self.replicator.get_uncommitted(shard).0 < max_batch_count;
+            let stamp = (stamp.cut > led_shard.cut).then_some(stamp);
+            let has_work = !led_shard.inputs.is_empty()
+                || led_shard.needs_slice
+                || led_shard.has_unseen_tick
+                || can_propose && (led_shard.may_have_batch || stamp.is_some())
+                || led_shard.kernel().next_deadline() <= self.clock.now;
+            let Some(mut kernel) = led_shard.kernel.take_if(|_| has_work) else { continue };
+            self.storage.refresh_view(&mut kernel.state);
+            kernel.shard.set_storage_allowance(led_shard.storage_allowance);
+            std::mem::swap(&mut kernel.inputs, &mut led_shard.inputs);
+            input_bytes += SLICE_OVERHEAD_BYTES + std::mem::take(&mut led_shard.input_bytes);
+            (led_shard.needs_slice, led_shard.may_have_batch) = (false, !can_propose);
+            let (is_first_after_tick, proposal) = (std::mem::take(&mut led_shard.has_unseen_tick), Ok(None));
+            let (output, busy_time) = Default::default();
+            slices.push(Slice {
+                shard,
+                serial: led_shard.serial,
+                kernel,
+                can_propose,
+                stamp,
+                is_first_after_tick,
+                output,
+                proposal,
+                busy_time,
+            });
+        }
+        let group = &mut self.kernel_groups[group_index];
+        let mut runtime = group.runtime.take_if(|_| !slices.is_empty())?;
+        runtime.follow_runtime(&self.runtime);
+        if let Some((busy_time, period)) = group.unrecorded_load.take() {
+            runtime.record_load(busy_time, period);
+        }
+        Some(KernelJob {
+            group_index,
+            runtime,
+            slices,
+            clock: self.clock,
+            shard_count: self.router.map().shard_count(),
+            read_time: self.options.read_time.unwrap_or(|| Timestamp::ZERO),
+            input_bytes,
+            estimated_time: group.estimate_job_time(input_bytes),
+            has_leftover_work: false,
+        })
+    }
+
+    fn finish_slice(&mut self, slice: Slice, start: Timestamp) {
+        let Slice { shard, serial, mut kernel, stamp, output, proposal, busy_time, .. } = slice;
+        self.storage.collect_view_results(&mut kernel.state);
+        let Some(led_shard) = self.led_shards.get_mut(&shard).filter(|shard| shard.serial == serial) else {
+            return self.runtime.vats().drop_in_job(kernel);
+        };
+        (led_shard.granted_bytes, led_shard.busy_time) =
+            (kernel.shard.granted_bytes(), led_shard.busy_time + busy_time);
+        led_shard.kernel = Some(kernel);
+        match proposal {
+            Ok(Some((batch, data))) => {
+                led_shard.cut = stamp.map_or(led_shard.cut, |stamp| stamp.cut);
+                led_shard.proposal_times.push_back((batch, start));
+                // This batch saves the stop of a channel.
+                led_shard.is_restarting = led_shard.kernel().has_found_loss();
+                self.replicator.propose(shard, batch, data);
+            }
+            Ok(None) => {}
+            Err(error) => return self.handle_state_error(shard, error),
+        }
+        output.send_to(&mut self.create_kernel_output(shard));
+    }
+}

@@ -1,0 +1,163 @@
+//! One slice of the kernels of a [group](super::kernel_groups), which can run on any thread.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use kenvat_kernel::{Context, Output, Runtime, Shard};
+use kenvat_protocol::archive::CutStamp;
+use kenvat_protocol::client::ClientAddress;
+use kenvat_protocol::session::{SessionRequest, SessionResponse};
+use kenvat_protocol::state::{MAX_BATCH_BYTES, StateError};
+use kenvat_protocol::status::{Metric, ShardStatus};
+use kenvat_protocol::{BatchId, Clock, ShardId, Timestamp};
+use kenvat_storage::ReplicaView;
+
+pub(super) enum KernelInput {
+    Packet { from: ShardId, packet: Bytes },
+    Request { from: ClientAddress, request: SessionRequest },
+    LeaderChange { peer: ShardId },
+}
+
+/// A shard's state machine, with all that it reads and writes during a slice.
+pub(super) struct Kernel {
+    pub shard: Shard,
+    pub state: ReplicaView,
+    /// Empty between slices, and kept for its capacity.
+    pub inputs: Vec<KernelInput>,
+}
+
+impl Kernel {
+    pub fn get_status(&self, now: Timestamp) -> ShardStatus {
+        let mut status = ShardStatus { recent_load: self.shard.get_recent_load(now), ..self.shard.get_status() };
+        status.metrics.add(Metric::VatReloadsPerMille, self.shard.get_reloads_per_mille(now));
+        status
+    }
+}
+
+/// The output of a slice. Most output follows a commit instead, and is sent directly.
+#[derive(Default)]
+pub(super) struct BufferedOutput {
+    packet_bytes: Vec<u8>,
+    /// The receiver, `is_retry` and the length of each packet in `packet_bytes`.
+    packets: Vec<(ShardId, bool, usize)>,
+    responses: Vec<(ClientAddress, SessionResponse)>,
+}
+
+impl Output for BufferedOutput {
+    fn send_packet(&mut self, to: ShardId, is_retry: bool, packet: &[u8]) {
+        self.packet_bytes.extend_from_slice(packet);
+        self.packets.push((to, is_retry, packet.len()));
+    }
+
+    fn send_response(&mut self, to: ClientAddress, response: SessionResponse) {
+        self.responses.push((to, response));
+    }
+}
+
+impl BufferedOutput {
+    pub fn send_to(self, output: &mut impl Output) {
+        let mut remaining_bytes = self.packet_bytes.as_slice();
+        for (to, is_retry, length) in self.packets {
+            output.send_packet(to, is_retry, remaining_bytes.split_off(..length).expect("the packet was appended"));
+        }
+        self.responses.into_iter().for_each(|(to, response)| output.send_response(to, response));
+    }
+}
+
+pub(super) struct Slice {
+    pub shard: ShardId,
+    pub serial: u64,
+    pub kernel: Box<Kernel>,
+    pub can_propose: bool,
+    /// Set if the shard's cut has ended.
+    pub stamp: Option<CutStamp>,
+    pub is_first_after_tick: bool,
+    pub output: BufferedOutput,
+    pub proposal: Result<Option<(BatchId, Bytes)>, StateError>,
+    pub busy_time: Duration,
+}
+
+impl Slice {
+    fn run(
+        &mut self,
+        runtime: &mut Runtime,
+        clock: Clock,
+        shard_count: u32,
+    ) -> Result<Option<(BatchId, Bytes)>, StateError> {
+        let Kernel { shard, state, inputs } = &mut *self.kernel;
+        // Otherwise a rare read, such as that of a spawn, would index seconds of batches at once.
+        if self.is_first_after_tick {
+            state.index_memtable();
+        }
+        let context = &mut Context { clock, state, runtime, shard_count };
+        for input in inputs.drain(..) {
+            match input {
+                KernelInput::Packet { from, packet } => shard.handle_packet(from, packet, context)?,
+                KernelInput::Request { from, request } => shard.handle_session_request(from, request, context)?,
+                KernelInput::LeaderChange { peer } => shard.handle_leader_change(peer, clock.now),
+            }
+        }
+        shard.run(context)?;
+        shard.drain_output(context, &mut self.output)?;
+        if !self.can_propose {
+            return Ok(None);
+        }
+        // An idle shard must end its cut too.
+        self.stamp.inspect(|_| _ = shard.request_batch());
+        let Some((batch, mut data)) = shard.take_batch(context) else { return Ok(None) };
+        if let Some(stamp) = self.stamp {
+            data = stamp.prepend_to_batch(&data);
+        }
+        // Followers would drop their links, and every later leader would build the batch again.
+        if data.len() > MAX_BATCH_BYTES {
+            return Err(StateError(format!("a batch of {} bytes exceeds the limit of {MAX_BATCH_BYTES}", data.len())));
+        }
+        Ok(Some((batch, data)))
+    }
+}
+
+/// Runs the turns of one group's shards. The group gets no other job until the worker has the [`KernelCompletion`].
+pub struct KernelJob {
+    pub(super) group_index: usize,
+    pub(super) runtime: Box<Runtime>,
+    pub(super) slices: Vec<Slice>,
+    pub(super) clock: Clock,
+    pub(super) shard_count: u32,
+    pub(super) read_time: fn() -> Timestamp,
+    pub(super) input_bytes: usize,
+    pub(super) estimated_time: Duration,
+    pub(super) has_leftover_work: bool,
+}
+
+pub struct KernelCompletion(pub(super) KernelJob);
+
+impl KernelJob {
+    /// Returns a number below `kernel_thread_count` that no other job in progress has.
+    pub fn group_index(&self) -> usize {
+        self.group_index
+    }
+
+    /// Returns how long it would take at the speed of the group's recent jobs.
+    pub fn estimated_time(&self) -> Duration {
+        self.estimated_time
+    }
+
+    /// Needs a stack on which contracts can run.
+    pub fn run(mut self) -> KernelCompletion {
+        let mut start = (self.read_time)();
+        for slice in &mut self.slices {
+            slice.proposal = slice.run(&mut self.runtime, self.clock, self.shard_count);
+            self.has_leftover_work |= slice.proposal.is_ok() && slice.kernel.shard.next_deadline() == Timestamp::ZERO;
+            let end = (self.read_time)();
+            slice.busy_time = end - std::mem::replace(&mut start, end);
+        }
+        KernelCompletion(self)
+    }
+}
+
+impl KernelCompletion {
+    /// Returns whether the group can start another job at once.
+    pub fn has_leftover_work(&self) -> bool {
+        self.0.has_leftover_work
+    }
+}
