@@ -82,9 +82,19 @@ async fn return_abandoned_map(simulation: &Simulation, request: ControlRequest) 
     let node = add_drained_node(simulation).await;
     let directories = Vec::from_iter((0..=NODE_COUNT).map(|index| copy_directory(simulation, index)));
     cordon_repeatedly(simulation, node).await;
+    let list_reached_versions =
+        |map: &ClusterMap| Vec::from_iter(map.placements.iter().map(|shard| shard.reached_version));
+    let reached_versions = list_reached_versions(&get_map(simulation));
     send_control_request(simulation, request).await;
-    simulation.sleep(Duration::from_secs(2)).await;
-    let (abandoned_directory, abandoned_map) = (copy_directory(simulation, NODE_COUNT), get_map(simulation));
+    // The last state within 2 s in which no move has completed, since a node refuses to give up a map with one.
+    let mut abandoned_state = None;
+    for _ in 0..20 {
+        simulation.sleep(Duration::from_millis(100)).await;
+        if list_reached_versions(&get_map(simulation)).starts_with(&reached_versions) {
+            abandoned_state = Some((copy_directory(simulation, NODE_COUNT), get_map(simulation)));
+        }
+    }
+    let (abandoned_directory, abandoned_map) = abandoned_state.expect("a move takes over 100 ms");
     directories.iter().for_each(|directory| restore_directory(simulation, directory));
     simulation.is_history_reset.set(true);
     simulation.sleep(Duration::from_secs(5)).await;
