@@ -5,6 +5,7 @@ import os
 import re
 import subprocess
 import threading
+import time
 from pathlib import Path
 
 REPOSITORY = Path(__file__).parents[3]
@@ -36,6 +37,9 @@ class Cluster:
         assert line, self.process.stderr.read()
         summary = json.loads(line)
         self.token, self.admin_token = read_token(summary["profile"]), read_token(summary["admin_profile"])
+        self.admin_profile_path = summary["admin_profile"]
+        #: Whether a node has been killed or paused since `wait_until_replicated`.
+        self.has_had_fault = False
         self.ca_certificate = Path(summary["admin_profile"]).with_name("ca.pem").read_text()
         self.addresses = [node["address"] for node in summary["nodes"]]
         self.plain_urls = [node["url"] for node in summary["nodes"]]
@@ -48,6 +52,16 @@ class Cluster:
         for line in self.process.stderr:
             if match := re.search(r"The node at (\S+) ended .* as process (\d+)", line):
                 self.process_ids[match[1]] = int(match[2])
+
+    def wait_until_replicated(self):
+        """A node rejoins only while both others run, so an earlier fault would turn the next one into an outage."""
+        while self.has_had_fault:
+            output = subprocess.run(
+                [BINARY, "status", "--json", "--profile", self.admin_profile_path], capture_output=True, check=False
+            )
+            shards = json.loads(output.stdout or "{}").get("shards", [])
+            self.has_had_fault = {shard["condition"] for shard in shards} != {"healthy"}
+            time.sleep(0.05)
 
     def stop(self):
         self.process.terminate()

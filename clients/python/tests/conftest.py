@@ -9,10 +9,16 @@ from kenvat_client import Administration, Client, Home
 
 
 @pytest.fixture(scope="session")
-def cluster(tmp_path_factory):
+def shared_cluster(tmp_path_factory):
     cluster = Cluster(tmp_path_factory.mktemp("cluster"))
     yield cluster
     cluster.stop()
+
+
+@pytest.fixture
+def cluster(shared_cluster):
+    shared_cluster.wait_until_replicated()
+    return shared_cluster
 
 
 @pytest.fixture

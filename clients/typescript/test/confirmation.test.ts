@@ -13,7 +13,7 @@ import {
   createNodeTransport,
   withTimeout,
 } from "../src/node.js";
-import { type Cluster, TEST_OPTIONS, readModule, startCluster } from "./cluster.js";
+import { type Cluster, TEST_OPTIONS, readModule, startCluster, waitUntilReplicated } from "./cluster.js";
 
 /** Returns a session whose first reply stays unconfirmed. */
 async function openRetainingSession(cluster: Cluster, transport?: Transport): Promise<Session> {
@@ -256,6 +256,7 @@ test("a node returns no event that was confirmed while it was paused", TEST_OPTI
       process.kill(processId, "SIGCONT");
     }
     assert.deepEqual(await events, []);
+    await waitUntilReplicated(cluster);
   }
 });
 
@@ -291,5 +292,6 @@ test("a repeated PUT returns no reply that was confirmed while its node was paus
     }
     await firstStatus;
     assert.equal(await repeatStatus, 409, `round ${round}`);
+    await waitUntilReplicated(cluster);
   }
 });

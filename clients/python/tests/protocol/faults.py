@@ -8,7 +8,7 @@ import signal
 
 @contextlib.asynccontextmanager
 async def kill_node(cluster, index):
-    address = cluster.addresses[index]
+    address, cluster.has_had_fault = cluster.addresses[index], True
     os.kill(cluster.process_ids.pop(address), signal.SIGKILL)
     try:
         yield
@@ -19,7 +19,7 @@ async def kill_node(cluster, index):
 
 @contextlib.asynccontextmanager
 async def pause_node(cluster, index):
-    process_id = cluster.process_ids[cluster.addresses[index]]
+    process_id, cluster.has_had_fault = cluster.process_ids[cluster.addresses[index]], True
     os.kill(process_id, signal.SIGSTOP)
     try:
         yield
