@@ -178,6 +178,7 @@ define_metrics! {
     RoundMicroseconds = "round_microseconds", "The length of a round, in which a loaded cluster does a commit and its hops";
     HopsTotal = "hops_total", "Received frames with routed records";
     HopDelayMicrosecondsTotal = "hop_delay_microseconds_total", "Time from sending those frames to reading them, beyond the shortest network delay";
+    ClusterTimeLagMicroseconds = "cluster_time_lag_microseconds", "How far the worker's time may be behind the median of the clocks, which delays deadlines";
     SlowWorkers = "slow_workers", "1 if the worker's node reads its frames so late that other nodes relay and lead in its place";
     PeerFramesSentTotal = "peer_frames_sent_total", "Frames for other workers";
     PeerBytesSentTotal = "peer_bytes_sent_total", "Size of the frames for other workers";

@@ -76,7 +76,7 @@ impl Worker {
         if self.fenced_nodes.contains(&from.node()) {
             return Ok(());
         }
-        self.router.links.handle_stamp(from, header, self.options.read_time.map_or(self.clock.now, |read| read()));
+        self.router.links.handle_stamp(from, header, self.read_arrival_clock().now);
         self.router.links.handle_frame(from, header, self.clock.now);
         if header.is_answer && from.node() != self.id.node() {
             self.last_peer_answer_at = Some(self.clock.now);

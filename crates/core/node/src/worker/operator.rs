@@ -43,6 +43,7 @@ impl Worker {
         self.replicator.collect_metrics(&mut metrics);
         self.standby_shards.values().for_each(|shard| shard.standby.collect_metrics(&mut metrics));
         self.router.links.collect_metrics(&mut metrics);
+        metrics.add(Metric::ClusterTimeLagMicroseconds, self.cluster_clock.get_max_lag_us(self.own_clock));
         metrics.add(Metric::SlowWorkers, u64::from(self.router.is_slow()));
         metrics.add(Metric::NodeSilencesTotal, self.liveness.silence_count);
         metrics.add(Metric::KernelThreads, self.kernel_groups.len() as u64);

@@ -58,8 +58,16 @@ impl Worker {
         }
     }
 
+    /// Returns this machine's clocks at a moment after the current frame has arrived. The iteration may have stalled between
+    /// reading `own_clock` and reading the frame, and a reading from before a request's departure would set back its sender's time.
+    pub(super) fn read_arrival_clock(&self) -> Clock {
+        let Clock { now, unix_time_us } = self.own_clock;
+        let elapsed = self.options.read_time.map_or(Duration::ZERO, |read_time| read_time() - now);
+        Clock { now: now + elapsed, unix_time_us: unix_time_us.saturating_add(elapsed.as_micros() as u64) }
+    }
+
     pub(super) fn handle_clock_request(&mut self, from: WorkerId, request: ClockRequest) {
-        let response = self.cluster_clock.create_response(request, self.own_clock);
+        let response = self.cluster_clock.create_response(request, self.read_arrival_clock());
         self.router.links.send_link_message(from, &LinkMessage::ClockResponse(response));
     }
 
@@ -70,7 +78,7 @@ impl Worker {
         // Two replicas that have moved to one machine are a quorum, and may have no other clock to wait for.
         let has_both = |placement: &Placement| [from, self.id].iter().all(|id| placement.replicas.contains(id));
         if Some(machine) != get_machine(self.id) || map.placements.iter().any(has_both) {
-            self.cluster_clock.handle_response(from.node(), machine, response, self.own_clock);
+            self.cluster_clock.handle_response(from.node(), machine, response, self.read_arrival_clock());
             self.set_clock(self.own_clock);
         }
     }
@@ -118,5 +126,55 @@ impl Worker {
             let remedy = "check the nodes' clocks, and if they are right run `kenvat cluster reset-time`";
             Alarm::new(ProblemKind::ShardTimeAhead, format!("The time of shard {shard} is ahead"), cause, remedy)
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use kenvat_protocol::Timestamp;
+    use kenvat_protocol::codec::Reader;
+    use kenvat_sandbox::{Engine, EngineOptions};
+    use kenvat_storage::SimulatedFileSystem;
+
+    use super::*;
+    use crate::cluster_clock::ClusterClock;
+    use crate::frame::{self, Record};
+    use crate::{WorkerConfig, WorkerOptions};
+
+    const STALL_END_US: u64 = 300_000;
+
+    /// All machines have the same clocks.
+    fn get_clock(time_us: u64) -> Clock {
+        Clock { now: Timestamp(time_us), unix_time_us: 1_800_000_000_000_000 + time_us }
+    }
+
+    fn create_known_clock() -> ClusterClock {
+        let (mut clock, start) = (ClusterClock::new(1), get_clock(0));
+        let response = ClusterClock::new(0).create_response(clock.create_request(start.now), start);
+        [3, 4].into_iter().for_each(|node| clock.handle_response(NodeId(node), &node.to_string(), response, start));
+        clock
+    }
+
+    #[test]
+    fn stall_before_reading_a_request_does_not_set_back_its_sender() {
+        let (id, settings, join_token_hashes, initial_map, seed, incarnation) = Default::default();
+        let options = WorkerOptions { read_time: Some(|| Timestamp(STALL_END_US)), ..WorkerOptions::default() };
+        let config = WorkerConfig { id, settings, join_token_hashes, initial_map, seed, incarnation, options };
+        let (disk, engine) = (Arc::new(SimulatedFileSystem::new(0)), Engine::new(EngineOptions::default()));
+        let mut worker = Worker::new(config, disk, engine, get_clock(0)).unwrap();
+        worker.cluster_clock = create_known_clock();
+
+        let (mut sender_clock, end, mut sent_frame) = (create_known_clock(), get_clock(STALL_END_US), None);
+        worker.handle_clock_request(WorkerId::new(NodeId(2), 0), sender_clock.create_request(end.now));
+        worker.router.links.drain_frames(0, end.now, &mut sent_frame);
+        let (_, records): (WorkerId, Vec<u8>) = sent_frame.unwrap();
+        let Ok(Record::Link(LinkMessage::ClockResponse(response))) = frame::read_record(&mut Reader::new(&records))
+        else {
+            panic!("the frame has no response");
+        };
+        sender_clock.handle_response(NodeId(1), "1", response, end);
+        assert_eq!(sender_clock.get_time_us(end), Some(end.unix_time_us));
     }
 }
