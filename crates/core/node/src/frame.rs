@@ -226,6 +226,8 @@ pub(crate) enum Route {
     Returned,
     /// It uses its direct link to the destination, because the grid would lead back to a link that is down.
     Detour,
+    /// Like `Grid`, but it drops the record if its link to the destination is down.
+    GridOnly,
 }
 
 /// A record that may pass through other workers.
@@ -300,7 +302,7 @@ pub(crate) fn read_record<'a>(reader: &mut Reader<'a>) -> Result<Record<'a>, Dec
         0 => Route::Grid,
         1 => Route::Returned,
         2 => Route::Detour,
-        value => return Err(DecodeError::InvalidValue { field: "route", value: value.into() }),
+        _ => Route::GridOnly,
     };
     let record = RoutedRecord { content, origin, hop_count: hop_byte >> 2, route, body: reader.read_bytes()? };
     Ok(Record::Routed { destination, record })

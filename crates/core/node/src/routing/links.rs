@@ -11,6 +11,7 @@ use kenvat_replication::{Transport, Urgency};
 
 use super::frame_delays::{FrameDelays, compute_queueing_delay};
 use super::frame_pacer::{Direction, FramePacer};
+use super::grid::Grid;
 use crate::cut_clock::CutClock;
 use crate::frame::{self, FrameHeader, LinkMessage, RoutedRecord};
 use crate::{FrameSink, RoutingOptions};
@@ -25,6 +26,8 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 const CHECK_INTERVAL: Duration = Duration::from_millis(20);
 /// A link that has failed for this long is down. Overload makes links fail briefly, and detours would add to it.
 const DOWN_TIMEOUT: Duration = Duration::from_millis(750);
+/// A failed link outside the grid is forgotten after this many probes without a record for it, because each probe dials again.
+const MAX_UNUSED_PROBE_COUNT: u32 = 20;
 /// A frame takes no further records above this size. Senders retransmit what is dropped.
 const FULL_FRAME_BYTES: usize = 24 << 20;
 const RETAINED_BUFFER_BYTES: usize = 1 << 20;
@@ -34,6 +37,9 @@ struct PeerLink {
     /// Empty, or space for the header and then records.
     frame: Vec<u8>,
     direction: Direction,
+    /// Whether the peer is a neighbor in the grid.
+    is_neighbor: bool,
+    unused_probe_count: u32,
     /// Whether the frame is exempt from pacing.
     is_urgent: bool,
     expects_answer: bool,
@@ -81,10 +87,11 @@ impl Links {
     }
 
     /// `link_count` is `None` without a grid.
-    pub fn set_grid(&mut self, link_count: Option<usize>, column: &[WorkerId]) {
+    pub fn set_grid(&mut self, link_count: Option<usize>, grid: &Grid) {
         self.pacer.set_grid_link_count(link_count);
-        self.links.values_mut().for_each(|link| link.direction = Direction::Row);
-        column.iter().for_each(|&peer| self.links.entry(peer).or_default().direction = Direction::Column);
+        self.links.values_mut().for_each(|link| (link.direction, link.is_neighbor) = (Direction::Row, false));
+        grid.neighbors().for_each(|peer| self.links.entry(peer).or_default().is_neighbor = true);
+        grid.column().iter().for_each(|&peer| self.links.entry(peer).or_default().direction = Direction::Column);
     }
 
     pub fn is_failed(&self, peer: WorkerId) -> bool {
@@ -93,6 +100,11 @@ impl Links {
 
     pub fn is_down(&self, peer: WorkerId) -> bool {
         self.links.get(&peer).is_some_and(|link| link.is_down)
+    }
+
+    /// Keeps the link to `peer` probed, although records avoid it while it is down.
+    pub fn record_use(&mut self, peer: WorkerId) {
+        self.links.entry(peer).and_modify(|link| link.unused_probe_count = 0);
     }
 
     pub fn take_changed_peers(&mut self) -> Vec<WorkerId> {
@@ -199,6 +211,12 @@ impl Links {
             self.open_frame(peer).is_urgent = true;
         }
         for peer in silent_peers {
+            let link = self.links.get_mut(&peer).expect("a silent peer has a link");
+            link.unused_probe_count = link.unused_probe_count.saturating_add(1);
+            if self.pacer.is_on_grid() && !link.is_neighbor && link.unused_probe_count > MAX_UNUSED_PROBE_COUNT {
+                self.retain_peers(|other| other != peer);
+                continue;
+            }
             self.handle_failure(peer, now);
             self.send_probe(peer);
         }
@@ -268,7 +286,9 @@ impl Links {
             self.dropped_record_count += 1;
             return None;
         }
-        Some(self.open_frame(peer))
+        let link = self.open_frame(peer);
+        link.unused_probe_count = 0;
+        Some(link)
     }
 }
 

@@ -12,7 +12,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use grid::Grid;
 use kenvat_protocol::cluster::{ClusterMap, NodeRecord, NodeState, Placement};
-use kenvat_protocol::codec::write_value;
+use kenvat_protocol::codec::{encode_value, write_value};
 use kenvat_protocol::grid::build_grid_rows;
 use kenvat_protocol::{NodeId, ShardId, Timestamp, WorkerId};
 use links::Links;
@@ -27,6 +27,8 @@ pub(crate) const FOUNDING_WORKER: WorkerId = WorkerId::new(NodeId::FOUNDER, 0);
 const MAX_HOP_COUNT: u8 = 5;
 const MAP_REQUEST_TIMEOUT: Duration = Duration::from_millis(500);
 const LEADER_QUERY_INTERVAL: Duration = Duration::from_millis(500);
+/// Only one in this many successive queries bypasses the grid. Otherwise each worker would open a link to each failed replica.
+const QUERY_COUNT_PER_BYPASS: u32 = 4;
 
 /// What this worker knows of one shard's leader.
 #[derive(Clone, Copy, Default)]
@@ -38,6 +40,8 @@ struct KnownLeader {
     /// last restarted together. Only a restart can roll a disk back. A hint can be older.
     has_run: bool,
     next_query_at: Timestamp,
+    /// The queries that have followed each other without a pause.
+    query_count: u32,
 }
 
 pub(crate) struct PeerRouter {
@@ -100,7 +104,7 @@ impl PeerRouter {
             self.grid = Grid::new(self.own_id, &rows, |worker| map.get_node(worker.node()).is_some_and(can_relay));
             // All workers must agree on the length of a round, so each counts the links of the longest row and column.
             let width = rows.iter().map(Vec::len).max().unwrap_or(0);
-            self.links.set_grid((rows.len() > 1).then(|| width + rows.len() - 2), self.grid.column());
+            self.links.set_grid((rows.len() > 1).then(|| width + rows.len() - 2), &self.grid);
             if !self.uses_grid() {
                 let own_placements = map.placements.iter().filter(|shard| shard.replicas.contains(&self.own_id));
                 self.grid.add_node_relays(self.own_id, &own_placements.flat_map(Placement::members).collect());
@@ -195,10 +199,14 @@ impl PeerRouter {
         let Some(known) = self.leaders.get_mut(shard.0 as usize).filter(|known| now >= known.next_query_at) else {
             return;
         };
+        known.query_count = if now - known.next_query_at < LEADER_QUERY_INTERVAL { known.query_count + 1 } else { 1 };
         known.next_query_at = now + LEADER_QUERY_INTERVAL;
+        let may_bypass = !self.links.pacer.is_on_grid() || known.query_count.is_multiple_of(QUERY_COUNT_PER_BYPASS);
+        let route = if may_bypass { Route::Grid } else { Route::GridOnly };
         let query = WorkerMessage::LeaderQuery { shard, known_term: known.term, has_leader: known.leader.is_some() };
+        let body = encode_value(&query);
         for replica in self.map.placements[shard.0 as usize].replicas.clone() {
-            self.send_to_worker(replica, &query);
+            self.send_record(replica, RoutedRecord { route, ..RoutedRecord::new(Content::Worker, self.own_id, &body) });
         }
     }
 
@@ -233,7 +241,7 @@ impl PeerRouter {
             Route::Grid if self.links.is_down(destination) => {
                 self.send_through(from, Route::Returned, destination, record)
             }
-            Route::Grid => self.send_record(destination, record),
+            Route::Grid | Route::GridOnly => self.send_record(destination, record),
             Route::Returned => self.bypass_grid(destination, record),
             Route::Detour => self.links.send_routed_record(destination, destination, record),
         }
@@ -266,6 +274,7 @@ impl PeerRouter {
 
     /// Uses the direct link or, if that is down, any relay.
     fn bypass_grid(&mut self, destination: WorkerId, record: RoutedRecord<'_>) {
+        self.links.record_use(destination);
         let hop = if self.links.is_down(destination) { self.choose_relay(destination) } else { destination };
         self.send_through(hop, Route::Detour, destination, record);
     }
@@ -293,7 +302,9 @@ impl PeerRouter {
             return frame::write_routed_record(&mut self.local_records, destination, record);
         }
         match self.choose_hop(destination) {
+            Some(hop) if record.route == Route::GridOnly => self.links.send_routed_record(hop, destination, record),
             Some(hop) => self.send_through(hop, Route::Grid, destination, record),
+            None if record.route == Route::GridOnly => {}
             None => self.bypass_grid(destination, record),
         }
     }

@@ -103,3 +103,36 @@ fn addresses_another_replica_when_the_known_leader_is_removed() {
     router.record_leader(LeaderHint { shard: ShardId::CONTROL, leader: get_worker(1), term: 2 });
     assert_eq!(router.get_presumed_leader(ShardId::CONTROL), Some(get_worker(2)));
 }
+
+#[test]
+fn only_every_fourth_successive_query_returns_from_a_relay_whose_link_is_down() {
+    let mut router = create_router(1, &[]);
+    let mut map = router.map().clone();
+    map.placements[0].replicas = vec![get_worker(9)];
+    router.set_map(map);
+    let is_returned = |time_ms: u64| {
+        let (now, mut relay, mut sent_frame) = (Timestamp(time_ms * 1_000), create_router(3, &[[3, 9]]), None);
+        router.query_leader(ShardId::CONTROL, now);
+        router.links.drain_frames(0, now, &mut sent_frame);
+        let (_, records) = sent_frame.take().unwrap();
+        let Ok(Record::Routed { destination, record }) = frame::read_record(&mut Reader::new(&records)) else {
+            panic!("the frame has no routed record");
+        };
+        relay.relay_record(get_worker(1), destination, record);
+        relay.links.drain_frames(0, now, &mut sent_frame);
+        sent_frame.is_some()
+    };
+    let results = [2_000, 2_500, 3_100, 5_000, 5_500, 6_000, 6_500].map(is_returned);
+    assert_eq!(results, [false, false, false, false, false, false, true]);
+}
+
+#[test]
+fn forgets_a_failed_link_outside_the_grid_unless_records_need_it() {
+    let mut router = create_router(1, &[[1, 3], [1, 5], [1, 7], [1, 9]]);
+    for now in (10..200).map(|index| Timestamp(index * 100_000)) {
+        router.send_value(get_worker(9), Content::Worker, &"body");
+        router.links.handle_timeouts(now);
+        router.links.drain_frames(0, now, &mut None);
+    }
+    assert_eq!([3, 5, 7, 9].map(|node| router.links.is_down(get_worker(node))), [true, false, true, true]);
+}

@@ -27,6 +27,8 @@ const FULL_FRAME_DURATION: Duration = Duration::from_secs(5);
 const MAX_UPLOAD_DURATION: Duration = Duration::from_secs(180);
 const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(25);
 const MAX_RECONNECT_DELAY: Duration = Duration::from_millis(400);
+/// A node that returns must first reconnect, find the leaders and catch up. This is how long other gateways are preferred.
+const RECOVERY_PERIOD: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum LinkState {
@@ -51,6 +53,8 @@ pub(super) struct NodeLink {
     /// Whether a session has been served on this connection, without which the worker lists no nodes.
     pub is_authenticated: bool,
     is_suspect: bool,
+    /// The end of the [`RECOVERY_PERIOD`] of a connection that has replaced a failed one, unless it has passed.
+    pub recovery_end_time: Option<Timestamp>,
     reconnect_delay: Duration,
     /// A few round trips, which scales the ping timeout to the network.
     handshake_duration: Duration,
@@ -72,6 +76,7 @@ impl NodeLink {
             generation: 0,
             is_authenticated: false,
             is_suspect: false,
+            recovery_end_time: None,
             reconnect_delay: MIN_RECONNECT_DELAY,
             handshake_duration: Duration::ZERO,
             last_receive_time: Timestamp::ZERO,
@@ -108,6 +113,7 @@ impl NodeLink {
         if let LinkState::Connecting { start_time } = self.state {
             self.handshake_duration = now - start_time;
         }
+        self.recovery_end_time = self.has_failed().then_some(now + RECOVERY_PERIOD);
         self.state = LinkState::Open { worker };
         self.last_receive_time = now;
     }

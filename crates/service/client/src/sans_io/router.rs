@@ -288,6 +288,9 @@ impl RequestRouter {
         }
         let local_stall = (now - self.tick_time).saturating_sub(BUSY_TICK_INTERVAL);
         for link_index in self.active_links.clone() {
+            if self.links[link_index].recovery_end_time.take_if(|time| *time <= now).is_some() {
+                self.update_routes();
+            }
             match self.links[link_index].check_health(now, local_stall, self.options.ping_timeout) {
                 LinkHealth::Dead => self.close_link(self.get_link_id(link_index), now),
                 LinkHealth::Suspect => self.update_routes(),
@@ -409,9 +412,11 @@ impl RequestRouter {
             .leader
             .and_then(|leader| {
                 let gateway = self.column_gateways.get(&leader).filter(|_| route.column_retry_time.is_none());
-                self.find_healthy_link(leader)
-                    .or_else(|| self.find_healthy_link(gateway?.preferred))
-                    .or_else(|| self.find_healthy_link(gateway?.fallback?))
+                self.find_healthy_link(leader).or_else(|| {
+                    let workers = std::iter::once(gateway?.preferred).chain(gateway?.fallback);
+                    let links = workers.filter_map(|worker| self.find_healthy_link(worker));
+                    links.min_by_key(|&index| self.links[index].recovery_end_time.is_some())
+                })
             })
             .or_else(|| self.choose_gateway(shard.0 as usize + route.rotation_count))
     }

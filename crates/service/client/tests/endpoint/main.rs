@@ -220,6 +220,17 @@ fn enters_through_a_row_of_another_zone_while_its_own_is_down() {
             let gateway = get_gateway(&mut model, leader, 10 * u64::from(leader) + 5);
             assert_eq!(get_column(gateway), get_column(leader), "seed {seed}, leader {leader}");
         }
+
+        // The zone's nodes are still catching up when they first answer again.
+        let connected_nodes = BTreeSet::from_iter(model.links.values().copied());
+        let leader = (1..=24).find(|node| node % 3 != lost_zone && !connected_nodes.contains(node)).unwrap();
+        model.paused_nodes.clear();
+        for (number, pause_ms, is_expected_back) in
+            [(1_000, 11_000, false), (1_010, 2_000, false), (1_020, 31_000, true)]
+        {
+            model.run_for_ms(pause_ms);
+            assert_eq!(get_gateway(&mut model, leader, number) % 3 == lost_zone, is_expected_back, "seed {seed}");
+        }
     }
 }
 
