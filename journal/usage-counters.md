@@ -22,7 +22,16 @@ To be exact, an increment must be in the batch of its turn. Only the last option
   of a fold sweeps four times as many rows as it can add.
 - **Expiry uses the lower of the wall and the steady time,** so that a wrong clock deletes no history.
 
-Storage over time, in byte-hours, is not counted.
+### Byte-hours
+
+| Option | Why not |
+|---|---|
+| Sample every account each hour | An idle account would get 24 rows a day on each shard that has one of its vats, under no quota, and idle shards would have to wake. The sample's time could be gamed. |
+| Record every change | Each offer changes its account's size, so it would add a key for each account in each batch. |
+| **Record changes above 1/128 and 4 KiB, and integrate when a report is read** | Chosen |
+
+The first change in an hour saves the size that it ends, with the integral so far. The integral at any hour then follows from the *next* record, which a forward scan finds, and old
+records can expire without a successor that depends on them.
 
 ## Events
 

@@ -31,6 +31,8 @@ export type UpgradeOptions = {
   drain_timeout_ms?: number;
   /** Discards the tasks that remain after that time, instead of failing. */
   drop_tasks?: boolean;
+  /** Fails like the upgrade would, but keeps the old code and its tasks in any case. */
+  dry_run?: boolean;
 };
 
 export type LedgerOptions<S extends Supply> = {

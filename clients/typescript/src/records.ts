@@ -24,6 +24,7 @@ export interface UsageRow {
   fuel_used: bigint;
   written_bytes: bigint;
   cost_ns: bigint;
+  stored_byte_hours: bigint;
 }
 
 export interface AdministrativeEvent {

@@ -36,10 +36,20 @@ class VatControl(RemoteObject):
         return self._call_method("get_logs", after_index)
 
     def upgrade(
-        self, code: bytes | str, *, drain_timeout_ms: int | None = None, drop_tasks: bool | None = None
+        self,
+        code: bytes | str,
+        *,
+        drain_timeout_ms: int | None = None,
+        drop_tasks: bool | None = None,
+        dry_run: bool | None = None,
     ) -> Future[None]:
-        """Waits up to `drain_timeout_ms` for the contract's tasks. With `drop_tasks`, it discards those that remain."""
-        options = omit_absent_fields(code=code, drain_timeout_ms=drain_timeout_ms, drop_tasks=drop_tasks)
+        """Waits up to `drain_timeout_ms` for the contract's tasks. With `drop_tasks`, it discards those that remain.
+
+        With `dry_run`, it fails like the upgrade would, but keeps the old code and its tasks in any case.
+        """
+        options = omit_absent_fields(
+            code=code, drain_timeout_ms=drain_timeout_ms, drop_tasks=drop_tasks, dry_run=dry_run
+        )
         return self._call_method("upgrade", options)
 
     def delete(self) -> Future[None]:

@@ -285,6 +285,7 @@ class UsageRow(TypedDict):
     fuel_used: int
     written_bytes: int
     cost_ns: int
+    stored_byte_hours: int
 
 
 class AdministrativeEvent(TypedDict):

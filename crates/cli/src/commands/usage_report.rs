@@ -15,7 +15,8 @@ use crate::objects::{find_account, list_items};
 use crate::output::{Output, RecordFormat, escape_cell, format_time, ignore_closed_output};
 use crate::time_arguments::parse_report_time;
 
-const COLUMNS: [&str; 8] = ["account", "name", "vat", "start", "turn_count", "fuel_used", "written_bytes", "cost_ns"];
+const COLUMNS: [&str; 9] =
+    ["account", "name", "vat", "start", "turn_count", "fuel_used", "written_bytes", "cost_ns", "stored_byte_hours"];
 
 #[derive(Default, PartialEq, clap::Args)]
 #[command(next_help_heading = "Report of a period, for administrators")]
@@ -116,8 +117,8 @@ fn format_rows<'a>(
         writer.write_record(COLUMNS)?;
     }
     for NamedRow { row, name } in rows {
-        let UsageRow { account, vat, start_us, turn_count, fuel_used, written_bytes, cost_ns } = row;
-        let counters = [turn_count, fuel_used, written_bytes, cost_ns].map(|counter| counter.0);
+        let UsageRow { account, vat, start_us, turn_count, fuel_used, written_bytes, cost_ns, stored_byte_hours } = row;
+        let counters = [turn_count, fuel_used, written_bytes, cost_ns, stored_byte_hours].map(|counter| counter.0);
         writer.serialize((
             account.0,
             name.map(escape_cell),

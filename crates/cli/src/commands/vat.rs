@@ -58,6 +58,9 @@ enum Command {
         /// Discard the tasks that remain. Their remaining steps never run, and their callers get `Abandoned`
         #[arg(long)]
         drop_tasks: bool,
+        /// Transfer the live state to the new code, report whether that works, and keep the old code and its tasks
+        #[arg(long)]
+        dry_run: bool,
     },
     /// Delete a vat and its heap for good
     Delete {
@@ -96,15 +99,19 @@ pub async fn run(Arguments { command, connection }: Arguments, output: Output) -
             let keys = ["vat", "role", "state", "heap_bytes", "inbox_message_count"];
             return output.print_result(&vats, format_records(keys, &vats));
         }
-        Command::Upgrade { vat, source, drain_timeout_s, drop_tasks } => {
+        Command::Upgrade { vat, source, drain_timeout_s, drop_tasks, dry_run } => {
             let drain_timeout_ms = drain_timeout_s.map(|timeout_s| timeout_s * 1000);
             let code = convert_bytes(&load_module(&source)?);
-            let _progress = output.start_progress("Upgrading", None);
+            let _progress = output.start_progress(if dry_run { "Trying the upgrade" } else { "Upgrading" }, None);
             let upgrade = async |root: &Reference| {
-                let options = json!({ "code": code, "drain_timeout_ms": drain_timeout_ms, "drop_tasks": drop_tasks });
+                let options = json!({ "code": code, "drain_timeout_ms": drain_timeout_ms, "drop_tasks": drop_tasks, "dry_run": dry_run });
                 call_named_control(root, &vat, "upgrade", &json!([options])).await
             };
             connection.run_in_session(Authority::Account, upgrade).await?;
+            if dry_run {
+                let text = format!("The new code accepts the state of vat {vat}, which is unchanged.");
+                return output.print_result(&json!({ "vat": vat, "state": "unchanged" }), text);
+            }
             (VatSelector::Name(vat), "upgraded")
         }
         Command::Delete { vat } => {

@@ -164,6 +164,9 @@ async fn deploys_describes_calls_upgrades_and_deletes() -> Result<()> {
     build("deploy registry registry.wasm --upgradable").assert_prints("Deployed registry");
     build(r#"call registry put key {"$bytes":"AQI="} [{"$ref":"counter"}]"#).assert_prints("null");
     build("vat upgrade registry registry.wasm").assert_prints("upgraded");
+    build("vat upgrade registry registry.wasm --dry-run")
+        .assert_prints("accepts the state of vat registry, which is unchanged");
+    build("vat upgrade registry counter.wasm --dry-run").assert_fails_with("import of state chunk 0 failed");
     build("vat upgrade counter counter.wasm").assert_fails_with("upgradable");
     build("call registry get key --save counter").assert_fails_with("already refers to vat");
     build("call registry get key --save alias").assert_prints("AQI=");

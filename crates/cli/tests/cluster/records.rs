@@ -21,7 +21,7 @@ fn read_json_lines(mut command: std::process::Command) -> Result<Vec<Value>> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn usage_and_events_are_complete_after_kills_and_a_restore() -> Result<()> {
-    let fixture = Fixture::start(3).await?;
+    let (start, fixture) = (std::time::Instant::now(), Fixture::start(3).await?);
     create_account(&fixture.cluster, &fixture.client, "idle").await?;
     let counters = try_join_all([2, 3, 4].map(|shard| fixture.spawn_vat(COUNTER, Some(ShardId(shard))))).await?;
     let root = open_administration(&fixture.cluster, &fixture.client).await?.0;
@@ -58,6 +58,7 @@ async fn usage_and_events_are_complete_after_kills_and_a_restore() -> Result<()>
     );
     assert_eq!(select_turn_counts(&rows), expected_counts);
     assert!(rows.iter().all(|row| row["cost_ns"].as_u64() > Some(0)), "{rows:?}");
+    assert!(rows.iter().all(|row| row["vat"] == 0 || row["stored_byte_hours"] == 0), "{rows:?}");
     let options_of_account = UsageOptions { account: Some(fixture.home.0.vat().0), ..UsageOptions::default() };
     let (totals, usage) = (
         create_operator(&fixture)?.read_usage(&options_of_account, None).await?.0,
@@ -67,9 +68,12 @@ async fn usage_and_events_are_complete_after_kills_and_a_restore() -> Result<()>
         Vec::from_iter(totals.iter().map(|row| (row.turn_count.0, row.fuel_used.0))),
         [(4506, usage["fuel_used"])]
     );
+    let max_byte_hours =
+        (usage["heap_bytes"] + usage["ledger_bytes"]) as f64 * (start.elapsed().as_secs_f64() + 5.0) / 3600.0;
+    assert!((1..=max_byte_hours as u64).contains(&totals[0].stored_byte_hours.0), "{totals:?}, {usage:?}");
     let text =
         fixture.build_admin_command("account usage tester --until 2020-01-01 --period day").capture_output(true)?;
-    assert_eq!(text, "account,name,vat,start,turn_count,fuel_used,written_bytes,cost_ns\n");
+    assert_eq!(text, "account,name,vat,start,turn_count,fuel_used,written_bytes,cost_ns,stored_byte_hours\n");
     fixture.build_admin_command("account usage tester --period hour").assert_prints(",tester,,20");
     fixture.build_admin_command("account usage --by-vat").assert_fails_with("pass --all");
     fixture.build_admin_command("account usage --all --since 1h --until 2h").assert_fails_with("must be after");
@@ -118,5 +122,51 @@ async fn usage_and_events_are_complete_after_kills_and_a_restore() -> Result<()>
     actions.retain(|action| !action.starts_with("start_backup"));
     expected_actions.truncate(5);
     assert_eq!(actions, [&expected_actions[1..], &["form_cluster administrator", "restore administrator"]].concat());
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn events_record_each_change_of_nodes_settings_and_accounts_once() -> Result<()> {
+    let options =
+        LocalClusterOptions { zone_count: Some(3), shards_per_worker: Some(1), ..Fixture::create_options(4, 1) };
+    let fixture = Fixture::start_with_options(options).await?;
+    let archive_location = fixture.cluster.directory().join("archive").display().to_string();
+    let describe_archive = |is_running| json!({ "location": archive_location, "interval_s": 1, "retention_s": 86_400, "is_running": is_running });
+    let account = create_account(&fixture.cluster, &fixture.client, "leaver").await?.0.0.vat().0;
+    let spare_node = fixture.cluster.get_node_id(3).expect("the node has been ready").0;
+    let mut event_count = read_json_lines(fixture.build_admin_command("cluster events"))?.len();
+    // A command without an action changes nothing.
+    for (arguments, expected_action, expected_arguments) in [
+        ("cluster cordon 2", "set_cordoned", json!({ "nodes": [2], "is_cordoned": true })),
+        ("cluster cordon 2", "", json!(null)),
+        ("cluster uncordon 2", "set_cordoned", json!({ "nodes": [2], "is_cordoned": false })),
+        ("cluster maintenance 1 --for 1h", "set_maintenance", json!({ "nodes": [1], "duration_s": 3600 })),
+        ("cluster maintenance 1 --end", "set_maintenance", json!({ "nodes": [1], "duration_s": null })),
+        ("cluster leader-zones zone-0 zone-1", "set_leader_zones", json!({ "zones": ["zone-0", "zone-1"] })),
+        ("cluster leader-zones --all", "set_leader_zones", json!({ "zones": [] })),
+        ("archive start archive", "set_archive", describe_archive(true)),
+        ("archive stop", "set_archive", describe_archive(false)),
+        (&format!("cluster drain {spare_node}"), "set_draining", json!({ "node": spare_node, "is_draining": true })),
+        (&format!("cluster remove {spare_node}"), "remove_node", json!({ "node": spare_node })),
+        ("account disable leaver", "set_account_disabled", json!({ "account": account, "is_disabled": true })),
+        ("account enable leaver", "set_account_disabled", json!({ "account": account, "is_disabled": false })),
+        (
+            "account delete leaver --sweep-to tester",
+            "delete_account",
+            json!({ "account": account, "sweep_to": fixture.home.0.vat().0 }),
+        ),
+    ] {
+        fixture.build_admin_command(arguments).capture_output(true)?;
+        let events = read_json_lines(fixture.build_admin_command("cluster events"))?;
+        // The control group and shard 1 may have slightly different times.
+        let new_events = events
+            .iter()
+            .filter(|event| event["action"] == expected_action && event["arguments"] == expected_arguments);
+        let expected_count = usize::from(!expected_action.is_empty());
+        let labels = Vec::from_iter(new_events.map(|event| &event["token_label"]));
+        assert_eq!(labels, vec!["administrator"; expected_count], "{arguments}: {events:#?}");
+        event_count += expected_count;
+        assert_eq!(events.len(), event_count, "{arguments}: {events:#?}");
+    }
     Ok(())
 }

@@ -59,6 +59,8 @@ async fn lost_zone_stops_no_shard_and_is_replaced_by_one_command() -> Result<()>
     fixture.wait_for_status_text("5 of 7 nodes are reachable").await?;
     fixture.build_admin_command(declaration).assert_prints("are fenced");
     fixture.build_admin_command("status --wait").assert_prints("healthy; 5 of 5 nodes");
+    let events = fixture.build_admin_command("cluster events").capture_output(true)?;
+    assert_eq!([",declare_lost,", ",join_node,"].map(|action| events.matches(action).count()), [2, 1], "{events}");
 
     [1, 4].into_iter().try_for_each(|node_index| fixture.cluster.kill_node(node_index))?;
     add_to_counters(3).await

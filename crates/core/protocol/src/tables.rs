@@ -272,6 +272,8 @@ define_tables! {
     HOURLY_ACCOUNT_USAGE = 223;
     /// `[account, vat, hour]`: a contract's part of it.
     HOURLY_VAT_USAGE = 224;
+    /// `[account, 0, hour]`: the account's stored size before its first change in that hour, or with the hour `u64::MAX` now.
+    STORED_SIZES = 225;
     /// `[call id]`: a built-in method that waits for replies.
     PENDING_CALLS = 56;
     /// On the root shard, `[0, name hash; 2]`: an account's id.

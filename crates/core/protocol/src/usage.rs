@@ -67,5 +67,5 @@ pub enum UsageAnswer {
     /// The shard is adding its recent usage to the rows. Repeat the query with this `awaited_serial`.
     Pending { awaited_serial: u64 },
     /// In ascending order. No row before `next` is missing.
-    Page { rows: Vec<(UsageKey, UsageCounters)>, next: Option<UsageKey> },
+    Page { rows: Vec<(UsageKey, UsageCounters)>, stored_byte_hours: Vec<(UsageKey, u64)>, next: Option<UsageKey> },
 }

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::keys::GRANTED_BYTES_KEY;
 use crate::storage_allowance::get_granted_bytes;
+use crate::usage_log::StoredSize;
 use crate::{AccountQuotas, AccountStatus, NamedValues, QuotaOverrides, Quotas, StateOverlay, StorageAllowance};
 
 /// Owns the escrows, and is charged for the memory of all system contracts. No real account has this id.
@@ -51,6 +52,10 @@ pub struct Usage {
 }
 
 impl Usage {
+    fn get_billed_bytes(&self, account: AccountId) -> u64 {
+        if VatId(account.0).role() == Some(Role::Account) { self.heap_bytes + self.ledger_bytes } else { 0 }
+    }
+
     pub fn list_values(&self) -> NamedValues {
         let encoded = minicbor_serde::to_vec(self).expect("named integers serialize into a Vec");
         minicbor_serde::from_slice(&encoded).expect("the struct is a map from names to integers")
@@ -70,6 +75,8 @@ struct Account {
     usage: Usage,
     /// The result of [`get_granted_bytes`] when the account was last written.
     granted_bytes: u64,
+    #[serde(skip)]
+    stored_size: StoredSize,
     #[serde(skip)]
     is_dirty: bool,
     #[serde(skip)]
@@ -97,6 +104,11 @@ pub struct Accounts {
 
 pub fn get_account_key(account: AccountId) -> StateKey {
     StateKey::new(tables::ACCOUNT_USAGE, [account.0, 0, 0])
+}
+
+/// Returns the keys that loading `account` reads.
+pub fn list_account_keys(account: AccountId) -> [StateKey; 3] {
+    [get_account_key(account), get_overrides_key(account), StoredSize::get_current_key(account)]
 }
 
 pub fn get_overrides_key(account: AccountId) -> StateKey {
@@ -127,7 +139,23 @@ impl Accounts {
             accounts.set_defaults(&decode_value(&value)?);
         }
         accounts.load_account(SYSTEM_ACCOUNT, state)?;
+        if !StoredSize::has_any_record(state)? {
+            accounts.record_earlier_sizes(state)?;
+        }
         Ok(accounts)
+    }
+
+    /// Starts to count what an earlier release has stored, even for accounts that stay idle.
+    fn record_earlier_sizes(&mut self, state: &mut dyn StateReader) -> Result<(), StateError> {
+        let range = StateKey::get_prefix_range(tables::ACCOUNT_USAGE, &[]);
+        for (key, account) in StateOverlay::default().scan_records::<Account>(state, range, usize::MAX)? {
+            let id = AccountId(key.parts[0]);
+            if account.usage.get_billed_bytes(id) > 0 {
+                self.load_account(id, state)?;
+                self.modify_account(id);
+            }
+        }
+        Ok(())
     }
 
     pub fn granted_bytes(&self) -> u64 {
@@ -144,6 +172,7 @@ impl Accounts {
         let stored = state.read_value(get_account_key(id))?.map(|value| decode_value(&value)).transpose()?;
         let mut account: Account = stored.unwrap_or_default();
         (account.usage.queued_message_count, account.usage.queued_reply_bytes) = (0, 0);
+        account.stored_size = StoredSize::read_current(id, state)?;
         if account.override_marker.is_some() {
             self.read_overrides(id, &mut account, state)?;
         }
@@ -350,7 +379,7 @@ impl Accounts {
         }
     }
 
-    pub fn write_changes(&mut self, batch: &mut WriteBatch, now: Timestamp) {
+    pub fn write_changes(&mut self, batch: &mut WriteBatch, now: Timestamp, time_us: u64) {
         self.last_batch_time = now;
         for _ in 0..MAX_COUNTER_WRITE_COUNT {
             let is_due = self.get_counter_deadline() <= now;
@@ -361,6 +390,7 @@ impl Accounts {
         for id in self.dirty_accounts.drain(..) {
             let account = self.accounts.get_mut(&id).expect("a dirty account is loaded");
             account.is_dirty = false;
+            account.stored_size.record_size(id, account.usage.get_billed_bytes(id), time_us, batch);
             // The ledgers' heaps are counted for the accounts that grew them.
             let quotas = account.quotas.as_ref().map_or(&self.default_quotas, |custom| &custom.1);
             let granted_bytes = if id == SYSTEM_ACCOUNT { 0 } else { get_granted_bytes(&account.usage, quotas) };

@@ -28,7 +28,9 @@ mod usage_log;
 mod value;
 
 pub use self::account_status::AccountStatus;
-pub use self::accounts::{Accounts, DEFAULTS_ACCOUNT, SYSTEM_ACCOUNT, Usage, get_account_key, get_overrides_key};
+pub use self::accounts::{
+    Accounts, DEFAULTS_ACCOUNT, SYSTEM_ACCOUNT, Usage, get_account_key, get_overrides_key, list_account_keys,
+};
 pub use self::admission::{Admission, MessageSink};
 pub use self::call_checks::{check_restriction, send_attestation};
 pub use self::clock::{ResetOutcome, ShardClock};

@@ -60,7 +60,7 @@ impl MemoryHost {
         self.last_batch.0 += 1;
         let mut batch = WriteBatch::default();
         write_changes(&mut batch, self.last_batch);
-        self.accounts.write_changes(&mut batch, Timestamp::ZERO);
+        self.accounts.write_changes(&mut batch, Timestamp::ZERO, 0);
         self.overlay.write_changes(&mut batch, self.last_batch);
         self.state.apply_batch(&batch.into_bytes()).expect("the batch is well-formed");
         self.overlay.handle_commit(self.last_batch);

@@ -145,7 +145,7 @@ impl Vats {
         shared.delivery.arrivals.reset_entries();
         shared.delivery.waiting_calls.write_changes(batch);
         shared.clock.write_changes(batch);
-        shared.accounts.write_changes(batch, context.clock.now);
+        shared.accounts.write_changes(batch, context.clock.now, shared.clock.time_us());
         shared.usage_log.append_record(shared.clock.time_us(), &mut shared.overlay);
         shared.overlay.write_changes(batch, batch_id);
         shared.batches.handle_batch(batch_id);

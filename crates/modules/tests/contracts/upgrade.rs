@@ -184,6 +184,43 @@ fn failed_upgrade_changes_nothing() -> Result {
 }
 
 #[test]
+fn dry_run_reports_the_outcome_and_keeps_the_code_and_the_tasks_through_failovers() -> Result {
+    let mut harness = Harness::default();
+    let (vat, target) = spawn_fixtures(&mut harness, FIXTURE)?;
+    // A custom section gives the module another hash.
+    let new_module = [FIXTURE, &[0, 2, 1, b'x']].concat();
+    let start_dry_run = |harness: &mut Harness, module: &[u8], drop_tasks: bool| {
+        let code = ByteString(module.to_vec());
+        let options = [("code", &code as &dyn Encode), ("drop_tasks", &drop_tasks), ("dry_run", &true)];
+        harness.start_call(vat.control, "upgrade", &(BTreeMap::from(options),))
+    };
+    let get_code_hash = |harness: &mut Harness| harness.call::<CodeDescription>(vat.control, "describe", &NoArguments);
+    let original_hash = get_code_hash(&mut harness)?;
+    for (expected_total, drop_tasks) in [(1, true), (3, false)] {
+        let task = harness.start_call(vat.root, "relay_add", &(target, 1, 5_000));
+        harness.run_until_idle();
+        let dry_run = start_dry_run(&mut harness, &new_module, drop_tasks);
+        // Without `drop_tasks` the dry run is waiting for the task, so the next leader finishes it.
+        harness.run_until_idle();
+        harness.crash_all_shards();
+        assert_eq!(harness.wait_for_reply(dry_run), Ok(()));
+        assert_eq!(harness.wait_for_reply(task), Ok(expected_total));
+        assert_eq!(get_code_hash(&mut harness)?, original_hash);
+    }
+    let dry_run = start_dry_run(&mut harness, COUNTER, false);
+    assert_error(harness.wait_for_reply::<()>(dry_run), Status::TurnFailed, "Type: Upgrade");
+    harness.upgrade_vat(vat.control, &new_module)?;
+    assert_ne!(get_code_hash(&mut harness)?, original_hash);
+    Ok(())
+}
+
+#[derive(Debug, PartialEq, kenvat_interface::Decode)]
+#[value(crate = kenvat_interface, extensible)]
+struct CodeDescription {
+    code_hash: String,
+}
+
+#[test]
 fn upgrade_streams_more_state_than_one_message_holds() -> Result {
     let mut market = Market::default();
     let (home, options) = (market.home, SpawnOptions { is_upgradable: true, ..SpawnOptions::default() });

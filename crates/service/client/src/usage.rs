@@ -53,6 +53,8 @@ pub struct UsageRow {
     pub fuel_used: JsonInteger,
     pub written_bytes: JsonInteger,
     pub cost_ns: JsonInteger,
+    /// Of heaps and ledger records. With `by_vat`, the row of `NO_VAT` has all of them.
+    pub stored_byte_hours: JsonInteger,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -70,6 +72,14 @@ impl FromStr for UsageCursor {
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         parse_cursor_parts(text).map(|[account, vat, hour]| Self(UsageKey { account, vat, hour }))
     }
+}
+
+struct ShardPage {
+    rows: Vec<(UsageKey, UsageCounters)>,
+    stored_byte_hours: Vec<(UsageKey, u64)>,
+    next: Option<UsageKey>,
+    /// In the cluster map of the shard's leader.
+    shard_count: u32,
 }
 
 impl Operator {
@@ -95,41 +105,42 @@ impl Operator {
             max_row_count: MIN_SHARD_ROW_COUNT.max(REQUESTED_ROW_COUNT / shard_count.max(1)),
             awaited_serial: cursor.map(|_| 0),
         };
-        let (mut sums, mut next, mut read_count) = (BTreeMap::<UsageKey, UsageCounters>::new(), None, 0);
+        let (mut sums, mut next, mut read_count) = (BTreeMap::<UsageKey, (UsageCounters, u64)>::new(), None, 0);
         while read_count < shard_count {
             let shards = std::mem::replace(&mut read_count, shard_count) + 1..=shard_count;
             let pages = stream::iter(shards).map(|shard| self.read_shard_usage(ShardId(shard), query));
             let mut pages = pages.buffer_unordered(CONCURRENT_SHARD_COUNT);
-            while let Some((rows, shard_next, known_shard_count)) = pages.try_next().await? {
-                (next, shard_count) = (next.into_iter().chain(shard_next).min(), shard_count.max(known_shard_count));
-                let complete_rows = rows.into_iter().take_while(|&(key, _)| next.is_none_or(|next| key < next));
-                complete_rows.for_each(|(key, counters)| *sums.entry(key).or_default() += counters);
+            while let Some(page) = pages.try_next().await? {
+                (next, shard_count) = (next.into_iter().chain(page.next).min(), shard_count.max(page.shard_count));
+                let is_complete = |key: UsageKey| next.is_none_or(|next| key < next);
+                for (key, counters) in page.rows.into_iter().take_while(|&(key, _)| is_complete(key)) {
+                    sums.entry(key).or_default().0 += counters;
+                }
+                for (key, byte_hours) in page.stored_byte_hours.into_iter().take_while(|&(key, _)| is_complete(key)) {
+                    sums.entry(key).or_default().1 += byte_hours;
+                }
             }
         }
-        let rows =
-            sums.into_iter().take_while(|&(key, _)| next.is_none_or(|next| key < next)).map(|(key, counters)| {
-                UsageRow {
-                    account: JsonInteger(key.account),
-                    vat: options.by_vat.then_some(JsonInteger(key.vat)),
-                    start_us: JsonInteger(key.hour * HOUR_US),
-                    turn_count: JsonInteger(counters.turn_count),
-                    fuel_used: JsonInteger(counters.fuel_used),
-                    written_bytes: JsonInteger(counters.written_bytes),
-                    cost_ns: JsonInteger(counters.cost_ns),
-                }
-            });
+        let rows = sums.into_iter().take_while(|&(key, _)| next.is_none_or(|next| key < next)).map(
+            |(key, (counters, byte_hours))| UsageRow {
+                account: JsonInteger(key.account),
+                vat: options.by_vat.then_some(JsonInteger(key.vat)),
+                start_us: JsonInteger(key.hour * HOUR_US),
+                turn_count: JsonInteger(counters.turn_count),
+                fuel_used: JsonInteger(counters.fuel_used),
+                written_bytes: JsonInteger(counters.written_bytes),
+                cost_ns: JsonInteger(counters.cost_ns),
+                stored_byte_hours: JsonInteger(byte_hours),
+            },
+        );
         Ok((rows.collect(), next.map(UsageCursor)))
     }
 
-    async fn read_shard_usage(
-        &self,
-        shard: ShardId,
-        mut query: UsageQuery,
-    ) -> Result<(Vec<(UsageKey, UsageCounters)>, Option<UsageKey>, u32), ClientError> {
+    async fn read_shard_usage(&self, shard: ShardId, mut query: UsageQuery) -> Result<ShardPage, ClientError> {
         loop {
             match self.query_shard(shard, ShardQuery::Usage(query), self.client.request_timeout()).await? {
-                (ShardAnswer::Usage(UsageAnswer::Page { rows, next }), shard_count) => {
-                    return Ok((rows, next, shard_count));
+                (ShardAnswer::Usage(UsageAnswer::Page { rows, stored_byte_hours, next }), shard_count) => {
+                    return Ok(ShardPage { rows, stored_byte_hours, next, shard_count });
                 }
                 (ShardAnswer::Usage(UsageAnswer::Pending { awaited_serial }), _) => {
                     query.awaited_serial = Some(awaited_serial)

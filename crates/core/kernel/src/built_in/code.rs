@@ -59,15 +59,17 @@ pub struct UpgradeOptions {
 
 impl Argument for UpgradeOptions {
     fn decode(reader: &mut ArgumentReader<'_>) -> Result<Self, Error> {
-        let (mut code, mut drops_tasks, mut timeout_ms) = (None, None, None);
+        let (mut code, mut drops_tasks, mut timeout_ms, mut is_dry_run) = (None, None, None, None);
         reader.read_fields(|name, reader| match name {
             "code" => reader.read_argument().map(|value| code = value),
             "drop_tasks" => reader.read_argument().map(|value| drops_tasks = value),
+            "dry_run" => reader.read_argument().map(|value| is_dry_run = value),
             "drain_timeout_ms" => reader.read_argument().map(|value| timeout_ms = value),
             _ => Err(Error::message(format!("unknown field {name:?}"))),
         })?;
         let mut policy = if drops_tasks == Some(true) { DrainPolicy::DROP_AT_ONCE } else { DrainPolicy::default() };
         policy.timeout_ms = timeout_ms.unwrap_or(policy.timeout_ms);
+        policy.is_dry_run = is_dry_run == Some(true);
         if policy.timeout_ms > DrainPolicy::MAX_TIMEOUT_MS {
             let (timeout_ms, limit) = (policy.timeout_ms, DrainPolicy::MAX_TIMEOUT_MS);
             return Err(Error::message(format!("drain_timeout_ms {timeout_ms} exceeds the limit of {limit}")));

@@ -24,7 +24,7 @@ pub const METHODS: &[Method] = &[
         let vat = objects.resolve_control(call.target)?;
         objects.request_operation(call, vat, VatOperation::GetLogs { after_index })
     }),
-    ("upgrade", "{code, drain_timeout_ms?, drop_tasks?}", upgrade_vat),
+    ("upgrade", "{code, drain_timeout_ms?, drop_tasks?, dry_run?}", upgrade_vat),
     ("delete", "", |objects, call| {
         let () = call.decode_arguments()?;
         let vat = objects.resolve_control(call.target)?;

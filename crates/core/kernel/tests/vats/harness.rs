@@ -10,7 +10,7 @@ use kenvat_protocol::codec::Reader;
 use kenvat_protocol::message::{Message, MessageKind, ObjectReference, Reference, ReplyTarget};
 use kenvat_protocol::state::{MemoryState, ScanVisitor, StateError, StateKey, StateReader, WriteBatch, read_operation};
 use kenvat_protocol::status::ShardStatus;
-use kenvat_protocol::tables::{HOURLY_ACCOUNT_USAGE, HOURLY_VAT_USAGE, USAGE_JOURNAL};
+use kenvat_protocol::tables::{HOURLY_ACCOUNT_USAGE, HOURLY_VAT_USAGE, STORED_SIZES, USAGE_JOURNAL};
 use kenvat_protocol::{AccountId, BatchId, Clock, CodeHash, OverloadCause, Role, ShardId, Status, Timestamp, VatId};
 use kenvat_sandbox::{Engine, EngineOptions};
 use kenvat_shard_state::{Admission, Flow, MessageSink, QuotaOverrides, Quotas};
@@ -24,7 +24,7 @@ pub const ALICE: AccountId = AccountId(VatId::new(ShardId(1), Role::Account, 1).
 pub const BOB: AccountId = AccountId(VatId::new(ShardId(1), Role::Account, 2).0);
 pub const START_TIME_US: u64 = 1_800_000_000_000_000;
 pub const SECOND_US: u64 = 1_000_000;
-const USAGE_TABLES: [u8; 3] = [USAGE_JOURNAL, HOURLY_ACCOUNT_USAGE, HOURLY_VAT_USAGE];
+const USAGE_TABLES: [u8; 4] = [USAGE_JOURNAL, HOURLY_ACCOUNT_USAGE, HOURLY_VAT_USAGE, STORED_SIZES];
 
 pub type Handlers<'a> = &'a [(InputKind, Program)];
 

@@ -104,7 +104,7 @@ fn flood_stays_on_disk_and_does_not_starve_another_sender() {
     harness.state.read_key_count = 0;
     harness.fail_over();
     let added_key_count = harness.state.read_key_count - idle_key_count;
-    assert!(added_key_count <= 4, "the backlog added {added_key_count} keys to the opening");
+    assert!(added_key_count <= 5, "the backlog added {added_key_count} keys to the opening");
     assert_eq!(harness.vats.get_inbox_length(vat) as usize + harness.output.len(), 30_000);
 
     let earlier_count = harness.output.len();

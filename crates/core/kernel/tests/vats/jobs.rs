@@ -228,7 +228,12 @@ fn deletion_during_any_job_answers_each_call_once_and_leaves_nothing() {
     harness.spawn_contract(&[]);
     // The shard creates some of its own counters later.
     let list_keys = |harness: &Harness| {
-        Vec::from_iter(harness.get_stored_keys().into_iter().filter(|key| key.table != tables::SHARD_VALUES))
+        Vec::from_iter(
+            harness
+                .get_stored_keys()
+                .into_iter()
+                .filter(|key| ![tables::SHARD_VALUES, tables::STORED_SIZES].contains(&key.table)),
+        )
     };
     let initial_keys = list_keys(&harness);
     for seed in 0..300 {

@@ -6,6 +6,7 @@
 mod fold;
 pub mod invariants;
 mod rows;
+mod stored_sizes;
 #[cfg(test)]
 mod tests;
 
@@ -17,6 +18,7 @@ use kenvat_protocol::{AccountId, HashMap, Role, VatId};
 use serde::{Deserialize, Serialize};
 
 use self::fold::Fold;
+pub(crate) use self::stored_sizes::StoredSize;
 use crate::StateOverlay;
 
 /// A fold starts at this size of the journal. A larger one adds more increments to each row that it writes.
@@ -134,7 +136,10 @@ impl UsageLog {
         // The rows are read from the committed state.
         let committed: Progress = StateOverlay::default().read_record(state, PROGRESS_KEY)?.unwrap_or_default();
         if awaited_serial <= committed.folded_serial {
-            return rows::read_page(query, state);
+            let ((rows, next), sizes) =
+                (rows::read_page(query, state)?, stored_sizes::read_page(query, time_us, state)?);
+            let next = next.into_iter().chain(sizes.next).min();
+            return Ok(UsageAnswer::Page { rows, stored_byte_hours: sizes.rows, next });
         }
         self.awaited_serial = self.awaited_serial.max(awaited_serial);
         Ok(UsageAnswer::Pending { awaited_serial })

@@ -4,13 +4,13 @@ use std::ops::ControlFlow;
 
 use kenvat_protocol::codec::decode_value;
 use kenvat_protocol::state::{StateError, StateKey, StateReader};
-use kenvat_protocol::tables::{HOURLY_ACCOUNT_USAGE, HOURLY_VAT_USAGE};
-use kenvat_protocol::usage::{NO_VAT, OTHER_VATS, UsageAnswer, UsageCounters, UsageKey, UsageQuery};
+use kenvat_protocol::tables::{HOURLY_ACCOUNT_USAGE, HOURLY_VAT_USAGE, STORED_SIZES};
+use kenvat_protocol::usage::{NO_VAT, OTHER_VATS, UsageCounters, UsageKey, UsageQuery};
 use serde::{Deserialize, Serialize};
 
 use crate::StateOverlay;
 
-const ACCOUNT_RETENTION_HOURS: u64 = 400 * 24;
+pub const ACCOUNT_RETENTION_HOURS: u64 = 400 * 24;
 const VAT_RETENTION_HOURS: u64 = 100 * 24;
 /// No quota counts the rows, so this bounds those of one account and hour.
 pub const MAX_HOURLY_VAT_COUNT: u64 = 16_384;
@@ -84,7 +84,8 @@ pub fn delete_expired_rows(
     state: &mut dyn StateReader,
 ) -> Result<Option<StateKey>, StateError> {
     let start = start.unwrap_or(StateKey::new(HOURLY_ACCOUNT_USAGE, [0; 3]));
-    let mut next_key = (start.table == HOURLY_ACCOUNT_USAGE).then_some(StateKey::new(HOURLY_VAT_USAGE, [0; 3]));
+    let mut tables = [HOURLY_ACCOUNT_USAGE, HOURLY_VAT_USAGE, STORED_SIZES].into_iter();
+    let mut next_key = tables.find(|&table| table > start.table).map(|table| StateKey::new(table, [0; 3]));
     let retention_hours = if start.table == HOURLY_VAT_USAGE { VAT_RETENTION_HOURS } else { ACCOUNT_RETENTION_HOURS };
     state.scan_range(start..=StateKey::new(start.table, [u64::MAX; 3]), &mut |key, _| {
         if row_count == 0 {
@@ -99,12 +100,15 @@ pub fn delete_expired_rows(
     Ok(next_key)
 }
 
-pub fn read_page(query: &UsageQuery, state: &mut dyn StateReader) -> Result<UsageAnswer, StateError> {
+type Rows = Vec<(UsageKey, UsageCounters)>;
+
+/// Also returns the key at which the next page starts.
+pub fn read_page(query: &UsageQuery, state: &mut dyn StateReader) -> Result<(Rows, Option<UsageKey>), StateError> {
     let table = if query.is_by_vat { HOURLY_VAT_USAGE } else { HOURLY_ACCOUNT_USAGE };
     let (hours, period_hours) = (query.first_hour..query.end_hour, query.period_hours.max(1));
     let end = StateKey::new(table, [query.account.unwrap_or(u64::MAX), u64::MAX, u64::MAX]);
     let max_row_count = (query.max_row_count as usize).clamp(1, MAX_PAGE_ROW_COUNT);
-    let (mut rows, mut read_count, mut next, mut result) = (Vec::<(UsageKey, UsageCounters)>::new(), 0, None, Ok(()));
+    let (mut rows, mut read_count, mut next, mut result) = (Rows::new(), 0, None, Ok(()));
     let mut seek_key = Some(query.start.max(UsageKey { account: query.account.unwrap_or(0), ..UsageKey::default() }));
     while let Some(start) = seek_key.take().map(|key| create_row_key(table, key)).filter(|&start| start <= end) {
         let mut skipped_count = 0;
@@ -138,5 +142,5 @@ pub fn read_page(query: &UsageQuery, state: &mut dyn StateReader) -> Result<Usag
         })?;
     }
     result?;
-    Ok(UsageAnswer::Page { rows, next })
+    Ok((rows, next))
 }

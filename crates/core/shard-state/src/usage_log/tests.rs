@@ -75,7 +75,7 @@ impl Fixture {
         loop {
             match self.send_query(&query) {
                 UsageAnswer::Pending { awaited_serial } => query.awaited_serial = Some(awaited_serial),
-                UsageAnswer::Page { rows, next } => {
+                UsageAnswer::Page { rows, next, .. } => {
                     assert!(
                         rows.iter().all(|&(key, counters)| all_rows.insert(key, counters).is_none()),
                         "a row is repeated"

@@ -23,21 +23,37 @@ const MAX_NAMED_CALL_COUNT: usize = 5;
 
 /// What an upgrade does about the tasks of the old code.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "(u64, u8)", into = "(u64, u8)")]
 pub struct DrainPolicy {
     /// How long to wait for them. A new leader starts the wait again.
     pub timeout_ms: u64,
     /// Whether to drop those that remain after the timeout, instead of failing.
     pub drops_tasks: bool,
+    /// Whether to keep the old code and its tasks even if the new code has imported the whole state.
+    pub is_dry_run: bool,
+}
+
+/// Earlier releases stored `drops_tasks` as the whole byte.
+impl From<(u64, u8)> for DrainPolicy {
+    fn from((timeout_ms, flags): (u64, u8)) -> Self {
+        Self { timeout_ms, drops_tasks: flags & 1 != 0, is_dry_run: flags & 2 != 0 }
+    }
+}
+
+impl From<DrainPolicy> for (u64, u8) {
+    fn from(policy: DrainPolicy) -> Self {
+        (policy.timeout_ms, u8::from(policy.drops_tasks) | u8::from(policy.is_dry_run) << 1)
+    }
 }
 
 impl DrainPolicy {
     pub const MAX_TIMEOUT_MS: u64 = 3_600_000;
-    pub const DROP_AT_ONCE: Self = Self { timeout_ms: 0, drops_tasks: true };
+    pub const DROP_AT_ONCE: Self = Self { timeout_ms: 0, drops_tasks: true, is_dry_run: false };
 }
 
 impl Default for DrainPolicy {
     fn default() -> Self {
-        Self { timeout_ms: 10_000, drops_tasks: false }
+        Self { timeout_ms: 10_000, drops_tasks: false, is_dry_run: false }
     }
 }
 
@@ -121,7 +137,7 @@ impl Shared {
     }
 
     fn insert_drain(&mut self, vat: &mut Vat, policy: DrainPolicy, now: Timestamp) {
-        if policy != DrainPolicy::DROP_AT_ONCE && !is_system_contract(vat.id) {
+        if (policy.timeout_ms > 0 || !policy.drops_tasks) && !is_system_contract(vat.id) {
             let deadline = now + Duration::from_millis(policy.timeout_ms);
             self.scheduling.drain_deadlines.insert((deadline, vat.id));
             let drain = Drain {

@@ -2,7 +2,7 @@
 //!
 //! After its tasks have [drained](super::drain), the old code exports its state in chunks, and the new code imports each one into a heap in a new section. Nothing
 //! that those turns do to the old heap, the c-list or the timers is written until the last chunk is imported. One
-//! batch then switches the record. A failure just unloads the vat, and a new leader starts again from chunk 0.
+//! batch then switches the record. A failure or a dry run just unloads the vat, and a new leader starts again from chunk 0.
 
 use bytes::Bytes;
 use kenvat_protocol::message::{Message, ReplyTarget};
@@ -38,6 +38,9 @@ pub struct PendingUpgrade {
     /// Whether the key of [`get_cancellation_key`] is stored.
     #[serde(skip)]
     pub is_cancelled: bool,
+    /// It is stored with the [`DrainPolicy`].
+    #[serde(skip)]
+    is_dry_run: bool,
 }
 
 fn get_cancellation_key(vat: VatId) -> StateKey {
@@ -81,8 +84,13 @@ impl Vats {
         }
         let has_deferred_calls = vat.is_awaiting_module() && vat.is_drain_deferring();
         shared.end_module_wait(vat);
-        let upgrade =
-            vat.upgrade.insert(Box::new(PendingUpgrade { code_hash, reply, heap_section: None, is_cancelled: false }));
+        let upgrade = vat.upgrade.insert(Box::new(PendingUpgrade {
+            code_hash,
+            reply,
+            heap_section: None,
+            is_cancelled: false,
+            is_dry_run: policy.is_dry_run,
+        }));
         shared.overlay.put_record(get_vat_key(tables::UPGRADES, id), upgrade);
         shared.overlay.put_record(get_vat_key(tables::DRAIN_POLICIES, id), &policy);
         if has_deferred_calls {
@@ -116,9 +124,10 @@ impl Vats {
         for (key, upgrade) in self.shared.overlay.scan_records(context.state, range, usize::MAX)? {
             let (vat, shared) = self.load_vat(decode_vat(self.shared.shard, key.parts[0]), context)?;
             let is_cancelled = shared.overlay.read_bytes(context.state, get_cancellation_key(vat.id))?.is_some();
-            vat.upgrade = Some(Box::new(PendingUpgrade { is_cancelled, ..upgrade }));
-            let policy = shared.overlay.read_record(context.state, get_vat_key(tables::DRAIN_POLICIES, vat.id))?;
-            shared.resume_drain(vat, policy.unwrap_or_default(), context)?;
+            let policy_key = get_vat_key(tables::DRAIN_POLICIES, vat.id);
+            let policy: DrainPolicy = shared.overlay.read_record(context.state, policy_key)?.unwrap_or_default();
+            vat.upgrade = Some(Box::new(PendingUpgrade { is_cancelled, is_dry_run: policy.is_dry_run, ..upgrade }));
+            shared.resume_drain(vat, policy, context)?;
             shared.schedule_vat(vat);
         }
         self.open_module_waits(context)
@@ -239,6 +248,9 @@ impl Dispatcher<'_, '_> {
                 self.abort_upgrade(Refusal::new(Status::LimitExceeded, reason))
             }
             Ok(()) if self.get_upgrade().is_cancelled => self.abort_upgrade(create_cancelled_refusal(self.vat.id)),
+            Ok(()) if is_last && self.get_upgrade().is_dry_run => {
+                self.keep_old_code(Status::Ok, Bytes::from_static(CBOR_NULL))
+            }
             Ok(()) if is_last => self.switch_code(),
             Ok(()) => Ok(()),
             Err(cause) => self.abort_transfer("import", chunk_index, &cause),
@@ -285,12 +297,16 @@ impl Dispatcher<'_, '_> {
     }
 
     pub fn abort_upgrade(&mut self, refusal: Refusal) -> Result<(), StateError> {
+        self.keep_old_code(refusal.status, refusal.reason.into())
+    }
+
+    fn keep_old_code(&mut self, status: Status, payload: Bytes) -> Result<(), StateError> {
         if self.vat.instance.as_ref().is_some_and(|instance| instance.transfer.is_some()) {
             self.shared.unload_instance(self.vat);
         }
         let PendingUpgrade { code_hash, heap_section, .. } = *self.get_upgrade();
         self.reclaim_heap(heap_section);
-        self.finish_upgrade(code_hash, refusal.status, refusal.reason.into())
+        self.finish_upgrade(code_hash, status, payload)
     }
 
     fn reclaim_heap(&mut self, section: Option<u64>) {

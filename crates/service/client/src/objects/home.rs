@@ -84,6 +84,7 @@ struct UpgradeArguments<'a> {
     code: Code<'a>,
     drain_timeout_ms: Option<u64>,
     drop_tasks: bool,
+    dry_run: bool,
 }
 
 #[derive(Clone, Debug, Decode)]
@@ -247,8 +248,26 @@ impl VatControl {
         code: Code<'_>,
         options: DrainOptions,
     ) -> impl Future<Output = Result<(), ClientError>> + Send + use<> {
+        self.send_upgrade(code, options, false)
+    }
+
+    /// Fails like [`Self::upgrade_with_drain`] would, but keeps the old code and its tasks in any case.
+    pub fn check_upgrade(
+        &self,
+        code: Code<'_>,
+        options: DrainOptions,
+    ) -> impl Future<Output = Result<(), ClientError>> + Send + use<> {
+        self.send_upgrade(code, options, true)
+    }
+
+    fn send_upgrade(
+        &self,
+        code: Code<'_>,
+        options: DrainOptions,
+        dry_run: bool,
+    ) -> impl Future<Output = Result<(), ClientError>> + Send + use<> {
         let arguments =
-            UpgradeArguments { code, drain_timeout_ms: options.timeout_ms(), drop_tasks: options.drop_tasks };
+            UpgradeArguments { code, drain_timeout_ms: options.timeout_ms(), drop_tasks: options.drop_tasks, dry_run };
         self.0.call_typed("upgrade", &(arguments,))
     }
 }

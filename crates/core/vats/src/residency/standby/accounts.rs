@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 use bytes::Bytes;
 use kenvat_protocol::state::{Operation, ScanVisitor, StateError, StateKey, StateReader};
 use kenvat_protocol::{AccountId, HashMap, HashSet};
-use kenvat_shard_state::{get_account_key, get_overrides_key};
+use kenvat_shard_state::list_account_keys;
 
 /// The followed keys, with `None` for those that the state lacks.
 #[derive(Default)]
@@ -19,7 +19,7 @@ impl StandbyAccounts {
 
     /// Follows the keys of `account` from now on.
     pub fn insert_account(&mut self, account: AccountId, state: &mut dyn StateReader) -> Result<(), StateError> {
-        for key in [get_account_key(account), get_overrides_key(account)] {
+        for key in list_account_keys(account) {
             if let Entry::Vacant(entry) = self.0.entry(key) {
                 entry.insert(state.read_value(key)?);
             }

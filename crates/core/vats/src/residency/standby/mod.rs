@@ -106,7 +106,9 @@ impl Standby {
                     .update_vat(decode_vat(self.shard, key.parts[0]), |vat| {
                         apply_operation(vat, key, operation).is_some()
                     }),
-                tables::ACCOUNT_USAGE | tables::QUOTA_OVERRIDES => self.accounts.apply_operation(key, operation),
+                tables::ACCOUNT_USAGE | tables::QUOTA_OVERRIDES | tables::STORED_SIZES => {
+                    self.accounts.apply_operation(key, operation)
+                }
                 _ => {}
             }
         }
