@@ -10,7 +10,7 @@ mod stored_sizes;
 #[cfg(test)]
 mod tests;
 
-use kenvat_protocol::codec::{Reader, write_value, write_varint};
+use kenvat_protocol::codec::{Reader, write_varint};
 use kenvat_protocol::state::{StateError, StateKey, StateReader};
 use kenvat_protocol::tables::USAGE_JOURNAL;
 use kenvat_protocol::usage::{HOUR_US, UsageAnswer, UsageCounters, UsageKey, UsageQuery};
@@ -25,6 +25,7 @@ use crate::StateOverlay;
 const FOLDED_BYTES: u64 = 4 << 20;
 /// What a record counts besides its value, which bounds their number.
 const RECORD_OVERHEAD_BYTES: u64 = 256;
+const RETAINED_INCREMENT_COUNT: usize = 4096;
 const PROGRESS_KEY: StateKey = StateKey::new(USAGE_JOURNAL, [0; 3]);
 const TAIL_KEY: StateKey = StateKey::new(USAGE_JOURNAL, [1, 0, 0]);
 
@@ -53,8 +54,8 @@ struct Progress {
 
 #[derive(Default)]
 pub struct UsageLog {
-    /// The increments of the open batch, by account and vat.
-    increments: HashMap<(u64, u64), UsageCounters>,
+    /// The increments of the open batch, each after its account and vat. A hash table would miss the cache for each.
+    increments: Vec<((u64, u64), UsageCounters)>,
     tail: Tail,
     progress: Progress,
     fold: Fold,
@@ -71,9 +72,10 @@ fn create_record_key(serial: u64) -> StateKey {
 /// Calls `visit` with each increment of a journal record.
 fn decode_record(record: &[u8], mut visit: impl FnMut(UsageKey, UsageCounters)) -> Result<(), StateError> {
     let reader = &mut Reader::new(record);
-    let hour = reader.read_varint()?;
+    let (hour, mut account) = (reader.read_varint()?, 0_u64);
     while !reader.is_empty() {
-        let ((account, vat), counters) = reader.read_value()?;
+        let ((account_difference, vat), counters): ((u64, u64), _) = reader.read_value()?;
+        account = account.wrapping_add(account_difference);
         visit(UsageKey { account, vat, hour }, counters);
     }
     Ok(())
@@ -93,7 +95,10 @@ impl UsageLog {
     #[inline]
     pub fn add_usage(&mut self, account: AccountId, vat: u64, counters: UsageCounters) {
         if VatId(account.0).role() == Some(Role::Account) {
-            *self.increments.entry((account.0, vat)).or_default() += counters;
+            match self.increments.last_mut() {
+                Some((key, sum)) if *key == (account.0, vat) => *sum += counters,
+                _ => self.increments.push(((account.0, vat), counters)),
+            }
         }
     }
 
@@ -104,10 +109,20 @@ impl UsageLog {
         }
         let mut record = Vec::with_capacity(8 + 20 * self.increments.len());
         write_varint(&mut record, time_us / HOUR_US);
-        for entry @ ((account, _), counters) in self.increments.drain() {
-            write_value(&mut record, &entry);
+        self.increments.sort_unstable_by_key(|&(key, _)| key);
+        let mut previous_account = 0;
+        for increments in self.increments.chunk_by(|(first_key, _), (second_key, _)| first_key == second_key) {
+            let ((account, vat), mut counters) = increments[0];
+            increments[1..].iter().for_each(|&(_, increment)| counters += increment);
+            let UsageCounters { turn_count, fuel_used, written_bytes, cost_ns } = counters;
+            let account_difference = account - std::mem::replace(&mut previous_account, account);
+            for value in [account_difference, vat, turn_count, fuel_used, written_bytes, cost_ns] {
+                write_varint(&mut record, value);
+            }
             self.unfolded_totals.iter_mut().for_each(|totals| *totals.entry(account).or_default() += counters);
         }
+        self.increments.clear();
+        self.increments.shrink_to(RETAINED_INCREMENT_COUNT);
         self.tail.size_bytes += RECORD_OVERHEAD_BYTES + record.len() as u64;
         overlay.put_bytes(create_record_key(self.tail.next_serial), record.into());
         self.tail.next_serial += 1;
