@@ -34,7 +34,7 @@ pub enum DestinationCheck {
 pub struct CheckRequest {
     id: CheckId,
     /// The vat and the object id.
-    destination: (VatId, u64),
+    pub(crate) destination: (VatId, u64),
     escrow: ShardId,
 }
 

@@ -4,6 +4,7 @@ use std::collections::hash_map::Entry;
 use std::hash::Hash;
 
 use kenvat_protocol::HashMap;
+use kenvat_protocol::prefetch::{Lookahead, prefetch_value};
 use smallvec::SmallVec;
 
 /// The index of a record in a `SlotTable`.
@@ -35,6 +36,21 @@ impl<K: Copy + Eq + Hash> Lanes<K> {
     #[inline]
     pub fn is_empty(&self, key: K) -> bool {
         !self.ends.contains_key(&key)
+    }
+
+    /// Starts to load the last node of a lane, or the position that the lane would have in the table.
+    #[inline]
+    pub fn prefetch_lane(&self, key: K) {
+        self.ends.get(&key).inspect(|&&(_, last)| prefetch_value(&self.nodes[last as usize]));
+    }
+
+    /// Loads what the removal of `slots` reads. Each loop follows one more pointer for all of them.
+    pub fn prefetch_slots(&self, slots: &[Slot]) {
+        let indexes = slots.iter().filter_map(|&slot| self.nodes_by_slot.get(slot as usize)).flatten();
+        let nodes = Lookahead::from_iter(
+            indexes.map(|&index| &self.nodes[index as usize]).inspect(|&node| prefetch_value(node)),
+        );
+        nodes.into_iter().for_each(|node| self.prefetch_lane(node.key));
     }
 
     pub fn get_first(&self, key: K) -> Option<Slot> {

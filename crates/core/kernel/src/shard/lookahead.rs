@@ -155,5 +155,6 @@ impl Shard {
         }
         self.services.escrow.escrow.prefetch_messages(&escrow_messages);
         vats.into_iter().for_each(|vat| self.services.vats.prefetch_entry(vat));
+        messages.iter().for_each(|message| self.services.vats.prefetch_account(message.account));
     }
 }

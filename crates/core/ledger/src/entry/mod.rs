@@ -11,8 +11,10 @@ use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
+use kenvat_interface::Terms;
 use kenvat_protocol::codec::{decode_value, write_value};
-use kenvat_protocol::prefetch::prefetch_value;
+use kenvat_protocol::message::ObjectReference;
+use kenvat_protocol::prefetch::{Lookahead, prefetch_value};
 use kenvat_protocol::state::{StateError, StateReader, WriteBatch};
 use kenvat_protocol::{AccountId, HashMap, HashSet, OverloadCause, Role, ShardId, Status, VatId, tables};
 use kenvat_shard_state::{Flow, Refusal};
@@ -129,7 +131,7 @@ impl SlotRecord for EntryCall {
         let Self { number, ref call, route, is_facet_resolved, key_check, awaits_verdict, deadline_us, .. } = *self;
         let stored = StoredCall {
             number,
-            call: Cow::Borrowed(call),
+            call: self.get_stored_call(),
             route: (route != call.get_route()).then_some(route),
             is_facet_resolved,
             phase: Cow::Borrowed(&self.phase),
@@ -223,6 +225,23 @@ fn get_key_lane(call: &Call) -> Option<Lane> {
 }
 
 impl EntryCall {
+    /// Omits the terms and the references of a submitted offer, which only its step needs.
+    fn get_stored_call(&self) -> Cow<'_, Call> {
+        let Method::Offer(offer) = &self.call.method else { return Cow::Borrowed(&self.call) };
+        if matches!(self.phase, Phase::Held) {
+            return Cow::Borrowed(&self.call);
+        }
+        let [agent, destination] = [const { ObjectReference::new(VatId(0), 0) }; 2];
+        let method = Method::Offer(Offer {
+            name: offer.name.clone(),
+            agent,
+            destination,
+            terms: Terms::new(0, 0),
+            destination_check: offer.destination_check,
+        });
+        Cow::Owned(Call { method, argument_error: self.call.argument_error.clone(), ..*self.call })
+    }
+
     fn get_held_offer(&self) -> Option<HeldOffer> {
         match (&self.phase, &self.call.method) {
             (Phase::Held, &Method::Offer(Offer { name: OfferName::OfferKey(offer_key), .. })) => {
@@ -321,10 +340,26 @@ impl Entry {
         }
     }
 
-    /// Loads the entries of `callers`, or the positions that they would have in their table.
+    /// Loads what new calls read, each of which has a caller and a source.
     #[inline]
-    pub fn prefetch_callers(&self, callers: &[CallerKey]) {
-        callers.iter().filter_map(|caller| self.callers.get(caller)).for_each(prefetch_value);
+    pub fn prefetch_arrivals(&self, calls: &[(VatId, PurseKey)], shard: ShardId) {
+        let callers = calls.iter().map(|&(caller, source)| (caller, source.ledger()));
+        callers.filter_map(|caller| self.callers.get(&caller)).for_each(prefetch_value);
+        for &(caller, source) in calls.iter().filter(|(_, source)| source.shard() != shard) {
+            self.lanes.prefetch_lane(Lane::All((caller, source.ledger())));
+            self.lanes.prefetch_lane(Lane::Purse(caller, source));
+        }
+    }
+
+    /// Loads what the results of the calls with `numbers` read.
+    pub fn prefetch_calls(&self, numbers: &[u64]) {
+        let slots = Lookahead::from_iter(numbers.iter().filter_map(|number| self.slots_by_number.get(number).copied()));
+        slots.iter().for_each(|&slot| self.calls.prefetch_slot(slot));
+        let calls = Lookahead::from_iter(
+            slots.iter().map(|&slot| &*self.get_call(slot).call).inspect(|&call| prefetch_value(call)),
+        );
+        self.lanes.prefetch_slots(&slots);
+        calls.into_iter().filter_map(|call| self.callers.get(&get_caller_key(call))).for_each(prefetch_value);
     }
 
     pub fn has_call(&self, number: u64) -> bool {

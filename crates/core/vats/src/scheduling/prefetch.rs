@@ -1,7 +1,7 @@
 //! Loads a vat's memory into the cache while another vat runs. Most turns find their vat cold, and would otherwise wait for
 //! its entry, then its c-list and then its heap. See `journal/cache-misses.md`.
 
-use kenvat_protocol::VatId;
+use kenvat_protocol::{AccountId, VatId};
 use kenvat_sandbox::prefetch_value;
 use kenvat_shard_state::is_system_contract;
 use smallvec::SmallVec;
@@ -18,6 +18,12 @@ impl Vats {
         if let Some(vat) = self.table.get(&id) {
             prefetch_value(&**vat);
         }
+    }
+
+    /// Starts to load the record of `account`.
+    #[inline]
+    pub fn prefetch_account(&self, account: AccountId) {
+        self.shared.accounts.find_record(account).into_iter().for_each(prefetch_value);
     }
 
     /// Loads the small records that the next turns of `ids` read. Each loop follows one more pointer for all of the vats, so
