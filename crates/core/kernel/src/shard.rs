@@ -545,7 +545,8 @@ impl Shard {
     /// Returns the changes since the last batch. An empty batch fences reads and refusals, and must commit too.
     pub fn take_batch(&mut self, context: &mut Context<'_>) -> Option<(BatchId, Bytes)> {
         let has_open_bytes = self.services.get_open_bytes() + self.services.estimate_service_bytes() > 0;
-        let Services { vats, escrow, router, gate, overlay, batch, retained_bytes, .. } = &mut self.services;
+        let Services { vats, escrow, router, gate, overlay, batch, open_events, retained_bytes, .. } =
+            &mut self.services;
         let has_changes = has_open_bytes
             || gate.needs_batch()
             || self.sessions.has_changes()
@@ -564,6 +565,7 @@ impl Shard {
         router.ledger.iter_mut().for_each(|ledger| ledger.write_changes(batch, batch_id));
         router.transport.channels.write_changes(batch, batch_id, context.clock.now);
         router.flow_control.write_changes(batch, batch_id);
+        open_events.write_records(batch);
         self.sessions.write_changes(batch);
         overlay.write_changes(batch, batch_id);
 

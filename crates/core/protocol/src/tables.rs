@@ -223,7 +223,7 @@ define_tables! {
     SESSION_PROGRESS = 44;
     /// `[session index, sequence / 64]`: a bit for each of a session's older unanswered calls.
     SESSION_UNANSWERED_CALLS = 26;
-    /// `[session index, event index]`: an unconfirmed event.
+    /// `[session index, event index]`: an unconfirmed event, or consecutive events that end with it.
     SESSION_EVENTS = 45;
     /// `[session index, slot]`: a reference in a session's c-list.
     SESSION_SLOTS = 46;

@@ -22,9 +22,10 @@ const SHARD: ShardId = ShardId::ROOT;
 /// The table of a session's unconfirmed events.
 const EVENT_TABLE: u8 = 45;
 
+/// Counts the occurrences of `text`. A record can have several events.
 fn count_events(market: &mut Market, text: &str) -> usize {
-    let events = market.cluster().get_state(SHARD).values.iter().filter(|(key, _)| key.table == EVENT_TABLE);
-    events.filter(|(_, event)| event.windows(text.len()).any(|window| window == text.as_bytes())).count()
+    let records = market.cluster().get_state(SHARD).values.iter().filter(|(key, _)| key.table == EVENT_TABLE);
+    records.flat_map(|(_, record)| record.windows(text.len())).filter(|window| *window == text.as_bytes()).count()
 }
 
 /// The fixture's sessions come from seed 0, so `seed` must differ.

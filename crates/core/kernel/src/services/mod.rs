@@ -2,6 +2,7 @@
 
 pub mod call_events;
 mod escrow;
+pub mod event_records;
 mod ledger;
 pub mod pending_pages;
 mod queries;
@@ -23,6 +24,7 @@ use kenvat_vats::{Standby, Vats};
 use rand::Rng;
 
 use self::escrow::EscrowRunner;
+use self::event_records::OpenEvents;
 use self::ledger::LedgerSchedule;
 use self::pending_pages::PendingPages;
 use self::quota_progress::{QuotaCopy, QuotaDistribution};
@@ -44,6 +46,7 @@ pub struct Services {
     pub overlay: StateOverlay,
     /// The open batch, for all other writes.
     pub batch: WriteBatch,
+    pub open_events: OpenEvents,
     /// Memory that the open batch holds besides its writes: the input that it consumes and the reads that it fences.
     pub retained_bytes: usize,
     /// The work of built-in objects.
@@ -90,6 +93,7 @@ impl Services {
             router: Router::new(flow_control, Transport::new(shard, channels), ledger),
             gate: OutputGate::default(),
             batch: WriteBatch::default(),
+            open_events: OpenEvents::default(),
             retained_bytes: 0,
             work_budget: WorkBudget::default(),
             last_request_event: None,
@@ -157,6 +161,6 @@ impl Services {
     #[inline]
     pub fn get_written_bytes(&self) -> usize {
         let router_bytes = self.router.transport.channels.open_bytes() + self.router.flow_control.open_bytes();
-        self.batch.len() + self.overlay.dirty_bytes() + router_bytes
+        self.batch.len() + self.open_events.estimate_bytes() + self.overlay.dirty_bytes() + router_bytes
     }
 }

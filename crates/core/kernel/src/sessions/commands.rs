@@ -286,7 +286,7 @@ impl ActiveSession<'_, '_> {
         let event = Event { index: self.session.last_event() + 1, kind, payload, references };
         self.buffer.clear();
         write_value(self.buffer, &event);
-        self.session.save_event(self.buffer, &mut self.services.batch);
+        self.session.save_event(self.buffer, self.services);
         self.session.last_batch = self.services.gate.open_batch();
         if let Some(address) = self.session.address {
             self.services.gate.push_response(address, SessionResponse::Event { session: self.session.id, event });

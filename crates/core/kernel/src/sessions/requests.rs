@@ -14,7 +14,6 @@ use kenvat_shard_state::GatedOutput;
 use super::commands::ActiveSession;
 use super::early_commands::EarlyCommands;
 use super::session::MAX_CONFIRMED_READ_BYTES;
-use crate::services::Services;
 use crate::work_budget::{LOOKUP_COST, PAYLOAD_BYTE_COST};
 
 const GAP_REPORT_INTERVAL: Duration = Duration::from_millis(100);
@@ -107,8 +106,7 @@ impl ActiveSession<'_, '_> {
     }
 
     fn delete_events(&mut self, confirmed_event: u64) -> Result<(), StateError> {
-        let Services { overlay, batch, .. } = &mut *self.services;
-        if self.session.confirm_events(confirmed_event, overlay, self.context.state, batch)? {
+        if self.session.confirm_events(confirmed_event, self.services, self.context.state)? {
             self.mark_dirty();
         }
         self.charge_usage()
@@ -119,7 +117,7 @@ impl ActiveSession<'_, '_> {
         let (mut count, mut total_bytes) = (0, 0);
         while count < indexes.len().min(MAX_CONFIRMED_REPLY_COUNT) && total_bytes < MAX_CONFIRMED_READ_BYTES {
             let (index, ownership) = (indexes[count], self.session.ownership);
-            let size_bytes = self.session.confirm_reply(index, &mut self.services.overlay, self.context.state)?;
+            let size_bytes = self.session.confirm_reply(index, self.services, self.context.state)?;
             if size_bytes > 0 && index > ownership.last_inherited_event && ownership.is_contested_by(sender.epoch) {
                 self.end_epoch();
             }

@@ -8,7 +8,7 @@ use kenvat_protocol::codec::{Reader, decode_value, write_value};
 use kenvat_protocol::session::{EventKind, MAX_RESUME_BYTES, ReplylessSequences, SessionKey, SessionResponse};
 use kenvat_protocol::state::{StateError, StateKey, StateReader, WriteBatch};
 use kenvat_protocol::tables::{
-    SESSION_EVENTS, SESSION_NUMBERING, SESSION_PROGRESS, SESSIONS, TOKEN_SESSIONS, create_key, create_name_key,
+    SESSION_NUMBERING, SESSION_PROGRESS, SESSIONS, TOKEN_SESSIONS, create_key, create_name_key,
 };
 use kenvat_protocol::{AccountId, BatchId, Timestamp, TokenHash, VatId};
 use kenvat_shard_state::{BYTES_PER_WEIGHT, StateOverlay, get_weight};
@@ -19,6 +19,10 @@ use super::early_replies::UncommittedEvents;
 use super::ownership::Ownership;
 use super::tokens::TokenRecord;
 use super::usage::MessageBacklog;
+use crate::services::Services;
+use crate::services::event_records::{
+    MAX_RECORD_EVENT_COUNT, MAX_SHARING_EVENT_BYTES, StoredEvent, create_event_key, scan_events,
+};
 use crate::services::session_usage::SessionUsage;
 
 /// What an event counts besides its encoding. It also bounds the number of events, and so the memory for their sizes.
@@ -29,6 +33,11 @@ const MAX_RECENT_EVENT_COUNT: usize = 1 << 16;
 pub const MAX_CONFIRMED_READ_BYTES: u64 = 8 << 20;
 /// Marks the entries of [`Session::event_sizes`] that are not replies.
 const MESSAGE_FLAG: u32 = 1 << 31;
+/// Mark the entries whose record also has the previous event, or the next one.
+const SHARES_PREVIOUS_FLAG: u32 = 1 << 30;
+const SHARES_NEXT_FLAG: u32 = 1 << 29;
+const SHARING_FLAGS: u32 = SHARES_PREVIOUS_FLAG | SHARES_NEXT_FLAG;
+const SIZE_MASK: u32 = !(MESSAGE_FLAG | SHARING_FLAGS);
 
 #[derive(Serialize, Deserialize)]
 pub struct SessionRecord {
@@ -59,10 +68,6 @@ pub fn create_index_key(token_serial: u64, key: SessionKey) -> StateKey {
     create_name_key(TOKEN_SESSIONS, token_serial, key.0)
 }
 
-fn create_event_key(session: VatId, event_index: u64) -> StateKey {
-    StateKey::new(SESSION_EVENTS, [session.index(), event_index, 0])
-}
-
 /// Reads only the first fields of the `encoded` event.
 fn decode_event_kind(encoded: &[u8]) -> Option<EventKind> {
     Reader::new(encoded).read_value::<(u64, EventKind)>().ok().map(|(_, kind)| kind)
@@ -85,6 +90,15 @@ pub struct Progress {
     pub slot_count: u64,
     /// Days since the Unix epoch.
     pub last_request_day: u64,
+}
+
+/// A session's part of one generation of the shard's open events.
+#[derive(Clone, Copy)]
+struct OpenRun {
+    generation: u64,
+    first_index: u64,
+    /// The first and the last event of its newest record.
+    record_indexes: (u64, u64),
 }
 
 pub struct Session {
@@ -119,6 +133,9 @@ pub struct Session {
     event_sizes: VecDeque<u32>,
     /// An event through this index that the state lacks was deleted. A later one may be uncommitted.
     last_possible_gap: u64,
+    open_run: Option<OpenRun>,
+    /// Whether the client confirms single replies. Its events then share no record, which each confirmation would have to read.
+    confirms_single_replies: bool,
 }
 
 impl Session {
@@ -144,6 +161,8 @@ impl Session {
             uncommitted_events: UncommittedEvents::default(),
             event_sizes: VecDeque::new(),
             last_possible_gap: 0,
+            open_run: None,
+            confirms_single_replies: false,
         }
     }
 
@@ -179,15 +198,23 @@ impl Session {
             }
         }
         session.last_possible_gap = session.last_event();
-        let range = create_event_key(id, session.last_event() + 1)..=create_event_key(id, u64::MAX);
-        state.scan_range(range, &mut |_, encoded| {
-            let kind = decode_event_kind(encoded);
-            session.count_event(encoded, matches!(kind, Some(EventKind::Message { .. })));
-            if let Some(EventKind::Reply { sequence, .. }) = kind {
-                session.call_log.remove_recent_call(sequence);
-            }
-            ControlFlow::Continue(())
-        })?;
+        scan_events(
+            id,
+            session.last_event() + 1..=u64::MAX,
+            state,
+            |StoredEvent { index, encoded, record_indexes }| {
+                let kind = decode_event_kind(encoded);
+                session.count_event(
+                    encoded,
+                    matches!(kind, Some(EventKind::Message { .. })),
+                    index > *record_indexes.start(),
+                );
+                if let Some(EventKind::Reply { sequence, .. }) = kind {
+                    session.call_log.remove_recent_call(sequence);
+                }
+                ControlFlow::Continue(())
+            },
+        )?;
         Ok(Some(session))
     }
 
@@ -228,41 +255,65 @@ impl Session {
         SessionUsage { pending_call_count, event_bytes: self.progress.event_bytes, slot_bytes }
     }
 
-    fn count_event(&mut self, encoded: &[u8], is_message: bool) {
+    fn count_event(&mut self, encoded: &[u8], is_message: bool, is_appended: bool) {
         let size_bytes = EVENT_OVERHEAD_BYTES + encoded.len();
+        if let Some(previous_entry) = self.event_sizes.back_mut().filter(|_| is_appended) {
+            *previous_entry |= SHARES_NEXT_FLAG;
+        }
         if self.event_sizes.len() == MAX_RECENT_EVENT_COUNT {
             self.event_sizes.pop_front();
         }
-        self.event_sizes.push_back(size_bytes as u32 | if is_message { MESSAGE_FLAG } else { 0 });
+        let flags = (MESSAGE_FLAG * u32::from(is_message)) | (SHARES_PREVIOUS_FLAG * u32::from(is_appended));
+        self.event_sizes.push_back(size_bytes as u32 | flags);
         self.progress.last_event += 1;
         self.progress.event_bytes += size_bytes as u64;
     }
 
     /// Saves the event after [`Self::last_event`]. For a message, the caller has set `last_message_event`.
-    pub fn save_event(&mut self, encoded: &[u8], batch: &mut WriteBatch) {
-        self.count_event(encoded, self.last_message_event > self.last_event());
-        batch.put(create_event_key(self.id, self.last_event()), encoded);
+    pub fn save_event(&mut self, encoded: &[u8], Services { open_events, batch, .. }: &mut Services) {
+        let (index, generation) = (self.last_event() + 1, open_events.generation());
+        let is_message = self.last_message_event >= index;
+        if encoded.len() > MAX_SHARING_EVENT_BYTES || self.confirms_single_replies {
+            self.count_event(encoded, is_message, false);
+            return batch.put(create_event_key(self.id, index), encoded);
+        }
+        let run = self.open_run.filter(|run| run.generation == generation);
+        let record_indexes = run.map(|run| run.record_indexes);
+        let record_indexes =
+            record_indexes.filter(|&(first, last)| last + 1 == index && index - first < MAX_RECORD_EVENT_COUNT);
+        let is_appended = record_indexes.is_some();
+        self.open_run = Some(OpenRun {
+            generation,
+            first_index: run.map_or(index, |run| run.first_index),
+            record_indexes: (record_indexes.map_or(index, |(first, _)| first), index),
+        });
+        self.count_event(encoded, is_message, is_appended);
+        open_events.push_event(self.id, index, encoded, is_appended);
     }
 
     /// Deletes a bounded part of the events through `event_index`, and returns whether there were any.
     pub fn confirm_events(
         &mut self,
         event_index: u64,
-        overlay: &StateOverlay,
+        Services { open_events, overlay, batch, .. }: &mut Services,
         state: &mut dyn StateReader,
-        batch: &mut WriteBatch,
     ) -> Result<bool, StateError> {
         let initial_event = self.progress.confirmed_event;
+        // Only an untruthful client confirms an event of the open batch. Its deletion must follow its write.
+        if self.open_run.is_some_and(|run| run.generation == open_events.generation() && run.first_index <= event_index)
+        {
+            open_events.write_records(batch);
+        }
         let last_older_event = self.last_event() - self.event_sizes.len() as u64;
         if initial_event < event_index.min(last_older_event) {
             // A client has received only committed events, so the state holds all that it can truthfully confirm.
-            let range = create_event_key(self.id, initial_event + 1)
-                ..=create_event_key(self.id, event_index.min(last_older_event));
-            let mut read_bytes = 0;
-            state.scan_range(range, &mut |key, encoded| {
-                self.progress.confirmed_event = key.parts[1] - 1;
-                let size_bytes = if overlay.is_deleted(key) { 0 } else { EVENT_OVERHEAD_BYTES + encoded.len() };
-                self.delete_first_event(size_bytes as u64, batch);
+            let (indexes, mut read_bytes) = (initial_event + 1..=event_index.min(last_older_event), 0);
+            scan_events(self.id, indexes, state, |StoredEvent { index, encoded, .. }| {
+                self.progress.confirmed_event = index - 1;
+                let is_deleted = overlay.is_deleted(create_event_key(self.id, index));
+                let size_bytes = if is_deleted { 0 } else { EVENT_OVERHEAD_BYTES + encoded.len() };
+                // An uncommitted batch may have split the record, so each event may have a key.
+                self.delete_first_event(size_bytes as u32, batch);
                 read_bytes += (EVENT_OVERHEAD_BYTES + encoded.len()) as u64;
                 if read_bytes < MAX_CONFIRMED_READ_BYTES { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
             })?;
@@ -272,9 +323,9 @@ impl Session {
             }
         }
         while (last_older_event..event_index).contains(&self.progress.confirmed_event)
-            && let Some(size_bytes) = self.event_sizes.pop_front()
+            && let Some(entry) = self.event_sizes.pop_front()
         {
-            self.delete_first_event((size_bytes & !MESSAGE_FLAG).into(), batch);
+            self.delete_first_event(entry, batch);
         }
         if self.event_sizes.capacity() > 8 * self.event_sizes.len() + 128 {
             self.event_sizes.shrink_to_fit();
@@ -286,30 +337,61 @@ impl Session {
     pub fn confirm_reply(
         &mut self,
         event_index: u64,
-        overlay: &mut StateOverlay,
+        Services { overlay, batch, .. }: &mut Services,
         state: &mut dyn StateReader,
     ) -> Result<u64, StateError> {
         if event_index <= self.progress.confirmed_event || event_index > self.last_event() {
             return Ok(0);
         }
-        let key = create_event_key(self.id, event_index);
+        self.confirms_single_replies = true;
         let offset = self.find_size_offset(event_index);
-        let (size_bytes, is_reply) = match offset.map(|offset| self.event_sizes[offset]) {
-            Some(entry) => ((entry & !MESSAGE_FLAG).into(), entry & MESSAGE_FLAG == 0),
-            None => overlay.read_bytes(state, key)?.map_or((0, false), |encoded| {
-                let is_reply = matches!(decode_event_kind(&encoded), Some(EventKind::Reply { .. }));
-                ((EVENT_OVERHEAD_BYTES + encoded.len()) as u64, is_reply)
-            }),
+        let entry = match offset.map(|offset| self.event_sizes[offset]) {
+            Some(entry) if entry & SHARING_FLAGS == 0 => entry,
+            _ => self.isolate_event(event_index, overlay, state, batch)?,
         };
-        if size_bytes > 0 && is_reply {
+        let size_bytes = (entry & SIZE_MASK).into();
+        if size_bytes > 0 && entry & MESSAGE_FLAG == 0 {
             if let Some(offset) = offset {
                 self.event_sizes[offset] = 0;
             }
             self.progress.event_bytes -= size_bytes;
             self.last_possible_gap = self.last_possible_gap.max(event_index);
-            overlay.delete(key);
+            overlay.delete(create_event_key(self.id, event_index));
         }
         Ok(size_bytes)
+    }
+
+    /// Splits the committed record of an event, if that has others too. Returns what [`Self::event_sizes`] would have for it.
+    ///
+    /// Reads find the shared record until the split has committed, and `overlay` tells which of its events are deleted.
+    fn isolate_event(
+        &mut self,
+        event_index: u64,
+        overlay: &StateOverlay,
+        state: &mut dyn StateReader,
+        batch: &mut WriteBatch,
+    ) -> Result<u32, StateError> {
+        let (id, mut entry, mut shared_indexes) = (self.id, 0, None);
+        let is_saved = |index| !overlay.is_deleted(create_event_key(id, index));
+        if is_saved(event_index) {
+            scan_events(id, event_index..=event_index, state, |StoredEvent { encoded, record_indexes, .. }| {
+                let is_reply = matches!(decode_event_kind(encoded), Some(EventKind::Reply { .. }));
+                entry = (EVENT_OVERHEAD_BYTES + encoded.len()) as u32 | (MESSAGE_FLAG * u32::from(!is_reply));
+                shared_indexes = Some(record_indexes.into_inner()).filter(|(first, last)| first < last);
+                ControlFlow::Break(())
+            })?;
+        }
+        if let Some((first_index, last_index)) = shared_indexes {
+            let indexes = first_index.max(self.progress.confirmed_event + 1)..=last_index;
+            scan_events(id, indexes, state, |StoredEvent { index, encoded, .. }| {
+                if is_saved(index) {
+                    batch.put(create_event_key(id, index), encoded);
+                }
+                self.find_size_offset(index).inspect(|&offset| self.event_sizes[offset] &= !SHARING_FLAGS);
+                ControlFlow::Continue(())
+            })?;
+        }
+        Ok(entry)
     }
 
     /// Returns whether the event is confirmed, or `None` if only a read can tell.
@@ -331,8 +413,14 @@ impl Session {
         if let Some(is_confirmed) = self.find_confirmation(event_index) {
             return Ok(is_confirmed);
         }
-        let encoded = overlay.read_bytes(state, create_event_key(self.id, event_index))?;
-        Ok(encoded.inspect(|encoded| *read_bytes += EVENT_OVERHEAD_BYTES + encoded.len()).is_none())
+        let mut is_confirmed = true;
+        if !overlay.is_deleted(create_event_key(self.id, event_index)) {
+            scan_events(self.id, event_index..=event_index, state, |StoredEvent { encoded, .. }| {
+                (is_confirmed, *read_bytes) = (false, *read_bytes + EVENT_OVERHEAD_BYTES + encoded.len());
+                ControlFlow::Break(())
+            })?;
+        }
+        Ok(is_confirmed)
     }
 
     /// Returns the offset in `event_sizes` of an event through [`Self::last_event`], or `None` for an older event.
@@ -340,10 +428,13 @@ impl Session {
         event_index.checked_sub(self.last_event() + 1 - self.event_sizes.len() as u64).map(|offset| offset as usize)
     }
 
-    fn delete_first_event(&mut self, size_bytes: u64, batch: &mut WriteBatch) {
-        self.progress.event_bytes -= size_bytes;
+    /// `entry` is as in [`Self::event_sizes`].
+    fn delete_first_event(&mut self, entry: u32, batch: &mut WriteBatch) {
+        self.progress.event_bytes -= u64::from(entry & SIZE_MASK);
         self.progress.confirmed_event += 1;
-        batch.delete(create_event_key(self.id, self.progress.confirmed_event));
+        if entry & SHARES_NEXT_FLAG == 0 {
+            batch.delete(create_event_key(self.id, self.progress.confirmed_event));
+        }
     }
 
     pub fn report_position(&self, probe_id: u64) -> SessionResponse {
@@ -368,12 +459,11 @@ pub fn send_saved_events(
     mut send_response: impl FnMut(SessionResponse),
 ) -> Result<(), StateError> {
     let (mut sent_bytes, mut next_index, mut result) = (0, *indexes.start(), Ok(()));
-    let range = create_event_key(session, *indexes.start())..=create_event_key(session, *indexes.end());
-    state.scan_range(range, &mut |key, encoded| {
-        if next_index < key.parts[1] {
-            send_response(SessionResponse::EventsSkipped { session, indexes: next_index..=key.parts[1] - 1 });
+    scan_events(session, indexes.clone(), state, |StoredEvent { index, encoded, .. }| {
+        if next_index < index {
+            send_response(SessionResponse::EventsSkipped { session, indexes: next_index..=index - 1 });
         }
-        next_index = key.parts[1] + 1;
+        next_index = index + 1;
         result = decode_value(encoded).map(|event| send_response(SessionResponse::Event { session, event }));
         sent_bytes += size_of::<StateKey>() + encoded.len();
         if result.is_ok() && sent_bytes < MAX_RESUME_BYTES { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }

@@ -6,6 +6,7 @@ mod built_in_objects;
 mod control_rotation;
 mod delivery;
 mod early_replies;
+mod event_records;
 mod full_sessions;
 mod idle_sessions;
 mod large_replies;
