@@ -215,6 +215,12 @@ impl Market {
 
     async fn fund_trader(&self, trader_index: u32, purses: Vec<InitialPurse>) -> Result<()> {
         let trader = self.get_trader(trader_index);
+        if let ([treasury], true) = (&self.treasuries[..], purses.len() > PURSES_PER_CALL)
+            && let Some(total) = sum_units(&purses)
+        {
+            let result = split_purse(&trader, treasury, total, &purses).await;
+            return result.with_context(|| format!("cannot fund trader {trader_index}"));
+        }
         let get_treasury = |purse: &InitialPurse| self.get_treasury(self.get_purse_issuer(purse.key));
         let is_large = |purse: &InitialPurse| purse.amount.items().len() > MAX_INLINE_ITEM_COUNT;
         for chunk in purses.chunks(PURSES_PER_CALL) {
@@ -232,6 +238,23 @@ impl Market {
         }
         Ok(())
     }
+}
+
+fn sum_units(purses: &[InitialPurse]) -> Option<u64> {
+    purses.iter().try_fold(0_u64, |total, purse| match purse.amount {
+        Amount::Units(count) => total.checked_add(count),
+        Amount::Items(_) => None,
+    })
+}
+
+/// Withdraws `total` into the first of `purses`, and the others from that, so that the treasury's thread does not limit the rate.
+async fn split_purse(trader: &Trader, treasury: &Purse, total: u64, purses: &[InitialPurse]) -> Result<()> {
+    open_purses(trader, vec![(purses[0].key, treasury, Amount::Units(total))]).await?;
+    let source = retry_overloaded(|| trader.get_purse(purses[0].key.into())).await?;
+    for chunk in purses[1..].chunks(PURSES_PER_CALL) {
+        open_purses(trader, chunk.iter().map(|purse| (purse.key, &source, purse.amount.clone())).collect()).await?;
+    }
+    Ok(source.0.release()?)
 }
 
 /// Submits the entries again that an overloaded ledger refused.
