@@ -50,6 +50,7 @@ current figures.
 | [hostile-neighbors](hostile-neighbors.md) | What hostile contracts cost honest ones |
 | [storage-quotas](storage-quotas.md) | What bounds replies, queued calls and modules |
 | [nearly-full-disks](nearly-full-disks.md) | What happens before a disk fills |
+| [disk-pool](disk-pool.md) | How accounts share a disk, and what a small vat is granted |
 | [reply-windows](reply-windows.md) | Why replies cannot fill a disk |
 | [exhaustion-attacks](exhaustion-attacks.md) | What one account can do to a node's memory and disk |
 | [batch-bounds](batch-bounds.md) | Why every batch can be replicated |
@@ -66,7 +67,7 @@ current figures.
 | [flow-control](flow-control.md) | Credit between shards, and admission to a congested vat |
 | [account-credit](account-credit.md) | Why each account has its own window, and what each remaining rule gains |
 | [overload](overload.md) | Where an overloaded cluster refuses work |
-| [stops](stops.md) | Why a stop refuses only new calls |
+| [stops](stops.md) | Why a stop refuses only new calls, and drops no result |
 | [cost-limiter](cost-limiter.md) | One cost unit, reservations and one pool: built and measured, but not adopted |
 | [reopening-channels](reopening-channels.md) | How an operator resumed a stopped channel in 0.3.0, and what happens to a payout without a hold |
 | [salvage](salvage.md) | Why a recovery from lost disks makes a new cluster, and reads stopped directories |

@@ -1,4 +1,4 @@
-# One `enable_journal` made empty disks nearly full for good (partly open)
+# One `enable_journal` made empty disks nearly full for good
 
 **Found by** an independent test of the ledger.
 
@@ -7,13 +7,9 @@ to spare. Large accounts could create no more purses or offers, and the operator
 
 **Cause.** A journal's whole size counts as granted space, so that its entries always fit, and nothing releases it.
 
-**Fix.** An account's granted ledger space now ends at its `max_shard_ledger_bytes`, so the operator takes it back by lowering
-that quota, and freezes the ledger to keep it from filling.
+**First fix.** The granted space ended at `max_shard_ledger_bytes`, so the operator could take it back by lowering that quota. Until then the call had the same effect.
 
-**What remains.** Until then the call has the same effect. Counting only written entries would let a journal fill a nearly full
-disk, unless its ledger refused debits, and a shard does not know the free space of disks that are not nearly full. Reserving in steps
-has the same problem: a refused step must drop entries that are promised, or refuse debits while it keeps room for the payouts of all open holds.
-An account's stored usage also has one number for its heap growth and its journals. Neither design was built.
+**Fix.** A journal still counts in full towards its issuer's quota, but takes [disk space](../disk-pool.md) in steps of 512 entries. No entry is refused. Once the issuer has reached its
+allowance, the journal's shard stops the shards that send entries, and they refuse the ledger's debits. What can follow is the payouts of the open holds.
 
-**Tests.** `lowered_quota_takes_back_the_disk_space_of_a_journal`. `known_issue_empty_journal_takes_its_whole_size_from_the_disks`
-is expected to fail.
+**Tests.** `empty_journal_takes_no_space_from_the_disks`, `journal_without_disk_space_refuses_debits_until_it_has_some`.

@@ -200,6 +200,10 @@ impl WaitingQueues {
         self.space.producer_sizes.get(&account).copied().unwrap_or(0)
     }
 
+    pub fn list_produced_bytes(&self) -> impl Iterator<Item = (AccountId, u64)> {
+        self.space.producer_sizes.iter().map(|(&account, &size_bytes)| (account, size_bytes))
+    }
+
     /// Returns whether `owner` may add a message. An account has twice `limit_bytes`, of which each of its owners gets half
     /// of what the others leave, so that one unavailable shard or one callee does not take all of it.
     #[inline]

@@ -71,10 +71,20 @@ impl FlowControl {
         self.queues.has_space(SpaceOwner::from_reply(vat, account, target), self.get_waiting_limit(), 1)
     }
 
+    /// Returns whether the receiver has stopped `flow` itself, and not only all flows to its shard.
+    pub fn has_own_stop(&self, flow: Flow) -> bool {
+        self.stops.find_stops(flow).any(|(stopped_flow, stop)| stopped_flow == flow && stop.report.is_some())
+    }
+
     /// Returns the size of the waiting messages that `account` has produced.
     #[inline]
     pub fn get_produced_bytes(&self, account: AccountId) -> u64 {
         self.queues.get_produced_bytes(account)
+    }
+
+    /// Returns [`Self::get_produced_bytes`] for each account that has some, in no particular order.
+    pub fn list_produced_bytes(&self) -> impl Iterator<Item = (AccountId, u64)> {
+        self.queues.list_produced_bytes()
     }
 
     /// Returns the part of [`Self::get_produced_bytes`] beyond the whole space of one caller.

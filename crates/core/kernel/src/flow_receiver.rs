@@ -56,6 +56,11 @@ impl FlowReceiver<'_, '_> {
                 let has_budget = services.work_budget.has_budget(flow.account, context.clock.now);
                 (!has_budget).then_some((flow.widen_to_shard(), StopReason::OverRate))
             }
+            // Calls go to the ledger service, so this is the flow of a journal.
+            _ if services.router.is_for_ledger_entry(flow.target) => services
+                .vats
+                .is_ledger_space_full(flow.account, context.state)?
+                .then_some((flow, StopReason::QueueFull)),
             _ => services.vats.find_stop(flow, context.state)?,
         };
         let flow_control = &services.router.flow_control;

@@ -26,7 +26,7 @@ mod sessions;
 mod shard;
 mod work_budget;
 
-pub use kenvat_shard_state::{MIN_SHARD_RESERVE_BYTES, Quotas, StorageAllowance};
+pub use kenvat_shard_state::{DiskUse, MIN_SHARD_RESERVE_BYTES, Quotas, StorageAllowance};
 pub use kenvat_vats::{self as vats, JobLane, JobQueues};
 pub use runtime::{Context, KernelOptions, Runtime};
 pub use shard::{Output, Shard};

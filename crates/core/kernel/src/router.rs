@@ -7,8 +7,8 @@ use kenvat_protocol::abi::is_required_reply;
 use kenvat_protocol::message::{Message, MessageKind, ReplyTarget};
 use kenvat_protocol::{AccountId, OverloadCause, Role, ShardId, Status, VatId};
 use kenvat_shard_state::{
-    Admission, Flow, MAX_SMALL_REPLY_BYTES, MessageSink, Refusal, Value, get_content_bytes, is_service_vat, is_trusted,
-    refuse_message,
+    Admission, Flow, MAX_SMALL_REPLY_BYTES, MessageSink, Refusal, StopReason, Value, get_content_bytes, is_service_vat,
+    is_trusted, refuse_message,
 };
 
 pub struct Router {
@@ -144,6 +144,14 @@ impl Admission for Router {
 
     fn record_forward(&mut self, source: Flow, flow: Flow) {
         self.flow_control.record_forward(source, flow);
+    }
+
+    fn stop_journal(&mut self, peer: ShardId, journal: Flow) {
+        self.flow_control.send_stop(peer, journal, Some(self.flow_control.create_stop(StopReason::QueueFull)));
+    }
+
+    fn is_journal_stopped(&self, journal: Flow) -> bool {
+        self.flow_control.has_own_stop(journal)
     }
 
     fn list_sent_sequences(&self) -> Vec<(ShardId, u64)> {

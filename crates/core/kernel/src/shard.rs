@@ -2,7 +2,7 @@
 
 mod lookahead;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -19,12 +19,13 @@ use kenvat_protocol::prefetch::LOOKAHEAD_COUNT;
 use kenvat_protocol::session::{SessionRequest, SessionResponse};
 use kenvat_protocol::state::{StateError, WriteBatch};
 use kenvat_protocol::status::{Metric, ShardStatus};
-use kenvat_protocol::{BatchId, Role, ShardId, Timestamp};
+use kenvat_protocol::{AccountId, BatchId, Role, ShardId, Timestamp};
 use kenvat_shard_state::batch_limits::{
     DELIVERY_LIMIT_FACTOR, MAX_INPUT_BYTES, MAX_UNCOMMITTED_BYTES, TURN_LIMIT_FACTOR,
 };
 use kenvat_shard_state::{
-    Charge, Class, GatedOutput, ResetOutcome, StateOverlay, StorageAllowance, get_content_bytes, is_service_vat,
+    Charge, Class, DiskUse, GatedOutput, ResetOutcome, StateOverlay, StorageAllowance, get_content_bytes,
+    is_service_vat,
 };
 use kenvat_vats::{Standby, StandbyRole, WorkingSet};
 
@@ -242,14 +243,22 @@ impl Shard {
 
     /// Adapts the quotas to the disks of the shard's replicas.
     pub fn set_storage_allowance(&mut self, allowance: StorageAllowance) {
-        if std::mem::replace(&mut self.services.router.flow_control.storage_allowance, allowance) != allowance {
-            self.services.vats.set_storage_allowance(allowance);
-        }
+        self.services.router.flow_control.storage_allowance = allowance;
+        self.services.vats.set_storage_allowance(allowance);
     }
 
-    /// Returns the disk space that the shard's accounts can fill without passing a quota again.
-    pub fn granted_bytes(&self) -> u64 {
-        self.services.vats.granted_bytes()
+    /// Limits `accounts` to their reservations, because they have taken their part of the pool of a replica's disk.
+    pub fn set_exhausted_accounts(&mut self, accounts: &BTreeSet<AccountId>) {
+        self.services.vats.set_exhausted_accounts(accounts);
+    }
+
+    /// Returns what the shard's replicas must know to divide their disks.
+    pub fn get_disk_use(&self) -> DiskUse {
+        let Services { vats, router, .. } = &self.services;
+        DiskUse::new(
+            vats.granted_bytes(),
+            vats.disk_pool().list_borrowed_bytes().chain(router.flow_control.list_produced_bytes()),
+        )
     }
 
     /// Probes `peer` at once, because it has a new leader or route.

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use kenvat_control::WorkerReport;
+use kenvat_kernel::DiskUse;
 use kenvat_kernel::vats::{StandbyRole, WorkingSet};
 use kenvat_protocol::client::ClientResponse;
 use kenvat_protocol::cluster::ClusterMap;
@@ -14,7 +15,7 @@ use kenvat_protocol::events::{Actor, AdministrativeEvent, EventKey};
 use kenvat_protocol::map_lineage::MapPosition;
 use kenvat_protocol::operator::{ControlRequest, OperatorRequest};
 use kenvat_protocol::problem::Alarm;
-use kenvat_protocol::{ConnectionId, NodeId, ShardId, WorkerId};
+use kenvat_protocol::{AccountId, ConnectionId, NodeId, ShardId, WorkerId};
 use serde::{Deserialize, Serialize};
 
 use crate::cluster_clock::{ClockRequest, ClockResponse};
@@ -26,6 +27,17 @@ const PACKET: u8 = 2;
 const SESSION: u8 = 3;
 const CONTROL: u8 = 4;
 const WORKER: u8 = 5;
+
+/// How a worker's disk limits the accounts of its shards.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct DiskLimits {
+    pub spare_bytes: u64,
+    pub is_nearly_full: bool,
+    /// How much of the reserve the node's own data has taken.
+    pub used_reserve_percent: u8,
+    /// Those that have taken more of the disk's pool than is left.
+    pub exhausted_accounts: Vec<AccountId>,
+}
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct FrameHeader {
@@ -83,13 +95,11 @@ pub(crate) enum LinkMessage {
         shard: ShardId,
     },
     /// To the workers with which the sender shares a shard.
-    DiskNearlyFull {
-        spare_bytes: u64,
-    },
+    DiskLimits(DiskLimits),
     /// From a shard's leader to its replicas, and from those to the other workers of their nodes.
-    GrantedDiskSpace {
+    DiskUse {
         shard: ShardId,
-        granted_bytes: u64,
+        disk_use: DiskUse,
     },
     ClockRequest(ClockRequest),
     ClockResponse(ClockResponse),

@@ -95,6 +95,11 @@ pub fn decode_value<'a, T: Deserialize<'a>>(input: &'a [u8]) -> Result<T, Decode
     Ok(postcard::from_bytes(input)?)
 }
 
+/// Decodes the last field of a record, which those of earlier versions lack. Use it as its `deserialize_with`.
+pub fn decode_trailer<'a, D: serde::Deserializer<'a>, T: Deserialize<'a> + Default>(input: D) -> Result<T, D::Error> {
+    Ok(T::deserialize(input).unwrap_or_default())
+}
+
 /// A cursor over untrusted bytes.
 #[derive(Clone, Debug)]
 pub struct Reader<'a> {

@@ -199,6 +199,8 @@ define_tables! {
     WAITING_PAIRS = 113;
     /// `[caller's account, receivers, callee's account]`: the size of the waiting messages that count for that caller.
     WAITING_BYTES = 114;
+    /// `[account]`: the disk space that a large account uses, and its reservations.
+    DISK_USERS = 116;
 
     // Sessions and tokens
     /// `[token serial]`: what the sessions of a token use.

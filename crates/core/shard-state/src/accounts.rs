@@ -1,18 +1,20 @@
 //! Each account's quotas and usage on one shard.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use kenvat_protocol::codec::{decode_value, encode_value};
+use kenvat_protocol::codec::{decode_trailer, decode_value, encode_value};
 use kenvat_protocol::state::{StateError, StateKey, StateReader, WriteBatch};
 use kenvat_protocol::{AccountId, HashMap, Role, ShardId, Timestamp, VatId, tables};
 use serde::{Deserialize, Serialize};
 
 use crate::keys::GRANTED_BYTES_KEY;
-use crate::storage_allowance::get_granted_bytes;
 use crate::usage_log::StoredSize;
-use crate::{AccountQuotas, AccountStatus, NamedValues, QuotaOverrides, Quotas, StateOverlay, StorageAllowance};
+use crate::{
+    AccountQuotas, AccountStatus, DiskPool, DiskUsage, NamedValues, QuotaOverrides, Quotas, StateOverlay,
+    StorageAllowance,
+};
 
 /// Owns the escrows, and is charged for the memory of all system contracts. No real account has this id.
 pub const SYSTEM_ACCOUNT: AccountId = AccountId(0);
@@ -23,6 +25,9 @@ const COUNTER_WRITE_DELAY: Duration = Duration::from_secs(10);
 /// After the announcement of a change of leader, every batch writes the changed counters for this long. The worker repeats
 /// the announcement each second.
 const HANDOVER_PERIOD: Duration = Duration::from_secs(5);
+const UNREPORTED_GRANT_BYTES: u64 = 8 << 20;
+/// A smaller change of a shard's granted space is not reported.
+const GRANT_STEP_BYTES: u64 = 1 << 20;
 /// The most accounts that one batch writes for their counters.
 const MAX_COUNTER_WRITE_COUNT: usize = 1024;
 
@@ -31,7 +36,7 @@ const MAX_COUNTER_WRITE_COUNT: usize = 1024;
 pub struct Usage {
     pub vat_count: u64,
     pub heap_bytes: u64,
-    /// It never decreases, because a ledger cannot be deleted and does not return memory.
+    /// It includes the whole size of the account's journals.
     pub ledger_bytes: u64,
     pub queued_message_count: u64,
     /// The replies in the inboxes of the account's contracts. Like `queued_message_count`, opening the shard counts it again.
@@ -49,6 +54,9 @@ pub struct Usage {
     pub turn_count: u64,
     pub fuel_used: u64,
     pub written_bytes: u64,
+    /// It is stored at the end of the account's record.
+    #[serde(skip)]
+    pub disk: DiskUsage,
 }
 
 impl Usage {
@@ -73,8 +81,11 @@ struct Account {
     #[serde(skip)]
     quotas: Option<Arc<(QuotaOverrides, Quotas)>>,
     usage: Usage,
-    /// The result of [`get_granted_bytes`] when the account was last written.
+    /// The result of [`Usage::get_granted_bytes`] when the account was last written.
     granted_bytes: u64,
+    /// A copy of [`Usage::disk`] from that time.
+    #[serde(deserialize_with = "decode_trailer")]
+    disk_usage: DiskUsage,
     #[serde(skip)]
     stored_size: StoredSize,
     #[serde(skip)]
@@ -97,7 +108,7 @@ pub struct Accounts {
     last_batch_time: Timestamp,
     /// The end of the [`HANDOVER_PERIOD`].
     handover_end: Timestamp,
-    pub allowance: StorageAllowance,
+    pub disk_pool: DiskPool,
     /// The sum of [`Account::granted_bytes`] over all accounts, loaded or not.
     granted_bytes: u64,
 }
@@ -127,14 +138,14 @@ impl Accounts {
             counted_accounts: VecDeque::new(),
             last_batch_time: Timestamp::ZERO,
             handover_end: Timestamp::ZERO,
-            allowance: StorageAllowance::default(),
+            disk_pool: DiskPool::default(),
             granted_bytes: 0,
         }
     }
 
     pub fn open(default_quotas: Quotas, state: &mut dyn StateReader) -> Result<Self, StateError> {
         let granted_bytes = state.read_value(GRANTED_BYTES_KEY)?.map_or(Ok(0), |value| decode_value(&value))?;
-        let mut accounts = Self { granted_bytes, ..Self::new(default_quotas) };
+        let mut accounts = Self { granted_bytes, disk_pool: DiskPool::open(state)?, ..Self::new(default_quotas) };
         if let Some(value) = state.read_value(get_overrides_key(DEFAULTS_ACCOUNT))? {
             accounts.set_defaults(&decode_value(&value)?);
         }
@@ -158,8 +169,10 @@ impl Accounts {
         Ok(())
     }
 
+    /// Returns the space that the accounts can fill without taking more from the pool. The disk's reserve covers a small amount.
     pub fn granted_bytes(&self) -> u64 {
-        self.granted_bytes
+        let total_bytes = self.granted_bytes.saturating_add(self.disk_pool.sum_unused_bytes());
+        total_bytes.saturating_sub(UNREPORTED_GRANT_BYTES) / GRANT_STEP_BYTES * GRANT_STEP_BYTES
     }
 
     /// Must precede every other use of `account`.
@@ -173,6 +186,7 @@ impl Accounts {
         let mut account: Account = stored.unwrap_or_default();
         (account.usage.queued_message_count, account.usage.queued_reply_bytes) = (0, 0);
         account.stored_size = StoredSize::read_current(id, state)?;
+        account.usage.disk = account.disk_usage;
         if account.override_marker.is_some() {
             self.read_overrides(id, &mut account, state)?;
         }
@@ -273,14 +287,45 @@ impl Accounts {
     /// Returns a copy that holds only `account`, for a job.
     pub fn copy_account(&self, account: AccountId) -> Self {
         let accounts = HashMap::from_iter([(account, self.accounts[&account].clone())]);
-        Self { accounts, allowance: self.allowance, ..Self::new(self.default_quotas) }
+        Self { accounts, disk_pool: self.disk_pool.copy_account(account), ..Self::new(self.default_quotas) }
     }
 
     /// Returns the quotas as lowered by the storage allowance.
     #[inline]
     pub fn get_quotas(&self, account: AccountId) -> Quotas {
-        let Account { quotas, usage, .. } = &self.accounts[&account];
-        self.allowance.lower_quotas(quotas.as_ref().map_or(&self.default_quotas, |custom| &custom.1), usage)
+        let quotas = self.get_configured_quotas(account);
+        if self.disk_pool.is_limiting() {
+            return self.get_allowance(account).lower_quotas(quotas, self.get_usage(account));
+        }
+        *quotas
+    }
+
+    /// Returns what the shard's disks permit the loaded `account`.
+    #[inline]
+    pub fn get_allowance(&self, account: AccountId) -> StorageAllowance {
+        if !self.disk_pool.is_limiting() {
+            return self.disk_pool.allowance;
+        }
+        self.disk_pool.get_allowance(account, self.get_configured_quotas(account).reserved_shard_disk_bytes)
+    }
+
+    /// Returns whether the ledger data of `account` has reached its allowance.
+    #[inline]
+    pub fn is_ledger_space_full(
+        &mut self,
+        account: AccountId,
+        state: &mut dyn StateReader,
+    ) -> Result<bool, StateError> {
+        if !self.disk_pool.is_limiting() {
+            return Ok(false);
+        }
+        self.load_account(account, state)?;
+        Ok(self.get_allowance(account).is_ledger_space_full(self.get_usage(account)))
+    }
+
+    /// Returns the larger of the reservations that the operator has set for `account` and that it has earned.
+    pub fn get_reserved_disk_bytes(&self, account: AccountId) -> u64 {
+        self.get_configured_quotas(account).reserved_shard_disk_bytes.max(self.disk_pool.get_earned_bytes(account))
     }
 
     /// Returns the quotas that the operator has set. Only exceeding one of these is a contract's own fault.
@@ -289,13 +334,16 @@ impl Accounts {
         self.accounts[&account].quotas.as_ref().map_or(&self.default_quotas, |custom| &custom.1)
     }
 
-    /// Returns the loaded accounts whose heaps, ledger growth or session events have reached the storage allowance.
-    pub fn list_exhausted_accounts(&self) -> BTreeMap<AccountId, Usage> {
-        let Some(bytes) = self.allowance.get_bytes() else { return BTreeMap::new() };
-        let usages = self.accounts.iter().map(|(&id, account)| (id, account.usage));
-        BTreeMap::from_iter(usages.filter(|(id, usage)| {
-            *id != SYSTEM_ACCOUNT && usage.heap_bytes.max(usage.ledger_bytes).max(usage.session_event_bytes) >= bytes
-        }))
+    /// Returns the loaded accounts that have reached their allowance.
+    pub fn list_exhausted_accounts(&self) -> BTreeSet<AccountId> {
+        if !self.disk_pool.is_limiting() {
+            return BTreeSet::new();
+        }
+        let is_exhausted = |&id: &AccountId| {
+            let used_bytes = self.get_usage(id).get_disk_bytes();
+            id != SYSTEM_ACCOUNT && self.get_allowance(id).get_bytes().is_some_and(|bytes| used_bytes >= bytes.max(1))
+        };
+        self.accounts.keys().copied().filter(is_exhausted).collect()
     }
 
     /// Reads the account only if it has to. Most are far below their quota, and out of the cache.
@@ -374,6 +422,7 @@ impl Accounts {
 
     /// Requests a batch if counters are due, because an idle shard has none.
     pub fn save_due_counters(&mut self, now: Timestamp) {
+        self.disk_pool.renew_growth_steps(now);
         if self.next_deadline() <= now {
             self.modify_account(self.counted_accounts[0].1);
         }
@@ -386,14 +435,20 @@ impl Accounts {
             let Some((_, id)) = self.counted_accounts.pop_front_if(|_| is_due) else { break };
             self.modify_account(id).has_unwritten_counters = false;
         }
+        self.disk_pool.update_earnings(batch, now);
         let previous_granted_bytes = self.granted_bytes;
         for id in self.dirty_accounts.drain(..) {
             let account = self.accounts.get_mut(&id).expect("a dirty account is loaded");
             account.is_dirty = false;
             account.stored_size.record_size(id, account.usage.get_billed_bytes(id), time_us, batch);
+            account.disk_usage = account.usage.disk;
             // The ledgers' heaps are counted for the accounts that grew them.
-            let quotas = account.quotas.as_ref().map_or(&self.default_quotas, |custom| &custom.1);
-            let granted_bytes = if id == SYSTEM_ACCOUNT { 0 } else { get_granted_bytes(&account.usage, quotas) };
+            let mut granted_bytes = 0;
+            if ![SYSTEM_ACCOUNT, DEFAULTS_ACCOUNT].contains(&id) {
+                let quotas = account.quotas.as_ref().map_or(&self.default_quotas, |custom| &custom.1);
+                self.disk_pool.update_user(id, &account.usage, quotas.reserved_shard_disk_bytes, batch);
+                granted_bytes = account.usage.get_granted_bytes();
+            }
             self.granted_bytes += granted_bytes;
             self.granted_bytes -= std::mem::replace(&mut account.granted_bytes, granted_bytes);
             if account.override_marker.is_none() && account.usage == Usage::default() {
@@ -402,8 +457,10 @@ impl Accounts {
                 batch.put(get_account_key(id), &encode_value(account));
             }
         }
-        if self.granted_bytes != previous_granted_bytes {
-            batch.put(GRANTED_BYTES_KEY, &encode_value(&self.granted_bytes));
+        match self.granted_bytes {
+            granted_bytes if granted_bytes == previous_granted_bytes => {}
+            0 => batch.delete(GRANTED_BYTES_KEY),
+            granted_bytes => batch.put(GRANTED_BYTES_KEY, &encode_value(&granted_bytes)),
         }
     }
 }

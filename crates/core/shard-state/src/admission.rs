@@ -49,6 +49,14 @@ pub trait Admission {
     /// Records that a contract has passed a one-way call of `source` on to `flow`. While `flow` is stopped, so is `source`.
     fn record_forward(&mut self, _source: Flow, _flow: Flow) {}
 
+    /// Tells `peer` that the journal of the partition `journal.target` has no disk space, because its issuer `journal.account` has none.
+    fn stop_journal(&mut self, _peer: ShardId, _journal: Flow) {}
+
+    /// Returns whether [`Self::stop_journal`] applies to this shard.
+    fn is_journal_stopped(&self, _journal: Flow) -> bool {
+        false
+    }
+
     /// Returns the sequence number of the last message on each channel that has had one, the shard's own included.
     fn list_sent_sequences(&self) -> Vec<(ShardId, u64)> {
         Vec::new()

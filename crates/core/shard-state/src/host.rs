@@ -77,6 +77,11 @@ pub trait Host {
         Ok(AccountStatus::Enabled)
     }
 
+    /// Returns whether the ledger data of `account` has reached its storage allowance.
+    fn is_ledger_space_full(&mut self, _account: AccountId) -> Result<bool, StateError> {
+        Ok(false)
+    }
+
     fn get_usage(&mut self, account: AccountId) -> Result<&Usage, StateError>;
 
     /// Returns the usage of `account` for a change. The batch then writes the account's record, so hot paths avoid this.

@@ -9,6 +9,7 @@ mod admission;
 pub mod batch_limits;
 mod call_checks;
 mod clock;
+mod disk_pool;
 mod failure;
 mod flow;
 mod gate;
@@ -34,6 +35,7 @@ pub use self::accounts::{
 pub use self::admission::{Admission, MessageSink};
 pub use self::call_checks::{check_restriction, send_attestation};
 pub use self::clock::{ResetOutcome, ShardClock};
+pub use self::disk_pool::{DiskPool, DiskUsage, DiskUse};
 pub use self::failure::{Failure, check_size};
 pub use self::flow::{
     Charge, Class, EXPIRY_ACCOUNT, Flow, MAX_SMALL_REPLY_BYTES, StopReason, WINDOW_OVERHEAD_BYTES, is_trusted,
@@ -51,6 +53,6 @@ pub use self::refusal::{
     is_refusal_report, refuse_message, report_one_way_error, truncate_reason,
 };
 pub use self::steady_clock::{ClockContinuity, MIN_CHECKPOINT_INTERVAL, SteadyClock};
-pub use self::storage_allowance::{MIN_SHARD_RESERVE_BYTES, QUEUED_MESSAGE_BYTES, StorageAllowance};
+pub use self::storage_allowance::{ENTRY_BYTES, MIN_SHARD_RESERVE_BYTES, QUEUED_MESSAGE_BYTES, StorageAllowance};
 pub use self::usage_log::UsageLog;
 pub use self::value::{References, Value};

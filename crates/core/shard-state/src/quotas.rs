@@ -54,6 +54,7 @@ define_quotas! {
     max_heap_bytes = 256 << 20, "The heap of one contract";
     max_shard_heap_bytes = 32 << 30, "The heaps of the account's contracts on one shard";
     max_shard_ledger_bytes = 8 << 30, "What the account keeps in the ledgers of one shard";
+    reserved_shard_disk_bytes = 0, "Disk space that is [set aside](internals/vats.md#disk-space) for the account on each shard";
     max_references = 1_000_000, "References that one contract holds";
     max_timers = 100_000, "Timers of one contract";
     max_vats = 1_000_000, "Contracts and ledgers in the cluster";

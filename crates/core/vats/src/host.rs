@@ -175,6 +175,11 @@ impl Host for ShardHost<'_, '_> {
         self.shared.accounts.read_status(account, self.context.state)
     }
 
+    #[inline]
+    fn is_ledger_space_full(&mut self, account: AccountId) -> Result<bool, StateError> {
+        self.shared.accounts.is_ledger_space_full(account, self.context.state)
+    }
+
     fn get_usage(&mut self, account: AccountId) -> Result<&Usage, StateError> {
         self.shared.accounts.load_account(account, self.context.state)?;
         Ok(self.shared.accounts.get_usage(account))

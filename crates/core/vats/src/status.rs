@@ -164,15 +164,22 @@ impl Vats {
         );
         sort_by_activity(&mut status.hottest_vats);
         let exhausted_accounts = shared.accounts.list_exhausted_accounts();
-        status.alarms.extend(exhausted_accounts.iter().take(MAX_ALARM_COUNT).map(|(account, usage)| {
+        status.alarms.extend(exhausted_accounts.iter().take(MAX_ALARM_COUNT).map(|&account| {
+            let (accounts, usage) = (&shared.accounts, shared.accounts.get_usage(account));
             let cause = format!(
-                "a disk is nearly full, and it has heap_bytes {}, ledger_bytes {} and session_event_bytes {}",
+                "{}, and it has disk_bytes {} with reserved_disk_bytes {}: heap_bytes {}, ledger_bytes {} and session_event_bytes {}",
+                match accounts.disk_pool.allowance.spare_bytes {
+                    Some(_) => "a disk is nearly full",
+                    None => "it has taken more of a disk's pool than is left",
+                },
+                usage.get_disk_bytes(), accounts.get_reserved_disk_bytes(account),
                 usage.heap_bytes, usage.ledger_bytes, usage.session_event_bytes
             );
             let summary = format!("Account {account} cannot grow on shard {}", shared.shard);
-            Alarm::new(ProblemKind::AccountCannotGrow, summary, cause, "delete data or add space")
+            let remedy = "delete data, add space or raise its reserved_shard_disk_bytes";
+            Alarm::new(ProblemKind::AccountCannotGrow, summary, cause, remedy)
         }));
-        if let Some(bytes) = shared.accounts.allowance.get_bytes() {
+        if let Some(bytes) = shared.accounts.disk_pool.allowance.get_bytes() {
             status.metrics.add(Metric::StorageAllowanceBytes, bytes);
         }
         shared.orphaned_payouts.collect_status(status);

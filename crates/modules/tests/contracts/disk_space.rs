@@ -121,7 +121,7 @@ fn another_accounts_large_spawns_neither_fill_the_channel_nor_get_an_offer_refus
     market.advance_time(Duration::from_secs(5));
     assert_eq!(market.cluster().sum_metric("outbox_spilled_bytes") as usize / MODULE_BYTES, 1);
 
-    market.cluster().set_storage_allowance(StorageAllowance { spare_bytes: Some(0), shard_reserve_bytes: 0 });
+    market.cluster().set_storage_allowance(StorageAllowance::new_smallest());
     let offer = market.make_offer(treasury, agent, treasury, create_terms(10, 20).with_data(&0u64));
     market.advance_time(Duration::from_secs(1));
     market.cluster().set_commits_paused(shard, false);
@@ -155,7 +155,7 @@ fn burst_of_large_receipts_reaches_a_client_whose_shard_was_down() -> Result {
     market.crash_all_shards();
 
     let client_shard = market.get_vat_id(client_home).shard();
-    market.cluster().set_storage_allowance(StorageAllowance { spare_bytes: None, shard_reserve_bytes: 0 });
+    market.cluster().set_storage_allowance(StorageAllowance { spare_bytes: None, ..StorageAllowance::new_smallest() });
     market.cluster().stop_shard(client_shard);
     market.advance_time(2 * OFFER_TIMEOUT);
     assert!(market.cluster().sum_metric("waiting_bytes") > 4 << 20);

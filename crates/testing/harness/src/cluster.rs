@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::LazyLock;
 use std::time::Duration;
 
-use kenvat_kernel::{Runtime, Shard, StorageAllowance};
+use kenvat_kernel::{DiskUse, Runtime, Shard, StorageAllowance};
 use kenvat_protocol::client::ClientAddress;
 use kenvat_protocol::cluster::AdminToken;
 use kenvat_protocol::session::{SessionRequest, SessionResponse};
@@ -134,6 +134,16 @@ impl Cluster {
     /// Describes the disk to every running shard.
     pub fn set_storage_allowance(&mut self, allowance: StorageAllowance) {
         self.hosts.iter_mut().flat_map(|host| &mut host.shard).for_each(|shard| shard.set_storage_allowance(allowance));
+    }
+
+    /// Divides a disk that holds all running shards and has `pool_bytes` beyond its reserve, as a worker does. Returns its spare space.
+    pub fn divide_disk(&mut self, pool_bytes: u64) -> u64 {
+        let mut shards = Vec::from_iter(self.hosts.iter_mut().flat_map(|host| &mut host.shard));
+        let disk_uses = Vec::from_iter(shards.iter().map(|shard| shard.get_disk_use()));
+        let spare_bytes = pool_bytes.saturating_sub(disk_uses.iter().map(|disk_use| disk_use.granted_bytes).sum());
+        let accounts = DiskUse::list_exhausted_accounts(disk_uses.iter(), spare_bytes);
+        shards.iter_mut().for_each(|shard| shard.set_exhausted_accounts(&accounts.iter().copied().collect()));
+        spare_bytes
     }
 
     /// Gives every worker a cluster map with `token`.

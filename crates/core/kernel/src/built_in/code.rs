@@ -344,7 +344,8 @@ pub fn upload_module(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> M
     let (account, hash, size_bytes) = (call.owner_account(), CodeHash::from_code(&code), code.len() as u64);
     let key = create_hash_key(UPLOADS, account.0, &hash.0);
     let (mut record, unvalidated_bytes) = (objects.read_account(account)?, size_bytes.max(MIN_UNVALIDATED_BYTES));
-    if record.unvalidated_bytes >= objects.services.vats.storage_allowance().lower_limit(MAX_UNVALIDATED_BYTES, 1) {
+    let allowance = objects.services.vats.get_allowance(account, &mut objects.context.as_vat_context())?;
+    if record.unvalidated_bytes >= allowance.lower_limit(MAX_UNVALIDATED_BYTES, 1) {
         let cause = objects
             .services
             .router

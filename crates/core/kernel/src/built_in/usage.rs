@@ -67,6 +67,8 @@ impl BuiltInObjects<'_, '_> {
         let mut usage = vat_usage.list_values();
         let module_bytes = self.services.vats.read_module_bytes(account, &mut self.context.as_vat_context())?;
         usage.insert("module_bytes".into(), module_bytes);
+        usage.insert("disk_bytes".into(), vat_usage.get_disk_bytes());
+        usage.insert("reserved_disk_bytes".into(), self.services.vats.get_reserved_disk_bytes(account));
         usage.insert("refused_call_count".into(), self.services.router.flow_control.get_refusal_count(account));
         usage.insert(SHARD_COUNT_FIELD.into(), self.services.known_shard_count.into());
         Ok(Outcome::Reply(Value::from_data(usage)))

@@ -6,7 +6,7 @@
 use kenvat_protocol::session::{MAX_SAVED_EVENT_BYTES, MAX_SLOT_COUNT};
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::{Role, Status, VatId};
-use kenvat_shard_state::{Failure, QUEUED_MESSAGE_BYTES, Quotas, Usage, check_lowered_limit};
+use kenvat_shard_state::{Failure, QUEUED_MESSAGE_BYTES, Quotas, StorageAllowance, Usage, check_lowered_limit};
 use serde::{Deserialize, Serialize};
 
 use super::commands::ActiveSession;
@@ -90,8 +90,13 @@ impl ActiveSession<'_, '_> {
     }
 
     #[inline]
+    fn get_allowance(&mut self) -> Result<StorageAllowance, StateError> {
+        self.services.vats.get_allowance(self.session.record.token.account, &mut self.context.as_vat_context())
+    }
+
+    #[inline]
     fn get_guaranteed_usage(&mut self) -> Result<SessionUsage, StateError> {
-        Ok(match self.services.vats.storage_allowance().get_bytes() {
+        Ok(match self.get_allowance()?.get_bytes() {
             Some(bytes) if self.read_account()?.0.session_count > bytes / GUARANTEED_BYTES => MINIMAL_USAGE,
             _ => GUARANTEED_USAGE,
         })
@@ -188,7 +193,7 @@ impl ActiveSession<'_, '_> {
         let mut lowered_limit = limit;
         // A ledger answers a cancel at once, and refuses a new offer by its own lowered quota.
         if !is_urgent || target.role() != Some(Role::Ledger) {
-            lowered_limit = self.services.vats.storage_allowance().lower_limit(limit, QUEUED_MESSAGE_BYTES);
+            lowered_limit = self.get_allowance()?.lower_limit(limit, QUEUED_MESSAGE_BYTES);
         }
         let other_call_count = usage.pending_call_count - self.session.progress.charged_usage.pending_call_count;
         let [limit, lowered_limit] = [limit, lowered_limit].map(|limit| limit.saturating_mul(factor));

@@ -237,7 +237,7 @@ fn blocked_sender_of_a_deferred_message_delays_no_other_sender() {
     let vat = harness.spawn_contract(&[]);
     harness.apply(|vats, context| vats.set_suspended(vat, true, context)).unwrap();
     harness.run_message(create_call(vat, &Program::new().grow_memory(100).report_word(Literal(1))).without_reply());
-    harness.vats.set_storage_allowance(StorageAllowance { spare_bytes: Some(0), shard_reserve_bytes: 0 });
+    harness.vats.set_storage_allowance(StorageAllowance::new_smallest());
     harness.apply(|vats, context| vats.set_suspended(vat, false, context)).unwrap();
     harness.deliver(create_report_message(vat, 2));
     harness.deliver(create_report_message(vat, 3).with_sender(CALLEE));

@@ -11,7 +11,7 @@ use crate::harness::*;
 use crate::program::*;
 
 /// Permits 1 MiB of heap, 16,384 references or timers, and 256 unanswered calls.
-const FULL_DISK: StorageAllowance = StorageAllowance { spare_bytes: Some(0), shard_reserve_bytes: 0 };
+const FULL_DISK: StorageAllowance = StorageAllowance::new_smallest();
 
 fn list_growing_programs() -> [Program; 3] {
     let own_object = || create_own_handle(Literal(0));
@@ -217,6 +217,56 @@ fn turn_with_a_small_reply_waits_for_its_space() {
         harness.run_until_idle()[..],
         [Message { kind: MessageKind::Reply { status: Status::Ok, .. }, .. }]
     ));
+}
+
+#[test]
+fn small_vat_is_granted_a_multiple_of_its_written_blocks() {
+    let mut harness = Harness::new();
+    let vats = Vec::from_iter((0..5_000).map(|_| harness.spawn_for_account(ALICE)));
+    // The reserve covers 8 MiB of 5,000 times 8 KiB. The heaps' size is at least 16 times as much.
+    assert_eq!(harness.get_metric("granted_disk_bytes") >> 20, 31);
+    for &vat in &vats[..1024] {
+        harness.run_program(vat, Program::new().fill_memory(HEAP_ADDRESS + 4096, 1, 10_000));
+    }
+    harness.fail_over();
+    assert_eq!(harness.get_metric("granted_disk_bytes") >> 20, 31 + 24);
+    for vat in vats {
+        harness.apply(|vats, context| vats.delete(vat, context)).unwrap();
+    }
+    harness.run_until_idle();
+    assert_eq!(harness.apply(|vats, context| vats.get_usage(ALICE, context)).get_disk_bytes(), 0);
+}
+
+#[test]
+fn full_disk_keeps_the_writes_beyond_the_grant_of_a_small_vat() {
+    let mut harness = Harness::new();
+    // Their grants exceed the allowance.
+    let vats = Vec::from_iter((0..200).map(|_| harness.spawn_for_account(ALICE)));
+    harness.vats.set_storage_allowance(FULL_DISK);
+    let fill_kib = |index: u64| {
+        Program::new().fill_memory(HEAP_ADDRESS + 4096 + 1024 * index, 1, 1024).report_word(Literal(index))
+    };
+    (0..40).for_each(|index| harness.deliver(create_call(vats[0], &fill_kib(index)).without_reply()));
+    // Rewriting takes no space.
+    (0..40).for_each(|_| harness.deliver(create_call(vats[1], &fill_kib(0)).without_reply()));
+    let report_count = harness.collect_reports_after(3 * SECOND_US).len();
+    assert!((44..=48).contains(&report_count), "{report_count} turns have run");
+    harness.vats.set_storage_allowance(StorageAllowance::default());
+    assert_eq!(harness.collect_reports_after(3 * SECOND_US), Vec::from_iter(report_count as u64 - 40..40));
+}
+
+#[test]
+fn heaps_take_a_part_of_the_pool_between_two_reports_of_the_disks() {
+    let mut harness = Harness::new();
+    let vats = Vec::from_iter((0..40).map(|_| harness.spawn_for_account(ALICE)));
+    harness
+        .vats
+        .set_storage_allowance(StorageAllowance { shard_pool_bytes: Some(1 << 28), ..StorageAllowance::default() });
+    let program = Program::new().grow_memory(64).report_word(Literal(1));
+    vats.iter().for_each(|&vat| harness.deliver(create_call(vat, &program).without_reply()));
+    // 64 MiB are 16 times the growth of one vat.
+    let counts = [0, SECOND_US, SECOND_US].map(|duration_us| harness.collect_reports_after(duration_us).len());
+    assert!((16..=17).contains(&counts[0]) && counts.iter().sum::<usize>() == 40, "{counts:?} vats have grown");
 }
 
 /// Returns the indexes that a log retains of 100 failed turns, if its owner has `vat_count` vats.

@@ -7,8 +7,8 @@ use kenvat_interface::limits::{MAX_ENTRY_ITEM_COUNT, MIN_JOURNAL_AGE_US};
 use kenvat_interface::{Amount, Encode, Encoder, PurseId};
 use kenvat_protocol::state::{StateError, StateKey, StateReader};
 use kenvat_protocol::tables::{JOURNALS, LEDGER_RECORDS, create_key};
-use kenvat_protocol::{AccountId, HashMap, VatId};
-use kenvat_shard_state::{Failure, Host};
+use kenvat_protocol::{AccountId, HashMap, ShardId, VatId};
+use kenvat_shard_state::{Failure, Flow, Host};
 use serde::{Deserialize, Serialize};
 
 use super::entries::NewEntry;
@@ -21,6 +21,8 @@ use crate::store::require;
 
 /// What the issuer pays in advance for each entry, so that no quota can refuse one.
 const ENTRY_BYTES: u64 = 512;
+/// A journal takes its disk space in steps of this many entries.
+const STEP_ENTRY_COUNT: u64 = 512;
 
 /// The arguments of `enable_journal`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,6 +49,9 @@ pub struct Ring {
     pub expiry_us: Option<u64>,
     /// Where the next step of [`Heads::delete_stale_heads`] starts.
     pub next_checked_purse: PurseId,
+    issuer: AccountId,
+    /// The entries that have taken no disk space yet.
+    unstored_count: u64,
 }
 
 /// The rings that have been read, by the vat of their partition. Each change is also written at once.
@@ -84,6 +89,20 @@ impl Ring {
     /// The first part omits the vat's shard, as it does in the rings of Wasm ledgers.
     pub fn get_record_key(&self, number: u64) -> StateKey {
         StateKey::new(LEDGER_RECORDS, [self.vat.index() << 2 | self.vat.0 & 3, number % self.size.entry_count, 0])
+    }
+
+    /// Charges the issuer's disk space for the step that contains the newest entry.
+    #[inline]
+    fn take_disk_space(&mut self, host: &mut dyn Host) -> Result<(), StateError> {
+        let unstored_count =
+            self.size.entry_count.saturating_sub(self.position.last_number.next_multiple_of(STEP_ENTRY_COUNT));
+        if unstored_count != self.unstored_count {
+            let unstored_bytes = &mut host.modify_usage(self.issuer)?.disk.unstored_journal_bytes;
+            let other_bytes = unstored_bytes.saturating_sub(self.unstored_count.saturating_mul(ENTRY_BYTES));
+            *unstored_bytes = other_bytes.saturating_add(unstored_count.saturating_mul(ENTRY_BYTES));
+            self.unstored_count = unstored_count;
+        }
+        Ok(())
     }
 
     pub fn save(&self, host: &mut dyn Host) {
@@ -150,7 +169,8 @@ impl Journals {
         host: &mut dyn Host,
     ) -> Result<(), StateError> {
         let expiry_us = (size.max_age_us.is_some() && position.last_number > 0).then_some(0);
-        let mut ring = Ring { vat, size, position, expiry_us: None, next_checked_purse: 0 };
+        let mut ring = Ring { vat, size, position, expiry_us: None, next_checked_purse: 0, issuer, unstored_count: 0 };
+        ring.take_disk_space(host)?;
         self.expiries.schedule_expiry(&mut ring, expiry_us, host);
         ring.save(host);
         self.rings.0.insert(vat, ring);
@@ -163,8 +183,15 @@ impl Journals {
         self.heads.write_head(vat, purse, number, host);
     }
 
-    /// Appends `entry` to the journal of `vat`. A partition without one drops it.
-    pub fn append_entry(&mut self, vat: VatId, entry: &NewEntry, host: &mut dyn Host) -> Result<(), StateError> {
+    /// Appends `entry` of the shard `origin` to the journal of `vat`. A partition without one drops it. If the journal has no space for
+    /// its next step, `origin` refuses further debits.
+    pub fn append_entry(
+        &mut self,
+        origin: ShardId,
+        vat: VatId,
+        entry: &NewEntry,
+        host: &mut dyn Host,
+    ) -> Result<(), StateError> {
         let Some(ring) = self.rings.find_ring(vat, host)? else { return Ok(()) };
         let (steady_time_us, first_new_number) = (host.get_steady_time_us(), ring.get_next_number());
         ring.position.numbering.adopt_id_epoch(first_new_number, host);
@@ -186,6 +213,10 @@ impl Journals {
         }
         self.heads.write_head(vat, entry.purse, ring.position.last_number, host);
         self.heads.delete_stale_heads(ring, first_new_number, host)?;
+        ring.take_disk_space(host)?;
+        if ring.unstored_count > 0 && host.is_ledger_space_full(ring.issuer)? {
+            host.get_admission().stop_journal(origin, Flow { target: vat, account: ring.issuer });
+        }
         if ring.expiry_us.is_none() {
             let expiry_us = ring.get_expiry_us(steady_time_us);
             self.expiries.schedule_expiry(ring, expiry_us, host);

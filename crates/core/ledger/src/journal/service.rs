@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use kenvat_interface::{Amount, EntryKind};
 use kenvat_protocol::state::StateError;
-use kenvat_protocol::{AccountId, VatId};
+use kenvat_protocol::{AccountId, ShardId, VatId};
 use kenvat_shard_state::{Failure, Flow};
 use serde::{Deserialize, Serialize};
 
@@ -16,6 +16,7 @@ use crate::messages::PeerMessage;
 use crate::operation::Operation;
 use crate::settings::Settings;
 use crate::steps::Wait;
+use crate::store::require;
 
 /// How often the windows of [`CongestedFlows`] are checked.
 const POLL_INTERVAL_US: u64 = 1_000;
@@ -83,7 +84,7 @@ impl Operation<'_> {
         let entry = NewEntry::new(self.host.get_time_us(), kind, (purse.id, row), amount, details);
         if vat.shard() == self.shard() {
             self.charge_transition();
-            return self.service.journals.append_entry(vat, &entry, self.host);
+            return self.service.journals.append_entry(vat.shard(), vat, &entry, self.host);
         }
         let account = details.account.unwrap_or(row.account);
         self.send_peer(vat.shard(), account, PeerMessage::Journal(JournalMessage::Append(vat, entry)));
@@ -104,6 +105,20 @@ impl Operation<'_> {
             self.service.congested_flows.flows.insert(flow);
             Wait::Window(flow)
         })
+    }
+
+    /// Fails if the journal of `purse` cannot grow. An entry is never refused, so the debit that would cause it is.
+    #[inline]
+    pub fn check_journal_space(&mut self, settings: &Settings, purse: PurseKey) -> Result<(), Failure> {
+        let get_journal = || Flow { target: settings.get_partition_vat(purse), account: settings.issuer };
+        require!(
+            !(settings.has_journal() && self.host.get_admission().is_journal_stopped(get_journal())),
+            QuotaExceeded,
+            "the journal of ledger {} cannot grow, because a disk is nearly full for its issuer, account {}",
+            settings.ledger,
+            settings.issuer
+        );
+        Ok(())
     }
 
     pub fn run_journal_timers(&mut self) -> Result<(), StateError> {
@@ -144,9 +159,9 @@ impl Operation<'_> {
         Ok(())
     }
 
-    pub fn handle_journal_message(&mut self, message: JournalMessage) -> Result<(), StateError> {
+    pub fn handle_journal_message(&mut self, origin: ShardId, message: JournalMessage) -> Result<(), StateError> {
         match message {
-            JournalMessage::Append(vat, entry) => self.service.journals.append_entry(vat, &entry, self.host),
+            JournalMessage::Append(vat, entry) => self.service.journals.append_entry(origin, vat, &entry, self.host),
             JournalMessage::Refused(ledger, version, refusal) => {
                 self.fail_setting(ledger, version, refusal.to_refusal())
             }

@@ -58,6 +58,7 @@ impl Operation<'_> {
             return Ok(Some(wait));
         }
         settings.check_unfrozen()?;
+        self.check_journal_space(settings, source.purse)?;
         if let Some(wait) = self.check_journal_window(settings, source.purse, call.owner.account) {
             return Ok(Some(wait));
         }

@@ -51,7 +51,7 @@ impl JournalFixture {
         };
         let time_us = self.host.time.time_us;
         let entry = NewEntry::new(time_us, kind, (purse, row), &amount, details);
-        self.journals.append_entry(LEDGER, &entry, &mut self.host).unwrap();
+        self.journals.append_entry(LEDGER.shard(), LEDGER, &entry, &mut self.host).unwrap();
         let parts = Vec::from_iter(amount.items().chunks(16).map(|items| Amount::Items(items.into())));
         for amount in if parts.is_empty() { vec![amount] } else { parts } {
             let entry = JournalEntry {

@@ -1,16 +1,17 @@
-//! Tells each kernel how much space the fullest disk among its shard's replicas has to spare.
+//! Tells each kernel how much space the fullest disk among its shard's replicas has to spare, and which accounts have taken their
+//! part of it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use kenvat_kernel::{MIN_SHARD_RESERVE_BYTES, StorageAllowance};
+use kenvat_kernel::{DiskUse, MIN_SHARD_RESERVE_BYTES, StorageAllowance};
 use kenvat_protocol::cluster::NodeRecord;
 use kenvat_protocol::{ShardId, Timestamp, WorkerId};
 
 use super::Worker;
-use crate::frame::LinkMessage;
+use crate::frame::{DiskLimits, LinkMessage};
 
-/// A worker repeats its report at every tick while its disk is nearly full.
+/// A worker repeats its report at every tick while its disk limits any account.
 const REPORT_LEASE: Duration = Duration::from_secs(3);
 /// A grant outlasts a failover, and is repeated when it changes or after [`GRANT_RENEWAL_INTERVAL`].
 const GRANT_LEASE: Duration = Duration::from_secs(30);
@@ -23,84 +24,118 @@ const RESERVE_BYTES: u64 = 8 << 30;
 /// A disk is nearly full when it has less to spare than twice its reserve.
 const NEARLY_FULL_FACTOR: u64 = 2;
 
-struct Report {
-    size_bytes: u64,
+struct Report<T> {
+    value: T,
     time: Timestamp,
 }
 
 #[derive(Default)]
 pub(super) struct DiskReports {
-    /// The workers whose disks are nearly full, which can include this one.
-    spare_space: BTreeMap<WorkerId, Report>,
-    /// What the shards with a replica on this node can still store without passing a quota.
-    granted_space: BTreeMap<ShardId, Report>,
+    /// The workers whose disks limit some account, which can include this one.
+    limits: BTreeMap<WorkerId, Report<DiskLimits>>,
+    /// By the shards with a replica on this node.
+    disk_uses: BTreeMap<ShardId, Report<DiskUse>>,
     /// By how much the state on this worker's disk can still grow, if that is known.
     pub own_spare_bytes: Option<u64>,
     /// `None` until the size of the disk is known.
     shard_reserve_bytes: Option<u64>,
+    /// The least size of the node's stored and granted data since the disk has had nothing to spare.
+    min_own_bytes: Option<u64>,
 }
 
 impl DiskReports {
+    pub fn find_limits(&self, worker: WorkerId) -> Option<&DiskLimits> {
+        self.limits.get(&worker).map(|report| &report.value)
+    }
+
+    /// Returns the spare space of the disk of `worker`, if that is nearly full.
     pub fn get_spare_bytes(&self, worker: WorkerId) -> Option<u64> {
-        self.spare_space.get(&worker).map(|report| report.size_bytes)
+        let limits = self.find_limits(worker)?;
+        limits.is_nearly_full.then_some(limits.spare_bytes)
     }
 }
 
 impl Worker {
     pub(super) fn check_disk_space(&mut self) {
-        self.disk_reports.spare_space.retain(|_, report| self.clock.now < report.time + REPORT_LEASE);
-        self.disk_reports.granted_space.retain(|_, report| self.clock.now < report.time + GRANT_LEASE);
-        self.report_grants();
-        let spare_bytes = self.measure_spare_bytes().into_iter().chain(self.storage.get_indexable_bytes()).min();
-        self.storage.set_disk_nearly_full(spare_bytes.is_some());
-        if let Some(spare_bytes) = spare_bytes {
-            self.record_disk_report(self.id, spare_bytes);
+        self.disk_reports.limits.retain(|_, report| self.clock.now < report.time + REPORT_LEASE);
+        self.disk_reports.disk_uses.retain(|_, report| self.clock.now < report.time + GRANT_LEASE);
+        self.report_disk_uses();
+        let mut limits = self.measure_limits().unwrap_or(DiskLimits { spare_bytes: u64::MAX, ..DiskLimits::default() });
+        if let Some(indexable_bytes) = self.storage.get_indexable_bytes() {
+            (limits.spare_bytes, limits.is_nearly_full) = (limits.spare_bytes.min(indexable_bytes), true);
+        }
+        self.storage.set_disk_nearly_full(limits.is_nearly_full);
+        if limits.is_nearly_full || !limits.exhausted_accounts.is_empty() {
             // Followers are told too, so that a new leader starts with the lowered quotas.
             let placements = self.cluster_map().placements.iter().filter(|shard| shard.replicas.contains(&self.id));
             let replicas = placements.flat_map(|shard| &shard.replicas).copied().collect();
-            self.send_to_other_workers(replicas, &LinkMessage::DiskNearlyFull { spare_bytes });
+            self.send_to_other_workers(replicas, &LinkMessage::DiskLimits(limits.clone()));
+            self.record_disk_limits(self.id, limits);
         }
         self.apply_disk_reports();
     }
 
-    /// Returns by how much the state can still grow, or `None` unless the disk is known to be nearly full.
-    fn measure_spare_bytes(&mut self) -> Option<u64> {
+    /// Returns `None` if the disk's space is unknown.
+    fn measure_limits(&mut self) -> Option<DiskLimits> {
         let (space, shard_count) = (self.storage.read_space()?, u64::from(self.cluster_map().shard_count().max(1)));
         let reserve_bytes = RESERVE_BYTES.max(shard_count * MIN_SHARD_RESERVE_BYTES).min(space.total_bytes / 8);
         self.disk_reports.shard_reserve_bytes = Some(reserve_bytes / shard_count);
-        let granted_bytes: u64 = self.disk_reports.granted_space.values().map(|report| report.size_bytes).sum();
-        let spare_bytes = space.available_bytes.saturating_sub(reserve_bytes + granted_bytes);
+        let disk_uses = self.disk_reports.disk_uses.values().map(|report| &report.value);
+        let granted_bytes = disk_uses.clone().map(|disk_use| disk_use.granted_bytes).fold(0, u64::saturating_add);
+        let required_bytes = reserve_bytes.saturating_add(granted_bytes);
+        let spare_bytes = space.available_bytes.saturating_sub(required_bytes);
+        let exhausted_accounts = DiskUse::list_exhausted_accounts(disk_uses, spare_bytes);
         self.disk_reports.own_spare_bytes = Some(spare_bytes);
-        (spare_bytes < NEARLY_FULL_FACTOR * reserve_bytes).then_some(spare_bytes)
+        let used_bytes = self.measure_used_reserve(required_bytes.saturating_sub(space.available_bytes), granted_bytes);
+        Some(DiskLimits {
+            spare_bytes,
+            is_nearly_full: spare_bytes < NEARLY_FULL_FACTOR * reserve_bytes,
+            used_reserve_percent: (100 * used_bytes.min(reserve_bytes) / reserve_bytes.max(1)) as u8,
+            exhausted_accounts,
+        })
     }
 
-    fn report_grants(&mut self) {
-        let grants = self.led_shards.iter().map(|(&shard, led_shard)| (shard, led_shard.granted_bytes));
-        let is_due = |&(shard, granted_bytes): &(ShardId, u64)| match self.disk_reports.granted_space.get(&shard) {
-            Some(report) => {
-                report.size_bytes != granted_bytes || report.time + GRANT_RENEWAL_INTERVAL <= self.clock.now
-            }
-            None => granted_bytes > 0,
+    /// Returns how much of the `missing_bytes` of the reserve the node's own growth has taken. A disk that another program fills
+    /// thus does not stop the shards whose other replicas have room.
+    fn measure_used_reserve(&mut self, missing_bytes: u64, granted_bytes: u64) -> u64 {
+        if missing_bytes == 0 {
+            self.disk_reports.min_own_bytes = None;
+            return 0;
+        }
+        let map = self.cluster_map();
+        let worker_count = map.get_node(self.id.node()).map_or(1, |node| node.workers().count() as u64);
+        let stored_bytes: u64 =
+            (0..=map.shard_count()).map(|shard| self.storage.get_replica_bytes(ShardId(shard))).sum();
+        let own_bytes = granted_bytes.saturating_add(stored_bytes * worker_count);
+        let min_own_bytes = self.disk_reports.min_own_bytes.unwrap_or(own_bytes).min(own_bytes);
+        self.disk_reports.min_own_bytes = Some(min_own_bytes);
+        missing_bytes.min(own_bytes - min_own_bytes)
+    }
+
+    fn report_disk_uses(&mut self) {
+        let disk_uses = self.led_shards.iter().map(|(&shard, led_shard)| (shard, led_shard.disk_use.clone()));
+        let is_due = |(shard, disk_use): &(ShardId, DiskUse)| match self.disk_reports.disk_uses.get(shard) {
+            Some(report) => report.value != *disk_use || report.time + GRANT_RENEWAL_INTERVAL <= self.clock.now,
+            None => *disk_use != DiskUse::default(),
         };
-        for (shard, granted_bytes) in Vec::from_iter(grants.filter(is_due)) {
-            self.record_grant(self.id, shard, granted_bytes);
+        for (shard, disk_use) in Vec::from_iter(disk_uses.filter(is_due)) {
+            self.record_disk_use(self.id, shard, disk_use.clone());
             let replicas =
                 self.cluster_map().get_placement(shard).into_iter().flat_map(|shard| shard.members()).collect();
-            self.send_to_other_workers(replicas, &LinkMessage::GrantedDiskSpace { shard, granted_bytes });
+            self.send_to_other_workers(replicas, &LinkMessage::DiskUse { shard, disk_use });
         }
     }
 
-    pub(super) fn record_grant(&mut self, from: WorkerId, shard: ShardId, granted_bytes: u64) {
-        let (reports, time) = (&mut self.disk_reports.granted_space, self.clock.now);
-        if granted_bytes == 0 {
-            reports.remove(&shard);
-        } else {
-            reports.insert(shard, Report { size_bytes: granted_bytes, time });
-        }
+    pub(super) fn record_disk_use(&mut self, from: WorkerId, shard: ShardId, disk_use: DiskUse) {
         if from == self.id || from.node() != self.id.node() {
             let workers =
                 self.cluster_map().get_node(self.id.node()).into_iter().flat_map(NodeRecord::workers).collect();
-            self.send_to_other_workers(workers, &LinkMessage::GrantedDiskSpace { shard, granted_bytes });
+            self.send_to_other_workers(workers, &LinkMessage::DiskUse { shard, disk_use: disk_use.clone() });
+        }
+        if disk_use == DiskUse::default() {
+            self.disk_reports.disk_uses.remove(&shard);
+        } else {
+            self.disk_reports.disk_uses.insert(shard, Report { value: disk_use, time: self.clock.now });
         }
     }
 
@@ -110,16 +145,26 @@ impl Worker {
         }
     }
 
-    pub(super) fn record_disk_report(&mut self, worker: WorkerId, spare_bytes: u64) {
-        self.disk_reports.spare_space.insert(worker, Report { size_bytes: spare_bytes, time: self.clock.now });
+    pub(super) fn record_disk_limits(&mut self, worker: WorkerId, limits: DiskLimits) {
+        self.disk_reports.limits.insert(worker, Report { value: limits, time: self.clock.now });
     }
 
     pub(super) fn apply_disk_reports(&mut self) {
-        let shard_reserve_bytes = self.disk_reports.shard_reserve_bytes.unwrap_or(MIN_SHARD_RESERVE_BYTES);
+        let (map, reports) = (self.router.map(), &self.disk_reports);
+        let shard_reserve_bytes = reports.shard_reserve_bytes.unwrap_or(MIN_SHARD_RESERVE_BYTES);
         for (&shard, led_shard) in &mut self.led_shards {
-            let replicas = self.router.map().get_placement(shard).into_iter().flat_map(|placement| &placement.replicas);
-            let spare_bytes = replicas.filter_map(|&replica| self.disk_reports.get_spare_bytes(replica)).min();
-            led_shard.storage_allowance = StorageAllowance { spare_bytes, shard_reserve_bytes };
+            let replicas = map.get_placement(shard).map_or(&[][..], |placement| &placement.replicas);
+            let limits = replicas.iter().filter_map(|&replica| reports.find_limits(replica));
+            let disk_shard_count =
+                (u64::from(map.shard_count()) * replicas.len() as u64).div_ceil(map.nodes.len().max(1) as u64);
+            let pool_bytes = limits.clone().map(|limits| limits.spare_bytes).chain(reports.own_spare_bytes).min();
+            led_shard.storage_allowance = StorageAllowance {
+                spare_bytes: replicas.iter().filter_map(|&replica| reports.get_spare_bytes(replica)).min(),
+                shard_reserve_bytes,
+                shard_pool_bytes: pool_bytes.map(|bytes| bytes / disk_shard_count.max(1)),
+                used_reserve_percent: limits.clone().map(|limits| limits.used_reserve_percent).max().unwrap_or(0),
+            };
+            led_shard.exhausted_accounts = limits.flat_map(|limits| &limits.exhausted_accounts).copied().collect();
         }
     }
 }

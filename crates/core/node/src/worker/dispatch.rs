@@ -113,8 +113,8 @@ impl Worker {
                 self.handle_working_set(from, shard, role, working_set)
             }
             LinkMessage::SuccessorPrepared { shard } => self.replicator.confirm_successor(shard, from),
-            LinkMessage::DiskNearlyFull { spare_bytes } => self.record_disk_report(from, spare_bytes),
-            LinkMessage::GrantedDiskSpace { shard, granted_bytes } => self.record_grant(from, shard, granted_bytes),
+            LinkMessage::DiskLimits(limits) => self.record_disk_limits(from, limits),
+            LinkMessage::DiskUse { shard, disk_use } => self.record_disk_use(from, shard, disk_use),
             LinkMessage::LostNode(node) => self.adopt_declaration(node),
             LinkMessage::ClockRequest(request) => self.handle_clock_request(from, request),
             LinkMessage::ClockResponse(response) => self.handle_clock_response(from, response),

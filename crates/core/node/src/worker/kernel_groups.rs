@@ -238,6 +238,7 @@ impl Worker {
             let Some(mut kernel) = led_shard.kernel.take_if(|_| has_work) else { continue };
             self.storage.refresh_view(&mut kernel.state);
             kernel.shard.set_storage_allowance(led_shard.storage_allowance);
+            kernel.shard.set_exhausted_accounts(&led_shard.exhausted_accounts);
             std::mem::swap(&mut kernel.inputs, &mut led_shard.inputs);
             input_bytes += SLICE_OVERHEAD_BYTES + std::mem::take(&mut led_shard.input_bytes);
             (led_shard.needs_slice, led_shard.may_have_batch) = (false, !can_propose);
@@ -275,13 +276,15 @@ impl Worker {
     }
 
     fn finish_slice(&mut self, slice: Slice, start: Timestamp) {
-        let Slice { shard, serial, mut kernel, stamp, output, proposal, busy_time, .. } = slice;
+        let Slice { shard, serial, mut kernel, stamp, output, proposal, busy_time, is_first_after_tick, .. } = slice;
         self.storage.collect_view_results(&mut kernel.state);
         let Some(led_shard) = self.led_shards.get_mut(&shard).filter(|shard| shard.serial == serial) else {
             return self.runtime.vats().drop_in_job(kernel);
         };
-        (led_shard.granted_bytes, led_shard.busy_time) =
-            (kernel.shard.granted_bytes(), led_shard.busy_time + busy_time);
+        if is_first_after_tick {
+            led_shard.disk_use = kernel.shard.get_disk_use();
+        }
+        led_shard.busy_time += busy_time;
         led_shard.kernel = Some(kernel);
         match proposal {
             Ok(Some((batch, data))) => {

@@ -1,16 +1,16 @@
 //! Runs the kernels of the shards that this worker leads, and connects them to replication.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use kenvat_control::ShardLoad;
-use kenvat_kernel::{Context, Output, Shard, StorageAllowance};
+use kenvat_kernel::{Context, DiskUse, Output, Shard, StorageAllowance};
 use kenvat_protocol::client::{ClientAddress, ClientResponse};
 use kenvat_protocol::operator::OperatorResponse;
 use kenvat_protocol::session::SessionResponse;
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::status::{Metric, ShardStatus};
-use kenvat_protocol::{BatchId, ShardId, Timestamp, VatId, WorkerId};
+use kenvat_protocol::{AccountId, BatchId, ShardId, Timestamp, VatId, WorkerId};
 use kenvat_replication::Event;
 
 use super::Worker;
@@ -39,8 +39,9 @@ pub(super) struct LedShard {
     /// The last slice was not permitted to propose.
     pub may_have_batch: bool,
     pub storage_allowance: StorageAllowance,
-    /// As of the last slice.
-    pub granted_bytes: u64,
+    pub exhausted_accounts: BTreeSet<AccountId>,
+    /// As of the first slice after the last tick.
+    pub disk_use: DiskUse,
     /// Stands in for the kernel's status while a job has the kernel.
     last_status: ShardStatus,
     /// The kernel has found a loss of committed state, and proposes no more. The next one finds the stopped channel, and does not serve.
@@ -368,7 +369,8 @@ impl Worker {
         self.led_shards.insert(
             shard,
             LedShard {
-                granted_bytes: kernel.granted_bytes(),
+                disk_use: kernel.get_disk_use(),
+                exhausted_accounts: BTreeSet::new(),
                 kernel: Some(Box::new(Kernel { shard: kernel, state, inputs: Vec::new() })),
                 group_index,
                 serial: self.opened_kernel_count,

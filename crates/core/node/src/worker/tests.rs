@@ -4,13 +4,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use kenvat_kernel::DiskUse;
 use kenvat_protocol::client::{ClientAddress, ClientResponse};
 use kenvat_protocol::cluster::{ClusterMap, NodeDescriptor, NodeRecord, Placement};
 use kenvat_protocol::codec::Reader;
 use kenvat_protocol::operator::OperatorRequest;
 use kenvat_protocol::replica_storage::ReplicaStorage;
 use kenvat_protocol::state::{Operation, StateError, StateKey, WriteBatch};
-use kenvat_protocol::{BatchId, Clock, ConnectionId, NodeId, ShardId, Timestamp, WorkerId};
+use kenvat_protocol::{AccountId, BatchId, Clock, ConnectionId, NodeId, ShardId, Timestamp, WorkerId};
 use kenvat_sandbox::{Engine, EngineOptions};
 use kenvat_storage::{DiskSpace, SimulatedFileSystem};
 
@@ -222,6 +223,35 @@ fn nearly_full_disk_of_a_follower_lowers_the_quotas_of_each_leader() {
     cluster.disks[2].set_reported_space(DiskSpace { available_bytes: 400 << 20, total_bytes: 800 << 20 });
     assert_eq!(list_allowances(&mut cluster), [None]);
     assert_eq!(cluster.count_alarms(), [0, 0, 0]);
+}
+
+/// The uses stand for other shards with a replica on the third worker's disk.
+#[test]
+fn follower_tells_its_leader_which_accounts_have_taken_their_part_of_its_disk() {
+    let mut cluster = Cluster::start_workers();
+    cluster.disks[2].set_reported_space(DiskSpace { available_bytes: 48 << 30, total_bytes: 256 << 30 });
+    let (follower, borrowers) = (cluster.workers[2].id, vec![(AccountId(7), 21 << 30), (AccountId(8), 19 << 30)]);
+    for shard in [100, 101].map(ShardId) {
+        cluster.workers[2].record_disk_use(follower, shard, DiskUse { granted_bytes: 0, borrowers: borrowers.clone() });
+    }
+    cluster.run_for_ms(1_000);
+    assert_eq!(cluster.workers[0].disk_reports.find_limits(follower).unwrap().exhausted_accounts, [AccountId(7)]);
+    assert_eq!(cluster.workers[0].disk_reports.get_spare_bytes(follower), None);
+    cluster.run_for_ms(35_000);
+    assert_eq!(cluster.workers[0].disk_reports.find_limits(follower), None);
+}
+
+#[test]
+fn minimum_allowance_falls_with_the_own_use_of_the_reserve_and_not_with_that_of_other_programs() {
+    let mut cluster = Cluster::start_workers();
+    cluster.disks[2].set_reported_space(DiskSpace { available_bytes: 1 << 30, total_bytes: 256 << 30 });
+    let follower = cluster.workers[2].id;
+    let allowances = [0, 2 << 30, 4 << 30, 0].map(|granted_bytes| {
+        cluster.workers[2].record_disk_use(follower, ShardId(100), DiskUse { granted_bytes, borrowers: Vec::new() });
+        cluster.run_for_ms(1_000);
+        cluster.workers[0].get_status().shards[0].metrics["storage_allowance_bytes"] >> 20
+    });
+    assert_eq!(allowances, [8, 4, 0, 8]);
 }
 
 #[test]

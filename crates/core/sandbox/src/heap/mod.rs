@@ -98,6 +98,15 @@ impl Heap {
         u64::from(self.header.page_count) * PAGE_BYTES as u64
     }
 
+    /// Returns the size of the blocks that have differed from the module's image. A heap with its own mapping does not know it.
+    #[inline]
+    pub fn get_stored_bytes(&self) -> Option<u64> {
+        match &self.storage {
+            Storage::Compact(heap) => Some((heap.block_count() * size_of::<Block>()) as u64),
+            Storage::Mapped(_) => None,
+        }
+    }
+
     /// An upper estimate of the memory that dropping the heap frees.
     pub fn resident_bytes(&self) -> usize {
         match &self.storage {

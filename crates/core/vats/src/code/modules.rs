@@ -46,7 +46,7 @@ impl Vats {
         context: &mut VatContext,
     ) -> Result<(), StateError> {
         let total_bytes = self.read_module_bytes(account, context)? + size_bytes;
-        self.shared.overlay.put_record(get_module_bytes_key(account), &total_bytes);
+        self.shared.save_module_bytes(account, total_bytes, context)?;
         self.shared.overlay.put_record(get_module_key(tables::MODULE_CHARGES, hash), &(account, size_bytes));
         Ok(())
     }
@@ -62,11 +62,23 @@ impl Shared {
         Ok(self.overlay.read_record(context.state, get_module_bytes_key(account))?.unwrap_or(0))
     }
 
+    fn save_module_bytes(
+        &mut self,
+        account: AccountId,
+        total_bytes: u64,
+        context: &mut VatContext,
+    ) -> Result<(), StateError> {
+        self.overlay.put_record(get_module_bytes_key(account), &total_bytes);
+        self.accounts.load_account(account, context.state)?;
+        self.accounts.modify_allocation(account).disk.module_bytes = total_bytes;
+        Ok(())
+    }
+
     fn remove_module_charge(&mut self, hash: CodeHash, context: &mut VatContext) -> Result<(), StateError> {
         let key = get_module_key(tables::MODULE_CHARGES, hash);
         if let Some((account, size_bytes)) = self.overlay.read_record::<(AccountId, u64)>(context.state, key)? {
             let total_bytes = self.read_module_bytes(account, context)? - size_bytes;
-            self.overlay.put_record(get_module_bytes_key(account), &total_bytes);
+            self.save_module_bytes(account, total_bytes, context)?;
             self.overlay.delete(key);
         }
         Ok(())

@@ -148,7 +148,14 @@ impl Dispatcher<'_, '_> {
     pub fn get_contract_limits(&self) -> TurnLimits {
         let (accounts, record) = (&self.shared.accounts, &self.vat.record);
         let quotas = accounts.get_quotas(record.account);
-        let unused_bytes = quotas.max_shard_heap_bytes.saturating_sub(accounts.get_usage(record.account).heap_bytes);
+        let usage = accounts.get_usage(record.account);
+        // Unlike a later turn, a spawn is not repeated.
+        let must_wait = accounts.disk_pool.exceeds_growth_step(record.account, usage)
+            && record.heap_bytes > 0
+            && self.vat.upgrade.is_none();
+        let unused_bytes = if must_wait { 0 } else { quotas.max_shard_heap_bytes.saturating_sub(usage.heap_bytes) };
+        let unused_disk_bytes = accounts.get_allowance(record.account).get_unused_heap_bytes(usage);
+        let writable_bytes = unused_disk_bytes.and_then(|bytes| Some(bytes + self.vat.get_unused_heap_grant()?));
         TurnLimits {
             max_fuel: quotas.max_turn_fuel,
             is_fuel_scaled: true,
@@ -156,7 +163,7 @@ impl Dispatcher<'_, '_> {
             max_heap_bytes: quotas
                 .max_heap_bytes
                 .clamp(record.heap_bytes, record.heap_bytes.saturating_add(unused_bytes)),
-            max_written_bytes: quotas.max_turn_written_bytes,
+            max_written_bytes: quotas.max_turn_written_bytes.min(writable_bytes.unwrap_or(u64::MAX)),
         }
     }
 
@@ -253,15 +260,24 @@ impl Dispatcher<'_, '_> {
             self.undo_effects();
             self.shared.counters.failed_turn_count += u64::from(!self.context.runtime.effects.is_undone_on_purpose());
         }
+        if !is_system_contract(self.vat.id) && self.vat.record.heap_bytes > 0 {
+            self.shared.update_disk_charge(self.vat);
+        }
         self.shared.open_batch.mark_dirty(self.vat);
         outcome.result.map_err(|failure| self.attribute_failure(account, failure))
     }
 
-    /// Replaces a heap limit that only the storage allowance has imposed on `account`.
+    /// Replaces a limit of the heap or of its writes that only the storage allowance has imposed on `account`.
     #[cold]
     fn attribute_failure(&self, account: AccountId, failure: TurnFailure) -> TurnFailure {
-        let TurnFailure::HeapLimitExceeded { requested_bytes, .. } = failure else { return failure };
         let accounts = &self.shared.accounts;
+        if let TurnFailure::WriteLimitExceeded { limit_bytes } = failure
+            && !is_system_contract(self.vat.id)
+            && limit_bytes < accounts.get_configured_quotas(account).max_turn_written_bytes
+        {
+            return create_disk_failure("max_shard_heap_bytes");
+        }
+        let TurnFailure::HeapLimitExceeded { requested_bytes, .. } = failure else { return failure };
         let (quotas, usage) = (accounts.get_configured_quotas(account), accounts.get_usage(account));
         let (quota, max_vat_bytes, unused_bytes) = if is_system_contract(self.vat.id) {
             let unused_bytes = quotas.max_shard_ledger_bytes.saturating_sub(usage.ledger_bytes);

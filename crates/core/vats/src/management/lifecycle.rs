@@ -14,6 +14,7 @@ use crate::execution::input::Input;
 use crate::execution::trigger::{Trigger, Turn};
 use crate::execution::turn::TURN_OVERHEAD_FUEL;
 use crate::scheduling::dispatch::Dispatcher;
+use crate::state::disk_charge::DiskCharge;
 use crate::state::keys::{SECTION_FIRST_HEAP, decode_vat, get_vat_key};
 use crate::state::vat::{InboxKind, Vat, VatRecord, VatState};
 use crate::{Shared, VatContext, Vats};
@@ -362,6 +363,7 @@ impl Shared {
     }
 
     fn delete_record(&mut self, vat: &mut Vat, context: &mut VatContext) -> Result<(), StateError> {
+        self.replace_disk_charge(vat, DiskCharge::default());
         self.update_heap_size(vat, 0);
         self.save_pending_call_count(vat, 0);
         self.update_owed_reply_count(vat, 0);
@@ -414,7 +416,7 @@ impl Shared {
         self.save_record(vat);
     }
 
-    /// Saves the record of `vat` with a new heap size.
+    /// Saves the record of `vat` with a new heap size. Added pages are granted. A smaller heap must be granted as a whole.
     pub fn update_heap_size(&mut self, vat: &mut Vat, heap_bytes: u64) {
         let usage = self.accounts.modify_allocation(vat.get_charged_account());
         usage.heap_bytes = usage.heap_bytes + heap_bytes - vat.record.heap_bytes;

@@ -290,6 +290,7 @@ impl Dispatcher<'_, '_> {
         let record = &mut self.vat.record;
         let old_code_hash = std::mem::replace(&mut record.code_hash, code_hash);
         let old_section = std::mem::replace(&mut record.heap_section, record.last_heap_section);
+        self.shared.grant_whole_heap(self.vat);
         self.shared.update_heap_size(self.vat, heap_bytes);
         self.reclaim_heap(Some(old_section));
 

@@ -1,9 +1,11 @@
 //! The quotas and usage of the accounts on the shard.
 
-use kenvat_protocol::state::StateError;
+use std::collections::BTreeSet;
+
+use kenvat_protocol::state::{StateError, StateReader};
 use kenvat_protocol::{AccountId, Timestamp};
 use kenvat_shard_state::{
-    AccountQuotas, AccountStatus, QuotaOverrides, Quotas, StorageAllowance, Usage, get_overrides_key,
+    AccountQuotas, AccountStatus, DiskPool, QuotaOverrides, Quotas, StorageAllowance, Usage, get_overrides_key,
 };
 
 use crate::{Shared, VatContext, Vats};
@@ -78,12 +80,46 @@ impl Vats {
         self.shared.accounts.default_quotas()
     }
 
-    pub fn storage_allowance(&self) -> StorageAllowance {
-        self.shared.accounts.allowance
+    /// Returns what the shard's disks permit `account`.
+    #[inline]
+    pub fn get_allowance(
+        &mut self,
+        account: AccountId,
+        context: &mut VatContext,
+    ) -> Result<StorageAllowance, StateError> {
+        if self.shared.accounts.disk_pool.is_limiting() {
+            self.shared.accounts.load_account(account, context.state)?;
+        }
+        Ok(self.shared.accounts.get_allowance(account))
+    }
+
+    /// Returns whether the ledger data of `account` has reached its allowance.
+    pub fn is_ledger_space_full(
+        &mut self,
+        account: AccountId,
+        state: &mut dyn StateReader,
+    ) -> Result<bool, StateError> {
+        self.shared.accounts.is_ledger_space_full(account, state)
+    }
+
+    /// Returns the reservation of the loaded `account`.
+    pub fn get_reserved_disk_bytes(&self, account: AccountId) -> u64 {
+        self.shared.accounts.get_reserved_disk_bytes(account)
     }
 
     pub fn set_storage_allowance(&mut self, allowance: StorageAllowance) {
-        self.shared.accounts.allowance = allowance;
+        self.shared.accounts.disk_pool.allowance = allowance;
+    }
+
+    pub fn set_exhausted_accounts(&mut self, accounts: &BTreeSet<AccountId>) {
+        let own_accounts = &mut self.shared.accounts.disk_pool.exhausted_accounts;
+        if own_accounts != accounts {
+            own_accounts.clone_from(accounts);
+        }
+    }
+
+    pub fn disk_pool(&self) -> &DiskPool {
+        &self.shared.accounts.disk_pool
     }
 
     pub fn granted_bytes(&self) -> u64 {

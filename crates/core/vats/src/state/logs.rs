@@ -11,7 +11,7 @@ use super::keys::{SECTION_LOG, get_data_key, get_section_range};
 use super::vat::Vat;
 use crate::{Shared, VatContext, Vats};
 
-const RETAINED_ENTRY_COUNT: u64 = 256;
+pub const RETAINED_ENTRY_COUNT: u64 = 256;
 pub const LEVEL_ERROR: u8 = 1;
 pub const LEVEL_DEBUG: u8 = 4;
 
@@ -50,11 +50,14 @@ impl Vats {
 
 impl Shared {
     /// Shortens the ring until full logs of all of the owner's vats fit into the storage allowance. One entry always fits into
-    /// the vat's stack, which counts as heap but is never stored.
+    /// the least grant of the vat's heap.
     pub fn append_log(&mut self, vat: &mut Vat, level: u8, mut text: String) {
         let vat_count = self.accounts.get_usage(vat.record.account).vat_count.max(1);
-        let ring_length =
-            self.accounts.allowance.lower_limit(RETAINED_ENTRY_COUNT, vat_count * MAX_LOG_BYTES as u64).max(1);
+        let ring_length = self
+            .accounts
+            .get_allowance(vat.record.account)
+            .lower_limit(RETAINED_ENTRY_COUNT, vat_count * MAX_LOG_BYTES as u64)
+            .max(1);
         text.truncate(text.floor_char_boundary(MAX_LOG_BYTES));
         vat.record.log_entry_count += 1;
         let entry = LogEntry { index: vat.record.log_entry_count, time_us: self.clock.time_us(), level, text };

@@ -4,6 +4,7 @@ pub mod accounts;
 pub mod batches;
 pub mod clist;
 pub mod clock;
+pub mod disk_charge;
 pub mod keys;
 pub mod logs;
 pub mod open_batch;

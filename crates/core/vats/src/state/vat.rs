@@ -1,10 +1,12 @@
 //! One vat's record and its entry in the table. An evicted vat without pending work has no entry.
 
+use kenvat_protocol::codec::decode_trailer;
 use kenvat_protocol::{AccountId, CodeHash, VatId};
 use kenvat_shard_state::{SYSTEM_ACCOUNT, is_system_contract};
 use serde::{Deserialize, Serialize};
 
 use super::batches::BatchNumber;
+use super::disk_charge::DiskCharge;
 use crate::delivery::arrivals::ArrivalList;
 use crate::delivery::inbox::Inbox;
 use crate::execution::long_turn::LongTurn;
@@ -40,6 +42,8 @@ pub struct VatRecord {
     pub pending_call_count: u64,
     /// The calls that a contract has not answered, rounded down.
     pub owed_reply_count: u64,
+    #[serde(deserialize_with = "decode_trailer")]
+    pub disk_charge: DiskCharge,
 }
 
 /// Selects one of a vat's inboxes.

@@ -1,5 +1,8 @@
 //! What an account can do at its quotas, and what its tokens can take of them.
 
+use std::collections::BTreeMap;
+use std::time::Duration;
+
 use kenvat_harness::{HarnessOptions, PendingCall, StorageAllowance};
 use kenvat_interface::{
     Allocation, Amount, Data, DecodeOwned, Fee, Handle, HoldInfo, NoArguments, Page, Result, Status, SubmittedOffer,
@@ -180,7 +183,7 @@ fn new_key_on_a_nearly_full_disk_is_refused_and_blocks_no_cancel() -> Result {
     let mut market = Market::default();
     let purse = market.open_ledger(UNITS).treasury;
     let offer = market.open_offer(purse, purse, create_terms(1, 1)).made;
-    market.cluster().set_storage_allowance(StorageAllowance { spare_bytes: Some(0), shard_reserve_bytes: 0 });
+    market.cluster().set_storage_allowance(StorageAllowance::new_smallest());
     let result =
         (0..50_000).try_for_each(|key| market.call::<()>(purse, "transfer", &(purse, 0, NO_MEMO, key.to_string())));
     assert_error(result, Status::QuotaExceeded, "nearly full disk");
@@ -196,7 +199,7 @@ fn refusal_of_a_purse_or_an_offer_names_a_nearly_full_disk() {
     let purse = ledger.treasury;
     // The keys take more ledger bytes than the smallest allowance.
     (0..40_000).for_each(|key| market.call(purse, "transfer", &(purse, 0, NO_MEMO, key.to_string())).unwrap());
-    market.cluster().set_storage_allowance(StorageAllowance { spare_bytes: Some(0), shard_reserve_bytes: 0 });
+    market.cluster().set_storage_allowance(StorageAllowance::new_smallest());
     assert_error(
         market.call::<Handle>(ledger.public_facet, "create_purse", &NoArguments),
         Status::QuotaExceeded,
@@ -207,25 +210,45 @@ fn refusal_of_a_purse_or_an_offer_names_a_nearly_full_disk() {
 }
 
 #[test]
-fn lowered_quota_takes_back_the_disk_space_of_a_journal() -> Result {
+fn empty_journal_takes_no_space_from_the_disks() -> Result {
     let mut market = Market::default();
     let ledger = market.open_partitioned_ledger(3, None);
     market.call::<()>(ledger.mint, "enable_journal", &(16_000_000,))?;
-    assert!(market.cluster().sum_metric("granted_disk_bytes") > 20 << 30);
-    market.set_quota("alice", "max_shard_ledger_bytes", 1 << 20);
     market.crash_all_shards();
-    market.run_until_idle();
-    assert_eq!(market.cluster().sum_metric("granted_disk_bytes"), 0);
-    Ok(())
+    assert_eq!(market.cluster().divide_disk(1 << 30), 1 << 30, "an empty journal has taken disk space");
+    market.cluster().set_spare_disk_bytes(Some(16 << 20));
+    let purse = open_purse(&mut market, ledger, 10, 1);
+    market.call(purse, "transfer", &(ledger.treasury, 1))
 }
 
+/// The purses are on each shard in turn, so their entries go to the journal directly and through a channel.
 #[test]
-#[should_panic(expected = "an empty journal has taken disk space")]
-fn known_issue_empty_journal_takes_its_whole_size_from_the_disks() {
-    let mut market = Market::default();
-    let ledger = market.open_partitioned_ledger(3, None);
-    market.call::<()>(ledger.mint, "enable_journal", &(16_000_000,)).unwrap();
-    assert!(market.cluster().sum_metric("granted_disk_bytes") < 1 << 30, "an empty journal has taken disk space");
+fn journal_without_disk_space_refuses_debits_until_it_has_some() -> Result {
+    for shard in 1..=3 {
+        let mut market = Market::default();
+        let (ledger, bob) = (market.open_ledger(UNITS), market.create_account("bob"));
+        market.call::<()>(ledger.mint, "enable_journal", &(1_000_000,))?;
+        let placement = BTreeMap::from([("spread", shard - 1)]);
+        let public_facet = market.share_reference(ledger.public_facet, bob)?;
+        let purse: Handle = market.call(public_facet, "create_purse", &(&placement,))?;
+        let payee: Handle = market.call(public_facet, "create_purse", &(&placement,))?;
+        market.cluster().set_storage_allowance(StorageAllowance::new_smallest());
+        let mut transfer_count = 0;
+        let error = loop {
+            match market.call::<()>(purse, "transfer", &(payee, 0)) {
+                Ok(()) if transfer_count < 3_000 => transfer_count += 1,
+                result => break result,
+            }
+        };
+        assert_error(error, Status::QuotaExceeded, "journal of ledger");
+        // An allowance of 1 MiB holds 2,048 entries, and a transfer makes two.
+        assert!((500..1_100).contains(&transfer_count), "{transfer_count} transfers on shard {shard}");
+
+        market.cluster().set_storage_allowance(StorageAllowance::default());
+        market.advance_time(Duration::from_secs(2));
+        market.call::<()>(purse, "transfer", &(payee, 0))?;
+    }
+    Ok(())
 }
 
 #[test]
@@ -237,7 +260,7 @@ fn session_with_many_references_can_cancel_on_a_nearly_full_disk() -> Result {
         let calls = Vec::from_iter((0..500).map(|_| market.start_call(purse, "get_deposit_facet", &NoArguments)));
         calls.into_iter().try_for_each(|call| market.wait_for_reply::<Handle>(call).map(drop))?;
     }
-    market.cluster().set_storage_allowance(StorageAllowance { spare_bytes: Some(0), shard_reserve_bytes: 0 });
+    market.cluster().set_storage_allowance(StorageAllowance::new_smallest());
     assert_error(market.call::<u64>(purse, "get_id", &NoArguments), Status::QuotaExceeded, "references");
     market.cancel_offer(offer)
 }

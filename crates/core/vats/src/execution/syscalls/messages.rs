@@ -137,7 +137,8 @@ impl TurnHost<'_> {
         // A ledger answers a cancel at once, and refuses a new offer by its own lowered quota.
         let unit_bytes = if is_urgent && is_for_ledger { 1 } else { QUEUED_MESSAGE_BYTES };
         let limit = if is_relayed { u64::MAX } else { quotas.max_pending_calls };
-        let max_count = self.accounts.allowance.lower_limit(limit, unit_bytes).saturating_mul(limit_factor);
+        let max_count =
+            self.accounts.get_allowance(self.account).lower_limit(limit, unit_bytes).saturating_mul(limit_factor);
         let Some(spare_count) = max_count.checked_sub(call_count + 1) else {
             self.lowered_quota = (call_count / limit_factor < limit).then_some("max_pending_calls");
             return Err(Status::QuotaExceeded);

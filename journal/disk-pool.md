@@ -1,0 +1,30 @@
+# Reservations and one pool for disk space
+
+## Problem
+
+[Quotas that fall with the spare space](nearly-full-disks.md) had four faults:
+
+- The limit applied to each quota and shard. One account with several kinds of data on many shards took nearly all of a disk, and lowered every other account's quotas.
+- The largest accounts were refused first, and those are the established honest ones.
+- Every account kept a minimum of each quota, and its first 8 MiB of heaps were not even counted. Nothing bounded their sum.
+- A heap was granted its whole size. Spawns failed at 336,000 vats of 128 KiB with 56 GB free, although each node stored 166 MiB.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Divide the pool by the disk's replicas | On paper: it needs no reports, but one busy shard gets a fortieth of the disk, which forbids 2 million open offers. |
+| Add up each account's use per disk, and stop it where that exceeds the rest of the pool | Chosen. One account takes half: 512 MiB of 1 GiB, within 40, on one shard or three. The price is that a cluster with one tenant needs a reservation to use more. |
+| Earn a reservation at once while the disk has room | On paper: a burst earns as much as years of use, and then borrows half of the rest. |
+| Earn over a day | Chosen. An earned reservation still counts as borrowed, or an account would take half of the rest again every day. |
+| Lower the minimums with the free part of the reserve | On paper: another program that fills one follower's disk would stop all shards of that node. |
+| Lower them by the node's own growth since the pool became empty | Chosen. A restart renews that count. |
+| Grant no heap, and stop the turns of large accounts on a full disk | On paper: an account that only rewrites its data would stop too. |
+| Grant a small heap a multiple of its written blocks | Chosen. The blocks of a [compact heap](heap-storage.md) are counted anyway. The limit on a turn's writes enforces the grant, so no turn is undone after it has succeeded. |
+
+Growing a heap writes nothing, so one account could take the pool between two reports. Its heaps therefore grow in steps.
+
+## What is not counted
+
+An account's use omits its queued calls, names, tokens, uploads and offers in escrows. Their default quotas permit about 3 GiB per shard and 6 GiB at the home, and they fall with the allowance. A shard reports its 16 largest
+borrowers from 16 MiB. The accounts of earlier versions are listed, and their vats' grants reduced, when they next change.
