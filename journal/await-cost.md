@@ -27,6 +27,30 @@ outgrew a compact heap.
 
 What remains is the method's own state: `await_trade` decodes its `Terms`, and keeps them and its agent's reference until it returns.
 
+On a quiet 32-core host, with `bench swap --local-nodes 6 --scale 0.1 --rate 66500 --realistic --warmup-s 17 --duration-s 12`, built without the execution profile and LTO. Each figure is one run, of
+`01446c22` and then of `2e65dee2`:
+
+| Data on | Swaps per CPU-second | Log bytes per swap | p50, ms | p99, ms | Resident vats, MB | Mapped heaps |
+|---|---|---|---|---|---|---|
+| A disk | 3,487; 3,930 | 2,611; 2,035 | 30; 28 | 54; 50 | 1,526; 775 | 5,087; 1,496 |
+| tmpfs | 3,198; 3,986 | 2,654; 2,083 | 15; 14 | 26; 24 | 1,512; 771 | 5,009; 1,484 |
+
+## An agent with open offers
+
+A profile of 200 machines showed copying on two workers with 6,000 open offers, and the first guess was an agent with thousands of them. With 14,000 on one agent,
+no `memmove` came from its turns: such a heap is mapped. The cost lay in the range below that, up to about 95 offers, where a compact heap was copied block by block and erased again in each turn.
+
+A compact heap is now stored as runs of blocks, and stays in its workspace. The next turn erases only what it does not overwrite, and copies nothing for the same vat.
+`profile_swap MARKET_COUNT DIRECTORY trade swap-agent OPEN_OFFER_COUNT` gives these µs per swap, before and after. Each pair ran once, at the same time on one core of a loaded host.
+
+| Markets; open offers of each agent | The agent's two turns | The traders' four turns |
+|---|---|---|
+| 1; 0 | 1.6; 1.7 | 2.7; 2.3 |
+| 1; 90 | 2.6; 1.5 | 2.0; 1.7 |
+| 1; 0, with the TypeScript agent | 10.5; 9.5 | 2.0; 1.8 |
+| 100; 0 | 6.0; 6.0 | 4.0; 3.5 |
+| 100; 90 | 9.6; 8.2 | 3.4; 3.0 |
+
 ## Not built
 
 | Option | Why not |

@@ -1,10 +1,10 @@
 //! Measures each turn of a swap in the sandbox alone, with a minimal stand-in for the kernel and the escrow.
 //! The module of 0.3.0 stands in for the ledger.
 //!
-//! `cargo run --release -p kenvat-modules --example profile_swap [MARKET_COUNT] [MODULE_DIRECTORY] [TRADER_METHOD] [AGENT_MODULE]`
+//! `cargo run --release -p kenvat-modules --example profile_swap [MARKET_COUNT] [MODULE_DIRECTORY] [TRADER_METHOD] [AGENT_MODULE] [OPEN_OFFER_COUNT]`
 //!
 //! The swaps rotate through independent markets, each with its own agent module. With a few hundred, every turn finds
-//! its vat outside the processor's caches, as on a node.
+//! its vat outside the processor's caches, as on a node. Each agent also has `OPEN_OFFER_COUNT` offers that nobody answers.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
@@ -236,6 +236,12 @@ impl Profiler {
                 (Vec::from_iter((first_key..TRADER_PURSE_COUNT).step_by(2).map(|key| (key, treasury, 1 << 30))),);
             self.run_calls(&traders.map(|trader| (trader, "open_purses", &arguments as &dyn Encode)));
             (0..LEDGER_PURSE_COUNT).for_each(|_| _ = self.run_calls(&[(treasury, "withdraw", &(1,))]));
+        }
+        let open_count =
+            std::env::args().nth(5).map_or(0, |count| count.parse().expect("OPEN_OFFER_COUNT is an integer"));
+        for swap_id in (1_u64 << 32..).take(open_count) {
+            let terms = Terms::new(1, 1).with_data(&swap_id).with_timeout(Duration::from_secs(60));
+            self.run_calls(&[(traders[0], "trade", &(swap_id, agent, 0, 1, terms))]);
         }
         self.samples.clear();
         (agent, traders)

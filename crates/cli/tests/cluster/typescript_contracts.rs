@@ -85,8 +85,13 @@ async fn measure_memory_of_30_000_distinct_contracts() -> Result<()> {
     println!("modules of {} bytes, deployed in {:?}", module.len(), start.elapsed());
     println!("the three nodes grew by {} bytes", sum_resident_bytes(&fixture)? - initial_bytes);
     let (_, _, workers) = create_operator(&fixture)?.get_cluster_status().await?;
-    let shards = Vec::from_iter(workers.iter().flat_map(|worker| &worker.shards));
-    let sum_metric = |name: &str| shards.iter().filter_map(|shard| shard.metrics.get(name)).sum::<u64>();
-    println!("{} resident vats have {} bytes", sum_metric("resident_vats"), sum_metric("resident_vat_bytes"));
+    let shard_metrics = workers.iter().flat_map(|worker| &worker.shards).map(|shard| &shard.metrics);
+    let all_metrics = Vec::from_iter(shard_metrics.chain(workers.iter().map(|worker| &worker.metrics)));
+    let storage_names =
+        ["storage_entry_cache_bytes", "storage_memtable_bytes", "storage_index_bytes", "storage_table_bytes"];
+    for name in ["resident_vats", "resident_vat_bytes", "sandbox_modules", "standby_bytes"].iter().chain(&storage_names)
+    {
+        println!("{name}: {}", all_metrics.iter().filter_map(|metrics| metrics.get(*name)).sum::<u64>());
+    }
     Ok(())
 }

@@ -1,10 +1,13 @@
 //! The memories and instances in which an executor runs compact heaps.
 //!
-//! Between turns a workspace holds one module's initial image and zeros, and nothing of any vat. Many modules share a
-//! workspace, so its stack and its page table entries stay in the processor's caches even if the vat is cold.
+//! Between turns a workspace holds one module's initial image, zeros, and the heap of its last turn, which the next one
+//! replaces unless it is its own. Many modules share a workspace,
+//! so its stack and its page table entries stay in the processor's caches even if the vat is cold.
 
 use std::collections::hash_map::Entry;
+use std::num::NonZeroU64;
 use std::ops::Range;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use kenvat_protocol::HashMap;
 use kenvat_protocol::patch::PAGE_BYTES;
@@ -29,7 +32,49 @@ struct WorkspaceKey {
     page_count: u32,
 }
 
+static CREATED_WORKSPACE_COUNT: AtomicU64 = AtomicU64::new(0);
+
+/// Names the content of one workspace between two turns. It is unique in the process, because heaps move between executors.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct ContentId {
+    workspace_number: NonZeroU64,
+    change_count: u64,
+}
+
+/// The heap that a workspace holds.
+pub struct Occupant {
+    content_id: ContentId,
+    /// In ascending order, the blocks that may differ from the image.
+    ranges: Vec<Range<usize>>,
+}
+
+impl Occupant {
+    fn new() -> Self {
+        let workspace_number = NonZeroU64::MIN.saturating_add(CREATED_WORKSPACE_COUNT.fetch_add(1, Ordering::Relaxed));
+        Self { content_id: ContentId { workspace_number, change_count: 0 }, ranges: Vec::new() }
+    }
+
+    pub fn ranges(&self) -> &[Range<usize>] {
+        &self.ranges
+    }
+
+    #[inline]
+    pub fn has_content(&self, content_id: ContentId) -> bool {
+        self.content_id == content_id
+    }
+
+    /// Records that the workspace now holds a heap with the blocks in `ranges`.
+    #[inline]
+    pub fn replace_content(&mut self, ranges: impl Iterator<Item = Range<usize>>) -> ContentId {
+        self.ranges.clear();
+        self.ranges.extend(ranges);
+        self.content_id.change_count += 1;
+        self.content_id
+    }
+}
+
 struct Workspace {
+    occupant: Occupant,
     memory: GuestMemory,
     /// The module whose image the memory holds, and the image's blocks.
     image: Option<(u64, Range<usize>)>,
@@ -52,8 +97,8 @@ impl WorkspaceCache {
         Self { workspaces: HashMap::default(), use_count: 0, size_bytes: 0, limit_bytes }
     }
 
-    /// Returns an engine for `module` and its memory, which has `page_count` pages and holds the module's image. The
-    /// caller must restore that content.
+    /// Returns an engine for `module` and its memory, which has `page_count` pages and holds the module's image, except
+    /// in the blocks of its occupant. The caller must replace that.
     #[inline]
     pub fn acquire_workspace<'a>(
         &'a mut self,
@@ -61,7 +106,7 @@ impl WorkspaceCache {
         page_count: u32,
         control: &'a mut ControlMemory,
         call_stack: &'a mut CallStack,
-    ) -> Result<(Runner<'a>, TurnMemory<'a>), TurnFailure> {
+    ) -> Result<(Runner<'a>, TurnMemory<'a>, &'a mut Occupant), TurnFailure> {
         if self.size_bytes > self.limit_bytes {
             self.evict_workspaces();
         }
@@ -82,7 +127,7 @@ impl WorkspaceCache {
         workspace.last_use = self.use_count;
         workspace.memory.resize(page_count)?;
         workspace.load_image(module);
-        let Workspace { memory, instances, size_bytes, .. } = workspace;
+        let Workspace { memory, occupant, instances, size_bytes, .. } = workspace;
         let memory = TurnMemory::new(memory, control);
         let runner = Runner::new(module, &memory, call_stack, || {
             instances.entry(module.id()).or_insert_with(|| {
@@ -92,7 +137,7 @@ impl WorkspaceCache {
                 None
             })
         })?;
-        Ok((runner, memory))
+        Ok((runner, memory, occupant))
     }
 
     /// Drops the less recently used half of the workspaces.
@@ -111,6 +156,7 @@ impl Workspace {
         let size_bytes = MIN_WORKSPACE_BYTES.max(page_count as usize * PAGE_BYTES);
         Ok(Self {
             memory: GuestMemory::new(page_count)?,
+            occupant: Occupant::new(),
             image: None,
             instances: HashMap::default(),
             size_bytes,
@@ -121,6 +167,7 @@ impl Workspace {
     #[inline]
     fn load_image(&mut self, module: &Module) {
         if self.image.as_ref().is_none_or(|(id, _)| *id != module.id()) {
+            self.occupant.content_id.change_count += 1;
             self.clear_image(module.image().block_range());
             module.image().copy_to(self.memory.blocks_mut());
             self.image = Some((module.id(), module.image().block_range()));

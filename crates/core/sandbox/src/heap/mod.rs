@@ -160,14 +160,14 @@ impl Heap {
         let (module, page_count) = (&self.module, self.header.page_count);
         let outcome = match &mut self.storage {
             Storage::Compact(heap) => {
-                let (runner, mut memory) = workspaces.acquire_workspace(module, page_count, control, call_stack)?;
-                heap.copy_to(memory.guest.blocks_mut());
-                let sorted_count = heap.block_count();
+                let (runner, mut memory, occupant) =
+                    workspaces.acquire_workspace(module, page_count, control, call_stack)?;
+                heap.replace_occupant(memory.guest.blocks_mut(), occupant, module.image());
+                let mut added_blocks = Vec::new();
                 let record =
-                    |index, word_mask, block: &Block| heap.record_change(sorted_count, index, word_mask, block);
+                    |index, word_mask, block: &Block| heap.record_change(&mut added_blocks, index, word_mask, block);
                 let outcome = Turn::run(request, module, &mut self.header, runner, memory.reborrow(), undo_log, record);
-                heap.sort_blocks(sorted_count);
-                heap.erase_from(memory.guest.blocks_mut(), module.image());
+                heap.finish_turn(added_blocks, memory.guest.blocks_mut(), occupant, module.image());
                 // Releases grown pages early. If that fails, the next use of the workspace retries and reports it.
                 _ = memory.guest.resize(page_count);
                 outcome

@@ -59,6 +59,12 @@ impl Image {
         self.blocks.get(block_index.wrapping_sub(self.first_block)).unwrap_or(&[0; BLOCK_BYTES])
     }
 
+    /// Gives the blocks of `memory` in `range` their initial content.
+    #[inline]
+    pub fn restore_range(&self, memory: &mut [Block], range: Range<usize>) {
+        range.clone().zip(&mut memory[range]).for_each(|(index, block)| *block = *self.get_block(index));
+    }
+
     /// Initializes `memory`, which must hold only zeros.
     pub fn copy_to(&self, memory: &mut [Block]) {
         memory[self.block_range()].copy_from_slice(&self.blocks);

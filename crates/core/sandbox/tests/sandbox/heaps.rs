@@ -1,6 +1,8 @@
 //! The size and content of heaps and checkpoints.
 
-use kenvat_sandbox::{ExecutionMode, Heap, TurnLimits, limits};
+use kenvat_sandbox::{ExecutionMode, Executor, Heap, TurnLimits, limits};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
 use crate::fixture::{LIMITS, MODES, TestVat, assert_memory_eq, build_contract, create_executor};
 
@@ -33,6 +35,63 @@ fn small_vats_need_no_mapping_and_little_memory() {
         assert_eq!(vat.run_turn(&mut executor, 70_000).0.result, Ok(()));
         assert!(vat.heap.resident_bytes() < 1_024);
     }
+}
+
+/// The vats share workspaces across modules, executors and memory sizes, and each often runs twice in a row.
+#[test]
+fn vat_sees_its_own_memory_whichever_vat_ran_before_it() {
+    // The input is an offset of 16 bits, a length of 8 bits in units of 3 bytes, a value of 5 bits and three flags.
+    let body = "(if (i32.and (local.get $input) (i32.const 0x20000000)) (then (drop (memory.grow (i32.const 1)))))
+        (memory.fill (i32.add (i32.const 65536) (i32.and (local.get $input) (i32.const 0xffff)))
+            (i32.and (i32.shr_u (local.get $input) (i32.const 24)) (i32.const 31))
+            (if (result i32) (i32.and (local.get $input) (i32.const 0x40000000)) (then (i32.const 140000))
+                (else (i32.mul (i32.and (i32.shr_u (local.get $input) (i32.const 16)) (i32.const 255)) (i32.const 3)))))
+        (if (i32.lt_s (local.get $input) (i32.const 0)) (then unreachable))";
+    let images = [(66_000, "first ".repeat(200)), (66_500, "second ".repeat(300))];
+    for (seed, mode) in (0..).zip(MODES) {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let engine = create_executor(mode).engine().clone();
+        let mut executors = [(); 2].map(|()| Executor::new(engine.clone()));
+        let create_vat = |executor: &Executor, index: usize| {
+            let (address, text) = &images[index % 2];
+            let definitions = format!(r#"(memory 4) (data (i32.const {address}) "{text}")"#);
+            let mut expected = vec![0; 4 << 16];
+            expected[*address..][..text.len()].copy_from_slice(text.as_bytes());
+            (TestVat::new(executor, &build_contract(&definitions, body)), expected)
+        };
+        let (mut vats, mut index) = (Vec::from_iter((0..6).map(|index| create_vat(&executors[0], index))), 0);
+        for _ in 0..1_500 {
+            index = if rng.random() { index } else { rng.random_range(0..vats.len()) };
+            let executor = &mut executors[usize::from(rng.random_bool(0.2))];
+            if rng.random_bool(0.05) {
+                vats[index] = create_vat(executor, index);
+            }
+            let (vat, expected) = &mut vats[index];
+            let (offset, length, value) = (rng.random_range(0..12_000), rng.random::<u8>(), rng.random_range(0..32));
+            let [grows, is_large, fails] = [0.02, 0.01, 0.1].map(|probability| rng.random_bool(probability));
+            let flags = u32::from(grows) << 29 | u32::from(is_large) << 30 | u32::from(fails) << 31;
+            let input = offset | u32::from(length) << 16 | u32::from(value) << 24 | flags;
+            assert_eq!(vat.run_turn(executor, input).0.result.is_err(), fails);
+            if !fails {
+                expected.resize(expected.len() + (usize::from(grows) << 16), 0);
+                let length = if is_large { 140_000 } else { 3 * usize::from(length) };
+                expected[65_536 + offset as usize..][..length].fill(value);
+            }
+            if rng.random_bool(0.1) {
+                vat.rebuild_heap(executor);
+            }
+            assert_memory_eq(&vat.dump_memory(executor), expected);
+        }
+    }
+}
+
+#[test]
+fn patch_reaches_a_heap_that_is_still_in_its_workspace() {
+    let mut executor = create_executor(ExecutionMode::Interpreted);
+    let mut vat = TestVat::new(&executor, &build_contract("(memory 2)", INCREMENT_AT_INPUT));
+    vat.run_turn(&mut executor, 65_536);
+    vat.heap.apply_page_patch(1, &[0, 0, 1, 0, 1, 2, 3, 4]).unwrap();
+    assert_eq!(vat.dump_memory(&mut executor)[65_536..][..4], [1, 2, 3, 4]);
 }
 
 #[test]
