@@ -51,3 +51,9 @@ locks stay held. These ways to release them were rejected:
 | Committing the drop up to the panic | Leaves a `RefCell` borrowed and a value half dropped, and still skips the later fields |
 | Scanning the future for handles | Finds stale copies of moved values, and no lock |
 | Failing all of the vat's unanswered calls | Fails innocent calls, and the lock's later waiters still hang |
+| Returning from the destructor instead of trapping | The compiler has inlined it, and has removed the drops that follow a certain panic |
+| Suspending the vat, as a native program would abort | Any caller who can cause the panic would stop the contract for all others |
+
+The lock's waiters no longer hang, although it stays held. Once a task has leaked, a timer fails each call whose task has been suspended for 30 to 60 s without
+awaiting a reply or a timer. It drops no task, and answers `Application`, which permits a later effect. In such a vat, that also fails a long poll, or a call
+that waits so long for another lock. A vat without a leak pays one branch in each poll.

@@ -38,5 +38,5 @@ A panic also fails the method that has woken the task. With a lock that wakes on
 
 **Fix.** A woken method gets a turn of its own: see [task-turns](../task-turns.md), which closed all of those cases.
 
-**Still open.** A task whose destructor panics keeps its locks, and the `Reply` values that it has taken from other calls.
+**Still open.** A task whose destructor panics keeps its locks, whose waiters fail after a timeout, and the `Reply` values that it has taken from other calls.
 `known_issue_task_with_a_panicking_destructor_releases_its_lock` is expected to fail.

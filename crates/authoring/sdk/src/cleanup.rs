@@ -67,7 +67,7 @@ pub fn clean_up_task(task: &Task) {
     if input::get_header().status < CLEANUP_REPEAT {
         syscall::invoke_syscall(Syscall::RepeatCleanup, &[]);
         drop_failed_task(task);
-    } else if task.leak_future() {
+    } else if executor::leak_task(task) {
         // The right may have moved to other code that still acts for the call, so `TurnFailed` could be wrong.
         let handle = Handle { kind: Handle::SLOT, value: task.reply_slot };
         input::inspect_payload(|failure| reply::send_message(handle, Status::Application, failure));

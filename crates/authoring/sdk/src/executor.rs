@@ -13,6 +13,7 @@ use crate::Result;
 use crate::cleanup::{clean_up_task, is_cleanup_turn};
 use crate::input::get_header;
 use crate::local::VatLocal;
+use crate::stall::{STALL_TIMER_ID, fail_stalled_calls, has_leaked_task, record_leak, record_suspension};
 use crate::syscall::invoke_syscall;
 use crate::task::{Task, TaskState};
 use crate::timer::set_kernel_timer;
@@ -30,7 +31,7 @@ struct Executor {
     current_task: RefCell<Option<Task>>,
     /// The task that ends if this turn fails.
     turn_task: RefCell<Option<Task>>,
-    /// Set while a task is ready or queued. It is a pointer so that a contract without tasks does not link the executor.
+    /// Set while a task is ready, queued or leaked. It is a pointer so that a contract without tasks does not link the executor.
     run_hook: Cell<Option<fn()>>,
     /// Counts the chains of consecutive `Continue` turns.
     chain_index: Cell<u32>,
@@ -113,8 +114,7 @@ fn create_state(is_isolated: bool) -> TaskState {
         (None, Handle { kind: Handle::SLOT, value }) => value,
         (None, _) => 0,
     };
-    let (chain_index, is_from_chain) = (EXECUTOR.chain_index.clone(), has_input_kind(InputKind::Continue));
-    TaskState { reply_slot, chain_index, is_isolated, is_queued: Cell::new(false), is_from_chain }
+    TaskState::new(reply_slot, EXECUTOR.chain_index.get(), is_isolated, has_input_kind(InputKind::Continue))
 }
 
 /// Returns whether this turn has `kind`, or is the `Cleanup` of such a turn.
@@ -195,15 +195,17 @@ fn run_executor() {
         resume_queued_task(&EXECUTOR.woken_tasks);
     } else if has_input_kind(InputKind::Timer) && get_header().id == DELAY_TIMER_ID {
         resume_queued_task(&EXECUTOR.delayed_tasks);
+    } else if get_header().kind == InputKind::Timer as u32 && get_header().id == STALL_TIMER_ID {
+        fail_stalled_calls();
     }
     if !EXECUTOR.ready_tasks.borrow().is_empty() {
         run_ready_tasks();
     }
     EXECUTOR.turn_task.take();
-    if EXECUTOR.woken_tasks.borrow().is_empty() && EXECUTOR.delayed_tasks.borrow().is_empty() {
-        EXECUTOR.run_hook.set(None);
-    } else {
+    if !EXECUTOR.woken_tasks.borrow().is_empty() || !EXECUTOR.delayed_tasks.borrow().is_empty() {
         request_turns(is_continuation);
+    } else if !has_leaked_task() {
+        EXECUTOR.run_hook.set(None);
     }
 }
 
@@ -257,7 +259,19 @@ fn poll_task(task: &Task) {
     EXECUTOR.current_task.take();
     if is_complete {
         task.drop_future();
+    } else if has_leaked_task() {
+        record_suspension(task);
     }
+}
+
+/// Ends a task without running its destructors. Returns whether it was suspended.
+pub fn leak_task(task: &Task) -> bool {
+    let is_leaked = task.leak_future();
+    if is_leaked {
+        record_leak();
+        EXECUTOR.run_hook.set(Some(run_executor));
+    }
+    is_leaked
 }
 
 #[inline(always)]

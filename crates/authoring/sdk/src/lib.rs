@@ -50,6 +50,7 @@ mod reply;
 mod request;
 pub mod rights;
 mod sale;
+mod stall;
 mod syscall;
 mod task;
 mod timer;

@@ -5,6 +5,7 @@
 
 use alloc::boxed::Box;
 use core::cell::{Cell, UnsafeCell};
+use core::iter;
 use core::mem::{self, ManuallyDrop};
 use core::ops::Deref;
 use core::pin::Pin;
@@ -20,12 +21,24 @@ pub struct TaskState {
     pub reply_slot: u64,
     /// The chain in which the task was spawned or last had a `Continue` turn.
     pub chain_index: Cell<u32>,
+    /// When the task counts as [stalled](crate::stall), in seconds since the Unix epoch. It is zero until a task has leaked.
+    pub stall_deadline_s: Cell<u32>,
     /// Whether the task runs only in turns of its own.
     pub is_isolated: bool,
     /// Whether the task waits for a `Continue` turn or a delayed start. Until that turn, a wake has no effect.
     pub is_queued: Cell<bool>,
     /// Whether a `Continue` turn has spawned the task.
     pub is_from_chain: bool,
+    phase: Cell<Phase>,
+}
+
+impl TaskState {
+    #[inline(always)]
+    pub fn new(reply_slot: u64, chain_index: u32, is_isolated: bool, is_from_chain: bool) -> Self {
+        let (chain_index, stall_deadline_s, is_queued) = (Cell::new(chain_index), Cell::new(0), Cell::new(false));
+        let phase = Cell::new(Phase::Suspended);
+        Self { reply_slot, chain_index, stall_deadline_s, is_isolated, is_queued, is_from_chain, phase }
+    }
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -46,7 +59,6 @@ struct Header {
     older: Link,
     /// It is stale in the newest task, so that a short task leaves the task before it unchanged.
     newer: Link,
-    phase: Cell<Phase>,
     state: TaskState,
 }
 
@@ -109,8 +121,8 @@ impl Task {
     #[inline(always)]
     pub fn new<F: Future + 'static, G: FnMut(F::Output) + 'static>(state: TaskState, future: F, finish: G) -> Self {
         let (reference_count, functions) = (Cell::new(2), Block::<F, G>::FUNCTIONS);
-        let (older, newer, phase) = (NEWEST_TASK.clone(), Cell::new(None), Cell::new(Phase::Suspended));
-        let header = Header { reference_count, functions, older, newer, phase, state };
+        let (older, newer) = (NEWEST_TASK.clone(), Cell::new(None));
+        let header = Header { reference_count, functions, older, newer, state };
         let (finish, future) = (ManuallyDrop::new(finish).into(), ManuallyDrop::new(future).into());
         let task = Self(NonNull::from(Box::leak(Box::new(Block { header, finish, future }))).cast());
         if let Some(older) = NEWEST_TASK.replace(Some(task.0)) {
@@ -122,7 +134,23 @@ impl Task {
 
     /// Returns a task that has not ended, if there is one.
     pub fn find_newest() -> Option<Self> {
-        NEWEST_TASK.get().map(|header| Self::clone(&ManuallyDrop::new(Self(header))))
+        Self::follow_link(&NEWEST_TASK)
+    }
+
+    /// Returns the tasks that have not ended, of which none may end meanwhile.
+    pub fn list_tasks() -> impl Iterator<Item = Self> {
+        iter::successors(Self::find_newest(), |task| {
+            (!task.has_ended()).then(|| Self::follow_link(&task.header().older))?
+        })
+    }
+
+    fn follow_link(link: &Link) -> Option<Self> {
+        link.get().map(|header| Self::clone(&ManuallyDrop::new(Self(header))))
+    }
+
+    /// Returns a number that no other task has while this reference exists.
+    pub fn get_key(&self) -> u64 {
+        self.0.addr().get() as u64
     }
 
     fn to_raw(&self) -> *const () {
@@ -152,7 +180,7 @@ impl Task {
     }
 
     pub fn has_ended(&self) -> bool {
-        self.header().phase.get() == Phase::Ended
+        self.phase.get() == Phase::Ended
     }
 
     /// Returns whether `waker` is the one that [`Self::poll_future`] passes, and not that of a combinator.
@@ -164,15 +192,15 @@ impl Task {
     /// Returns whether the future has completed. The caller must then call [`Self::drop_future`].
     pub fn poll_future(&self) -> bool {
         let header = self.header();
-        if header.phase.get() != Phase::Suspended {
+        if self.phase.get() != Phase::Suspended {
             return false;
         }
-        header.phase.set(Phase::Running);
+        self.phase.set(Phase::Running);
         // SAFETY: the waker borrows this reference, and is not dropped.
         let waker = ManuallyDrop::new(unsafe { Waker::new(self.to_raw(), &WAKER_FUNCTIONS) });
         // SAFETY: the future is alive, and `Running` excludes every other access to it.
         let poll = unsafe { (header.functions.poll_future)(self.0, &mut Context::from_waker(&waker)) };
-        header.phase.set(Phase::Suspended);
+        self.phase.set(Phase::Suspended);
         poll.is_ready()
     }
 
@@ -191,7 +219,7 @@ impl Task {
 
     /// Marks a suspended task as ended, and returns the list's reference to it.
     fn leave_list(&self) -> Option<Self> {
-        let Header { older, newer, phase, .. } = self.header();
+        let Header { older, newer, state: TaskState { phase, .. }, .. } = self.header();
         if phase.get() != Phase::Suspended {
             return None;
         }

@@ -84,6 +84,15 @@ impl WaiterTable {
     }
 }
 
+/// Returns the [keys](Task::get_key) of the tasks that wait for a reply or a timer.
+pub fn list_waiting_tasks() -> IdMap<()> {
+    let (waiters, mut keys) = (WAITERS.borrow(), IdMap::new());
+    for entry in waiters.older.iter().map(|(_, entry)| entry).chain(&waiters.newest) {
+        entry.task.as_ref().inspect(|task| _ = keys.insert(task.get_key(), ()));
+    }
+    keys
+}
+
 /// Delivers a `Reply`, `Timer` or `Cleanup` input. It is ignored if its future was dropped.
 #[inline(never)]
 pub fn deliver_input(id: u64, input: Input<'_>) {

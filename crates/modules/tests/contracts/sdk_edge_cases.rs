@@ -315,6 +315,38 @@ fn panicking_destructor_fails_the_call_of_its_task() {
     assert_eq!(market.upgrade_vat(control, FIXTURE), Ok(()), "no task remains");
 }
 
+#[test]
+fn calls_that_wait_for_the_lock_of_a_leaked_task_fail() {
+    let Setup { mut market, probe, .. } = create_probe();
+    market.start_call(probe, "start_worker", &NoArguments);
+    let leaked_call = market.start_call(probe, "sleep_with_panicking_guard", &(true,));
+    let mut calls = Vec::from_iter((0..1500).map(|_| market.start_call(probe, "divide_with_lock", &(2,))));
+    calls.push(market.start_call(probe, "spawn_division", &(2, true)));
+    let sleeping_call = market.start_call(probe, "answer_replies", &(400_000,));
+    assert_error::<()>(market.wait_for_reply(leaked_call), Status::Application, "the destructor has failed");
+    for _ in 0..2 {
+        market.advance_time(Duration::from_secs(25));
+        assert_eq!(market.poll_reply::<u64>(calls[0]), None);
+        market.crash_all_shards();
+        market.advance_time(Duration::from_secs(45));
+        for call in calls {
+            assert_error::<u64>(market.poll_reply(call).expect("no call hangs"), Status::Application, "has panicked");
+        }
+        calls = vec![market.start_call(probe, "divide_with_lock", &(2,))];
+    }
+    assert_eq!(market.call(probe, "send_divisor", &(4,)), Ok(()));
+    assert_eq!(market.query::<Vec<u64>>(probe, "list_quotients"), [25], "the worker has survived");
+    market.advance_time(Duration::from_secs(300));
+    assert_eq!(market.poll_reply(sleeping_call), Some(Ok(())));
+}
+
+#[test]
+fn call_waits_for_a_lock_without_limit_if_no_task_has_leaked() {
+    let Setup { mut market, probe, .. } = create_probe();
+    market.start_call(probe, "divide_with_lock", &(1, 200_000));
+    assert_eq!(market.call(probe, "divide_with_lock", &(2,)), Ok(50_u64));
+}
+
 /// See `journal/bugs/woken-task-panic-hangs.md`.
 #[test]
 #[should_panic(expected = "the lock stays held")]
