@@ -22,7 +22,9 @@
 | Grant no heap, and stop the turns of large accounts on a full disk | On paper: an account that only rewrites its data would stop too. |
 | Grant a small heap a multiple of its written blocks | Chosen. The blocks of a [compact heap](heap-storage.md) are counted anyway. The limit on a turn's writes enforces the grant, so no turn is undone after it has succeeded. |
 
-Growing a heap writes nothing, so one account could take the pool between two reports. Its heaps therefore grow in steps.
+Growing a heap writes nothing, so one account could take the pool between two reports. Its heaps therefore grow in steps. Each shard's step can still end with a heap of 256 MiB, which on a disk of 2 GiB
+exceeds the pool. The first version counted that as a use of the reserve, so one account took all others' minimums, and `no_attack_fills_a_small_disk` got an honest offer refused. Borrowed grants now count only
+once they are written, and their owner stops writing before the minimums are gone.
 
 ## What is not counted
 

@@ -255,10 +255,7 @@ impl Shard {
     /// Returns what the shard's replicas must know to divide their disks.
     pub fn get_disk_use(&self) -> DiskUse {
         let Services { vats, router, .. } = &self.services;
-        DiskUse::new(
-            vats.granted_bytes(),
-            vats.disk_pool().list_borrowed_bytes().chain(router.flow_control.list_produced_bytes()),
-        )
+        DiskUse::new(vats.granted_bytes(), vats.disk_pool(), router.flow_control.list_produced_bytes())
     }
 
     /// Probes `peer` at once, because it has a new leader or route.

@@ -75,19 +75,25 @@ impl Usage {
 pub struct DiskUse {
     /// What the shard's accounts can fill without taking more from the pool.
     pub granted_bytes: u64,
+    /// The part of that which large accounts have borrowed. It can exceed the pool, so it never counts as a use of the reserve.
+    pub borrowed_grant_bytes: u64,
     /// The accounts that have taken the most from the pool.
     pub borrowers: Vec<(AccountId, u64)>,
 }
 
 impl DiskUse {
-    /// An account can occur several times in `borrowed_sizes`.
-    pub fn new(granted_bytes: u64, borrowed_sizes: impl Iterator<Item = (AccountId, u64)>) -> Self {
+    /// `other_sizes` is what accounts have borrowed besides their [`Usage`].
+    pub fn new(granted_bytes: u64, pool: &DiskPool, other_sizes: impl Iterator<Item = (AccountId, u64)>) -> Self {
+        let borrowed_grant_bytes =
+            pool.users.values().map(|user| user.granted_bytes.min(user.get_borrowed_bytes())).sum();
+        let borrowed_sizes =
+            pool.users.iter().map(|(&account, user)| (account, user.get_borrowed_bytes())).chain(other_sizes);
         let rounded_sizes =
             borrowed_sizes.map(|(account, bytes)| (account, bytes / ENTRY_STEP_BYTES * ENTRY_STEP_BYTES));
         let mut borrowers = Vec::from_iter(rounded_sizes.filter(|&(_, bytes)| bytes >= MIN_LISTED_BYTES));
         borrowers.sort_unstable_by_key(|&(account, bytes)| (Reverse(bytes), account));
         borrowers.truncate(MAX_BORROWER_COUNT);
-        Self { granted_bytes, borrowers }
+        Self { granted_bytes, borrowed_grant_bytes, borrowers }
     }
 
     /// Returns the accounts that have borrowed more than `spare_bytes` on all `shards` of a disk together.
@@ -104,6 +110,8 @@ impl DiskUse {
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 struct DiskUser {
     used_bytes: u64,
+    /// The part of that which may not be written yet.
+    granted_bytes: u64,
     /// The operator's `reserved_shard_disk_bytes`.
     configured_bytes: u64,
     earned_bytes: u64,
@@ -113,6 +121,11 @@ struct DiskUser {
 }
 
 impl DiskUser {
+    /// Returns what the account has taken beyond the operator's reservation.
+    fn get_borrowed_bytes(&self) -> u64 {
+        self.used_bytes.max(self.earned_bytes).saturating_sub(self.configured_bytes)
+    }
+
     fn save(&self, account: AccountId, batch: &mut WriteBatch) -> bool {
         let is_listed = self.configured_bytes > 0 || self.used_bytes.max(self.earned_bytes) >= MIN_LISTED_BYTES;
         if is_listed {
@@ -192,13 +205,6 @@ impl DiskPool {
         self.users.values().map(get_unused_bytes).fold(0, u64::saturating_add)
     }
 
-    /// Returns what each large account has taken beyond the operator's reservation.
-    pub fn list_borrowed_bytes(&self) -> impl Iterator<Item = (AccountId, u64)> {
-        let get_borrowed_bytes =
-            |user: &DiskUser| user.used_bytes.max(user.earned_bytes).saturating_sub(user.configured_bytes);
-        self.users.iter().map(move |(&account, user)| (account, get_borrowed_bytes(user)))
-    }
-
     /// Starts a new growth step for each account, once the workers have had time to count the last one.
     #[inline]
     pub(crate) fn renew_growth_steps(&mut self, now: Timestamp) {
@@ -223,7 +229,12 @@ impl DiskPool {
         if is_current {
             return;
         }
-        let user = DiskUser { used_bytes, configured_bytes, ..previous.unwrap_or_default() };
+        let user = DiskUser {
+            used_bytes,
+            granted_bytes: usage.get_granted_bytes(),
+            configured_bytes,
+            ..previous.unwrap_or_default()
+        };
         if user.save(account, batch) {
             self.users.insert(account, user);
         } else {

@@ -15,6 +15,8 @@ const MIN_ALLOWANCE_BYTES: RangeInclusive<u64> = 1 << 20..=8 << 20;
 /// of accounts can therefore use up the reserve.
 const MIN_ALLOWANCE_PERCENTS: RangeInclusive<u64> = 0..=50;
 const ALLOWANCE_PERCENTS: RangeInclusive<u64> = 50..=90;
+/// Accounts can be granted more than the pool between two reports. From this percentage, those beyond their allowance write no heap.
+const REVOKED_GRANT_PERCENT: u8 = 25;
 /// An account that has taken its part of the pool keeps this part of [`StorageAllowance::shard_pool_bytes`] for each quota.
 const WORKING_SPACE_DIVISOR: u64 = 16;
 
@@ -85,6 +87,13 @@ impl StorageAllowance {
         self.spare_bytes?;
         let stored_bytes = usage.get_stored_heap_bytes();
         Some(self.get_remainder(stored_bytes, usage)?.saturating_sub(stored_bytes))
+    }
+
+    /// Returns whether an account with `usage` may not even write the heaps that it has been granted.
+    #[inline]
+    pub fn is_grant_revoked(self, usage: &Usage) -> bool {
+        self.used_reserve_percent >= REVOKED_GRANT_PERCENT
+            && self.get_bytes().is_some_and(|bytes| usage.get_stored_heap_bytes() > bytes)
     }
 
     /// Returns whether the ledger data of `usage` has reached its limit.

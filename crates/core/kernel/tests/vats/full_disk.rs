@@ -256,6 +256,27 @@ fn full_disk_keeps_the_writes_beyond_the_grant_of_a_small_vat() {
 }
 
 #[test]
+fn account_beyond_its_allowance_writes_no_granted_heap_once_the_reserve_is_in_use() {
+    let mut harness = Harness::new();
+    let vats = [ALICE, BOB].map(|account| harness.spawn_for_account(account));
+    harness.run_program(vats[0], Program::new().grow_memory(100));
+    for (used_reserve_percent, expected_reports) in [(20, &[0, 1][..]), (30, &[1])] {
+        harness.vats.set_storage_allowance(StorageAllowance { used_reserve_percent, ..FULL_DISK });
+        for (index, vat) in (0..).zip(vats) {
+            harness.deliver(
+                create_call(vat, &Program::new().add_to_counter(Literal(1)).report_word(Literal(index)))
+                    .without_reply(),
+            );
+        }
+        let mut reports = harness.collect_reports_after(SECOND_US);
+        reports.sort_unstable();
+        assert_eq!(reports, expected_reports);
+    }
+    harness.vats.set_storage_allowance(FULL_DISK);
+    assert_eq!(harness.collect_reports_after(SECOND_US), [0]);
+}
+
+#[test]
 fn heaps_take_a_part_of_the_pool_between_two_reports_of_the_disks() {
     let mut harness = Harness::new();
     let vats = Vec::from_iter((0..40).map(|_| harness.spawn_for_account(ALICE)));

@@ -84,9 +84,12 @@ impl Worker {
         let granted_bytes = disk_uses.clone().map(|disk_use| disk_use.granted_bytes).fold(0, u64::saturating_add);
         let required_bytes = reserve_bytes.saturating_add(granted_bytes);
         let spare_bytes = space.available_bytes.saturating_sub(required_bytes);
+        let borrowed_bytes: u64 =
+            disk_uses.clone().map(|disk_use| disk_use.borrowed_grant_bytes.min(disk_use.granted_bytes)).sum();
         let exhausted_accounts = DiskUse::list_exhausted_accounts(disk_uses, spare_bytes);
         self.disk_reports.own_spare_bytes = Some(spare_bytes);
-        let used_bytes = self.measure_used_reserve(required_bytes.saturating_sub(space.available_bytes), granted_bytes);
+        let missing_bytes = (required_bytes - borrowed_bytes).saturating_sub(space.available_bytes);
+        let used_bytes = self.measure_used_reserve(missing_bytes, granted_bytes - borrowed_bytes);
         Some(DiskLimits {
             spare_bytes,
             is_nearly_full: spare_bytes < NEARLY_FULL_FACTOR * reserve_bytes,

@@ -232,7 +232,11 @@ fn follower_tells_its_leader_which_accounts_have_taken_their_part_of_its_disk() 
     cluster.disks[2].set_reported_space(DiskSpace { available_bytes: 48 << 30, total_bytes: 256 << 30 });
     let (follower, borrowers) = (cluster.workers[2].id, vec![(AccountId(7), 21 << 30), (AccountId(8), 19 << 30)]);
     for shard in [100, 101].map(ShardId) {
-        cluster.workers[2].record_disk_use(follower, shard, DiskUse { granted_bytes: 0, borrowers: borrowers.clone() });
+        cluster.workers[2].record_disk_use(
+            follower,
+            shard,
+            DiskUse { borrowers: borrowers.clone(), ..DiskUse::default() },
+        );
     }
     cluster.run_for_ms(1_000);
     assert_eq!(cluster.workers[0].disk_reports.find_limits(follower).unwrap().exhausted_accounts, [AccountId(7)]);
@@ -246,11 +250,14 @@ fn minimum_allowance_falls_with_the_own_use_of_the_reserve_and_not_with_that_of_
     let mut cluster = Cluster::start_workers();
     cluster.disks[2].set_reported_space(DiskSpace { available_bytes: 1 << 30, total_bytes: 256 << 30 });
     let follower = cluster.workers[2].id;
-    let allowances = [0, 2 << 30, 4 << 30, 0].map(|granted_bytes| {
-        cluster.workers[2].record_disk_use(follower, ShardId(100), DiskUse { granted_bytes, borrowers: Vec::new() });
-        cluster.run_for_ms(1_000);
-        cluster.workers[0].get_status().shards[0].metrics["storage_allowance_bytes"] >> 20
-    });
+    // The last grant is that of one account which has outrun the reports.
+    let allowances =
+        [(0, 0), (2 << 30, 0), (4 << 30, 0), (4 << 30, 4 << 30)].map(|(granted_bytes, borrowed_grant_bytes)| {
+            let disk_use = DiskUse { granted_bytes, borrowed_grant_bytes, borrowers: Vec::new() };
+            cluster.workers[2].record_disk_use(follower, ShardId(100), disk_use);
+            cluster.run_for_ms(1_000);
+            cluster.workers[0].get_status().shards[0].metrics["storage_allowance_bytes"] >> 20
+        });
     assert_eq!(allowances, [8, 4, 0, 8]);
 }
 

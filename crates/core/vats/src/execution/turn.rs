@@ -154,8 +154,11 @@ impl Dispatcher<'_, '_> {
             && record.heap_bytes > 0
             && self.vat.upgrade.is_none();
         let unused_bytes = if must_wait { 0 } else { quotas.max_shard_heap_bytes.saturating_sub(usage.heap_bytes) };
-        let unused_disk_bytes = accounts.get_allowance(record.account).get_unused_heap_bytes(usage);
-        let writable_bytes = unused_disk_bytes.and_then(|bytes| Some(bytes + self.vat.get_unused_heap_grant()?));
+        let allowance = accounts.get_allowance(record.account);
+        let writable_bytes = match allowance.get_unused_heap_bytes(usage) {
+            Some(_) if allowance.is_grant_revoked(usage) => Some(0),
+            unused_bytes => unused_bytes.and_then(|bytes| Some(bytes + self.vat.get_unused_heap_grant()?)),
+        };
         TurnLimits {
             max_fuel: quotas.max_turn_fuel,
             is_fuel_scaled: true,
