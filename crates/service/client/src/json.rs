@@ -14,21 +14,19 @@
 
 mod input;
 mod transcoder;
+mod tree;
 
 use std::convert::Infallible;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
-use kenvat_protocol::abi::REFERENCE_TAG;
-use kenvat_protocol::session::{ClientHandle, ReceivedReference};
-use minicbor::Encoder;
-use minicbor::data::{Int, Tag};
+use kenvat_protocol::session::ReceivedReference;
 use serde::{Deserialize, Serialize, Serializer};
 use serde_json::value::RawValue;
-use serde_json::{Map, Value, json};
-use smallvec::SmallVec;
+use serde_json::{Value, json};
 
 pub use self::input::{InputValue, parse_json};
-use self::transcoder::transcode_payload;
+pub use self::transcoder::write_json_text;
+pub use self::tree::JsonTree;
 use crate::Arguments;
 
 pub const MAX_NESTING_DEPTH: usize = 100;
@@ -53,9 +51,7 @@ pub enum JsonError {
 
 /// Encodes `value`, which for a call is the array of its arguments.
 pub fn encode_json(value: &Value) -> Result<Arguments, JsonError> {
-    let mut writer = CborWriter { encoder: Encoder::new(Vec::new()), handles: SmallVec::new() };
-    writer.write_value(value, 0)?;
-    Ok(Arguments { payload: writer.encoder.into_writer().into(), handles: writer.handles })
+    JsonTree::deserialize(value).map_err(|_| JsonError::TooDeep)?.encode_arguments()
 }
 
 /// Decodes a payload that came with `references`. An empty payload is null.
@@ -70,6 +66,12 @@ pub fn decode_json(payload: &[u8], references: &[ReceivedReference]) -> Result<V
 /// As [`decode_json`], but returns text, which has at most 24 bytes for each byte of `payload`. A [`Value`] can take over 600.
 pub fn decode_json_text(payload: &[u8], references: &[ReceivedReference]) -> Result<Box<RawValue>, JsonError> {
     Ok(RawValue::from_string(transcode_payload(payload, references)?).expect("the transcoder writes JSON"))
+}
+
+fn transcode_payload(payload: &[u8], references: &[ReceivedReference]) -> Result<String, JsonError> {
+    let mut text = Vec::with_capacity(2 * payload.len());
+    write_json_text(payload, references, &mut text)?;
+    Ok(String::from_utf8(text).expect("every written part is UTF-8"))
 }
 
 /// Serializes as [`convert_integer`] does, without a [`Value`].
@@ -112,94 +114,10 @@ pub fn parse_integer<T: TryFrom<i128>>(value: &Value) -> Option<T> {
     integer.try_into().ok()
 }
 
-struct CborWriter {
-    encoder: Encoder<Vec<u8>>,
-    handles: SmallVec<[ClientHandle; 2]>,
-}
-
-impl CborWriter {
-    fn write_value(&mut self, value: &Value, depth: usize) -> Result<(), JsonError> {
-        if depth > MAX_NESTING_DEPTH {
-            return Err(JsonError::TooDeep);
-        }
-        match value {
-            Value::Null => self.encoder.null()?,
-            Value::Bool(boolean) => self.encoder.bool(*boolean)?,
-            Value::String(text) => self.encoder.str(text)?,
-            Value::Number(number) => match parse_integer(value) {
-                Some(integer) => self.encoder.int(integer)?,
-                None => self.encoder.f64(number.as_f64().unwrap_or(f64::NAN))?,
-            },
-            Value::Array(items) => {
-                self.encoder.array(items.len() as u64)?;
-                return items.iter().try_for_each(|item| self.write_value(item, depth + 1));
-            }
-            Value::Object(fields) => return self.write_object(fields, depth),
-        };
-        Ok(())
-    }
-
-    fn write_object(&mut self, fields: &Map<String, Value>, depth: usize) -> Result<(), JsonError> {
-        if let Some((key, content)) = fields.iter().find(|(key, _)| key.starts_with('$')) {
-            let is_alone = fields.keys().all(|other_key| other_key == key || (key == "$ref" && other_key == "vat"));
-            return self.write_reserved(key, if is_alone { content } else { &Value::Null }, depth);
-        }
-        self.encoder.map(fields.len() as u64)?;
-        fields.iter().try_for_each(|(key, field)| {
-            self.encoder.str(key)?;
-            self.write_value(field, depth + 1)
-        })
-    }
-
-    fn write_reserved(&mut self, key: &str, content: &Value, depth: usize) -> Result<(), JsonError> {
-        let expect = |expected| move || JsonError::InvalidReservedValue { key: key.to_owned(), expected };
-        match key {
-            "$ref" | "$own" => {
-                let id = parse_integer(content).ok_or_else(expect("an unsigned 64-bit integer"))?;
-                self.encoder.tag(Tag::new(REFERENCE_TAG))?.u64(self.handles.len() as u64)?;
-                self.handles.push(if key == "$ref" { ClientHandle::Slot(id) } else { ClientHandle::Own(id) });
-            }
-            "$int" => {
-                self.encoder
-                    .int(parse_integer::<Int>(content).ok_or_else(expect("a 64-bit integer as decimal text"))?)?;
-            }
-            "$float" => {
-                let float = content.as_str().and_then(|text| text.parse().ok());
-                self.encoder.f64(float.ok_or_else(expect("a float as text"))?)?;
-            }
-            "$bytes" => {
-                let bytes = content.as_str().and_then(|text| BASE64_STANDARD.decode(text).ok());
-                self.encoder.bytes(&bytes.ok_or_else(expect("base64 text"))?)?;
-            }
-            "$map" => {
-                let create_error = expect("an array of [key, value] pairs");
-                let entries = content.as_array().ok_or_else(create_error)?;
-                self.encoder.map(entries.len() as u64)?;
-                for entry in entries {
-                    let pair = get_pair(entry).ok_or_else(create_error)?;
-                    pair.iter().try_for_each(|item| self.write_value(item, depth + 1))?;
-                }
-            }
-            "$tag" => {
-                let create_error = expect("[tag, value] with a tag other than 39");
-                let [tag, item] = get_pair(content).ok_or_else(create_error)?;
-                let tag = parse_integer(tag).filter(|&tag| tag != REFERENCE_TAG).ok_or_else(create_error)?;
-                self.encoder.tag(Tag::new(tag))?;
-                self.write_value(item, depth + 1)?;
-            }
-            _ => return Err(JsonError::UnknownReservedKey(key.to_owned())),
-        }
-        Ok(())
-    }
-}
-
-fn get_pair(value: &Value) -> Option<&[Value; 2]> {
-    value.as_array()?.as_slice().try_into().ok()
-}
-
 #[cfg(test)]
 mod tests {
     use kenvat_protocol::VatId;
+    use kenvat_protocol::session::ClientHandle;
     use proptest::prelude::*;
 
     use super::*;
@@ -235,6 +153,15 @@ mod tests {
         let expected_value = json!([{"$ref": 9, "vat": "20"}, {"$ref": 4, "vat": "20"}]);
         assert_eq!(decode_json(&arguments.payload, &references).unwrap(), expected_value);
         assert!(matches!(decode_json(&arguments.payload, &references[..1]), Err(JsonError::MissingReference { .. })));
+    }
+
+    #[test]
+    fn text_has_the_payload_of_its_value_whatever_its_order_and_escapes() {
+        let text = r#"[{"b": {"$ref": 1}, "\u0061": {"$ref": {"$int": "2"}}, "c": 1, "c": [-0, 1e2, "\n"], "": {}}]"#;
+        let arguments = parse_json::<JsonTree<'_>>(text.as_bytes()).unwrap().encode_arguments().unwrap();
+        assert_eq!(arguments.handles[..], [ClientHandle::Slot(2), ClientHandle::Slot(1)]);
+        assert_eq!(arguments.payload, encode_json(&serde_json::from_str(text).unwrap()).unwrap().payload);
+        assert_eq!(arguments.payload[..12], [0x81, 0xa4, 0x60, 0xa0, 0x61, b'a', 0xd8, 39, 0, 0x61, b'b', 0xd8]);
     }
 
     #[test]

@@ -98,9 +98,12 @@ pub fn parse_body<'a, T: Deserialize<'a>>(body: &'a [u8]) -> ApiResult<T> {
 }
 
 pub fn build_json_response(status: StatusCode, content: &impl Serialize) -> ApiResult<Response> {
-    let mut body = serde_json::to_vec(content).map_err(ApiError::new_unavailable)?;
-    body.shrink_to_fit();
-    Ok((status, [(header::CONTENT_TYPE, HeaderValue::from_static("application/json"))], body).into_response())
+    Ok(wrap_json_text(status, serde_json::to_vec(content).map_err(ApiError::new_unavailable)?))
+}
+
+pub fn wrap_json_text(status: StatusCode, mut text: Vec<u8>) -> Response {
+    text.shrink_to_fit();
+    (status, [(header::CONTENT_TYPE, HeaderValue::from_static("application/json"))], text).into_response()
 }
 
 /// Keeps `holding` at the size of `response` until its last byte has been sent.

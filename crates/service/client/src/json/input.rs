@@ -17,9 +17,11 @@ const MAX_JSON_DEPTH: usize = 3 * (MAX_NESTING_DEPTH + 1);
 /// A value that has exactly the structure of its text, and bounded nesting.
 pub struct InputValue(pub Value);
 
-/// Parses `text` without serde_json's limit on nesting. `T` must hold its values of unknown shape as [`InputValue`].
+/// Parses `text` without serde_json's limit on nesting. `T` must hold its values of unknown shape as [`InputValue`]
+/// or [`super::JsonTree`].
 pub fn parse_json<'a, T: Deserialize<'a>>(text: &'a [u8]) -> serde_json::Result<T> {
-    let mut deserializer = serde_json::Deserializer::from_slice(text);
+    // One check of the whole text costs less than one for each string.
+    let mut deserializer = serde_json::Deserializer::from_str(str::from_utf8(text).map_err(Error::custom)?);
     deserializer.disable_recursion_limit();
     let value = T::deserialize(&mut deserializer)?;
     deserializer.end().map(|()| value)
@@ -31,6 +33,13 @@ impl<'de> Deserialize<'de> for InputValue {
     }
 }
 
+pub(super) fn check_depth<E: Error>(depth: usize) -> Result<(), E> {
+    if depth > MAX_JSON_DEPTH {
+        return Err(Error::custom(format_args!("nesting exceeds the recursion limit of {MAX_NESTING_DEPTH} levels")));
+    }
+    Ok(())
+}
+
 struct ValueBuilder {
     depth: usize,
 }
@@ -39,11 +48,7 @@ impl<'de> DeserializeSeed<'de> for ValueBuilder {
     type Value = Value;
 
     fn deserialize<D: Deserializer<'de>>(self, deserializer: D) -> Result<Value, D::Error> {
-        if self.depth > MAX_JSON_DEPTH {
-            return Err(Error::custom(format_args!(
-                "nesting exceeds the recursion limit of {MAX_NESTING_DEPTH} levels"
-            )));
-        }
+        check_depth(self.depth)?;
         deserializer.deserialize_any(self)
     }
 }

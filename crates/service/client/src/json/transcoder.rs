@@ -17,31 +17,36 @@ use smallvec::SmallVec;
 
 use super::{JsonError, MAX_NESTING_DEPTH, MAX_SAFE_INTEGER};
 
-pub(super) fn transcode_payload(payload: &[u8], references: &[ReceivedReference]) -> Result<String, JsonError> {
+/// Appends what [`super::decode_json_text`] returns. After an error, `output` may end with a part of it.
+pub fn write_json_text(
+    payload: &[u8],
+    references: &[ReceivedReference],
+    output: &mut Vec<u8>,
+) -> Result<(), JsonError> {
     if payload.is_empty() {
-        return Ok("null".to_owned());
+        output.extend_from_slice(b"null");
+        return Ok(());
     }
     if u32::try_from(payload.len()).is_err() {
         return Err(Error::message("the payload exceeds 4 GiB").into());
     }
-    let (decoder, item_ends) = (Decoder::new(payload), vec![0; payload.len()]);
-    let mut transcoder = Transcoder { decoder, references, item_ends, output: Vec::with_capacity(2 * payload.len()) };
+    let (decoder, item_ends) = (Decoder::new(payload), &mut SmallVec::<[u32; 256]>::from_elem(0, payload.len()));
+    let mut transcoder = Transcoder { decoder, references, item_ends, output };
     transcoder.index_item(0)?;
     let end = transcoder.decoder.position();
     if end < payload.len() {
         return Err(Error::message("bytes follow the value").at(end).into());
     }
     transcoder.decoder.set_position(0);
-    transcoder.write_item()?;
-    Ok(String::from_utf8(transcoder.output).expect("every written part is UTF-8"))
+    transcoder.write_item()
 }
 
 struct Transcoder<'a> {
     decoder: Decoder<'a>,
     references: &'a [ReceivedReference],
     /// For the position at which an item starts, the position after it.
-    item_ends: Vec<u32>,
-    output: Vec<u8>,
+    item_ends: &'a mut [u32],
+    output: &'a mut Vec<u8>,
 }
 
 macro_rules! write_text {
@@ -84,6 +89,9 @@ impl<'a> Transcoder<'a> {
             Type::Tag if self.decoder.tag()?.as_u64() == REFERENCE_TAG => _ = self.decoder.u64()?,
             Type::Tag => self.index_item(depth + 1)?,
             Type::Break => return Err(Error::type_mismatch(Type::Break).at(start).into()),
+            // `skip` is several times slower for these.
+            Type::U8 | Type::U16 | Type::U32 | Type::U64 => _ = self.decoder.u64()?,
+            Type::String => _ = self.decoder.str()?,
             _ => self.decoder.skip()?,
         }
         self.item_ends[start] = self.decoder.position() as u32;
@@ -146,7 +154,7 @@ impl<'a> Transcoder<'a> {
     }
 
     fn write_scalar(&mut self, scalar: &impl serde::Serialize) {
-        serde_json::to_writer(&mut self.output, scalar).expect("a scalar serializes");
+        serde_json::to_writer(&mut *self.output, scalar).expect("a scalar serializes");
     }
 
     fn write_integer(&mut self, integer: i128) {
@@ -227,7 +235,9 @@ impl<'a> Transcoder<'a> {
         };
         self.output.extend_from_slice(br#"{"$ref":"#);
         self.write_integer(slot.into());
-        write_text!(self, r#","vat":"{vat}"}}"#);
+        self.output.extend_from_slice(br#","vat":""#);
+        self.write_scalar(&vat.0);
+        self.output.extend_from_slice(br#""}"#);
         Ok(())
     }
 }

@@ -1,7 +1,7 @@
 //! Commands as JSON.
 
 use kenvat_client::Arguments;
-use kenvat_client::json::{InputValue, encode_json, parse_integer};
+use kenvat_client::json::{InputValue, JsonTree, parse_integer};
 use kenvat_client::sans_io::MAX_COMMAND_BYTES;
 use kenvat_protocol::message::{MAX_METHOD_BYTES, MAX_RESTRICTION_METHOD_COUNT};
 use kenvat_protocol::session::{Command, MAX_BUILT_IN_PAYLOAD_BYTES, MAX_DROPPED_SLOT_COUNT, ROOT_SLOT};
@@ -34,11 +34,12 @@ struct Slot(u64);
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields, expecting = "an object with `method`, `attenuate`, `drop` or `fence`")]
-struct CommandBody {
+struct CommandBody<'a> {
     #[serde(default)]
     target: Slot,
     method: Option<String>,
-    arguments: Option<Vec<InputValue>>,
+    #[serde(borrow)]
+    arguments: Option<JsonTree<'a>>,
     #[serde(default)]
     urgent: bool,
     attenuate: Option<Restriction>,
@@ -111,12 +112,18 @@ pub fn check_tree_size(body: &[u8]) -> ApiResult<()> {
 
 pub fn parse_command(body: &[u8]) -> ApiResult<Command> {
     check_tree_size(body)?;
-    let CommandBody { target: Slot(slot), method, arguments, urgent, attenuate, drop, fence } = parse_body(body)?;
+    convert_command(parse_body(body)?)
+}
+
+fn convert_command(body: CommandBody<'_>) -> ApiResult<Command> {
+    let CommandBody { target: Slot(slot), method, arguments, urgent, attenuate, drop, fence } = body;
     match (method, arguments, attenuate, drop, fence) {
         (Some(method), arguments, None, None, false) => {
-            let arguments =
-                encode_json(&Value::from_iter(arguments.unwrap_or_default().into_iter().map(|argument| argument.0)));
-            let Arguments { payload, handles } = arguments.map_err(ApiError::new_invalid_request)?;
+            let arguments = arguments.unwrap_or_else(JsonTree::new_empty_array);
+            if !arguments.is_array() {
+                return Err(ApiError::new_invalid_request("invalid JSON body: `arguments` must be an array"));
+            }
+            let Arguments { payload, handles } = arguments.encode_arguments().map_err(ApiError::new_invalid_request)?;
             check_limit("method name length", method.len(), MAX_METHOD_BYTES)?;
             check_limit("payload size", payload.len(), MAX_BUILT_IN_PAYLOAD_BYTES)?;
             let command = Command::Call { target_slot: slot, method, payload, handles, is_urgent: urgent };
@@ -145,11 +152,17 @@ pub fn parse_batch(body: &[u8]) -> ApiResult<(u64, Vec<Command>)> {
     if body.len() > MAX_UNCHECKED_BODY_BYTES {
         // Counts the commands without allocating.
         split_batch::<IgnoredAny>(body)?;
+    } else if let Ok(batch) = split_batch(body) {
+        return convert_batch(batch, convert_command);
     }
-    let BatchBody { first_sequence: Sequence(first_sequence), commands } = split_batch::<&RawValue>(body)?;
-    let commands = commands.into_iter().zip(first_sequence..).map(|(command, sequence)| {
-        parse_command(command.get().as_bytes()).map_err(|error| error.with_sequence(sequence))
-    });
+    // A second pass over each command bounds its memory, and names the one that is malformed.
+    convert_batch(split_batch::<&RawValue>(body)?, |command| parse_command(command.get().as_bytes()))
+}
+
+fn convert_batch<T>(batch: BatchBody<T>, convert: impl Fn(T) -> ApiResult<Command>) -> ApiResult<(u64, Vec<Command>)> {
+    let BatchBody { first_sequence: Sequence(first_sequence), commands } = batch;
+    let commands = commands.into_iter().zip(first_sequence..);
+    let commands = commands.map(|(command, sequence)| convert(command).map_err(|error| error.with_sequence(sequence)));
     Ok((first_sequence, commands.collect::<ApiResult<_>>()?))
 }
 

@@ -1,7 +1,7 @@
 //! Events and positions as JSON.
 
 use axum::http::StatusCode;
-use kenvat_client::json::{convert_bytes, convert_integer, decode_json_text};
+use kenvat_client::json::{convert_bytes, convert_integer, decode_json_text, write_json_text};
 use kenvat_client::{ClientError, Session};
 use kenvat_protocol::Status;
 use kenvat_protocol::session::{AdmissionWindow, Event, EventKind};
@@ -36,12 +36,6 @@ pub struct EventBody {
     /// The bytes of a payload that has no JSON form.
     #[serde(skip_serializing_if = "Option::is_none")]
     payload: Option<Value>,
-}
-
-#[derive(Serialize)]
-pub struct EventPage {
-    events: Vec<EventBody>,
-    admitted_sequence: u64,
 }
 
 /// An answer with the cluster's current advice on load shedding, if there is any.
@@ -99,10 +93,38 @@ impl EventBody {
     }
 }
 
-impl EventPage {
-    pub fn new(events: Vec<Event>, admitted_sequence: u64) -> Self {
-        Self { events: events.into_iter().map(EventBody::new).collect(), admitted_sequence }
+/// Returns the JSON of `{events, admitted_sequence, admission_window?}`.
+pub fn encode_page(events: Vec<Event>, admitted_sequence: u64, admission_window: Option<WindowBody>) -> Vec<u8> {
+    let mut text = Vec::with_capacity(events.iter().map(|event| 64 + 2 * measure_event(event)).sum::<usize>() + 64);
+    text.extend_from_slice(br#"{"events":["#);
+    for (position, event) in events.into_iter().enumerate() {
+        text.extend((position > 0).then_some(b','));
+        let start = text.len();
+        if !write_result(&event, &mut text) {
+            text.truncate(start);
+            write_json(&mut text, b"", &EventBody::new(event));
+        }
     }
+    write_json(&mut text, br#"],"admitted_sequence":"#, &admitted_sequence);
+    admission_window.inspect(|window| write_json(&mut text, br#","admission_window":"#, window));
+    text.push(b'}');
+    text
+}
+
+/// Writes a successful reply as [`EventBody`] would, whose [`RawValue`] parses the result's text again. Returns false for any other event.
+fn write_result(Event { index, kind, payload, references }: &Event, text: &mut Vec<u8>) -> bool {
+    let EventKind::Reply { sequence, status } = kind else { return false };
+    write_json(text, br#"{"index":"#, index);
+    write_json(text, br#","sequence":"#, sequence);
+    text.extend_from_slice(br#","result":"#);
+    let is_written = *status == Status::Ok as u32 && write_json_text(payload, references, text).is_ok();
+    text.push(b'}');
+    is_written
+}
+
+fn write_json(text: &mut Vec<u8>, prefix: &[u8], value: &impl Serialize) {
+    text.extend_from_slice(prefix);
+    serde_json::to_writer(text, value).expect("the value has only text keys");
 }
 
 /// Returns the size of what a conversion of `event` reads.
@@ -159,6 +181,32 @@ mod tests {
             serde_json::to_string(&Advised { answer, admission_window }).unwrap(),
             r#"{"index":1,"sequence":2,"result":[7],"admission_window":{"open_us":900,"period_us":50000,"lifetime_ms":300}}"#
         );
+    }
+
+    #[test]
+    fn page_has_the_bodies_of_its_events() {
+        let reply = |status| EventKind::Reply { sequence: 2, status: status as u32 };
+        let contents = [
+            (reply(Status::Ok), vec![0xa1, 0x61, b'a', 7]),
+            (reply(Status::Ok), vec![]),
+            (reply(Status::Ok), vec![0x82, 1, 0xd8, 39, 0]),
+            (reply(Status::Forbidden), b"no".to_vec()),
+            (EventKind::Message { object_id: 1, method: "notify".into() }, vec![0x80]),
+        ];
+        let events = Vec::from_iter(contents.into_iter().zip(1..).map(|((kind, payload), index)| Event {
+            index,
+            kind,
+            payload: payload.into(),
+            references: Default::default(),
+        }));
+        let (bodies, window) =
+            (Vec::from_iter(events.iter().cloned().map(EventBody::new)), AdmissionWindow { open_us: 9 });
+        let page: Value = serde_json::from_slice(&encode_page(events, 5, Some(window.into()))).unwrap();
+        assert_eq!(
+            page,
+            json!({ "events": bodies, "admitted_sequence": 5, "admission_window": WindowBody::from(window) })
+        );
+        assert_eq!(encode_page(Vec::new(), 0, None), br#"{"events":[],"admitted_sequence":0}"#);
     }
 
     #[test]

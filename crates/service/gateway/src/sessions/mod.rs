@@ -25,10 +25,12 @@ use tokio::time::{sleep, timeout};
 
 pub use self::claims::claim_session;
 use self::commands::{Sequence, parse_batch, parse_command};
-use self::events::{Advised, EventBody, EventPage, is_full_page, list_page_events, measure_event, verify_page_events};
+use self::events::{
+    Advised, EventBody, encode_page, is_full_page, list_page_events, measure_event, verify_page_events,
+};
 pub use self::single_calls::run_single_call;
 use crate::SharedState;
-use crate::body::{RequestBody, build_json_response};
+use crate::body::{RequestBody, build_json_response, wrap_json_text};
 use crate::cluster::{CLUSTER_TIMEOUT, SessionLease};
 use crate::error::{ApiError, ApiResult, Outcome};
 use crate::extract::{Bearer, Checked};
@@ -241,12 +243,8 @@ impl SessionRequest {
             (list_page_events(session, after_index), session.position().admitted_sequence);
         let size_bytes = events.iter().map(measure_event).sum();
         let admission_window = session.get_admission_window().map(Into::into);
-        let build_response = move || {
-            build_json_response(
-                status,
-                &Advised { answer: EventPage::new(events, admitted_sequence), admission_window },
-            )
-        };
+        let build_response =
+            move || Ok(wrap_json_text(status, encode_page(events, admitted_sequence, admission_window)));
         self.run_conversion(size_bytes, build_response).await
     }
 
