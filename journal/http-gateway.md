@@ -108,3 +108,17 @@ itself. A long-lived stream of events would remove the polls altogether, and was
 
 A node cannot shed a numbered command on the cluster's advice: an earlier attempt may have been admitted through another node. It passes
 the window on, and the client refuses a call before it gives it a number.
+
+At ten calls per request, JSON had become the largest part: 19% of the gateway's samples to parse commands, and 18% to write replies. A command was read twice, the second time into a `Value`, and a
+`RawValue` parsed each reply's text again. Now a small batch is read once into flat lists that borrow its text, and replies are written straight into the page.
+
+## Handshakes
+
+In one profile, new connections took 14% of the gateway, all in P-384. Nobody had chosen that curve: it is `rcgen`'s default for keys, and the first group of `rustls` with `ring`, which has no assembly for it.
+The authority's key is P-256 and the cipher AES-128, so it added no strength. Putting X25519 first was not enough, because a `rustls` server ranks the groups itself, and asks for P-384 with another round trip.
+
+| `measure_handshakes`: both sides of a mutual handshake, fastest of 200 | ms |
+|---|---|
+| The defaults | 3.19 |
+| Keys on P-256, and X25519 first | 1.52 |
+| Without the group P-384 | 0.34 |

@@ -135,6 +135,6 @@ does not recover:** about 4% of the swaps were refused, also for the 40 s of loa
 | A node has one worker thread, and the busiest are saturated beside an idle core. | The last worker ran for 0.85 of a core and waited for one for 0.14, with 75,000 turns/s, while its machine was idle for 0.66. The median machine was idle for 0.72. | Run kernels, TLS and sockets on separate threads. |
 | Slow machines lead and relay. | The one that lost 1.2 cores to the hypervisor had 14,000 waiting messages for its one shard, and hops of 42 ms against 4.7. | Balance by commit delay, and prefer the faster relay. |
 | Rounds reach their longest length, and flows are refused when their round trips grow. | 24.5 ms on every machine. 3.8 million `flow_queue` refusals. Which flows they were is not known. | The [limiter](cost-limiter.md) |
-| TLS costs three times as much during the outage. | 0.039 of a core against 0.013, and one worker's profile has the modular multiplication of handshakes. The cause is not established. | Find who repeats handshakes, and move them off the workers. |
+| TLS costs three times as much during the outage. | 0.039 of a core against 0.013, and one worker's profile has the modular multiplication of handshakes. Each handshake took 3.2 ms then, and [now takes 0.34](http-gateway.md#handshakes). Who repeats them is not established. | Find that, and move them off the workers. |
 | The zone's return interrupts the whole cluster. | In five of the ten seconds from second 76 on, 40,000 to 102,000 swaps settled. The network's tunnel was reconfigured just before, so the cause is not established. | Repeat it with a kill and no partition. |
 | An agent's turn copies more as its open offers grow. | `memmove` and compiled contract code were the first symbols on the two workers with 6,000 open offers. | [Done](await-cost.md#an-agent-with-open-offers). |

@@ -18,6 +18,7 @@ mod profile;
 mod retry;
 pub mod sans_io;
 pub mod settlements;
+mod tls;
 mod typed;
 pub mod usage;
 
@@ -29,6 +30,7 @@ pub use operator::Operator;
 pub use private_file::write_private_file;
 pub use profile::{Profile, ProfileError};
 pub use retry::retry_while_overloaded;
+pub use tls::build_tls_provider;
 pub use typed::OwnObject;
 
 /// Compiles the examples of the manual.

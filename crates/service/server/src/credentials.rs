@@ -10,16 +10,15 @@ use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result, ensure};
 use hex::FromHex;
+use kenvat_client::build_tls_provider;
 use kenvat_protocol::client::{CLIENT_ALPN, SERVER_NAME};
 use p256::pkcs8::EncodePrivateKey;
 use rcgen::{
     BasicConstraints, CertificateParams, CertifiedIssuer, DnType, ExtendedKeyUsagePurpose, IsCa, KeyPair,
-    KeyUsagePurpose,
+    KeyUsagePurpose, PKCS_ECDSA_P256_SHA256,
 };
 use ring::hmac;
 use rustls::client::Resumption;
-use rustls::crypto::CryptoProvider;
-use rustls::crypto::ring::cipher_suite;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::WebPkiClientVerifier;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
@@ -90,7 +89,8 @@ impl JoinToken {
         parameters.distinguished_name.push(DnType::CommonName, "kenvat node");
         parameters.use_authority_key_identifier_extension = true;
         parameters.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
-        let key_pair = KeyPair::generate()?;
+        // The default, P-384, is many times slower, and no stronger under an authority with P-256.
+        let key_pair = KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?;
         let mut certificate_chain = vec![parameters.signed_by(&key_pair, &authorities[0])?.into()];
         if let [authority, previous_authority] = &authorities[..] {
             // A verifier that trusts only the previous authority takes the new one as an intermediate.
@@ -197,20 +197,56 @@ impl TlsMaterial {
     }
 }
 
-/// AES-128-GCM is the cheapest TLS 1.3 suite, and the one that every implementation must support.
-pub fn build_tls_provider() -> Arc<CryptoProvider> {
-    #[allow(deprecated, reason = "ring has no post-quantum key exchange")]
-    let defaults = rustls::crypto::ring::default_provider();
-    Arc::new(CryptoProvider { cipher_suites: vec![cipher_suite::TLS13_AES_128_GCM_SHA256], ..defaults })
-}
-
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
+    use std::time::{Duration, Instant};
 
     use rustls::pki_types::UnixTime;
+    use rustls::{ClientConnection, Connection, NamedGroup, ServerConnection};
 
     use super::*;
+
+    /// Returns the dialer's side of a finished handshake between two nodes.
+    fn run_handshake(dialer: &Arc<ClientConfig>, acceptor: &Arc<ServerConfig>) -> Connection {
+        let client = ClientConnection::new(dialer.clone(), SERVER_NAME.try_into().unwrap()).unwrap();
+        let mut sides: [Connection; 2] = [client.into(), ServerConnection::new(acceptor.clone()).unwrap().into()];
+        while sides.iter().any(|side| side.is_handshaking()) {
+            for index in 0..2 {
+                let mut bytes = Vec::new();
+                while sides[index].write_tls(&mut bytes).unwrap() > 0 {}
+                let mut unread_bytes = &bytes[..];
+                while !unread_bytes.is_empty() {
+                    sides[1 - index].read_tls(&mut unread_bytes).unwrap();
+                    sides[1 - index].process_new_packets().unwrap();
+                }
+            }
+        }
+        let [client, _] = sides;
+        client
+    }
+
+    #[test]
+    fn handshake_uses_the_fast_curves() {
+        let material = JoinToken::generate().issue_certificate("localhost").unwrap();
+        let client =
+            run_handshake(&material.build_dialer_config().unwrap(), &material.build_acceptor_config().unwrap());
+        assert_eq!(client.negotiated_key_exchange_group().unwrap().name(), NamedGroup::X25519);
+        assert_eq!(client.handshake_kind(), Some(rustls::HandshakeKind::Full), "it has taken another round trip");
+        assert_eq!(KeyPair::try_from(&material.private_key).unwrap().algorithm(), &PKCS_ECDSA_P256_SHA256);
+    }
+
+    #[test]
+    #[ignore = "a measurement"]
+    fn measure_handshakes() {
+        let material = JoinToken::generate().issue_certificate("localhost").unwrap();
+        let (dialer, acceptor) = (material.build_dialer_config().unwrap(), material.build_acceptor_config().unwrap());
+        let measure_handshake = |_| {
+            let start = Instant::now();
+            run_handshake(&dialer, &acceptor);
+            start.elapsed()
+        };
+        println!("the fastest handshake took {:?} for both sides", (0..200).map(measure_handshake).min().unwrap());
+    }
 
     #[test]
     fn certificates_are_valid_for_a_clock_that_was_reset_to_1970() {

@@ -37,8 +37,9 @@ mod zone_health;
 
 pub use address::{Address, DEFAULT_PORT};
 pub use config::{HttpConfig, LogFormat, LogLevel, NodeConfig};
-pub use credentials::{JoinToken, PEER_ALPN, TlsMaterial, build_tls_provider};
+pub use credentials::{JoinToken, PEER_ALPN, TlsMaterial};
 pub use faults::Faults;
+pub use kenvat_client::build_tls_provider;
 pub use membership::{ClusterCredentials, RotatedCredentials, create_cluster, rotate_join_token};
 pub use memory_holder::start_memory_holder;
 pub use node::{Node, NodeHandle};

@@ -37,8 +37,7 @@ pub(super) fn create_connector(ca_certificate: &str) -> Result<TlsConnector, Cli
         if roots.is_empty() {
             return Err("it holds no PEM certificate".into());
         }
-        #[allow(deprecated, reason = "ring has no post-quantum key exchange, but neither do the nodes, which use it")]
-        let builder = rustls::ClientConfig::builder_with_provider(rustls::crypto::ring::default_provider().into());
+        let builder = rustls::ClientConfig::builder_with_provider(crate::build_tls_provider());
         Ok(builder.with_safe_default_protocol_versions()?.with_root_certificates(roots).with_no_client_auth())
     };
     let mut config =

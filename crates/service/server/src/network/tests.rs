@@ -17,7 +17,7 @@ use serde::de::DeserializeOwned;
 
 use super::hello::{DialId, PeerReply};
 use super::*;
-use crate::credentials::build_tls_provider;
+use crate::build_tls_provider;
 use crate::mailbox::Input;
 use crate::{JoinToken, PEER_ALPN, TlsMaterial};
 
