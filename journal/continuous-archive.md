@@ -37,6 +37,9 @@ A base was first listed as soon as its parts were stored. A small one is complet
 A new leader first read nothing until it had listed the store, and a returning one waited for its earlier queue. Any change of a leader during a store's outage then left a gap,
 although the queues had room. An added shard first started from a snapshot like any other, which left 2 to 4 s without a restorable cut.
 
+A leader's crash late in an outage still lost its queue. A spool on disk would not survive a lost disk, and could fill one. Permanent queues on followers would triple the compression. So followers copy only on request.
+The leader asks when its *queue* waits, not when the archive lags: a lag can come from a lack of CPU time, which copies would make worse. Followers upload only into holes, so that a slow store gets no duplicates.
+
 The search for a time first stopped at the next base with a later time. A unit test with clocks that had been a day ahead then got a cut from before the requested time.
 
 The retention first counted only cut numbers, so a jump of the clocks by a year deleted everything before the newest bases. It now also counts the hourly directories, which takes one listing.
@@ -69,8 +72,6 @@ because the client repeats a request after 400 ms, so the window halves at a slo
 
 ## Open
 
-- A leader's crash loses its queue, and its successor has only the log. Late in a store's outage, that leaves a gap. Closing it needs a queue on a follower too, which doubles the
-  compression's cost, or a spool on disk.
 - A cause that a client carries from one session to another passes no frame, so a cut can have the later call alone. Both were confirmed after the cut's time. Ordering
   them would need the number in every client's requests, also over HTTP, or a wait before each reply.
 - A restore reads every object twice, so that a damaged one is found before the new cluster is written.

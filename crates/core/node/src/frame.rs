@@ -101,6 +101,10 @@ pub(crate) enum LinkMessage {
         shard: ShardId,
         disk_use: DiskUse,
     },
+    /// From a shard's leader, whose archive waits for the store, to its other replicas.
+    CopyArchiveQueue {
+        shard: ShardId,
+    },
     ClockRequest(ClockRequest),
     ClockResponse(ClockResponse),
     /// The receiver reports the sender's `alarm` for `duration`.

@@ -95,22 +95,26 @@ impl CutStamp {
 pub struct ArchiveAssignment {
     pub settings: ArchiveSettings,
     pub led_shards: Vec<ShardId>,
+    /// The followed shards whose leaders wait for the store.
+    pub copied_shards: Vec<ShardId>,
     pub admin_token_generation: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum LogRead {
     /// Consecutive committed write batches from `first_index`. `has_more` means that another read would soon return more.
-    Batches {
-        first_index: u64,
-        batches: Vec<Bytes>,
-        has_more: bool,
-    },
+    Batches { first_index: u64, batches: Vec<Bytes>, has_more: bool },
     /// The log no longer has the requested index.
-    Truncated {
-        oldest_index: u64,
-    },
-    NotLeader,
+    Truncated { oldest_index: u64 },
+    /// The owner no longer has the reader's role.
+    Unassigned,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum UploaderRole {
+    Leader,
+    /// Keeps a copy of the segments that wait for the store, in case their leader crashes.
+    Follower,
 }
 
 /// How far one shard is archived.
@@ -133,7 +137,10 @@ pub trait ShardLogs {
     fn get_archive_assignment(&self) -> Option<ArchiveAssignment>;
 
     /// Reads from `first_index`, or else from the next batch that commits.
-    fn read_committed_batches(&mut self, shard: ShardId, first_index: Option<u64>) -> LogRead;
+    fn read_committed_batches(&mut self, shard: ShardId, role: UploaderRole, first_index: Option<u64>) -> LogRead;
+
+    /// Adds `shard` to its other replicas' [`ArchiveAssignment::copied_shards`] for a few seconds.
+    fn request_copies(&mut self, shard: ShardId);
 
     /// Returns a snapshot of the committed state, and its last stamp. It expires a minute after its last use.
     fn open_base(&mut self, shard: ShardId) -> Result<(SnapshotId, CutStamp), StateError>;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kenvat_protocol::archive::{
-    ArchiveAssignment, ArchiveProgress, ArchiveSettings, CUT_STAMP_KEY, CutStamp, LogRead, ShardLogs,
+    ArchiveAssignment, ArchiveProgress, ArchiveSettings, CUT_STAMP_KEY, CutStamp, LogRead, ShardLogs, UploaderRole,
 };
 use kenvat_protocol::codec::decode_value;
 use kenvat_protocol::problem::{Alarm, ProblemKind, format_duration};
@@ -15,11 +15,14 @@ use kenvat_protocol::status::{ArchiveStatus, Metric, WorkerStatus};
 use kenvat_protocol::{ShardId, Timestamp};
 
 use super::Worker;
+use crate::frame::LinkMessage;
 
 const MAX_LOG_READ_BYTES: usize = 4 << 20;
 const BASE_READ_BYTES: usize = 256 << 10;
 /// A snapshot keeps obsolete tables on disk, so a store that hangs must not keep it open.
 const BASE_TIMEOUT: Duration = Duration::from_secs(60);
+/// It outlasts a failover, and the time until the new leader's queue has waited.
+const COPY_LEASE: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(super) struct Archiving {
@@ -27,6 +30,7 @@ pub(super) struct Archiving {
     id: u64,
     shards: BTreeMap<ShardId, ArchivedShard>,
     base_expiries: BTreeMap<SnapshotId, Timestamp>,
+    copy_expiries: BTreeMap<ShardId, Timestamp>,
     uploaded_bytes: u64,
     gap_count: u64,
 }
@@ -47,7 +51,8 @@ impl Worker {
     pub(super) fn handle_archive_tick(&mut self) {
         let (now, settings) = (self.clock.now, self.find_archive_settings());
         let settings = settings.map(|settings| (settings.id, settings.interval_s));
-        let Archiving { id, shards, base_expiries, .. } = &mut self.archiving;
+        let Archiving { id, shards, base_expiries, copy_expiries, .. } = &mut self.archiving;
+        copy_expiries.retain(|_, expiry| now < *expiry);
         for (snapshot, _) in base_expiries.extract_if(.., |_, expiry| *expiry <= now) {
             self.storage.close_snapshot(snapshot);
         }
@@ -62,6 +67,10 @@ impl Worker {
                 error_start: None,
             })
         });
+    }
+
+    pub(super) fn record_copy_request(&mut self, shard: ShardId) {
+        self.archiving.copy_expiries.insert(shard, self.clock.now + COPY_LEASE);
     }
 
     /// Returns the cut of the last batch of `shard`. Call it before a new kernel repeats the output of that batch.
@@ -136,13 +145,27 @@ impl ShardLogs for Worker {
         Some(ArchiveAssignment {
             settings: self.find_archive_settings()?.clone(),
             led_shards: self.led_shards.keys().copied().collect(),
+            copied_shards: self.archiving.copy_expiries.keys().copied().collect(),
             admin_token_generation: self.cluster_map().get_next_token_generation() - 1,
         })
     }
 
-    fn read_committed_batches(&mut self, shard: ShardId, first_index: Option<u64>) -> LogRead {
-        if !self.led_shards.contains_key(&shard) {
-            return LogRead::NotLeader;
+    fn request_copies(&mut self, shard: ShardId) {
+        let replicas = self.cluster_map().get_placement(shard).into_iter().flat_map(|placement| placement.members());
+        for peer in Vec::from_iter(replicas.filter(|&worker| worker != self.id)) {
+            self.router.links.send_link_message(peer, &LinkMessage::CopyArchiveQueue { shard });
+        }
+    }
+
+    fn read_committed_batches(&mut self, shard: ShardId, role: UploaderRole, first_index: Option<u64>) -> LogRead {
+        let is_assigned = match role {
+            UploaderRole::Leader => self.led_shards.contains_key(&shard),
+            UploaderRole::Follower => {
+                self.archiving.copy_expiries.contains_key(&shard) && self.storage.list_replicas().contains(&shard)
+            }
+        };
+        if !is_assigned {
+            return LogRead::Unassigned;
         }
         let replica = self.storage.get_replica(shard);
         let end_index = replica.applied.index + 1;

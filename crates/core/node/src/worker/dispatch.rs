@@ -118,6 +118,7 @@ impl Worker {
             LinkMessage::LostNode(node) => self.adopt_declaration(node),
             LinkMessage::ClockRequest(request) => self.handle_clock_request(from, request),
             LinkMessage::ClockResponse(response) => self.handle_clock_response(from, response),
+            LinkMessage::CopyArchiveQueue { shard } => self.record_copy_request(shard),
             LinkMessage::ProcessAlarm { alarm, duration } => self.record_process_alarm(from.node(), alarm, duration),
             LinkMessage::LeaderAnnouncement(hint) => {
                 self.router.set_has_run(hint.shard, true);

@@ -3,6 +3,8 @@
 //! It keeps nothing on disk. The store's listing says where to continue, and a full queue only stops the reads of the log. If
 //! the log is truncated meanwhile, the archive has a gap and continues from a new base.
 
+mod copy;
+
 use std::cell::{Cell, RefCell};
 use std::convert::Infallible;
 use std::mem::take;
@@ -13,7 +15,7 @@ use anyhow::{Result, ensure};
 use bytes::Bytes;
 use futures_util::future::{Either, join, select};
 use kenvat_protocol::ShardId;
-use kenvat_protocol::archive::{ArchiveProgress, CutStamp, LogRead};
+use kenvat_protocol::archive::{ArchiveProgress, CutStamp, LogRead, UploaderRole};
 use kenvat_protocol::backup::is_portable_key;
 use kenvat_protocol::replica_storage::SnapshotId;
 use kenvat_storage::compact_batches;
@@ -36,6 +38,8 @@ const MAX_TIMEOUT_FACTOR: u32 = 64;
 const LIST_TIMEOUT: Duration = Duration::from_secs(120);
 /// After this, a new leader reads its log without knowing how much of it the store has.
 const SLOW_LISTING_DURATION: Duration = Duration::from_secs(1);
+/// The followers copy a queue that has not been empty for this many [`READ_INTERVAL`]s. Under load their logs last 10 s.
+const MAX_WAITING_READ_COUNT: u32 = 5;
 /// A shard whose log starts more cuts ago is archived from a snapshot, which takes fewer requests.
 const MAX_ADDED_CUT_COUNT: usize = 60;
 /// An unfinished segment is compacted whenever it has grown by this much.
@@ -88,13 +92,16 @@ type QueuedSegment<'a> = (Segment, Bytes, SemaphorePermit<'a>);
 pub(super) struct ShardUploader<'a, S> {
     context: &'a UploadContext<'a, S>,
     shard: ShardId,
+    role: UploaderRole,
+    /// The segments that wait for the store.
+    queued_count: Cell<usize>,
     chain: RefCell<Chain>,
     progress: RefCell<ArchiveProgress>,
     /// The last errors of the log, of the bases and of the retention.
     errors: RefCell<[Option<String>; 3]>,
     snapshot: Cell<Option<SnapshotId>>,
-    /// After its leadership, it only empties its queue. The next leadership has another uploader, which does not wait for that.
-    pub has_lost_leadership: Cell<bool>,
+    /// After the end of its role, it only empties its queue. The next leadership has another uploader, which does not wait for that.
+    pub is_unassigned: Cell<bool>,
 }
 
 #[derive(Clone, Copy)]
@@ -105,13 +112,20 @@ enum Activity {
 }
 
 impl<'a, S: ArchiveSource> ShardUploader<'a, S> {
-    pub fn new(context: &'a UploadContext<'a, S>, shard: ShardId) -> Self {
-        let (chain, progress, errors, snapshot, has_lost_leadership) = Default::default();
-        Self { context, shard, chain, progress, errors, snapshot, has_lost_leadership }
+    pub fn new(context: &'a UploadContext<'a, S>, shard: ShardId, role: UploaderRole) -> Self {
+        let (queued_count, chain, progress, errors, snapshot, is_unassigned) = Default::default();
+        Self { context, shard, role, queued_count, chain, progress, errors, snapshot, is_unassigned }
     }
 
-    pub async fn upload_while_leading(&self) {
-        while !self.has_lost_leadership.get() && self.context.assignment.borrow().led_shards.contains(&self.shard) {
+    pub async fn run(&self) {
+        match self.role {
+            UploaderRole::Leader => self.upload_while_leading().await,
+            UploaderRole::Follower => self.keep_copy().await,
+        }
+    }
+
+    async fn upload_while_leading(&self) {
+        while !self.is_unassigned.get() && self.context.assignment.borrow().led_shards.contains(&self.shard) {
             let result = self.upload_chain().await;
             self.close_snapshot().await;
             self.progress.borrow_mut().is_writing_base = false;
@@ -119,7 +133,7 @@ impl<'a, S: ArchiveSource> ShardUploader<'a, S> {
             self.report_result(Activity::Log, &result).await;
             self.context.source.sleep(delay).await;
         }
-        self.has_lost_leadership.set(true);
+        self.is_unassigned.set(true);
     }
 
     /// Returns after the end of the leadership or a truncation of the log, once the queue is empty.
@@ -148,6 +162,7 @@ impl<'a, S: ArchiveSource> ShardUploader<'a, S> {
         self.report_result(Activity::Log, &Ok(())).await;
 
         let (sender, receiver) = mpsc::unbounded_channel();
+        self.queued_count.set(early_segments.len());
         early_segments.into_iter().for_each(|segment| _ = sender.send(segment));
         let copy_log = pin!(join(self.read_log(codec, start, sender), self.upload_segments(receiver)));
         let maintain_archive = pin!(join(self.write_due_bases(&archive, codec), self.delete_old_objects(&archive)));
@@ -190,8 +205,9 @@ impl<'a, S: ArchiveSource> ShardUploader<'a, S> {
     async fn find_origin(&self) -> Result<Option<Segment>> {
         let (source, shard, mut next_index) = (self.context.source, self.shard, 1);
         while shard != ShardId::ROOT
-            && let LogRead::Batches { batches, .. } =
-                source.call_logs(move |logs| logs.read_committed_batches(shard, Some(next_index))).await
+            && let LogRead::Batches { batches, .. } = source
+                .call_logs(move |logs| logs.read_committed_batches(shard, UploaderRole::Leader, Some(next_index)))
+                .await
         {
             for batch in &batches {
                 if let Some(end) = CutStamp::find_in_batch(batch)? {
@@ -250,18 +266,18 @@ impl<'a, S: ArchiveSource> ShardUploader<'a, S> {
         start: LogStart,
         queue: mpsc::UnboundedSender<QueuedSegment<'a>>,
     ) -> Result<()> {
-        let (source, shard) = (self.context.source, self.shard);
+        let (source, shard, role) = (self.context.source, self.shard, self.role);
         let (mut next_index, mut continued_segment) = match start {
             LogStart::Oldest => (Some(1), None),
             LogStart::Next => (None, None),
             LogStart::AfterStored(segment) | LogStart::AfterQueued(segment) => (Some(segment.end_index), Some(segment)),
         };
-        let mut open_segment = None;
+        let (mut open_segment, mut waiting_read_count) = (None, 0);
         // The golden ratio spreads consecutive shards evenly.
         source.sleep(READ_INTERVAL.mul_f64((f64::from(shard.0) * 0.618).fract())).await;
         loop {
             let (first_index, batches, has_more) = match source
-                .call_logs(move |logs| logs.read_committed_batches(shard, next_index))
+                .call_logs(move |logs| logs.read_committed_batches(shard, role, next_index))
                 .await
             {
                 LogRead::Batches { first_index, batches, has_more } => (first_index, batches, has_more),
@@ -276,8 +292,8 @@ impl<'a, S: ArchiveSource> ShardUploader<'a, S> {
                     continue;
                 }
                 LogRead::Truncated { .. } => return Ok(()),
-                LogRead::NotLeader => {
-                    self.has_lost_leadership.set(true);
+                LogRead::Unassigned => {
+                    self.is_unassigned.set(true);
                     return Ok(());
                 }
             };
@@ -295,10 +311,17 @@ impl<'a, S: ArchiveSource> ShardUploader<'a, S> {
                     let next_segment = OpenSegment { start, is_first, batches: Vec::new(), uncompacted_bytes: 0 };
                     if let Some(segment) = open_segment.replace(next_segment) {
                         _ = queue.send(self.close_segment(codec, segment, start, index).await?);
+                        self.queued_count.update(|count| count + 1);
                     }
                 }
                 if let Some(segment) = &mut open_segment {
                     self.append_batch(segment, batch).await?;
+                }
+            }
+            if !has_more && role == UploaderRole::Leader {
+                waiting_read_count = if self.queued_count.get() == 0 { 0 } else { waiting_read_count + 1 };
+                if waiting_read_count > MAX_WAITING_READ_COUNT {
+                    source.call_logs(move |logs| logs.request_copies(shard)).await;
                 }
             }
             if !has_more || is_waiting {
@@ -341,24 +364,15 @@ impl<'a, S: ArchiveSource> ShardUploader<'a, S> {
         let mut contents = self.context.store.run_computation(encode).await?;
         contents.shrink_to_fit();
         let counted_bytes = (contents.len() + size_of::<QueuedSegment<'_>>()).min(limits.max_queued_bytes as usize);
-        let permit = limits.queued_bytes.acquire_many(counted_bytes as u32).await?;
+        let room = if self.role == UploaderRole::Leader { &limits.queued_bytes } else { &limits.copied_bytes };
+        let permit = room.acquire_many(counted_bytes as u32).await?;
         Ok((Segment { size_bytes: contents.len() as u64, ..segment }, contents.into(), permit))
     }
 
     async fn upload_segments(&self, mut queue: mpsc::UnboundedReceiver<QueuedSegment<'a>>) {
         while let Some((segment, contents, _permit)) = queue.recv().await {
-            let (name, mut timeout_factor) = (segment.get_name(self.shard), 1);
-            loop {
-                let timeout = (UPLOAD_TIMEOUT + Duration::from_secs(segment.size_bytes >> 20)) * timeout_factor;
-                let upload = self.context.store.put_archive_object(&name, contents.clone());
-                let result = self.context.run_with_timeout(timeout, upload).await;
-                if result.is_ok() {
-                    break;
-                }
-                self.report_result(Activity::Log, &result).await;
-                timeout_factor = MAX_TIMEOUT_FACTOR.min(2 * timeout_factor);
-                self.context.source.sleep(RETRY_DELAY).await;
-            }
+            self.upload_segment(segment, &contents).await;
+            self.queued_count.update(|count| count - 1);
             self.chain.borrow_mut().end = Some(segment.end);
             self.chain.borrow_mut().log_bytes += get_counted_bytes(&segment);
             self.progress.borrow_mut().uploaded_bytes += segment.size_bytes;
@@ -366,10 +380,26 @@ impl<'a, S: ArchiveSource> ShardUploader<'a, S> {
         }
     }
 
+    /// Repeats the upload until it succeeds.
+    async fn upload_segment(&self, segment: Segment, contents: &Bytes) {
+        let (name, mut timeout_factor) = (segment.get_name(self.shard), 1);
+        loop {
+            let timeout = (UPLOAD_TIMEOUT + Duration::from_secs(segment.size_bytes >> 20)) * timeout_factor;
+            let upload = self.context.store.put_archive_object(&name, contents.clone());
+            let result = self.context.run_with_timeout(timeout, upload).await;
+            if result.is_ok() {
+                break;
+            }
+            self.report_result(Activity::Log, &result).await;
+            timeout_factor = MAX_TIMEOUT_FACTOR.min(2 * timeout_factor);
+            self.context.source.sleep(RETRY_DELAY).await;
+        }
+    }
+
     /// Waits for the first uploaded segment, so that the snapshot is within the chain.
     fn is_base_due(&self) -> bool {
         let (Chain { end, base, log_bytes }, assignment) = (&*self.chain.borrow(), self.context.assignment.borrow());
-        end.filter(|_| !self.has_lost_leadership.get()).is_some_and(|end| {
+        end.filter(|_| !self.is_unassigned.get()).is_some_and(|end| {
             base.is_none_or(|base| {
                 *log_bytes > MIN_LOG_BYTES.max(LOG_TO_BASE_RATIO * base.size_bytes)
                     || end.cut.saturating_sub(base.stamp.cut) > assignment.settings.retention_s
@@ -487,7 +517,7 @@ impl<'a, S: ArchiveSource> ShardUploader<'a, S> {
             tracing::warn!(%shard, error, "cannot continue the archive; retrying");
         }
         self.errors.borrow_mut()[activity as usize] = error;
-        if self.has_lost_leadership.get() {
+        if self.is_unassigned.get() || self.role == UploaderRole::Follower {
             return;
         }
         let report = {

@@ -1,4 +1,4 @@
-//! Runs an uploader for each shard that a node leads, for as long as the cluster has an archive.
+//! Runs an uploader for each shard that a node leads or must copy, for as long as the cluster has an archive.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::{Result, anyhow};
 use futures_util::future::{Either, select};
 use futures_util::stream::{FuturesUnordered, StreamExt};
-use kenvat_protocol::archive::{ArchiveAssignment, ArchiveProgress, ShardLogs};
+use kenvat_protocol::archive::{ArchiveAssignment, ArchiveProgress, ShardLogs, UploaderRole};
 use tokio::sync::Semaphore;
 
 use super::shard_uploader::ShardUploader;
@@ -20,6 +20,7 @@ use crate::BackupStore;
 const ASSIGNMENT_INTERVAL: Duration = Duration::from_millis(250);
 /// How often a node without an archive looks for one.
 const IDLE_INTERVAL: Duration = Duration::from_secs(1);
+const FOLLOWERS_PER_SHARD: usize = 2;
 
 /// The owner of some shards' logs, a clock, and the way to a store. The server and the simulator implement it.
 pub trait ArchiveSource {
@@ -37,6 +38,8 @@ pub trait ArchiveSource {
 pub struct UploadLimits {
     /// One permit for each byte of the segments that wait for the store.
     pub(super) queued_bytes: Semaphore,
+    /// The same for the followers' copies, which must not take the leaders' room.
+    pub(super) copied_bytes: Semaphore,
     pub(super) max_queued_bytes: u32,
     pub(super) bases: Semaphore,
 }
@@ -44,7 +47,8 @@ pub struct UploadLimits {
 impl UploadLimits {
     pub fn new(max_queued_bytes: u32, max_base_count: usize) -> Self {
         let (queued_bytes, bases) = (Semaphore::new(max_queued_bytes as usize), Semaphore::new(max_base_count));
-        Self { queued_bytes, max_queued_bytes, bases }
+        let copied_bytes = Semaphore::new(FOLLOWERS_PER_SHARD * max_queued_bytes as usize);
+        Self { queued_bytes, copied_bytes, max_queued_bytes, bases }
     }
 }
 
@@ -66,15 +70,18 @@ impl<S: ArchiveSource> UploadContext<'_, S> {
 
     /// Returns when the archive is stopped or replaced.
     async fn upload_shards(&self) {
-        let (mut uploaders, mut leading_uploaders) = (FuturesUnordered::new(), BTreeMap::new());
+        let (mut uploaders, mut reading_uploaders) = (FuturesUnordered::new(), BTreeMap::new());
         loop {
-            for &shard in &self.assignment.borrow().led_shards {
-                leading_uploaders.entry(shard).or_insert_with(|| {
-                    let uploader = Rc::new(ShardUploader::new(self, shard));
-                    let running_uploader = uploader.clone();
-                    uploaders.push(async move { running_uploader.upload_while_leading().await });
-                    uploader
-                });
+            let ArchiveAssignment { led_shards, copied_shards, .. } = self.assignment.borrow().clone();
+            for (role, shards) in [(UploaderRole::Leader, led_shards), (UploaderRole::Follower, copied_shards)] {
+                for shard in shards {
+                    reading_uploaders.entry((shard, role)).or_insert_with(|| {
+                        let uploader = Rc::new(ShardUploader::new(self, shard, role));
+                        let running_uploader = uploader.clone();
+                        uploaders.push(async move { running_uploader.run().await });
+                        uploader
+                    });
+                }
             }
             let mut next_assignment = pin!(async {
                 self.source.sleep(ASSIGNMENT_INTERVAL).await;
@@ -87,7 +94,7 @@ impl<S: ArchiveSource> UploadContext<'_, S> {
                     Either::Right((None, _)) => break next_assignment.await,
                 }
             };
-            leading_uploaders.retain(|_, uploader| !uploader.has_lost_leadership.get());
+            reading_uploaders.retain(|_, uploader| !uploader.is_unassigned.get());
             let current = &mut *self.assignment.borrow_mut();
             let is_same_archive = |next: &ArchiveAssignment| {
                 (next.settings.id, &next.settings.location) == (current.settings.id, &current.settings.location)

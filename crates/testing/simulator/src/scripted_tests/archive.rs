@@ -228,9 +228,21 @@ fn cluster_whose_disks_are_all_rolled_back_starts_a_new_chain() {
     assert_eq!(report.violation, None);
 }
 
-/// The queue of the lost leader had the only copy of the segments that are older than the logs.
+/// No log has the segments from the start of the outage any more.
 #[test]
-#[should_panic(expected = "the archive has a gap")]
-fn known_issue_crash_late_in_an_outage_of_the_store_leaves_no_gap() {
-    fail_over_during_outage(0, 25);
+fn crash_late_in_an_outage_of_the_store_leaves_no_gap() {
+    (0..4).for_each(|seed| fail_over_during_outage(seed, 25));
+}
+
+#[test]
+fn two_crashes_in_an_outage_of_the_store_leave_no_gap() {
+    archive_without_gap(1, async |simulation, store| {
+        store.simulate_outage(true);
+        for node_index in [0, 2] {
+            simulation.sleep(Duration::from_secs(20)).await;
+            simulation.cluster.borrow_mut().stop_node(node_index, true);
+        }
+        simulation.sleep(Duration::from_secs(10)).await;
+        store.simulate_outage(false);
+    });
 }
