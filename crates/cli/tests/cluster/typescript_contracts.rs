@@ -81,9 +81,13 @@ async fn measure_memory_of_30_000_distinct_contracts() -> Result<()> {
         }
         anyhow::Ok(())
     };
-    try_join_all((0..100).map(deploy_contracts)).await?;
+    // The first third also fills the caches of the storage and of the allocator, whose sizes are bounded.
+    for accounts in [0..33, 33..100] {
+        try_join_all(accounts.clone().map(deploy_contracts)).await?;
+        let grown_bytes = sum_resident_bytes(&fixture)? - initial_bytes;
+        println!("with {} contracts, the three nodes grew by {grown_bytes} bytes", 300 * accounts.end);
+    }
     println!("modules of {} bytes, deployed in {:?}", module.len(), start.elapsed());
-    println!("the three nodes grew by {} bytes", sum_resident_bytes(&fixture)? - initial_bytes);
     let (_, _, workers) = create_operator(&fixture)?.get_cluster_status().await?;
     let shard_metrics = workers.iter().flat_map(|worker| &worker.shards).map(|shard| &shard.metrics);
     let all_metrics = Vec::from_iter(shard_metrics.chain(workers.iter().map(|worker| &worker.metrics)));

@@ -1,5 +1,6 @@
 //! A validated module and its code for each engine.
 
+use std::borrow::Cow;
 use std::fmt;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -10,6 +11,7 @@ use crate::heap::HeapHeader;
 use crate::instrument::{Image, ParsedModule, find_custom_section};
 use crate::interpreter::Program;
 use crate::native::CompiledCode;
+use crate::script::Script;
 use crate::{ExecutionMode, ModuleError};
 
 /// The fuel with which the interpreter has lost as much time as compiling one byte of ordinary code takes
@@ -30,11 +32,6 @@ pub struct Module {
     /// For a script module, that of its engine.
     data: Arc<ModuleData>,
     script: Option<Arc<Script>>,
-}
-
-struct Script {
-    hash: CodeHash,
-    code: Box<[u8]>,
 }
 
 struct ModuleData {
@@ -79,7 +76,7 @@ impl Module {
 
     /// Returns the script module `code`, which this module runs.
     pub(crate) fn attach_script(&self, hash: CodeHash, code: &[u8]) -> Self {
-        Self { data: self.data.clone(), script: Some(Arc::new(Script { hash, code: code.into() })) }
+        Self { data: self.data.clone(), script: Some(Arc::new(Script::new(hash, code))) }
     }
 
     /// Returns the module whose instructions run: the engine of a script module, and otherwise this one.
@@ -95,14 +92,25 @@ impl Module {
         self.script.as_ref().map_or(self.data.hash, |script| script.hash)
     }
 
-    /// The module as it was uploaded.
-    pub fn code(&self) -> &[u8] {
-        self.script.as_ref().map_or(&self.data.code, |script| &script.code)
+    /// The module whose instructions run, as it was uploaded.
+    pub(crate) fn code(&self) -> &[u8] {
+        &self.data.code
     }
 
-    /// Returns the content of the first custom section that is called `name`.
-    pub fn find_custom_section(&self, name: &str) -> Option<&[u8]> {
-        find_custom_section(self.code(), name)
+    /// Returns the content of the first custom section that is called `name`. That of a script takes time to decompress.
+    pub fn find_custom_section(&self, name: &str) -> Option<Cow<'_, [u8]>> {
+        match &self.script {
+            Some(script) => script.read_section(name),
+            None => find_custom_section(self.code(), name).map(Cow::Borrowed),
+        }
+    }
+
+    /// Returns the length of what [`Self::find_custom_section`] returns.
+    pub fn get_section_length(&self, name: &str) -> Option<usize> {
+        match &self.script {
+            Some(script) => script.get_section_length(name),
+            None => find_custom_section(self.code(), name).map(<[u8]>::len),
+        }
     }
 
     /// Returns whether the module's turns run as native code.
@@ -114,7 +122,7 @@ impl Module {
     /// share their engine.
     pub fn resident_bytes(&self) -> usize {
         if let Some(script) = &self.script {
-            return size_of::<Script>() + script.code.len();
+            return script.resident_bytes();
         }
         let ModuleData { code, image, program, initial_header, .. } = &*self.data;
         size_of::<ModuleData>()

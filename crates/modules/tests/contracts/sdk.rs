@@ -333,7 +333,7 @@ fn module_says_whether_its_object_ids_can_recur() {
     // The released ledger replaces `dispatch_facet`.
     for (code, is_marked) in [(FIXTURE, true), (kenvat_modules::COUNTER, true), (RELEASED_LEDGERS[2], false)] {
         let module = engine.load_module(code).unwrap();
-        assert_eq!(module.find_custom_section(ID_EPOCH_SECTION) == Some(ID_EPOCH_MARKER), is_marked);
+        assert_eq!(module.find_custom_section(ID_EPOCH_SECTION).as_deref() == Some(ID_EPOCH_MARKER), is_marked);
     }
 }
 

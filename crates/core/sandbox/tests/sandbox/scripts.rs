@@ -21,7 +21,7 @@ fn scripts_have_their_own_identity_and_share_one_compilation() {
     let modules = codes.each_ref().map(|code| engine.load_module(code).unwrap());
     assert_eq!(engine.get_load_bytes(&codes[0]), codes[0].len());
     assert_eq!(modules.each_ref().map(|module| module.hash()), codes.each_ref().map(|code| CodeHash::from_code(code)));
-    assert_eq!(modules[1].find_custom_section("kenvat.script"), Some(&b"2"[..]));
+    assert_eq!(modules[1].find_custom_section("kenvat.script").as_deref(), Some(&b"2"[..]));
     assert!(modules[1].resident_bytes() < 200);
 
     let job = engine.poll_compile_job(CompileLane::Simple).unwrap();
@@ -29,6 +29,17 @@ fn scripts_have_their_own_identity_and_share_one_compilation() {
     assert!(engine.poll_compile_job(CompileLane::Simple).is_none());
     job.run_without_limits().unwrap();
     assert!(modules.iter().all(|module| module.is_compiled()));
+}
+
+#[test]
+fn long_section_takes_less_memory_than_its_content() {
+    let source = String::from_iter((0..1000).map(|index| format!("const value{index} = {};\n", index * index)));
+    let code =
+        build_script(&get_newest_hash().0, &[("kenvat.script", source.as_bytes()), ("kenvat.script", b"")]).finish();
+    let module = Engine::new(EngineOptions::default()).load_module(&code).unwrap();
+    assert_eq!(module.find_custom_section("kenvat.script").as_deref(), Some(source.as_bytes()));
+    assert_eq!(["kenvat.script", "absent"].map(|name| module.get_section_length(name)), [Some(source.len()), None]);
+    assert!(module.resident_bytes() < source.len() / 2);
 }
 
 #[test]

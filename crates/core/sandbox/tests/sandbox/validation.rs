@@ -115,7 +115,7 @@ fn refuses_modules_beyond_each_limit() {
 fn finds_a_custom_section() {
     let code = build_contract(r#"(memory 1) (@custom "kenvat.interface" "description")"#, "");
     let module = Engine::new(EngineOptions::default()).load_module(&code).unwrap();
-    assert_eq!(module.find_custom_section("kenvat.interface"), Some(&b"description"[..]));
+    assert_eq!(module.find_custom_section("kenvat.interface").as_deref(), Some(&b"description"[..]));
     assert_eq!(module.find_custom_section("absent"), None);
 }
 

@@ -241,7 +241,7 @@ impl Dispatcher<'_, '_> {
     }
 
     fn has_interface_section(&mut self) -> bool {
-        self.vat.get_instance().heap.module().find_custom_section(INTERFACE_SECTION).is_some()
+        self.vat.get_instance().heap.module().get_section_length(INTERFACE_SECTION).is_some()
     }
 
     fn has_awaited_call(&mut self) -> Result<bool, StateError> {

@@ -437,7 +437,7 @@ impl Dispatcher<'_, '_> {
         }
         let Some((message, source)) = self.read_start_message()? else { return Ok(false) };
         if self.vat.record.is_upgradable
-            && self.vat.get_instance().heap.module().find_custom_section(NO_UPGRADE_SECTION).is_some()
+            && self.vat.get_instance().heap.module().get_section_length(NO_UPGRADE_SECTION).is_some()
         {
             let reason = "the vat cannot be upgradable, because its module does not export its state; \
                           implement `Upgrade`, and use `export_contract!(Type: Upgrade)`";

@@ -36,6 +36,8 @@ const TIMER_FUEL: u64 = 2000;
 const LOG_FUEL: u64 = 10_000;
 const RANDOM_BYTE_FUEL: u64 = 8;
 const SECTION_SEARCH_FUEL: u64 = 2000;
+/// Covers the decompression of a script's section.
+const SECTION_BYTE_FUEL: u64 = 16;
 
 /// The stored size of a timer or a c-list slot.
 pub const ENTRY_BYTES: u64 = 48;
@@ -432,10 +434,14 @@ fn read_section([name_pointer, name_length, pointer, length]: [u64; 4], guest: &
     check_condition(module.is_script(), Status::Forbidden)?;
     check_condition(name_length <= MAX_SCRIPT_SECTION_NAME_BYTES as u64, Status::LimitExceeded)?;
     guest.charge_fuel(SECTION_SEARCH_FUEL)?;
-    let name = str::from_utf8(guest.read(name_pointer, name_length)?).ok();
-    let section = name.and_then(|name| module.find_custom_section(name)).ok_or(Status::InvalidArgument)?;
-    guest.write(pointer, &section[..length.min(section.len() as u64) as usize])?;
-    Ok(section.len() as u64)
+    let name = str::from_utf8(guest.read(name_pointer, name_length)?).map_err(|_| Status::InvalidArgument)?.to_owned();
+    let section_length = module.get_section_length(&name).ok_or(Status::InvalidArgument)? as u64;
+    if length > 0 {
+        guest.charge_fuel(section_length * SECTION_BYTE_FUEL)?;
+        let section = module.find_custom_section(&name).unwrap_or_default();
+        guest.write(pointer, &section[..length.min(section_length) as usize])?;
+    }
+    Ok(section_length)
 }
 
 fn read_error([status, text @ ..]: [u64; 3], guest: &Guest) -> SyscallResult<Refusal> {
