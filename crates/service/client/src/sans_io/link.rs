@@ -27,8 +27,10 @@ const FULL_FRAME_DURATION: Duration = Duration::from_secs(5);
 const MAX_UPLOAD_DURATION: Duration = Duration::from_secs(180);
 const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(25);
 const MAX_RECONNECT_DELAY: Duration = Duration::from_millis(400);
-/// A node that returns must first reconnect, find the leaders and catch up. This is how long other gateways are preferred.
-const RECOVERY_PERIOD: Duration = Duration::from_secs(30);
+/// How long other gateways are preferred to one that seems cut off, or that has returned and must first catch up.
+const AVOIDANCE_PERIOD: Duration = Duration::from_secs(30);
+/// A gateway is not why a shard is silent if it has passed on another response within this time.
+const RESPONSE_LIFETIME: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum LinkState {
@@ -47,14 +49,18 @@ pub(super) enum LinkHealth {
 pub(super) struct NodeLink {
     pub address: String,
     pub worker_index: Option<u8>,
+    /// It is empty if the node has none, or is not from the node list.
+    pub zone: String,
     pub state: LinkState,
     /// Counts connection attempts, so that input from an earlier connection is ignored.
     pub generation: u32,
     /// Whether a session has been served on this connection, without which the worker lists no nodes.
     pub is_authenticated: bool,
     is_suspect: bool,
-    /// The end of the [`RECOVERY_PERIOD`] of a connection that has replaced a failed one, unless it has passed.
-    pub recovery_end_time: Option<Timestamp>,
+    /// The end of its [`AVOIDANCE_PERIOD`], unless that has passed.
+    pub avoidance_end_time: Option<Timestamp>,
+    /// When a shard last answered through it.
+    pub last_response_time: Timestamp,
     reconnect_delay: Duration,
     /// A few round trips, which scales the ping timeout to the network.
     handshake_duration: Duration,
@@ -72,11 +78,13 @@ impl NodeLink {
         Self {
             address,
             worker_index,
+            zone: String::new(),
             state: LinkState::Closed { retry_time: Timestamp::ZERO },
             generation: 0,
             is_authenticated: false,
             is_suspect: false,
-            recovery_end_time: None,
+            avoidance_end_time: None,
+            last_response_time: Timestamp::ZERO,
             reconnect_delay: MIN_RECONNECT_DELAY,
             handshake_duration: Duration::ZERO,
             last_receive_time: Timestamp::ZERO,
@@ -113,7 +121,7 @@ impl NodeLink {
         if let LinkState::Connecting { start_time } = self.state {
             self.handshake_duration = now - start_time;
         }
-        self.recovery_end_time = self.has_failed().then_some(now + RECOVERY_PERIOD);
+        self.avoidance_end_time = self.has_failed().then_some(now + AVOIDANCE_PERIOD);
         self.state = LinkState::Open { worker };
         self.last_receive_time = now;
     }
@@ -126,6 +134,12 @@ impl NodeLink {
         self.unanswered_ping_time = None;
         self.upload_end_time = Timestamp::ZERO;
         self.frames.clear();
+    }
+
+    /// Records that a shard has not answered through this link or its zone. Returns whether that starts its avoidance.
+    pub fn handle_silent_shard(&mut self, now: Timestamp) -> bool {
+        now - self.last_response_time >= RESPONSE_LIFETIME
+            && self.avoidance_end_time.replace(now + AVOIDANCE_PERIOD).is_none()
     }
 
     /// Records that a frame arrived, and returns whether the link was suspect.

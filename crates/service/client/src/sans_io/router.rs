@@ -216,7 +216,7 @@ impl RequestRouter {
 
     /// Records that `leader` answered an authenticated session of `shard` through link `id`.
     pub fn handle_shard_response(&mut self, id: LinkId, shard: ShardId, leader: WorkerId, now: Timestamp) {
-        self.links[id.index].is_authenticated = true;
+        (self.links[id.index].is_authenticated, self.links[id.index].last_response_time) = (true, now);
         if !self.worker_links.contains_key(&leader) {
             self.expire_node_list();
         }
@@ -247,9 +247,20 @@ impl RequestRouter {
     /// Moves a silent shard to the next gateway. Its sessions resume by themselves when it answers.
     pub fn rotate_route(&mut self, shard: ShardId, now: Timestamp) {
         let route = self.routes.entry(shard).or_default();
-        (route.leader, route.rotation_count) = (None, route.rotation_count + 1);
-        route.column_retry_time = (!self.column_gateways.is_empty()).then_some(now + COLUMN_RETRY_DELAY);
+        let (leader, link_index, has_columns) =
+            (route.leader.take(), route.link_index, !self.column_gateways.is_empty());
+        route.rotation_count += 1;
+        route.column_retry_time = has_columns.then_some(now + COLUMN_RETRY_DELAY);
         self.update_route(shard);
+        if let Some(link_index) = link_index.filter(|&index| has_columns && self.links[index].handle_silent_shard(now))
+        {
+            // Most gateways are in one row, and so in one zone. If that is cut off, each shard would try them all.
+            let zone = self.links[link_index].zone.clone();
+            let zone_links = self.links.iter_mut().filter(|link| !zone.is_empty() && link.zone == zone);
+            zone_links.for_each(|link| _ = link.handle_silent_shard(now));
+            self.update_routes();
+            leader.into_iter().for_each(|leader| self.connect_to_leader(leader, now));
+        }
         // All the present gateways may be on the wrong side of a partition.
         if now >= self.spare_gateway_time && self.spare_gateway_count < MAX_SPARE_GATEWAY_COUNT {
             self.spare_gateway_time = now + SPARE_GATEWAY_INTERVAL;
@@ -268,6 +279,7 @@ impl RequestRouter {
                 });
                 // A node keeps its id when it moves. The link's next connection uses the new address.
                 self.links[link_index].address.clone_from(&node.address);
+                self.links[link_index].zone.clone_from(&node.zone);
                 self.worker_links.insert(worker, link_index);
             }
         }
@@ -288,7 +300,7 @@ impl RequestRouter {
         }
         let local_stall = (now - self.tick_time).saturating_sub(BUSY_TICK_INTERVAL);
         for link_index in self.active_links.clone() {
-            if self.links[link_index].recovery_end_time.take_if(|time| *time <= now).is_some() {
+            if self.links[link_index].avoidance_end_time.take_if(|time| *time <= now).is_some() {
                 self.update_routes();
             }
             match self.links[link_index].check_health(now, local_stall, self.options.ping_timeout) {
@@ -384,7 +396,8 @@ impl RequestRouter {
             return self.connect_to_worker(leader, now);
         };
         self.connect_to_worker(preferred, now);
-        if let Some(fallback) = fallback.filter(|_| self.links[self.worker_links[&preferred]].has_failed()) {
+        let link = &self.links[self.worker_links[&preferred]];
+        if let Some(fallback) = fallback.filter(|_| link.has_failed() || link.avoidance_end_time.is_some()) {
             self.connect_to_worker(fallback, now);
         }
     }
@@ -400,7 +413,7 @@ impl RequestRouter {
 
     fn find_healthy_link(&self, worker: WorkerId) -> Option<usize> {
         let is_match = |&index: &usize| self.links[index].worker() == Some(worker) && self.links[index].is_healthy();
-        self.gateways.iter().copied().find(is_match)
+        self.active_links.iter().copied().find(is_match)
     }
 
     fn choose_gateway(&self, selector: usize) -> Option<usize> {
@@ -415,7 +428,7 @@ impl RequestRouter {
                 self.find_healthy_link(leader).or_else(|| {
                     let workers = std::iter::once(gateway?.preferred).chain(gateway?.fallback);
                     let links = workers.filter_map(|worker| self.find_healthy_link(worker));
-                    links.min_by_key(|&index| self.links[index].recovery_end_time.is_some())
+                    links.min_by_key(|&index| self.links[index].avoidance_end_time)
                 })
             })
             .or_else(|| self.choose_gateway(shard.0 as usize + route.rotation_count))
@@ -432,8 +445,10 @@ impl RequestRouter {
         let select_links = |is_selected: &dyn Fn(&NodeLink) -> bool| -> Vec<usize> {
             self.active_links.iter().copied().filter(|&index| is_selected(&self.links[index])).collect()
         };
+        let is_avoided = |link: &NodeLink| link.avoidance_end_time.is_some() && !self.is_small_cluster();
         let choices = [
-            select_links(&|link| link.is_healthy() && self.is_preferred_gateway(link)),
+            select_links(&|link| link.is_healthy() && self.is_preferred_gateway(link) && !is_avoided(link)),
+            select_links(&|link| link.is_healthy() && !is_avoided(link)),
             select_links(&NodeLink::is_healthy),
             select_links(&|link| link.worker().is_some()),
         ];

@@ -257,6 +257,30 @@ fn avoids_an_isolated_column_gateway_and_returns_after_the_partition() {
 }
 
 #[test]
+fn leaves_a_row_whose_zone_answers_pings_but_is_cut_off() {
+    for seed in 0..8 {
+        // Each zone has three rows of nine nodes.
+        let mut model = Model::new(create_gateway_options(), seed);
+        (model.node_count, model.zone_count) = (81, 3);
+        let (mut model, session) = discover_nodes(model);
+        let mut numbers = 1..;
+        let mut call_leader = |model: &mut Model, leader| {
+            model.elect_leader(leader, true);
+            numbers.by_ref().take(2).map(|number| complete_call(model, session, number)).max().unwrap()
+        };
+        (1..=81).for_each(|leader| _ = call_leader(&mut model, leader));
+        let count_links = |&zone: &u32| model.links.values().filter(|&node| node % 3 == zone).count();
+        let isolated_zone = (0..3).max_by_key(count_links).unwrap();
+        model.isolated_nodes.extend((1..=81).filter(|node| node % 3 == isolated_zone));
+        let leaders = (1..=81).filter(|node| node % 3 != isolated_zone);
+        let durations = Vec::from_iter(leaders.map(|leader| call_leader(&mut model, leader)));
+        assert!(durations.iter().all(|duration| duration.as_millis() < 600), "seed {seed}: {durations:?}");
+        let slow_count = durations.iter().filter(|duration| duration.as_millis() >= 100).count();
+        assert!(slow_count <= 2, "seed {seed}: {durations:?}");
+    }
+}
+
+#[test]
 fn reaches_the_successor_of_a_paused_leader_without_being_told() {
     let (mut model, session) = start_model(RoutingOptions::default());
     model.paused_nodes.extend(model.leader.take());
