@@ -1,6 +1,6 @@
 //! Moves leaderships off excluded and slow workers, and evens out leader load.
 
-use std::cmp::Reverse;
+use std::cmp::{Ordering, Reverse};
 use std::collections::{BTreeMap, BTreeSet};
 
 use kenvat_protocol::{ShardId, WorkerId};
@@ -9,7 +9,7 @@ use crate::balancing::Balancer;
 
 /// Leadership moves only away from a worker above, or to a worker below, these fractions of the mean load. Each move
 /// stalls the shard briefly and empties its caches, so small imbalances stay.
-const HIGH_LOAD_RATIO: f64 = 1.3;
+const HIGH_LOAD_RATIO: f64 = 1.25;
 const LOW_LOAD_RATIO: f64 = 0.6;
 /// After a move, its target has at most this fraction of the load that its source had. The loads must therefore change by
 /// more than half before the move is reversed, however light the shard is.
@@ -20,6 +20,17 @@ const MAX_UNLOADED_TARGET_RATIO: f64 = 0.9;
 const MAX_RELIEF_LOAD_RATIO: f64 = 2.0;
 /// A leadership moves only after its worker's imbalance has lasted for this many rounds.
 const MIN_IMBALANCE_ROUND_COUNT: u32 = 5;
+
+#[derive(Clone, Copy)]
+struct LeaderMove {
+    shard: ShardId,
+    /// The index of `target` in the placement.
+    replica_index: usize,
+    source: WorkerId,
+    target: WorkerId,
+    /// Whether the shard then shares its worker with more or fewer partitions of its ledgers.
+    peer_count_change: Ordering,
+}
 
 impl Balancer<'_> {
     /// Gives each shard whose leader is excluded the least loaded of its best available replicas, and makes excluded and slow
@@ -90,47 +101,83 @@ impl Balancer<'_> {
         let mut sources: Vec<WorkerId> = self.loads.keys().copied().collect();
         sources.sort_by_key(|worker| Reverse(self.loads[worker] as u64));
         for source in sources {
-            let Some((shard, replica_index)) = self.find_leader_move(source, &cold_workers) else { continue };
+            let moves = self.find_leader_move(source).map(|best| vec![best]).or_else(|| self.find_move_pair(source));
+            // The best moves wait for a cold worker, because the next best might move the hot shard itself.
+            let is_warm =
+                |step: &LeaderMove| !cold_workers.contains(&step.source) && !cold_workers.contains(&step.target);
+            let Some(moves) = moves.filter(|moves| moves.iter().all(is_warm)) else { continue };
             let round_count = previous_counts.get(&source).map_or(1, |count| count + 1);
             imbalance_round_counts.insert(source, round_count);
-            if round_count >= MIN_IMBALANCE_ROUND_COUNT {
-                cold_workers.insert(self.move_leader(shard, replica_index));
+            for step in moves.into_iter().filter(|_| round_count >= MIN_IMBALANCE_ROUND_COUNT) {
+                cold_workers.insert(self.move_leader(step.shard, step.replica_index));
             }
         }
     }
 
-    /// Returns a shard that `source` leads and the index of a follower that should lead it instead. Of all such moves it
-    /// leaves its target least loaded, so light shards go first.
-    fn find_leader_move(&self, source: WorkerId, cold_workers: &BTreeSet<WorkerId>) -> Option<(ShardId, usize)> {
-        let (source_load, mut candidates) = (self.loads[&source], Vec::new());
-        for &shard in &self.occupancy.workers[&source].shards {
-            let (replicas, condition) =
-                (&self.map.placements[shard.0 as usize].replicas, &self.conditions[shard.0 as usize]);
-            if shard == ShardId::CONTROL || !condition.is_leader_settled || condition.leader != Some(source) {
-                continue;
-            }
-            for (replica_index, follower) in replicas.iter().enumerate().filter(|(_, id)| **id != source) {
-                let is_eligible = self.occupancy.get_leader_rank(*follower) <= self.occupancy.get_leader_rank(source);
-                let Some(&load) = self.loads.get(follower).filter(|_| is_eligible) else { continue };
-                let is_imbalanced =
-                    source_load > HIGH_LOAD_RATIO * self.mean_load || load < LOW_LOAD_RATIO * self.mean_load;
-                let target_load = load + condition.get_weight(*follower);
+    /// Returns the moves of the shards that `source` leads to followers that are no less eligible.
+    fn list_leader_moves(&self, source: WorkerId) -> impl Iterator<Item = LeaderMove> {
+        let is_movable = move |shard: &ShardId| {
+            let condition = &self.conditions[shard.0 as usize];
+            *shard != ShardId::CONTROL && condition.is_leader_settled && condition.leader == Some(source)
+        };
+        self.occupancy.workers[&source].shards.iter().copied().filter(is_movable).flat_map(move |shard| {
+            let is_eligible = move |&(_, target): &(usize, WorkerId)| {
+                target != source
+                    && self.loads.contains_key(&target)
+                    && self.occupancy.get_leader_rank(target) <= self.occupancy.get_leader_rank(source)
+            };
+            let followers = self.map.placements[shard.0 as usize].replicas.iter().copied().enumerate();
+            followers.filter(is_eligible).map(move |(replica_index, target)| {
                 let [source_peer_count, target_peer_count] =
-                    [source, *follower].map(|worker| self.spread.count_peers(self.map, shard, worker));
-                let ends_overload = (target_load..source_load).contains(&(HIGH_LOAD_RATIO * self.mean_load));
-                let max_ratio = if ends_overload { MAX_UNLOADED_TARGET_RATIO } else { MAX_TARGET_LOAD_RATIO };
-                let evens_load = is_imbalanced && target_load <= max_ratio * source_load;
-                let has_room = target_load <= source_load.max(HIGH_LOAD_RATIO * self.mean_load);
-                if (evens_load && target_peer_count <= source_peer_count)
-                    || (has_room && target_peer_count < source_peer_count)
-                {
-                    candidates.push((target_load as u64, shard, replica_index, follower));
-                }
-            }
-        }
-        // The best move waits for a cold worker, because the next best might move the hot shard itself.
-        let (_, shard, replica_index, target) = candidates.into_iter().min()?;
-        (!cold_workers.contains(&source) && !cold_workers.contains(target)).then_some((shard, replica_index))
+                    [source, target].map(|worker| self.spread.count_peers(self.map, shard, worker));
+                let peer_count_change = target_peer_count.cmp(&source_peer_count);
+                LeaderMove { shard, replica_index, source, target, peer_count_change }
+            })
+        })
+    }
+
+    fn predict_load(&self, worker: WorkerId, moves: &[LeaderMove]) -> f64 {
+        let get_change = |step: &LeaderMove| {
+            let sign = f64::from(step.target == worker) - f64::from(step.source == worker);
+            sign * self.conditions[step.shard.0 as usize].get_weight(worker)
+        };
+        self.loads[&worker] + moves.iter().map(get_change).sum::<f64>()
+    }
+
+    /// Returns whether `source_load` is too high, and `target_load` is both acceptable and clearly lower.
+    fn ends_overload(&self, source_load: f64, target_load: f64) -> bool {
+        (target_load..source_load).contains(&(HIGH_LOAD_RATIO * self.mean_load))
+            && target_load <= MAX_UNLOADED_TARGET_RATIO * source_load
+    }
+
+    /// Returns the useful move that leaves its target least loaded, so light shards go first.
+    fn find_leader_move(&self, source: WorkerId) -> Option<LeaderMove> {
+        let (source_load, high_load) = (self.loads[&source], HIGH_LOAD_RATIO * self.mean_load);
+        let is_useful = |step: &LeaderMove| {
+            let target_load = self.predict_load(step.target, &[*step]);
+            let is_imbalanced = source_load > high_load || self.loads[&step.target] < LOW_LOAD_RATIO * self.mean_load;
+            let evens_load = is_imbalanced && target_load <= MAX_TARGET_LOAD_RATIO * source_load
+                || self.ends_overload(source_load, target_load);
+            evens_load && step.peer_count_change.is_le()
+                || target_load <= source_load.max(high_load) && step.peer_count_change.is_lt()
+        };
+        let moves = self.list_leader_moves(source).filter(is_useful);
+        moves.min_by_key(|step| (self.predict_load(step.target, &[*step]) as u64, step.shard))
+    }
+
+    /// Returns two moves that together relieve `source`: its follower makes room by handing a shard on, or back to `source`.
+    fn find_move_pair(&self, source: WorkerId) -> Option<Vec<LeaderMove>> {
+        let source_load = Some(self.loads[&source]).filter(|&load| load > HIGH_LOAD_RATIO * self.mean_load)?;
+        let list_moves = |worker| self.list_leader_moves(worker).filter(|step| step.peer_count_change.is_le());
+        let pairs = list_moves(source).flat_map(|first| list_moves(first.target).map(move |second| [first, second]));
+        let get_max_load = |pair: &[LeaderMove; 2]| {
+            [source, pair[0].target, pair[1].target]
+                .map(|id| self.predict_load(id, pair))
+                .into_iter()
+                .fold(0.0, f64::max)
+        };
+        let (max_load, pair) = pairs.map(|pair| (get_max_load(&pair), pair)).min_by_key(|&(load, _)| load as u64)?;
+        (max_load <= MAX_TARGET_LOAD_RATIO * source_load).then(|| pair.to_vec())
     }
 
     /// Returns the new leader.

@@ -48,6 +48,18 @@ fn three_nodes_spread_their_load_over_twelve() {
 }
 
 #[test]
+fn follower_passes_a_shard_on_to_make_room_for_one_of_an_overloaded_worker() {
+    let mut cluster = TestCluster::new(10, 1, 1);
+    // Worker 1 shares shards with workers 2, 3, 9 and 10, and only worker 5 has room for one of them.
+    let get_load =
+        |shard: u32| [(1, 9_000), (5, 4_500)].into_iter().find(|pair| pair.0 == shard % 10).map(|pair| pair.1);
+    cluster.loads = (1..=40).map(|shard| (ShardId(shard), get_load(shard).unwrap_or(6_000))).collect();
+    cluster.run_seconds(60);
+    cluster.assert_stable();
+    assert_eq!([1, 3, 5].map(|node| cluster.count_led_shards(NodeId(node))), [3, 4, 5]);
+}
+
+#[test]
 fn default_shard_count_allows_for_growth_only_in_a_small_cluster() {
     for (node_count, worker_count, thread_count, expected_count) in
         [(3, 1, 1, 36), (6, 1, 1, 36), (3, 1, 4, 48), (6, 1, 4, 48), (3, 6, 4, 288), (18, 1, 1, 36), (200, 1, 1, 400)]
