@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kenvat_protocol::cluster::{ClusterMap, Placement};
-use kenvat_protocol::{HashSet, NodeId, ShardId, WorkerId};
+use kenvat_protocol::{HashMap, HashSet, NodeId, ShardId, WorkerId};
 
 use crate::disk_space::SpareSpace;
 use crate::occupancy::Occupancy;
@@ -11,6 +11,8 @@ use crate::partition_spread::PartitionSpread;
 
 /// The most replica moves in which one worker takes part at a time. This is the rate limit of repairs.
 const MAX_REPAIRS_PER_WORKER: usize = 3;
+/// The most replica moves that a round starts, for repairs and for balancing each. It bounds the round's duration.
+const MAX_MOVES_PER_ROUND: usize = 128;
 /// The replicas that are compared for one move. It bounds a round in which hundreds of workers have joined.
 const MAX_CANDIDATE_COUNT: usize = 64;
 /// A worker above this multiple of the mean load gets a new replica only if no other can take it.
@@ -54,7 +56,7 @@ pub(crate) struct Balancer<'a> {
     /// Indexed by shard id.
     pub conditions: Vec<ShardCondition>,
     /// The weight of the shards that each worker of `occupancy` should lead now, per kernel thread.
-    pub loads: BTreeMap<WorkerId, f64>,
+    pub loads: HashMap<WorkerId, f64>,
     /// Of the workers that should lead.
     pub mean_load: f64,
     pub spread: PartitionSpread,
@@ -68,7 +70,7 @@ impl<'a> Balancer<'a> {
         conditions: Vec<ShardCondition>,
         spread: PartitionSpread,
     ) -> Self {
-        let mut loads: BTreeMap<_, _> = occupancy.workers.keys().map(|&worker| (worker, 0.0)).collect();
+        let mut loads: HashMap<_, _> = occupancy.workers.keys().map(|&worker| (worker, 0.0)).collect();
         for (placement, condition) in map.placements.iter().zip(&conditions).skip(1) {
             let leader = occupancy.find_leader(&placement.replicas);
             loads.entry(leader).and_modify(|load| *load += condition.get_weight(leader));
@@ -76,7 +78,8 @@ impl<'a> Balancer<'a> {
         let best_rank = loads.keys().map(|&worker| occupancy.get_leader_rank(worker)).min();
         let leaders = loads.keys().filter(|&&id| Some(occupancy.get_leader_rank(id)) == best_rank);
         let thread_count: usize = leaders.map(|&id| occupancy.get_thread_count(id)).sum();
-        let total_load: f64 = loads.iter().map(|(&id, load)| load * occupancy.get_thread_count(id) as f64).sum();
+        let workers = occupancy.zones.values().flatten();
+        let total_load: f64 = workers.map(|&id| loads[&id] * occupancy.get_thread_count(id) as f64).sum();
         let mean_load = total_load / thread_count.max(1) as f64;
         for (placement, condition) in map.placements.iter().zip(&conditions) {
             // Each move has put its target last.
@@ -92,6 +95,7 @@ impl<'a> Balancer<'a> {
         // A silent node may be about to change its address too. And a separation must not delay a repair.
         let mut replicas = self.map.placements.iter().flat_map(|placement| &placement.replicas);
         let can_separate = replicas.all(|id| self.occupancy.workers.contains_key(id));
+        let mut move_count = 0;
         for index in 0..self.map.placements.len() {
             let (shard, placement) = (ShardId(index as u32), &self.map.placements[index]);
             let condition = &self.conditions[index];
@@ -101,10 +105,11 @@ impl<'a> Balancer<'a> {
                 None if can_separate && condition.is_settled => self.find_colocated_follower(placement),
                 source => source.copied(),
             };
-            if let Some(source) = source
+            if let Some(source) = source.filter(|_| move_count < MAX_MOVES_PER_ROUND)
                 && let Some(target) = self.find_repair_target(shard, source)
             {
                 self.move_replica(shard, source, target);
+                move_count += 1;
             }
         }
     }
@@ -178,8 +183,11 @@ impl<'a> Balancer<'a> {
         let sources = sources.into_iter().take_while(|&(density, _)| density >= lowest_density);
         let replicas = sources.flat_map(|(_, id)| workers[&id].shards.iter().map(move |&shard| (shard, id)));
         let mut replicas = Vec::from_iter(replicas.filter(|&replica| self.is_movable(replica)));
-        let mut replicas_by_zone = BTreeMap::new();
+        let (mut replicas_by_zone, mut move_count) = (BTreeMap::new(), 0);
         for (_, target) in targets {
+            if move_count == MAX_MOVES_PER_ROUND {
+                break;
+            }
             let topology = &self.occupancy.topology;
             let zone_replicas = replicas_by_zone.entry(topology.get_zone_index(target)).or_insert_with(|| {
                 let fits_zone = |&(shard, source): &(ShardId, WorkerId)| {
@@ -190,6 +198,7 @@ impl<'a> Balancer<'a> {
             });
             if let Some((shard, source)) = self.find_replica_for(target, zone_replicas) {
                 self.move_replica(shard, source, target);
+                move_count += 1;
                 let members = Vec::from_iter(self.map.placements[shard.0 as usize].members());
                 let shards = members.iter().flat_map(|id| &self.occupancy.workers[id].shards);
                 let affected_shards = HashSet::from_iter(shards);

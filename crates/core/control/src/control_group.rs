@@ -16,7 +16,7 @@ impl Balancer<'_> {
         let kept_replicas = placement.replicas.iter().copied().filter(is_kept);
         let mut spare_workers =
             Vec::from_iter(workers.keys().copied().filter(|&id| self.has_room(id, ShardId::CONTROL)));
-        spare_workers.sort_by_key(|&id| (self.is_hot(id), workers[&id].shards.len()));
+        spare_workers.sort_by_cached_key(|&id| (self.is_hot(id), workers[&id].shards.len(), id));
         let candidates = kept_replicas.chain(spare_workers);
         let five_replicas = placement::select_replicas(topology, candidates.clone(), CONTROL_REPLICA_COUNT);
 

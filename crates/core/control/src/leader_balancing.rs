@@ -99,7 +99,7 @@ impl Balancer<'_> {
         let mut cold_workers: BTreeSet<_> =
             cold_shards.map(|(placement, _)| self.occupancy.find_leader(&placement.replicas)).collect();
         let mut sources: Vec<WorkerId> = self.loads.keys().copied().collect();
-        sources.sort_by_key(|worker| Reverse(self.loads[worker] as u64));
+        sources.sort_by_cached_key(|worker| (Reverse(self.loads[worker] as u64), *worker));
         for source in sources {
             let moves = self.find_leader_move(source).map(|best| vec![best]).or_else(|| self.find_move_pair(source));
             // The best moves wait for a cold worker, because the next best might move the hot shard itself.

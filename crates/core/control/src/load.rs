@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use kenvat_protocol::{VatId, WorkerId};
+use kenvat_protocol::{HashMap, VatId, WorkerId};
 use serde::{Deserialize, Serialize};
 
 /// The weight of an idle shard, so that leader counts are even when there is no load.
@@ -84,12 +84,12 @@ impl AverageLoad {
 pub(crate) struct CostModel {
     /// `None` if no time was measured.
     mean_turn_us: Option<f64>,
-    worker_timings: BTreeMap<WorkerId, Timing>,
+    worker_timings: HashMap<WorkerId, Timing>,
 }
 
 impl CostModel {
     pub fn new<'a>(loads: impl Iterator<Item = &'a AverageLoad>) -> Self {
-        let (mut total, mut worker_timings) = (Timing::default(), BTreeMap::<_, Timing>::new());
+        let (mut total, mut worker_timings) = (Timing::default(), HashMap::<_, Timing>::default());
         for (leader, timing) in loads.filter_map(AverageLoad::get_last_timing) {
             total.add_timing(timing);
             worker_timings.entry(leader).or_default().add_timing(timing);

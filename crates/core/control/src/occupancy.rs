@@ -6,7 +6,7 @@ use kenvat_protocol::cluster::{ClusterMap, NodeRecord, NodeState};
 use kenvat_protocol::leadership::LeaderExclusion;
 use kenvat_protocol::replica_storage::DiskId;
 use kenvat_protocol::topology::Topology;
-use kenvat_protocol::{NodeId, ShardId, WorkerId};
+use kenvat_protocol::{HashMap, HashSet, NodeId, ShardId, WorkerId};
 
 #[derive(Default)]
 pub(crate) struct WorkerOccupancy {
@@ -35,15 +35,15 @@ const DENSITY_OF_ONE_SHARD: Density = 720_720;
 /// An index of a cluster map, for one round of decisions.
 pub(crate) struct Occupancy {
     /// The workers of active, responsive nodes, except those that lack a required zone.
-    pub workers: BTreeMap<WorkerId, WorkerOccupancy>,
-    /// The keys of `workers`, by [`Topology::get_zone_index`].
+    pub workers: HashMap<WorkerId, WorkerOccupancy>,
+    /// The keys of `workers` in ascending order, by [`Topology::get_zone_index`].
     pub zones: BTreeMap<Option<usize>, Vec<WorkerId>>,
     /// Includes those that are not active.
-    responsive_nodes: BTreeSet<NodeId>,
-    slow_nodes: BTreeSet<NodeId>,
+    responsive_nodes: HashSet<NodeId>,
+    slow_nodes: HashSet<NodeId>,
     pub topology: Topology,
     /// The workers, responsive or not, that should not lead.
-    exclusions: BTreeMap<WorkerId, LeaderExclusion>,
+    exclusions: HashMap<WorkerId, LeaderExclusion>,
 }
 
 impl Occupancy {
@@ -53,12 +53,13 @@ impl Occupancy {
         is_responsive: impl Fn(&NodeRecord) -> bool,
     ) -> Self {
         let topology = Topology::new(map);
-        let responsive_nodes =
-            BTreeSet::from_iter(map.members().filter(|node| is_responsive(node)).map(|node| node.id));
+        let responsive_nodes = HashSet::from_iter(map.members().filter(|node| is_responsive(node)).map(|node| node.id));
         let nodes = map.members().filter(|node| node.state == NodeState::Active && responsive_nodes.contains(&node.id));
         let has_zone = |&worker: &WorkerId| !topology.enforces_zones() || topology.get_zone_index(worker).is_some();
         let workers = nodes.flat_map(|node| node.workers()).filter(has_zone);
-        let mut workers = BTreeMap::from_iter(workers.map(|worker| {
+        let mut zones = BTreeMap::<_, Vec<_>>::new();
+        workers.for_each(|worker| zones.entry(topology.get_zone_index(worker)).or_default().push(worker));
+        let mut workers = HashMap::from_iter(zones.values().flatten().copied().map(|worker| {
             let thread_count =
                 observations.get(&worker).map_or(1, |observation| observation.thread_count.max(1).into());
             (worker, WorkerOccupancy { thread_count, ..WorkerOccupancy::default() })
@@ -75,8 +76,6 @@ impl Occupancy {
             let fault = observations.get(&worker).and_then(|observation| observation.fault);
             Some((worker, fault.or_else(|| map.get_leader_exclusion(worker.node()))?))
         });
-        let mut zones = BTreeMap::<_, Vec<_>>::new();
-        workers.keys().for_each(|&worker| zones.entry(topology.get_zone_index(worker)).or_default().push(worker));
         let slow_nodes = map.members().filter(|node| node.is_slow).map(|node| node.id).collect();
         Self { workers, zones, responsive_nodes, slow_nodes, topology, exclusions: exclusions.collect() }
     }

@@ -60,7 +60,7 @@ pub(crate) fn grow_shards(map: &mut ClusterMap, occupancy: &Occupancy, shard_cou
 /// Orders the workers so that those of one zone, and within it those of one machine, are evenly spaced.
 fn build_ring(occupancy: &Occupancy) -> Result<Vec<WorkerId>, String> {
     let (topology, mut zones) = (&occupancy.topology, BTreeMap::<_, BTreeMap<_, Vec<WorkerId>>>::new());
-    for &worker in occupancy.workers.keys() {
+    for &worker in occupancy.zones.values().flatten() {
         let machines = zones.entry(topology.get_zone_index(worker)).or_default();
         machines.entry(topology.get_machine_index(worker)).or_default().push(worker);
     }
