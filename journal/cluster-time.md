@@ -45,3 +45,11 @@ tell one that came from a timeout from an absolute one, and a late expiry is saf
 
 In three quarters of the simulator's runs only one node's clock jumps. Those runs fail if a shard is more than 50 ms ahead, or
 an offer expires more than 50 ms early, plus any jump back that was within the tolerance of 0.5 s. The deliberate defect `UncheckedClock` restores the old behavior, and is caught.
+
+## A stall set the time back
+
+On 66 local nodes, one run had a p99 that fell from 131 to 109 ms in 16 s, beside a normal p50. That is the rate of a slew, and 5% of the swaps wait for a deadline.
+
+A worker answered a request with the clock of its iteration's start. If it stalled before it read its sockets, that reading was older than the request, which breaks the upper bound. The
+sender took it for a peer that is slewing and adopted its time, and so did the sender's peers. The whole cluster then lagged by the longest stall of any node, for a thousand times as long. Readings are now taken after
+the frame has arrived. The simulator could not find it, since no time passes within its iterations. `cluster_time_lag_microseconds` shows what lag remains, such as that of a starting worker's first answers.

@@ -47,4 +47,5 @@ the time after the read. This was found by reading the code, and its share of th
 | 7 | 34 / 111 | 25 / 44 | 11 |
 | 7 | 29 / 83 | 24 / 40 | 8 |
 
-The first figure of 125 ms fell steadily during its run, from 131 to 109. Its cause is not known, so it is no gain of this change.
+The first figure of 125 ms fell steadily during its run, from 131 to 109. That was probably [a lag of the cluster's time](cluster-time.md#a-stall-set-the-time-back), which
+may be part of the other two as well. It was fixed after these runs.

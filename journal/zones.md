@@ -83,7 +83,23 @@ The control leader's longest tick in 200 s, with four shards per worker (`measur
 
 Repair and balancing at first tested every worker for every shard, which took up to 193 ms in a development build. They now skip the zones that have no room for the shard.
 
+A later run on a loaded host took up to 12 ms in the steady state and 43 ms for the replacement. With hash tables, and at most 128 moves per round, the replacement took 11 ms, and the longest phase 22 ms.
+
 ## The loss of a zone under load
 
 `scripts/bench-zone-loss target/release/kenvat` measures it on nine nodes at 40,000 swaps/s. That has not been run on a quiet host. A development build on an overloaded one, at 1,370 swaps/s, stalled for 617 ms
 after a kill and 556 ms after a partition, and rejected nothing.
+
+## The return of a zone
+
+On 200 machines, TLS cost three times as much during the outage, and the cluster paused for five of the ten seconds after the return. One host shows neither, so these causes are from reading the code:
+
+| Cause | Change |
+|---|---|
+| A channel's timeout asks all replicas for their leader. The query for the failed one came back from its relay and took a direct link, which was then dialed twice a second for good. Up to 9,000 such links would complete their handshakes at the return. | Only every fourth successive query leaves the grid, and an unused failed link is forgotten. |
+| Clients went back to a gateway as soon as it accepted a connection, while it knew no leader and was downloading snapshots. | They keep the other row for 30 s. |
+
+Pacing the downloads or the hand-overs was not built. On a quiet host, nine nodes at 40,000 swaps/s returned by 38 snapshots and 13 hand-overs, and the p99 rose in one or two single seconds: from 30 to 58 ms on a disk, and from 24 to 44 ms on a tmpfs.
+
+Cutting off a zone of 66 local nodes, with clients still reaching it, stalled calls for 7 s although the shards had moved within 200 ms. A client's gateways are one row, and so nearly all in one zone. Each shard tried them in turn,
+and started again whenever their list changed. A client now avoids all silent gateways of that zone at once.
