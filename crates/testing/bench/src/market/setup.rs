@@ -61,6 +61,11 @@ pub trait Population {
         kenvat_modules::SWAP_AGENT
     }
 
+    /// The further vats that are spawned among the traders, and never called.
+    fn idle_vat_count(&self) -> u32 {
+        0
+    }
+
     /// Must keep an account within its default quota of purses in one ledger. With 1, see [`Market::open_trader_sessions`].
     fn traders_per_account(&self) -> u32 {
         DEFAULT_TRADERS_PER_ACCOUNT
@@ -328,6 +333,11 @@ async fn deploy_traders(generator: &Generator, population: &impl Population) -> 
     let vats_per_account = if has_own_accounts { DEFAULT_TRADERS_PER_ACCOUNT } else { vats_per_account };
     let group = VatGroup { name: "traders", progress_label: "traders spawned", vat_count, vats_per_account };
     let spawn_traders = async |store: &Store, indexes: Range<u32>| {
+        let count_idle_vats = |index| u64::from(population.idle_vat_count()) * u64::from(index) / u64::from(vat_count);
+        let idle_indexes = count_idle_vats(indexes.start)..count_idle_vats(indexes.end);
+        if !idle_indexes.is_empty() {
+            spawn_vats(&store.home, kenvat_modules::TRADER, idle_indexes.map(|_| None)).await?;
+        }
         if has_own_accounts {
             return spawn_in_own_accounts(generator, store, indexes).await;
         }

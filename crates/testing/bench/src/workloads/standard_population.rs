@@ -70,6 +70,7 @@ pub struct StandardPopulation {
     pub has_trader_accounts: bool,
     /// The fraction of the agents that are written in TypeScript.
     pub typescript_share: f64,
+    pub idle_vat_count: u32,
     seed: u64,
     hot_issuer: HotIssuer,
     issuer_count: u32,
@@ -101,6 +102,7 @@ impl StandardPopulation {
         let mut population = Self {
             has_trader_accounts: false,
             typescript_share: 0.0,
+            idle_vat_count: 0,
             seed,
             hot_issuer,
             issuer_count,
@@ -261,6 +263,10 @@ impl Population for StandardPopulation {
         let kind = if issuer % 10 == 3 { IssuerKind::NonFungible } else { IssuerKind::Fungible };
         let partition_count = if kind == IssuerKind::Fungible { self.count_partitions(issuer) } else { 1 };
         IssuerPlan { kind, has_policy: issuer % 10 == 5, partition_count }
+    }
+
+    fn idle_vat_count(&self) -> u32 {
+        self.idle_vat_count
     }
 
     fn traders_per_account(&self) -> u32 {

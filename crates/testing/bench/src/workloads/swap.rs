@@ -52,6 +52,9 @@ pub struct SwapOptions {
     /// Fraction of the agents that are written in TypeScript
     #[arg(long, value_name = "F", default_value_t = 0.0)]
     pub typescript_agents: f64,
+    /// Further vats that are spawned among the traders, and never called
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    pub idle_vats: u32,
     /// Send the load through the HTTP API
     #[arg(long)]
     pub http: bool,
@@ -81,7 +84,7 @@ impl SwapWorkload {
         let hot_share = options.hot_issuer.hot_share;
         ensure!((0.0..=1.0).contains(&hot_share), "--hot-share {hot_share} must be from 0 to 1");
         let mut population = StandardPopulation::with_hot_issuer(scale, options.hot_issuer, seed);
-        population.has_trader_accounts = options.realistic;
+        (population.has_trader_accounts, population.idle_vat_count) = (options.realistic, options.idle_vats);
         let typescript_share = options.typescript_agents;
         ensure!((0.0..=1.0).contains(&typescript_share), "--typescript-agents {typescript_share} must be from 0 to 1");
         population.typescript_share = typescript_share;
@@ -97,6 +100,11 @@ impl Workload for SwapWorkload {
         let typescript_share = self.options.typescript_agents;
         format!("swap --scale {}{}", self.options.scale, flags.unwrap_or_default())
             + &if typescript_share > 0.0 { format!(" --typescript-agents {typescript_share}") } else { String::new() }
+            + &if self.options.idle_vats > 0 {
+                format!(" --idle-vats {}", self.options.idle_vats)
+            } else {
+                String::new()
+            }
             + if self.options.realistic { " --realistic" } else { "" }
     }
 
