@@ -41,4 +41,3 @@ A new leader first charges a paced flow for one message of the largest size. Wit
 ## What remains
 
 - Refusals are saved too. A handler that repeats refused calls without confirming its event waits once they fill a further 8 MiB.
-- The remaining calls of a dropped Rust `Session` still [wait](bugs/rust-dropped-calls-stall.md).

@@ -362,14 +362,14 @@ async fn detach_delivers_dropped_calls_before_another_client_resumes() -> Result
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn flush_delivers_the_dropped_calls_that_detach_reports_as_blocked() -> Result<()> {
+async fn flush_detach_and_drop_deliver_the_calls_whose_replies_fill_the_session() -> Result<()> {
     const CALL_COUNT: usize = 3000;
     let fixture = Fixture::start(3).await?;
     let counter = fixture.spawn_vat(COUNTER, None).await?;
     let token = fixture.home.create_token(&counter, None).await?;
     fixture.build_admin_command("account quotas tester max_session_event_bytes=100000").capture_output(true)?;
-    let mut options = ClientOptions { request_timeout: TEST_TIMEOUT, ..ClientOptions::default() };
-    let client = Client::connect_lazily(&fixture.cluster.admin_profile(), options.clone())?;
+    let options = ClientOptions { request_timeout: TEST_TIMEOUT, ..ClientOptions::default() };
+    let client = Client::connect_lazily(&fixture.cluster.admin_profile(), options)?;
     // The session answers a call of an empty slot at once, so these replies fill it before the last call is admitted.
     let drop_calls = |session: &Session| {
         let call = create_call(99, "add", json!([]))?;
@@ -383,20 +383,21 @@ async fn flush_delivers_the_dropped_calls_that_detach_reports_as_blocked() -> Re
     wait_until(async || Ok(call_method(&counter, "get_count", json!([])).await? == 1)).await?;
     session.close().await?;
 
-    options.request_timeout = Duration::from_secs(5);
-    let client = Client::connect_lazily(&fixture.cluster.admin_profile(), options)?;
-    let session = client.open_session(&token).await?;
-    let saved = session.save();
-    drop_calls(&session)?;
-    let error = with_timeout(session.detach()).await?.unwrap_err();
-    assert!(error.to_string().contains("unconfirmed events fill session"), "{error}");
-    let session = client.resume_session(&saved).await?;
-    wait_until(async || {
-        session.confirm_events(u64::MAX);
-        session.request_position();
-        Ok(call_method(&counter, "get_count", json!([])).await? == 2)
-    })
-    .await
+    for (expected_count, is_detached) in [(2, true), (3, false)] {
+        let session = client.open_session(&token).await?;
+        let saved = session.save();
+        drop_calls(&session)?;
+        if is_detached {
+            session.detach().await?
+        } else {
+            drop(session)
+        }
+        wait_until(async || Ok(call_method(&counter, "get_count", json!([])).await? == expected_count)).await?;
+        let session = client.resume_session(&saved).await?;
+        wait_until(async || Ok(session.wait_for_events(0, usize::MAX).await?.len() == CALL_COUNT + 1)).await?;
+        session.close().await?;
+    }
+    Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread")]

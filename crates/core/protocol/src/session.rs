@@ -185,6 +185,9 @@ pub enum SessionRequest {
     /// Starts the next epoch if the last used one is `expected_epoch`, also in a full session. That condition keeps the delayed
     /// claim of a crashed process from superseding its successor. Is answered by `ClaimAnswered`.
     Claim { credential: SessionCredential, request_id: u64, expected_epoch: u64, mode: ClaimMode },
+    /// Declares that no event will be confirmed before the commands through `last_sequence` are admitted, so that a full session must
+    /// not wait for that. It is not saved and has no answer, so it precedes each resend of those commands.
+    Release { credential: SessionCredential, epoch: Option<u64>, last_sequence: u64 },
 }
 
 impl SessionRequest {
@@ -197,6 +200,7 @@ impl SessionRequest {
             Self::Submit { credential, epoch, .. }
             | Self::Resume { credential, epoch, .. }
             | Self::Close { credential, epoch }
+            | Self::Release { credential, epoch, .. }
             | Self::QueryCall { credential, epoch, .. }
             | Self::ConfirmReplies { credential, epoch, .. }
             | Self::QueryReplies { credential, epoch, .. } => Some((credential, epoch)),

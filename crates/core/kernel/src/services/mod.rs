@@ -18,7 +18,7 @@ use kenvat_protocol::events::AdministrativeEvent;
 use kenvat_protocol::message::{Message, ObjectReference};
 use kenvat_protocol::state::{StateError, StateKey, WriteBatch};
 use kenvat_protocol::tables::{KNOWN_SHARD_COUNT, LAST_SERIAL, create_key};
-use kenvat_protocol::{AccountId, Clock, ShardId, Status};
+use kenvat_protocol::{AccountId, Clock, HashMap, ShardId, Status, Timestamp};
 use kenvat_shard_state::{Failure, OutputGate, Refusal, StateOverlay};
 use kenvat_vats::{Standby, Vats};
 use rand::Rng;
@@ -61,6 +61,8 @@ pub struct Services {
     pub quota_copy: QuotaCopy,
     pub pending_pages: PendingPages,
     pub token_usages: TokenUsages,
+    /// For each account, when its rate has covered the commands that its sessions have admitted beyond its event quota.
+    pub released_command_times: HashMap<AccountId, Timestamp>,
     /// The shard of the last vat that a home on this shard has placed. It starts at random.
     pub placement_cursor: u32,
     last_serial: u64,
@@ -102,6 +104,7 @@ impl Services {
             quota_distribution: QuotaDistribution::open(&overlay, context.state)?,
             pending_pages: PendingPages::default(),
             token_usages: TokenUsages::default(),
+            released_command_times: HashMap::default(),
             placement_cursor: context.runtime.rng.random(),
             last_serial: overlay.read_record(context.state, create_key(LAST_SERIAL, 0))?.unwrap_or(0),
             overlay,

@@ -64,6 +64,7 @@ impl ActiveSession<'_, '_> {
                 self.services.gate.push_response(from, SessionResponse::ClaimAnswered { session, request_id, answer });
             }
             SessionRequest::QueryReplies { query_id, indexes, .. } => self.report_replies(from, query_id, &indexes)?,
+            SessionRequest::Release { last_sequence, .. } => self.session.released_sequence = last_sequence,
             _ => {}
         }
         Ok(true)
@@ -182,7 +183,8 @@ impl ActiveSession<'_, '_> {
             || (matches!(command, Command::Fence) && skipped_count <= MAX_FENCED_SEQUENCE_COUNT)
             || (sender.epoch.is_some() && self.session.ownership.is_reserved(admitted_sequence, sequence));
         let is_valid_drop = matches!(&command, Command::Drop { slots } if slots.len() <= MAX_DROPPED_SLOT_COUNT);
-        let is_admitted = is_next && (is_valid_drop || self.can_admit_command()?);
+        let is_admitted =
+            is_next && (is_valid_drop || self.can_admit_command()? || self.admit_released_command(sequence)?);
         if (is_admitted || (is_next && self.must_refuse_command())) && self.has_budget() {
             if self.session.ownership.is_contested_by(sender.epoch) {
                 self.end_epoch();

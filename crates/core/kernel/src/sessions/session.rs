@@ -124,6 +124,8 @@ pub struct Session {
     pub last_batch: BatchId,
     /// One lost command causes one report of the gap, however many commands follow it.
     pub next_gap_report: Timestamp,
+    /// The client confirms no event before this command is admitted.
+    pub released_sequence: u64,
     /// The account by which load shedding judged the last call. Calls to built-in objects, such as an operator's, have none.
     pub shedding_account: Option<AccountId>,
     /// When a call, and when an event, may next cause advice.
@@ -156,6 +158,7 @@ impl Session {
             is_dirty: false,
             last_batch: BatchId(0),
             next_gap_report: Timestamp::ZERO,
+            released_sequence: 0,
             shedding_account: None,
             next_advice: [Timestamp::ZERO; 2],
             uncommitted_events: UncommittedEvents::default(),

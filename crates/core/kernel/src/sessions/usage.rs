@@ -3,6 +3,8 @@
 //! A reply that arrives is always saved. The quotas therefore stop commands: one limits the events and references that are
 //! saved, and the other the number of replies that can still arrive. [`kenvat_flow_control`] bounds their size.
 
+use std::time::Duration;
+
 use kenvat_protocol::session::{MAX_SAVED_EVENT_BYTES, MAX_SLOT_COUNT};
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::{Role, Status, VatId};
@@ -23,6 +25,9 @@ const GUARANTEED_USAGE: SessionUsage =
 const GUARANTEED_BYTES: u64 = 96 << 10;
 /// Replaces it if the storage allowance does not cover that for all of the account's sessions.
 const MINIMAL_USAGE: SessionUsage = SessionUsage { pending_call_count: 1, event_bytes: 1, slot_bytes: 512 };
+/// The rate and the burst at which an account's released commands pass its event quota on a shard.
+const RELEASED_COMMAND_INTERVAL: Duration = Duration::from_millis(1);
+const RELEASED_COMMAND_BURST: Duration = Duration::from_secs(1);
 
 impl SessionUsage {
     /// Returns this charge without the calls or events if `current` has none. An idle session would keep those for ever.
@@ -141,6 +146,29 @@ impl ActiveSession<'_, '_> {
         let limit_bytes = backlog.event_bytes.max(MAX_SAVED_EVENT_BYTES) + MAX_SAVED_EVENT_BYTES / 8;
         Ok(self.session.get_usage().event_bytes < backlog.event_bytes + self.get_guaranteed_usage()?.event_bytes
             || !self.is_full(0, limit_bytes, |quota| quota.saturating_add(quota / 8))?)
+    }
+
+    /// Admits command `sequence` to a full session if its client has released it. Such a command would otherwise wait for a
+    /// confirmation that waits for it. Only the account's quota applies, and beyond that a rate and the storage allowance.
+    #[cold]
+    pub fn admit_released_command(&mut self, sequence: u64) -> Result<bool, StateError> {
+        if sequence > self.session.released_sequence {
+            return Ok(false);
+        }
+        if !self.is_full(0, u64::MAX, |quota| quota)? {
+            return Ok(true);
+        }
+        let (account, now) = (self.session.record.token.account, self.context.clock.now);
+        let event_bytes = self.read_account()?.0.session_event_bytes;
+        if self.get_allowance()?.get_bytes().is_some_and(|bytes| event_bytes >= bytes) {
+            return Ok(false);
+        }
+        let pacing_end = self.services.released_command_times.entry(account).or_default();
+        let is_admitted = *pacing_end < now + RELEASED_COMMAND_BURST;
+        if is_admitted {
+            *pacing_end = now.max(*pacing_end) + RELEASED_COMMAND_INTERVAL;
+        }
+        Ok(is_admitted)
     }
 
     /// Returns whether a command that [`Self::can_admit_command`] does not admit is refused instead of waiting. An event's handler

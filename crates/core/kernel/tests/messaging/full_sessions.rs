@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kenvat_harness::interface::{ByteString, Encode, encode_payload};
-use kenvat_harness::{Handle, Harness, HarnessOptions, NoArguments, create_own_handle};
+use kenvat_harness::{Handle, Harness, HarnessOptions, NoArguments, StorageAllowance, create_own_handle};
 use kenvat_modules::HOSTILE;
 use kenvat_protocol::session::{
     CallState, ClientHandle, Command, EventKind, ROOT_SLOT, SessionCredential, SessionKey, SessionRequest,
@@ -308,4 +308,47 @@ fn flood_of_one_account_discards_no_result_of_another() {
 
     harness.call::<usize>(callee, "answer_calls", &(1, 1000)).unwrap();
     assert_eq!(harness.wait_for_reply::<ByteString>(call).map(|result| result.0.len()), Ok(1000));
+}
+
+#[test]
+fn released_commands_pass_the_event_quota_at_a_limited_rate() {
+    let mut harness = Harness::default();
+    let home = harness.create_account("alice");
+    set_quota(&mut harness, "max_session_event_bytes", 1);
+    let credential = open_session(&mut harness, home, home, 0);
+    let (shard, epoch, mut admitted_sequence) = (credential.session.shard(), Some(0), 0);
+    // Returns how many of 1,500 further commands are admitted within a second. Each has a reply, because its slot is empty.
+    let mut submit_commands = |harness: &mut Harness, last_sequence| {
+        harness.cluster().send_request(shard, SessionRequest::Release { credential, epoch, last_sequence });
+        for sequence in admitted_sequence + 1..=admitted_sequence + 1500 {
+            let command = Command::Attenuate { slot: 99, methods: None, expiry_us: None };
+            let request = SessionRequest::Submit { credential, epoch, sequence, confirmed_event: 0, command };
+            harness.cluster().send_request(shard, request);
+        }
+        harness.advance_time(Duration::from_millis(800));
+        let request = SessionRequest::Resume {
+            credential,
+            epoch,
+            probe_id: 1,
+            confirmed_event: 0,
+            received_event: u64::MAX,
+            is_renewal: false,
+        };
+        let last_event =
+            exchange_request(harness, home, request).into_iter().rev().find_map(|response| match response {
+                SessionResponse::Resumed { last_event, .. } => Some(last_event),
+                _ => None,
+            });
+        let previous_sequence = std::mem::replace(&mut admitted_sequence, last_event.expect("the session exists"));
+        admitted_sequence - previous_sequence
+    };
+    let initial_count = submit_commands(&mut harness, 0);
+    assert_eq!([0, initial_count + 10].map(|sequence| submit_commands(&mut harness, sequence)), [0, 10]);
+    for _ in 0..2 {
+        let admitted_count = submit_commands(&mut harness, u64::MAX);
+        assert!((900..=1100).contains(&admitted_count), "{admitted_count} commands were admitted");
+    }
+    let allowance = StorageAllowance { used_reserve_percent: 100, ..StorageAllowance::new_smallest() };
+    harness.cluster().set_storage_allowance(allowance);
+    assert_eq!(submit_commands(&mut harness, u64::MAX), 0);
 }

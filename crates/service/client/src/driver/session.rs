@@ -465,8 +465,8 @@ impl Session {
     }
 
     /// Drops this handle once its calls are admitted and its confirmations are saved, so that the process can exit or another
-    /// can resume the session. The replies of dropped futures stay saved as events. If those fill the session, it fails as
-    /// [`Self::flush`] does, and the remaining calls wait in the background until events are confirmed.
+    /// can resume the session. The replies of dropped futures stay saved as events. If those exceed what a nearly full disk permits,
+    /// it fails as [`Self::flush`] does, and the remaining calls wait in the background.
     pub async fn detach(self) -> Result<(), ClientError> {
         if self.read_state(|state| state.last_assigned_sequence() > 0) {
             self.update_table(|table, now| table.release_replies(self.id(), ReplySender::is_closed, now));

@@ -98,6 +98,8 @@ pub struct SessionState<T> {
     max_inbox_bytes: usize,
     /// Whether events may arrive although no command is pending.
     is_listening: bool,
+    /// The last command whose admission no confirmation will precede.
+    released_sequence: u64,
     resume_delay: Duration,
     /// Until this time, calls outside the admission window are refused.
     pub(super) advice: SessionAdvice,
@@ -124,6 +126,7 @@ impl<T> SessionState<T> {
             max_inbox_bytes: context.options.max_inbox_bytes,
             // A restored session may have calls in progress that this process did not make.
             is_listening: position.is_none(),
+            released_sequence: 0,
             resume_delay: context.options.resume_delay,
             advice: SessionAdvice::default(),
             timer: Timer::default(),
@@ -418,11 +421,21 @@ impl<T> SessionState<T> {
         self.commands.insert_command(sequence, command, tag, send);
     }
 
-    /// Directs the pending replies whose tags `is_unused` selects to the inbox, where they stay unconfirmed.
+    /// Directs the pending replies whose tags `is_unused` selects to the inbox, where they stay unconfirmed. The pending commands
+    /// are then admitted even if that fills the session.
     pub(super) fn release_commands(&mut self, is_unused: impl Fn(&T) -> bool, context: &mut SessionContext<T>) {
         self.is_listening |= self.commands.release_tags(self.admitted_sequence(), is_unused);
+        self.released_sequence = self.commands.last_assigned_sequence;
+        self.send_release(context);
         self.send_resume(context);
         self.await_sent_probe();
+    }
+
+    fn send_release(&self, context: &mut SessionContext<T>) {
+        if self.released_sequence > self.admitted_sequence() {
+            let (credential, epoch, last_sequence) = (self.credential, self.epoch(), self.released_sequence);
+            self.send_request(SessionRequest::Release { credential, epoch, last_sequence }, context);
+        }
     }
 
     pub(super) fn confirm_events(&mut self, last_index: u64) {
@@ -563,6 +576,7 @@ impl<T> SessionState<T> {
         if now < self.commands.next_resend_time {
             return self.timer.limit_deadline(self.commands.next_resend_time);
         }
+        self.send_release(context);
         let send = create_sender(self.credential, self.epoch(), &mut self.inbox, &mut context.requests);
         self.commands.resend_commands(reported_sequence, now, &context.options, send);
     }

@@ -447,10 +447,8 @@ fn submit_calls_beyond_the_event_quota(model: &mut Model, session: VatId, is_rel
     model.run_for_ms(100_000);
 }
 
-/// See `journal/bugs/rust-dropped-calls-stall.md`.
 #[test]
-#[should_panic(expected = "is_released true")]
-fn known_issue_released_calls_are_admitted_although_their_replies_fill_the_session() {
+fn released_calls_are_admitted_although_their_replies_fill_the_session() {
     for is_released in [false, true] {
         let (mut model, session) = start_model(RoutingOptions::default());
         submit_calls_beyond_the_event_quota(&mut model, session, is_released);

@@ -50,6 +50,8 @@ pub fn decode_number(payload: &[u8]) -> u64 {
 
 /// Its clock runs apart from the clients': the methods that call the vat take none of their time.
 pub struct Shard {
+    /// Keeps the released commands of a full session waiting, as a full disk does.
+    pub loses_releases: bool,
     harness: Harness,
     vat: Handle,
     pub token: Token,
@@ -64,11 +66,14 @@ impl Shard {
         let home = harness.create_account("alice");
         let vat = harness.spawn(home, &ECHO_MODULE, &NoArguments).unwrap().root;
         let token = harness.export_token(home, vat).unwrap();
-        Self { harness, vat, token }
+        Self { loses_releases: false, harness, vat, token }
     }
 
     /// `connection` identifies the client. A millisecond of [`Self::run_for`] answers the request.
     pub fn send_request(&mut self, connection: usize, request: SessionRequest) {
+        if self.loses_releases && matches!(request, SessionRequest::Release { .. }) {
+            return;
+        }
         let from = ClientAddress { connection: ConnectionId(connection as u64 + 1), ..ClientAddress::default() };
         self.harness.cluster().send_request_from(from, SHARD, request);
     }

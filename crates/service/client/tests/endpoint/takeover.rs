@@ -167,6 +167,7 @@ fn run_random_steps(client_count: usize, has_foreign_client: bool) {
         let mut scenario = Scenario::new(seed, client_count);
         scenario.is_verbose = printed_seed.is_some();
         scenario.forgets_replyless_runs = seed % 2 == 1;
+        scenario.shard.loses_releases = seed % 4 < 2;
         let mut run = RandomRun { scenario, has_foreign_client, protected_client: Some(0), first_protected_call: 1 };
         assert_eq!(run.run_and_check(), Ok(()), "seed {seed}");
     }
@@ -248,6 +249,7 @@ fn fill_session(client_count: usize) -> Result<Scenario> {
     scenario.drop_handle(0);
     scenario.run_for_ms(100)?;
     scenario.shard.set_low_event_quota(true);
+    scenario.shard.loses_releases = true;
     Ok(scenario)
 }
 
