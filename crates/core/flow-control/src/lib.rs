@@ -270,6 +270,18 @@ impl FlowControl {
         Ok(())
     }
 
+    /// Loads what the next acknowledgments of `peers` will free into the cache.
+    #[inline]
+    pub fn prefetch_acknowledgments(&self, peers: &[ShardId]) {
+        self.windows.prefetch_acknowledgments(peers);
+    }
+
+    /// Loads the windows of `flows`, which are widened to their shards, into the cache.
+    #[inline]
+    pub fn prefetch_flows(&self, flows: &[Flow]) {
+        self.windows.prefetch_flows(flows);
+    }
+
     /// Must follow each packet of the channel from `peer`.
     #[inline]
     pub fn handle_acknowledgment(&mut self, peer: ShardId, channels: &Channels) {

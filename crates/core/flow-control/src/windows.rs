@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use kenvat_channels::{Backlog, Channels, MAX_WAIT_ROUND_TRIP_COUNT, Pressure, compute_pressure};
+use kenvat_protocol::prefetch::{Lookahead, prefetch_value};
 use kenvat_protocol::{AccountId, HashMap, Role, ShardId, Timestamp};
 use kenvat_shard_state::{Flow, WINDOW_OVERHEAD_BYTES};
 
@@ -226,6 +227,20 @@ impl Windows {
             }));
         }
         pressures
+    }
+
+    /// Each loop follows one more pointer for all of `peers`, so that the misses overlap.
+    pub fn prefetch_acknowledgments(&self, peers: &[ShardId]) {
+        let queues = peers.iter().filter_map(|peer| self.in_flight.get(peer.0 as usize));
+        let messages = queues.flat_map(|messages| messages.iter().take(2)).inspect(|&message| prefetch_value(message));
+        let flows = Lookahead::from_iter(messages).into_iter().map(|message| &message.flow);
+        flows.filter_map(|flow| self.windows.get(flow)).for_each(prefetch_value);
+    }
+
+    pub fn prefetch_flows(&self, flows: &[Flow]) {
+        let queues = flows.iter().filter_map(|flow| self.in_flight.get(flow.target.shard().0 as usize));
+        queues.filter_map(VecDeque::back).for_each(prefetch_value);
+        flows.iter().filter_map(|flow| self.windows.get(flow)).for_each(prefetch_value);
     }
 
     /// Frees what the messages to `peer` through `sequence` have taken.

@@ -29,4 +29,4 @@ mod work_budget;
 pub use kenvat_shard_state::{DiskUse, MIN_SHARD_RESERVE_BYTES, Quotas, StorageAllowance};
 pub use kenvat_vats::{self as vats, JobLane, JobQueues};
 pub use runtime::{Context, KernelOptions, Runtime};
-pub use shard::{Output, Shard};
+pub use shard::{KernelInput, Output, Shard};

@@ -29,7 +29,8 @@ use kenvat_shard_state::{
 };
 use kenvat_vats::{Standby, StandbyRole, WorkingSet};
 
-use self::lookahead::InputGroup;
+pub use self::lookahead::KernelInput;
+use self::lookahead::ReceivedMessages;
 use crate::built_in::BuiltInObjects;
 use crate::delivery_queue::DeliveryQueue;
 use crate::flow_receiver::FlowReceiver;
@@ -80,7 +81,7 @@ pub struct Shard {
     escrow_conversion: Option<EscrowConversion>,
     reply_window_migration: Option<ReplyWindowMigration>,
     ledger_kind: LedgerKind,
-    group: InputGroup,
+    received: ReceivedMessages,
     /// Each with its size, and the time at which it was taken.
     uncommitted_batches: VecDeque<(BatchId, usize, Timestamp)>,
     uncommitted_bytes: usize,
@@ -130,7 +131,7 @@ impl Shard {
             escrow_conversion,
             reply_window_migration,
             ledger_kind,
-            group: InputGroup::default(),
+            received: ReceivedMessages::default(),
             uncommitted_batches: VecDeque::new(),
             uncommitted_bytes: 0,
             max_batch_bytes: options.max_batch_bytes.min(MAX_INPUT_BYTES),
@@ -150,7 +151,7 @@ impl Shard {
     }
 
     fn can_take_input(&self) -> bool {
-        self.remaining_input_count > self.group.messages.len() as i64
+        self.remaining_input_count > self.received.messages.len() as i64
             && !self.is_saturated()
             && self.undelivered.is_empty()
     }
@@ -258,14 +259,8 @@ impl Shard {
         DiskUse::new(vats.granted_bytes(), vats.disk_pool(), router.flow_control.list_produced_bytes())
     }
 
-    /// Probes `peer` at once, because it has a new leader or route.
-    pub fn handle_leader_change(&mut self, peer: ShardId, now: Timestamp) {
-        self.services.router.transport.channels.handle_leader_change(peer, now);
-    }
-
     /// Handles queued input, then runs due timers and turns for one fuel slice.
     pub fn run(&mut self, context: &mut Context<'_>) -> Result<(), StateError> {
-        self.accept_inputs(context)?;
         let now = context.clock.now;
         let Services { shard, router, .. } = &mut self.services;
         router.flow_control.now = now;
@@ -462,7 +457,7 @@ impl Shard {
             return FlowReceiver { services: &mut self.services, sessions: &mut self.sessions, context }
                 .handle_feedback(from, items);
         }
-        let InputGroup { messages, origins, .. } = &mut self.group;
+        let ReceivedMessages { messages, origins } = &mut self.received;
         if transport.channels.handle_packet(from, (packet, part), &mut context.runtime.credit, now, messages).is_err() {
             messages.truncate(origins.len());
             self.malformed_packet_count += u64::from(part != PacketPart::Acknowledgment);
@@ -562,7 +557,7 @@ impl Shard {
             return None;
         }
         assert!(
-            router.transport.immediate_messages.is_empty() && self.group.messages.is_empty(),
+            router.transport.immediate_messages.is_empty() && self.received.messages.is_empty(),
             "messages are delivered in the batch that sent or accepted them"
         );
         let batch_id = gate.seal_batch();
@@ -616,8 +611,6 @@ impl Shard {
 
     /// Sends the output that commits and timers have released.
     pub fn drain_output(&mut self, context: &mut Context<'_>, output: &mut dyn Output) -> Result<(), StateError> {
-        // Their acknowledgments may open a channel's window.
-        self.accept_inputs(context)?;
         let Services { shard, router, gate, .. } = &mut self.services;
         let (credit, now) = (&context.runtime.credit, context.clock.now);
         let send_packet = |to, is_retry, packet: &[u8]| {
@@ -657,7 +650,6 @@ impl Shard {
     pub fn next_deadline(&self) -> Timestamp {
         let Services { vats, escrow, router, gate, .. } = &self.services;
         if gate.has_released_output()
-            || !self.group.inputs.is_empty()
             || (self.has_queued_input() && !self.is_saturated() && self.undelivered.is_empty())
         {
             return Timestamp::ZERO;

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::LazyLock;
 use std::time::Duration;
 
-use kenvat_kernel::{DiskUse, Runtime, Shard, StorageAllowance};
+use kenvat_kernel::{DiskUse, KernelInput, Runtime, Shard, StorageAllowance};
 use kenvat_protocol::client::ClientAddress;
 use kenvat_protocol::cluster::AdminToken;
 use kenvat_protocol::session::{SessionRequest, SessionResponse};
@@ -249,21 +249,15 @@ impl Cluster {
         let deadline = self.hosts.iter().map(ShardHost::next_deadline).fold(self.network.next_deadline(), Ord::min);
         self.now = deadline.max(self.now + self.network.timing.iteration_time).min(time_limit).max(self.now);
         while let Some(delivery) = self.network.poll_delivery(self.now) {
-            match delivery {
-                Delivery::Packet { to, .. } | Delivery::Requests { to, .. } => {
-                    self.get_host(to).pending_deliveries.push(delivery)
-                }
-                _ => self.handle_delivery(delivery),
-            }
+            self.handle_delivery(delivery);
         }
         let clock = self.clock();
         for (index, shard) in self.shard_ids().enumerate() {
             if self.hosts[index].busy_until > self.now {
                 continue;
             }
-            for delivery in std::mem::take(&mut self.hosts[index].pending_deliveries) {
-                self.handle_delivery(delivery);
-            }
+            let mut inputs = std::mem::take(&mut self.hosts[index].pending_inputs);
+            self.hosts[index].call_shard(clock, |shard, context| shard.handle_inputs(&mut inputs, context));
             let Network { rng, faults, .. } = &mut self.network;
             if self.hosts[index].next_commit_time() <= self.now && rng.random_bool(faults.crash_probability) {
                 self.crash_shard(shard);
@@ -273,19 +267,16 @@ impl Cluster {
     }
 
     fn handle_delivery(&mut self, delivery: Delivery) {
-        let clock = self.clock();
         match delivery {
             Delivery::Packet { from, to, packet } => {
-                self.get_host(to).call_shard(clock, |shard, context| shard.handle_packet(from, packet, context));
+                self.get_host(to).pending_inputs.push(KernelInput::Packet { from, packet })
             }
             Delivery::LeaderChange { peer, to } => {
-                self.get_host(to).shard.iter_mut().for_each(|shard| shard.handle_leader_change(peer, clock.now));
+                self.get_host(to).pending_inputs.push(KernelInput::LeaderChange { peer })
             }
             Delivery::Requests { from, to, requests } => {
-                let host = self.get_host(to);
-                for request in requests {
-                    host.call_shard(clock, |shard, context| shard.handle_session_request(from, request, context));
-                }
+                let inputs = requests.into_iter().map(|request| KernelInput::Request { from, request });
+                self.get_host(to).pending_inputs.extend(inputs);
             }
             Delivery::Response(to, response) if to == ClientAddress::default() => self.responses.push_back(response),
             Delivery::Response(to, response) => self.addressed_responses.push_back((to, response)),

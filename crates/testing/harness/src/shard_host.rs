@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use kenvat_kernel::vats::{Standby, StandbyRole};
-use kenvat_kernel::{Context, Output, Runtime, Shard};
+use kenvat_kernel::{Context, KernelInput, Output, Runtime, Shard};
 use kenvat_protocol::client::ClientAddress;
 use kenvat_protocol::session::SessionResponse;
 use kenvat_protocol::state::{MemoryState, StateError};
@@ -35,7 +35,7 @@ pub struct ShardHost {
     /// The end of the last iteration's work.
     pub busy_until: Timestamp,
     /// What has arrived since that iteration.
-    pub pending_deliveries: Vec<Delivery>,
+    pub pending_inputs: Vec<KernelInput>,
     /// The result of [`Shard::measure_work`] after it.
     charged_work: (u64, u64),
     uncommitted_batches: VecDeque<UncommittedBatch>,
@@ -60,7 +60,7 @@ impl Output for NetworkOutput<'_> {
 
 impl ShardHost {
     pub fn new(id: ShardId, shard_count: u32, runtime: Runtime) -> Self {
-        let (state, uncommitted_batches, busy_until, pending_deliveries, charged_work) = Default::default();
+        let (state, uncommitted_batches, busy_until, pending_inputs, charged_work) = Default::default();
         Self {
             id,
             shard_count,
@@ -70,7 +70,7 @@ impl ShardHost {
             standby: None,
             are_commits_paused: false,
             busy_until,
-            pending_deliveries,
+            pending_inputs,
             charged_work,
             uncommitted_batches,
         }
@@ -136,7 +136,7 @@ impl ShardHost {
 
     pub fn next_deadline(&self) -> Timestamp {
         let deadline = self.shard.as_ref().map_or(Timestamp::MAX, Shard::next_deadline).min(self.next_commit_time());
-        if self.pending_deliveries.is_empty() { deadline.max(self.busy_until) } else { self.busy_until }
+        if self.pending_inputs.is_empty() { deadline.max(self.busy_until) } else { self.busy_until }
     }
 
     /// Does what a worker does in one iteration of its loop.

@@ -4,94 +4,114 @@
 //! deliveries would take one after another. `journal/swap-records.md` has the measurements.
 
 use bytes::Bytes;
+use kenvat_ledger::ids::get_escrow_vat;
 use kenvat_protocol::client::ClientAddress;
 use kenvat_protocol::message::Message;
 use kenvat_protocol::prefetch::{LOOKAHEAD_COUNT, Lookahead, prefetch_value};
-use kenvat_protocol::session::SessionRequest;
+use kenvat_protocol::session::{Command, SessionRequest};
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::{Role, ShardId};
+use kenvat_shard_state::Flow;
 
 use super::Shard;
 use crate::Context;
-use crate::sessions::get_request_bytes;
+use crate::router::Router;
 
-/// Larger input ends its group, which bounds the memory of a group.
-const MAX_GROUPED_INPUT_BYTES: usize = 4 << 10;
+/// Of a packet or a payload. The processor's own prefetcher follows a longer one.
+const PREFETCHED_BYTES: usize = 256;
 
-pub(super) enum Input {
-    Packet(ShardId, Bytes),
-    Request(ClientAddress, SessionRequest),
+pub enum KernelInput {
+    /// What shard `from` has passed to [`super::Output::send_packet`].
+    Packet {
+        from: ShardId,
+        packet: Bytes,
+    },
+    Request {
+        from: ClientAddress,
+        request: SessionRequest,
+    },
+    /// `peer` has a new leader or route, so its channel probes it at once.
+    LeaderChange {
+        peer: ShardId,
+    },
 }
 
+/// The open batch acknowledges these messages. They are delivered before any method of the shard returns.
 #[derive(Default)]
-pub(super) struct InputGroup {
-    /// The shard has not looked at these yet, so their wait is like a delay in the network.
-    pub inputs: Vec<Input>,
-    /// The open batch acknowledges these. They are delivered before any method of the shard returns.
+pub(super) struct ReceivedMessages {
     pub messages: Vec<Message>,
     /// The shard that has sent each of `messages`.
     pub origins: Vec<ShardId>,
 }
 
-impl Shard {
-    /// Takes a packet that shard `from` passed to [`super::Output::send_packet`].
-    pub fn handle_packet(&mut self, from: ShardId, packet: Bytes, context: &mut Context<'_>) -> Result<(), StateError> {
-        self.push_input(packet.len(), Input::Packet(from, packet), context)
-    }
+#[inline]
+fn prefetch_start(bytes: &[u8]) {
+    prefetch_value(&bytes[..bytes.len().min(PREFETCHED_BYTES)]);
+}
 
-    pub fn handle_session_request(
+impl Shard {
+    /// Handles `inputs` in order, and leaves the vector empty.
+    pub fn handle_inputs(
         &mut self,
-        from: ClientAddress,
-        request: SessionRequest,
+        inputs: &mut Vec<KernelInput>,
         context: &mut Context<'_>,
     ) -> Result<(), StateError> {
-        self.push_input(get_request_bytes(&request), Input::Request(from, request), context)
-    }
-
-    #[inline]
-    fn push_input(&mut self, size_bytes: usize, input: Input, context: &mut Context<'_>) -> Result<(), StateError> {
-        self.group.inputs.push(input);
-        if self.group.inputs.len() < LOOKAHEAD_COUNT && size_bytes <= MAX_GROUPED_INPUT_BYTES {
-            return Ok(());
-        }
-        self.accept_inputs(context)
-    }
-
-    pub(super) fn accept_inputs(&mut self, context: &mut Context<'_>) -> Result<(), StateError> {
-        if self.group.inputs.is_empty() {
-            return Ok(());
-        }
-        let (mut inputs, mut requests) = (std::mem::take(&mut self.group.inputs), Lookahead::new());
-        for input in &inputs {
-            match input {
-                Input::Packet(from, _) => self.services.router.transport.channels.prefetch_channel(*from),
-                Input::Request(_, request) => requests.push(request),
+        let mut remaining_inputs = inputs.drain(..);
+        for index in 0.. {
+            if index % LOOKAHEAD_COUNT == 0 {
+                self.prefetch_inputs(remaining_inputs.as_slice());
+            }
+            match remaining_inputs.next() {
+                Some(KernelInput::Packet { from, packet }) => self.accept_packet(from, packet, context)?,
+                Some(KernelInput::Request { from, request }) => self.accept_request(from, request, context)?,
+                Some(KernelInput::LeaderChange { peer }) => {
+                    self.services.router.transport.channels.handle_leader_change(peer, context.clock.now);
+                }
+                None => break,
             }
         }
-        let targets = self.sessions.prefetch_requests(requests);
-        targets.into_iter().for_each(|vat| self.services.vats.prefetch_entry(vat));
-        for input in inputs.drain(..) {
-            match input {
-                Input::Packet(from, packet) => self.accept_packet(from, packet, context)?,
-                Input::Request(from, request) => self.accept_request(from, request, context)?,
-            }
-        }
-        self.group.inputs = inputs;
         self.deliver_received_messages(context)
     }
 
+    /// Loads what the first of `inputs` will read.
+    fn prefetch_inputs(&self, inputs: &[KernelInput]) {
+        let (Router { transport, flow_control, .. }, mut peers, mut requests) =
+            (&self.services.router, Lookahead::new(), Lookahead::new());
+        inputs.iter().take(2 * LOOKAHEAD_COUNT).for_each(prefetch_value);
+        for input in inputs.iter().take(LOOKAHEAD_COUNT) {
+            match input {
+                KernelInput::Packet { from, packet } => {
+                    prefetch_start(packet);
+                    transport.channels.prefetch_channel(*from);
+                    peers.push(*from);
+                }
+                KernelInput::Request { request, .. } => {
+                    if let SessionRequest::Submit { command: Command::Call { method, payload, .. }, .. } = request {
+                        prefetch_start(method.as_bytes());
+                        prefetch_start(payload);
+                    }
+                    requests.push(request);
+                }
+                KernelInput::LeaderChange { .. } => {}
+            }
+        }
+        flow_control.prefetch_acknowledgments(&peers);
+        let targets = self.sessions.prefetch_requests(requests);
+        targets.into_iter().for_each(|vat| self.services.vats.prefetch_entry(vat));
+    }
+
     pub(super) fn deliver_received_messages(&mut self, context: &mut Context<'_>) -> Result<(), StateError> {
-        if self.group.messages.is_empty() {
+        if self.received.messages.is_empty() {
             return Ok(());
         }
-        let mut messages = std::mem::take(&mut self.group.messages);
+        let mut messages = std::mem::take(&mut self.received.messages);
         let mut remaining_messages = messages.drain(..);
         for index in 0.. {
             if index % LOOKAHEAD_COUNT == 0 {
                 self.prefetch_messages(remaining_messages.as_slice());
             }
             let Some(message) = remaining_messages.next() else { break };
-            self.deliver_message(self.group.origins[index], message, context)?;
+            self.deliver_message(self.received.origins[index], message, context)?;
             // The group's lookahead has covered the receivers of these.
             while let Some(message) = self.services.router.transport.immediate_messages.pop_front() {
                 self.deliver_message(self.services.shard, message, context)?;
@@ -99,8 +119,8 @@ impl Shard {
             self.reset_immediate_messages();
         }
         drop(remaining_messages);
-        self.group.messages = messages;
-        self.group.origins.clear();
+        self.received.messages = messages;
+        self.received.origins.clear();
         Ok(())
     }
 
@@ -134,6 +154,7 @@ impl Shard {
     fn prefetch_group(&self, messages: &[Message]) {
         let (mut ledger_messages, mut escrow_messages, mut vats) =
             (Lookahead::new(), Lookahead::new(), Lookahead::new());
+        let mut flows = Lookahead::new();
         messages.iter().for_each(prefetch_value);
         for message in messages {
             match message.receiver().role() {
@@ -146,7 +167,10 @@ impl Shard {
             if let Some(agent) = message.references.first() {
                 match agent.vat().shard() {
                     shard if shard == self.services.shard => vats.push(agent.vat()),
-                    shard => self.services.router.transport.channels.prefetch_channel(shard),
+                    shard => {
+                        self.services.router.transport.channels.prefetch_channel(shard);
+                        flows.push(Flow { target: get_escrow_vat(shard), account: message.account });
+                    }
                 }
             }
         }
@@ -155,6 +179,7 @@ impl Shard {
         }
         self.services.escrow.escrow.prefetch_messages(&escrow_messages);
         vats.into_iter().for_each(|vat| self.services.vats.prefetch_entry(vat));
+        self.services.router.flow_control.prefetch_flows(&flows);
         messages.iter().for_each(|message| self.services.vats.prefetch_account(message.account));
     }
 }

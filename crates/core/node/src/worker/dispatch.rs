@@ -1,13 +1,13 @@
 //! Decodes frames from peers and clients, and hands each record to its receiver.
 
 use bytes::Bytes;
+use kenvat_kernel::KernelInput;
 use kenvat_protocol::client::{ClientAddress, ClientRequest, ClientResponse, NodeEndpoint, Party};
 use kenvat_protocol::codec::{DecodeError, Reader, decode_value};
 use kenvat_protocol::session::SessionRequest;
 use kenvat_protocol::{Clock, ConnectionId, ShardId, WorkerId};
 
 use super::Worker;
-use super::kernel_job::KernelInput;
 use crate::frame::{self, Content, ControlMessage, FrameHeader, LinkMessage, Record, RoutedRecord, WorkerMessage};
 
 /// Above the largest module upload, and small enough that a forwarded request always fits a peer frame.

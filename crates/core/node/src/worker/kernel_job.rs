@@ -3,20 +3,14 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use kenvat_kernel::{Context, Output, Runtime, Shard};
+use kenvat_kernel::{Context, KernelInput, Output, Runtime, Shard};
 use kenvat_protocol::archive::CutStamp;
 use kenvat_protocol::client::ClientAddress;
-use kenvat_protocol::session::{SessionRequest, SessionResponse};
+use kenvat_protocol::session::SessionResponse;
 use kenvat_protocol::state::{MAX_BATCH_BYTES, StateError};
 use kenvat_protocol::status::{Metric, ShardStatus};
 use kenvat_protocol::{BatchId, Clock, ShardId, Timestamp};
 use kenvat_storage::ReplicaView;
-
-pub(super) enum KernelInput {
-    Packet { from: ShardId, packet: Bytes },
-    Request { from: ClientAddress, request: SessionRequest },
-    LeaderChange { peer: ShardId },
-}
 
 /// A shard's state machine, with all that it reads and writes during a slice.
 pub(super) struct Kernel {
@@ -90,13 +84,7 @@ impl Slice {
             state.index_memtable();
         }
         let context = &mut Context { clock, state, runtime, shard_count };
-        for input in inputs.drain(..) {
-            match input {
-                KernelInput::Packet { from, packet } => shard.handle_packet(from, packet, context)?,
-                KernelInput::Request { from, request } => shard.handle_session_request(from, request, context)?,
-                KernelInput::LeaderChange { peer } => shard.handle_leader_change(peer, clock.now),
-            }
-        }
+        shard.handle_inputs(inputs, context)?;
         shard.run(context)?;
         shard.drain_output(context, &mut self.output)?;
         if !self.can_propose {

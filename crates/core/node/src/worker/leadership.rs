@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use kenvat_control::ShardLoad;
-use kenvat_kernel::{Context, DiskUse, Output, Shard, StorageAllowance};
+use kenvat_kernel::{Context, DiskUse, KernelInput, Output, Shard, StorageAllowance};
 use kenvat_protocol::client::{ClientAddress, ClientResponse};
 use kenvat_protocol::operator::OperatorResponse;
 use kenvat_protocol::session::SessionResponse;
@@ -15,7 +15,7 @@ use kenvat_replication::Event;
 
 use super::Worker;
 use super::backup::Requester;
-use super::kernel_job::{Kernel, KernelInput};
+use super::kernel_job::Kernel;
 use super::standby::WORKING_SET_INTERVAL;
 use crate::clients::Clients;
 use crate::frame::{LeaderHint, WorkerMessage};
