@@ -109,6 +109,7 @@ impl Escrow {
     pub fn prefetch_messages(&self, messages: &[&Message]) {
         let ids = messages.iter().filter_map(|message| peek_offer_ids(message)).flatten().flatten();
         self.offers.resident.prefetch_offers(&Lookahead::from_iter(ids));
+        messages.iter().for_each(|message| self.offers.usage.prefetch_weight(message.account));
     }
 
     /// Refunds expired offers and those of deleted agents, and maintains the settlement feed, for about `max_fuel`.

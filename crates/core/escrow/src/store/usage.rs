@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use kenvat_protocol::prefetch::prefetch_value;
 use kenvat_protocol::{AccountId, BatchId, HashMap};
 
 #[derive(Default)]
@@ -19,6 +20,11 @@ pub struct Usage {
 impl Usage {
     pub fn get_weight(&self, account: AccountId) -> u64 {
         self.weights.get(&account).copied().unwrap_or(0)
+    }
+
+    #[inline]
+    pub fn prefetch_weight(&self, account: AccountId) {
+        self.weights.get(&account).into_iter().for_each(prefetch_value);
     }
 
     pub fn add_weight(&mut self, account: AccountId, weight: u64) {

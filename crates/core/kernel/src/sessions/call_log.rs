@@ -3,20 +3,19 @@
 //! Each call is one bit in a word for 64 consecutive numbers. The newest words follow the session's progress in its
 //! record, so most calls need no write of their own. Older words move to [`SESSION_UNANSWERED_CALLS`].
 
-use std::collections::BTreeMap;
-
 use kenvat_protocol::VatId;
 use kenvat_protocol::state::{StateError, StateKey, StateReader};
 use kenvat_protocol::tables::SESSION_UNANSWERED_CALLS;
 use kenvat_shard_state::StateOverlay;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 const MAX_RECENT_WORD_COUNT: usize = 16;
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct CallLog {
-    /// By word index. No word is zero.
-    recent_words: BTreeMap<u64, u64>,
+    /// Each after its index, in ascending order. No word is zero.
+    recent_words: SmallVec<[(u64, u64); 2]>,
     /// The calls through this number were admitted by a version that kept no log.
     last_unlogged_sequence: u64,
     /// How many of those await their replies.
@@ -35,18 +34,24 @@ fn locate_bit(sequence: u64) -> (u64, u64) {
 impl CallLog {
     /// Starts the log of a session that version 0.2.0 or earlier has saved.
     pub fn new_after(last_unlogged_sequence: u64, unlogged_call_count: u64) -> Self {
-        Self { recent_words: BTreeMap::new(), last_unlogged_sequence, unlogged_call_count }
+        Self { recent_words: SmallVec::new(), last_unlogged_sequence, unlogged_call_count }
     }
 
     /// `sequence` must exceed all earlier ones. The caller saves the session's progress.
     pub fn insert_call(&mut self, session: VatId, sequence: u64, overlay: &mut StateOverlay) {
         let (word_index, bit) = locate_bit(sequence);
-        *self.recent_words.entry(word_index).or_default() |= bit;
-        if self.recent_words.len() > MAX_RECENT_WORD_COUNT
-            && let Some((word_index, word)) = self.recent_words.pop_first()
-        {
+        match self.recent_words.last_mut() {
+            Some((last_index, word)) if *last_index == word_index => *word |= bit,
+            _ => self.recent_words.push((word_index, bit)),
+        }
+        if self.recent_words.len() > MAX_RECENT_WORD_COUNT {
+            let (word_index, word) = self.recent_words.remove(0);
             overlay.put_record(create_word_key(session, word_index), &word);
         }
+    }
+
+    fn find_word(&self, word_index: u64) -> Option<usize> {
+        self.recent_words.iter().rposition(|&(index, _)| index == word_index)
     }
 
     /// Removes a call that this struct holds, and returns false for an older one. A load repeats this for each reply that
@@ -57,10 +62,11 @@ impl CallLog {
             return true;
         }
         let (word_index, bit) = locate_bit(sequence);
-        let Some(word) = self.recent_words.get_mut(&word_index) else { return false };
+        let Some(position) = self.find_word(word_index) else { return false };
+        let (_, word) = &mut self.recent_words[position];
         *word &= !bit;
         if *word == 0 {
-            self.recent_words.remove(&word_index);
+            self.recent_words.remove(position);
         }
         true
     }
@@ -95,8 +101,8 @@ impl CallLog {
             return Ok(self.unlogged_call_count > 0);
         }
         let (word_index, bit) = locate_bit(sequence);
-        let word = match self.recent_words.get(&word_index) {
-            Some(&word) => word,
+        let word = match self.find_word(word_index) {
+            Some(position) => self.recent_words[position].1,
             None => overlay.read_record(state, create_word_key(session, word_index))?.unwrap_or(0),
         };
         Ok(word & bit != 0)
@@ -112,6 +118,6 @@ mod tests {
         let mut log = CallLog::new_after(5, 2);
         log.insert_call(VatId(0), 6, &mut StateOverlay::default());
         assert!(log.remove_recent_call(2) && log.remove_recent_call(5));
-        assert_eq!((log.unlogged_call_count, log.recent_words), (0, [(0, 1 << 6)].into()));
+        assert_eq!((log.unlogged_call_count, &log.recent_words[..]), (0, &[(0, 1 << 6)][..]));
     }
 }

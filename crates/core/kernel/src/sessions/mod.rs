@@ -22,7 +22,7 @@ use kenvat_protocol::abi::DELEGATED_SESSION_FLAG;
 use kenvat_protocol::client::{ClientAddress, Party};
 use kenvat_protocol::codec::encode_value;
 use kenvat_protocol::message::{Message, MessageKind};
-use kenvat_protocol::prefetch::Lookahead;
+use kenvat_protocol::prefetch::{Lookahead, prefetch_value};
 use kenvat_protocol::session::{SessionCredential, SessionKey, SessionRequest, SessionResponse};
 use kenvat_protocol::state::{StateError, StateKey, WriteBatch};
 use kenvat_protocol::tables::{REVOKED_TOKENS, SESSION_NUMBERING, SESSION_PROGRESS, SESSIONS, create_key};
@@ -183,8 +183,18 @@ impl Sessions {
         Ok(None)
     }
 
+    /// Loads the resident sessions among `ids` into the cache, and returns their accounts.
+    pub fn prefetch_sessions(&self, ids: &[VatId]) -> Lookahead<AccountId> {
+        // The requests of a frame often have one session.
+        let ids = ids.chunk_by(PartialEq::eq).map(|equal_ids| equal_ids[0]);
+        let sessions = ids.filter_map(|id| self.resident.get(&id.index())).inspect(|&session| prefetch_value(session));
+        let sessions = Lookahead::from_iter(sessions);
+        sessions.iter().for_each(|session| session.prefetch_event_sizes());
+        sessions.iter().map(|session| session.record.token.account).collect()
+    }
+
     /// Loads the slots that `requests` name, and returns the targets of their calls.
-    pub fn prefetch_requests(&self, requests: Lookahead<&SessionRequest>) -> Lookahead<VatId> {
+    pub fn prefetch_slots(&self, requests: &[&SessionRequest]) -> Lookahead<VatId> {
         self.slots.prefetch_references(requests)
     }
 

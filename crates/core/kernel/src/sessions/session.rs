@@ -5,6 +5,7 @@ use std::ops::{ControlFlow, RangeInclusive};
 
 use kenvat_protocol::client::ClientAddress;
 use kenvat_protocol::codec::{Reader, decode_value, write_value};
+use kenvat_protocol::prefetch::prefetch_line;
 use kenvat_protocol::session::{EventKind, MAX_RESUME_BYTES, ReplylessSequences, SessionKey, SessionResponse};
 use kenvat_protocol::state::{StateError, StateKey, StateReader, WriteBatch};
 use kenvat_protocol::tables::{
@@ -246,6 +247,12 @@ impl Session {
             self.verified_key = Some(key);
         }
         self.verified_key.is_some_and(is_known)
+    }
+
+    #[inline]
+    pub fn prefetch_event_sizes(&self) {
+        let (first_entries, _) = self.event_sizes.as_slices();
+        prefetch_line(first_entries.as_ptr());
     }
 
     pub fn last_event(&self) -> u64 {

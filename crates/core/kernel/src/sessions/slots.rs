@@ -65,7 +65,7 @@ impl Slots {
     }
 
     /// Loads the cached references that the calls among `requests` name, and returns the vats of their targets.
-    pub fn prefetch_references(&self, requests: Lookahead<&SessionRequest>) -> Lookahead<VatId> {
+    pub fn prefetch_references(&self, requests: &[&SessionRequest]) -> Lookahead<VatId> {
         let (mut targets, mut arguments) = (Lookahead::new(), Lookahead::new());
         for request in requests {
             if let SessionRequest::Submit { credential, command: Command::Call { target_slot, handles, .. }, .. } =

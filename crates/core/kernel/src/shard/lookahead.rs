@@ -10,7 +10,7 @@ use kenvat_protocol::message::Message;
 use kenvat_protocol::prefetch::{LOOKAHEAD_COUNT, Lookahead, prefetch_value};
 use kenvat_protocol::session::{Command, SessionRequest};
 use kenvat_protocol::state::StateError;
-use kenvat_protocol::{Role, ShardId};
+use kenvat_protocol::{Role, ShardId, VatId};
 use kenvat_shard_state::Flow;
 
 use super::Shard;
@@ -96,8 +96,18 @@ impl Shard {
             }
         }
         flow_control.prefetch_acknowledgments(&peers);
-        let targets = self.sessions.prefetch_requests(requests);
+        let sessions =
+            Lookahead::from_iter(requests.iter().filter_map(|request| Some(request.get_sender()?.0.session)));
+        self.prefetch_sessions(&sessions);
+        let targets = self.sessions.prefetch_slots(&requests);
         targets.into_iter().for_each(|vat| self.services.vats.prefetch_entry(vat));
+    }
+
+    fn prefetch_sessions(&self, ids: &[VatId]) {
+        self.sessions
+            .prefetch_sessions(ids)
+            .into_iter()
+            .for_each(|account| self.services.vats.prefetch_account(account));
     }
 
     pub(super) fn deliver_received_messages(&mut self, context: &mut Context<'_>) -> Result<(), StateError> {
@@ -154,13 +164,14 @@ impl Shard {
     fn prefetch_group(&self, messages: &[Message]) {
         let (mut ledger_messages, mut escrow_messages, mut vats) =
             (Lookahead::new(), Lookahead::new(), Lookahead::new());
-        let mut flows = Lookahead::new();
+        let (mut flows, mut sessions) = (Lookahead::new(), Lookahead::new());
         messages.iter().for_each(prefetch_value);
         for message in messages {
             match message.receiver().role() {
                 Some(Role::Ledger) => ledger_messages.push(message),
                 Some(Role::Escrow) => escrow_messages.push(message),
                 Some(Role::Contract) => vats.push(message.receiver()),
+                Some(Role::Session) => sessions.push(message.receiver()),
                 _ => continue,
             }
             // An offer's first reference is its agent.
@@ -179,6 +190,7 @@ impl Shard {
         }
         self.services.escrow.escrow.prefetch_messages(&escrow_messages);
         vats.into_iter().for_each(|vat| self.services.vats.prefetch_entry(vat));
+        self.prefetch_sessions(&sessions);
         self.services.router.flow_control.prefetch_flows(&flows);
         messages.iter().for_each(|message| self.services.vats.prefetch_account(message.account));
     }
