@@ -80,6 +80,7 @@ pub struct RejoinModel {
     /// Whether a disk fault or a duplicate can have a prefix of the log, and not only an empty disk.
     pub has_rollbacks: bool,
     /// Only this many of the first replicas have disk faults. That loses nothing if the others are interchangeable with them.
+    /// The others query no peer either, so founders among them act on their initial reports.
     pub faulty_replica_count: usize,
     /// This many of the first replicas start with a batch, which has committed. That takes far fewer states than a proposal.
     pub batch_replica_count: usize,
@@ -260,7 +261,7 @@ fn list_actions(model: &RejoinModel, state: &State, index: usize) -> Vec<Action>
             let sources = peers.filter(|&peer| rule != Rule::LeaderReport || state.replicas[peer].is_leader());
             let queries =
                 sources.flat_map(|peer| [false, true].map(|hides_demotion| Action::Query { peer, hides_demotion }));
-            actions.extend(queries.chain([Action::AdvanceRejoin]));
+            actions.extend(queries.filter(|_| index < faulty_replica_count).chain([Action::AdvanceRejoin]));
         }
         _ => {
             actions.extend(peers.filter_map(|peer| match state.replicas[peer].role {

@@ -40,12 +40,17 @@ fn create_model(voters: &[u32], target: &[u32], budget: Budget) -> RejoinModel {
 
 /// Returns three empty replicas. `founder_count` is 3 if their processes are older than the group, and otherwise 0.
 fn create_new_group(founder_count: usize, budget: Budget) -> RejoinModel {
-    let mut placement = Placement { replicas: ALL.iter().copied().map(WorkerId).collect(), ..Placement::default() };
+    create_new_group_of(ALL, founder_count, budget)
+}
+
+fn create_new_group_of(replicas: &[u32], founder_count: usize, budget: Budget) -> RejoinModel {
+    let mut placement =
+        Placement { replicas: replicas.iter().copied().map(WorkerId).collect(), ..Placement::default() };
     placement.set_founders(&vec![(FIRST_INCARNATION, DiskId(0)); founder_count]);
     RejoinModel {
         initial_membership: Membership::from_placement(&placement),
         placement,
-        ..create_model(ALL, ALL, budget)
+        ..create_model(replicas, replicas, budget)
     }
 }
 
@@ -116,6 +121,22 @@ mod five_replicas {
         let model = RejoinModel { batch_replica_count: 3, ..create_five_replicas(FIVE, ONE_FAULT) };
         assert_properties(model.clone());
         assert_violation(RejoinModel { rule: Rule::AnyReport, ..model }, KEEPS_COMMITTED_ENTRIES);
+    }
+
+    /// Empty replicas are interchangeable, so only the disk of the first fails.
+    fn create_formation(campaigns: u8) -> RejoinModel {
+        RejoinModel { faulty_replica_count: 1, ..create_new_group_of(FIVE, 5, Budget { campaigns, ..ONE_FAULT }) }
+    }
+
+    #[test]
+    fn formation_is_safe_with_a_disk_fault() {
+        assert_properties(create_formation(1));
+    }
+
+    #[test]
+    #[ignore = "takes an hour of CPU time; run it after a change of the rule"]
+    fn measure_states_of_a_formation_with_two_campaigns() {
+        assert_properties(create_formation(2));
     }
 
     #[test]
