@@ -5,7 +5,6 @@ import os
 import re
 import subprocess
 import threading
-import time
 from pathlib import Path
 
 REPOSITORY = Path(__file__).parents[3]
@@ -55,13 +54,10 @@ class Cluster:
 
     def wait_until_replicated(self):
         """A node rejoins only while both others run, so an earlier fault would turn the next one into an outage."""
-        while self.has_had_fault:
-            output = subprocess.run(
-                [BINARY, "status", "--json", "--profile", self.admin_profile_path], capture_output=True, check=False
-            )
-            shards = json.loads(output.stdout or "{}").get("shards", [])
-            self.has_had_fault = {shard["condition"] for shard in shards} != {"healthy"}
-            time.sleep(0.05)
+        if self.has_had_fault:
+            arguments = ["status", "--wait", "replicated", "--timeout-s", "120", "--profile", self.admin_profile_path]
+            subprocess.run([BINARY, *arguments], check=True)
+            self.has_had_fault = False
 
     def stop(self):
         self.process.terminate()

@@ -1,13 +1,13 @@
 // A cluster of real processes, started with `kenvat dev` in a temporary directory.
 
 import assert from "node:assert/strict";
-import { type ChildProcess, spawn, spawnSync } from "node:child_process";
+import { type ChildProcess, execFile, spawn } from "node:child_process";
 import { once } from "node:events";
 import { mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import path from "node:path";
 import { createInterface } from "node:readline";
-import { setTimeout } from "node:timers/promises";
+import { promisify } from "node:util";
 
 import { Client, type ClientOptions, Home } from "../src/node.js";
 
@@ -64,14 +64,8 @@ export async function startCluster(context: { after(stop: () => Promise<void>): 
 
 /** After a long pause a node rejoins, which needs both others. A pause of one of them before that would be an outage. */
 export async function waitUntilReplicated(cluster: Cluster): Promise<void> {
-  for (;;) {
-    const { stdout } = spawnSync(BINARY, ["status", "--json", "--profile", cluster.admin_profile], {
-      encoding: "utf8",
-    });
-    const { shards = [] } = JSON.parse(stdout || "{}") as { shards?: { condition: string }[] };
-    if (shards.length > 0 && shards.every(({ condition }) => condition === "healthy")) return;
-    await setTimeout(50);
-  }
+  const options = ["--wait", "replicated", "--timeout-s", "120", "--profile", cluster.admin_profile];
+  await promisify(execFile)(BINARY, ["status", ...options]);
 }
 
 /** Alice has all 2⁶⁴ − 1 units of gold, and Bob has tickets 1 to 5. */
