@@ -35,6 +35,9 @@ On a quiet 32-core host, with `bench swap --local-nodes 6 --scale 0.1 --rate 665
 | A disk | 3,487; 3,930 | 2,611; 2,035 | 30; 28 | 54; 50 | 1,526; 775 | 5,087; 1,496 |
 | tmpfs | 3,198; 3,986 | 2,654; 2,083 | 15; 14 | 26; 24 | 1,512; 771 | 5,009; 1,484 |
 
+Neither commit has a tail: the p99 is 1.7 to 1.8 times the p50 and steady from second to second, and it follows the disk. Version 0.3.0 had a p99 of 167 to 369 ms with this load, on another host.
+Its cause was not established. The suspect is the one worker of issuer 0's Wasm ledger, since that version kept its workers two thirds busy on average.
+
 ## An agent with open offers
 
 A profile of 200 machines showed copying on two workers with 6,000 open offers, and the first guess was an agent with thousands of them. With 14,000 on one agent,
@@ -50,6 +53,21 @@ A compact heap is now stored as runs of blocks, and stays in its workspace. The 
 | 1; 0, with the TypeScript agent | 10.5; 9.5 | 2.0; 1.8 |
 | 100; 0 | 6.0; 6.0 | 4.0; 3.5 |
 | 100; 90 | 9.6; 8.2 | 3.4; 3.0 |
+
+## What a turn still costs
+
+Shares of all samples on three nodes of a loaded host, after the first two changes and before the last. The profile is flat: outside this table, only `memmove` and the flush exceed 3.5%.
+
+| Part | Saturated | Paced, `--realistic` |
+|---|---|---|
+| Agents, as path code | 5.1% | 4.9% |
+| Traders, compiled | 2.3% | 5.5% |
+| Copying compact heaps, and entering the guest | 4.1% | 3.3% |
+| Prefetching. When saturated, half of it waits for path code. | 2.4% | 1.8% |
+| The write barrier and other host calls' entry | 0.6% | 1.0% |
+| Encoding heaps and c-lists | About 1% | 1.6% |
+
+Free turns would thus save less than a fifth. An agent's two turns take 1.5 µs warm and 6 µs cold, so the next gain is smaller path code, or prefetching only its frequent part.
 
 ## Not built
 

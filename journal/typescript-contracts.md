@@ -48,7 +48,25 @@ Rehashing the image's atoms with each vat's seed would have added about 1,000 at
 A string is therefore first looked up under the image's key, which costs a second hash for each new string of up to 200 bytes.
 
 What remains is the bytecode, the script's atoms with their scattered buckets, and the schema. Not tried: short names for local variables, which would make the script harder to
-review; 16-bit words in the schema; and dropping the source and the description from a loaded module.
+review; and 16-bit words in the schema.
+
+### Resident memory
+
+`measure_memory_of_30_000_distinct_contracts` runs three nodes with 8 kernel threads each. Each figure is one run. The aim of 3 GB of resident memory is not met.
+
+| Part | GB | With compressed sections |
+|---|---|---|
+| Heaps | 1.78 | 1.78 |
+| 41,000 loaded modules, which include those that only an upload's validation has used | 1.12 | 0.36 |
+| Cached log entries, which have reached their limit | 0.81 | 0.81 |
+| Memtables and indexes | 0.38 | 0.36 |
+| Not in use: the rest | 3.8 | 3.8 |
+| **Growth of the three nodes** | **7.9** | **7.1** |
+| The same with `MIMALLOC_PURGE_DELAY=0` | | 5.3 |
+| The same with `MIMALLOC_ALLOW_THP=0` | | 4.8 |
+
+Over half is memory that [the allocator](allocator.md) keeps for speed, and it did not shrink in 24 idle seconds. With 9,000 contracts, no huge pages and immediate purging, the growth
+equalled the parts that are in use, so nothing else is hidden. The next steps are to release log entries that every replica has, to purge an idle node, and to compress idle heaps.
 
 ## Speed
 
@@ -58,7 +76,7 @@ and 33,000 and 83,000 fuel. A profile is flat: 20% in the bytecode loop, 8% in f
 `-O2` ran those turns 22% faster under V8, but its code was 12 kB below the sandbox's limit of 1 MiB. We kept `-Os`.
 
 On a quiet host, TypeScript agents settle 0.62 times as many swaps per CPU-second, which is 60 µs more for a swap. The turns explain a quarter of that, and the rest is not
-profiled. The saturated p99 rises from 0.2-0.4 s to 0.7-2.8 s, and the cause is not confirmed. The first suspect is `fuel_per_second` for the busiest agents: their turns take
+profiled. The saturated p99 rises from 0.2-0.4 s to 0.7-3.0 s. In the slowest run the p50 was 50 ms and `fuel_per_second` refused 51,367 calls, while the busiest vat ran only 6,600 turns per second. A script's turns take
 over ten times the fuel of Rust's, at 0.1 to 0.2 ns per unit, because each load counts as a possible cache miss. The next steps are a profile of a node, fewer bigints in an offer, and direct calls of the allocator.
 
 ## Types
@@ -70,6 +88,11 @@ Two first attempts failed their tests:
 
 - A union tried its alternatives in turn, which took exponential time for a recursive type. Nested trials are now remembered.
 - An upgrade encoded the state in one turn, and ran out of fuel at 25,000 entries. Long collections are now streamed, with no change to the API.
+
+## Replies without a task
+
+`relay` and `sendWithId` use the Rust SDK's call ids, so the engine keeps nothing for them. The id cannot carry the result's type, because schemas differ across an upgrade.
+The hook therefore names it, in `decodeResponse<T>`. A stored `Reply` does not count as a task, unlike that of a suspended method.
 
 ## Errors
 
