@@ -49,3 +49,19 @@ the time after the read. This was found by reading the code, and its share of th
 
 The first figure of 125 ms fell steadily during its run, from 131 to 109. That was probably [a lag of the cluster's time](cluster-time.md#a-stall-set-the-time-back), which
 may be part of the other two as well. It was fixed after these runs.
+
+## What 200 machines changed
+
+The first version marked nodes from twice the median's delay, up to a fifth. At 60,000 swaps/s, the p99 was 150 ms, against 177 on other machines before. At 600,000, other limits hid any gain, but the logs showed:
+
+| Observation | Change |
+|---|---|
+| All 40 marks were taken within 20 s of the set-up, half of them below 2.5 times the median. Nodes at 8.6 and 8.9 times waited for a free one. | The threshold is 2.5 times, the limit an eighth, and a clearly slower node takes the mark of another. |
+| The machine that lost a whole core was released between two loads. | Idle seconds do not count. |
+| Slow machines had joined last, and so were neighbors on the ring. A healthy one among them led six shards. | Consecutive machines are scattered over the ring. A follower takes a slow node's shard only up to 1.75 times the mean number. |
+| Five of the eight busiest workers had ids from 50 to 56. The busiest vats were on consecutive shards, whose leaders were each other's only followers. | Consecutive shards are scattered too. |
+| Marks kept moving leaderships, and a worker that has gained one takes no part in balancing for 10 s. | That does not hold back a source above twice the mean. |
+
+The new placements made one of 20 modelled clusters move a shard twice. It had shared a worker with an expensive contract, and so was expected to be twice as fast elsewhere. A leader now counts as no slower than the moved shard's own turns show.
+
+A leadership still moves only to one of its two followers, and during a zone's outage to one. Moving a replica to make room was not built: the copy would take 10 to 20 s from the overloaded leader.

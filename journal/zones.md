@@ -92,7 +92,7 @@ after a kill and 556 ms after a partition, and rejected nothing.
 
 ## The return of a zone
 
-On 200 machines, TLS cost three times as much during the outage, and the cluster paused for five of the ten seconds after the return. One host shows neither, so these causes are from reading the code:
+On 200 machines, TLS cost three times as much during the outage, and the cluster paused for five of the ten seconds after the return. One host shows neither. A later run logged 6,038 failed links in the outage's second 2, where the grid has about 700 to that zone. The causes are from reading the code:
 
 | Cause | Change |
 |---|---|

@@ -16,7 +16,7 @@ const MAX_MOVES_PER_ROUND: usize = 128;
 /// The replicas that are compared for one move. It bounds a round in which hundreds of workers have joined.
 const MAX_CANDIDATE_COUNT: usize = 64;
 /// A worker above this multiple of the mean load gets a new replica only if no other can take it.
-const HOT_LOAD_RATIO: f64 = 2.0;
+pub(crate) const HOT_LOAD_RATIO: f64 = 2.0;
 
 /// What the controller has observed of one shard.
 pub(crate) struct ShardCondition {

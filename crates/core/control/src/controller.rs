@@ -319,7 +319,7 @@ impl Controller {
         }
         self.next_balancing_at = now + self.options.report_interval;
         self.sample_loads(now);
-        self.slow_nodes.update_marks(&mut self.map, now);
+        self.slow_nodes.update_marks(&mut self.map);
         settings::end_expired_maintenance(&mut self.map, self.cluster_time_us);
 
         let evacuated_nodes = self.list_evacuated_nodes(now);
@@ -497,8 +497,10 @@ impl Controller {
         }
         if worker_loads.values().any(|&load| load >= self.options.busy_turns_per_s) {
             for (shard, placement) in self.shards.iter_mut().zip(&self.map.placements) {
-                if let Some((leader, _)) = shard.last_report.filter(|_| shard.cold_until <= now) {
-                    shard.average_load.add_sample(&shard.last_load, leader, &placement.replicas);
+                match shard.last_report {
+                    Some(_) if now < shard.cold_until => shard.average_load.raise_demand(&shard.last_load),
+                    Some((leader, _)) => shard.average_load.add_sample(&shard.last_load, leader, &placement.replicas),
+                    None => {}
                 }
             }
         }

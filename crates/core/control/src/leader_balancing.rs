@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use kenvat_protocol::{ShardId, WorkerId};
 
-use crate::balancing::Balancer;
+use crate::balancing::{Balancer, HOT_LOAD_RATIO};
 
 /// Leadership moves only away from a worker above, or to a worker below, these fractions of the mean load. Each move
 /// stalls the shard briefly and empties its caches, so small imbalances stay.
@@ -14,10 +14,12 @@ const LOW_LOAD_RATIO: f64 = 0.6;
 /// After a move, its target has at most this fraction of the load that its source had. The loads must therefore change by
 /// more than half before the move is reversed, however light the shard is.
 const MAX_TARGET_LOAD_RATIO: f64 = 0.8;
-/// Replaces that fraction if the source is above [`HIGH_LOAD_RATIO`] and the target stays below it.
+/// Replaces that fraction if the source is above one of [`OVERLOAD_RATIOS`] times the mean load, and the target stays below it.
 const MAX_UNLOADED_TARGET_RATIO: f64 = 0.9;
-/// A follower takes a leadership from a slow worker if it then has at most this multiple of the mean load.
-const MAX_RELIEF_LOAD_RATIO: f64 = 2.0;
+const OVERLOAD_RATIOS: [f64; 2] = [HIGH_LOAD_RATIO, 1.5];
+/// A follower takes a leadership from a slow worker if it then has at most this multiple of the mean load, and of the mean number
+/// of leaderships. The number matters because the load may shift.
+const MAX_RELIEF_LOAD_RATIO: f64 = 1.75;
 /// A leadership moves only after its worker's imbalance has lasted for this many rounds.
 const MIN_IMBALANCE_ROUND_COUNT: u32 = 5;
 
@@ -68,6 +70,8 @@ impl Balancer<'_> {
     /// Gives each shard of a slow worker to its least loaded follower that is not slow, unless that would overload it. A hot
     /// shard, which may itself be why its worker is slow, therefore moves only if it is expected to run faster there.
     pub fn relieve_slow_leaders(&mut self) {
+        let thread_count: usize = self.occupancy.workers.values().map(|worker| worker.thread_count).sum();
+        let max_count_per_thread = MAX_RELIEF_LOAD_RATIO * f64::from(self.map.shard_count()) / thread_count as f64;
         for index in 0..self.map.placements.len() {
             let (replicas, condition, occupancy) =
                 (&self.map.placements[index].replicas, &self.conditions[index], &self.occupancy);
@@ -79,7 +83,13 @@ impl Balancer<'_> {
             let candidates = replicas.iter().enumerate().filter_map(|(replica_index, &follower)| {
                 let load = self.loads.get(&follower)? + condition.get_weight(follower);
                 let is_better = occupancy.get_leader_rank(follower) < occupancy.get_leader_rank(source);
-                (is_better && load <= max_load).then_some((load as u64, replica_index))
+                let worker = &occupancy.workers[&follower];
+                let is_led =
+                    |id: &&ShardId| occupancy.find_leader(&self.map.placements[id.0 as usize].replicas) == follower;
+                let count_per_thread =
+                    (worker.shards.iter().filter(is_led).count() + 1) as f64 / worker.thread_count as f64;
+                (is_better && load <= max_load && count_per_thread <= max_count_per_thread)
+                    .then_some((load as u64, replica_index))
             });
             if let Some((_, replica_index)) = candidates.min() {
                 self.move_leader(ShardId(index as u32), replica_index);
@@ -102,10 +112,12 @@ impl Balancer<'_> {
         sources.sort_by_cached_key(|worker| (Reverse(self.loads[worker] as u64), *worker));
         for source in sources {
             let moves = self.find_leader_move(source).map(|best| vec![best]).or_else(|| self.find_move_pair(source));
-            // The best moves wait for a cold worker, because the next best might move the hot shard itself.
+            // The best moves wait for a cold worker, because the next best might move the hot shard itself. A source
+            // that is this far above the mean cannot wait.
+            let is_urgent = self.loads[&source] > HOT_LOAD_RATIO * self.mean_load;
             let is_warm =
                 |step: &LeaderMove| !cold_workers.contains(&step.source) && !cold_workers.contains(&step.target);
-            let Some(moves) = moves.filter(|moves| moves.iter().all(is_warm)) else { continue };
+            let Some(moves) = moves.filter(|moves| is_urgent || moves.iter().all(is_warm)) else { continue };
             let round_count = previous_counts.get(&source).map_or(1, |count| count + 1);
             imbalance_round_counts.insert(source, round_count);
             for step in moves.into_iter().filter(|_| round_count >= MIN_IMBALANCE_ROUND_COUNT) {
@@ -146,7 +158,7 @@ impl Balancer<'_> {
 
     /// Returns whether `source_load` is too high, and `target_load` is both acceptable and clearly lower.
     fn ends_overload(&self, source_load: f64, target_load: f64) -> bool {
-        (target_load..source_load).contains(&(HIGH_LOAD_RATIO * self.mean_load))
+        OVERLOAD_RATIOS.iter().any(|ratio| (target_load..source_load).contains(&(ratio * self.mean_load)))
             && target_load <= MAX_UNLOADED_TARGET_RATIO * source_load
     }
 

@@ -75,6 +75,11 @@ impl AverageLoad {
         self.leader = Some(leader);
     }
 
+    /// Takes a sample of a cold leader, whose rate is a lower bound and whose time says nothing.
+    pub fn raise_demand(&mut self, load: &ShardLoad) {
+        self.demand_per_s += LOAD_SMOOTHING * (load.turns_per_s as f64 - self.demand_per_s).max(0.0);
+    }
+
     fn get_last_timing(&self) -> Option<(WorkerId, Timing)> {
         self.leader.map(|leader| (leader, self.timings[&leader]))
     }
@@ -112,7 +117,8 @@ impl CostModel {
         }
         let [worker_cost, leader_cost] =
             [worker, leader].map(|id| self.worker_timings.get(&id).copied().unwrap_or_default().get_cost(mean_turn_us));
-        let speed_ratio = (worker_cost / leader_cost).clamp(MAX_SPEED_RATIO.recip(), MAX_SPEED_RATIO);
-        Some(last_timing.get_cost(mean_turn_us) * speed_ratio)
+        // If the leader's other shards have longer turns, that is due to their contracts and not to its speed.
+        let cost = last_timing.get_cost(mean_turn_us);
+        Some(cost * (worker_cost / leader_cost.min(cost)).clamp(MAX_SPEED_RATIO.recip(), MAX_SPEED_RATIO))
     }
 }

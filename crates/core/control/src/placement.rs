@@ -22,6 +22,9 @@ const MIN_SHARDS_PER_THREAD: u32 = 2;
 const GROWN_NODE_COUNT: u32 = 12;
 const MIN_SHARDS_PER_GROWN_NODE: u32 = 3;
 
+/// Up to this many workers, a worker's four partners are a large part of all, so their order does not matter.
+const MAX_UNSCATTERED_COUNT: usize = 12;
+
 /// Returns the default for a cluster of `node_count` nodes, each with `worker_count` workers of `thread_count` kernel threads.
 pub fn choose_shards_per_worker(node_count: u32, worker_count: u8, thread_count: u8) -> u32 {
     let (worker_count, thread_count) = (u32::from(worker_count), u32::from(thread_count));
@@ -47,9 +50,11 @@ pub(crate) fn grow_shards(map: &mut ClusterMap, occupancy: &Occupancy, shard_cou
     let get_led_count = |worker| led_counts.get(worker).copied().unwrap_or(0);
     let mut ranks =
         Vec::from_iter(ring.iter().enumerate().map(|(index, id)| (get_exclusion(index), get_led_count(id))));
+    // Vats that were created together, and so are on consecutive shards, are often busy together.
+    let ring_indexes = scatter_items(Vec::from_iter(0..ring.len()), 0.0);
     for _ in map.shard_count()..shard_count {
         let get_rank = |&index: &usize| (ranks[index].0, occupancy.compute_density(ring[index], ranks[index].1));
-        let leader_index = (0..ring.len()).min_by_key(get_rank).expect("the ring is not empty");
+        let leader_index = ring_indexes.iter().copied().min_by_key(get_rank).expect("the ring is not empty");
         placements.push(place_shard(&ring, occupancy, leader_index, ranks[leader_index].1, REPLICA_COUNT)?);
         ranks[leader_index].1 += 1;
     }
@@ -71,7 +76,24 @@ fn build_ring(occupancy: &Occupancy) -> Result<Vec<WorkerId>, String> {
     if topology.enforces_zones() && zones.len() < MIN_ZONE_COUNT {
         return Err(format!("new shards need {MIN_ZONE_COUNT} responsive zones, and there are {}", zones.len()));
     }
-    Ok(interleave_workers(zones.into_values().map(|machines| interleave_workers(machines.into_values()))))
+    // Machines that joined together are often slow together, since the slow ones join last.
+    let zone_count = zones.len() as f64;
+    Ok(interleave_workers(zones.into_values().enumerate().map(|(rank, machines)| {
+        interleave_workers(scatter_items(machines.into_values().collect(), rank as f64 / zone_count).into_iter())
+    })))
+}
+
+/// Reorders `items` so that any run of them is evenly spread. A leadership can move only to a neighbor on the ring, so a run of
+/// busy shards or slow machines would find no relief there. The result is rotated by the fraction `phase` of its length.
+fn scatter_items<T>(items: Vec<T>, phase: f64) -> Vec<T> {
+    const GOLDEN_RATIO_FRACTION: u32 = 0x9e37_79b9;
+    let mut items = Vec::from_iter((0_u32..).zip(items));
+    if items.len() > MAX_UNSCATTERED_COUNT {
+        items.sort_by_key(|(index, _)| index.wrapping_mul(GOLDEN_RATIO_FRACTION));
+        let offset = (phase * items.len() as f64) as usize;
+        items.rotate_left(offset);
+    }
+    items.into_iter().map(|(_, item)| item).collect()
 }
 
 fn interleave_workers(groups: impl ExactSizeIterator<Item = Vec<WorkerId>>) -> Vec<WorkerId> {

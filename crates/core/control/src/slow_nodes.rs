@@ -1,25 +1,30 @@
 //! Finds the nodes of a grid that read their frames much later than their peers do. See `journal/slow-nodes.md`.
 //!
-//! The map marks them. Records and clients then use other relays, and leaderships move to other replicas.
+//! The map marks them. Records and clients then use other relays, and leaderships move to other replicas. Time is counted in
+//! the controller's rounds with load, since an idle cluster shows neither a symptom nor a recovery.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
 
 use kenvat_protocol::cluster::ClusterMap;
-use kenvat_protocol::{NodeId, Timestamp, WorkerId};
+use kenvat_protocol::{NodeId, WorkerId};
 
 /// A node's delay is the median of this many samples, so one stall marks no node.
 const SAMPLE_COUNT: usize = 5;
 /// A node becomes slow above this multiple of the median node's delay, and counts as recovered below the second.
-const SLOW_DELAY_RATIO: f64 = 2.0;
-const RECOVERED_DELAY_RATIO: f64 = 1.5;
-/// A lower median counts as this. Twice as much is still a small part of a round.
+const SLOW_DELAY_RATIO: f64 = 2.5;
+const RECOVERED_DELAY_RATIO: f64 = 1.75;
+/// A lower median counts as this. A node that is not slow by it adds only a small part of a round.
 const MIN_REFERENCE_DELAY_US: f64 = 1_500.0;
+/// The cluster is idle while its median node runs fewer turns.
+const MIN_TURNS_PER_S: f64 = 100.0;
 /// At most one node in this many is marked, because the others take over its work.
-const MAX_SLOW_SHARE_DIVISOR: usize = 5;
+const MAX_SLOW_SHARE_DIVISOR: usize = 8;
+/// At that limit, a node takes the mark of one whose severity is less by this factor.
+const DISPLACEMENT_RATIO: f64 = 1.5;
+const SEVERITY_DECAY_FACTOR: f64 = 0.995;
 /// How long a mark outlasts its symptom. A node may have none only because it has little work, so each relapse multiplies this.
-const MIN_HOLD_DURATION: Duration = Duration::from_secs(60);
-const MAX_HOLD_DURATION: Duration = Duration::from_secs(3_840);
+const MIN_HOLD_ROUND_COUNT: u32 = 60;
+const MAX_HOLD_ROUND_COUNT: u32 = 3_840;
 const RELAPSE_FACTOR: u32 = 4;
 
 #[derive(Clone, Copy, Default)]
@@ -32,10 +37,24 @@ struct Sample {
 struct NodeHistory {
     /// Since the last round, the sample of the worker with the longest delay.
     sample: Option<Sample>,
-    /// Each delay over the one that is normal for its load. Newest first.
+    /// Each delay over the one that is normal for its load, or 0 for a round without a sample. Newest first.
     delay_ratios: VecDeque<f64>,
-    last_symptom_at: Option<Timestamp>,
-    hold_duration: Duration,
+    /// The highest recent result of [`Self::compute_ratio`].
+    severity: f64,
+    /// The rounds since a marked node last had its symptom. They continue after the mark has ended.
+    recovered_round_count: u32,
+    /// It is 0 if this control leader has never marked the node.
+    hold_round_count: u32,
+}
+
+impl NodeHistory {
+    fn compute_ratio(&self) -> f64 {
+        get_median(self.delay_ratios.iter().copied().chain([0.0; SAMPLE_COUNT]).take(SAMPLE_COUNT))
+    }
+
+    fn is_sampled(&self) -> bool {
+        self.delay_ratios.iter().any(|&ratio| ratio > 0.0)
+    }
 }
 
 #[derive(Default)]
@@ -52,60 +71,66 @@ impl SlowNodes {
     }
 
     /// Sets [`kenvat_protocol::cluster::NodeRecord::is_slow`] from the samples. Call it once per report interval.
-    pub fn update_marks(&mut self, map: &mut ClusterMap, now: Timestamp) {
-        let sampled_count = self.compare_samples();
-        let mut candidates = Vec::new();
+    pub fn update_marks(&mut self, map: &mut ClusterMap) {
+        if !self.compare_samples() {
+            return;
+        }
+        let (mut candidates, mut marked_nodes) = (Vec::new(), Vec::new());
         for node in &mut map.nodes {
             let history = self.histories.entry(node.id).or_default();
-            let ratio = get_median(history.delay_ratios.iter().copied().chain([0.0; SAMPLE_COUNT]).take(SAMPLE_COUNT));
+            let ratio = history.compute_ratio();
+            history.severity = ratio.max(history.severity * SEVERITY_DECAY_FACTOR);
+            let has_symptom = node.is_slow && ratio > RECOVERED_DELAY_RATIO;
+            history.recovered_round_count =
+                if has_symptom { 0 } else { history.recovered_round_count.saturating_add(1) };
             if !node.is_slow {
                 candidates.extend((ratio > SLOW_DELAY_RATIO).then_some((ratio, node.id)));
-            } else if ratio > RECOVERED_DELAY_RATIO || history.last_symptom_at.is_none() {
-                history.last_symptom_at = Some(now);
-                // An earlier control leader may have set the mark.
-                history.hold_duration = history.hold_duration.max(MIN_HOLD_DURATION);
-            } else if history.last_symptom_at.is_some_and(|time| now - time >= history.hold_duration) {
+            } else if history.recovered_round_count >= history.hold_round_count.max(MIN_HOLD_ROUND_COUNT) {
                 tracing::info!(node = %node.id, "the node is no longer slow");
                 node.is_slow = false;
+            } else if history.is_sampled() {
+                marked_nodes.push((history.severity, node.id));
             }
         }
-        let slow_count = map.members().filter(|node| node.is_slow && self.is_sampled(node.id)).count();
-        candidates.sort_by(|left, right| right.0.total_cmp(&left.0));
-        candidates.truncate((sampled_count / MAX_SLOW_SHARE_DIVISOR).saturating_sub(slow_count));
-        for (delay_ratio, id) in candidates {
-            tracing::warn!(node = %id, delay_ratio, "the node is slow, so other nodes relay and lead in its place");
-            let history = self.histories.entry(id).or_default();
-            let previous_time = history.last_symptom_at.replace(now);
-            let is_relapse = previous_time.is_some_and(|time| now - time < history.hold_duration + MAX_HOLD_DURATION);
-            history.hold_duration = match is_relapse {
-                true => (history.hold_duration * RELAPSE_FACTOR).min(MAX_HOLD_DURATION),
-                false => MIN_HOLD_DURATION,
-            };
-            map.nodes[id.0 as usize - 1].is_slow = true;
+        for nodes in [&mut candidates, &mut marked_nodes] {
+            nodes.sort_by(|left, right| right.0.total_cmp(&left.0));
+        }
+        let max_count = self.histories.values().filter(|history| history.is_sampled()).count() / MAX_SLOW_SHARE_DIVISOR;
+        let free_count = max_count.saturating_sub(marked_nodes.len());
+        for (rank, (delay_ratio, node)) in candidates.into_iter().enumerate() {
+            if rank >= free_count {
+                let is_milder = |(severity, _): &mut (f64, NodeId)| *severity * DISPLACEMENT_RATIO < delay_ratio;
+                let Some((_, displaced_node)) = marked_nodes.pop_if(is_milder) else { break };
+                tracing::info!(node = %displaced_node, "the node no longer counts as slow, because others are slower");
+                map.nodes[displaced_node.0 as usize - 1].is_slow = false;
+            }
+            tracing::warn!(%node, delay_ratio, "the node is slow, so other nodes relay and lead in its place");
+            let history = self.histories.entry(node).or_default();
+            let is_relapse = std::mem::take(&mut history.recovered_round_count) < 2 * MAX_HOLD_ROUND_COUNT;
+            let round_count = if is_relapse { history.hold_round_count * RELAPSE_FACTOR } else { 0 };
+            history.hold_round_count = round_count.clamp(MIN_HOLD_ROUND_COUNT, MAX_HOLD_ROUND_COUNT);
+            map.nodes[node.0 as usize - 1].is_slow = true;
         }
     }
 
-    /// Returns the number of nodes with a recent sample.
-    fn compare_samples(&mut self) -> usize {
+    /// Turns the samples into ratios. Returns false, and drops them, if the cluster is idle.
+    fn compare_samples(&mut self) -> bool {
         let samples = self.histories.values().filter_map(|history| history.sample);
         let reference_delay_us = get_median(samples.clone().map(|sample| sample.delay_us)).max(MIN_REFERENCE_DELAY_US);
-        let median_turns_per_s = get_median(samples.map(|sample| sample.turns_per_s));
+        // With leader zones, most nodes lead nothing.
+        let median_turns_per_s = get_median(samples.map(|sample| sample.turns_per_s).filter(|&rate| rate > 0.0));
+        let is_busy = median_turns_per_s >= MIN_TURNS_PER_S;
+        // A node that is late because it has more work would only pass that on to another.
+        let compute_ratio =
+            |sample: Sample| sample.delay_us / reference_delay_us / (sample.turns_per_s / median_turns_per_s).max(1.0);
         for history in self.histories.values_mut() {
-            // A node that is late because it has more work would only pass that on to another.
-            let get_load_ratio = |sample: Sample| match median_turns_per_s > 0.0 {
-                true => (sample.turns_per_s / median_turns_per_s).max(1.0),
-                false => 1.0 + sample.turns_per_s,
-            };
-            let ratio =
-                history.sample.take().map(|sample| sample.delay_us / reference_delay_us / get_load_ratio(sample));
-            history.delay_ratios.push_front(ratio.unwrap_or(0.0));
-            history.delay_ratios.truncate(SAMPLE_COUNT);
+            let sample = history.sample.take();
+            if is_busy {
+                history.delay_ratios.push_front(sample.map_or(0.0, compute_ratio));
+                history.delay_ratios.truncate(SAMPLE_COUNT);
+            }
         }
-        self.histories.keys().filter(|&&node| self.is_sampled(node)).count()
-    }
-
-    fn is_sampled(&self, node: NodeId) -> bool {
-        self.histories.get(&node).is_some_and(|history| history.delay_ratios.iter().any(|&ratio| ratio > 0.0))
+        is_busy
     }
 }
 

@@ -46,11 +46,44 @@ fn noise_stalls_and_a_delay_of_all_nodes_mark_none() {
 }
 
 #[test]
-fn marks_only_the_slowest_fifth() {
+fn marks_only_the_slowest_eighth() {
     let mut cluster = create_cluster();
-    cluster.delays_us = (1..=12).map(|node| (NodeId(node), 10_000 + node * 1_000)).collect();
+    cluster.delays_us = (1..=12).map(|node| (NodeId(node), 10_000 + node * 100)).collect();
     cluster.run_seconds(60);
-    assert_eq!(list_slow_nodes(&cluster), [7, 8, 9, 10, 11, 12]);
+    assert_eq!(list_slow_nodes(&cluster), [10, 11, 12]);
+    cluster.delays_us.insert(NodeId(20), 30_000);
+    cluster.run_seconds(4);
+    assert_eq!(list_slow_nodes(&cluster), [11, 12, 20]);
+}
+
+#[test]
+fn idle_period_neither_sets_nor_ends_a_mark() {
+    let mut cluster = create_cluster();
+    cluster.delays_us = [(NodeId(5), 20_000)].into();
+    cluster.run_seconds(10);
+    (cluster.loads, cluster.delays_us) = (BTreeMap::new(), [(NodeId(6), 20_000)].into());
+    cluster.run_seconds(300);
+    assert_eq!(list_slow_nodes(&cluster), [5]);
+}
+
+/// The case of 200 machines: the slow ones had joined last, and the busiest vats were on consecutive shards.
+#[test]
+fn run_of_slow_nodes_and_run_of_busy_shards_overload_no_worker() {
+    let mut cluster = TestCluster::join_with_shards(200, 2, |index| {
+        zones::describe_zoned_node(index, ["a", "b", "c"][index as usize % 3])
+    });
+    cluster.send_request(ControlRequest::Form).unwrap();
+    let get_load = |shard: u32| if (251..=258).contains(&shard) { 40_000 } else { 9_000 };
+    cluster.loads = (1..=400).map(|shard| (ShardId(shard), get_load(shard))).collect();
+    cluster.default_delay_us = Some(NORMAL_DELAY_US);
+    cluster.delays_us = (186..=200).map(|node| (NodeId(node), 30_000)).collect();
+    cluster.run_seconds(30);
+    let count_slow_leaders = |node| cluster.count_led_shards(NodeId(node));
+    assert_eq!((186..=200).map(count_slow_leaders).sum::<usize>(), 0);
+    for shard in 251..=258 {
+        assert_eq!(cluster.count_led_shards(cluster.map.placements[shard].replicas[0].node()), 1, "shard {shard}");
+    }
+    assert!(cluster.map.members().all(|node| cluster.count_led_shards(node.id) <= 3));
 }
 
 #[test]
