@@ -68,7 +68,7 @@ current figures.
 | [account-credit](account-credit.md) | Why each account has its own window, and what each remaining rule gains |
 | [overload](overload.md) | Where an overloaded cluster refuses work |
 | [stops](stops.md) | Why a stop refuses only new calls, and drops no result |
-| [cost-limiter](cost-limiter.md) | One cost unit, reservations and one pool: built and measured, but not adopted |
+| [cost-limiter](cost-limiter.md) | One cost unit, credit for clients' calls, reservations and one pool |
 | [reopening-channels](reopening-channels.md) | How an operator resumed a stopped channel in 0.3.0, and what happens to a payout without a hold |
 | [salvage](salvage.md) | Why a recovery from lost disks makes a new cluster, and reads stopped directories |
 

@@ -1,60 +1,57 @@
 # The cost limiter
 
-**Not adopted.** It protects honest accounts against colluding floods, but throttles honest load that grows quickly.
-`cost-limiter.patch.gz` has the code and its description, `docs/internals/cost-limiter.md`. It applies to commit `feb93ce2`, followed by
-`cargo xtask build-modules`. Its [stops](stops.md), refusal causes, default quotas and benchmark changes are already in the tree.
+[Its description](../docs/internals/flow-control.md#the-limiter) has the rules. This is why they are what they are.
 
 ## Problem
 
-Shares and penalties are per account, so nothing bounds the sum of colluding accounts. Some work is uncharged, and equal shares throttle honest heavy accounts.
+Shares and penalties were per account, so nothing bounded the sum of colluding accounts. Some work was uncharged, and equal grants throttled honest heavy accounts after their admission.
+Eight accounts per hostile behavior got 105,000 honest swaps rejected in 0.3.0.
 
-## Design
+By its use alone, an honest account whose load grows quickly cannot be told from a flood. Each design has to decide what else to look at.
 
-All work has a price in microseconds. An account's *reservation* is set by the operator, or is four times its mean use, which grows only while none of its
-work waits. One *pool* per worker pays for the rest, in equal shares. Grants carry the decision to the senders, and calls are refused only at the entry.
-The limiter sees only accounts, costs, times and commit latencies, and no shard or thread.
+## Options
 
-- The **capped** pool, which is not in the patch, gets the time that keeps a worker below 55% busy.
-- The **work-conserving** pool grows while it defers work, and halves while commits are slower than usual.
+Six local nodes on 32 cores, `--scale 0.1`, one run each. The attack is 8 accounts per behavior at 66,500 swaps/s. Columns had different bases and hosts, so compare each with its own normal value.
 
-## Measurements
+1. **A capped pool.** Work beyond an earned reservation gets the time that keeps a worker below 55% busy.
+2. **A controlled pool.** It grows while it defers work, and halves while commits are slower than usual. Commit `878a6c40` has its code, as `journal/cost-limiter.patch.gz`.
+3. **Credit, and a fixed pool** (adopted). It looks at the work's *origin*. A client's call can be refused at the entry, so it brings credit for an ordinary request, and the limiter never slows such load. What a contract
+   adds by itself, by timers, fan-out, long turns or bytes, needs a reservation or the pool. No measured latency steers the pool.
 
-Six local nodes on 32 cores, `--scale 0.1`, one run each. The attack is 8 accounts per behavior at 66,500 swaps/s. The last column had a newer base and another host, so its throughput is not comparable.
-
-| Load | Without the limiter | Capped | Work-conserving, first version | Second version, in the patch |
+| Load | No limiter | Capped | Controlled | Credit, first version |
 |---|---|---|---|---|
-| Saturated, swaps/s | 153,419 | 62,846, with 4,212 rejected | 113,486 | About 210,000; the run timed out |
-| Its p99 | 240 ms | 9,500 ms | 2,277 ms | |
-| Set-up of the workload | 14 s | | 25 s | 47 s to over 68 s |
-| Attack: honest swaps rejected | 105,000 in 0.3.0 | 53,660, some before the attack | 0; 77,731 with `--realistic` | 0 |
-| Attack: p99 before and during | | | 47, 881 ms | 41, 189 ms; 67 ms in its fifth second |
-| Only the attacks on the disk | | | | 34, 56 ms; 0 rejected |
-| Burst of four times the capacity | | | Refusals for 3 s or more after it | |
-| One idle agent gets 45,000 swaps/s | 22,000 in 0.3.0 | | | Under 4,000 settled per second |
-| A sale of 40,000 attempts/s beside ordinary load | | | | 236,605 rejected; others' p99 30 to 41 ms, and once 106 |
+| Saturated, swaps/s | 153,419; 127,295 on the last column's host | 62,846, with 4,212 rejected | 113,486 | 151,215 |
+| Set-up of the workload | 14 s; 11.8 s | | 25 to over 68 s | 13.6 to 17.7 s |
+| Attack: honest swaps rejected | 105,000 | 53,660 | 0 | 0 |
+| Attack: p99 before and during | | | 41, 189 ms | 49, 218 ms; 48 to 94 ms after its first second |
+| One idle agent gets 45,000 swaps/s | 22,000 | | Under 4,000 | 45,000 |
+| A sale of 40,000 attempts/s beside ordinary load | | | 236,605 rejected | 0 rejected; others' p99 from 31 to 55 ms |
 
-`scripts/bench-sale` runs the last two. The capped pool loses every row that was run for it. The second version also collapsed on three nodes at 20,000 swaps/s.
+The controlled pool starved honest load because an account that had waited once earned nothing, and because the slowest commit is too noisy a signal. [Performance](../docs/performance.md#hostile-contracts) has the current figures.
 
-The first version let an attack's first second through, because nothing bounded written bytes before a turn was charged, an extended job was charged only
-at its end, the usual commit latency followed the attack upward, and discarded requests were read at full speed. The second bounds all four.
+## What failed on the way
 
-In the fleet model it passes 12 of 16 scenarios. Eight colluders raise the p99 from 17 to 45 ms, mixed floods get calls shed, urgent cancels are never refused, and
-with purses near their ledger a fourfold burst waits for 4.5 s. The expected failures for shares across shards, many floods, slow commits and the audit's scan pass.
+| Attempt | Result | Now |
+|---|---|---|
+| The pool protects all use by accounts that have not just borrowed. | The accounts of a bulk job protected each other once they had earned reservations. Funding 400,000 purses took 11 s instead of 2.3. | Only calls count, and only those of accounts that stay near their credit. |
+| An account is heavy from 2 ms beyond its credit per period. | Funding flickered around that, and took 7 s. A contract that only forwards calls was never protected. | 0.5 ms beyond *twice* the credit |
+| The pool is inversely proportional to the protected calls. | It either throttled a set-up beside a few polls, or left 100 calls/s unprotected. | The square root |
+| A period's whole cost enters the mean. | One 160 MB write earned a reservation of 16 threads. | At most one thread per period |
+| Light use counts as reserved for grants. | 200 small floods each got fourfold windows, and filled the channel. So did flows that got nothing through. | A real reservation is needed. |
+| Every call of an escrow brings credit. | An agent could provoke refusals of its proposals for ever. | `handle_settlement_refused` brings none. |
+| Windows sum to the receiver's budget. | The backlog moved from the channels into the windows, where load shedding did not see it. | The wait of four flows counts as their channel's. |
+| Dropping a flood's requests is enough. | Eight clients with 200,000 urgent cancels per second raised the p99 from 112 to 602 ms on a noisy host, more than any other behavior. | A connection whose requests are nearly all dropped is paused. |
 
-## Why honest load starves
-
-These causes come from reading the code against the runs. No fix has been measured.
-
-1. A sender marks its grant request as borrowed, and the receiver counts that as a deferral. The account then earns on neither shard, so it stays a borrower, and
-   it shrinks the other borrowers' shares. It needs a separate mark that does not stop earning.
-2. An inbox counts as full in proportion to its owner's rate. A new agent's escrow therefore declines offers before the agent has earned anything. Remove that scaling.
-3. The pool reacts to the slowest commit, which is noisy, so it stays near its minimum.
-4. That minimum falls to a quarter once reserved work takes 0.8% of the worker. Try `PROTECTION_SCALE` 0.03, and a minimum of 0.25 + 1 / max(1, *n* / 4) workers for *n* borrowers.
-
-Check the set-up time, the sale and the single agent first. They are short, and neither the fleet model nor the attack shows their failure.
+The refusals that seemed to last for 6 s after a burst came partly from the load generator. Four threads cannot create 700,000 swaps/s, so they sent the burst late.
 
 ## Not built
 
-- Reservations of disk space. Many accounts can still fill a disk, and one can lower the others' quotas. An idle vat still reserves its address space.
-- Isolation tests on real workers.
-- Refusal of a flood of urgent cancels. Refusing them at the ledger's entry once 256 of an overloaded account wait did not make the test pass.
+- `SCHED_IDLE` for jobs. It would starve honest long turns on a loaded machine. Jobs are paid for before they start instead.
+- Saved reservations. A thread that takes over a shard lends freely for 2 s, in which they are earned again.
+- One budget for built-in methods too. They keep their limit per account, which also separates an owner from its delegated tokens.
+
+## Limits of the design
+
+- A flood of ordinary client calls is a burst. Reserved work goes first, but threads are saturated, and load shedding refuses all accounts alike.
+- Colluders can save credit, and can earn reservations until work without credit takes half of a thread.
+- Honest contracts that drive themselves, and start cold beside other accounts' calls, get a quarter of each thread at first. `fuel_per_second` lifts that.

@@ -17,13 +17,13 @@ Each note records how a bug was found, its cause, its fix and its test. The open
 | [auction-refunded-bid](auction-refunded-bid.md) | A refunded bid decided an auction |
 | [audit-never-ends](audit-never-ends.md) | An audit did not end during an outage, once 256 calls waited |
 | [audit-omits-unregistered-ledger](audit-omits-unregistered-ledger.md) | After a loss on shard 1, `audit` omitted ledgers and reported success |
-| [audit-scan-is-uncharged](audit-scan-is-uncharged.md) | No account pays for the scan of an audit (open) |
+| [audit-scan-is-uncharged](audit-scan-is-uncharged.md) | No account pays for the scan of an audit |
 | [audit-trusts-imitation-ledger](audit-trusts-imitation-ledger.md) | `kenvat audit` believed an imitation ledger |
 | [auditor-of-first-release](auditor-of-first-release.md) | `revoke_mint` left an auditor facet of 0.1.0 valid |
 | [backlog-read-is-quadratic](backlog-read-is-quadratic.md) | Reading a backlog of replies after a restart took quadratic time |
 | [backup-deletes-own-parts](backup-deletes-own-parts.md) | A backup deleted its own parts after status 409 |
 | [backup-directory-not-synced](backup-directory-not-synced.md) | A backup was confirmed before its directory was durable |
-| [backup-gets-calls-refused](backup-gets-calls-refused.md) | A backup to the nodes' disk gets calls refused (open) |
+| [backup-gets-calls-refused](backup-gets-calls-refused.md) | A backup to the nodes' disk gets calls refused |
 | [backup-reports-first-attempt](backup-reports-first-attempt.md) | A backup reported the time of its first attempt |
 | [batch-503-at-event-quota](batch-503-at-event-quota.md) | An HTTP batch got 503 for ever at the account's event quota |
 | [bench-reuse-false-violations](bench-reuse-false-violations.md) | The benchmark reported violations on a reused deployment |
@@ -49,7 +49,7 @@ Each note records how a bug was found, its cause, its fix and its test. The open
 | [clock-tie-at-start](clock-tie-at-start.md) | Two starting nodes with disagreeing clocks waited although other machines ran |
 | [cloned-node-both-exit](cloned-node-both-exit.md) | Two clones of a node both exited |
 | [cloning-destructor-fails-upgrade](cloning-destructor-fails-upgrade.md) | A destructor that cloned a reference failed every upgrade with `drop_tasks` |
-| [colluding-floods](colluding-floods.md) | Colluding accounts still delay others (open) |
+| [colluding-floods](colluding-floods.md) | Colluding accounts delayed others |
 | [combined-floods-fill-ledger-queue](combined-floods-fill-ledger-queue.md) | Four floods together tripled the latency at a ledger |
 | [concurrent-backups-overwrite](concurrent-backups-overwrite.md) | Two backups to one location both succeeded |
 | [call-overtakes-confirmation](call-overtakes-confirmation.md) | A fast caller's handled replies filled its session |

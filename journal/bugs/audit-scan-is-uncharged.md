@@ -1,4 +1,4 @@
-# No account pays for the scan of an audit (open)
+# No account pays for the scan of an audit
 
 The test of each method's charge found that an `audit` of an item ledger allocates 1.06 MB and is charged 39,000 units, 27 bytes per unit against
 a limit of 16. The Wasm ledger ran the scan in the caller's turns.
@@ -10,4 +10,6 @@ keep every shard scanning, and the cost grows with the other accounts' purses. I
 Adding the scan's fuel to the metric `ledger_fuel_total` would pass the test and charge nobody. A fix either keeps running totals per ledger, and scans only
 for the operator, or charges each round to its callers.
 
-The test is `known_issue_audit_allocates_no_more_than_its_charge_covers`.
+**Fix.** The [cost limiter](../cost-limiter.md) charges each step to the system account, so beside other accounts the scans get one share of the pool. The callers still pay only for their calls.
+
+**Test.** `no_method_allocates_or_writes_more_than_its_charge_covers`.

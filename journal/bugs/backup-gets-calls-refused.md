@@ -1,4 +1,4 @@
-# A backup to the nodes' disk gets calls refused (open)
+# A backup to the nodes' disk gets calls refused
 
 **Found by** `scripts/bench-backup KENVAT 1 66500`.
 
@@ -10,4 +10,6 @@ as latency rose, so its hold is not the cause.
 **Tried.** With [larger windows for slow commits](slow-commits-shrink-windows.md), but before queues could hold four round trips, one run rejected 5,426. The logged refusals
 were of three accounts, and the longest queues were at the popular ledger. The whole change, and a backup to another disk, were not measured.
 
-**Test.** `known_issue_lasting_slow_commits_get_no_call_refused` is expected to fail. It has the slow commits, and no backup.
+**Fix.** A flow is not refused while its receiver's grants still grow, and an account within its reservation gets whatever window it needs.
+
+**Test.** `lasting_slow_commits_get_no_call_refused`. It has the slow commits, and no backup.

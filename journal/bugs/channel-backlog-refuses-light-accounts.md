@@ -6,6 +6,6 @@
 
 **Fix.** A flow that has less in flight than needs a grant may wait twice as long, so the floods are refused first. The benchmark was not run on this change.
 
-**Test.** `backlog_of_a_channel_refuses_the_floods_before_a_light_account`. Three times as many floods [still fail](colluding-floods.md).
+**Test.** `backlog_of_a_channel_refuses_the_floods_before_a_light_account`. Three times as many floods needed [the cost limiter](colluding-floods.md).
 
 **Cost.** When many light accounts overload one shard, their calls wait for a second instead of half a second.

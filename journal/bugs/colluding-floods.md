@@ -1,4 +1,4 @@
-# Colluding accounts still delay others (open)
+# Colluding accounts delayed others
 
 **Found by** benchmarks with hostile accounts, on 200 machines and on one host.
 
@@ -23,4 +23,6 @@ are over 90% busy in most seconds. One run for each group, at 20,000 swaps/s, wh
 their p99 was about a tenth of that on the shared disk. The refusals and the stalls of seconds therefore come from that disk. In the first of those runs, the cores had no
 idle time during the attack.
 
-**Tests.** `known_issue_eight_colluding_accounts_slow_only_themselves_from_the_start` and `known_issue_backlog_of_many_floods_refuses_no_light_account` are expected to fail.
+**Fix.** The [cost limiter](../cost-limiter.md) gives all of them one pool on each thread, and a sixteenth of a receiver's grants.
+
+**Tests.** `eight_colluding_accounts_slow_only_themselves_from_the_start` and `backlog_of_many_floods_refuses_no_light_account`.

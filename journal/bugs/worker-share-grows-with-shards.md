@@ -5,8 +5,8 @@
 **Symptom.** Eight accounts ran timer loops on one worker with four shards. Seven shared one shard and got 33 million fuel per second each. The eighth spread its
 contracts over the shards and got 844 million. With all contracts on one shard, each account got 120 million.
 
-**Cause.** Each shard has its own scheduler, and the worker gives every shard that it leads a slice in turn. Only `fuel_per_second` applies to the whole worker, and
-it has no effect while the worker is saturated below that rate.
+**Cause.** Each shard has its own scheduler, and the worker gives every shard that it leads a slice in turn. Only the [cost limiter](../cost-limiter.md) applies to the whole thread, and
+its pool is unlimited while all accounts there are heavy.
 
 **Why it is open.** Equal shares need one count of each account's fuel for the whole worker, which must also size the shards' slices. That changes the scheduling
 of every workload, and was not attempted.

@@ -113,6 +113,7 @@ impl Meter {
             + sum_metric("escrow_fuel_total")
             + sum_metric("ledger_fuel_total")
             + TURN_FUEL * (sum_metric("turns_total") + sum_metric("escrow_messages_total"))
+            + sum_metric("background_work_ns_total")
             + sum_metric("built_in_work_ns_total");
         [charge, sum_metric("batch_bytes_total")]
     }
@@ -372,22 +373,11 @@ fn assert_charges_cover(costs: impl Iterator<Item = Cost>) {
     assert!(excesses.is_empty(), "{excesses:#?}");
 }
 
-fn is_accepted_audit(cost: &Cost) -> bool {
-    cost.is_accepted && cost.name.starts_with("audit with ")
-}
-
 #[test]
-fn no_method_but_audit_allocates_or_writes_more_than_its_charge_covers() {
+fn no_method_allocates_or_writes_more_than_its_charge_covers() {
     let costs = measure_all_methods();
     assert!(costs.iter().filter(|cost| cost.is_accepted).count() >= 70, "the arguments are not legal");
-    assert_charges_cover(costs.into_iter().filter(|cost| !is_accepted_audit(cost)));
-}
-
-/// See `journal/bugs/audit-scan-is-uncharged.md`.
-#[test]
-#[should_panic(expected = "audit with 1 bytes")]
-fn known_issue_audit_allocates_no_more_than_its_charge_covers() {
-    assert_charges_cover(measure_all_methods().into_iter().filter(is_accepted_audit));
+    assert_charges_cover(costs.into_iter());
 }
 
 #[test]

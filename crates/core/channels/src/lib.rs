@@ -284,9 +284,9 @@ impl Channels {
         sender.awaited_sequence = sender.outbox.last_sequence();
     }
 
-    /// Returns the pressure of each channel that has been used since the last tick.
-    pub fn list_pressures(&self, now: Timestamp) -> impl Iterator<Item = Pressure> {
-        self.ticking_peers.iter().map(move |peer| self.channels[peer.0 as usize].sender.get_pressure(now))
+    /// Returns the pressure of each channel that has been used since the last tick, after its peer.
+    pub fn list_pressures(&self, now: Timestamp) -> impl Iterator<Item = (ShardId, Pressure)> {
+        self.ticking_peers.iter().map(move |&peer| (peer, self.channels[peer.0 as usize].sender.get_pressure(now)))
     }
 
     /// Saves `message` with the open batch, and transmits it once that has committed. Returns its sequence number.

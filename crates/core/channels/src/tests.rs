@@ -489,7 +489,7 @@ fn backlog_of_a_failover_is_no_overload_until_the_recovery_period_ends() {
         mesh.now = mesh.now + Duration::from_millis(50);
         mesh.run_step();
         let (channels, is_overload) = (&mesh.endpoints[0].channels, mesh.now >= recovery_end);
-        assert_eq!(channels.list_pressures(mesh.now).any(|pressure| pressure > 0), is_overload);
+        assert_eq!(channels.list_pressures(mesh.now).any(|(_, pressure)| pressure > 0), is_overload);
         assert!(!channels.is_backlog_too_long(peer, 1), "the backlog of an outage refuses no call");
     }
 }
@@ -508,7 +508,7 @@ fn backlog_is_no_overload_while_either_end_is_recovering() {
             mesh.now = mesh.now + Duration::from_millis(50);
             mesh.run_step();
         }
-        let has_pressure = mesh.endpoints[0].channels.list_pressures(mesh.now).any(|pressure| pressure > 0);
+        let has_pressure = mesh.endpoints[0].channels.list_pressures(mesh.now).any(|(_, pressure)| pressure > 0);
         assert_eq!(has_pressure, recovering_index.is_none());
     }
 }

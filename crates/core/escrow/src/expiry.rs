@@ -4,15 +4,20 @@
 
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
+use std::time::Duration;
 
 use kenvat_interface::{CloseReason, OfferId};
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::{AccountId, HashMap};
+use kenvat_shard_state::cost::get_output_cost;
 
 use crate::operation::Operation;
+use crate::store::StoredOffer;
 
 /// The offers of one account that are refunded before the next account's, from each tier of the store.
 const QUANTUM_OFFER_COUNT: usize = 8;
+/// The refund, its receipt and the agent's notice.
+const EXPIRY_COST: Duration = Duration::from_micros(20);
 /// How often the host is asked again about a postponed account.
 const RECHECK_INTERVAL_US: u64 = 1_000;
 
@@ -69,6 +74,11 @@ impl Operation<'_> {
         Ok(())
     }
 
+    fn expire_offer(&mut self, account: AccountId, stored: &StoredOffer) {
+        self.close_offer(stored, "expired", CloseReason::Expired);
+        self.host.charge_background_work(account, EXPIRY_COST + get_output_cost(stored.record_bytes as u64));
+    }
+
     /// Returns whether `account` may have further offers past their deadline.
     fn expire_quantum(&mut self, account: AccountId) -> Result<bool, StateError> {
         for _ in 0..QUANTUM_OFFER_COUNT {
@@ -77,7 +87,7 @@ impl Operation<'_> {
             let Some(stored) = self.escrow.offers.resident.find_offer(id)? else { continue };
             self.charge_offer(&stored);
             if stored.offer.deadline_us <= self.time_us {
-                self.close_offer(&stored, "expired", CloseReason::Expired);
+                self.expire_offer(account, &stored);
             } else {
                 // The operator has set the shard's time back, so the offer awaits its deadline again.
                 self.escrow.offers.modify_offer(stored, |_| {}, self.host);
@@ -86,7 +96,7 @@ impl Operation<'_> {
         let archived_offers = self.escrow.offers.archive.read_due_offers(account, QUANTUM_OFFER_COUNT, self.host)?;
         for stored in &archived_offers {
             self.charge_offer(stored);
-            self.close_offer(stored, "expired", CloseReason::Expired);
+            self.expire_offer(account, stored);
         }
         Ok(archived_offers.len() == QUANTUM_OFFER_COUNT || !self.escrow.expiries.insert_account(account).is_empty())
     }

@@ -117,7 +117,6 @@ impl Escrow {
         Operation::run(self, host, |operation| {
             operation.resume_ready_messages(max_fuel / 4 + 1)?;
             operation.run_postponement_timers(max_fuel / 3 + 1)?;
-            operation.is_expiring = true;
             operation.mark_orphaned_offers(max_fuel / 2)?;
             operation.correct_timeouts(max_fuel / 2)?;
             operation.expire_offers(max_fuel)?;

@@ -10,7 +10,7 @@ use kenvat_protocol::message::{Message, MessageKind, Reference, ReplyTarget};
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::{AccountId, Role, Status, VatId};
 use kenvat_shard_state::outgoing::{Call, encode_payload};
-use kenvat_shard_state::{EXPIRY_ACCOUNT, Flow, Host, Refusal, refuse_message};
+use kenvat_shard_state::{Flow, Host, Refusal, refuse_message};
 
 use crate::store::StoredOffer;
 use crate::{Escrow, OPERATOR_OBJECT};
@@ -65,8 +65,6 @@ pub struct Operation<'a> {
     pub host: &'a mut dyn Host,
     pub time_us: u64,
     pub fuel_used: u64,
-    /// Whether [`Escrow::run_step`] is running, whose only calls to ledgers are the refunds of expired offers.
-    pub is_expiring: bool,
     /// Whether the running method has been postponed before.
     pub is_resuming: bool,
 }
@@ -86,14 +84,7 @@ impl Operation<'_> {
         host: &mut dyn Host,
         function: impl FnOnce(&mut Operation<'_>) -> Result<(), StateError>,
     ) -> Result<u64, StateError> {
-        let mut operation = Operation {
-            escrow,
-            time_us: host.get_time_us(),
-            host,
-            fuel_used: 0,
-            is_expiring: false,
-            is_resuming: false,
-        };
+        let mut operation = Operation { escrow, time_us: host.get_time_us(), host, fuel_used: 0, is_resuming: false };
         function(&mut operation).map(|()| operation.fuel_used)
     }
 
@@ -227,11 +218,7 @@ impl Operation<'_> {
     #[inline]
     pub fn send_message(&mut self, message: Message) {
         self.fuel_used += MESSAGE_FUEL + message.payload.len() as u64 * BYTE_FUEL;
-        if self.is_expiring && message.receiver().role() == Some(Role::Ledger) {
-            self.host.send_expiry_refund(message);
-        } else {
-            self.host.send_message(message);
-        }
+        self.host.send_message(message);
     }
 
     /// Returns whether `account` may send a new call to `agent` now.
@@ -242,10 +229,8 @@ impl Operation<'_> {
 
     /// Returns whether the refunds of the expired offers of `account` must wait. Such offers cannot settle meanwhile.
     pub fn should_postpone_expiries(&mut self, account: AccountId) -> bool {
-        let admission = self.host.get_admission();
-        [account, EXPIRY_ACCOUNT]
-            .iter()
-            .any(|&account| admission.find_flow_exceeding_window(account, Role::Ledger).is_some())
+        self.host.must_defer_background_work(account)
+            || self.host.get_admission().find_flow_exceeding_window(account, Role::Ledger).is_some()
     }
 
     /// Answers `call` if it has requested a reply.

@@ -13,6 +13,26 @@ pub struct GrantRequest {
     /// What the flow has in flight or waiting.
     pub demand_bytes: u64,
     pub window_bytes: u64,
+    /// Whether the sender's cost limiter defers work of the flow's account.
+    pub is_throttled: bool,
+}
+
+/// Why a flow's window is below its demand.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum WindowLimit {
+    /// Later grants will cover the demand. What waits meanwhile follows from long round trips, and is no overload.
+    #[default]
+    None,
+    /// The receiver has no time to spare.
+    Congestion,
+    /// A cost limiter defers work of the flow's account.
+    Debt,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Grant {
+    pub window_bytes: u64,
+    pub limit: WindowLimit,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -29,10 +49,7 @@ pub struct StopReport {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Feedback {
     RequestGrant(GrantRequest),
-    Grant {
-        flow: Flow,
-        window_bytes: u64,
-    },
+    Grant(Flow, Grant),
     /// Asks whether the flow is still stopped.
     QueryStop(Flow),
     /// `None` if the flow may continue.

@@ -1,30 +1,42 @@
-//! Divides a worker's receive budget among accounts, and each account's part among the flows that ask for it.
+//! Divides a thread's receive budget among the flows that ask for it, by their accounts' standing with the cost limiter.
 
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use kenvat_protocol::{AccountId, HashMap, ShardId, Timestamp, VatId};
-use kenvat_shard_state::EXPIRY_ACCOUNT;
+use kenvat_shard_state::{CostLimiter, Payer, WorkKind};
 
-use super::feedback::GrantRequest;
+use super::feedback::{Grant, GrantRequest, WindowLimit};
 
 /// A request counts for this long, and a grant lasts as long.
 pub const GRANT_LIFETIME: Duration = Duration::from_millis(500);
-/// The accounts that ask for more than the smallest share divide the budget equally, within these limits. Those that ask for
-/// more than the whole initial budget divide only the largest share, or they would lengthen every iteration of the worker.
-pub const SHARE_COUNTS: RangeInclusive<u64> = 4..=16;
 const UPDATE_INTERVAL: Duration = Duration::from_millis(10);
+const CONGESTION_TIMEOUT: Duration = Duration::from_millis(100);
 /// A grant is at most this multiple of the window that it replaces, so that the first of many senders does not get the
-/// account's whole part.
+/// whole budget.
 const MAX_GROWTH_FACTOR: u64 = 4;
-/// While the budget limits an account and the worker's slices are short, it grows by one part in this many per interval, because long round
+/// While the budget limits an account and the thread has time to spare, it grows by one part in this many per interval, because long round
 /// trips then hold it. It shrinks eight times as fast.
-const BUDGET_GROWTH_DIVISOR: u64 = 64;
+const BUDGET_GROWTH_DIVISOR: u64 = 32;
 const MAX_BUDGET_FACTOR: u64 = 8;
+/// Throttled accounts together get one part in this many of the budget.
+const THROTTLED_BUDGET_DIVISOR: u64 = 16;
+
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Standing {
+    /// The account's deliveries to this thread are within its reservation. It gets what it asks for, however long round trips are.
+    Reserved,
+    /// Such accounts divide the budget by their demands. Equal shares would delay the busiest honest ones after their admission.
+    #[default]
+    Unreserved,
+    /// The cost limiter of a sender or of this thread defers work of the account.
+    Throttled,
+}
 
 #[derive(Default)]
 struct AccountDemand {
     total_bytes: u64,
+    standing: Standing,
+    throttled_until: Timestamp,
     /// By the source shard and the flow's target, with the time of the request.
     requests: HashMap<(ShardId, VatId), (u64, Timestamp)>,
 }
@@ -33,54 +45,101 @@ pub struct GrantBudget {
     min_budget_bytes: u64,
     budget_bytes: u64,
     demands: HashMap<AccountId, AccountDemand>,
-    /// The most that one account gets.
-    share_bytes: u64,
-    /// The most that an account gets which asks for more than `min_budget_bytes`.
-    flood_share_bytes: u64,
-    /// Whether the share has limited an account since the last update.
+    /// The sum of the unreserved accounts' demands, each up to the budget.
+    unreserved_bytes: u64,
+    throttled_count: u64,
+    /// Whether the budget has limited an account since the last update.
     is_limiting: bool,
+    /// Whether the thread has had time to spare for the last [`CONGESTION_TIMEOUT`].
+    has_spare_time: bool,
+    congestion_end: Timestamp,
     updated_at: Timestamp,
 }
 
 impl GrantBudget {
     pub fn new(budget_bytes: u64) -> Self {
-        let (demands, share_bytes, flood_share_bytes, is_limiting, updated_at) = Default::default();
+        let (demands, unreserved_bytes, throttled_count, is_limiting, has_spare_time, congestion_end, updated_at) =
+            Default::default();
         let min_budget_bytes = budget_bytes;
-        Self { min_budget_bytes, budget_bytes, demands, share_bytes, flood_share_bytes, is_limiting, updated_at }
+        Self {
+            min_budget_bytes,
+            budget_bytes,
+            demands,
+            unreserved_bytes,
+            throttled_count,
+            is_limiting,
+            has_spare_time,
+            congestion_end,
+            updated_at,
+        }
     }
 
-    /// More than the whole budget counts as that, which limits the weight of one backlog.
     fn get_demand_bytes(&self, request: GrantRequest) -> u64 {
-        request.demand_bytes.min(self.budget_bytes).max(1)
+        request.demand_bytes.min(2 * MAX_BUDGET_FACTOR * self.min_budget_bytes).max(1)
     }
 
-    /// Records `requests`, each after its sender. `is_congested` means that the worker has no time to spare.
-    pub fn record_requests(&mut self, requests: &[(ShardId, GrantRequest)], is_congested: bool, now: Timestamp) {
+    /// Records `requests`, each after its sender. `is_congested` means that the thread has no time to spare.
+    pub fn record_requests(
+        &mut self,
+        requests: &[(ShardId, GrantRequest)],
+        is_congested: bool,
+        limiter: &CostLimiter,
+        now: Timestamp,
+    ) {
+        if is_congested {
+            self.congestion_end = now + CONGESTION_TIMEOUT;
+        }
+        self.has_spare_time = self.congestion_end <= now;
         for &(source, request) in requests {
-            let demand_bytes = self.get_demand_bytes(request);
+            let (demand_bytes, payer) =
+                (self.get_demand_bytes(request), Payer(request.flow.account, WorkKind::Deliveries));
             let account = self.demands.entry(request.flow.account).or_default();
             let previous = account.requests.insert((source, request.flow.target), (demand_bytes, now));
             account.total_bytes = account.total_bytes + demand_bytes - previous.map_or(0, |(bytes, _)| bytes);
+            if request.is_throttled || limiter.find_debt(payer).is_some() {
+                account.throttled_until = now + GRANT_LIFETIME / 2;
+            }
+            account.standing = match limiter.is_within_reservation(payer) {
+                _ if now < account.throttled_until => Standing::Throttled,
+                true => Standing::Reserved,
+                false => Standing::Unreserved,
+            };
         }
         if self.updated_at + UPDATE_INTERVAL <= now {
             self.adapt_budget(is_congested, now);
         }
-        self.update_share();
+        let list_demands = |standing| self.demands.values().filter(move |demand| demand.standing == standing);
+        self.unreserved_bytes =
+            list_demands(Standing::Unreserved).map(|demand| demand.total_bytes.min(self.budget_bytes)).sum();
+        self.throttled_count = list_demands(Standing::Throttled).count() as u64;
     }
 
-    /// Returns the new window for `request`, which has just been recorded. `is_over_rate` means that its account takes more
-    /// than its rate of the worker.
-    pub fn compute_grant(&mut self, request: GrantRequest, is_over_rate: bool) -> u64 {
-        let total_bytes = self.demands[&request.flow.account].total_bytes;
-        let account_bytes = if total_bytes < self.min_budget_bytes { self.share_bytes } else { self.flood_share_bytes };
-        let share_bytes = account_bytes * self.get_demand_bytes(request).min(total_bytes) / total_bytes;
-        self.is_limiting |= total_bytes > account_bytes && !is_over_rate;
-        let max_bytes = if is_over_rate {
-            request.window_bytes / 2
-        } else {
-            request.window_bytes.saturating_mul(MAX_GROWTH_FACTOR)
+    /// Returns the new window for `request`, which has just been recorded.
+    pub fn compute_grant(&mut self, request: GrantRequest, limiter: &mut CostLimiter) -> Grant {
+        let AccountDemand { total_bytes, standing, .. } = self.demands[&request.flow.account];
+        let account_bytes = match standing {
+            Standing::Reserved => {
+                (2 * total_bytes).clamp(self.min_budget_bytes, MAX_BUDGET_FACTOR * self.min_budget_bytes)
+            }
+            Standing::Unreserved => self.budget_bytes * total_bytes.min(self.budget_bytes) / self.unreserved_bytes,
+            Standing::Throttled => self.budget_bytes / THROTTLED_BUDGET_DIVISOR / self.throttled_count,
         };
-        share_bytes.min(max_bytes).max(1)
+        let is_short = total_bytes > account_bytes;
+        if is_short {
+            self.is_limiting |= standing != Standing::Reserved;
+            limiter.record_wait(Payer(request.flow.account, WorkKind::Deliveries));
+        }
+        let can_grow = standing == Standing::Unreserved
+            && self.has_spare_time
+            && self.budget_bytes < MAX_BUDGET_FACTOR * self.min_budget_bytes;
+        let share_bytes = account_bytes * self.get_demand_bytes(request).min(total_bytes) / total_bytes;
+        let window_bytes = share_bytes.min(request.window_bytes.saturating_mul(MAX_GROWTH_FACTOR)).max(1);
+        let limit = match standing {
+            _ if !is_short || can_grow => WindowLimit::None,
+            Standing::Throttled => WindowLimit::Debt,
+            _ => WindowLimit::Congestion,
+        };
+        Grant { window_bytes, limit }
     }
 
     fn adapt_budget(&mut self, is_congested: bool, now: Timestamp) {
@@ -101,76 +160,80 @@ impl GrantBudget {
             account.total_bytes > 0
         });
     }
-
-    fn update_share(&mut self) {
-        let min_share_bytes = self.budget_bytes / SHARE_COUNTS.end();
-        // Each refund counts towards its own account too, which would otherwise divide its share with itself.
-        let demands = self.demands.iter().filter(|&(&account, _)| account != EXPIRY_ACCOUNT);
-        let (mut heavy_count, mut flood_count) = (0, 0);
-        for (_, demand) in demands.filter(|(_, demand)| demand.total_bytes > min_share_bytes) {
-            *if demand.total_bytes < self.min_budget_bytes { &mut heavy_count } else { &mut flood_count } += 1;
-        }
-        let divide_budget = |count: u64| self.budget_bytes / count.clamp(*SHARE_COUNTS.start(), *SHARE_COUNTS.end());
-        self.share_bytes = divide_budget(heavy_count + flood_count.min(1));
-        self.flood_share_bytes = divide_budget(SHARE_COUNTS.start() * (heavy_count + flood_count));
-    }
 }
 
 #[cfg(test)]
 mod tests {
-    use super::*;
     use kenvat_shard_state::Flow;
+    use kenvat_shard_state::cost::{Credit, INPUT_COST};
 
-    /// Each account asks from `shard_count` shards for three seconds. Returns the sum of its last grants.
-    fn sum_grants<const N: usize>(
-        demands: [u64; N],
-        shard_count: u32,
-        is_congested: bool,
-        is_over_rate: bool,
-    ) -> [u64; N] {
-        let (mut budget, mut requests) = (GrantBudget::new(1_000_000), Vec::new());
-        for (account, demand_bytes) in (0..).map(AccountId).zip(demands) {
-            let request = GrantRequest { flow: Flow { target: VatId(0), account }, demand_bytes, window_bytes: 3_000 };
+    use super::*;
+
+    /// An account's demand on each of its sending shards, and its standing.
+    type Sender = (u64, Standing);
+
+    /// Each account asks from `shard_count` shards for three seconds. Returns the sum of its last grants, and whether they grow.
+    fn sum_grants<const N: usize>(senders: [Sender; N], shard_count: u32, is_congested: bool) -> [(u64, bool); N] {
+        let (mut budget, mut limiter) = (GrantBudget::new(1_600_000), CostLimiter::default());
+        let mut requests = Vec::new();
+        for (account, (demand_bytes, standing)) in (0..).map(AccountId).zip(senders) {
+            if standing == Standing::Reserved {
+                limiter.charge_cost(Payer(account, WorkKind::Deliveries), INPUT_COST, Credit::NONE, || 1_000_000_000);
+            }
+            let (flow, is_throttled) = (Flow { target: VatId(0), account }, standing == Standing::Throttled);
+            let request = GrantRequest { flow, demand_bytes, window_bytes: 3_000, is_throttled };
             requests.extend((1..=shard_count).map(|source| (ShardId(source), request)));
         }
+        let mut grants = Vec::new();
         for now in (0..300).map(|step| Timestamp(step * 10_000)) {
-            budget.record_requests(&requests, is_congested, now);
+            budget.record_requests(&requests, is_congested, &limiter, now);
+            grants = Vec::from_iter(requests.iter().map(|&(_, request)| budget.compute_grant(request, &mut limiter)));
             requests
                 .iter_mut()
-                .for_each(|(_, request)| request.window_bytes = budget.compute_grant(*request, is_over_rate));
+                .zip(&grants)
+                .for_each(|((_, request), grant)| request.window_bytes = grant.window_bytes);
         }
-        let mut accounts = requests.chunks(shard_count as usize);
-        demands.map(|_| accounts.next().unwrap().iter().map(|(_, request)| request.window_bytes).sum())
+        let mut accounts = grants.chunks(shard_count as usize);
+        let sum_account = |grants: &[Grant]| {
+            (grants.iter().map(|grant| grant.window_bytes).sum(), grants[0].limit == WindowLimit::None)
+        };
+        senders.map(|_| sum_account(accounts.next().unwrap()))
     }
 
     #[test]
-    fn more_senders_and_larger_demands_gain_no_share() {
-        for shard_count in [1, 400] {
-            assert_eq!(sum_grants([u64::MAX], shard_count, true, false), [250_000]);
-            let round_down = |share_bytes: u64| share_bytes - share_bytes % u64::from(shard_count);
-            assert_eq!(sum_grants([u64::MAX, 1_000_000], shard_count, true, false), [round_down(125_000); 2]);
-            let demands = [u64::MAX, 4_000_000, 3_000_000, 2_000_000, 1_000_000];
-            assert_eq!(sum_grants(demands, shard_count, true, false), [round_down(62_500); 5]);
+    fn more_senders_and_accounts_gain_throttled_ones_nothing() {
+        for shard_count in [1, 100] {
+            assert_eq!(sum_grants([(u64::MAX, Standing::Throttled)], shard_count, true), [(100_000, false)]);
+            assert_eq!(sum_grants([(u64::MAX, Standing::Throttled); 10], shard_count, true), [(10_000, false); 10]);
         }
-        let demands = [u64::MAX, 900_000, 800_000, 700_000, 600_000];
-        assert_eq!(sum_grants(demands, 1, true, false), [62_500, 200_000, 200_000, 200_000, 200_000]);
-        assert_eq!(sum_grants(demands, 400, true, false), [62_400; 5]);
     }
 
     #[test]
-    fn floods_do_not_shrink_the_share_of_a_busy_account() {
-        let demands = [u64::MAX, u64::MAX, u64::MAX, u64::MAX, 300_000];
-        assert_eq!(sum_grants(demands, 1, true, false), [62_500, 62_500, 62_500, 62_500, 250_000]);
+    fn unreserved_accounts_divide_a_congested_budget_by_their_demands_up_to_that_budget() {
+        let senders = [u64::MAX, 1_200_000, 400_000].map(|demand_bytes| (demand_bytes, Standing::Unreserved));
+        assert_eq!(sum_grants(senders, 1, true), [(800_000, false), (600_000, false), (200_000, false)]);
+    }
+
+    #[test]
+    fn reserved_account_gets_its_demand_beside_floods() {
+        let senders = [(30_000, Standing::Reserved), (u64::MAX, Standing::Unreserved), (u64::MAX, Standing::Throttled)];
+        assert_eq!(sum_grants(senders, 100, true), [(6_000_000, true), (1_600_000, false), (100_000, false)]);
+    }
+
+    #[test]
+    fn budget_grows_while_it_limits_an_account_of_a_thread_with_time_to_spare() {
+        assert_eq!(sum_grants([(u64::MAX, Standing::Unreserved)], 100, false), [(12_800_000, false)]);
     }
 
     #[test]
     fn budget_grows_as_fast_with_rare_requests() {
         let [frequent_bytes, rare_bytes] = [10_000, 100_000].map(|interval_us| {
             let (mut budget, flow) = (GrantBudget::new(1_000_000), Flow { target: VatId(0), account: AccountId(1) });
-            let request = GrantRequest { flow, demand_bytes: u64::MAX, window_bytes: u64::MAX };
+            let request = GrantRequest { flow, demand_bytes: u64::MAX, window_bytes: u64::MAX, is_throttled: false };
+            let mut limiter = CostLimiter::default();
             let request_grant = |time_us| {
-                budget.record_requests(&[(ShardId(1), request)], false, Timestamp(time_us));
-                budget.compute_grant(request, false)
+                budget.record_requests(&[(ShardId(1), request)], false, &limiter, Timestamp(time_us));
+                budget.compute_grant(request, &mut limiter).window_bytes
             };
             (0..=1_000_000).step_by(interval_us).map(request_grant).max().unwrap()
         });
@@ -178,15 +241,5 @@ mod tests {
             10 * rare_bytes > 9 * frequent_bytes,
             "{rare_bytes} bytes, and {frequent_bytes} with frequent requests"
         );
-    }
-
-    #[test]
-    fn budget_grows_while_it_limits_an_account_of_a_worker_with_time_to_spare() {
-        assert_eq!(sum_grants([u64::MAX], 400, false, false), [2_000_000]);
-    }
-
-    #[test]
-    fn account_over_its_rate_gets_one_message_per_flow() {
-        assert_eq!(sum_grants([u64::MAX], 400, false, true), [400]);
     }
 }

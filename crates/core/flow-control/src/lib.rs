@@ -28,7 +28,7 @@ use kenvat_protocol::message::Message;
 use kenvat_protocol::state::{StateError, StateReader, WriteBatch};
 use kenvat_protocol::status::{Metric, ShardStatus};
 use kenvat_protocol::{AccountId, BatchId, HashMap, OverloadCause, Role, ShardId, Timestamp};
-use kenvat_shard_state::{Charge, Class, EXPIRY_ACCOUNT, Flow, StorageAllowance};
+use kenvat_shard_state::{Charge, Class, CostLimiter, Flow, StorageAllowance};
 
 pub use self::catch_up::CatchUpPeriod;
 use self::feedback::GrantRequest;
@@ -44,6 +44,8 @@ use self::windows::Windows;
 
 /// A slice of more messages takes milliseconds, by which it delays every account. The accounts' windows then stop growing.
 pub const LONG_SLICE_INPUT_COUNT: u64 = 256;
+/// Without grants, one account can fill one part in this many of `receive_credit_bytes`.
+const IMPLICIT_BUDGET_DIVISOR: u32 = 4;
 /// One step sends about this much of the waiting messages, as windows count it.
 const RELEASE_STEP_BYTES: u64 = 1 << 20;
 
@@ -117,11 +119,11 @@ impl FlowControl {
         })
     }
 
-    /// Without grants, one account's flows from all shards together fill its largest share of a receiver's budget.
+    /// Without grants, one account's flows from all shards together fill a part of a receiver's budget.
     pub fn set_shard_count(&mut self, shard_count: u32, options: FlowOptions) {
         self.shard_count = shard_count;
-        let window_bytes = (options.receive_credit_bytes / *grants::SHARE_COUNTS.start() as u32 / shard_count.max(1))
-            .min(IMPLICIT_CREDIT_BYTES);
+        let window_bytes =
+            (options.receive_credit_bytes / IMPLICIT_BUDGET_DIVISOR / shard_count.max(1)).min(IMPLICIT_CREDIT_BYTES);
         self.windows.implicit_bytes = window_bytes.max(options.min_window_bytes).max(1).into();
     }
 
@@ -163,19 +165,6 @@ impl FlowControl {
         transmit_message(message, charge, is_immediate, &mut self.windows, transport, self.now);
     }
 
-    /// Like [`Self::send_message`] for the refund of an expired offer, which also counts towards [`EXPIRY_ACCOUNT`].
-    pub fn send_expiry_refund(&mut self, message: Message, transport: &mut Transport) {
-        let Charge { flow, size_bytes, .. } = Charge::from_message(&message);
-        let flow = Flow { account: EXPIRY_ACCOUNT, ..flow.widen_to_shard() };
-        self.send_message(message, transport);
-        let peer = flow.target.shard();
-        if let Some(sequence) = self.windows.find_last_sequence(peer)
-            && self.windows.charge_message(flow, sequence, size_bytes, false, self.now)
-        {
-            transport.channels.request_acknowledgment(peer);
-        }
-    }
-
     /// Returns whether a message waits for a receiver that is neither a contract nor a session. It visits every queue.
     pub fn has_waiting_system_message(&self) -> bool {
         self.queues
@@ -212,7 +201,13 @@ impl FlowControl {
         let now = self.now;
         if self.next_pressure_report <= now {
             self.next_pressure_report = now + UPDATE_INTERVAL / 2;
-            shedder.record_pressures(None, &mut Vec::from_iter(channels.list_pressures(now)));
+            let shared_pressures = if self.scheduled_pairs.is_empty() {
+                BTreeMap::new()
+            } else {
+                self.windows.measure_shared_pressures(channels, now)
+            };
+            let add_windows = |(peer, pressure)| shared_pressures.get(&peer).copied().unwrap_or(0).max(pressure);
+            shedder.record_pressures(None, &mut Vec::from_iter(channels.list_pressures(now).map(add_windows)));
             if !self.scheduled_pairs.is_empty() {
                 for (account, mut pressures) in self.windows.measure_pressures(channels, now) {
                     shedder.record_pressures(Some(account), &mut pressures);
@@ -302,11 +297,13 @@ impl FlowControl {
     }
 
     /// Returns the packets that may be sent once the open batch has committed, each after its destination.
-    pub fn take_feedback(&mut self) -> impl Iterator<Item = (ShardId, Vec<u8>)> + use<> {
+    pub fn take_feedback(&mut self, limiter: &CostLimiter) -> impl Iterator<Item = (ShardId, Vec<u8>)> + use<> {
         let queries =
             std::iter::from_fn(|| self.stops.poll_query(self.now)).map(|flow| (flow, Feedback::QueryStop(flow)));
-        let requests =
-            self.windows.take_requests(self.now).map(|request| (request.flow, Feedback::RequestGrant(request)));
+        let requests = self
+            .windows
+            .take_requests(limiter, self.now)
+            .map(|request| (request.flow, Feedback::RequestGrant(request)));
         for (flow, item) in queries.chain(requests) {
             self.feedback.entry(flow.target.shard()).or_default().push(item);
         }

@@ -1,7 +1,7 @@
 //! Handles feedback, and queues the answers of the receiving side.
 
 use kenvat_protocol::ShardId;
-use kenvat_shard_state::Flow;
+use kenvat_shard_state::{CostLimiter, Flow};
 
 use crate::{Feedback, FlowControl, GrantBudget, StopReport};
 
@@ -9,7 +9,7 @@ impl FlowControl {
     /// Handles one `item` from `peer`. Returns the flow of a query that the caller must answer with [`Self::send_stop`].
     pub fn handle_feedback(&mut self, peer: ShardId, item: Feedback) -> Option<Flow> {
         match item {
-            Feedback::Grant { flow, window_bytes } => self.windows.handle_grant(flow, window_bytes, self.now),
+            Feedback::Grant(flow, grant) => self.windows.handle_grant(flow, grant, self.now),
             Feedback::Stop(flow, report) => self.update_stop(flow, report),
             Feedback::RequestGrant(request) => self.received_requests.push((peer, request)),
             Feedback::QueryStop(flow) => return Some(flow),
@@ -18,19 +18,14 @@ impl FlowControl {
     }
 
     /// Answers the requests for grants since the last call together, so that the first do not get the shares of the others.
-    pub fn answer_requests(
-        &mut self,
-        grants: &mut GrantBudget,
-        is_congested: bool,
-        exceeds_rate: impl Fn(Flow) -> bool,
-    ) {
+    pub fn answer_requests(&mut self, grants: &mut GrantBudget, is_congested: bool, limiter: &mut CostLimiter) {
         if self.received_requests.is_empty() {
             return;
         }
-        grants.record_requests(&self.received_requests, is_congested, self.now);
+        grants.record_requests(&self.received_requests, is_congested, limiter, self.now);
         for (peer, request) in self.received_requests.drain(..) {
-            let window_bytes = grants.compute_grant(request, exceeds_rate(request.flow));
-            self.feedback.entry(peer).or_default().push(Feedback::Grant { flow: request.flow, window_bytes });
+            let grant = grants.compute_grant(request, limiter);
+            self.feedback.entry(peer).or_default().push(Feedback::Grant(request.flow, grant));
         }
     }
 

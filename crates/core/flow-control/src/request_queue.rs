@@ -1,11 +1,15 @@
-//! The client requests that wait for a saturated shard, served fairly by account, and within an account by session. A
-//! client repeats what is dropped.
+//! The client requests that wait for a saturated shard, or for their account's debt. They are served fairly by account, reserved
+//! ones first, and within an account by session. A client repeats what is dropped.
 
 use std::collections::hash_map::Entry;
 use std::time::Duration;
 
 use kenvat_protocol::fair_queue::FairQueue;
 use kenvat_protocol::{AccountId, HashMap, Timestamp, VatId};
+use kenvat_shard_state::{CostLimiter, DebtId, Payer, WorkKind};
+
+/// An account with a debt can queue this many requests, which it will hardly run soon.
+const MAX_DEFERRED_REQUEST_COUNT: usize = 4096;
 
 /// How long a request has been queued.
 #[derive(Clone, Copy, Debug, Default)]
@@ -21,11 +25,19 @@ struct AccountQueue<T> {
     size_bytes: usize,
     /// When the account's first request became that.
     first_since: Timestamp,
+    /// Whether the debt for which the account has waited is repaid.
+    has_waited: bool,
+    /// Whether it has waited for one since the queue was last empty.
+    was_deferred: bool,
 }
 
 pub struct RequestQueue<T> {
-    /// Each account that has a request, once. It is charged for a request when it is queued for the next.
+    /// An account is charged for a request when it is queued for the next.
     schedule: FairQueue<AccountId>,
+    /// The accounts that have a request, and are not in `schedule`.
+    deferred_accounts: Vec<(AccountId, DebtId)>,
+    /// When one of those may be able to continue.
+    resume_time: Timestamp,
     accounts: HashMap<AccountId, AccountQueue<T>>,
     size_bytes: usize,
     max_bytes: usize,
@@ -36,6 +48,8 @@ impl<T> RequestQueue<T> {
     pub fn new(max_bytes: usize) -> Self {
         Self {
             schedule: FairQueue::default(),
+            deferred_accounts: Vec::new(),
+            resume_time: Timestamp::ZERO,
             accounts: HashMap::default(),
             size_bytes: 0,
             max_bytes,
@@ -43,15 +57,42 @@ impl<T> RequestQueue<T> {
         }
     }
 
+    /// Returns whether no request is queued, apart from deferred ones.
     pub fn is_empty(&self) -> bool {
         self.schedule.is_empty()
+    }
+
+    pub fn count_deferred_accounts(&self) -> usize {
+        self.deferred_accounts.len()
+    }
+
+    /// Returns whether a new request of `account` must be queued, even if the shard has time for it.
+    pub fn must_wait(&self, account: AccountId, limiter: &CostLimiter) -> bool {
+        self.accounts.contains_key(&account) || limiter.find_debt(Payer(account, WorkKind::Requests)).is_some()
+    }
+
+    /// Returns when [`Self::resume_accounts`] may next have work.
+    pub fn next_deadline(&self) -> Timestamp {
+        if self.deferred_accounts.is_empty() { Timestamp::MAX } else { self.resume_time }
+    }
+
+    /// Schedules the accounts whose debts are repaid. Call it before each slice.
+    pub fn resume_accounts(&mut self, limiter: &CostLimiter, now: Timestamp) {
+        let is_repaid =
+            |(account, debt): &mut (_, _)| limiter.find_debt(Payer(*account, WorkKind::Requests)) != Some(*debt);
+        for (account, _) in self.deferred_accounts.extract_if(.., is_repaid) {
+            let queue = self.accounts.get_mut(&account).expect("a deferred account has a request");
+            (queue.first_since, queue.has_waited) = (now, true);
+            self.schedule.push_item(account, size_of::<T>() as u64, account);
+        }
+        self.resume_time = limiter.next_deadline();
     }
 
     pub fn dropped_count(&self) -> u64 {
         self.dropped_count
     }
 
-    /// Drops `request` if its account holds as much as is free. `heap_bytes` is its memory besides its own size.
+    /// Drops `request`, and returns false, if its account holds as much as is free. `heap_bytes` is its memory besides its own size.
     pub fn push_request(
         &mut self,
         account: AccountId,
@@ -59,26 +100,45 @@ impl<T> RequestQueue<T> {
         heap_bytes: usize,
         request: T,
         now: Timestamp,
-    ) {
-        if self.size_bytes + self.accounts.get(&account).map_or(0, |queue| queue.size_bytes) >= self.max_bytes {
+    ) -> bool {
+        let is_full = |queue: &AccountQueue<T>| {
+            self.size_bytes + queue.size_bytes >= self.max_bytes
+                || (queue.was_deferred && queue.requests.len() >= MAX_DEFERRED_REQUEST_COUNT)
+        };
+        if self.accounts.get(&account).map_or(self.size_bytes >= self.max_bytes, is_full) {
             self.dropped_count += 1;
-            return;
+            return false;
         }
         let size_bytes = size_of::<T>() + heap_bytes;
         let queue = self.accounts.entry(account).or_insert_with(|| {
             self.schedule.push_item(account, size_bytes as u64, account);
-            AccountQueue { requests: FairQueue::default(), size_bytes: 0, first_since: now }
+            AccountQueue {
+                requests: FairQueue::default(),
+                size_bytes: 0,
+                first_since: now,
+                has_waited: false,
+                was_deferred: false,
+            }
         });
         queue.size_bytes += size_bytes;
         self.size_bytes += size_bytes;
         queue.requests.push_item(session, size_bytes as u64, (now, size_bytes, request));
+        true
     }
 
-    /// Returns the next request, after its size and what it has waited for.
-    pub fn poll_request(&mut self, now: Timestamp) -> Option<(usize, RequestWait, T)> {
+    /// Returns the next request, after its size and what it has waited for, unless its account turns out to have a debt.
+    pub fn poll_request(&mut self, limiter: &CostLimiter, now: Timestamp) -> Option<(usize, RequestWait, T)> {
         let account = self.schedule.pop_item()?;
         let Entry::Occupied(mut entry) = self.accounts.entry(account) else { unreachable!("it has a request") };
-        let queue = entry.get_mut();
+        let (queue, payer) = (entry.get_mut(), Payer(account, WorkKind::Requests));
+        if !std::mem::take(&mut queue.has_waited)
+            && let Some(debt) = limiter.find_debt(payer)
+        {
+            queue.was_deferred = true;
+            self.deferred_accounts.push((account, debt));
+            self.resume_time = limiter.next_deadline();
+            return None;
+        }
         let (arrival_time, size_bytes, request) = queue.requests.pop_item().expect("a scheduled account has a request");
         let for_other_accounts = now - std::mem::replace(&mut queue.first_since, now);
         queue.size_bytes -= size_bytes;
@@ -86,7 +146,7 @@ impl<T> RequestQueue<T> {
         if queue.requests.is_empty() {
             entry.remove();
         } else {
-            self.schedule.push_item(account, size_bytes as u64, account);
+            self.schedule.push_item(account, limiter.get_priority(payer).get_weight() * size_bytes as u64, account);
         }
         Some((size_bytes, RequestWait { total: now - arrival_time, for_other_accounts }, request))
     }
@@ -99,11 +159,14 @@ mod tests {
     #[test]
     fn flood_neither_delays_nor_displaces_another_account() {
         let mut queue = RequestQueue::new(1 << 20);
-        (0..10_000).for_each(|_| queue.push_request(AccountId(1), None, 200, 'f', Timestamp::ZERO));
+        (0..10_000).for_each(|_| _ = queue.push_request(AccountId(1), None, 200, 'f', Timestamp::ZERO));
         queue.push_request(AccountId(2), None, 200, 'l', Timestamp::ZERO);
-        assert_eq!([(); 2].map(|()| queue.poll_request(Timestamp(1_000)).unwrap().2), ['f', 'l']);
+        assert_eq!(
+            [(); 2].map(|()| queue.poll_request(&CostLimiter::default(), Timestamp(1_000)).unwrap().2),
+            ['f', 'l']
+        );
         assert!(queue.dropped_count() > 7_000);
-        let (_, wait, _) = queue.poll_request(Timestamp(3_000)).unwrap();
+        let (_, wait, _) = queue.poll_request(&CostLimiter::default(), Timestamp(3_000)).unwrap();
         assert_eq!([wait.total, wait.for_other_accounts], [3, 2].map(Duration::from_millis));
     }
 
@@ -115,7 +178,9 @@ mod tests {
                 queue.push_request(AccountId(account), Some(VatId(session)), 200, request, Timestamp::ZERO);
             }
         }
-        let order = String::from_iter(std::iter::from_fn(|| Some(queue.poll_request(Timestamp::ZERO)?.2)));
+        let order = String::from_iter(std::iter::from_fn(|| {
+            Some(queue.poll_request(&CostLimiter::default(), Timestamp::ZERO)?.2)
+        }));
         assert_eq!(order, "a1x2b3y4cd");
     }
 }

@@ -7,9 +7,9 @@ use std::time::Duration;
 use kenvat_channels::{Backlog, Channels, MAX_WAIT_ROUND_TRIP_COUNT, Pressure, compute_pressure};
 use kenvat_protocol::prefetch::{Lookahead, prefetch_value};
 use kenvat_protocol::{AccountId, HashMap, Role, ShardId, Timestamp};
-use kenvat_shard_state::{Flow, WINDOW_OVERHEAD_BYTES};
+use kenvat_shard_state::{CostLimiter, Flow, WINDOW_OVERHEAD_BYTES};
 
-use super::feedback::GrantRequest;
+use super::feedback::{Grant, GrantRequest, WindowLimit};
 use super::grants::GRANT_LIFETIME;
 use super::queues::Pair;
 
@@ -24,6 +24,8 @@ const RENEWAL_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_OVERDRAFT_COUNT: usize = 1 << 16;
 /// A window takes a few round trips to grow, so a wait for it counts less than one in a channel.
 const OWN_WAIT_DIVISOR: u64 = 5;
+/// The wait of fewer flows for a congested receiver sheds only their own accounts' calls.
+const SHARED_FLOW_COUNT: usize = 4;
 
 /// The queues whose first message waits for the flow's window.
 pub struct Waiting {
@@ -53,6 +55,8 @@ pub struct Window {
     granted_bytes: u64,
     grant_expiry: Timestamp,
     next_request: Timestamp,
+    /// That of the last grant.
+    limit: WindowLimit,
     exceeds_window: bool,
     is_due: bool,
     pub waiting: Option<Box<Waiting>>,
@@ -134,6 +138,7 @@ impl Windows {
         window.waiting.as_mut().is_some_and(|waiting| {
             let (length, round_trip_length) = (waiting.length, window_bytes.div_ceil(waiting.message_bytes));
             waiting.update_backlog(flow, channels, now).is_too_long(length, factor)
+                && window.limit != WindowLimit::None
                 && length > MAX_WAIT_ROUND_TRIP_COUNT * round_trip_length
         })
     }
@@ -197,18 +202,19 @@ impl Windows {
         is_half_full
     }
 
-    /// Returns the sequence number of the last charged message to `peer`, unless that is acknowledged.
-    pub fn find_last_sequence(&self, peer: ShardId) -> Option<u64> {
-        Some(self.in_flight.get(peer.0 as usize)?.back()?.sequence)
-    }
-
-    pub fn take_requests(&mut self, now: Timestamp) -> impl Iterator<Item = GrantRequest> {
+    pub fn take_requests(&mut self, limiter: &CostLimiter, now: Timestamp) -> impl Iterator<Item = GrantRequest> {
         let (windows, implicit_bytes) = (&self.windows, self.implicit_bytes);
         self.requesting_flows.drain(..).filter_map(move |flow| {
             let window = windows.get(&flow)?;
             let waiting_bytes = window.waiting.as_deref().map_or(0, Waiting::estimate_demand_bytes);
             let window_bytes = window.get_size_bytes(implicit_bytes, now);
-            Some(GrantRequest { flow, demand_bytes: window.in_flight_bytes + waiting_bytes, window_bytes })
+            let is_throttled = limiter.is_throttled(flow.account);
+            Some(GrantRequest {
+                flow,
+                demand_bytes: window.in_flight_bytes + waiting_bytes,
+                window_bytes,
+                is_throttled,
+            })
         })
     }
 
@@ -218,13 +224,16 @@ impl Windows {
         let mut pressures = BTreeMap::from_iter(waiting_flows.map(|(flow, _)| (flow.account, Vec::new())));
         for (&flow, window) in &mut self.windows {
             let Some(pressures) = pressures.get_mut(&flow.account) else { continue };
-            pressures.push(window.waiting.as_mut().map_or(0, |waiting| {
-                let length = waiting.length;
-                compute_pressure(
-                    length,
-                    waiting.update_backlog(flow, channels, now).estimate_wait_us(length, now) / OWN_WAIT_DIVISOR,
-                )
-            }));
+            pressures.push(window.waiting.as_mut().filter(|_| window.limit != WindowLimit::None).map_or(
+                0,
+                |waiting| {
+                    let length = waiting.length;
+                    compute_pressure(
+                        length,
+                        waiting.update_backlog(flow, channels, now).estimate_wait_us(length, now) / OWN_WAIT_DIVISOR,
+                    )
+                },
+            ));
         }
         pressures
     }
@@ -241,6 +250,22 @@ impl Windows {
         let queues = flows.iter().filter_map(|flow| self.in_flight.get(flow.target.shard().0 as usize));
         queues.filter_map(VecDeque::back).for_each(prefetch_value);
         flows.iter().filter_map(|flow| self.windows.get(flow)).for_each(prefetch_value);
+    }
+
+    /// Returns the pressure that at least [`SHARED_FLOW_COUNT`] flows to a shard have reached, for each shard whose congestion limits as many.
+    pub fn measure_shared_pressures(&mut self, channels: &Channels, now: Timestamp) -> BTreeMap<ShardId, Pressure> {
+        let mut pressures = BTreeMap::<_, Vec<_>>::new();
+        for (&flow, window) in self.windows.iter_mut().filter(|(_, window)| window.limit == WindowLimit::Congestion) {
+            let Some(waiting) = &mut window.waiting else { continue };
+            let length = waiting.length;
+            let wait_us = waiting.update_backlog(flow, channels, now).estimate_wait_us(length, now);
+            pressures.entry(flow.target.shard()).or_default().push(compute_pressure(length, wait_us));
+        }
+        let select_pressure = |(peer, mut pressures): (_, Vec<_>)| {
+            let index = pressures.len().checked_sub(SHARED_FLOW_COUNT)?;
+            Some((peer, *pressures.select_nth_unstable(index).1))
+        };
+        pressures.into_iter().filter_map(select_pressure).collect()
     }
 
     /// Frees what the messages to `peer` through `sequence` have taken.
@@ -277,8 +302,9 @@ impl Windows {
         }
     }
 
-    pub fn handle_grant(&mut self, flow: Flow, window_bytes: u64, now: Timestamp) {
+    pub fn handle_grant(&mut self, flow: Flow, Grant { window_bytes, limit }: Grant, now: Timestamp) {
         let window = self.windows.entry(flow).or_default();
+        window.limit = limit;
         (window.granted_bytes, window.grant_expiry) = (window_bytes.max(1), now + GRANT_LIFETIME);
         window.next_request = now + REQUEST_INTERVAL;
         if window.waiting.is_some() || window.exceeds_window {
@@ -367,7 +393,11 @@ mod tests {
             if is_waiting {
                 windows.schedule_pair(FLOW, PAIR, 1, MESSAGE_BYTES, Timestamp::ZERO);
             }
-            windows.handle_grant(FLOW, 40 * MESSAGE_BYTES, create_timestamp(100));
+            windows.handle_grant(
+                FLOW,
+                Grant { window_bytes: 40 * MESSAGE_BYTES, limit: WindowLimit::None },
+                create_timestamp(100),
+            );
             if is_requested {
                 windows.charge_message(FLOW, 2, MESSAGE_BYTES, true, create_timestamp(200));
             }
@@ -377,14 +407,16 @@ mod tests {
     }
 
     #[test]
-    fn slow_round_trips_refuse_only_a_queue_of_more_than_four_windows() {
-        let results = [40, 41].map(|length| {
-            let mut windows = create_windows();
-            windows.schedule_pair(FLOW, PAIR, length, MESSAGE_BYTES, Timestamp::ZERO);
-            windows.find_waiting(FLOW).unwrap().backlog.record_drained(10);
-            windows.is_wait_too_long(FLOW, 2, &Channels::default(), create_timestamp(1_000))
-        });
-        assert_eq!(results, [false, true]);
+    fn slow_round_trips_refuse_only_a_queue_of_more_than_four_windows_that_cannot_grow() {
+        let results =
+            [(40, WindowLimit::Debt), (41, WindowLimit::Debt), (1_000, WindowLimit::None)].map(|(length, limit)| {
+                let mut windows = create_windows();
+                windows.schedule_pair(FLOW, PAIR, length, MESSAGE_BYTES, Timestamp::ZERO);
+                windows.handle_grant(FLOW, Grant { window_bytes: 10 * MESSAGE_BYTES, limit }, Timestamp::ZERO);
+                windows.find_waiting(FLOW).unwrap().backlog.record_drained(10);
+                windows.is_wait_too_long(FLOW, 2, &Channels::default(), create_timestamp(1_000))
+            });
+        assert_eq!(results, [false, true, false]);
     }
 
     #[test]
@@ -393,7 +425,9 @@ mod tests {
         windows.charge_message(FLOW, 1, 10 * MESSAGE_BYTES, true, Timestamp::ZERO);
         windows.schedule_pair(FLOW, PAIR, 50, MESSAGE_BYTES, Timestamp::ZERO);
         (0..1_000).for_each(|_| windows.record_refusal(FLOW));
-        let demands = Vec::from_iter(windows.take_requests(Timestamp::ZERO).map(|request| request.demand_bytes));
+        let demands = Vec::from_iter(
+            windows.take_requests(&CostLimiter::default(), Timestamp::ZERO).map(|request| request.demand_bytes),
+        );
         assert_eq!(demands, [1_060 * MESSAGE_BYTES]);
     }
 }

@@ -1,13 +1,18 @@
 //! The receiving side of flow control: answers requests for grants, and stops the flows that it cannot consume.
 
+use std::time::Duration;
+
 use kenvat_flow_control::{Feedback, StopReport};
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::{Role, ShardId};
-use kenvat_shard_state::{Flow, StopReason};
+use kenvat_shard_state::{Flow, Payer, StopReason, WorkKind};
 
-use crate::Context;
 use crate::services::Services;
 use crate::sessions::Sessions;
+use crate::{Context, Runtime};
+
+/// Calls that run on delivery cannot wait for a debt. Their flow is stopped once its account needs this long to repay.
+const MAX_DEBT_WAIT: Duration = Duration::from_secs(1);
 
 pub struct FlowReceiver<'a, 'context> {
     pub services: &'a mut Services,
@@ -31,10 +36,11 @@ impl FlowReceiver<'_, '_> {
     /// `is_slice_long` means that the shard has no time to spare, unless the worker has measured some.
     pub fn answer_requests(&mut self, is_slice_long: bool) {
         let is_congested = is_slice_long && !self.context.runtime.has_spare_time();
-        let Services { router, vats, .. } = self.services;
-        router
-            .flow_control
-            .answer_requests(&mut self.context.runtime.grants, is_congested, |flow| vats.exceeds_rate(flow));
+        let Runtime { grants, vats, .. } = &mut *self.context.runtime;
+        if is_congested {
+            vats.cost_limiter.record_congestion();
+        }
+        self.services.router.flow_control.answer_requests(grants, is_congested, &mut vats.cost_limiter);
     }
 
     /// Must follow the delivery of each call or large reply of `flow` from `peer`.
@@ -61,6 +67,12 @@ impl FlowReceiver<'_, '_> {
                 .vats
                 .is_ledger_space_full(flow.account, context.state)?
                 .then_some((flow, StopReason::QueueFull)),
+            Some(Role::Ledger | Role::Escrow)
+                if context.runtime.cost_limiter().estimate_wait(Payer(flow.account, WorkKind::Deliveries))
+                    > MAX_DEBT_WAIT =>
+            {
+                Some((flow.widen_to_shard(), StopReason::OverRate))
+            }
             _ => services.vats.find_stop(flow, context.state)?,
         };
         let flow_control = &services.router.flow_control;

@@ -8,16 +8,14 @@ use kenvat_protocol::abi::{ATTEST_METHOD, is_delegated_session_id};
 use kenvat_protocol::message::{Message, MessageKind};
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::{CodeHash, Role, ShardId};
-use kenvat_shard_state::{Admission, Flow, create_overload_refusal, send_attestation};
+use kenvat_shard_state::cost::{Credit, FUEL_PER_NANOSECOND, get_fuel_cost};
+use kenvat_shard_state::{Admission, Flow, Payer, WorkKind, create_overload_refusal, send_attestation};
 
 use crate::Context;
 use crate::flow_receiver::FlowReceiver;
 use crate::metered_state::MeteredState;
 use crate::services::Services;
 use crate::sessions::Sessions;
-
-/// A unit of fuel is about a fifth of a nanosecond, as in a contract.
-const FUEL_PER_NANOSECOND: u64 = 5;
 
 pub struct LedgerDispatcher<'a, 'context> {
     pub services: &'a mut Services,
@@ -41,7 +39,7 @@ impl LedgerDispatcher<'_, '_> {
             if !is_call || sender_role != Some(Role::Ledger) {
                 return Ok(());
             }
-            self.services.vats.record_ledger_fuel(flow.account, fuel, &mut self.context.as_vat_context())?;
+            self.charge_fuel(Payer(flow.account, WorkKind::Deliveries), fuel);
         } else if schedule.has_backlog || schedule.remaining_call_fuel == 0 {
             schedule.has_backlog = true;
             self.services.vats.deliver_to_inbox(flow.target, message, &mut self.context.as_vat_context())?;
@@ -81,11 +79,15 @@ impl LedgerDispatcher<'_, '_> {
         let fuel = self.run_message(self.services.shard, token, message)?;
         let Services { vats, ledger_schedule: schedule, .. } = self.services;
         schedule.remaining_call_fuel = schedule.remaining_call_fuel.saturating_sub(fuel);
-        if sender.role() == Some(Role::Contract) {
-            vats.charge_service_fuel(account, fuel, &mut self.context.as_vat_context())?;
-        }
         vats.count_ledger_call(ledger, account, fuel, &mut self.context.as_vat_context())?;
-        vats.record_ledger_fuel(account, fuel, &mut self.context.as_vat_context())
+        let kind = if sender.role() == Some(Role::Contract) { WorkKind::Turns } else { WorkKind::Requests };
+        self.charge_fuel(Payer(account, kind), fuel);
+        Ok(())
+    }
+
+    #[inline]
+    fn charge_fuel(&mut self, payer: Payer, fuel: u64) {
+        self.services.vats.charge_cost(payer, get_fuel_cost(fuel), Credit::NONE, &mut self.context.as_vat_context());
     }
 
     /// Returns the fuel that the service has used, including that for its reads of the committed state.

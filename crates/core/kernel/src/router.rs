@@ -176,10 +176,6 @@ impl MessageSink for Router {
         }
     }
 
-    fn send_expiry_refund(&mut self, message: Message) {
-        self.flow_control.send_expiry_refund(message, &mut self.transport);
-    }
-
     fn send(&mut self, message: Message) {
         match message.kind {
             MessageKind::Call { ref target, .. } if self.is_for_ledger_entry(target.vat) => {

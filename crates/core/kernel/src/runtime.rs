@@ -8,10 +8,12 @@ use kenvat_channels::CreditBudget;
 use kenvat_flow_control::{FlowOptions, GrantBudget, LoadShedder};
 use kenvat_ledger::store::{PageBudget, StoreOptions};
 use kenvat_protocol::cluster::AdminToken;
+use kenvat_protocol::message::ReplyTarget;
 use kenvat_protocol::state::StateReader;
 use kenvat_protocol::versions::{FormatVersion, RELEASE_VERSIONS};
-use kenvat_protocol::{Clock, TokenHash};
+use kenvat_protocol::{AccountId, Clock, HashMap, TokenHash};
 use kenvat_sandbox::Engine;
+use kenvat_shard_state::CostLimiter;
 use kenvat_vats::{JobQueues, VatContext, VatOptions, VatRuntime};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha12Rng;
@@ -81,11 +83,13 @@ pub struct Runtime {
     pub(crate) credit: CreditBudget,
     pub(crate) grants: GrantBudget,
     pub(crate) load_shedder: LoadShedder,
+    /// The last query for each account's usage that has got its rates on this thread.
+    pub(crate) usage_queries: HashMap<AccountId, ReplyTarget>,
     pub(crate) store_options: StoreOptions,
     pub(crate) rng: ChaCha12Rng,
     /// The recent part of its time in which the worker has not waited for events.
     busy_fraction: f64,
-    vats: VatRuntime,
+    pub(crate) vats: VatRuntime,
 }
 
 impl Runtime {
@@ -99,6 +103,7 @@ impl Runtime {
             credit,
             grants: GrantBudget::new(options.receive_credit_bytes.into()),
             load_shedder,
+            usage_queries: HashMap::default(),
             store_options: StoreOptions {
                 page_budget: PageBudget::new(options.purse_cache_bytes),
                 max_resident_hold_count: options.max_resident_hold_count,
@@ -141,6 +146,11 @@ impl Runtime {
     /// Returns whether the worker often waits for events. Its slices can still be long, since slow commits release input in bursts.
     pub(crate) fn has_spare_time(&self) -> bool {
         self.busy_fraction < MAX_SPARE_BUSY_FRACTION
+    }
+
+    #[inline]
+    pub(crate) fn cost_limiter(&self) -> &CostLimiter {
+        &self.vats.cost_limiter
     }
 
     pub fn vats(&self) -> &VatRuntime {

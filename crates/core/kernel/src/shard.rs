@@ -24,8 +24,8 @@ use kenvat_shard_state::batch_limits::{
     DELIVERY_LIMIT_FACTOR, MAX_INPUT_BYTES, MAX_UNCOMMITTED_BYTES, TURN_LIMIT_FACTOR,
 };
 use kenvat_shard_state::{
-    Charge, Class, DiskUse, GatedOutput, ResetOutcome, StateOverlay, StorageAllowance, get_content_bytes,
-    is_service_vat,
+    Charge, Class, DiskUse, GatedOutput, Payer, ResetOutcome, StateOverlay, StorageAllowance, WorkKind,
+    get_content_bytes, is_service_vat,
 };
 use kenvat_vats::{Standby, StandbyRole, WorkingSet};
 
@@ -59,6 +59,8 @@ pub trait Output {
     /// `is_retry` means that `to` has not answered for a while, so its known leader may be stale.
     fn send_packet(&mut self, to: ShardId, is_retry: bool, packet: &[u8]);
     fn send_response(&mut self, to: ClientAddress, response: SessionResponse);
+    /// Tells the worker that reads `from` that a full queue has dropped `count` of its requests.
+    fn report_dropped_requests(&mut self, _from: ClientAddress, _count: u32) {}
 }
 
 /// One leadership of one shard. Drop it when the leadership ends, a batch is lost, or a method returns an error.
@@ -73,6 +75,8 @@ pub struct Shard {
     /// Input that arrived while the shard was saturated, and the shard's packets to itself.
     queued_packets: InputQueue<(ShardId, Bytes, PacketPart)>,
     queued_requests: RequestQueue<(ClientAddress, SessionRequest)>,
+    /// The senders of the requests that were dropped since the last output, with their counts.
+    dropped_requests: Vec<(ClientAddress, u32)>,
     /// The size of the queued requests that are due before the next queued packet.
     packet_lead_bytes: usize,
     /// The messages that may still be delivered before the next slice. The rest of a packet makes it negative.
@@ -116,6 +120,7 @@ impl Shard {
         let catch_up_period = if services.vats.is_empty() {
             CatchUpPeriod::default()
         } else {
+            context.runtime.vats.cost_limiter.handle_failover(now);
             CatchUpPeriod::from_failover(!is_hand_over, context.runtime.load_shedder.is_overloaded(), now)
         };
         Ok(Self {
@@ -125,6 +130,7 @@ impl Shard {
             undelivered: DeliveryQueue::open(context.state)?,
             queued_packets: InputQueue::new(options.max_queued_input_bytes),
             queued_requests: RequestQueue::new(options.max_queued_input_bytes),
+            dropped_requests: Vec::new(),
             packet_lead_bytes: 0,
             remaining_input_count: MAX_SLICE_INPUT_COUNT.min(catch_up_period.get_input_limit(now)),
             catch_up_period,
@@ -181,17 +187,24 @@ impl Shard {
         request: SessionRequest,
         context: &mut Context<'_>,
     ) -> Result<(), StateError> {
-        if !self.has_queued_input() && self.can_take_input() && !self.services.vats.is_paused() {
+        let has_time = !self.has_queued_input() && self.can_take_input() && !self.services.vats.is_paused();
+        if has_time
+            && !context.runtime.cost_limiter().has_debts()
+            && self.queued_requests.count_deferred_accounts() == 0
+        {
             return self.process_request(from, request, RequestWait::default(), context);
         }
         let (account, session) = self.sessions.identify_sender(&request, &mut self.services, context)?;
-        self.queued_requests.push_request(
-            account,
-            session,
-            get_request_bytes(&request),
-            (from, request),
-            context.clock.now,
-        );
+        if has_time && !self.queued_requests.must_wait(account, context.runtime.cost_limiter()) {
+            return self.process_request(from, request, RequestWait::default(), context);
+        }
+        let (heap_bytes, now) = (get_request_bytes(&request), context.clock.now);
+        if !self.queued_requests.push_request(account, session, heap_bytes, (from, request), now) {
+            match self.dropped_requests.last_mut().filter(|(address, _)| *address == from) {
+                Some((_, count)) => *count += 1,
+                None => self.dropped_requests.push((from, 1)),
+            }
+        }
         Ok(())
     }
 
@@ -278,6 +291,8 @@ impl Shard {
                 );
             },
         )?;
+        context.runtime.vats.cost_limiter.advance_time(now);
+        self.queued_requests.resume_accounts(context.runtime.cost_limiter(), now);
         self.resume_deliveries(context)?;
         self.process_queued_input(context)?;
         self.update_input_state(now);
@@ -302,7 +317,7 @@ impl Shard {
                 || MAX_SLICE_INPUT_COUNT - remaining_input_count > LONG_SLICE_INPUT_COUNT as i64;
             FlowReceiver { services: &mut self.services, sessions: &mut self.sessions, context }
                 .answer_requests(is_congested);
-            for (peer, packet) in self.services.router.flow_control.take_feedback() {
+            for (peer, packet) in self.services.router.flow_control.take_feedback(context.runtime.cost_limiter()) {
                 self.services.gate.push_output(GatedOutput::Feedback(peer, packet));
             }
         }
@@ -403,7 +418,9 @@ impl Shard {
             if is_packet_next && let Some((size_bytes, (from, packet, part))) = self.queued_packets.poll_input() {
                 self.packet_lead_bytes = size_bytes;
                 self.process_packet(from, &packet, part, context)?;
-            } else if let Some((size_bytes, wait, (from, request))) = self.queued_requests.poll_request(now) {
+            } else if let Some((size_bytes, wait, (from, request))) =
+                self.queued_requests.poll_request(context.runtime.cost_limiter(), now)
+            {
                 self.packet_lead_bytes = self.packet_lead_bytes.saturating_sub(size_bytes);
                 let wait = if self.catch_up_period.is_active(now) { RequestWait::default() } else { wait };
                 self.process_request(from, request, wait, context)?;
@@ -514,6 +531,9 @@ impl Shard {
         self.remaining_input_count -= 1;
         self.delivered_count += 1;
         let Self { services, sessions, .. } = self;
+        if from != services.shard && matches!(message.kind, MessageKind::Call { .. }) {
+            services.vats.record_delivery(Payer(message.account, WorkKind::Deliveries), &mut context.as_vat_context());
+        }
         if services.router.is_ledger_native && message.receiver().role() == Some(Role::Ledger) {
             return LedgerDispatcher { services, sessions, context }.deliver_message(from, message);
         }
@@ -625,6 +645,7 @@ impl Shard {
             }
         };
         router.transport.channels.drain_packets(context.state, credit, now, send_packet)?;
+        self.dropped_requests.drain(..).for_each(|(from, count)| output.report_dropped_requests(from, count));
         let mut local_feedback = Vec::new();
         while let Some(gated_output) = gate.poll_output() {
             match gated_output {
@@ -673,6 +694,7 @@ impl Shard {
                 .min(self.services.get_ledger_deadline())
                 .min(router.flow_control.next_deadline());
         }
+        work_deadline = work_deadline.min(self.queued_requests.next_deadline());
         output_deadline.min(work_deadline).min(write_deadline.unwrap_or(Timestamp::MAX))
     }
 
@@ -715,6 +737,7 @@ impl Shard {
             (Metric::RunnableMessages, self.services.vats.get_backlog() + self.undelivered.len() as u64),
             (Metric::ResidentSessions, self.sessions.resident_count() as u64),
             (Metric::DroppedPacketsTotal, self.queued_packets.dropped_count()),
+            (Metric::ThrottledAccounts, self.queued_requests.count_deferred_accounts() as u64),
             (Metric::PressurePercent, self.mean_pressure),
             (Metric::DroppedRequestsTotal, self.queued_requests.dropped_count()),
             (Metric::MalformedPacketsTotal, self.malformed_packet_count),

@@ -11,6 +11,11 @@ use crate::FrameSink;
 /// A frame takes no further responses above this size. The client asks again for what is dropped.
 const FULL_FRAME_BYTES: usize = 16 << 20;
 const RETAINED_BUFFER_BYTES: usize = 64 << 10;
+/// A connection is judged after this many of its requests were dropped.
+const FLOOD_REQUEST_COUNT: u32 = 1024;
+/// A connection can carry many accounts, so it pauses only if at least this many of ten requests were dropped.
+const FLOOD_TENTH_COUNT: u32 = 9;
+const PAUSE_PER_DROPPED_REQUEST: Duration = Duration::from_micros(100);
 
 #[derive(Default)]
 struct Connection {
@@ -19,6 +24,9 @@ struct Connection {
     party: Option<Party>,
     is_closing: bool,
     next_frame_at: Timestamp,
+    /// These two count since the connection was last judged.
+    request_count: u32,
+    dropped_count: u32,
 }
 
 #[derive(Default)]
@@ -26,6 +34,8 @@ pub(crate) struct Clients {
     connections: HashMap<ConnectionId, Connection>,
     /// The connections with a non-empty frame.
     pending_connections: Vec<ConnectionId>,
+    /// The connections that should pause, and for how long.
+    pub floods: Vec<(ConnectionId, Duration)>,
 }
 
 impl Clients {
@@ -35,6 +45,25 @@ impl Clients {
 
     pub fn remove_connection(&mut self, id: ConnectionId) {
         self.connections.remove(&id);
+        self.floods.retain(|&(other_id, _)| other_id != id);
+    }
+
+    pub fn record_requests(&mut self, id: ConnectionId, count: u32) {
+        self.connections
+            .entry(id)
+            .and_modify(|connection| connection.request_count = connection.request_count.saturating_add(count));
+    }
+
+    pub fn record_dropped_requests(&mut self, id: ConnectionId, count: u32) {
+        let Some(Connection { request_count, dropped_count, .. }) = self.connections.get_mut(&id) else { return };
+        *dropped_count = dropped_count.saturating_add(count);
+        if *dropped_count >= FLOOD_REQUEST_COUNT {
+            let (request_count, dropped_count) = (std::mem::take(request_count), std::mem::take(dropped_count));
+            if dropped_count >= request_count / 10 * FLOOD_TENTH_COUNT {
+                self.floods.retain(|&(other_id, _)| other_id != id);
+                self.floods.push((id, PAUSE_PER_DROPPED_REQUEST * dropped_count));
+            }
+        }
     }
 
     pub fn is_authenticated(&self, id: ConnectionId) -> bool {
@@ -114,6 +143,17 @@ mod tests {
             self.push(frame.len());
         }
         fn close_client(&mut self, _: ConnectionId) {}
+    }
+
+    #[test]
+    fn pauses_only_a_connection_whose_requests_are_nearly_all_dropped() {
+        let mut clients = Clients::default();
+        for (id, request_count, dropped_count) in [(1, 2_000, 1_900), (2, 4_000, 3_000), (3, 100, 100)] {
+            clients.register_connection(ConnectionId(id));
+            clients.record_requests(ConnectionId(id), request_count);
+            clients.record_dropped_requests(ConnectionId(id), dropped_count);
+        }
+        assert_eq!(clients.floods, [(ConnectionId(1), Duration::from_millis(190))]);
     }
 
     #[test]

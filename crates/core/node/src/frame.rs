@@ -143,6 +143,11 @@ pub(crate) enum WorkerMessage {
         replaced: MapPosition,
         map: Box<ClusterMap>,
     },
+    /// A shard's full queue has dropped `count` requests of one of the receiver's connections.
+    DroppedRequests {
+        connection: ConnectionId,
+        count: u32,
+    },
 }
 
 /// What the worker to which the client is connected knows about the token of an operator request.

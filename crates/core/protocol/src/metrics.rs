@@ -136,6 +136,8 @@ define_metrics! {
     LargestBatchBytes = "largest_batch_bytes", "Size of the largest batch";
     UncommittedBytes = "uncommitted_bytes", "Size of the batches that have not committed";
     BuiltInWorkNsTotal = "built_in_work_ns_total", "Work that was charged for built-in methods and session requests";
+    BackgroundWorkNsTotal = "background_work_ns_total", "Work that was charged for expiries and the scans of audits";
+    ThrottledAccounts = "throttled_accounts", "Accounts whose turns wait for the cost limiter's pool, plus those whose requests do";
     ResidentSessions = "resident_sessions", "Sessions in memory";
     DroppedRequestsTotal = "dropped_requests_total", "Client requests that were dropped, which their clients repeat";
 

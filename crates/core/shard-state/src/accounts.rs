@@ -9,6 +9,7 @@ use kenvat_protocol::state::{StateError, StateKey, StateReader, WriteBatch};
 use kenvat_protocol::{AccountId, HashMap, Role, ShardId, Timestamp, VatId, tables};
 use serde::{Deserialize, Serialize};
 
+use crate::cost::FUEL_PER_NANOSECOND;
 use crate::keys::GRANTED_BYTES_KEY;
 use crate::usage_log::StoredSize;
 use crate::{
@@ -99,8 +100,6 @@ pub struct Accounts {
     /// The defaults of the running version, and those with the operator's changes.
     built_in_quotas: Quotas,
     default_quotas: Quotas,
-    /// No loaded account has a lower `fuel_per_second`.
-    min_fuel_per_second: u64,
     accounts: HashMap<AccountId, Account>,
     dirty_accounts: Vec<AccountId>,
     /// The accounts whose counters have changed, each after the time of the last batch before that.
@@ -132,7 +131,6 @@ impl Accounts {
         Self {
             built_in_quotas: default_quotas,
             default_quotas,
-            min_fuel_per_second: default_quotas.fuel_per_second,
             accounts,
             dirty_accounts,
             counted_accounts: VecDeque::new(),
@@ -255,7 +253,6 @@ impl Accounts {
 
     fn set_defaults(&mut self, overrides: &QuotaOverrides) {
         self.default_quotas = self.built_in_quotas.apply_overrides(overrides);
-        self.min_fuel_per_second = self.min_fuel_per_second.min(self.default_quotas.fuel_per_second);
         for custom in self.accounts.values_mut().filter_map(|account| account.quotas.as_mut()) {
             *custom = Arc::new((custom.0.clone(), self.default_quotas.apply_overrides(&custom.0)));
         }
@@ -278,9 +275,8 @@ impl Accounts {
         Ok(())
     }
 
-    fn derive_quotas(&mut self, overrides: QuotaOverrides) -> Arc<(QuotaOverrides, Quotas)> {
+    fn derive_quotas(&self, overrides: QuotaOverrides) -> Arc<(QuotaOverrides, Quotas)> {
         let quotas = self.default_quotas.apply_overrides(&overrides);
-        self.min_fuel_per_second = self.min_fuel_per_second.min(quotas.fuel_per_second);
         Arc::new((overrides, quotas))
     }
 
@@ -346,9 +342,10 @@ impl Accounts {
         self.accounts.keys().copied().filter(is_exhausted).collect()
     }
 
-    /// Reads the account only if it has to. Most are far below their quota, and out of the cache.
-    pub fn exceeds_fuel_rate(&self, account: AccountId, fuel_per_second: u64) -> bool {
-        fuel_per_second > self.min_fuel_per_second && fuel_per_second > self.get_quotas(account).fuel_per_second
+    /// Returns the nanoseconds per second that the operator has reserved for `account`, which need not be loaded.
+    pub fn get_reserved_rate(&self, account: AccountId) -> u64 {
+        let custom_quotas = self.accounts.get(&account).and_then(|account| account.quotas.as_ref());
+        custom_quotas.map_or(&self.default_quotas, |custom| &custom.1).fuel_per_second / FUEL_PER_NANOSECOND
     }
 
     pub fn get_usage(&self, account: AccountId) -> &Usage {

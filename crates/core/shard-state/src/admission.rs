@@ -79,9 +79,4 @@ pub trait MessageSink: Admission {
     fn send_receipt(&mut self, message: Message) {
         self.send(message);
     }
-
-    /// Sends an escrow's refund of an expired offer to its ledger.
-    fn send_expiry_refund(&mut self, message: Message) {
-        self.send(message);
-    }
 }

@@ -13,9 +13,6 @@ pub const MAX_SMALL_REPLY_BYTES: u64 = 512;
 /// their size.
 pub const WINDOW_OVERHEAD_BYTES: u64 = 256;
 
-/// Is charged for the refunds of all accounts' expired offers, which therefore get one account's share of a ledger together.
-pub const EXPIRY_ACCOUNT: AccountId = AccountId(u64::MAX);
-
 /// The messages of one account to one vat, or to all vats of one shard and role.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Flow {

@@ -1,6 +1,7 @@
 //! What a native service, such as the escrow or the ledger, needs from its shard.
 
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use bytes::Bytes;
 use kenvat_protocol::message::{Expiry, Message, ShardTime};
@@ -108,8 +109,11 @@ pub trait Host {
         self.send_message(message);
     }
 
-    /// Sends an escrow's refund of an expired offer, which also counts towards [`EXPIRY_ACCOUNT`](crate::EXPIRY_ACCOUNT).
-    fn send_expiry_refund(&mut self, message: Message) {
-        self.send_message(message);
+    /// Returns whether the work that `account` has not requested, such as the expiry of its offers, must wait for the cost limiter.
+    fn must_defer_background_work(&self, _account: AccountId) -> bool {
+        false
     }
+
+    /// Charges `account` for such work.
+    fn charge_background_work(&mut self, _account: AccountId, _cost: Duration) {}
 }

@@ -9,6 +9,8 @@ mod admission;
 pub mod batch_limits;
 mod call_checks;
 mod clock;
+pub mod cost;
+mod cost_limiter;
 mod disk_pool;
 mod failure;
 mod flow;
@@ -35,11 +37,11 @@ pub use self::accounts::{
 pub use self::admission::{Admission, MessageSink};
 pub use self::call_checks::{check_restriction, send_attestation};
 pub use self::clock::{ResetOutcome, ShardClock};
+pub use self::cost_limiter::{AccountRates, CostLimiter, DebtId, Payer, Priority, WorkKind};
 pub use self::disk_pool::{DiskPool, DiskUsage, DiskUse};
 pub use self::failure::{Failure, check_size};
 pub use self::flow::{
-    Charge, Class, EXPIRY_ACCOUNT, Flow, MAX_SMALL_REPLY_BYTES, StopReason, WINDOW_OVERHEAD_BYTES, is_trusted,
-    select_stop,
+    Charge, Class, Flow, MAX_SMALL_REPLY_BYTES, StopReason, WINDOW_OVERHEAD_BYTES, is_trusted, select_stop,
 };
 pub use self::gate::{GatedOutput, OutputGate};
 pub use self::host::{Host, VatStatus};

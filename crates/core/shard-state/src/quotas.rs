@@ -48,8 +48,7 @@ macro_rules! define_quotas {
 
 define_quotas! {
     max_turn_fuel = DEFAULT_TURN_FUEL, "The fuel of one turn. A [small heap](internals/vats.md#long-turns) gets less.";
-    /// Long turns count more than their fuel.
-    fuel_per_second = 1_000_000_000, "The account's rate on a worker that other accounts use too";
+    fuel_per_second = 0, "What the account has [reserved](flow-control.md#reservations) of each kernel thread, at least. A whole thread is 3,000,000,000.";
     max_turn_written_bytes = 4 << 30, "Heap bytes that one turn writes";
     max_heap_bytes = 256 << 20, "The heap of one contract";
     max_shard_heap_bytes = 32 << 30, "The heaps of the account's contracts on one shard";

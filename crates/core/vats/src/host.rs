@@ -1,17 +1,20 @@
-//! What the vats lend to the shard's native services: the shard's state, an inbox, and the accounts' fuel rates.
+//! What the vats lend to the shard's native services: the shard's state, an inbox, and the accounts' budgets.
 
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use bytes::Bytes;
 use kenvat_protocol::message::{Message, ShardTime};
 use kenvat_protocol::operator::OrphanedPayout;
 use kenvat_protocol::state::{StateError, StateKey, StateReader};
+use kenvat_protocol::usage::NO_VAT;
 use kenvat_protocol::{AccountId, Role, Timestamp, VatId, tables};
-use kenvat_shard_state::{AccountQuotas, AccountStatus, Admission, Host, MessageSink, Quotas, Usage, VatStatus};
+use kenvat_shard_state::cost::Credit;
+use kenvat_shard_state::{
+    AccountQuotas, AccountStatus, Admission, Host, MessageSink, Payer, Quotas, Usage, VatStatus, WorkKind,
+};
 use rand::Rng;
 
-use crate::execution::turn::TURN_OVERHEAD_FUEL;
-use crate::scheduling::fuel_limiter::{SHORT_TURN_FUEL, TurnCost, get_long_turn_penalty};
 use crate::state::keys::get_vat_key;
 use crate::state::vat::VatRecord;
 use crate::{Shared, VatContext, Vats};
@@ -66,46 +69,6 @@ impl Vats {
     /// Makes an idle shard save its steady time often enough for the ledger service's next `deadline`.
     pub fn set_service_deadline(&mut self, deadline: Option<Timestamp>) {
         self.shared.scheduling.service_deadline = deadline;
-    }
-
-    /// Records the `fuel` that the ledger service has used for a call of `account`. Flow control
-    /// slows an account that exceeds its rate.
-    #[inline]
-    pub fn record_ledger_fuel(
-        &mut self,
-        account: AccountId,
-        fuel: u64,
-        context: &mut VatContext,
-    ) -> Result<(), StateError> {
-        self.shared.scheduling.system_load.record_turn(account, (TURN_OVERHEAD_FUEL + fuel).min(SHORT_TURN_FUEL));
-        self.shared.scheduling.system_fuel_limiter.record_activity(account, context.clock.now);
-        if fuel > SHORT_TURN_FUEL {
-            let fuel_per_second = self.get_quotas(account, context)?.fuel_per_second;
-            let cost = TurnCost::from_fuel(get_long_turn_penalty(fuel));
-            self.shared.scheduling.system_fuel_limiter.charge_turn(account, cost, fuel_per_second, context.clock.now);
-        }
-        Ok(())
-    }
-
-    /// Charges the `fuel` that a native service has used for a contract's message to the rate of `account`. What the contract
-    /// has paid for sending the message covers a short turn.
-    #[inline]
-    pub fn charge_service_fuel(
-        &mut self,
-        account: AccountId,
-        fuel: u64,
-        context: &mut VatContext,
-    ) -> Result<(), StateError> {
-        if fuel > SHORT_TURN_FUEL {
-            let fuel_per_second = self.get_quotas(account, context)?.fuel_per_second;
-            context.runtime.fuel_limiter.charge_turn(
-                account,
-                TurnCost::from_fuel(fuel),
-                fuel_per_second,
-                context.clock.now,
-            );
-        }
-        Ok(())
     }
 }
 
@@ -225,7 +188,12 @@ impl Host for ShardHost<'_, '_> {
         self.sink.send_receipt(message);
     }
 
-    fn send_expiry_refund(&mut self, message: Message) {
-        self.sink.send_expiry_refund(message);
+    fn must_defer_background_work(&self, account: AccountId) -> bool {
+        self.context.runtime.cost_limiter.find_debt(Payer(account, WorkKind::Background)).is_some()
+    }
+
+    fn charge_background_work(&mut self, account: AccountId, cost: Duration) {
+        self.shared.counters.background_cost += cost;
+        self.shared.charge_cost(Payer(account, WorkKind::Background), NO_VAT, cost, Credit::NONE, self.context.runtime);
     }
 }

@@ -7,14 +7,13 @@ use bytes::Bytes;
 use kenvat_protocol::state::StateReader;
 use kenvat_protocol::{Clock, CodeHash};
 use kenvat_sandbox::{Engine, Executor};
-use kenvat_shard_state::{ClockContinuity, Quotas, SYSTEM_ACCOUNT};
+use kenvat_shard_state::{ClockContinuity, CostLimiter, Quotas, SYSTEM_ACCOUNT};
 use rand::SeedableRng;
 use rand_chacha::ChaCha12Rng;
 
 use super::execution::crash_defense::{Activity, ActivityRecorder, CrashSuspects};
 use super::execution::syscalls::TurnEffects;
 use super::residency::eviction::MemoryBudget;
-use super::scheduling::fuel_limiter::FuelLimiter;
 use super::scheduling::job_queues::{JobLane, JobQueues};
 use super::status::ThreadTimer;
 
@@ -100,7 +99,7 @@ pub struct VatRuntime {
     pub(super) rng: ChaCha12Rng,
     pub(super) memory_budget: Arc<MemoryBudget>,
     pub(super) standby_budget: Arc<MemoryBudget>,
-    pub(super) fuel_limiter: FuelLimiter,
+    pub cost_limiter: CostLimiter,
     pub job_queues: JobQueues,
     pub clock_continuity: ClockContinuity,
     pub max_clock_lag_us: u64,
@@ -118,7 +117,7 @@ impl VatRuntime {
             rng: ChaCha12Rng::from_seed(seed),
             memory_budget: Arc::new(MemoryBudget::new(options.memory_budget_bytes)),
             standby_budget: Arc::new(MemoryBudget::new(options.standby_budget_bytes)),
-            fuel_limiter: FuelLimiter::default(),
+            cost_limiter: CostLimiter::default(),
             job_queues: JobQueues::new(options.memory_budget_bytes),
             clock_continuity: ClockContinuity::default(),
             max_clock_lag_us: 0,

@@ -155,14 +155,16 @@ fn agent_cannot_multiply_the_refusals_of_one_offer() -> Result {
     let (purse, neighbor) = (market.open_ledger(UNITS).treasury, market.spawn_example(TRADER).root);
     let cheater = spawn_hostile(&mut market, neighbor)?;
     market.set_quota("mallory", "max_queued_messages", 100);
-    market.set_quota("mallory", "fuel_per_second", 100_000_000);
+    // The neighbor's calls make the agent wait for the pool.
+    (0..500).for_each(|_| _ = market.query::<u64>(neighbor, "get_paid_count"));
     let offer = market.make_offer(purse, cheater, purse, create_terms(4, 5));
     let mut max_message_count = 0;
-    for _ in 0..30 {
+    for _ in 0..300 {
         market.query::<u64>(neighbor, "get_paid_count");
-        market.advance_time(Duration::from_millis(100));
+        market.advance_time(Duration::from_millis(10));
         max_message_count = max_message_count.max(market.cluster().sum_metric("inbox_messages"));
-        assert!(max_message_count < 300, "{max_message_count} messages wait");
+        // The stop follows the slice in which the quota is exceeded, and each turn of that provokes 8 refusals.
+        assert!(max_message_count < 1_000, "{max_message_count} messages wait");
     }
     assert!(max_message_count > 50, "the agent provoked no backlog");
     market.cancel_offer(offer)?;

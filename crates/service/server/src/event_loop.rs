@@ -198,6 +198,9 @@ impl EventLoop {
     }
 
     fn send_frames(&mut self) {
+        while let Some((connection, duration)) = self.worker.poll_flooding_client() {
+            self.network.pause_client(connection, duration);
+        }
         self.worker.drain_frames(&mut self.network);
         self.network.flush(self.worker.cluster_map(), |connection| self.worker.get_client_party(connection));
     }

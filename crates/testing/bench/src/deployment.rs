@@ -123,7 +123,7 @@ impl Deployment {
         Ok(Token { shard, secret: self.derive_secret(name_suffix) })
     }
 
-    /// Exempts an account that [`Self::create_account`] has created from pacing.
+    /// Exempts an account that [`Self::create_account`] has created from the cost limiter.
     pub async fn raise_fuel_quota(&self, administration: &Administration, name_suffix: &str) -> Result<()> {
         let arguments = serde_json::json!([format!("{}{name_suffix}", self.name), { "fuel_per_second": 1_u64 << 50 }]);
         retry_overloaded(|| administration.0.call_json("set_quotas", &arguments)).await?;

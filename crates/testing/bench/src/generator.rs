@@ -189,7 +189,7 @@ impl Generator {
         references.get_or_try_init(read_group).await.cloned()
     }
 
-    /// Exempts the accounts that own the vats `vat_indexes` of `group` from pacing.
+    /// Exempts the accounts that own the vats `vat_indexes` of `group` from the cost limiter.
     pub async fn raise_fuel_quotas(&self, group: VatGroup, vat_indexes: Range<u32>) -> Result<()> {
         let administration = Administration(self.client.open_session(&self.run.admin_token).await?.root());
         let owners =

@@ -43,8 +43,9 @@ use kenvat_protocol::abi::is_delegated_session_id;
 use kenvat_protocol::message::{Message, MessageKind, ObjectReference, Reference};
 use kenvat_protocol::state::{StateError, StateKey};
 use kenvat_protocol::{AccountId, OverloadCause, Role, Status};
+use kenvat_shard_state::cost::Credit;
 use kenvat_shard_state::object_ids::{ADMINISTRATION, KERNEL_PEER_OBJECT};
-use kenvat_shard_state::{Failure, References, Value, get_content_bytes};
+use kenvat_shard_state::{Failure, Payer, References, Value, WorkKind, get_content_bytes};
 use serde::de::DeserializeOwned;
 
 use self::arguments::{Argument, ArgumentReader};
@@ -148,6 +149,12 @@ impl BuiltInObjects<'_, '_> {
         cost += state.get_cost()
             + WRITTEN_BYTE_COST * self.services.estimate_batch_bytes().saturating_sub(initial_bytes) as u32;
         self.services.work_budget.charge_work(account, cost, clock.now);
+        self.services.vats.charge_cost(
+            Payer(account, WorkKind::Requests),
+            cost,
+            Credit::NONE,
+            &mut self.context.as_vat_context(),
+        );
         Ok(())
     }
 
@@ -239,7 +246,8 @@ impl BuiltInObjects<'_, '_> {
     /// Charges for work that the reads and writes of `call` do not show.
     fn charge_work(&mut self, call: &Call<'_>, cost: Duration) {
         self.services.work_budget.charge_work(call.caller.account, cost, self.context.clock.now);
-        self.services.vats.add_service_cost(call.caller.account, cost);
+        let payer = Payer(call.caller.account, WorkKind::Requests);
+        self.services.vats.charge_cost(payer, cost, Credit::NONE, &mut self.context.as_vat_context());
     }
 
     fn read_record<T: DeserializeOwned>(&mut self, key: StateKey) -> Result<Option<T>, StateError> {

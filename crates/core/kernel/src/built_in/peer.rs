@@ -296,7 +296,7 @@ impl BuiltInObjects<'_, '_> {
             PeerRequest::FindAccount(account) => self.find_account_by_id(account),
             PeerRequest::CollectUsage(account) => self.collect_usage(call, account),
             PeerRequest::ChangeQuotas { account, changes } => self.change_quotas(call, account, changes),
-            PeerRequest::ExchangeQuotas { account, quotas } => self.exchange_quotas(account, &quotas),
+            PeerRequest::ExchangeQuotas { account, quotas } => self.exchange_quotas(call, account, &quotas),
             PeerRequest::Publish(entry) => self.insert_directory_entry(entry),
             PeerRequest::Unpublish { path } => self.remove_directory_entry(&path),
             PeerRequest::LookUp { path } => self.read_directory_entry(&path),

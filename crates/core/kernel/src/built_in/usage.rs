@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::peer::{Caller, Continuation, PendingCall};
 use super::{BuiltInObjects, Call, MethodResult, Outcome, PeerRequest, data_map};
+use crate::Runtime;
 use crate::work_budget::MESSAGE_COST;
 
 /// Beside its usage, a shard answers with the number of shards that it knows of.
@@ -61,7 +62,12 @@ impl BuiltInObjects<'_, '_> {
     }
 
     /// Adopts the home's quotas, and answers with this shard's usage.
-    pub(super) fn exchange_quotas(&mut self, account: AccountId, quotas: &QuotaOverrides) -> MethodResult {
+    pub(super) fn exchange_quotas(
+        &mut self,
+        call: &Call<'_>,
+        account: AccountId,
+        quotas: &QuotaOverrides,
+    ) -> MethodResult {
         self.set_overrides(account, quotas)?;
         let vat_usage = self.services.vats.report_usage(account, &mut self.context.as_vat_context())?;
         let mut usage = vat_usage.list_values();
@@ -70,6 +76,12 @@ impl BuiltInObjects<'_, '_> {
         usage.insert("disk_bytes".into(), vat_usage.get_disk_bytes());
         usage.insert("reserved_disk_bytes".into(), self.services.vats.get_reserved_disk_bytes(account));
         usage.insert("refused_call_count".into(), self.services.router.flow_control.get_refusal_count(account));
+        // One query reaches all shards of a thread, of which only the first may count its rates.
+        let Runtime { usage_queries, vats, .. } = &mut *self.context.runtime;
+        let is_first = call.caller.reply.is_some_and(|reply| usage_queries.insert(account, reply) != Some(reply));
+        let rates = if is_first { vats.cost_limiter.get_account_rates(account) } else { Default::default() };
+        usage.insert("used_ns_per_s".into(), rates.used_ns_per_s);
+        usage.insert("reserved_ns_per_s".into(), rates.reserved_ns_per_s);
         usage.insert(SHARD_COUNT_FIELD.into(), self.services.known_shard_count.into());
         Ok(Outcome::Reply(Value::from_data(usage)))
     }

@@ -11,8 +11,11 @@ use kenvat_protocol::message::{Message, MessageKind, Reference};
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::status::{Metric, ShardStatus};
 use kenvat_protocol::{CodeHash, Role, ShardId, Status, Timestamp, VatId};
+use kenvat_shard_state::cost::{Credit, PREPAID_COST, get_fuel_cost};
 use kenvat_shard_state::object_ids::{ESCROW_INSPECTION_OBJECT, find_inspection_generation};
-use kenvat_shard_state::{Admission, Host, Refusal, check_restriction, create_overload_refusal, send_attestation};
+use kenvat_shard_state::{
+    Admission, Host, Payer, Refusal, WorkKind, check_restriction, create_overload_refusal, send_attestation,
+};
 use kenvat_vats::Vats;
 
 use super::Services;
@@ -136,9 +139,17 @@ impl Services {
         self.forward_escrow_cut(context)?;
         self.escrow.remaining_fuel = self.escrow.remaining_fuel.saturating_sub(fuel);
         self.escrow.fuel_used += fuel;
-        // A small proposal can name large offers.
+        // A small proposal can name large offers. Its sender has prepaid an ordinary one.
         if sender.role() == Some(Role::Contract) {
-            self.vats.charge_service_fuel(account, fuel, &mut context.as_vat_context())?;
+            let cost = get_fuel_cost(fuel).saturating_sub(PREPAID_COST);
+            if !cost.is_zero() {
+                self.vats.charge_cost(
+                    Payer(account, WorkKind::Turns),
+                    cost,
+                    Credit::NONE,
+                    &mut context.as_vat_context(),
+                );
+            }
         }
         Ok(())
     }

@@ -15,7 +15,10 @@ use kenvat_protocol::session::{
 };
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::{AccountId, OverloadCause, Role, Status, VatId};
-use kenvat_shard_state::{Admission, Failure, Flow, MessageSink, Refusal, Value, check_size, get_content_bytes};
+use kenvat_shard_state::cost::{COMMAND_CREDIT, Credit, INPUT_COST, get_output_cost};
+use kenvat_shard_state::{
+    Admission, Failure, Flow, MessageSink, Payer, Refusal, Value, WorkKind, check_size, get_content_bytes,
+};
 use smallvec::SmallVec;
 
 use super::session::Session;
@@ -65,6 +68,13 @@ impl ActiveSession<'_, '_> {
 
     pub fn charge_work(&mut self, cost: Duration) {
         self.work_budget.charge_work(self.session.record.token.account, cost, self.context.clock.now);
+        self.charge_cost(cost, Credit::NONE);
+    }
+
+    #[inline]
+    fn charge_cost(&mut self, cost: Duration, credit: Credit) {
+        let payer = Payer(self.session.record.token.account, WorkKind::Requests);
+        self.services.vats.charge_cost(payer, cost, credit, &mut self.context.as_vat_context());
     }
 
     /// Admits `command` as the next in sequence. A refusal is saved like any reply, so a repeat cannot succeed later.
@@ -89,7 +99,9 @@ impl ActiveSession<'_, '_> {
         if let Err(failure) = result {
             let Refusal { status, reason } = failure.into_refusal()?;
             // No window limits a refused command, though its reply is saved, sent and deleted like any other.
-            self.charge_work(MESSAGE_COST);
+            self.work_budget.charge_work(self.session.record.token.account, MESSAGE_COST, self.context.clock.now);
+            // A debt for overload would also delay the account's calls to other targets.
+            self.charge_cost(MESSAGE_COST, Credit::Internal(MESSAGE_COST * u32::from(status == Status::Overloaded)));
             self.emit_event(EventKind::Reply { sequence, status: status as u32 }, reason.into(), &[]);
         } else if is_replyless {
             self.session.skip_through(sequence);
@@ -157,21 +169,6 @@ impl ActiveSession<'_, '_> {
         self.send_advice(AdviceCause::Call);
         let (shedding_account, shedder) = (self.session.shedding_account, &self.context.runtime.load_shedder);
         self.services.router.flow_control.admit_request(shedding_account, is_urgent, shedder, self.context.clock)?;
-        // A call within the shard has no window that could shrink.
-        if self.services.router.resolve_flow(flow).target.shard() == self.services.shard
-            && self.services.vats.exceeds_rate(flow)
-        {
-            if !is_urgent {
-                return Err(self
-                    .services
-                    .router
-                    .flow_control
-                    .count_refusal(self.session.record.token.account, OverloadCause::OverRate)
-                    .into());
-            }
-            // It costs what a refusal does, so a flood of urgent calls pauses its sessions.
-            self.charge_work(MESSAGE_COST);
-        }
         self.services.router.admit_call(sender, flow, is_urgent)?;
         let reply = Some(ReplyTarget { vat: sender, call_id: sequence, account });
         let kind = MessageKind::Call {
@@ -184,7 +181,13 @@ impl ActiveSession<'_, '_> {
         };
         let message = Message { sender, account, kind, references, payload: payload.into() };
         // A slot can stand for a reference that is a thousand times larger.
-        self.services.retained_bytes += get_content_bytes(&message) as usize - message.payload.len();
+        let content_bytes = get_content_bytes(&message);
+        self.services.retained_bytes += content_bytes as usize - message.payload.len();
+        // Overload cannot refuse an urgent call, so it brings no credit.
+        self.charge_cost(
+            INPUT_COST + get_output_cost(content_bytes),
+            if is_urgent { Credit::NONE } else { COMMAND_CREDIT },
+        );
         self.services.router.send(message);
         self.session.progress.expected_event_count += 1;
         self.session.call_log.insert_call(sender, sequence, &mut self.services.overlay);

@@ -291,8 +291,7 @@ fn backlog_of_a_channel_refuses_the_floods_before_a_light_account() {
 }
 
 #[test]
-#[should_panic(expected = "honest calls were refused")]
-fn known_issue_backlog_of_many_floods_refuses_no_light_account() {
+fn backlog_of_many_floods_refuses_no_light_account() {
     assert_no_honest_call_is_refused(1, 600, Timing::FLEET.commit_latency);
 }
 
@@ -303,7 +302,6 @@ fn busy_account_alone_is_not_refused_with_usual_commits() {
 
 /// As when a backup slows a shared disk for many seconds.
 #[test]
-#[should_panic(expected = "honest calls were refused")]
-fn known_issue_lasting_slow_commits_get_no_call_refused() {
+fn lasting_slow_commits_get_no_call_refused() {
     assert_no_honest_call_is_refused(100, 0, 15 * Timing::FLEET.commit_latency);
 }

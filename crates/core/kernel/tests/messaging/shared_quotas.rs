@@ -107,8 +107,8 @@ fn usage_returns_to_its_start_despite_faults() {
         harness.call::<()>(home, "remove_upload", &(hash,)).unwrap();
         harness.advance_time(Duration::from_secs(10));
         let mut usage = get_usage(&mut harness, home);
-        for name in ["turn_count", "fuel_used", "written_bytes"] {
-            usage.insert(name.into(), 0);
+        for name in ["turn_count", "fuel_used", "written_bytes", "used_ns_per_s", "reserved_ns_per_s"] {
+            usage.insert(name.into(), initial_usage[name]);
         }
         assert_eq!(usage, initial_usage);
     }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use kenvat_harness::interface::{Amount, LedgerOptions, OverloadCause, Supply};
 use kenvat_harness::{
-    Faults, Handle, Harness, HarnessOptions, NoArguments, PendingCall, Result, ShardId, SpawnOptions, Status,
+    Faults, Handle, Harness, HarnessOptions, NoArguments, PendingCall, ShardId, SpawnOptions, Status,
 };
 use kenvat_protocol::session::{
     Command, EventKind, MAX_CONFIRMED_REPLY_COUNT, ROOT_SLOT, ReplyReport, SessionCredential, SessionKey,
@@ -170,12 +170,13 @@ fn separately_reordered_resends_run_once_and_in_order() {
     }
 }
 
-/// A ledger, a purse in a session of `alice`, whose `fuel_per_second` covers about 3 calls per millisecond, and a purse of
-/// another account.
+/// A ledger, a purse in a session of `alice`, and a purse of another account.
 struct LedgerClients {
     harness: Harness,
     flooder: Handle,
     neighbor: Handle,
+    /// Of the neighbor's account, on the flooder's shard.
+    counter: Handle,
 }
 
 impl LedgerClients {
@@ -183,7 +184,6 @@ impl LedgerClients {
     fn new(is_local: bool) -> Self {
         let mut harness = Harness::new(HarnessOptions { shard_count: 100, ..HarnessOptions::default() });
         let [alice, bob] = ["alice", "bob"].map(|name| harness.create_account(name));
-        set_quota(&mut harness, "fuel_per_second", 50_000_000);
         let mint = harness.create_ledger(bob, &LedgerOptions::<Handle>::new("coin", Supply::Units(1))).unwrap();
         let neighbor: Handle = harness.call(mint, "get_treasury", &NoArguments).unwrap();
         let ledger_shard = harness.get_vat_id(neighbor).shard();
@@ -197,42 +197,58 @@ impl LedgerClients {
         let root = harness.export_token(alice, registry).and_then(|token| harness.open_session(token)).unwrap();
         let (_, handles): (kenvat_harness::interface::ByteString, Vec<Handle>) =
             harness.call(root, "get", &("purse",)).unwrap();
-        Self { harness, flooder: handles[0], neighbor }
+        let options = SpawnOptions { shard, ..SpawnOptions::default() };
+        let counter = harness.spawn_with_options(bob, kenvat_modules::COUNTER, &NoArguments, options).unwrap().root;
+        Self { harness, flooder: handles[0], neighbor, counter }
     }
 
-    /// Makes 20 calls of the flooder and 2 of the neighbor per millisecond. Returns the flooder's calls.
+    /// Makes a call of the flooder that costs about 1 ms, and 2 of the neighbor per millisecond. Returns the flooder's calls.
     fn run_flood(&mut self, duration_ms: u64) -> Vec<PendingCall> {
-        let Self { harness, flooder, neighbor } = self;
+        let Self { harness, flooder, neighbor, counter } = self;
         let (mut calls, mut neighbor_calls) = (Vec::new(), Vec::new());
+        let items = Amount::from_items((0..1_400).map(|item| item << 40));
         for _ in 0..duration_ms {
-            calls.extend([(); 20].map(|()| harness.start_call(*flooder, "get_balance", &NoArguments)));
-            neighbor_calls.extend([(); 2].map(|()| harness.start_call(*neighbor, "get_balance", &NoArguments)));
+            calls.push(harness.start_call(*flooder, "transfer", &(*flooder, &items)));
+            neighbor_calls.extend(
+                [(*neighbor, "get_balance"), (*counter, "get_count")]
+                    .map(|(target, method)| harness.start_call(target, method, &NoArguments)),
+            );
             harness.advance_time(MILLISECOND);
         }
         neighbor_calls.into_iter().for_each(|call| _ = harness.wait_for_reply::<Amount>(call).unwrap());
         calls
     }
 
-    fn poll_results(&mut self, calls: Vec<PendingCall>) -> Vec<Result<Amount>> {
-        calls.into_iter().filter_map(|call| self.harness.poll_reply(call)).collect()
+    /// Floods for `duration_ms`, and returns how many of the calls are refused as `over_rate`.
+    fn count_refusals(&mut self, duration_ms: u64) -> usize {
+        let results = self.run_flood(duration_ms).into_iter().map(|call| self.harness.wait_for_reply::<()>(call));
+        results.filter(|result| result.as_ref().unwrap_err().overload_cause() == Some(OverloadCause::OverRate)).count()
     }
 }
 
 #[test]
-fn session_on_the_shard_of_a_ledger_is_refused_beyond_its_rate() {
+fn large_calls_are_refused_beyond_the_pool_until_the_operator_reserves_their_rate() {
     let mut clients = LedgerClients::new(true);
-    let calls = clients.run_flood(1_000);
-    let errors = Vec::from_iter(clients.poll_results(calls).into_iter().filter_map(Result::err));
-    assert!(errors.len() > 10_000, "{} of 20,000 calls were refused", errors.len());
-    assert!(errors.iter().all(|error| error.overload_cause() == Some(OverloadCause::OverRate)), "{:?}", errors[0]);
+    let refused_count = clients.count_refusals(2_000);
+    assert!(refused_count > 500, "{refused_count} of 2,000 calls were refused");
+    set_quota(&mut clients.harness, "fuel_per_second", 12_000_000_000);
+    clients.harness.advance_time(Duration::from_secs(1));
+    assert_eq!(clients.count_refusals(2_000), 0);
 }
 
 #[test]
-fn window_of_a_session_on_another_shard_shrinks_beyond_its_rate() {
-    let mut clients = LedgerClients::new(false);
-    let calls = clients.run_flood(1_000);
-    let completed_count = clients.poll_results(calls).iter().flatten().count();
-    assert!((1_000..14_000).contains(&completed_count), "{completed_count} of 20,000 calls have completed");
+fn ordinary_calls_of_a_client_are_not_slowed_beside_another_account() {
+    for is_local in [true, false] {
+        let LedgerClients { mut harness, flooder, counter, .. } = LedgerClients::new(is_local);
+        let mut calls = Vec::new();
+        for _ in 0..1_000 {
+            harness.start_call(counter, "get_count", &NoArguments);
+            calls.extend([(); 50].map(|()| harness.start_call(flooder, "get_balance", &NoArguments)));
+            harness.advance_time(MILLISECOND);
+        }
+        harness.advance_time(50 * MILLISECOND);
+        assert!(calls.into_iter().all(|call| harness.poll_reply(call) == Some(Ok(1u64))), "is_local {is_local}");
+    }
 }
 
 #[test]
@@ -250,42 +266,17 @@ fn cancel_is_admitted_beyond_the_rate_of_its_account() {
 }
 
 #[test]
-fn raised_rate_ends_the_refusals_that_the_lower_one_has_caused() {
-    for is_local in [true, false] {
-        let LedgerClients { mut harness, flooder, neighbor } = LedgerClients::new(is_local);
-        set_quota(&mut harness, "fuel_per_second", 1_000);
-        harness.call::<u64>(neighbor, "get_balance", &NoArguments).unwrap();
-        // Decoding this many items is long work.
-        harness.start_call(flooder, "transfer", &(flooder, Amount::from_items((0..4_096).map(|item| item << 40))));
-        harness.advance_time(Duration::from_millis(100));
-        // The first call may precede the stop.
-        let calls = [(); 2].map(|()| {
-            (harness.start_call(flooder, "get_balance", &NoArguments), harness.advance_time(100 * MILLISECOND)).0
-        });
-        let result = harness.poll_reply::<u64>(calls[1]).map(|result| result.map_err(|error| error.overload_cause()));
-        // The ledger service keeps the call on its caller's shard until the other shard lifts the stop.
-        assert_eq!(result, is_local.then_some(Err(Some(OverloadCause::OverRate))));
-        set_quota(&mut harness, "fuel_per_second", 1_000_000_000);
-        harness.advance_time(Duration::from_secs(2));
-        assert_eq!(harness.call(flooder, "get_balance", &NoArguments), Ok(1u64), "is_local {is_local}");
+fn usage_has_the_recent_use_and_the_reservation() {
+    let mut harness = Harness::new(HarnessOptions { shard_count: 4, ..HarnessOptions::default() });
+    let home = harness.create_account("alice");
+    let counter = harness.spawn(home, kenvat_modules::COUNTER, &NoArguments).unwrap().root;
+    for _ in 0..5_000 {
+        harness.start_call(counter, "get_count", &NoArguments);
+        harness.advance_time(MILLISECOND);
     }
-}
-
-#[test]
-fn raised_rate_ends_the_pause_that_the_lower_one_has_caused() {
-    let mut harness = Harness::new(HarnessOptions { shard_count: 1, ..HarnessOptions::default() });
-    let [counter, neighbor] = ["alice", "bob"].map(|name| {
-        let home = harness.create_account(name);
-        harness.spawn(home, kenvat_modules::COUNTER, &NoArguments).unwrap().root
-    });
-    set_quota(&mut harness, "fuel_per_second", 1_000);
-    for target in [neighbor, counter] {
-        assert_eq!(harness.call(target, "get_count", &NoArguments), Ok(0u64));
-    }
-    let call = harness.start_call(counter, "get_count", &NoArguments);
-    harness.advance_time(Duration::from_secs(1));
-    assert_eq!(harness.poll_reply::<u64>(call), None);
-    set_quota(&mut harness, "fuel_per_second", 1_000_000_000);
-    harness.advance_time(Duration::from_secs(1));
-    assert_eq!(harness.poll_reply(call), Some(Ok(0u64)));
+    type Values = std::collections::BTreeMap<String, u64>;
+    let report: std::collections::BTreeMap<String, Values> = harness.call(home, "get_usage", &NoArguments).unwrap();
+    let [used_rate, reserved_rate] = ["used_ns_per_s", "reserved_ns_per_s"].map(|name| report["usage"][name]);
+    assert!((5_000_000..40_000_000).contains(&used_rate), "1,000 calls per second use {used_rate} ns");
+    assert!((2 * used_rate..4 * used_rate).contains(&reserved_rate), "{reserved_rate} ns are reserved for {used_rate}");
 }

@@ -159,6 +159,7 @@ fn upgrade_beside_another_account_is_paced_at_a_higher_rate() {
         let mut harness = Harness::new();
         let (vat, neighbor) =
             (harness.spawn_contract(&[(InputKind::Export, export.clone())]), harness.spawn_for_account(BOB));
+        harness.add_busy_neighbor();
         if is_upgrade {
             request_upgrade(&mut harness, vat, build_module(&[(InputKind::Import, create_growth(40))])).unwrap();
         } else {

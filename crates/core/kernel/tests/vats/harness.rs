@@ -13,7 +13,8 @@ use kenvat_protocol::status::ShardStatus;
 use kenvat_protocol::tables::{HOURLY_ACCOUNT_USAGE, HOURLY_VAT_USAGE, STORED_SIZES, USAGE_JOURNAL};
 use kenvat_protocol::{AccountId, BatchId, Clock, CodeHash, OverloadCause, Role, ShardId, Status, Timestamp, VatId};
 use kenvat_sandbox::{Engine, EngineOptions};
-use kenvat_shard_state::{Admission, Flow, MessageSink, QuotaOverrides, Quotas};
+use kenvat_shard_state::cost::{CLIENT_CALL_CREDIT, INPUT_COST};
+use kenvat_shard_state::{Admission, Flow, MessageSink, Payer, QuotaOverrides, Quotas, WorkKind};
 
 use crate::program::{Literal, Program, build_module};
 
@@ -245,6 +246,15 @@ impl Harness {
             })
             .unwrap();
         standby.is_prepared()
+    }
+
+    /// Makes the cost limiter protect another account for the next seconds. It advances the time by 100 ms.
+    pub fn add_busy_neighbor(&mut self) {
+        let (limiter, payer) = (&mut self.runtime.cost_limiter, Payer(AccountId(99), WorkKind::Turns));
+        limiter.advance_time(self.clock.now);
+        (0..10_000).for_each(|_| limiter.charge_cost(payer, INPUT_COST, CLIENT_CALL_CREDIT, || 0));
+        self.advance_time(100_000);
+        self.runtime.cost_limiter.advance_time(self.clock.now);
     }
 
     pub fn advance_time(&mut self, duration_us: u64) {

@@ -2,7 +2,7 @@
 
 use kenvat_kernel::vats::VatOptions;
 use kenvat_protocol::message::{Message, ObjectReference, Reference};
-use kenvat_protocol::{AccountId, Role, ShardId, Status, VatId};
+use kenvat_protocol::{Role, ShardId, Status, VatId};
 use kenvat_shard_state::{Flow, Quotas};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -222,41 +222,6 @@ fn contract_far_over_its_queue_quota_cannot_request_more_replies() {
     let results = Vec::from_iter(replies.map(|reply| get_results(&reply)));
     assert_eq!(results[0], [negate_status(Status::Overloaded), 0]);
     assert_eq!(results[99], [0, 0]);
-}
-
-#[test]
-fn long_ledger_turns_refuse_only_the_account_that_causes_them() {
-    let mut harness = Harness::new();
-    let ledger = harness.spawn_ledger();
-    harness.run_message(Message { account: BOB, ..create_call(ledger, &Program::new().spin_loop(10_000_000)) });
-    assert_eq!([ALICE, BOB].map(|account| harness.find_stop(ledger, account).is_some()), [false, true]);
-    harness.advance_time(10 * SECOND_US);
-    harness.run_slice();
-    assert_eq!(harness.find_stop(ledger, BOB), None);
-}
-
-#[test]
-fn flood_of_short_ledger_turns_exceeds_its_rate_only_beside_other_accounts() {
-    // The counts are per 10 ms. The default quota covers fewer than 1,000.
-    for (flood_count, neighbour_count, expected_refusal) in
-        [(2_000, 20, true), (2_000, 0, false), (2_000, 3_000, true), (500, 200, false)]
-    {
-        let mut harness = Harness::new();
-        let ledger = harness.spawn_ledger();
-        let neighbours = (0..neighbour_count).map(|index| AccountId(100 + index % 20));
-        for _ in 0..20 {
-            for account in std::iter::repeat_n(BOB, flood_count).chain(neighbours.clone()) {
-                harness.deliver(Message { account, ..create_report_message(ledger, 0) });
-            }
-            harness.run_until_idle();
-            harness.advance_time(10_000);
-        }
-        let refusals = [BOB, AccountId(100)].map(|account| harness.vats.exceeds_rate(Flow { target: ledger, account }));
-        assert_eq!(refusals, [expected_refusal, false], "{flood_count} calls beside {neighbour_count}");
-        harness.advance_time(SECOND_US / 2);
-        harness.run_slice();
-        assert!(!harness.vats.exceeds_rate(Flow { target: ledger, account: BOB }));
-    }
 }
 
 #[test]

@@ -163,6 +163,7 @@ fn deletion_spreads_the_replies_to_many_callers_over_time() {
     (0..10_000)
         .for_each(|_| harness.deliver(create_object_call(ObjectReference::new(vat, SILENT_OBJECT), &Program::new())));
     harness.run_until_idle();
+    harness.add_busy_neighbor();
     harness.apply(|vats, context| vats.delete(vat, context)).unwrap();
     assert_eq!(harness.run_until_idle().len(), 2048);
     harness.advance_time(SECOND_US / 5);

@@ -6,13 +6,11 @@ use std::time::{Duration, Instant};
 use kenvat_kernel::vats::VatOptions;
 use kenvat_protocol::Status;
 use kenvat_sandbox::{Engine, EngineOptions, ExecutionMode};
-use kenvat_shard_state::Quotas;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::harness::*;
 use crate::program::*;
-use crate::scheduling::simulate_p99_us;
 
 fn create_compiled_harness(options: VatOptions) -> Harness {
     let engine = Engine::new(EngineOptions { mode: ExecutionMode::Compiled, ..EngineOptions::default() });
@@ -66,20 +64,6 @@ fn measure_two_million_timers() {
     harness.collect_reports_after(2000 * SECOND_US);
     println!("fired in {:?}", start.elapsed());
     assert_eq!(harness.get_metric("turns_total"), 2_000_001);
-}
-
-#[test]
-#[ignore = "a measurement"]
-fn measure_pacing() {
-    for fuel_per_second in [u64::MAX, 2_000_000_000, 1_000_000_000] {
-        let options =
-            VatOptions { default_quotas: Quotas { fuel_per_second, ..Quotas::default() }, ..Default::default() };
-        let p99s_us = [None, Some(1), Some(20_000), Some(200_000), Some(u32::MAX)].map(|iteration_count| {
-            let program = iteration_count.map(|count| Program::new().spin_loop(count));
-            simulate_p99_us(create_compiled_harness(options.clone()), program, 2 * SECOND_US)
-        });
-        println!("fuel_per_second {fuel_per_second}: p99 {p99s_us:?} µs");
-    }
 }
 
 #[test]

@@ -217,6 +217,7 @@ fn vat_beyond_the_budget_is_loaded_once_while_it_is_in_use() {
 #[test]
 fn account_that_cycles_through_large_heaps_pays_for_each_load() {
     let (mut harness, vats, neighbor) = create_oversized_vats::<4>();
+    harness.add_busy_neighbor();
     let mut duration_us = 0;
     for vat in vats.repeat(3) {
         duration_us += measure_calls_us(&mut harness, vat, neighbor, 1);

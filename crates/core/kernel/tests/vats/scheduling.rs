@@ -30,14 +30,13 @@ fn assert_equal_shares(code: VatCode) {
         hostile_vats.iter().for_each(|&vat| harness.deliver(create_report_message(vat, 0)));
         harness.deliver(create_report_message(honest_vat, 1));
     }
-    harness.run_iteration();
     // Both accounts have messages left during these turns.
-    let reports = &get_reports(&harness.output)[..1000];
+    let reports = &get_reports(&harness.run_until_idle())[..1000];
     let honest_percentage = 100 * reports.iter().sum::<u64>() / reports.len() as u64;
     assert!((45..=55).contains(&honest_percentage), "{honest_percentage}% of {} turns", reports.len());
 }
 
-/// Like a worker, this gives each shard a slice in turn, with one runtime. No account reaches `fuel_per_second`.
+/// Like a worker, this gives each shard a slice in turn, with one runtime.
 #[test]
 #[should_panic(expected = "the account on one shard ran 25% of the turns")]
 fn known_issue_more_shards_gain_no_share() {
@@ -102,7 +101,7 @@ const HOP_US: u64 = 1000;
 const HOP_COUNT: u64 = 7;
 
 /// Returns the p99 latency of requests that take [`HOP_COUNT`] turns, beside another account's endless `program`.
-pub fn simulate_p99_us(harness: Harness, program: Option<Program>, duration_us: u64) -> u64 {
+fn simulate_p99_us(harness: Harness, program: Option<Program>, duration_us: u64) -> u64 {
     simulate_p99_us_with_jobs(harness, program, duration_us, JobModel::ExtendedOnOwnThread)
 }
 
@@ -174,17 +173,18 @@ fn hostile_account_does_not_double_the_p99_of_its_neighbour() {
 #[test]
 fn slow_turn_is_paced_by_its_time_whatever_its_fuel() {
     static CPU_TIME_MS: AtomicU64 = AtomicU64::new(0);
-    let read_cpu_time = || Duration::from_millis(CPU_TIME_MS.fetch_add(5, Ordering::Relaxed));
+    let read_cpu_time = || Duration::from_millis(CPU_TIME_MS.fetch_add(20, Ordering::Relaxed));
     let options = VatOptions { read_cpu_time: Some(read_cpu_time), ..VatOptions::default() };
     let mut harness = Harness::with_options(options, &[]);
     let [small_vat, large_vat] = [ALICE, BOB].map(|account| harness.spawn_for_account(account));
     harness.run_program(large_vat, Program::new().grow_memory(40));
+    harness.add_busy_neighbor();
     for _ in 0..2 {
         harness.deliver(create_report_message(small_vat, 1));
         harness.deliver(create_report_message(large_vat, 2));
     }
     assert_eq!(harness.collect_reports_after(0), [1, 1, 2]);
-    assert_eq!(harness.collect_reports_after(SECOND_US / 4), []);
+    assert_eq!(harness.collect_reports_after(SECOND_US / 50), []);
     assert_eq!(harness.collect_reports_after(SECOND_US / 4), [2]);
 }
 
@@ -202,38 +202,29 @@ fn status_names_the_hottest_vats() {
 }
 
 #[test]
-fn many_hostile_accounts_share_one_burst_of_penalties_beside_a_busy_account() {
+fn hostile_accounts_share_one_pool_beside_a_busy_account() {
     let count_failed_turns = |account_count: u64| {
         let mut harness = Harness::new();
-        let honest_vat = harness.spawn_for_account(ALICE);
         let vats = Vec::from_iter((0..account_count).map(|index| harness.spawn_for_account(AccountId(100 + index))));
-        (0..1_200).for_each(|_| harness.deliver(create_report_message(honest_vat, 0)));
-        harness.run_until_idle();
+        harness.add_busy_neighbor();
         for &vat in &vats {
-            (0..200).for_each(|_| harness.deliver(create_call(vat, &Program::new().abort_turn("failure"))));
+            (0..4_000).for_each(|_| harness.deliver(create_call(vat, &Program::new().abort_turn("failure"))));
         }
-        harness.run_until_idle().len()
+        count_output_of_one_second(&mut harness)
     };
     let [single_count, shared_count] = [1, 30].map(count_failed_turns);
-    assert!(shared_count < 5 * single_count, "{shared_count} turns of 30 accounts, and {single_count} of one");
+    assert!(
+        single_count < 2_500 && shared_count < single_count + 90,
+        "{shared_count} turns, and {single_count} of one account"
+    );
 }
 
-#[test]
-fn burst_of_ordinary_turns_shrinks_beside_penalized_accounts_on_a_busy_worker() {
-    let count_ordinary_turns = |penalized_count: u64| {
-        let mut harness = Harness::new();
-        let [busy_vat, vat] = [ALICE, BOB].map(|account| harness.spawn_for_account(account));
-        (0..1_200).for_each(|_| harness.deliver(create_report_message(busy_vat, 0)));
-        harness.run_until_idle();
-        for index in 0..penalized_count {
-            let failing_vat = harness.spawn_for_account(AccountId(100 + index));
-            harness.run_message(create_call(failing_vat, &Program::new().abort_turn("failure")));
-        }
-        (0..5_000).for_each(|_| harness.deliver(create_report_message(vat, 0)));
+fn count_output_of_one_second(harness: &mut Harness) -> usize {
+    let run_step = |_| {
+        harness.advance_time(5_000);
         harness.run_until_idle().len()
     };
-    let [whole_count, reduced_count] = [0, 4].map(count_ordinary_turns);
-    assert!(3 * reduced_count < 2 * whole_count, "{reduced_count} turns beside 4 accounts, {whole_count} beside none");
+    (0..200).map(run_step).sum()
 }
 
 /// Its followers run on workers that other accounts use.
@@ -256,7 +247,8 @@ fn rate_buys_fewer_instructions_on_the_interpreter() {
         let engine = Engine::new(EngineOptions { mode, ..EngineOptions::default() });
         let mut harness = Harness::with_engine(engine, VatOptions::default(), &[]);
         let [_, vat] = [ALICE, BOB].map(|account| harness.spawn_for_account(account));
-        (0..2_000).for_each(|_| harness.deliver(create_call(vat, &Program::new().spin_loop(5_000))));
+        harness.add_busy_neighbor();
+        (0..2_000).for_each(|_| harness.deliver(create_call(vat, &Program::new().spin_loop(15_000))));
         harness.run_until_idle().len()
     });
     assert!(3 * interpreted_count < compiled_count, "{interpreted_count} and {compiled_count} turns in one burst");
@@ -269,17 +261,18 @@ fn rate_buys_fewer_bytes_and_ledger_calls_beside_a_busy_account() {
     let large_call = Program::new().send_call(Send { payload: [Literal(0), Literal(16_000)], ..send() });
     let many_calls = (0..20).fold(Program::new(), |program, _| program.send_call(send()));
     for (program, min_factor) in [(large_call, 3), (many_calls, 2)] {
-        let count_messages = |neighbour_turn_count| {
+        let count_messages = |has_neighbor| {
             let mut harness = Harness::new();
-            let [neighbour, vat] = [ALICE, BOB].map(|account| harness.spawn_for_account(account));
-            (0..neighbour_turn_count).for_each(|_| harness.deliver(create_report_message(neighbour, 0)));
-            harness.run_until_idle();
+            let vat = harness.spawn_for_account(BOB);
+            if has_neighbor {
+                harness.add_busy_neighbor();
+            }
             let mut call = create_call(vat, &program);
             call.references.push(Reference::Object(ledger.clone()));
             (0..100).for_each(|_| harness.deliver(call.clone()));
             harness.run_until_idle().iter().filter(|message| message.receiver() == ledger.vat).count()
         };
-        let [whole_count, reduced_count] = [0, 1_200].map(count_messages);
+        let [whole_count, reduced_count] = [false, true].map(count_messages);
         assert!(
             min_factor * reduced_count < whole_count,
             "{reduced_count} calls beside a busy account, otherwise {whole_count}"
@@ -288,14 +281,18 @@ fn rate_buys_fewer_bytes_and_ledger_calls_beside_a_busy_account() {
 }
 
 #[test]
-fn rate_buys_more_turns_for_an_escrow_than_for_a_contract() {
-    let [contract_count, escrow_count] = [Role::Contract, Role::Escrow].map(|role| {
+fn calls_of_clients_and_offers_of_other_accounts_never_wait_for_the_pool() {
+    for (role, account, is_paid) in [
+        (Role::Session, BOB, true),
+        (Role::Escrow, ALICE, true),
+        (Role::Escrow, BOB, false),
+        (Role::Contract, ALICE, false),
+    ] {
         let mut harness = Harness::new();
-        let [_, vat] = [ALICE, BOB].map(|account| harness.spawn_for_account(account));
-        let call =
-            kenvat_protocol::message::Message { sender: VatId::new(SHARD, role, 9), ..create_report_message(vat, 0) };
-        (0..20_000).for_each(|_| harness.deliver(call.clone()));
-        harness.run_until_idle().len()
-    });
-    assert!(escrow_count > 3 * contract_count, "{escrow_count} turns for an escrow, {contract_count} for a contract");
+        let vat = harness.spawn_for_account(BOB);
+        harness.add_busy_neighbor();
+        let call = create_call(vat, &Program::new().spin_loop(20_000)).with_sender(VatId::new(SHARD, role, 9));
+        (0..2_000).for_each(|_| harness.deliver(kenvat_protocol::message::Message { account, ..call.clone() }));
+        assert_eq!(harness.run_until_idle().len() == 2_000, is_paid, "{role:?} of {account}");
+    }
 }

@@ -6,7 +6,7 @@ use kenvat_kernel::vats::{VatContext, VatOptions};
 use kenvat_protocol::abi::{InputHeader, InputKind, PEER_OBJECT, Quota, SEND_ADMIT_NOW, SEND_PRE_ADMITTED, Syscall};
 use kenvat_protocol::message::{Message, MessageKind, ObjectReference, Reference, ReplyTarget};
 use kenvat_protocol::operator::PayoutRequest;
-use kenvat_protocol::{AccountId, Role, ShardId, Status, VatId};
+use kenvat_protocol::{Role, ShardId, Status, VatId};
 use kenvat_shard_state::{Flow, Quotas};
 
 use crate::harness::*;
@@ -184,33 +184,6 @@ fn system_contracts_cannot_be_suspended_or_deleted() {
 }
 
 #[test]
-fn popular_agent_is_not_refused_for_deciding_the_offers_of_others() {
-    let mut harness = Harness::new();
-    let ledger = harness.spawn_ledger();
-    let create_guaranteed_call = |vat, account| {
-        let mut message = Message { account, ..create_peer_call(vat, &Program::new()) };
-        if let MessageKind::Call { is_pre_admitted, .. } = &mut message.kind {
-            *is_pre_admitted = true;
-        }
-        message
-    };
-    let (agent, flooder) = (ALICE, BOB);
-    for _ in 0..20 {
-        for index in 0..200 {
-            harness.deliver(Message { account: AccountId(100 + index % 20), ..create_report_message(ledger, 0) });
-        }
-        for _ in 0..1_500 {
-            harness.deliver(Message { account: flooder, ..create_report_message(ledger, 0) });
-            harness.deliver(create_guaranteed_call(ledger, agent));
-        }
-        harness.run_until_idle();
-        harness.advance_time(10_000);
-    }
-    let flows = [(ledger, agent), (ledger, flooder)];
-    assert_eq!(flows.map(|(vat, account)| harness.vats.exceeds_rate(Flow { target: vat, account })), [false, true]);
-}
-
-#[test]
 fn unused_reference_does_not_exempt_a_cancel_from_postponement() {
     let mut harness = Harness::new();
     let ledger = harness.spawn_ledger();
@@ -224,19 +197,4 @@ fn unused_reference_does_not_exempt_a_cancel_from_postponement() {
     harness.sink.overdrawn_flow = None;
     harness.run_slice();
     assert_eq!(harness.collect_reports_after(0), [1, 1]);
-}
-
-#[test]
-fn sender_pays_in_advance_for_the_turn_of_a_ledger() {
-    let [contract_count, ledger_count] = [CALLER, REMOTE_LEDGER].map(|receiver| {
-        let mut harness = Harness::new();
-        let [_, vat] = [ALICE, BOB].map(|account| harness.spawn_for_account(account));
-        // Two calls per turn have no penalty.
-        let send_call = |program: Program, _| program.send_call(Send::to(load_handle(CONTENT_ADDRESS)));
-        let call = create_call(vat, &(0..2).fold(Program::new(), send_call)).without_reply();
-        let call = call.with_reference(Reference::Object(ObjectReference::new(receiver, 1)));
-        (0..10_000).for_each(|_| harness.deliver(call.clone()));
-        harness.run_until_idle().len()
-    });
-    assert!(3 * ledger_count < 2 * contract_count, "{ledger_count} calls of ledgers, {contract_count} of contracts");
 }

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeSet;
 
+use std::time::Duration;
+
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::{ShardId, VatId};
 use kenvat_shard_state::{Host, SYSTEM_ACCOUNT};
@@ -16,6 +18,8 @@ use crate::store::{Store, Totals};
 
 /// One step of a scan reads this many records, or a sixteenth as many pages of purses.
 const SCAN_RECORD_COUNT: usize = 512;
+/// All callers share a round, so the cost limiter charges the system account for it.
+const SCAN_STEP_COST: Duration = Duration::from_micros(100);
 
 struct ServiceHost<'a> {
     store: &'a mut Store,
@@ -48,6 +52,10 @@ impl AuditHost for ServiceHost<'_> {
     }
 
     fn advance_scan(&mut self) -> Result<Option<LedgerSums>, StateError> {
+        if self.host.must_defer_background_work(SYSTEM_ACCOUNT) {
+            return Ok(None);
+        }
+        self.host.charge_background_work(SYSTEM_ACCOUNT, SCAN_STEP_COST);
         let convert_totals = |(ledger, totals): (VatId, Totals)| {
             let [purse_total, hold_total] = [totals.purse_total, totals.hold_total].map(u128::cast_signed);
             let [purse_count, hold_count] = [totals.purse_count, totals.hold_count].map(u64::cast_signed);

@@ -1,5 +1,7 @@
 //! Decodes frames from peers and clients, and hands each record to its receiver.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use kenvat_kernel::KernelInput;
 use kenvat_protocol::client::{ClientAddress, ClientRequest, ClientResponse, NodeEndpoint, Party};
@@ -34,8 +36,9 @@ impl Worker {
     pub fn handle_client_frame(&mut self, connection: ConnectionId, frame: Bytes, clock: Clock) {
         self.set_clock(clock);
         self.clients.register_connection(connection);
-        let mut reader = Reader::new(&frame);
+        let (mut reader, mut request_count) = (Reader::new(&frame), 0);
         while !reader.is_empty() {
+            request_count += 1;
             match read_client_request(&mut reader) {
                 // The map of a removed node is never updated, so it may hold a replaced token. The client sees a failed node.
                 Ok((ClientRequest::Ping, _)) if self.is_own_node_removed() => {}
@@ -49,6 +52,12 @@ impl Worker {
                 }
             }
         }
+        self.clients.record_requests(connection, request_count);
+    }
+
+    /// Returns a connection whose requests are nearly all dropped, and for how long it should not be read.
+    pub fn poll_flooding_client(&mut self) -> Option<(ConnectionId, Duration)> {
+        self.clients.floods.pop()
     }
 
     pub(super) fn dispatch_local_records(&mut self) {
@@ -195,6 +204,9 @@ impl Worker {
                 {
                     self.router.send_to_worker(origin, &WorkerMessage::LeaderHint(hint));
                 }
+            }
+            WorkerMessage::DroppedRequests { connection, count } => {
+                self.clients.record_dropped_requests(connection, count)
             }
             WorkerMessage::TokenConfirmed(confirmation) => self.handle_token_confirmation(confirmation),
             WorkerMessage::MapCorrection { replaced, map } => self.handle_map_correction(replaced, *map),

@@ -35,6 +35,7 @@ pub(super) struct BufferedOutput {
     /// The receiver, `is_retry` and the length of each packet in `packet_bytes`.
     packets: Vec<(ShardId, bool, usize)>,
     responses: Vec<(ClientAddress, SessionResponse)>,
+    dropped_requests: Vec<(ClientAddress, u32)>,
 }
 
 impl Output for BufferedOutput {
@@ -46,6 +47,10 @@ impl Output for BufferedOutput {
     fn send_response(&mut self, to: ClientAddress, response: SessionResponse) {
         self.responses.push((to, response));
     }
+
+    fn report_dropped_requests(&mut self, from: ClientAddress, count: u32) {
+        self.dropped_requests.push((from, count));
+    }
 }
 
 impl BufferedOutput {
@@ -55,6 +60,7 @@ impl BufferedOutput {
             output.send_packet(to, is_retry, remaining_bytes.split_off(..length).expect("the packet was appended"));
         }
         self.responses.into_iter().for_each(|(to, response)| output.send_response(to, response));
+        self.dropped_requests.into_iter().for_each(|(from, count)| output.report_dropped_requests(from, count));
     }
 }
 

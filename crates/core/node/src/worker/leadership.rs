@@ -129,6 +129,15 @@ pub(super) struct KernelOutput<'a> {
 }
 
 impl Output for KernelOutput<'_> {
+    fn report_dropped_requests(&mut self, from: ClientAddress, count: u32) {
+        if from.worker == self.own_id {
+            self.clients.record_dropped_requests(from.connection, count);
+        } else {
+            self.router
+                .send_to_worker(from.worker, &WorkerMessage::DroppedRequests { connection: from.connection, count });
+        }
+    }
+
     fn send_packet(&mut self, to: ShardId, is_retry: bool, packet: &[u8]) {
         if is_retry {
             self.router.query_leader(to, self.now);

@@ -2,8 +2,6 @@
 //!
 //! Every rule selects the accounts that cause the load, so that a flood does not stop other accounts' calls.
 
-use std::time::Duration;
-
 use kenvat_protocol::state::{StateError, StateReader};
 use kenvat_protocol::{AccountId, VatId};
 use kenvat_shard_state::{Flow, QUEUED_MESSAGE_BYTES, StopReason, is_system_contract, select_stop};
@@ -24,8 +22,6 @@ const INBOX_SHARE_COUNT: u64 = 8;
 /// An account that uses over half of `max_queued_messages` can queue this many calls at each vat. A few stalled vats
 /// therefore do not use up the quota, which would stop its calls to all others.
 const RESTRICTED_ACCOUNT_MESSAGE_COUNT: u64 = 64;
-/// How far an account's long turns in system contracts can run ahead of its rate.
-const SYSTEM_BURST: Duration = Duration::from_secs(2);
 /// A slice that leaves more scheduler groups than this runnable was too short for light accounts too.
 const MAX_WAITING_GROUP_COUNT: usize = 32;
 
@@ -41,11 +37,6 @@ impl Vats {
         self.table.get(&vat).map(|vat| vat.record.account)
     }
 
-    /// Returns whether `flow` goes to system contracts, of which its account uses more than its `fuel_per_second`.
-    pub fn exceeds_rate(&self, flow: Flow) -> bool {
-        self.shared.scheduling.system_load.is_excessive(flow.account) && is_system_contract(flow.target)
-    }
-
     /// Returns `flow`, or the flow to all of the shard's vats with its target's role, if that must stop.
     #[inline]
     pub fn find_stop(
@@ -53,13 +44,6 @@ impl Vats {
         flow: Flow,
         state: &mut dyn StateReader,
     ) -> Result<Option<(Flow, StopReason)>, StateError> {
-        let shared = &self.shared;
-        if is_system_contract(flow.target)
-            && shared.scheduling.system_fuel_limiter.get_resume_time(flow.account) - shared.clock.updated_at()
-                > SYSTEM_BURST
-        {
-            return Ok(Some((flow.widen_to_shard(), StopReason::OverRate)));
-        }
         if self.shared.delivery.inbox_message_counts == [0, 0] {
             let is_full = self.table.get(&flow.target).is_some_and(|vat| self.exceeds_pending_calls(vat));
             return Ok(is_full.then_some((flow, StopReason::QueueFull)));

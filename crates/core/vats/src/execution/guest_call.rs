@@ -6,6 +6,7 @@ use kenvat_protocol::message::ShardTime;
 use kenvat_protocol::state::{StateError, StateReader};
 use kenvat_protocol::{AccountId, VatId};
 use kenvat_sandbox::{Executor, Host, TurnFailure, TurnLimits, TurnOutcome};
+use kenvat_shard_state::cost::FUEL_PER_NANOSECOND;
 use kenvat_shard_state::{Accounts, MessageSink, StateOverlay};
 use rand_chacha::ChaCha12Rng;
 
@@ -16,8 +17,6 @@ use super::turn::TURN_OVERHEAD_FUEL;
 use super::turn_budget::SyscallMeter;
 use crate::residency::instance::Instance;
 
-/// A timed turn counts at least this much fuel per nanosecond.
-const FUEL_PER_CPU_NS: u64 = 3;
 /// An instruction takes up to this many times as long on the interpreter.
 const INTERPRETER_FACTOR: u64 = 10;
 
@@ -116,7 +115,7 @@ impl GuestCall {
         {
             *failure = create_disk_failure(quota);
         }
-        let cpu_fuel = get_cpu_time_ns().saturating_sub(start_ns) * FUEL_PER_CPU_NS;
+        let cpu_fuel = get_cpu_time_ns().saturating_sub(start_ns) * FUEL_PER_NANOSECOND;
         let scheduling_fuel = (turn.fuel_used + TURN_OVERHEAD_FUEL).max(cpu_fuel);
         let instruction_fuel = turn.fuel_used.saturating_sub(host.effects.messages.len() as u64 * MESSAGE_FUEL);
         let is_counted = self.read_cpu_time.is_some() || !executor.was_last_turn_interpreted();

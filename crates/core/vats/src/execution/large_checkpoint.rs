@@ -6,10 +6,10 @@
 
 use kenvat_protocol::tables;
 use kenvat_sandbox::{Executor, Heap, HeapChange};
+use kenvat_shard_state::cost::{Credit, get_output_cost};
 
 use super::long_turn::OUTPUT_BYTE_FUEL;
 use crate::scheduling::dispatch::Dispatcher;
-use crate::scheduling::fuel_limiter::TurnCost;
 use crate::state::keys::{HEAP_HEADER_INDEX, get_data_key};
 
 /// A turn that changes more than this is saved in steps.
@@ -73,7 +73,7 @@ impl Dispatcher<'_, '_> {
         let written_bytes = written_bytes as u64;
         self.shared.open_batch.unwritten_bytes += written_bytes;
         self.fuel_used += written_bytes * OUTPUT_BYTE_FUEL;
-        self.pace_account(self.vat.record.account, TurnCost { written_bytes, ..TurnCost::default() });
+        self.charge_owner(get_output_cost(written_bytes), Credit::NONE);
         self.shared.wait_for_commit(self.vat);
     }
 

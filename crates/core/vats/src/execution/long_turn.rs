@@ -186,6 +186,7 @@ impl Dispatcher<'_, '_> {
             result: None,
         }));
         self.shared.counters.long_turn_count += 1;
+        self.prepay_job(false);
     }
 
     fn restore_timer(&mut self, trigger: &Trigger) {
@@ -356,7 +357,7 @@ impl Dispatcher<'_, '_> {
         let is_admitted = outcome.turn.result.is_err()
             || long_turn.admission.verify_messages(&effects, &self.shared.accounts, self.sink);
         self.context.runtime.effects = effects;
-        self.charge_contract_turn(&outcome, outcome.scheduling_fuel, false);
+        self.charge_job(&outcome, long_turn.is_extended);
         // The reclamation of a deleted vat may have begun, so nothing must write its instance again.
         if is_cut_short && !self.is_stopped() {
             if let Err(TurnFailure::HeapLimitExceeded { requested_bytes, .. }) = outcome.turn.result {
@@ -365,6 +366,7 @@ impl Dispatcher<'_, '_> {
             self.undo_effects();
             self.restore_timer(&long_turn.turn.trigger);
             long_turn.is_extended = true;
+            self.prepay_job(true);
             self.vat.long_turn = Some(long_turn);
             return Ok(());
         }
@@ -376,7 +378,7 @@ impl Dispatcher<'_, '_> {
             return self.finish_turn(&long_turn.turn, result);
         }
         self.context.runtime.effects = TurnEffects::default();
-        self.pace_load();
+        self.charge_load();
         self.shared.unload_instance(self.vat);
         self.shared.wait_for_commit(self.vat);
         self.vat.long_turn = (!self.is_stopped()).then_some(long_turn);

@@ -10,7 +10,7 @@ use kenvat_sandbox::limits::MAX_HEAP_BYTES;
 use kenvat_sandbox::{TurnFailure, TurnLimits, TurnOutcome};
 use kenvat_shard_state::batch_limits::MAX_TURN_WRITTEN_BYTES;
 use kenvat_shard_state::object_ids::LEDGER_RECOVERY_OBJECT;
-use kenvat_shard_state::{Flow, SYSTEM_ACCOUNT, is_system_contract};
+use kenvat_shard_state::{Flow, is_system_contract};
 
 use super::crash_defense::Activity;
 use super::guest_call::{GuestCall, GuestEnvironment, TimedOutcome};
@@ -20,15 +20,9 @@ use super::syscalls::create_disk_failure;
 use super::trigger::Turn;
 use crate::runtime::VatRuntime;
 use crate::scheduling::dispatch::Dispatcher;
-use crate::scheduling::fuel_limiter::{
-    FAILURE_PENALTY_FUEL, SHORT_TURN_FUEL, TurnCost, get_effect_penalty, get_long_turn_penalty,
-};
 
 /// What the kernel's own work for one input takes from the slice and from the account's share.
 pub const TURN_OVERHEAD_FUEL: u64 = 10_000;
-/// An agent's turns for its escrow count one part in this many towards its rate, unless they have a penalty. Each follows from an
-/// offer, for which the offering account has paid, and an agent has no say in how many it gets.
-const AGENT_RATE_FACTOR: u64 = 4;
 /// Smaller vats fit into the cache, so their turns are not worth the two system calls of timing them.
 const MIN_TIMED_RESIDENT_BYTES: usize = 512 << 10;
 
@@ -88,17 +82,6 @@ impl Dispatcher<'_, '_> {
             let limits = create_limits(unused_bytes.saturating_add(OVER_QUOTA_TURN_BYTES));
             outcome = self.call_guest(&Input { status: CALL_OVER_QUOTA, ..*input }, input.account, limits, false)?;
         }
-        // Payouts and approvals follow from other accounts' offers, so a popular agent or issuer does not pay.
-        if is_ledger && !input.is_guaranteed && input.kind == InputKind::Call {
-            let fuel = outcome.scheduling_fuel.min(SHORT_TURN_FUEL);
-            self.shared.scheduling.system_load.record_turn(input.account, fuel);
-        }
-        // The size of guaranteed work can be another party's choice.
-        if !input.is_guaranteed {
-            let cost = TurnCost::from_fuel(get_long_turn_penalty(outcome.scheduling_fuel));
-            let sent_bytes = self.context.runtime.effects.get_output_bytes();
-            self.pace_account(input.account, TurnCost { sent_bytes, ..cost });
-        }
         Ok(outcome.turn)
     }
 
@@ -135,13 +118,12 @@ impl Dispatcher<'_, '_> {
         let is_timed = instance.charged_bytes > MIN_TIMED_RESIDENT_BYTES;
         let max_fuel = limits.max_fuel.min(self.context.runtime.options.max_inline_fuel).min(MAX_LONG_LANE_FUEL);
         let outcome = self.call_guest(input, account, TurnLimits { max_fuel, ..limits }, is_timed)?;
-        let fuel = outcome.scheduling_fuel;
         if matches!(outcome.turn.result, Err(TurnFailure::OutOfFuel { .. })) && max_fuel < limits.max_fuel {
             self.undo_effects();
-            self.pace_account(account, TurnCost { fuel, penalty: get_long_turn_penalty(fuel), ..TurnCost::default() });
+            self.charge_turn(&outcome, input);
             return Ok(None);
         }
-        self.charge_contract_turn(&outcome, get_long_turn_penalty(fuel), input.sender.role() == Some(Role::Escrow));
+        self.charge_turn(&outcome, input);
         Ok(Some(outcome.turn))
     }
 
@@ -200,29 +182,6 @@ impl Dispatcher<'_, '_> {
         let outcome = call.run(self.vat.get_instance(), input, environment)?;
         self.fuel_used += outcome.scheduling_fuel;
         Ok(outcome)
-    }
-
-    /// Paces the owner for a turn whose effects have not been applied yet. `penalty` is that for the turn's length.
-    pub fn charge_contract_turn(&mut self, outcome: &TimedOutcome, penalty: u64, is_for_escrow: bool) {
-        let effects = &self.context.runtime.effects;
-        // System contracts are never paced, so the sender pays in advance for their turns.
-        let system_turn_count =
-            effects.messages.iter().filter(|message| is_system_contract(message.receiver())).count();
-        let fuel = outcome.scheduling_fuel + outcome.interpreter_fuel + system_turn_count as u64 * TURN_OVERHEAD_FUEL;
-        let failure_penalty =
-            if outcome.turn.result.is_err() && !effects.is_undone_on_purpose() { FAILURE_PENALTY_FUEL } else { 0 };
-        // A failure ends the quantum, since the fuel_limiter is consulted only between quanta.
-        self.fuel_used += failure_penalty;
-        let penalty = penalty + get_effect_penalty(effects.get_count()) + failure_penalty;
-        let fuel = if is_for_escrow && penalty == 0 { fuel / AGENT_RATE_FACTOR } else { fuel };
-        let (sent_bytes, written_bytes) = (effects.get_output_bytes(), outcome.turn.written_bytes);
-        let ledger_calls = effects.messages.iter().filter(|message| message.receiver().role() == Some(Role::Ledger));
-        let ledger_penalty = get_effect_penalty(ledger_calls.count() as u64);
-        let log_bytes = effects.log_entries.iter().map(|(_, text)| text.len() as u64).sum();
-        self.pace_account(
-            self.vat.record.account,
-            TurnCost { fuel, penalty, ledger_penalty, sent_bytes, written_bytes, log_bytes },
-        );
     }
 
     /// Counts a turn that has ended. After a failure, the heap, the c-list and the timers are as before.
@@ -300,22 +259,6 @@ impl Dispatcher<'_, '_> {
         let effects = &mut self.context.runtime.effects;
         self.vat.get_instance().clist.undo_changes(&mut effects.undo_log, 0);
         effects.discard_requests();
-    }
-
-    pub fn pace_account(&mut self, account: AccountId, cost: TurnCost) {
-        if account != SYSTEM_ACCOUNT {
-            let mut fuel_per_second = self.shared.accounts.get_quotas(account).fuel_per_second;
-            let is_system = is_system_contract(self.vat.id);
-            let fuel_limiter = if is_system {
-                &mut self.shared.scheduling.system_fuel_limiter
-            } else {
-                &mut self.context.runtime.fuel_limiter
-            };
-            if !is_system && self.vat.upgrade.is_some() && self.vat.drain.is_none() {
-                fuel_per_second = fuel_limiter.get_upgrade_rate(account, cost, fuel_per_second, self.context.clock.now);
-            }
-            fuel_limiter.charge_turn(account, cost, fuel_per_second, self.context.clock.now);
-        }
     }
 
     fn apply_effects(&mut self, account: AccountId) {

@@ -7,8 +7,9 @@ use std::time::Duration;
 use kenvat_protocol::message::Message;
 use kenvat_protocol::state::{StateError, StateKey, StateReader};
 use kenvat_protocol::{Role, ShardId, Timestamp, VatId, tables};
+use kenvat_shard_state::cost::Credit;
 use kenvat_shard_state::keys::scan_keys;
-use kenvat_shard_state::{MessageSink, SYSTEM_ACCOUNT, StateOverlay};
+use kenvat_shard_state::{CostLimiter, MessageSink, Payer, SYSTEM_ACCOUNT, StateOverlay, WorkKind};
 
 use super::lifecycle::create_deleted_refusal;
 use crate::state::batches::{BatchNumber, BatchTracker};
@@ -19,9 +20,10 @@ use crate::state::keys::{SECTION_CLIST, decode_vat, encode_vat};
 pub const ALL_SECTIONS: u64 = 0;
 const STEP_KEY_COUNT: usize = 512;
 const STEP_VALUE_BYTES: usize = 512 << 10;
-/// A step is followed by a pause of 1 ms for each this many replies. A vat may have collected unanswered calls for
-/// hours, and all of their replies at once would delay other accounts.
-const REPLIES_PER_MS: usize = 20;
+const KEY_COST: Duration = Duration::from_nanos(500);
+/// A vat may have collected unanswered calls for hours, and their replies can all go to one shard.
+const REPLY_COST: Duration = Duration::from_micros(10);
+const PAYER: Payer = Payer(SYSTEM_ACCOUNT, WorkKind::Background);
 
 struct Job {
     key: StateKey,
@@ -96,11 +98,15 @@ impl Reclamation {
     pub fn run_step(
         &mut self,
         shard: ShardId,
-        now: Timestamp,
+        limiter: &mut CostLimiter,
         state: &mut dyn StateReader,
         overlay: &mut StateOverlay,
         sink: &mut dyn MessageSink,
     ) -> Result<(), StateError> {
+        if limiter.find_debt(PAYER).is_some() {
+            self.paused_until = limiter.next_deadline();
+            return Ok(());
+        }
         let mut job = self.jobs.pop_front().expect("a job is runnable");
         let vat = decode_vat(shard, job.key.parts[1]);
         let (mut key_count, mut value_bytes, mut next_key, mut reply_targets) = (0, 0, None, None);
@@ -120,7 +126,8 @@ impl Reclamation {
         })?;
 
         let reply_targets = reply_targets.transpose()?.unwrap_or_default();
-        self.paused_until = now + Duration::from_millis((reply_targets.len() / REPLIES_PER_MS) as u64);
+        let cost = KEY_COST * key_count as u32 + REPLY_COST * reply_targets.len() as u32;
+        limiter.charge_cost(PAYER, cost, Credit::NONE, || 0);
         for target in reply_targets {
             let refusal = create_deleted_refusal(vat);
             sink.send(Message::new_error_reply(vat, SYSTEM_ACCOUNT, target, refusal.status, refusal.reason));

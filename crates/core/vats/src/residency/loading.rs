@@ -6,13 +6,13 @@ use std::time::Duration;
 use kenvat_protocol::state::{StateError, StateKey};
 use kenvat_protocol::{VatId, tables};
 use kenvat_sandbox::{Heap, Module};
+use kenvat_shard_state::cost::{Credit, get_fuel_cost};
 use kenvat_shard_state::is_system_contract;
 use rand::RngCore;
 
 use super::instance::Instance;
 use crate::execution::crash_defense::Activity;
 use crate::scheduling::dispatch::Dispatcher;
-use crate::scheduling::fuel_limiter::{TurnCost, get_long_turn_penalty};
 use crate::scheduling::job_queues::JobLane;
 use crate::scheduling::jobs::{JobCost, JobOutcome, Waiter};
 use crate::state::clist::CList;
@@ -176,17 +176,15 @@ impl Dispatcher<'_, '_> {
         if self.shared.resident_set.is_over_budget() {
             instance.retention =
                 self.shared.resident_set.create_retention(instance.charged_bytes, self.context.clock.now);
-            self.pace_load();
+            self.charge_load();
         }
         Ok(())
     }
 
-    /// Makes the vat's account pay for one load of its instance. Unlike a turn, a load runs in steps, so the delay that
-    /// a large one causes others is only proportional to its size.
-    pub fn pace_load(&mut self) {
-        let fuel = LOAD_FUEL + self.vat.get_instance().charged_bytes as u64;
-        let penalty = get_long_turn_penalty(fuel).min(fuel * BYTE_FUEL);
-        self.pace_account(self.vat.get_charged_account(), TurnCost::from_fuel(penalty));
+    /// Makes the vat's account pay for one load of its instance.
+    pub fn charge_load(&mut self) {
+        let fuel = LOAD_FUEL + self.vat.get_instance().charged_bytes as u64 * BYTE_FUEL;
+        self.charge_owner(get_fuel_cost(fuel), Credit::NONE);
     }
 }
 

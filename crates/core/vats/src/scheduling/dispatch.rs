@@ -30,6 +30,8 @@ const QUANTUM_FUEL: u64 = 250_000;
 /// spend its time writing messages to inboxes, which costs more than running them.
 const DELIVERY_FUEL: u64 = 50_000;
 const MAX_SLICE_FACTOR: u64 = 8;
+/// An account whose unreserved work no client has requested gets one part in this many of `slice_fuel`. The next slice follows at once if nothing else is due.
+const GROUP_SLICE_DIVISOR: u64 = 5;
 
 /// The most vats that one slice wakes for their timers.
 const SLICE_WAKEUP_COUNT: usize = 1024;
@@ -53,7 +55,10 @@ impl Vats {
         let now = context.clock.now;
         let initial_load_count = self.shared.counters.load_count;
         let Shared { scheduling, accounts, .. } = &mut self.shared;
-        scheduling.system_load.update_rates(now, |account, rate| accounts.exceeds_fuel_rate(account, rate));
+        context.runtime.cost_limiter.advance_time(now);
+        scheduling
+            .scheduler
+            .begin_slice(context.runtime.options.slice_fuel / GROUP_SLICE_DIVISOR, &context.runtime.cost_limiter);
         accounts.save_due_counters(now);
         if self.shared.pause.is_none() {
             self.wake_vats(context)?;
@@ -76,13 +81,13 @@ impl Vats {
 
         while remaining_fuel > 0
             && self.estimate_unwritten_bytes() < max_unwritten_bytes
-            && let Some((group, id)) = self.shared.scheduling.scheduler.pop_vat(&context.runtime.fuel_limiter, now)
+            && let Some((group, id)) = self.shared.scheduling.scheduler.pop_vat(&context.runtime.cost_limiter)
         {
             if prefetched_id != Some(id) {
                 self.prefetch_turn(id);
             }
             let predicted_ids = self.shared.scheduling.scheduler.predict_vats();
-            self.prefetch_metadata(&predicted_ids, &context.runtime.fuel_limiter);
+            self.prefetch_metadata(&predicted_ids, &context.runtime.cost_limiter);
             prefetched_id =
                 self.shared.scheduling.scheduler.predict_next_vat(group).inspect(|&id| self.prefetch_turn(id));
             let vat = self.table.get_mut(&id).expect("a scheduled vat is in the table");
@@ -94,7 +99,7 @@ impl Vats {
             }
             let fuel_used = dispatcher.fuel_used;
             remaining_fuel = remaining_fuel.saturating_sub(fuel_used);
-            self.shared.scheduling.scheduler.charge_group(group, fuel_used);
+            self.shared.scheduling.scheduler.charge_group(group, fuel_used, &context.runtime.cost_limiter);
             if !vat.is_scheduled && vat.wait.is_none() {
                 self.shared.scheduling.blocked_inputs.finish_retry(id, InputSource::All);
             }
@@ -105,7 +110,7 @@ impl Vats {
         }
         let Shared { reclamation, batches, overlay, shard, pause, .. } = &mut self.shared;
         if reclamation.next_deadline(batches) <= now && pause.is_none() {
-            reclamation.run_step(*shard, now, context.state, overlay, sink)?;
+            reclamation.run_step(*shard, &mut context.runtime.cost_limiter, context.state, overlay, sink)?;
         }
         self.evict_vats(now, self.shared.counters.load_count - initial_load_count);
         Ok(())
@@ -181,7 +186,7 @@ impl Dispatcher<'_, '_> {
             }
             self.fuel_used = self.fuel_used.max(initial_fuel + TURN_OVERHEAD_FUEL);
             self.shared.open_batch.unwritten_bytes += INPUT_OVERHEAD_BYTES;
-            if self.fuel_used >= QUANTUM_FUEL {
+            if self.fuel_used >= QUANTUM_FUEL || self.has_debt() {
                 self.shared.schedule_vat(self.vat);
                 return Ok(());
             }

@@ -1,14 +1,13 @@
-//! Decides which vat runs next, on which thread, and how much fuel each account gets.
+//! Decides which vat runs next, on which thread, and what its account pays.
 
 pub mod blocked_inputs;
+mod charging;
 pub mod dispatch;
 pub mod extended_queue;
-pub mod fuel_limiter;
 pub mod job_queues;
 pub mod jobs;
 pub mod prefetch;
 pub mod scheduler;
-pub mod system_load;
 pub mod wakeups;
 
 use std::collections::BTreeSet;
@@ -18,17 +17,12 @@ use kenvat_protocol::{ShardId, Timestamp, VatId};
 use kenvat_shard_state::ShardClock;
 
 use self::blocked_inputs::BlockedInputs;
-use self::fuel_limiter::FuelLimiter;
 use self::scheduler::Scheduler;
-use self::system_load::SystemLoad;
 use self::wakeups::Wakeups;
 
 /// The vats that can run now, and the events for which the others wait.
 pub struct Scheduling {
     pub scheduler: Scheduler,
-    /// Measures the long turns that each account causes in the shard's system contracts.
-    pub system_fuel_limiter: FuelLimiter,
-    pub system_load: SystemLoad,
     pub wakeups: Wakeups,
     /// The timeouts of upgrades that wait for tasks.
     pub drain_deadlines: BTreeSet<(Timestamp, VatId)>,
@@ -41,8 +35,6 @@ impl Scheduling {
     pub fn open(shard: ShardId, state: &mut dyn StateReader) -> Result<Self, StateError> {
         Ok(Self {
             scheduler: Scheduler::default(),
-            system_fuel_limiter: FuelLimiter::default(),
-            system_load: SystemLoad::default(),
             wakeups: Wakeups::open(shard, state)?,
             drain_deadlines: BTreeSet::new(),
             blocked_inputs: BlockedInputs::default(),

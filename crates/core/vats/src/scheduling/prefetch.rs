@@ -3,10 +3,9 @@
 
 use kenvat_protocol::{AccountId, VatId};
 use kenvat_sandbox::prefetch_value;
-use kenvat_shard_state::is_system_contract;
+use kenvat_shard_state::{CostLimiter, Payer, WorkKind, is_system_contract};
 use smallvec::SmallVec;
 
-use super::fuel_limiter::FuelLimiter;
 use super::scheduler::PREDICTED_VAT_COUNT;
 use crate::Vats;
 use crate::state::vat::Vat;
@@ -29,7 +28,7 @@ impl Vats {
     /// Loads the small records that the next turns of `ids` read. Each loop follows one more pointer for all of the vats, so
     /// that the misses overlap.
     #[inline]
-    pub(crate) fn prefetch_metadata(&self, ids: &[VatId], fuel_limiter: &FuelLimiter) {
+    pub(crate) fn prefetch_metadata(&self, ids: &[VatId], limiter: &CostLimiter) {
         let vats: SmallVec<[&Vat; PREDICTED_VAT_COUNT]> = ids
             .iter()
             .filter_map(|id| self.table.get(id))
@@ -44,7 +43,7 @@ impl Vats {
             }
         }
         for vat in &vats {
-            std::hint::black_box(fuel_limiter.get_resume_time(vat.record.account));
+            std::hint::black_box(limiter.get_priority(Payer(vat.record.account, WorkKind::Turns)));
         }
         for vat in &vats {
             let message =

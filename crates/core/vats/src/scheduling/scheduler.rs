@@ -1,16 +1,15 @@
 //! Chooses the next vat: the group that has used the least fuel goes first, and its vats run round-robin.
 //!
-//! An account's contracts are one group and its ledgers another, so more vats gain it no share.
+//! An account's contracts are one group and its ledgers another, so more vats gain it no share. Fuel beyond the account's
+//! reservation counts many times, so reserved work goes first.
 
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 
 use kenvat_protocol::{AccountId, HashMap, Timestamp, VatId};
 use kenvat_sandbox::prefetch_line;
-use kenvat_shard_state::is_system_contract;
+use kenvat_shard_state::{CostLimiter, DebtId, Payer, Priority, WorkKind, is_system_contract};
 use smallvec::SmallVec;
-
-use super::fuel_limiter::FuelLimiter;
 
 /// About as many cache misses as a core can overlap in one loop.
 pub const PREDICTED_VAT_COUNT: usize = 16;
@@ -18,19 +17,26 @@ pub const PREDICTED_VAT_COUNT: usize = 16;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct GroupId {
     owner: AccountId,
-    /// System contracts work for every account, so they are never paced.
+    /// System contracts work for every account, so they are never deferred.
     is_system: bool,
+}
+
+impl GroupId {
+    fn get_payer(self) -> Payer {
+        Payer(self.owner, WorkKind::Turns)
+    }
 }
 
 #[derive(Default)]
 struct Group {
     vats: VecDeque<VatId>,
     virtual_fuel: u64,
-    /// Whether the group is runnable, paced or running.
+    /// Whether the group is runnable, deferred or running.
     is_active: bool,
-    /// Whether the group has waited for its account's earlier turns. It does not also wait for those that the worker's
-    /// other shards have run meanwhile, or they could starve it.
+    /// Whether the debt for which the group has waited is repaid.
     has_waited: bool,
+    /// The number of a slice, and what the group has used of it with [`Priority::ContractDriven`].
+    slice_use: (u64, u64),
 }
 
 #[derive(Default)]
@@ -41,7 +47,14 @@ pub struct Scheduler {
     runnable_groups: BinaryHeap<Reverse<(u64, GroupId)>>,
     /// The runnable groups that [`Self::predict_vats`] has moved out of `runnable_groups`, in ascending order.
     predicted_groups: VecDeque<(u64, GroupId)>,
-    paced_groups: BinaryHeap<Reverse<(Timestamp, GroupId)>>,
+    deferred_groups: Vec<(GroupId, DebtId)>,
+    /// When one of `deferred_groups` may be able to run.
+    resume_time: Timestamp,
+    slice_count: u64,
+    /// The most that one group uses of a slice with [`Priority::ContractDriven`].
+    max_group_fuel: u64,
+    /// The groups that have done so, each after its virtual fuel.
+    yielded_groups: Vec<(u64, GroupId)>,
     /// The virtual fuel of the group that ran last. A group resumes no lower, so idle time earns it no credit.
     virtual_fuel: u64,
 }
@@ -86,34 +99,38 @@ impl Scheduler {
         }
     }
 
-    /// Ends the current pause of the contracts of `owner`.
-    pub fn resume_account(&mut self, owner: AccountId) {
-        let (id, paced_count) = (GroupId { owner, is_system: false }, self.paced_groups.len());
-        self.paced_groups.retain(|entry| entry.0.1 != id);
-        if self.paced_groups.len() < paced_count {
-            self.paced_groups.push(Reverse((Timestamp::ZERO, id)));
-        }
-    }
-
-    /// Removes the next vat. [`Self::charge_group`] must follow for the returned group.
-    pub fn pop_vat(&mut self, fuel_limiter: &FuelLimiter, now: Timestamp) -> Option<(GroupId, VatId)> {
-        self.insert_new_vats();
-        while let Some(&Reverse((_, id))) = self.paced_groups.peek().filter(|entry| entry.0.0 <= now) {
-            self.paced_groups.pop();
-            let group = self.groups.get_mut(&id).expect("a paced group exists");
+    /// Makes the groups runnable whose debts are repaid.
+    pub fn begin_slice(&mut self, max_group_fuel: u64, limiter: &CostLimiter) {
+        (self.slice_count, self.max_group_fuel) = (self.slice_count + 1, max_group_fuel);
+        let resume_group = |(virtual_fuel, id): (u64, _)| Reverse((virtual_fuel.max(self.virtual_fuel), id));
+        self.runnable_groups.extend(self.yielded_groups.drain(..).map(resume_group));
+        for (id, _) in
+            self.deferred_groups.extract_if(.., |(id, debt)| limiter.find_debt(id.get_payer()) != Some(*debt))
+        {
+            let group = self.groups.get_mut(&id).expect("a deferred group exists");
             group.has_waited = true;
             self.runnable_groups.push(Reverse((group.virtual_fuel.max(self.virtual_fuel), id)));
         }
+        self.resume_time = limiter.next_deadline();
+    }
+
+    /// Removes the next vat. [`Self::charge_group`] must follow for the returned group.
+    pub fn pop_vat(&mut self, limiter: &CostLimiter) -> Option<(GroupId, VatId)> {
+        self.insert_new_vats();
         loop {
             let (virtual_fuel, id) = self.peek_group()?;
             if self.predicted_groups.pop_front_if(|(_, first_id)| *first_id == id).is_none() {
                 self.runnable_groups.pop();
             }
             let group = self.groups.get_mut(&id).expect("a runnable group exists");
+            if group.slice_use > (self.slice_count, self.max_group_fuel) {
+                self.yielded_groups.push((virtual_fuel, id));
+                continue;
+            }
             let is_due = std::mem::take(&mut group.has_waited) || id.is_system;
-            let resume_time = if is_due { now } else { fuel_limiter.get_resume_time(id.owner) };
-            if resume_time > now {
-                self.paced_groups.push(Reverse((resume_time, id)));
+            if !is_due && let Some(debt) = limiter.find_debt(id.get_payer()) {
+                self.deferred_groups.push((id, debt));
+                self.resume_time = limiter.next_deadline();
                 continue;
             }
             self.virtual_fuel = virtual_fuel;
@@ -140,24 +157,33 @@ impl Scheduler {
         self.predicted_groups.iter().filter_map(|(_, id)| self.groups[id].vats.front().copied()).collect()
     }
 
-    pub fn charge_group(&mut self, id: GroupId, fuel: u64) {
+    pub fn charge_group(&mut self, id: GroupId, fuel: u64, limiter: &CostLimiter) {
         self.insert_new_vats();
         let group = self.groups.get_mut(&id).expect("the group is running");
-        group.virtual_fuel = self.virtual_fuel + fuel;
+        let priority = if id.is_system { Priority::Unreserved } else { limiter.get_priority(id.get_payer()) };
+        if priority == Priority::ContractDriven {
+            group.slice_use = group.slice_use.max((self.slice_count, 0));
+            group.slice_use.1 += fuel;
+        }
+        group.virtual_fuel = self.virtual_fuel + priority.get_weight() * fuel;
         group.is_active = !group.vats.is_empty();
         if group.is_active {
             self.runnable_groups.push(Reverse((group.virtual_fuel, id)));
         }
     }
 
+    pub fn count_deferred_groups(&self) -> usize {
+        self.deferred_groups.len()
+    }
+
     pub fn count_runnable_groups(&mut self) -> usize {
         self.insert_new_vats();
-        self.runnable_groups.len() + self.predicted_groups.len()
+        self.runnable_groups.len() + self.predicted_groups.len() + self.yielded_groups.len()
     }
 
     pub fn next_deadline(&self) -> Timestamp {
-        if self.new_vats.is_empty() && self.peek_group().is_none() {
-            self.paced_groups.peek().map_or(Timestamp::MAX, |entry| entry.0.0)
+        if self.new_vats.is_empty() && self.yielded_groups.is_empty() && self.peek_group().is_none() {
+            if self.deferred_groups.is_empty() { Timestamp::MAX } else { self.resume_time }
         } else {
             Timestamp::ZERO
         }
@@ -167,22 +193,22 @@ impl Scheduler {
 #[cfg(test)]
 mod tests {
     use kenvat_protocol::{Role, ShardId};
+    use kenvat_shard_state::cost::Credit;
 
     use super::*;
-    use crate::scheduling::fuel_limiter::TurnCost;
 
     #[test]
     fn predictions_do_not_change_the_order() {
         let list_vats = |is_predicting: bool| {
-            let (fuel_limiter, mut scheduler, mut vats) = (FuelLimiter::default(), Scheduler::default(), Vec::new());
+            let (limiter, mut scheduler, mut vats) = (CostLimiter::default(), Scheduler::default(), Vec::new());
             for index in 1..2_000 {
                 for index in 2 * index..2 * index + 2 {
                     scheduler.push_vat(AccountId(index * index % 47), VatId::new(ShardId(1), Role::Contract, index));
                 }
                 for _ in 0..index % 4 {
-                    let Some((group, vat)) = scheduler.pop_vat(&fuel_limiter, Timestamp::ZERO) else { break };
+                    let Some((group, vat)) = scheduler.pop_vat(&limiter) else { break };
                     assert!(!is_predicting || scheduler.predict_vats().len() <= PREDICTED_VAT_COUNT);
-                    scheduler.charge_group(group, vat.index() * 7919 % 1_000);
+                    scheduler.charge_group(group, vat.index() * 7919 % 1_000, &limiter);
                     vats.push((vat, scheduler.count_runnable_groups()));
                 }
             }
@@ -192,22 +218,27 @@ mod tests {
     }
 
     #[test]
-    fn shards_of_one_worker_share_the_rate_of_a_paced_account() {
+    fn shards_of_one_thread_share_the_loans_of_a_deferred_account() {
         let (account, neighbor, vat) = (AccountId(2), AccountId(3), VatId::new(ShardId(1), Role::Contract, 1));
-        let (mut fuel_limiter, mut schedulers, mut turn_counts) =
-            (FuelLimiter::default(), <[Scheduler; 2]>::default(), [0; 2]);
-        schedulers.iter_mut().for_each(|scheduler| scheduler.push_vat(account, vat));
-        for now in (1..=10_000).map(|time_ms| Timestamp(time_ms * 1000)) {
-            fuel_limiter.charge_turn(neighbor, TurnCost::default(), 1_000, now);
+        let (mut limiter, mut schedulers, mut turn_counts) =
+            (CostLimiter::default(), <[Scheduler; 2]>::default(), [0u64; 2]);
+        let cost = std::time::Duration::from_millis(5);
+        for time_ms in 1..=10_000 {
+            limiter.advance_time(Timestamp(time_ms * 1000));
+            limiter.charge_cost(Payer(neighbor, WorkKind::Turns), cost / 20, Credit::FromClient(cost), || 0);
             for (scheduler, turn_count) in schedulers.iter_mut().zip(&mut turn_counts) {
-                while let Some((group, vat)) = scheduler.pop_vat(&fuel_limiter, now) {
-                    fuel_limiter.charge_turn(account, TurnCost::from_fuel(10), 1_000, now);
+                if time_ms == 1_000 {
                     scheduler.push_vat(account, vat);
-                    scheduler.charge_group(group, 10);
+                }
+                scheduler.begin_slice(u64::MAX, &limiter);
+                while let Some((group, vat)) = scheduler.pop_vat(&limiter) {
+                    limiter.charge_cost(group.get_payer(), cost, Credit::NONE, || 0);
+                    scheduler.push_vat(account, vat);
+                    scheduler.charge_group(group, 10, &limiter);
                     *turn_count += 1;
                 }
             }
         }
-        assert!(turn_counts.iter().all(|count| (495..=505).contains(count)), "{turn_counts:?}");
+        assert!(turn_counts[0] > 50 && turn_counts[0].abs_diff(turn_counts[1]) <= 5, "{turn_counts:?}");
     }
 }

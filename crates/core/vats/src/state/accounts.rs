@@ -18,16 +18,10 @@ impl Vats {
         overrides: &QuotaOverrides,
         context: &mut VatContext,
     ) -> Result<(), StateError> {
-        let Shared { accounts, overlay, scheduling, .. } = &mut self.shared;
+        let Shared { accounts, overlay, .. } = &mut self.shared;
         if accounts.get_overrides(account, context.state)? != *overrides {
-            let previous_rate = accounts.get_configured_quotas(account).fuel_per_second;
             accounts.set_overrides(account, overrides, overlay);
-            // A debt is a time, which the lower rate has determined.
-            if accounts.get_configured_quotas(account).fuel_per_second > previous_rate {
-                context.runtime.fuel_limiter.clear_debt(account);
-                scheduling.system_fuel_limiter.clear_debt(account);
-                scheduling.scheduler.resume_account(account);
-            }
+            context.runtime.cost_limiter.set_configured_rate(account, accounts.get_reserved_rate(account));
         }
         Ok(())
     }

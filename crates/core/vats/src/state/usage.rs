@@ -1,7 +1,5 @@
 //! The vats' side of the shard's [`kenvat_shard_state::UsageLog`].
 
-use std::time::Duration;
-
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::usage::{HOUR_US, NO_VAT, UsageAnswer, UsageCounters, UsageQuery};
 use kenvat_protocol::{AccountId, VatId};
@@ -9,26 +7,16 @@ use kenvat_shard_state::{Usage, is_system_contract};
 
 use crate::{Shared, VatContext, Vats};
 
-const FUEL_PER_NANOSECOND: u64 = 3;
-
 impl Shared {
     /// Counts work of `vat` for the loaded `account`.
     #[inline]
     pub fn add_usage(&mut self, account: AccountId, vat: VatId, counters: UsageCounters) {
         self.accounts.record_activity(account);
-        let counters = UsageCounters { cost_ns: counters.fuel_used / FUEL_PER_NANOSECOND, ..counters };
         self.usage_log.add_usage(account, if is_system_contract(vat) { NO_VAT } else { vat.0 }, counters);
     }
 }
 
 impl Vats {
-    /// Counts work that no contract has done.
-    #[inline]
-    pub fn add_service_cost(&mut self, account: AccountId, cost: Duration) {
-        let counters = UsageCounters { cost_ns: cost.as_nanos() as u64, ..UsageCounters::default() };
-        self.shared.usage_log.add_usage(account, NO_VAT, counters);
-    }
-
     /// Like [`Self::get_usage`], with the counters of all time. The open batch has them, so no failover decreases them.
     pub fn report_usage(&mut self, account: AccountId, context: &mut VatContext) -> Result<Usage, StateError> {
         let usage = self.get_usage(account, context)?;

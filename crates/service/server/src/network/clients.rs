@@ -24,6 +24,8 @@ const MAX_TOTAL_BUFFERED_BYTES: usize = 256 << 20;
 /// Input beyond these limits waits in the sockets, so that clients cannot starve replication.
 const MAX_READS_PER_ITERATION: usize = 512;
 const MAX_FULL_READS_PER_ITERATION: usize = 4;
+/// A client would otherwise take the worker for failed.
+const MAX_PAUSE: Duration = Duration::from_millis(250);
 
 struct Client {
     stream: FrameStream,
@@ -53,6 +55,8 @@ pub(super) struct Clients {
     /// The connections not yet seen to be authenticated. Ids only increase, so the first is the oldest.
     authentication_deadlines: BTreeMap<ConnectionId, Timestamp>,
     readable: VecDeque<ConnectionId>,
+    /// With the end of each one's pause. They count as readable, so that no event queues them.
+    paused: BTreeMap<ConnectionId, Timestamp>,
     unflushed: Vec<ConnectionId>,
     total_buffered_bytes: usize,
     pub events: Vec<NetworkEvent>,
@@ -66,6 +70,7 @@ impl Clients {
             last_id: ConnectionId(rand::random::<u64>() >> 16),
             authentication_deadlines: BTreeMap::new(),
             readable: VecDeque::new(),
+            paused: BTreeMap::new(),
             unflushed: Vec::new(),
             total_buffered_bytes: 0,
             events: Vec::new(),
@@ -101,6 +106,22 @@ impl Clients {
         if !mem::replace(&mut client.is_readable, true) {
             self.readable.push_back(id);
         }
+    }
+
+    /// Leaves the input of connection `id` in its socket for `duration`, unless it is paused already.
+    pub fn pause_connection(&mut self, id: ConnectionId, duration: Duration, now: Timestamp) {
+        let Some(client) = self.clients.get_mut(&id) else { return };
+        client.is_readable = true;
+        self.readable.retain(|&other_id| other_id != id);
+        self.paused.entry(id).or_insert(now + duration.min(MAX_PAUSE));
+    }
+
+    pub fn get_resume_time(&self) -> Timestamp {
+        self.paused.values().copied().min().unwrap_or(Timestamp::MAX)
+    }
+
+    pub fn resume_connections(&mut self, now: Timestamp) {
+        self.readable.extend(self.paused.extract_if(.., |_, end| *end <= now).map(|(id, _)| id));
     }
 
     /// Reads the readable connections in turn, each at most once.

@@ -152,7 +152,15 @@ impl Network {
     }
 
     pub fn next_deadline(&self) -> Timestamp {
-        if self.clients.has_pending_work() { Timestamp::ZERO } else { self.links.next_deadline() }
+        if self.clients.has_pending_work() {
+            Timestamp::ZERO
+        } else {
+            self.links.next_deadline().min(self.clients.get_resume_time())
+        }
+    }
+
+    pub fn pause_client(&mut self, connection: ConnectionId, duration: Duration) {
+        self.clients.pause_connection(connection, duration, self.iteration_start);
     }
 
     /// Returns after an input that `wakeup` includes, or after `timeout`. The wait is in `ppoll`, because `epoll_wait` rounds
@@ -209,6 +217,7 @@ impl Network {
     pub fn read_sockets(&mut self, now: Timestamp) -> impl Iterator<Item = NetworkEvent> {
         self.iteration_start = now;
         self.links.read_sockets(&mut self.read_buffer, now);
+        self.clients.resume_connections(now);
         self.clients.read_sockets(&mut self.read_buffer);
         self.links.events.drain(..).chain(self.clients.events.drain(..))
     }

@@ -64,8 +64,7 @@ fn floods_that_only_together_saturate_the_ledger_slow_only_their_accounts() {
 }
 
 #[test]
-#[should_panic(expected = "the p99 has more than doubled for Hot")]
-fn known_issue_eight_colluding_accounts_slow_only_themselves_from_the_start() {
+fn eight_colluding_accounts_slow_only_themselves_from_the_start() {
     run_hostile_behavior("ledger_flood", 8).assert_p99_at_most_doubles(Stream::Hot, 1);
 }
 

@@ -21,7 +21,7 @@ const LOCAL_COUNT: u32 = 500;
 const BRANCH_COUNT: u32 = 3_900;
 /// Makes a module of almost 1 MB.
 const UPLOADED_FUNCTION_COUNT: u32 = 36;
-/// Keeps a turn short enough to have no penalty.
+/// Keeps a turn short enough to run without a job.
 const LOOP_ITERATION_COUNT: i32 = 3_000;
 /// Enough to earn the module's compilation.
 const VARIANT_LIFETIME: Duration = Duration::from_secs(1);

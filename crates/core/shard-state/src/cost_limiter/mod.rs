@@ -1,0 +1,379 @@
+//! Decides whose work runs on one kernel thread. See `docs/internals/flow-control.md`.
+//!
+//! A payer pays for its work from its reservation, and from the credit that clients' calls bring. It borrows the rest from one
+//! pool, and its work waits only while that is empty. More accounts therefore gain nothing. The pool is unlimited unless other
+//! accounts, which stay within their credit, get calls on the thread.
+
+mod budget;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use kenvat_protocol::{AccountId, HashMap, Timestamp};
+
+use self::budget::{Budget, HEAVY_COST_S, PERIOD, RECENT_HORIZON_S, get_decay, get_period};
+use crate::cost::Credit;
+
+/// The part of the thread that the pool lends at least.
+const MIN_POOL_RATE: f64 = 0.25;
+/// The pool's rate is this, divided by the square root of the protected calls per second.
+const POOL_RATE_SCALE: f64 = 2.5;
+/// A higher rate counts as unlimited.
+const MAX_POOL_RATE: f64 = 8.0;
+/// The pool saves its rate for this long, beyond [`POOL_RESERVE_S`].
+const POOL_BURST_S: f64 = 0.01;
+/// The part of the pool that only payers without a recent debt can borrow, so that they do not wait behind the others.
+const POOL_RESERVE_S: f64 = 0.004;
+/// How long a debt, or heavy use, counts as recent.
+const RECENT_TIMEOUT: Duration = Duration::from_secs(1);
+/// Use of up to this much per period has the priority of reserved work.
+const LIGHT_USE_S: f64 = 0.000_5;
+/// Work that cannot get through has no use either, so a smaller reservation per period counts as none.
+const MIN_RESERVED_S: f64 = 0.000_1;
+/// Bounds the wait after one very long turn.
+const MAX_DEBT_S: f64 = 1.0;
+/// Reservations stop growing while work without credit takes this part of the thread.
+const MAX_UNCOVERED_RATE: f64 = 0.5;
+/// A new leader has a backlog, and the payers of its shard have yet to earn their reservations on this thread.
+const FAILOVER_PERIOD: Duration = Duration::from_secs(2);
+const MIN_REPAYMENT_INTERVAL: Duration = Duration::from_millis(1);
+const MAX_REPAYMENT_INTERVAL: Duration = Duration::from_millis(20);
+/// A payer is forgotten after one to two times this long without work.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
+/// No window or quota slows log entries, which also load the followers. The pool is therefore limited even for a single account,
+/// once turns have logged more than a byte per microsecond, beyond a burst of this length.
+const LOG_BURST: Duration = Duration::from_secs(64);
+
+/// An account has a budget for each, so that its owner can still stop a contract that has a debt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum WorkKind {
+    /// The turns of the account's contracts, with their calls to the shard's system contracts.
+    Turns,
+    /// The commands of its sessions, and its calls to built-in objects.
+    Requests,
+    /// Its calls from other shards.
+    Deliveries,
+    /// The expiries of its offers. The system account's are the removal of deleted vats and the scans of audits.
+    Background,
+}
+
+impl WorkKind {
+    const ALL: [Self; 4] = [Self::Turns, Self::Requests, Self::Deliveries, Self::Background];
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Payer(pub AccountId, pub WorkKind);
+
+/// Identifies one debt. Work that has waited for it does not also wait for the next, or one shard could starve the thread's others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct DebtId(u64);
+
+/// The order in which a slice serves payers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Priority {
+    /// Its recent use is within its reservation, or small.
+    Reserved,
+    Unreserved,
+    /// Also, no client has requested most of the work, and other accounts run turns too. It gets only a part of each slice.
+    ContractDriven,
+}
+
+impl Priority {
+    /// Returns how many times the payer's work counts in a fair queue.
+    #[inline]
+    pub fn get_weight(self) -> u64 {
+        if self == Self::Reserved { 1 } else { 64 }
+    }
+}
+
+/// An account's recent use and its reservation, in nanoseconds of work per second.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct AccountRates {
+    pub used_ns_per_s: u64,
+    pub reserved_ns_per_s: u64,
+}
+
+/// Returns the pool's rate beside `recent_call_count` protected calls, unless it is unlimited.
+fn get_pool_rate(recent_call_count: f64) -> Option<f64> {
+    let rate = POOL_RATE_SCALE / (recent_call_count.max(0.0) / RECENT_HORIZON_S).sqrt();
+    (rate < MAX_POOL_RATE).then_some(rate.max(MIN_POOL_RATE))
+}
+
+#[derive(Default)]
+pub struct CostLimiter {
+    now: Timestamp,
+    budgets: HashMap<Payer, Budget>,
+    /// The budgets that have not been charged since `rotated_at`.
+    idle_budgets: HashMap<Payer, Budget>,
+    rotated_at: Timestamp,
+    /// The payers whose work waits.
+    debts: BTreeMap<Payer, DebtId>,
+    debt_count: u64,
+    /// When each account last exceeded [`HEAVY_COST_S`], or ended a period with a debt. The calls of these do not limit the pool.
+    heavy_accounts: HashMap<AccountId, Timestamp>,
+    /// The account of the last turn, and when a turn last followed one of another account.
+    last_account: Option<AccountId>,
+    account_changed_at: Option<Timestamp>,
+    /// `None` while the pool is unlimited.
+    pool_rate: Option<f64>,
+    pool_balance: f64,
+    repaid_at: Timestamp,
+    next_repayment: Timestamp,
+    /// The sum of [`Budget::recent_call_count`] over all payers.
+    recent_call_count: f64,
+    /// The costs beyond their credit that the current period has found.
+    uncovered_cost: f64,
+    /// No reservation grows before this.
+    growth_time: Timestamp,
+    failover_end: Timestamp,
+    /// When the thread has its whole [`LOG_BURST`] again.
+    log_recovery_time: Timestamp,
+}
+
+impl CostLimiter {
+    /// Repays debts up to `now`. Call it before each slice.
+    pub fn advance_time(&mut self, now: Timestamp) {
+        let previous_time = std::mem::replace(&mut self.now, now.max(self.repaid_at));
+        self.now = self.now.max(previous_time);
+        let period_count = get_period(self.now) - get_period(previous_time);
+        if period_count > 0 {
+            self.end_period(period_count);
+        }
+        self.update_pool_rate();
+        if self.now - self.repaid_at >= MIN_REPAYMENT_INTERVAL || self.pool_rate.is_none() {
+            self.repay_debts();
+        }
+    }
+
+    fn end_period(&mut self, period_count: u64) {
+        let now = self.now;
+        self.recent_call_count *= get_decay(period_count, RECENT_HORIZON_S);
+        if std::mem::take(&mut self.uncovered_cost) > MAX_UNCOVERED_RATE * PERIOD.as_secs_f64() {
+            self.record_congestion();
+        }
+        Vec::from_iter(self.debts.keys().map(|payer| payer.0)).into_iter().for_each(|account| self.mark_heavy(account));
+        self.heavy_accounts.retain(|_, &mut time| now - time < RECENT_TIMEOUT);
+        if now - self.rotated_at >= IDLE_TIMEOUT {
+            (self.idle_budgets, self.rotated_at) = (std::mem::take(&mut self.budgets), now);
+            self.budgets.extend(self.debts.keys().filter_map(|payer| self.idle_budgets.remove_entry(payer)));
+        }
+    }
+
+    fn update_pool_rate(&mut self) {
+        self.pool_rate =
+            if self.is_log_flooded() { Some(MIN_POOL_RATE) } else { get_pool_rate(self.recent_call_count) };
+    }
+
+    /// Divides what the pool has gained equally among the debts.
+    fn repay_debts(&mut self) {
+        let (now, rate) = (self.now, self.pool_rate.unwrap_or(MAX_POOL_RATE));
+        self.pool_balance += rate * (now - std::mem::replace(&mut self.repaid_at, now)).as_secs_f64();
+        let debt_count = self.debts.len().max(1) as f64;
+        let share = (self.pool_balance - POOL_RESERVE_S).max(0.0) / debt_count;
+        let mut wait_s = MAX_REPAYMENT_INTERVAL.as_secs_f64();
+        self.debts.retain(|payer, _| {
+            let budget = self.budgets.get_mut(payer).expect("a payer with a debt has a budget");
+            if get_period(budget.updated_at) < get_period(now) {
+                self.uncovered_cost += budget.end_period(self.growth_time <= now, now);
+            }
+            budget.add_income(0.0, now);
+            let debt = (-budget.balance).max(0.0);
+            // A small debt gets the whole share too, or its payer could run only one step per repayment.
+            let loan = if self.pool_rate.is_some() { share.min(debt + rate * POOL_BURST_S) } else { debt };
+            (budget.balance, budget.deferred_at) = (budget.balance + loan, Some(now));
+            self.pool_balance -= loan;
+            if budget.balance < 0.0 {
+                wait_s = wait_s.min(-budget.balance / (budget.get_reserved_rate() + rate / debt_count));
+            }
+            budget.balance < 0.0
+        });
+        self.pool_balance = self.pool_balance.clamp(0.0, POOL_RESERVE_S + rate * POOL_BURST_S);
+        self.next_repayment = now + Duration::from_secs_f64(wait_s).max(MIN_REPAYMENT_INTERVAL);
+    }
+
+    /// Charges `payer` for work that has run, after adding the `credit` that came with it.
+    ///
+    /// `get_configured_rate` returns the nanoseconds per second that the operator has reserved for the account.
+    #[inline]
+    pub fn charge_cost(&mut self, payer: Payer, cost: Duration, credit: Credit, get_configured_rate: impl Fn() -> u64) {
+        let (now, cost, get_rate) = (self.now, cost.as_secs_f64(), || get_configured_rate() as f64 * 1e-9);
+        if payer.1 == WorkKind::Turns && self.last_account.replace(payer.0).is_some_and(|account| account != payer.0) {
+            self.account_changed_at = Some(now);
+        }
+        let create_budget = || self.idle_budgets.remove(&payer).unwrap_or_else(|| Budget::new(get_rate(), now));
+        let budget = self.budgets.entry(payer).or_insert_with(create_budget);
+        if get_period(budget.updated_at) < get_period(now) {
+            self.uncovered_cost += budget.end_period(self.growth_time <= now, now);
+            budget.configured_rate = get_rate();
+        }
+        let (Credit::FromClient(amount) | Credit::FromContract(amount) | Credit::Internal(amount)) = credit;
+        let (amount, is_call) = (amount.as_secs_f64(), !matches!(credit, Credit::Internal(_)));
+        budget.add_income(amount, now);
+        budget.balance -= cost;
+        budget.period_cost += cost;
+        budget.period_credit += amount;
+        budget.period_prepaid += if matches!(credit, Credit::FromContract(_)) { amount } else { 0.0 };
+        if is_call && !self.heavy_accounts.contains_key(&payer.0) {
+            budget.recent_call_count += 1.0;
+            self.recent_call_count += 1.0;
+        }
+        let is_overdrawn = budget.balance < 0.0;
+        if budget.period_cost > 2.0 * budget.period_credit + HEAVY_COST_S {
+            self.mark_heavy(payer.0);
+        }
+        if is_overdrawn {
+            self.borrow_from_pool(payer);
+        }
+    }
+
+    /// Forgets the calls of `account`, so that they do not limit its own loans.
+    #[cold]
+    fn mark_heavy(&mut self, account: AccountId) {
+        if self.heavy_accounts.insert(account, self.now).is_some() {
+            return;
+        }
+        for kind in WorkKind::ALL {
+            if let Some(budget) = self.budgets.get_mut(&Payer(account, kind)) {
+                self.recent_call_count -= budget.get_recent_call_count(get_period(self.now));
+                budget.recent_call_count = 0.0;
+            }
+        }
+        self.update_pool_rate();
+    }
+
+    /// Returns whether the pool would be unlimited without the calls of `account`.
+    fn is_alone(&self, account: AccountId) -> bool {
+        let get_count = |budget: &Budget| budget.get_recent_call_count(get_period(self.now));
+        let other_count = self.recent_call_count - self.list_budgets(account).map(get_count).sum::<f64>();
+        get_pool_rate(other_count).is_none()
+    }
+
+    fn borrow_from_pool(&mut self, payer: Payer) {
+        let is_unlimited = self.pool_rate.is_none() || (self.is_alone(payer.0) && !self.is_log_flooded());
+        let (now, budget) = (self.now, self.budgets.get_mut(&payer).expect("the payer has just been charged"));
+        let was_deferred = budget.was_deferred_within(RECENT_TIMEOUT, now);
+        if is_unlimited || (now < self.failover_end && !was_deferred) {
+            budget.balance = 0.0;
+            return;
+        }
+        let available = self.pool_balance - if was_deferred { POOL_RESERVE_S } else { 0.0 };
+        let loan = available.clamp(0.0, -budget.balance);
+        self.pool_balance -= loan;
+        budget.balance = (budget.balance + loan).max(-MAX_DEBT_S);
+        if budget.balance < 0.0 {
+            budget.deferred_at = Some(now);
+            self.debt_count += 1;
+            self.debts.entry(payer).or_insert(DebtId(self.debt_count));
+            self.next_repayment = self.next_repayment.min(now + MIN_REPAYMENT_INTERVAL);
+        }
+    }
+
+    /// Takes back a `cost` that was charged in advance.
+    pub fn refund_cost(&mut self, payer: Payer, cost: Duration) {
+        if let Some(budget) = self.budgets.get_mut(&payer) {
+            budget.balance += cost.as_secs_f64();
+            budget.period_cost = (budget.period_cost - cost.as_secs_f64()).max(0.0);
+        }
+    }
+
+    /// Returns the debt for which the next work of `payer` must wait.
+    #[inline]
+    pub fn find_debt(&self, payer: Payer) -> Option<DebtId> {
+        self.debts.get(&payer).copied()
+    }
+
+    #[inline]
+    pub fn has_debts(&self) -> bool {
+        !self.debts.is_empty()
+    }
+
+    /// Returns when work that waits for a debt should ask again.
+    pub fn next_deadline(&self) -> Timestamp {
+        if self.pool_rate.is_none() { self.now } else { self.next_repayment }
+    }
+
+    /// Estimates how long the work of `payer` waits.
+    #[inline]
+    pub fn estimate_wait(&self, payer: Payer) -> Duration {
+        let Some(pool_rate) = self.pool_rate.filter(|_| self.debts.contains_key(&payer)) else { return Duration::ZERO };
+        let budget = &self.budgets[&payer];
+        let rate = budget.get_reserved_rate() + pool_rate / self.debts.len() as f64;
+        Duration::from_secs_f64((-budget.balance).max(0.0) / rate)
+    }
+
+    /// Returns whether the reservation of `payer` covers its recent use, and [`MIN_RESERVED_S`] more.
+    #[inline]
+    pub fn is_within_reservation(&self, payer: Payer) -> bool {
+        self.budgets.get(&payer).is_some_and(|budget| budget.get_excess(get_period(self.now)) <= -MIN_RESERVED_S)
+    }
+
+    #[inline]
+    pub fn get_priority(&self, payer: Payer) -> Priority {
+        let period = get_period(self.now);
+        let Some(budget) = self.budgets.get(&payer).filter(|budget| budget.get_excess(period) > LIGHT_USE_S) else {
+            return Priority::Reserved;
+        };
+        let has_neighbors = self.account_changed_at.is_some_and(|time| self.now - time < RECENT_TIMEOUT);
+        if has_neighbors && budget.is_contract_driven() { Priority::ContractDriven } else { Priority::Unreserved }
+    }
+
+    /// Records that work of `payer` waits for something else than a debt, so that its reservation grows only slowly.
+    pub fn record_wait(&mut self, payer: Payer) {
+        self.budgets.entry(payer).and_modify(|budget| budget.deferred_at = Some(self.now));
+    }
+
+    /// Returns whether `account` is heavy, and some of its work on this thread has just had to wait.
+    #[inline]
+    pub fn is_throttled(&self, account: AccountId) -> bool {
+        self.heavy_accounts.contains_key(&account)
+            && self.list_budgets(account).any(|budget| budget.was_deferred_within(PERIOD, self.now))
+    }
+
+    /// Records that the thread has no time to spare, so that no reservation grows.
+    pub fn record_congestion(&mut self) {
+        self.growth_time = self.now + 2 * PERIOD;
+    }
+
+    /// Records that the thread has taken over a shard.
+    pub fn handle_failover(&mut self, now: Timestamp) {
+        self.failover_end = now + FAILOVER_PERIOD;
+    }
+
+    /// Records the text of a turn's log entries. Returns whether that exceeds [`LOG_BURST`].
+    pub fn record_log_bytes(&mut self, size_bytes: u64) -> bool {
+        if self.is_log_flooded() {
+            self.pool_rate = Some(MIN_POOL_RATE);
+            return true;
+        }
+        self.log_recovery_time = self.now.max(self.log_recovery_time) + Duration::from_micros(size_bytes);
+        false
+    }
+
+    fn is_log_flooded(&self) -> bool {
+        self.log_recovery_time - self.now > LOG_BURST
+    }
+
+    /// Applies a new reservation of the operator at once.
+    pub fn set_configured_rate(&mut self, account: AccountId, ns_per_s: u64) {
+        for kind in WorkKind::ALL {
+            self.budgets
+                .entry(Payer(account, kind))
+                .and_modify(|budget| budget.configured_rate = ns_per_s as f64 * 1e-9);
+        }
+    }
+
+    fn list_budgets(&self, account: AccountId) -> impl Iterator<Item = &Budget> {
+        WorkKind::ALL.into_iter().filter_map(move |kind| self.budgets.get(&Payer(account, kind)))
+    }
+
+    pub fn get_account_rates(&self, account: AccountId) -> AccountRates {
+        let sum_rates =
+            |get_rate: &dyn Fn(&Budget) -> f64| (self.list_budgets(account).map(get_rate).sum::<f64>() * 1e9) as u64;
+        AccountRates {
+            used_ns_per_s: sum_rates(&|budget| budget.get_recent_cost(get_period(self.now)) / RECENT_HORIZON_S),
+            reserved_ns_per_s: sum_rates(&Budget::get_reserved_rate),
+        }
+    }
+}

@@ -1,0 +1,118 @@
+use super::*;
+use crate::cost::CLIENT_CALL_CREDIT;
+
+const HONEST: Payer = Payer(AccountId(1), WorkKind::Turns);
+const MICROSECOND: Duration = Duration::from_micros(1);
+
+/// Each millisecond, [`HONEST`] gets `call_count` calls of a client, and each of `flood_count` other accounts runs turns of 100 µs until it has
+/// a debt, or has run 10.
+#[derive(Default)]
+struct Model {
+    limiter: CostLimiter,
+    time_ms: u64,
+    call_count: u64,
+    flood_count: u64,
+}
+
+impl Model {
+    /// Returns the part of the thread that the floods use.
+    fn run_for(&mut self, duration_ms: u64, mut run_other_work: impl FnMut(&mut CostLimiter)) -> f64 {
+        let mut turn_count = 0;
+        for _ in 0..duration_ms {
+            self.time_ms += 1;
+            let limiter = &mut self.limiter;
+            limiter.advance_time(Timestamp(self.time_ms * 1000));
+            (0..self.call_count).for_each(|_| limiter.charge_cost(HONEST, 50 * MICROSECOND, CLIENT_CALL_CREDIT, || 0));
+            assert_eq!(limiter.find_debt(HONEST), None);
+            for payer in (0..self.flood_count).map(|index| Payer(AccountId(100 + index), WorkKind::Turns)) {
+                for _ in 0..10 {
+                    if limiter.find_debt(payer).is_none() {
+                        limiter.charge_cost(payer, 100 * MICROSECOND, Credit::NONE, || 0);
+                        turn_count += 1;
+                    }
+                }
+            }
+            run_other_work(limiter);
+        }
+        turn_count as f64 / 10.0 / duration_ms as f64
+    }
+}
+
+/// Returns a model in which the honest account has been alone for 5 s.
+fn create_established_model(flood_count: u64) -> Model {
+    let mut model = Model { call_count: 2, ..Model::default() };
+    model.run_for(5_000, |_| {});
+    Model { flood_count, ..model }
+}
+
+#[test]
+fn nothing_waits_while_no_other_account_gets_calls() {
+    assert_eq!(Model { flood_count: 3, ..Model::default() }.run_for(3_000, |_| {}), 3.0);
+}
+
+#[test]
+fn own_earlier_calls_do_not_limit_an_account() {
+    let mut model = create_established_model(0);
+    model.run_for(1_000, |limiter| limiter.charge_cost(HONEST, 5_000 * MICROSECOND, Credit::NONE, || 0));
+}
+
+#[test]
+fn more_accounts_gain_nothing() {
+    for flood_count in [1, 8, 500] {
+        let rate = create_established_model(flood_count).run_for(3_000, |_| {});
+        assert!((0.24..0.31).contains(&rate), "{flood_count} accounts use {rate}");
+    }
+}
+
+#[test]
+fn calls_of_clients_can_grow_at_once_during_a_flood() {
+    let mut model = create_established_model(100);
+    model.run_for(1_000, |_| {});
+    model.call_count = 40;
+    model.run_for(1_000, |_| {});
+}
+
+#[test]
+fn lasting_floods_earn_a_bounded_reservation() {
+    let mut model = create_established_model(8);
+    model.run_for(200_000, |_| {});
+    let rate = model.run_for(10_000, |_| {});
+    assert!((0.4..0.6).contains(&rate), "the floods use {rate}");
+}
+
+#[test]
+fn established_work_without_credit_and_small_loans_do_not_wait_behind_a_flood() {
+    let [established, newcomer] = [2, 3].map(|id| Payer(AccountId(id), WorkKind::Turns));
+    let run_turn = |limiter: &mut CostLimiter, payer, cost_us| {
+        limiter.charge_cost(payer, cost_us * MICROSECOND, Credit::NONE, || 0);
+        assert_eq!(limiter.find_debt(payer), None, "{payer:?}");
+    };
+    let mut model = create_established_model(0);
+    model.run_for(5_000, |limiter| run_turn(limiter, established, 150));
+    model.flood_count = 100;
+    model.run_for(1_000, |limiter| run_turn(limiter, established, 200));
+    run_turn(&mut model.limiter, newcomer, 3_000);
+    assert_eq!(model.limiter.get_priority(established), Priority::Reserved);
+}
+
+#[test]
+fn backlog_of_a_failover_runs_at_once_but_known_floods_stay_limited() {
+    let (mut model, payer) = (create_established_model(8), Payer(AccountId(2), WorkKind::Turns));
+    model.run_for(1_000, |_| {});
+    model.limiter.handle_failover(Timestamp(model.time_ms * 1000));
+    let rate = model.run_for(1_500, |limiter| {
+        limiter.charge_cost(payer, 400 * MICROSECOND, Credit::NONE, || 0);
+        assert_eq!(limiter.find_debt(payer), None);
+    });
+    assert!(rate < 0.31, "the floods use {rate}");
+}
+
+#[test]
+fn reservation_of_the_operator_applies_at_once() {
+    let (mut model, payer) = (create_established_model(100), Payer(AccountId(2), WorkKind::Turns));
+    model.run_for(1_000, |_| {});
+    model.run_for(1_000, |limiter| {
+        limiter.charge_cost(payer, 900 * MICROSECOND, Credit::NONE, || 1_000_000_000);
+        assert_eq!(limiter.find_debt(payer), None);
+    });
+}
