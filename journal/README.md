@@ -30,6 +30,7 @@ current figures.
 | [fills-and-groups](fills-and-groups.md) | How an offer settles in parts, or only together with others, against a hostile agent |
 | [end-users](end-users.md) | Wallets, the closure of accounts, and seizures |
 | [settlement-feed](settlement-feed.md) | How an escrow keeps its settlements for the operator without delaying a swap |
+| [swap-records](swap-records.md) | What a swap delivers and stores, what each cut gained, and why busy traders were refused |
 | [ledger-speed](ledger-speed.md) | Why the ledger service was slow across shards and behind a slow escrow, and what each change gained |
 | [ledger-storage](ledger-storage.md) | How the native ledger stores purses, holds, keys and journals |
 | [ledger-audit](ledger-audit.md) | How the native ledger is summed at one cut of the whole cluster |

@@ -131,6 +131,11 @@ impl FlowControl {
         (self.windows.exceeds_window(flow) || is_stopped) && channels.is_live(flow.target.shard(), self.now)
     }
 
+    /// See [`Admission::record_backlog`](kenvat_shard_state::Admission::record_backlog).
+    pub fn record_backlog(&mut self, flow: Flow, size_bytes: u64) {
+        self.windows.record_backlog(flow, size_bytes, self.now);
+    }
+
     /// Returns a flow of `account` to vats with `role` that [exceeds its window](Self::exceeds_window).
     #[inline]
     pub fn find_flow_exceeding_window(&self, account: AccountId, role: Role, channels: &Channels) -> Option<Flow> {

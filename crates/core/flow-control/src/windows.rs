@@ -52,6 +52,8 @@ impl Waiting {
 #[derive(Default)]
 pub struct Window {
     in_flight_bytes: u64,
+    /// What waits for the window in the ledger service.
+    backlog_bytes: u64,
     granted_bytes: u64,
     grant_expiry: Timestamp,
     next_request: Timestamp,
@@ -72,6 +74,11 @@ impl Window {
         if now < self.grant_expiry {
             self.grant_expiry = now + RENEWAL_TIMEOUT;
         }
+    }
+
+    fn start_request(&mut self, now: Timestamp) {
+        self.next_request = now + REQUEST_TIMEOUT;
+        self.extend_grant(now);
     }
 
     fn is_idle(&self, now: Timestamp) -> bool {
@@ -148,6 +155,16 @@ impl Windows {
         self.find_waiting(flow).into_iter().for_each(|waiting| waiting.backlog.record_refusal());
     }
 
+    /// A flow with a backlog sends only right after an acknowledgment, when it may not request a grant yet. So the backlog does that.
+    pub fn record_backlog(&mut self, flow: Flow, size_bytes: u64, now: Timestamp) {
+        let Some(window) = self.windows.get_mut(&flow) else { return };
+        window.backlog_bytes = size_bytes;
+        if size_bytes > 0 && window.exceeds_window && window.next_request <= now {
+            window.start_request(now);
+            self.requesting_flows.push(flow);
+        }
+    }
+
     /// Returns whether `flow` has no waiting message, and less in flight than needs a grant.
     pub fn is_light(&self, flow: Flow) -> bool {
         self.windows
@@ -191,8 +208,7 @@ impl Windows {
         }
         let is_half_full = 2 * window.in_flight_bytes > window_bytes;
         if window.next_request <= now && (is_half_full || window.grant_expiry <= now + GRANT_LIFETIME / 2) {
-            window.next_request = now + REQUEST_TIMEOUT;
-            window.extend_grant(now);
+            window.start_request(now);
             self.requesting_flows.push(flow);
         }
         if !can_wait && !window.exceeds_window && window.in_flight_bytes >= get_overdraft_limit(flow, window_bytes) {
@@ -206,7 +222,8 @@ impl Windows {
         let (windows, implicit_bytes) = (&self.windows, self.implicit_bytes);
         self.requesting_flows.drain(..).filter_map(move |flow| {
             let window = windows.get(&flow)?;
-            let waiting_bytes = window.waiting.as_deref().map_or(0, Waiting::estimate_demand_bytes);
+            let waiting_bytes =
+                window.backlog_bytes + window.waiting.as_deref().map_or(0, Waiting::estimate_demand_bytes);
             let window_bytes = window.get_size_bytes(implicit_bytes, now);
             let is_throttled = limiter.is_throttled(flow.account);
             Some(GrantRequest {
@@ -417,6 +434,23 @@ mod tests {
                 windows.is_wait_too_long(FLOW, 2, &Channels::default(), create_timestamp(1_000))
             });
         assert_eq!(results, [false, true, false]);
+    }
+
+    #[test]
+    fn backlog_counts_as_demand_and_renews_the_grant_of_a_flow_that_cannot_send() {
+        let mut windows = create_windows();
+        windows.handle_grant(
+            FLOW,
+            Grant { window_bytes: 40 * MESSAGE_BYTES, limit: WindowLimit::default() },
+            Timestamp::ZERO,
+        );
+        windows.charge_message(FLOW, 1, 40 * MESSAGE_BYTES, false, create_timestamp(1));
+        let demands = [2, 20, 21].map(|time_ms| {
+            windows.record_backlog(FLOW, 100 * MESSAGE_BYTES, create_timestamp(time_ms));
+            let limiter = CostLimiter::default();
+            windows.take_requests(&limiter, create_timestamp(time_ms)).next().map(|request| request.demand_bytes)
+        });
+        assert_eq!(demands, [None, Some(140 * MESSAGE_BYTES), None]);
     }
 
     #[test]

@@ -133,6 +133,10 @@ impl Admission for Router {
         self.flow_control.exceeds_window(flow, &self.transport.channels)
     }
 
+    fn record_backlog(&mut self, flow: Flow, size_bytes: u64) {
+        self.flow_control.record_backlog(flow, size_bytes);
+    }
+
     #[inline]
     fn find_flow_exceeding_window(&self, account: AccountId, role: Role) -> Option<Flow> {
         self.flow_control.find_flow_exceeding_window(account, role, &self.transport.channels)

@@ -11,7 +11,7 @@ use kenvat_protocol::message::Message;
 use kenvat_protocol::state::{StateError, StateReader, WriteBatch};
 use kenvat_protocol::tables::LEDGER_OUTBOX;
 use kenvat_protocol::{AccountId, HashMap, HashSet, OverloadCause, ShardId};
-use kenvat_shard_state::{Failure, Flow, get_content_bytes};
+use kenvat_shard_state::{Failure, Flow, WINDOW_OVERHEAD_BYTES, get_content_bytes};
 
 use crate::call_limits::{BYTES_PER_WEIGHT, get_weight_limit};
 use crate::ids::get_escrow_vat;
@@ -39,6 +39,10 @@ struct WaitingMessage {
 impl WaitingMessage {
     fn get_flow(&self) -> Flow {
         Flow { target: self.message.receiver(), account: self.message.account }
+    }
+
+    fn get_window_bytes(&self) -> u64 {
+        get_content_bytes(&self.message) + WINDOW_OVERHEAD_BYTES
     }
 
     fn get_weight(&self) -> u64 {
@@ -76,6 +80,8 @@ pub struct Outbox {
     offer_ids: HashSet<OfferId>,
     /// No entry is 0.
     account_weights: HashMap<AccountId, u64>,
+    /// What the messages of each flow will take of its window. No entry is 0.
+    flow_bytes: HashMap<Flow, u64>,
 }
 
 impl Outbox {
@@ -83,9 +89,17 @@ impl Outbox {
         let messages = SlotTable::<WaitingMessage>::open(LEDGER_OUTBOX, state)?;
         let mut slots = Vec::from_iter(messages.iter().map(|(slot, record)| (record.sequence, slot)));
         slots.sort_unstable();
-        let (lanes, flows, offer_ids, account_weights) = Default::default();
-        let mut outbox =
-            Self { messages, lanes, flows, unvisited_count: 0, poll_time_us: 0, offer_ids, account_weights };
+        let (lanes, flows, offer_ids, account_weights, flow_bytes) = Default::default();
+        let mut outbox = Self {
+            messages,
+            lanes,
+            flows,
+            unvisited_count: 0,
+            poll_time_us: 0,
+            offer_ids,
+            account_weights,
+            flow_bytes,
+        };
         slots.into_iter().for_each(|(_, slot)| outbox.index_message(slot));
         Ok(outbox)
     }
@@ -122,6 +136,7 @@ impl Outbox {
         self.lanes.push(flow, slot);
         self.offer_ids.extend(record.offer_id);
         *self.account_weights.entry(flow.account).or_default() += record.get_weight();
+        *self.flow_bytes.entry(flow).or_default() += record.get_window_bytes();
     }
 
     fn pop_message(&mut self, flow: Flow) -> Option<Message> {
@@ -133,6 +148,11 @@ impl Outbox {
         *weight -= record.get_weight();
         if *weight == 0 {
             self.account_weights.remove(&flow.account);
+        }
+        let size_bytes = self.flow_bytes.entry(flow).or_default();
+        *size_bytes -= record.get_window_bytes();
+        if *size_bytes == 0 {
+            self.flow_bytes.remove(&flow);
         }
         Some(record.message)
     }
@@ -188,7 +208,9 @@ impl Operation<'_> {
             self.fuel_used += VISIT_FUEL;
             let outbox = &mut self.service.outbox;
             outbox.unvisited_count -= 1;
-            outbox.flows.extend((!outbox.lanes.is_empty(flow)).then_some(flow));
+            let backlog_bytes = outbox.flow_bytes.get(&flow).copied();
+            outbox.flows.extend(backlog_bytes.map(|_| flow));
+            self.host.get_admission().record_backlog(flow, backlog_bytes.unwrap_or(0));
         }
     }
 }

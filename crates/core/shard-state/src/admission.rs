@@ -36,6 +36,10 @@ pub trait Admission {
         false
     }
 
+    /// Records that messages of `size_bytes` in total wait at their sender because `flow`
+    /// [exceeds its window](Self::exceeds_window). They count as its demand.
+    fn record_backlog(&mut self, _flow: Flow, _size_bytes: u64) {}
+
     /// Returns a flow of `account` to vats with `role` that [exceeds its window](Self::exceeds_window).
     fn find_flow_exceeding_window(&self, _account: AccountId, _role: Role) -> Option<Flow> {
         None

@@ -10,7 +10,7 @@ use kenvat_protocol::message::{Message, MessageKind, Reference};
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::{ShardId, Status};
 use kenvat_shard_state::object_ids::OPERATOR_ACCOUNT;
-use kenvat_shard_state::{Failure, Flow, Refusal, check_restriction, refuse_message};
+use kenvat_shard_state::{Failure, Flow, Refusal, WINDOW_OVERHEAD_BYTES, check_restriction, refuse_message};
 
 use super::{EntryCall, KeyCheck, Lane, Phase, get_caller_key, get_key_lane, is_barrier};
 use crate::call::{Call, Method, Order, Placement, Query, Route, Setting, Withdrawal};
@@ -325,6 +325,8 @@ impl Operation<'_> {
                 if arrival_time_us.max(start_time_us) + MAX_POSTPONEMENT_US < now_us {
                     entry.overloaded_accounts.insert(flow.account);
                 }
+                // Most of the flow's calls wait behind earlier calls of their purses, so their number is unknown.
+                self.host.get_admission().record_backlog(flow, WINDOW_OVERHEAD_BYTES);
                 entry.ready_slots.push_back(slot);
                 true
             });

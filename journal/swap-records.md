@@ -1,0 +1,76 @@
+# The deliveries and records of a swap
+
+[Where the time goes](where-the-time-goes.md) puts a swap's roofline at 25 µs. This entry counts what the standard swap does in channels, sessions,
+the escrow and the ledger, and what each change to them gained.
+
+The host was shared and loaded, so rates varied by 10% between runs. Each gain is therefore a share of the nodes' `perf` samples, scaled so that the
+unchanged crates keep theirs, from one run of `bench swap --local-nodes 3 --scale 0.05` on each side. The counts are exact.
+
+## Counts
+
+A swap made 16.5 deliveries, 4.7 channel messages and 18.3 storage operations, and its nodes sent about 3,300 bytes. Allocations were not counted;
+the allocator had 2.7% of the samples, and `memmove` 7.4%.
+
+| Table | Log bytes per swap, of 1,296 | Operations |
+|---|---|---|
+| Channel log: an `add` had 102 bytes, and an `apply` 115 | 486 | |
+| Heaps and references of contracts | 218 | |
+| Session events and progress | 169 | 4.3 for events |
+| Holds | 90 | 2.8 |
+| Offers | 73 | 1.4 |
+| Settlement feed | 73 | |
+| Usage | 69 | |
+| Policy calls and steps | 52 | |
+| Pages of purses | 45 | 2.9 |
+
+No crate dominated: the ledger had 16% of the samples, vats 13%, storage 9%, the sandbox 8%, and the kernel, channels, shard state, the escrow and flow
+control 4% to 6% each. Within them, the samples were on first loads of records, so the cost is [cache misses](cache-misses.md) and not instructions.
+
+## Changes
+
+| Change | Gain in % of all samples | Log bytes per swap |
+|---|---|---|
+| Deliveries load their purses, holds, offers and channels 16 at a time, and `apply` has a compact encoding | 4.1 | -71 |
+| A batch's session events share records of up to 64 | 1.9, in storage | -58, with the next row |
+| The usage log is a sorted vector with delta-encoded accounts | 0.9 | |
+| The worker passes a slice's inputs together, and flow control loads its windows ahead | 1.4 | |
+| Sessions are loaded ahead, and hold their unanswered calls inline | 1.4, with `--realistic` | |
+
+The encoding of `apply` alone changed the log bytes and not the samples. Together this is less than a tenth, and far from the roofline.
+
+## Not built
+
+| Option | Upper bound from the profile | Reason |
+|---|---|---|
+| Resident decoded offers | 1% | A second representation of each offer |
+| Holds and offers in one log of slots | 1.3% | Resting offers would be rewritten or would pin the log |
+| Events that are encoded once | 1.3% | |
+| Checks of a destination that are not logged | 3% | Needs a second, unreliable kind of message between ledger services |
+| Later acknowledgments | 4% with 384 shards | They would exceed the 200 ms after which a channel probes |
+
+With 384 shards, a swap took 141 µs against about 105, in 0.64 batches, and each message took 1.23 packets. Channels had 6.3% of the samples, flow control
+4.1%, replication 6.7% and storage 11.9%. Within a shard, only messages between contracts are encoded, because the receiver must not see an uncommitted turn.
+
+## Converted purses
+
+A converted purse stays on its ledger's shard, so its calls go through the entry on the caller's shard. Such a swap makes 24.8 deliveries and 14 channel
+messages, and writes 1,940 bytes of log (2,060 before these changes). The entry's records and lanes have 9.5% of the samples. That is the gap to 0.3.0, which had no entry, and it remains.
+
+The rejected swaps of a saturated run are `load_shedding` at the shard of the popular ledger. 0.3.0 rejected 3,722 with the same data.
+
+## Refusals of busy traders
+
+On 200 machines at 600,000 swaps per second, 1.4% were rejected as `over_rate`. The refusing shards had time to spare, and held about 3 s of offers in their ledger's
+outbox. The metrics fit one escrow that received 40,000 offers per second, most from the one account that holds the busiest traders, over a round trip of
+110 ms. `fleet/busy_account.rs` reproduces such refusals, and showed these limits:
+
+| Limit | Change |
+|---|---|
+| An account got at most a quarter of a receiver's budget, which is 20,000 offers per second at that round trip | [Grants follow demand](cost-limiter.md) |
+| Demand was what a flow had in flight, which only repeats its window. Once the budget limited an account, a flow with a backlog gained nothing on the others. | The outbox's bytes count |
+| Only a sent message requested a grant. A flow with a backlog sends all that it may right after an acknowledgment, within the 10 ms in which the accompanying grant forbids a request. Its window grew in every second round trip, and with round trips over 500 ms fell back to 3 KiB. | The backlog requests grants |
+
+With the first change alone, 10,050 of 120,000 offers were refused at 20,000 per second and a round trip of 514 ms. With all three, none is, nor at 50,000 per second if
+the receiver has time to spare.
+
+After the loss of a zone, the last backlog of that fleet drained at 1,000 swaps per second. That run recorded no metrics of shards, so the cause is not known.
