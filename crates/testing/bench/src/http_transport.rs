@@ -30,15 +30,18 @@ use rustls::pki_types::pem::PemObject;
 use serde::Deserialize;
 use serde_json::Value;
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{sleep, timeout};
+use tokio::time::{sleep, sleep_until, timeout};
 
 use crate::generator::{Generator, map_concurrently};
 use crate::load::get_unix_time_us;
 use crate::side_client::BackgroundRuntime;
 
 const MAX_BATCH_COMMAND_COUNT: usize = 1024;
-/// While a session has this many requests in progress, new commands wait and share the next one.
-const MAX_REQUEST_COUNT: usize = 3;
+/// While this many requests are younger than [`BATCH_DELAY`], new commands wait and share the next one. All three values are
+/// those of `clients/typescript/src/pipeline.ts`.
+const MAX_RECENT_REQUEST_COUNT: usize = 2;
+const BATCH_DELAY: Duration = Duration::from_millis(10);
+const MAX_REQUEST_COUNT: usize = 32;
 const SUBMIT_WAIT_MS: u64 = 1_000;
 const POLL_WAIT_MS: u64 = 10_000;
 /// How much later than its `wait_ms` an answer may arrive.
@@ -269,14 +272,23 @@ impl Pipeline {
 
     async fn run(mut self, mut receiver: mpsc::UnboundedReceiver<QueuedCall>) -> Result<()> {
         let (mut requests, mut calls) = (FuturesUnordered::new(), Vec::new());
+        // For each request that may be recent, oldest first: its number, and until when it is.
+        let (mut recent_requests, mut request_count) = (VecDeque::<(u64, Instant)>::new(), 0);
         loop {
+            let is_delayed = self.sent_count < self.commands.len();
+            let delay_end = recent_requests.front().filter(|_| is_delayed).map(|&(_, end)| end);
             tokio::select! {
+                () = async { sleep_until(delay_end.expect("the branch is enabled").into()).await }, if delay_end.is_some() => {}
                 call_count = receiver.recv_many(&mut calls, MAX_BATCH_COMMAND_COUNT) => if call_count == 0 {
                     return Ok(());
                 },
-                Some(result) = requests.next() => match result? {
-                    Some(page) => self.handle_page(page)?,
+                Some((number, result)) = requests.next() => match result? {
+                    Some(page) => {
+                        recent_requests.retain(|&(recent_number, _)| recent_number != number);
+                        self.handle_page(page)?;
+                    }
                     None => {
+                        recent_requests.clear();
                         (requests, self.sent_count) = (FuturesUnordered::new(), 0);
                         self.rotation_count += 1;
                         sleep(RETRY_DELAY).await;
@@ -295,11 +307,19 @@ impl Pipeline {
                 self.commands.push_back(command);
                 self.reply_senders.insert(self.admitted_sequence + self.commands.len() as u64, sender);
             }
-            while (self.sent_count < self.commands.len() && requests.len() < MAX_REQUEST_COUNT)
+            let now = Instant::now();
+            recent_requests.retain(|&(_, end)| now < end);
+            while (self.sent_count < self.commands.len()
+                && recent_requests.len() < MAX_RECENT_REQUEST_COUNT
+                && requests.len() < MAX_REQUEST_COUNT)
                 || (requests.is_empty() && !self.reply_senders.is_empty())
             {
                 let wait_ms = if self.commands.is_empty() { POLL_WAIT_MS } else { SUBMIT_WAIT_MS };
-                requests.push(self.nodes.clone().send_request(self.take_batch(wait_ms)?, wait_ms));
+                let (request, number) =
+                    (self.nodes.clone().send_request(self.take_batch(wait_ms)?, wait_ms), request_count);
+                requests.push(request.map(move |result| (number, result)));
+                recent_requests.push_back((number, now + BATCH_DELAY));
+                request_count += 1;
             }
         }
     }
