@@ -112,6 +112,17 @@ the window on, and the client refuses a call before it gives it a number.
 At ten calls per request, JSON had become the largest part: 19% of the gateway's samples to parse commands, and 18% to write replies. A command was read twice, the second time into a `Value`, and a
 `RawValue` parsed each reply's text again. Now a small batch is read once into flat lists that borrow its text, and replies are written straight into the page.
 
+That did not meet the target of 1.5 times the Rust client's path. On a quiet host of 32 cores, with `swap --local-nodes 6 --scale 0.1 --rate 66500` and a build without LTO, three runs each:
+
+| Path | Swaps per CPU-second | p50, ms | Requests per second | Cores of the gateways |
+|---|---|---|---|---|
+| Rust client | 6,729 to 7,067 | 26 to 28 | | |
+| HTTP, three requests in progress for each session | 3,748 to 3,838 | 42 to 46 | 80,000 to 84,000 | 7.2 |
+
+With so many sessions a request has only 1.6 calls, and costs 88 µs, a third of it in the kernel. Each waits for a probe of its shard, which takes about a commit, so the client's window alone sets their number.
+The benchmark had a window of three, and now has the real clients' rule of two within 10 ms. Holding superseded requests in the gateway would gain little under that rule, since the clients send another after 10 ms.
+What remains is a window of one, which delays a call behind a long poll, or one stream for many calls and sessions. Neither is built.
+
 ## Handshakes
 
 In one profile, new connections took 14% of the gateway, all in P-384. Nobody had chosen that curve: it is `rcgen`'s default for keys, and the first group of `rustls` with `ring`, which has no assembly for it.

@@ -26,3 +26,5 @@ That also lets the earlier release restore an archive up to the finalization.
 | A second build with a patch or a Cargo feature | `protocol` is below every crate, so it repeats the workspace's build, which is about a third of CI's time. |
 | A second executable that injects other codecs | It costs only a link, but leaves indirect calls in the release's hot paths. |
 | **An environment variable under `cfg(debug_assertions)`** | Chosen. `scripts/package` checks that the release lacks it. |
+
+With the test version's batches written before the finalization, both tests in `updates.rs` fail.

@@ -93,7 +93,7 @@ async fn failures_of_nodes_and_zones_fire_their_alerts() -> Result<()> {
         .await
 }
 
-/// A lack of CPU time and packet loss raise the same alarm. The simulator tests that a node detects them.
+/// A lack of CPU time and packet loss raise the same alarm. `liveness/tests.rs` tests that a node detects them.
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn flapping_link_and_slow_disks_fire_their_alerts() -> Result<()> {
     let (fixture, prometheus) = start_monitored_cluster("").await?;
