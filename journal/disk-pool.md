@@ -30,3 +30,11 @@ once they are written, and their owner stops writing before the minimums are gon
 
 An account's use omits its queued calls, names, tokens, uploads and offers in escrows. Their default quotas permit about 3 GiB per shard and 6 GiB at the home, and they fall with the allowance. A shard reports its 16 largest
 borrowers from 16 MiB. The accounts of earlier versions are listed, and their vats' grants reduced, when they next change.
+
+## A million vats
+
+`kenvat bench swap --local-nodes 3 --workers-per-node 1 --scale 0.25 --rate 20000 --idle-vats 900000`, with `vat_memory_mib = 192` on nine kernel threads, holds 1,002,536 vats. They are granted 7.9 GB on each
+node instead of 131, and take 0.3 GB more in the three nodes' tables than the 102,536 active ones alone.
+
+The first run loaded 30,000 vats during its load while 165,000 idle ones stayed resident. The second-chance algorithm examines nothing until memory is short, and then clears every vat's flag in one pass, so
+it cannot tell those that were idle for minutes from those of the last second. Eviction now follows the time of each vat's last turn. A turn still only stores that time, and the queue is corrected when the vat reaches its head.

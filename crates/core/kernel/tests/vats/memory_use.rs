@@ -226,3 +226,27 @@ fn account_that_cycles_through_large_heaps_pays_for_each_load() {
     }
     assert!(duration_us > 3 * SECOND_US, "12 loads took {duration_us} us");
 }
+
+/// The budget is not exceeded until the last vat grows, so no earlier pass has told the idle vats from the others.
+#[test]
+fn first_shortage_of_memory_evicts_the_vats_that_have_been_idle_longest() {
+    let options = VatOptions { memory_budget_bytes: 4 << 20, ..VatOptions::default() };
+    let mut harness = Harness::with_options(options, &[]);
+    let code = build_module(&[]);
+    let start = Program::new().fill_memory(HEAP_ADDRESS, 1, 8_000).encode();
+    let vats =
+        Vec::from_iter((0..300).map(|_| harness.spawn_with(code.clone(), |request| request.payload = start.clone()).0));
+    let call_active_vats = |harness: &mut Harness| {
+        harness.advance_time(SECOND_US);
+        vats.iter().step_by(10).for_each(|&vat| _ = harness.run_program(vat, Program::new()));
+    };
+    call_active_vats(&mut harness);
+    assert_eq!(harness.get_metric("vat_evictions_total"), 0);
+    harness.advance_time(SECOND_US);
+    harness.run_program(vats[0], Program::new().grow_memory(40));
+    (0..3).for_each(|_| _ = harness.collect_reports_after(SECOND_US));
+    let load_count = harness.get_metric("vat_loads_total");
+    assert!(harness.get_metric("vat_evictions_total") > 100);
+    call_active_vats(&mut harness);
+    assert_eq!(harness.get_metric("vat_loads_total") - load_count, 0, "active vats were evicted before idle ones");
+}

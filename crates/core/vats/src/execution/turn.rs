@@ -204,7 +204,7 @@ impl Dispatcher<'_, '_> {
         self.vat.mean_turn_fuel = (self.vat.mean_turn_fuel * 15 + outcome.fuel_used) / 16;
         self.shared.counters.record_turn(self.vat, account, outcome.fuel_used, duration, self.context.clock.now);
         let instance = self.vat.get_instance();
-        instance.is_recently_used = true;
+        instance.unexamined_use = Some(self.context.clock.now);
         instance.last_change = self.shared.batches.get_current();
         let extends_chain = outcome.result.is_ok() && self.context.runtime.effects.continuation == Some(false);
         self.vat.chain_fuel = if extends_chain { self.vat.chain_fuel + outcome.fuel_used } else { 0 };

@@ -1,11 +1,11 @@
 //! Keeps the resident vats of all shards of a worker within one memory budget.
 //!
-//! Each shard runs the second-chance algorithm over its own vats, and publishes how long its last victim was unused.
+//! Each shard evicts its least recently used vats, and publishes how long its last victim was unused.
 //! The other shards then evict what has been unused for longer, so an idle shard cannot keep the whole budget.
 //! That never evicts a vat that is always busy, so far above the budget, the accounts that hold the most must yield.
 
+use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -106,8 +106,9 @@ pub struct ResidentSet {
     resident_bytes: usize,
     /// How many of its charges each owner has of each size among the budget's holders, so that a drop can remove them.
     holder_charge_counts: BTreeMap<(MemoryOwner, usize), usize>,
-    /// Each vat, with the time at which it was loaded or last examined.
-    queue: VecDeque<(Timestamp, VatId)>,
+    /// The vats by their last use as of their last examination, and then in the order of insertion. A turn moves none.
+    queue: BTreeMap<(Timestamp, u64), VatId>,
+    insertion_count: u64,
     last_pass: Timestamp,
 }
 
@@ -117,7 +118,8 @@ impl ResidentSet {
             budget,
             resident_bytes: 0,
             holder_charge_counts: BTreeMap::new(),
-            queue: VecDeque::new(),
+            queue: BTreeMap::new(),
+            insertion_count: 0,
             last_pass: Timestamp::ZERO,
         }
     }
@@ -130,14 +132,15 @@ impl ResidentSet {
         self.queue.len()
     }
 
-    pub fn insert_vat(&mut self, vat: VatId, now: Timestamp) {
-        self.queue.push_back((now, vat));
+    pub fn insert_vat(&mut self, vat: VatId, last_use: Timestamp) {
+        self.insertion_count += 1;
+        self.queue.insert((last_use, self.insertion_count), vat);
     }
 
     /// Removes a vat that is unloaded without being evicted. It searches from the most recently loaded one.
     pub fn remove_vat(&mut self, vat: VatId) {
-        if let Some(index) = self.queue.iter().rposition(|entry| entry.1 == vat) {
-            self.queue.remove(index);
+        if let Some((&key, _)) = self.queue.iter().rfind(|&(_, &id)| id == vat) {
+            self.queue.remove(&key);
         }
     }
 
@@ -228,7 +231,7 @@ impl ResidentSet {
 
     fn is_eviction_needed(&self) -> bool {
         let horizon = Timestamp(self.budget.eviction_horizon.load(Relaxed));
-        self.queue.front().is_some_and(|entry| self.is_over_budget() || entry.0 < horizon)
+        self.queue.keys().next().is_some_and(|key| self.is_over_budget() || key.0 < horizon)
     }
 
     pub fn next_deadline(&self) -> Timestamp {
@@ -254,14 +257,16 @@ impl Vats {
             if !resident_set.is_eviction_needed() {
                 break;
             }
-            let (examined_at, id) = resident_set.queue.pop_front().expect("eviction is needed");
+            let ((last_use, _), id) = resident_set.queue.pop_first().expect("eviction is needed");
             let vat = self.table.get_mut(&id).expect("a resident vat is in the table");
+            let is_idle = !vat.is_scheduled && vat.wait.is_none();
+            let new_use = vat.instance.as_ref().and_then(|instance| instance.unexamined_use).filter(|_| is_idle);
             // A vat without an instance is running a long turn.
             let Some(instance) = vat.instance.take_if(|instance| {
                 if instance.retention.is_none() && resident_set.is_excess_retained() {
                     return false;
                 }
-                let is_recently_used = std::mem::take(&mut instance.is_recently_used);
+                let is_recently_used = instance.unexamined_use.take().is_some();
                 if let Some(retention) = instance.retention.as_mut().filter(|_| is_recently_used || vat.is_scheduled) {
                     retention.last_use = now;
                 } else {
@@ -271,15 +276,15 @@ impl Vats {
                 !is_recently_used
                     && !is_retained
                     && !instance.is_pinned()
-                    && (instance.load_cursor.is_none()
-                        || instance.needs_mapping()
-                        || !vat.is_scheduled && vat.wait.is_none())
+                    && (instance.load_cursor.is_none() || instance.needs_mapping() || is_idle)
                     && self.shared.batches.is_committed(instance.last_change)
             }) else {
-                resident_set.insert_vat(id, now);
+                // Unless its new use was taken, the vat cannot be evicted now.
+                let is_examined = vat.instance.as_ref().is_some_and(|instance| instance.unexamined_use.is_none());
+                resident_set.insert_vat(id, new_use.filter(|_| is_examined).map_or(now, |time| time.max(last_use)));
                 continue;
             };
-            resident_set.budget.eviction_horizon.fetch_max(examined_at.0, Relaxed);
+            resident_set.budget.eviction_horizon.fetch_max(last_use.0, Relaxed);
             let call_count = vat.get_pending_call_count();
             self.shared.save_pending_call_count(vat, call_count);
             self.shared.free_instance(vat.get_memory_owner(), instance);

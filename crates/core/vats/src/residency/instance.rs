@@ -36,7 +36,8 @@ pub struct Instance {
     /// `Some` until the fields above are completely loaded.
     pub load_cursor: Option<Box<LoadCursor>>,
     pub last_change: BatchNumber,
-    pub is_recently_used: bool,
+    /// The time of the last turn, unless the eviction queue has it already. A load counts as a use.
+    pub unexamined_use: Option<Timestamp>,
     /// Until then a busy vat keeps the memory that it has loaded, unless its heap grows.
     pub min_residency_end: Timestamp,
     /// `Some` from a load for which the owner has paid until the vat is idle.
@@ -57,7 +58,7 @@ impl Instance {
             load_cursor,
             last_change,
             is_frozen: false,
-            is_recently_used: true,
+            unexamined_use: Some(Timestamp::ZERO),
             min_residency_end: Timestamp::ZERO,
             retention: None,
             charged_bytes: 0,
