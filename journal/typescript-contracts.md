@@ -66,7 +66,8 @@ review; and 16-bit words in the schema.
 | The same with `MIMALLOC_ALLOW_THP=0` | | 4.8 |
 
 Over half is memory that [the allocator](allocator.md) keeps for speed, and it did not shrink in 24 idle seconds. With 9,000 contracts, no huge pages and immediate purging, the growth
-equalled the parts that are in use, so nothing else is hidden. The next steps are to release log entries that every replica has, to purge an idle node, and to compress idle heaps.
+equalled the parts that are in use, so nothing else is hidden. A thread that called `mi_collect` each second was dropped: the nodes grew by 6.56 GB, and still had 6.51 after 25 idle seconds.
+The next steps are to release log entries that every replica has, and to compress idle heaps.
 
 ## Speed
 
@@ -78,6 +79,9 @@ and 33,000 and 83,000 fuel. A profile is flat: 20% in the bytecode loop, 8% in f
 On a quiet host, TypeScript agents settle 0.62 times as many swaps per CPU-second, which is 60 µs more for a swap. The turns explain a quarter of that, and the rest is not
 profiled. The saturated p99 rises from 0.2-0.4 s to 0.7-3.0 s. In the slowest run the p50 was 50 ms and `fuel_per_second` refused 51,367 calls, while the busiest vat ran only 6,600 turns per second. A script's turns take
 over ten times the fuel of Rust's, at 0.1 to 0.2 ns per unit, because each load counts as a possible cache miss. The next steps are a profile of a node, fewer bigints in an offer, and direct calls of the allocator.
+
+With the [cost limiter](cost-limiter.md), one saturated run on three nodes of an overloaded host (`--scale 0.025`, 35 s of warm-up) had no refusal, and a p99 of 2.4 times its p50, against 2.0 for Rust agents.
+With 8 s of warm-up it had 3,744 refusals and a p99 of 7 s, probably because the engine's compilation, which has low priority, had not finished. The quiet host's run was not repeated.
 
 ## Types
 
