@@ -38,3 +38,6 @@ node instead of 131, and take 0.3 GB more in the three nodes' tables than the 10
 
 The first run loaded 30,000 vats during its load while 165,000 idle ones stayed resident. The second-chance algorithm examines nothing until memory is short, and then clears every vat's flag in one pass, so
 it cannot tell those that were idle for minutes from those of the last second. Eviction now follows the time of each vat's last turn. A turn still only stores that time, and the queue is corrected when the vat reaches its head.
+
+Before that change, one run each on a heavily loaded host had a p99 of 2,195 ms with the idle vats and 117 ms without, and 0.96 times the swaps per CPU-second. Its warm-up of 5 s did not cover the loads of the
+5,000 evicted agents, each of which has its own module. The p99 after the change, and after a longer warm-up, is not measured.
