@@ -66,7 +66,7 @@ impl Dialer {
         self.last_dial
     }
 
-    /// Starts a connection with its hello queued. Returns `None` while the first lookup of `address` runs.
+    /// Starts a TCP connection. Returns `None` while the first lookup of `address` runs.
     /// `attempt_index` rotates through the IP addresses of a host name.
     pub fn dial_peer(
         &mut self,
@@ -74,7 +74,7 @@ impl Dialer {
         address: &str,
         attempt_index: u32,
         now: Timestamp,
-    ) -> Result<Option<FrameStream>> {
+    ) -> Result<Option<TcpStream>> {
         // An announcement may be outdated too, so attempts alternate.
         let announced = self.announced_addresses.get(&peer.node()).filter(|(_, expiry)| now < *expiry);
         let (address, attempt_index) = match announced {
@@ -83,7 +83,12 @@ impl Dialer {
             None => (address.to_owned(), attempt_index),
         };
         let Some(socket_address) = self.resolve_address(&address, attempt_index, now)? else { return Ok(None) };
-        let socket = TcpStream::connect(socket_address)?;
+        Ok(Some(TcpStream::connect(socket_address)?))
+    }
+
+    /// Starts TLS on a connected `socket`, with the hello queued. That generates a key, which an attempt to reach a dead peer
+    /// must not cost.
+    pub fn start_handshake(&mut self, peer: WorkerId, socket: TcpStream) -> Result<FrameStream> {
         let mut stream =
             FrameStream::new(socket, ClientConnection::new(self.tls_config.clone(), SERVER_NAME.try_into()?)?)?;
         self.last_dial.sequence += 1;
@@ -95,7 +100,7 @@ impl Dialer {
             is_monitor: self.is_monitor,
         };
         stream.queue_frame(&encode_value(&hello));
-        Ok(Some(stream))
+        Ok(stream)
     }
 
     pub fn record_addresses(&mut self, addresses: Vec<(NodeId, String)>, now: Timestamp) {

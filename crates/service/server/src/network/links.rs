@@ -10,8 +10,9 @@ use anyhow::{Context, Error, Result, anyhow, bail, ensure};
 use kenvat_protocol::cluster::{ClusterMap, NodeState};
 use kenvat_protocol::codec::{decode_value, encode_value};
 use kenvat_protocol::{HashMap, HashSet, Timestamp, WorkerId};
-use mio::Registry;
 use mio::event::Event;
+use mio::net::TcpStream;
+use mio::{Interest, Registry};
 use tracing::{debug, info, warn};
 
 use super::dialer::Dialer;
@@ -34,7 +35,9 @@ const MAX_READS_PER_ITERATION: usize = 8;
 
 #[derive(Default)]
 struct Link {
-    /// `None` between attempts.
+    /// The attempt, until TCP has connected.
+    connecting_socket: Option<TcpStream>,
+    /// `None` until then.
     stream: Option<FrameStream>,
     is_open: bool,
     /// When the current attempt started or, on an open link, when the last frame passed.
@@ -113,10 +116,8 @@ impl Links {
     }
 
     pub fn handle_event(&mut self, peer: WorkerId, event: &Event) {
-        if let Some(stream) = self.get_stream(peer) {
-            stream.handle_event(event);
-            self.readable.push(peer);
-        }
+        self.get_stream(peer).into_iter().for_each(|stream| stream.handle_event(event));
+        self.readable.push(peer);
     }
 
     /// Takes a connection that a peer dialed. It replaces an open one, which the peer must have found dead.
@@ -135,7 +136,11 @@ impl Links {
             self.events.push(NetworkEvent::LinkClosed(peer));
         }
         stream.queue_frame(&encode_value(&PeerReply::Accepted { last_dial: self.dialer.last_dial() }));
-        self.attach_stream(peer, stream, now)?;
+        stream.set_failure_timeout(self.failure_timeout)?;
+        stream.register(&self.registry, Endpoint::Peer(peer).into())?;
+        let link = self.begin_attempt(peer, now);
+        (link.connecting_socket, link.stream) = (None, Some(stream));
+        self.unflushed.insert(peer);
         self.open_link(peer, hello.dial);
         Ok(())
     }
@@ -173,6 +178,7 @@ impl Links {
     }
 
     fn read_link(&mut self, peer: WorkerId, buffer: &mut [u8], now: Timestamp) -> Result<ReadOutcome> {
+        self.finish_connecting(peer)?;
         let Some(stream) = self.get_stream(peer) else { return Ok(ReadOutcome::Finished) };
         let partial_bytes = stream.partial_frame_bytes();
         let outcome = stream.read_socket(buffer);
@@ -221,10 +227,10 @@ impl Links {
     fn check_link(&mut self, peer: WorkerId, map: &ClusterMap, now: Timestamp) -> Result<()> {
         let link = self.links.entry(peer).or_default();
         let timeout = match &link.stream {
+            None if link.connecting_socket.is_some() => CONNECT_TIMEOUT,
             None => return self.dial_link(peer, map, now),
             Some(_) if link.is_open => IDLE_TIMEOUT,
-            Some(stream) if stream.is_connected() => HANDSHAKE_TIMEOUT,
-            Some(_) => CONNECT_TIMEOUT,
+            Some(_) => HANDSHAKE_TIMEOUT,
         };
         link.next_check = link.last_activity + timeout;
         if now < link.next_check {
@@ -245,21 +251,36 @@ impl Links {
         }
         let address = &record.context("the node is not in the cluster map")?.descriptor.address;
         match self.dialer.dial_peer(peer, address, link.failure_count, now)? {
-            Some(stream) => self.attach_stream(peer, stream, now)?,
+            Some(mut socket) => {
+                self.registry.register(
+                    &mut socket,
+                    Endpoint::Peer(peer).into(),
+                    Interest::READABLE | Interest::WRITABLE,
+                )?;
+                self.begin_attempt(peer, now).connecting_socket = Some(socket);
+            }
             None => link.next_check = now + MIN_RETRY_DELAY,
         }
         Ok(())
     }
 
-    fn attach_stream(&mut self, peer: WorkerId, mut stream: FrameStream, now: Timestamp) -> io::Result<()> {
-        stream.set_failure_timeout(self.failure_timeout)?;
-        stream.register(&self.registry, Endpoint::Peer(peer).into())?;
+    fn begin_attempt(&mut self, peer: WorkerId, now: Timestamp) -> &mut Link {
         let link = self.links.entry(peer).or_default();
-        link.stream = Some(stream);
         link.last_activity = now;
         link.next_check = now + CONNECT_TIMEOUT;
         self.next_check = self.next_check.min(link.next_check);
-        self.unflushed.insert(peer);
+        link
+    }
+
+    /// Starts the handshake of an attempt whose socket has connected.
+    fn finish_connecting(&mut self, peer: WorkerId) -> Result<()> {
+        let Some(link) = self.links.get_mut(&peer) else { return Ok(()) };
+        if let Some(error) = link.connecting_socket.as_ref().map_or(Ok(None), TcpStream::take_error)? {
+            return Err(error.into());
+        }
+        if let Some(socket) = link.connecting_socket.take_if(|socket| socket.peer_addr().is_ok()) {
+            link.stream.insert(self.dialer.start_handshake(peer, socket)?).set_failure_timeout(self.failure_timeout)?;
+        }
         Ok(())
     }
 

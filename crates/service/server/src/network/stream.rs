@@ -95,10 +95,6 @@ impl FrameStream {
         &self.tls
     }
 
-    pub fn is_connected(&self) -> bool {
-        self.socket.peer_addr().is_ok()
-    }
-
     pub fn unsent_bytes(&self) -> usize {
         self.unsent_bytes
     }

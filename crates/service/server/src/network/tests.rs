@@ -369,3 +369,21 @@ fn wait_for_peers_leaves_a_request_until_client_events_are_collected() {
     };
     assert_eq!(events, [NetworkEvent::ClientFrame(connection, encode_value(&"second").into())]);
 }
+
+#[test]
+fn attempts_to_reach_a_closed_port_start_no_handshake() {
+    let mut cluster = TestCluster::start(NodeConfig::default());
+    // A bound socket that does not listen refuses connections, and keeps its port from other tests.
+    let socket = socket2::Socket::new(socket2::Domain::IPV4, socket2::Type::STREAM, None).unwrap();
+    socket.bind(&SocketAddr::from(([127, 0, 0, 1], 0)).into()).unwrap();
+    let closed_address = socket.local_addr().unwrap().as_socket().unwrap().to_string();
+    let address = std::mem::replace(&mut cluster.map.nodes[1].descriptor.address, closed_address);
+    cluster.workers[0].network.send_peer_frame(SECOND, b"lost");
+    cluster.wait_until(|workers| workers[0].events.len() >= 3);
+    assert!(cluster.workers[0].events.iter().all(|event| *event == NetworkEvent::LinkClosed(SECOND)));
+    assert_eq!(cluster.workers[0].network.links.dialer.last_dial().sequence, 0);
+
+    cluster.map.nodes[1].descriptor.address = address;
+    cluster.wait_until(|workers| workers[0].events.contains(&NetworkEvent::LinkOpened(SECOND)));
+    cluster.exchange_frames(b"delivered");
+}
