@@ -12,7 +12,7 @@ use kenvat_protocol::status::{Metric, Metrics};
 use kenvat_protocol::{Clock, Timestamp};
 use kenvat_sandbox::Engine;
 
-use self::rounds::Rounds;
+use self::rounds::{Rounds, START_TURNS_PER_S};
 use crate::Faults;
 use crate::kernel_threads::KernelThreads;
 use crate::mailbox::{Input, Wakeup};
@@ -69,7 +69,10 @@ impl EventLoop {
             }
             // On a grid only the frames follow the rounds, so that a late one need not wait for the next turns.
             let may_use_rounds = self.pacer.is_enabled() && !self.worker.uses_grid();
-            rounds.record_load(if may_use_rounds { self.worker.turns_per_s() } else { 0 });
+            let (turns_per_s, thread_count) = (self.worker.turns_per_s(), self.kernel_threads.thread_count() as u64);
+            rounds.record_load(if may_use_rounds { turns_per_s / thread_count } else { 0 });
+            // A lightly loaded worker may iterate as often as one worker for each of its threads would.
+            self.pacer.set_rate_factor((START_TURNS_PER_S / turns_per_s.max(1)).clamp(1, thread_count) as u32);
             self.read_inputs(&mut inputs, clock)?;
             if rounds.is_active() {
                 self.run_round_step(&mut rounds, clock)?;
@@ -91,7 +94,7 @@ impl EventLoop {
             statistics.iteration_count += 1;
             statistics.recent_busy_time += now - clock.now;
             client_read_time = if rounds.is_active() {
-                self.wait_in_round(&rounds, now)?
+                self.wait_in_round(&rounds, clock.now, now)?
             } else {
                 self.select_pacer().record_iteration(clock.now);
                 self.wait_for_work(now, self.get_next_deadline().min(next_report))?
@@ -140,14 +143,15 @@ impl EventLoop {
             self.submit_disk_jobs()?;
         }
         self.worker.release_output_early(clock);
-        self.send_frames();
+        self.send_round_frames(is_turn_due || !self.holds_output(rounds, clock.now));
         if is_turn_due {
             self.worker.advance(clock);
         }
-        self.run_kernel_jobs(clock)?;
+        let has_run_jobs = self.run_kernel_jobs(clock)?;
         // The batches of all groups share their frames.
-        if !self.worker.has_busy_kernels() || !is_turn_due {
-            self.send_frames();
+        let has_batches = if is_turn_due { !self.worker.has_busy_kernels() } else { has_run_jobs };
+        if has_batches {
+            self.send_round_frames(!self.holds_output(rounds, clock.now));
         }
         if is_turn_due {
             rounds.end_turns(self.get_next_deadline() == Timestamp::ZERO);
@@ -158,25 +162,44 @@ impl EventLoop {
         Ok(())
     }
 
-    /// Starts the long jobs on their threads, and runs the short ones.
-    fn run_kernel_jobs(&mut self, clock: Clock) -> Result<()> {
+    /// Returns whether only replication's frames may leave, so that the output of all commits shares the others.
+    fn holds_output(&self, rounds: &Rounds, now: Timestamp) -> bool {
+        now < rounds.get_output_time() && self.worker.expects_output()
+    }
+
+    fn send_round_frames(&mut self, sends_output: bool) {
+        if sends_output {
+            return self.send_frames();
+        }
+        self.worker.drain_urgent_frames(&mut self.network);
+        self.flush_network();
+    }
+
+    /// Starts the long jobs on their threads, and runs the short ones. Returns whether there were short ones.
+    fn run_kernel_jobs(&mut self, clock: Clock) -> Result<bool> {
         let mut jobs: Vec<KernelJob> = iter::from_fn(|| self.worker.poll_kernel_job()).collect();
         self.kernel_threads.submit_long_jobs(&mut jobs)?;
-        if !jobs.is_empty() {
-            jobs.into_iter().for_each(|job| self.worker.handle_kernel_completion(job.run(), clock));
-            self.worker.release_output_early(clock);
+        if jobs.is_empty() {
+            return Ok(false);
         }
-        Ok(())
+        jobs.into_iter().for_each(|job| self.worker.handle_kernel_completion(job.run(), clock));
+        self.worker.release_output_early(clock);
+        Ok(true)
     }
 
     /// Returns when to read the clients' sockets, which the wait has left out.
-    fn wait_in_round(&mut self, rounds: &Rounds, now: Timestamp) -> Result<Timestamp> {
-        let sleep_duration = rounds.get_time_until_sync(now);
+    fn wait_in_round(&mut self, rounds: &Rounds, step_start: Timestamp, now: Timestamp) -> Result<Timestamp> {
+        let mut sleep_duration = rounds.get_time_until_sync(now);
+        if self.worker.has_busy_kernels() && now < rounds.get_append_time() {
+            sleep_duration = rounds.get_append_time() - now;
+        }
         if !sleep_duration.is_zero() {
             self.network.mailbox().wait_for_kernels(sleep_duration);
         }
         let may_wait = sleep_duration.is_zero() && self.network.next_deadline() != Timestamp::ZERO;
-        let timeout = if may_wait { rounds.get_turn_time() - now } else { Duration::ZERO };
+        let step_time =
+            if self.holds_output(rounds, step_start) { rounds.get_output_time() } else { rounds.get_turn_time() };
+        let timeout = if may_wait { step_time - now } else { Duration::ZERO };
         self.network.wait_for_events(timeout, Wakeup::ForCommits)?;
         Ok(rounds.get_turn_time())
     }
@@ -202,6 +225,10 @@ impl EventLoop {
             self.network.pause_client(connection, duration);
         }
         self.worker.drain_frames(&mut self.network);
+        self.flush_network();
+    }
+
+    fn flush_network(&mut self) {
         self.network.flush(self.worker.cluster_map(), |connection| self.worker.get_client_party(connection));
     }
 

@@ -49,6 +49,10 @@ impl KernelThreads {
         Ok(Self { senders, mailboxes: mailboxes.clone(), worker_index })
     }
 
+    pub fn thread_count(&self) -> usize {
+        self.senders.len()
+    }
+
     /// Starts the longer of `jobs`, and leaves those that the worker's own thread should run.
     pub fn submit_long_jobs(&self, jobs: &mut Vec<KernelJob>) -> Result<()> {
         jobs.sort_unstable_by_key(KernelJob::estimated_time);

@@ -13,23 +13,29 @@ const BURST_ITERATION_COUNT: u32 = 256;
 
 pub(crate) struct LoopPacer {
     period: Duration,
+    rate_factor: u32,
     /// When the bucket is full again.
     refill_time: Timestamp,
 }
 
 impl LoopPacer {
     pub fn new(period: Duration) -> Self {
-        Self { period, refill_time: Timestamp::ZERO }
+        Self { period, rate_factor: 1, refill_time: Timestamp::ZERO }
     }
 
     pub fn is_enabled(&self) -> bool {
         !self.period.is_zero()
     }
 
+    /// Permits `rate_factor` iterations per period.
+    pub fn set_rate_factor(&mut self, rate_factor: u32) {
+        self.rate_factor = rate_factor;
+    }
+
     pub fn record_iteration(&mut self, start: Timestamp) {
         // The upper bound forgives iterations that ran without credit because work was left over.
         let empty_bucket_refill_time = start + self.period * (BURST_ITERATION_COUNT + 1);
-        self.refill_time = (self.refill_time.max(start) + self.period).min(empty_bucket_refill_time);
+        self.refill_time = (self.refill_time.max(start) + self.period / self.rate_factor).min(empty_bucket_refill_time);
     }
 
     /// Returns how long to sleep before the next iteration, at most one period.
@@ -60,6 +66,14 @@ mod tests {
         assert_eq!(pacer.get_delay(Timestamp(300)), Duration::from_micros(700), "work counts toward the period");
         assert_eq!(count_immediate_iterations(&mut pacer, Timestamp(1000)), 1);
         assert_eq!(count_immediate_iterations(&mut pacer, Timestamp(60_000_000)), BURST_ITERATION_COUNT + 1);
+    }
+
+    #[test]
+    fn rate_factor_multiplies_the_iterations_per_period() {
+        let mut pacer = LoopPacer::new(PERIOD);
+        pacer.set_rate_factor(4);
+        count_immediate_iterations(&mut pacer, Timestamp::ZERO);
+        assert_eq!(count_immediate_iterations(&mut pacer, Timestamp(10_000)), 40);
     }
 
     #[test]

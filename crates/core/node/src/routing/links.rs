@@ -232,12 +232,27 @@ impl Links {
 
     /// Sends the urgent frames, and of the others those that the pacer admits.
     pub fn drain_frames(&mut self, map_version: u64, now: Timestamp, sink: &mut dyn FrameSink) {
+        self.drain_selected_frames(false, map_version, now, sink);
+    }
+
+    /// Sends only the urgent frames, and those to the own node.
+    pub fn drain_urgent_frames(&mut self, map_version: u64, now: Timestamp, sink: &mut dyn FrameSink) {
+        self.drain_selected_frames(true, map_version, now, sink);
+    }
+
+    fn drain_selected_frames(
+        &mut self,
+        is_urgent_only: bool,
+        map_version: u64,
+        now: Timestamp,
+        sink: &mut dyn FrameSink,
+    ) {
         let round = self.pacer.round_clock.create_stamp(now);
         self.pacer.begin_flush(now);
         self.pending_peers.retain(|peer| {
             let link = self.links.get_mut(peer).expect("a pending peer has a link");
             let is_paced = !std::mem::take(&mut link.is_urgent) && peer.node() != self.own_node;
-            if is_paced && !self.pacer.admit_frame(link.direction, now) {
+            if is_paced && (is_urgent_only || !self.pacer.admit_frame(link.direction, now)) {
                 return true;
             }
             let is_answer = link.answer_owed_since.take().is_some();
@@ -350,6 +365,19 @@ mod tests {
         assert_eq!(count_sent_frames(&mut links, Timestamp::ZERO), 0);
         assert_eq!(count_sent_frames(&mut links, Timestamp::ZERO + ANSWER_DELAY), 1);
         assert_eq!(links.next_deadline(), Timestamp::MAX);
+    }
+
+    #[test]
+    fn held_records_leave_with_an_append_or_the_next_full_drain() {
+        let (mut links, mut frame_count) = (Links::new(NodeId::FOUNDER, &RoutingOptions::default()), 0);
+        [PEER, WorkerId(PEER.0 + 1)]
+            .into_iter()
+            .for_each(|peer| links.send_link_message(peer, &LinkMessage::MapRequest));
+        links.drain_urgent_frames(1, Timestamp::ZERO, &mut frame_count);
+        assert_eq!(frame_count, 0);
+        links.send_message(PEER, &[b"append"], Urgency::Immediate);
+        links.drain_urgent_frames(1, Timestamp::ZERO, &mut frame_count);
+        assert_eq!((frame_count, count_sent_frames(&mut links, Timestamp(1_000))), (1, 1));
     }
 
     #[test]

@@ -380,6 +380,18 @@ impl Worker {
         }
     }
 
+    /// Like [`Self::drain_frames`], but only for the frames that replication needs. The others wait, and grow.
+    pub fn drain_urgent_frames(&mut self, sink: &mut dyn FrameSink) {
+        if !self.is_output_blocked() {
+            self.router.links.drain_urgent_frames(self.router.map().version, self.clock.now, sink);
+        }
+    }
+
+    /// Returns whether a shard has a slice in progress or an uncommitted batch, and so will soon have more output.
+    pub fn expects_output(&self) -> bool {
+        self.has_busy_kernels() || self.led_shards.values().any(|led_shard| !led_shard.proposal_times.is_empty())
+    }
+
     /// Returns when [`Self::advance`] must be called if no input arrives earlier.
     pub fn next_deadline(&self) -> Timestamp {
         if self.router.has_local_records() {

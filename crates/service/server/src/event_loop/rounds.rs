@@ -11,8 +11,10 @@ use kenvat_protocol::Timestamp;
 
 /// The log waits for this part of a round, by when the peers' appends have arrived.
 const SYNC_OFFSET_RATIO: f64 = 0.375;
-/// A worker uses rounds from this rate of turns. Below it they would be nearly empty, and only add latency.
-const START_TURNS_PER_S: u64 = 15_000;
+/// Finished batches wait at most this part of a round for those of the other groups, so that they reach the followers before that.
+const APPEND_OFFSET_RATIO: f64 = 0.3;
+/// A worker uses rounds from this rate of turns per kernel thread. Below it they would be nearly empty, and only add latency.
+pub(super) const START_TURNS_PER_S: u64 = 15_000;
 const STOP_TURNS_PER_S: u64 = 11_000;
 
 #[derive(Default)]
@@ -45,6 +47,20 @@ impl Rounds {
         self.has_leftover_work = has_leftover_work;
     }
 
+    /// Returns until when the batches of the groups that have ended wait for the others.
+    pub fn get_append_time(&self) -> Timestamp {
+        self.subtract_from_turn_time(self.round.length.mul_f64(1.0 - APPEND_OFFSET_RATIO))
+    }
+
+    /// Returns until when the output of commits waits for further commits. Later output would miss the next turns.
+    pub fn get_output_time(&self) -> Timestamp {
+        self.subtract_from_turn_time(self.round.hop_time.max(self.round.length / 4))
+    }
+
+    fn subtract_from_turn_time(&self, duration: Duration) -> Timestamp {
+        Timestamp::ZERO + (self.get_turn_time() - (Timestamp::ZERO + duration))
+    }
+
     /// Returns how long to sleep, whatever arrives. Nothing can be acknowledged before the sync.
     pub fn get_time_until_sync(&self, now: Timestamp) -> Duration {
         self.get_turn_time() - (now + self.round.length.mul_f64(1.0 - SYNC_OFFSET_RATIO))
@@ -67,6 +83,17 @@ mod tests {
         for (time_us, expected_us) in [(4_050, 1_450), (4_700, 800), (5_500, 0), (7_999, 0), (9_000, 0)] {
             assert_eq!(rounds.get_time_until_sync(Timestamp(time_us)).as_micros(), expected_us, "time_us {time_us}");
         }
+    }
+
+    #[test]
+    fn holds_batches_until_before_the_sync_and_output_until_a_hop_before_the_turns() {
+        let mut rounds = Rounds::default();
+        rounds.begin_turns(ROUND);
+        assert_eq!((rounds.get_append_time(), rounds.get_output_time()), (Timestamp(5_200), Timestamp(7_000)));
+        rounds.begin_turns(Round { hop_time: Duration::from_millis(2), ..ROUND });
+        assert_eq!(rounds.get_output_time(), Timestamp(6_000));
+        rounds.end_turns(true);
+        assert_eq!((rounds.get_append_time(), rounds.get_output_time()), (Timestamp::ZERO, Timestamp::ZERO));
     }
 
     #[test]
