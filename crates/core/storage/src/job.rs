@@ -17,6 +17,12 @@ pub enum DiskQueue {
     /// Group commits, on which replies wait.
     Log,
     Background,
+    /// The log waits when these fall behind, so they do not queue behind merges and new segments.
+    Flush,
+}
+
+impl DiskQueue {
+    pub const ALL: [Self; 3] = [Self::Log, Self::Background, Self::Flush];
 }
 
 /// Blocking disk work. Run it, and pass the result to [`crate::Storage::handle_completion`].
@@ -82,6 +88,7 @@ impl Task {
     pub fn queue(&self) -> DiskQueue {
         match self {
             Self::WriteFrame(..) => DiskQueue::Log,
+            Self::Flush(..) => DiskQueue::Flush,
             _ => DiskQueue::Background,
         }
     }

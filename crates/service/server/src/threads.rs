@@ -71,10 +71,11 @@ impl Supervisor {
     }
 }
 
-/// One worker's two disk threads. Storage bounds the number of jobs in flight.
+/// One worker's disk threads. Storage bounds the number of jobs in flight.
 pub(crate) struct DiskThreads {
     log_jobs: mpsc::Sender<DiskJob>,
     background_jobs: mpsc::Sender<DiskJob>,
+    flush_jobs: mpsc::Sender<DiskJob>,
 }
 
 impl DiskThreads {
@@ -97,6 +98,7 @@ impl DiskThreads {
         Ok(Self {
             log_jobs: spawn_queue("log", DiskQueue::Log)?,
             background_jobs: spawn_queue("disk", DiskQueue::Background)?,
+            flush_jobs: spawn_queue("flush", DiskQueue::Flush)?,
         })
     }
 
@@ -104,6 +106,7 @@ impl DiskThreads {
         let queue = match job.queue() {
             DiskQueue::Log => &self.log_jobs,
             DiskQueue::Background => &self.background_jobs,
+            DiskQueue::Flush => &self.flush_jobs,
         };
         queue.send(job).ok().context("a disk thread has ended")
     }

@@ -32,10 +32,10 @@ fn read_thread_cpu_time() -> Duration {
 
 struct Worker {
     storage: Storage,
-    queues: [mpsc::Sender<DiskJob>; 2],
+    queues: [mpsc::Sender<DiskJob>; DiskQueue::ALL.len()],
     completions: mpsc::Receiver<(DiskQueue, Duration, DiskCompletion)>,
     /// The CPU time of each queue's thread.
-    cpu_times: [Duration; 2],
+    cpu_times: [Duration; DiskQueue::ALL.len()],
     start: Instant,
     next_tick: Duration,
 }
@@ -43,7 +43,7 @@ struct Worker {
 impl Worker {
     fn new(storage: Storage) -> Self {
         let (completion_sender, completions) = mpsc::channel();
-        let queues = [DiskQueue::Log, DiskQueue::Background].map(|queue| {
+        let queues = DiskQueue::ALL.map(|queue| {
             let ((sender, jobs), completion_sender) = (mpsc::channel(), completion_sender.clone());
             std::thread::spawn(move || {
                 for completion in jobs.into_iter().map(DiskJob::run) {
@@ -104,7 +104,8 @@ impl Worker {
             worker_cpu_time += read_thread_cpu_time() - start_cpu_time;
             std::thread::sleep(LOOP_PERIOD);
         }
-        let [log, background] = [0, 1].map(|index| (self.cpu_times[index] - start_cpu_times[index]) / swap_count);
+        let [log, other, flush] = [0, 1, 2].map(|index| (self.cpu_times[index] - start_cpu_times[index]) / swap_count);
+        let background = other + flush;
         let worker = worker_cpu_time / swap_count;
         println!("{swap_count} swaps of {} bytes", batch_bytes / swap_count as usize);
         println!(

@@ -16,10 +16,9 @@ impl Storage {
     /// An error is fatal. In particular a failed sync is never retried, because its writes may already be lost.
     pub fn handle_completion(&mut self, completion: DiskCompletion) -> Result<(), StorageError> {
         let DiskCompletion { task, result } = completion;
-        if task.queue() == DiskQueue::Background {
-            self.is_background_job_running = false;
-            self.is_planning_due = true;
-        }
+        self.is_background_job_running &= task.queue() != DiskQueue::Background;
+        self.is_flush_running &= task.queue() != DiskQueue::Flush;
+        self.is_planning_due |= task.queue() != DiskQueue::Log;
         match result {
             Ok(output) => self.handle_success(*task, output),
             Err(error) => self.handle_failure(*task, error).inspect_err(|_| self.health.get_mut().has_failed = true)?,

@@ -71,6 +71,9 @@ pub struct Storage {
     disk_ids: DiskIds,
     scrubber: Scrubber,
     is_background_job_running: bool,
+    is_flush_running: bool,
+    /// The replica that must be flushed before the log's first segment can be truncated.
+    blocking_shard: Option<ShardId>,
     /// Set by the events that can create background work, so that `poll_job` usually scans nothing.
     is_planning_due: bool,
     now: Timestamp,
@@ -137,6 +140,8 @@ impl Storage {
             disk_ids: recovered.disk_ids,
             scrubber: Scrubber::new(recovered.scrub_record),
             is_background_job_running: false,
+            is_flush_running: false,
+            blocking_shard: None,
             is_planning_due: true,
             now: Timestamp::ZERO,
             counters: Counters::default(),

@@ -2,8 +2,6 @@
 
 use std::sync::Arc;
 
-use kenvat_protocol::ShardId;
-
 use super::Storage;
 use crate::disk::FileName;
 use crate::job::{DiskJob, Owner, Task};
@@ -49,13 +47,35 @@ impl Storage {
             || excess_log_bytes > 0 && excess_log_bytes > 2 * self.get_irreducible_bytes()
     }
 
+    /// Planning stays due until both queues have a job or no work. The completion of a job makes it due again.
     fn poll_background_task(&mut self) -> Option<Box<Task>> {
-        if self.is_background_job_running || !std::mem::take(&mut self.is_planning_due) {
+        if !self.is_planning_due {
             return None;
         }
-        let task = self.plan_background_task()?;
-        self.is_background_job_running = true;
+        if !self.is_background_job_running
+            && let Some(task) = self.plan_background_task()
+        {
+            self.is_background_job_running = true;
+            return Some(Box::new(task));
+        }
+        self.is_planning_due = false;
+        let health = self.health.get_mut();
+        if self.is_flush_running
+            || health.has_failed
+            || health.is_disk_full()
+            || self.is_background_job_running && self.is_merge_urgent()
+        {
+            return None;
+        }
+        let task = self.plan_flush()?;
+        self.is_flush_running = true;
         Some(Box::new(task))
+    }
+
+    /// Reads slow down with the number of tables, so past a limit flushes wait for merges.
+    fn is_merge_urgent(&self) -> bool {
+        let max_table_count = 4 * self.options.merge_fan_in;
+        self.iter_healthy_replicas().any(|(_, replica)| replica.store.tables.len() > max_table_count)
     }
 
     fn plan_background_task(&mut self) -> Option<Task> {
@@ -63,19 +83,14 @@ impl Storage {
         if health.has_failed {
             return health.unreported_failure.take().map(|error| Task::ReportFailure(Some(error)));
         }
-        let blocking_shard = self.truncate_log();
+        self.blocking_shard = self.truncate_log();
         if self.health.get_mut().is_disk_full() {
             return self.plan_removal();
         }
-        // Reads slow down with the number of tables, so past a limit merges run even though flushes wait.
-        let max_table_count = 4 * self.options.merge_fan_in;
-        let is_merge_urgent =
-            self.iter_healthy_replicas().any(|(_, replica)| replica.store.tables.len() > max_table_count);
         self.plan_removal()
             .or_else(|| self.plan_preparation())
-            .or_else(|| if is_merge_urgent { self.plan_merge() } else { None })
+            .or_else(|| if self.is_merge_urgent() { self.plan_merge() } else { None })
             .or_else(|| if self.is_backlogged() { None } else { self.plan_prefetch().or_else(|| self.plan_install()) })
-            .or_else(|| self.plan_flush(blocking_shard))
             .or_else(|| self.plan_scrub())
             .or_else(|| self.plan_sampling())
             .or_else(|| self.plan_merge())
@@ -105,14 +120,15 @@ impl Storage {
         self.installs.values_mut().find_map(|(owner, install)| Some(Task::Install(*owner, install.take_installer()?)))
     }
 
-    fn plan_flush(&mut self, blocking_shard: Option<ShardId>) -> Option<Task> {
+    fn plan_flush(&mut self) -> Option<Task> {
+        let blocking_shard = self.blocking_shard.take();
         let is_total_full = self.memtable_bytes > self.options.total_memtable_bytes;
         let min_bytes = if is_total_full { 1 } else { self.options.replica_memtable_bytes };
         let (owner, replica) = self
             .iter_healthy_replicas()
             .filter(|(owner, replica)| {
                 replica.store.memtable.size_bytes() >= min_bytes
-                    || Some(owner.shard) == blocking_shard
+                    || Some(owner.shard) == blocking_shard && replica.applied != replica.flushed
                     || replica.store.merge_request.is_some_and(|request| request.entry_index > replica.flushed.index)
             })
             .max_by_key(|(_, replica)| replica.store.memtable.size_bytes())?;

@@ -151,13 +151,45 @@ fn withholds_durability_while_flushes_are_behind() {
         while let Some(job) = storage.poll_job() {
             match job.queue() {
                 DiskQueue::Log => storage.handle_completion(job.run()).unwrap(),
-                DiskQueue::Background => stalled_jobs.push(job),
+                DiskQueue::Background | DiskQueue::Flush => stalled_jobs.push(job),
             }
         }
     }
-    storage.handle_completion(stalled_jobs.remove(0).run()).unwrap();
+    stalled_jobs.into_iter().for_each(|job| storage.handle_completion(job.run()).unwrap());
     run_jobs(&mut storage).unwrap();
     assert_eq!(storage.append_entries(SHARD, &[]), storage.get_durable_sequence());
+}
+
+#[test]
+fn flushes_and_commits_continue_during_a_long_background_job() {
+    let mut storage = Harness::new(0).storage;
+    let mut stalled_jobs = Vec::new();
+    for key_index in 0..150 {
+        apply_put(&mut storage, SHARD, key_index, 1000);
+        while let Some(job) = storage.poll_job() {
+            match job.queue() {
+                DiskQueue::Log | DiskQueue::Flush => storage.handle_completion(job.run()).unwrap(),
+                DiskQueue::Background => stalled_jobs.push(job),
+            }
+        }
+        assert_eq!(storage.append_entries(SHARD, &[]), storage.get_durable_sequence());
+    }
+    assert_eq!(stalled_jobs.len(), 1);
+}
+
+#[test]
+fn view_keeps_its_state_through_flushes_and_merges_until_it_is_refreshed() {
+    let mut harness = Harness::new(0);
+    harness.commit_puts(SHARD, 0..40);
+    let (mut view, expected_state) = (harness.storage.open_view(SHARD), harness.read_state(SHARD).unwrap());
+    for _ in 0..10 {
+        harness.commit_puts(SHARD, 20..60);
+        harness.run_ticks(15);
+    }
+    assert!(get_metric(&harness.storage, "storage_merges_total") > 0);
+    assert_eq!(read_range(&mut view, ALL_KEYS).unwrap(), expected_state);
+    harness.storage.refresh_view(&mut view);
+    assert_eq!(read_range(&mut view, ALL_KEYS).unwrap(), harness.read_state(SHARD).unwrap());
 }
 
 #[test]

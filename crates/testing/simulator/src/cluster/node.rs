@@ -4,7 +4,7 @@ use kenvat_node::{KernelJob, Worker, WorkerError};
 use kenvat_protocol::cluster::{ClusterMap, NodeDescriptor};
 use kenvat_protocol::status::WorkerStatus;
 use kenvat_protocol::{Clock, NodeId, Timestamp, WorkerId};
-use kenvat_storage::{DiskJob, SimulatedFileSystem};
+use kenvat_storage::{DiskJob, DiskQueue, SimulatedFileSystem};
 use rand::Rng;
 
 use super::WorkerInput;
@@ -115,7 +115,7 @@ pub struct WorkerThread {
     pub(super) inputs: Vec<WorkerInput>,
     pub next_run_time: Timestamp,
     /// By queue: the job in flight and when it ends. A job takes effect when it ends, or in part at a crash.
-    pub disk_jobs: [Option<(Timestamp, DiskJob)>; 2],
+    pub disk_jobs: [Option<(Timestamp, DiskJob)>; DiskQueue::ALL.len()],
     /// The slices of turns that run on other threads, each with its end.
     pub kernel_jobs: Vec<(Timestamp, KernelJob)>,
     /// Whether an event will run the kernel's jobs.
@@ -136,7 +136,7 @@ impl WorkerThread {
             worker,
             inputs: Vec::new(),
             next_run_time: Timestamp::MAX,
-            disk_jobs: [None, None],
+            disk_jobs: Default::default(),
             kernel_jobs: Vec::new(),
             has_job_event: false,
         }

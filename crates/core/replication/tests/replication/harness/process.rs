@@ -34,7 +34,7 @@ pub struct Process {
     pub storage: Storage,
     pub leaderships: BTreeMap<ShardId, Leadership>,
     /// The jobs of the log queue and of the background queue, with their completion times.
-    disk_queues: [VecDeque<(Timestamp, DiskJob)>; 2],
+    disk_queues: [VecDeque<(Timestamp, DiskJob)>; DiskQueue::ALL.len()],
     next_proposal_time: Timestamp,
     next_storage_tick: Timestamp,
 }
@@ -126,7 +126,7 @@ impl Process {
             self.propose_batches(environment);
         }
         while let Some(job) = self.storage.poll_job() {
-            let queue = &mut self.disk_queues[usize::from(job.queue() == DiskQueue::Background)];
+            let queue = &mut self.disk_queues[job.queue() as usize];
             queue.push_back((queue.back().map_or(now, |(completion_time, _)| *completion_time) + sync_duration, job));
         }
     }
