@@ -26,9 +26,8 @@ were not built: in a profile of a saturated 3-node cluster (scale 0.02, shared h
 `mio`, `rustls` and `ring` together were 1.8% of the workers' time, and `memmove` from all callers 5%. One `recv` of up to
 256 KiB feeds `rustls`, which would otherwise read the socket 4 KiB at a time, and a short read counts as an empty socket.
 
-During a zone's outage on 200 machines, TLS took 0.039 of a core against 0.013, in modular multiplication. Each attempt to reach a dead peer built its `ClientHello`, and
-so generated a key, before TCP had connected: up to 66 peers, each about every 0.4 s if the attempt fails at once. TLS now starts on a connected socket. That this was the whole
-cause is inferred from the code, and was not measured there again.
+Each attempt to reach a dead peer built its `ClientHello`, and so generated a key, before TCP had connected. In a zone's outage on 200 machines, those are up to
+66 peers, each about every 0.4 s. TLS now starts on a connected socket. The gain was not measured.
 
 ## Credentials
 

@@ -1,5 +1,7 @@
 # Workers share nothing
 
+[kernel-threads.md](kernel-threads.md) later gave a worker several threads for its turns, and a node fewer workers.
+
 ## Problem
 
 The starting design gave a node one write-ahead log and one set of sockets, with a worker thread per core behind them.

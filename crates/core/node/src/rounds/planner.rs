@@ -11,8 +11,11 @@ use kenvat_protocol::{Timestamp, WorkerId};
 use super::{RoundClock, RoundDelays};
 
 const PLANNING_INTERVAL: Duration = Duration::from_secs(1);
-/// The time that a step gets, over its mean delay. A message that is late waits for a whole round.
-const SLACK_FACTOR: f64 = 1.4;
+/// The time that a step on a grid gets, over its mean delay. A message that is late waits for a whole round.
+const GRID_SLACK_FACTOR: f64 = 1.4;
+/// Without a grid, the turns and the sync grow with the round, so more would always make it the longest. Delays count as at most that
+/// length, so none would never reach it. See `journal/kernel-threads.md`.
+const DIRECT_SLACK_FACTOR: f64 = 1.05;
 /// The share of each new estimate in the plan.
 const SMOOTHING: f64 = 0.5;
 
@@ -38,7 +41,11 @@ impl RoundPlanner {
         let estimate_time = |get_delay_us: fn(&RoundDelays) -> u32| {
             let mut delays_us = Vec::from_iter(reports.values().map(get_delay_us));
             let median_us = *delays_us.select_nth_unstable((reports.len() - 1) / 2).1;
-            Duration::from_micros(median_us.into()).mul_f64(SLACK_FACTOR)
+            Duration::from_micros(median_us.into()).mul_f64(if hop_count > 1 {
+                GRID_SLACK_FACTOR
+            } else {
+                DIRECT_SLACK_FACTOR
+            })
         };
         let hop_time = estimate_time(|delays| delays.hop_us);
         let length = estimate_time(|delays| delays.commit_us) + hop_time * hop_count;
