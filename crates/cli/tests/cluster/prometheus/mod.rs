@@ -8,8 +8,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures_util::future::try_join_all;
+use kenvat_client::json::convert_bytes;
 use kenvat_local_cluster::LocalClusterOptions;
-use kenvat_modules::COUNTER;
+use kenvat_modules::{COUNTER, REGISTRY};
 use kenvat_protocol::ShardId;
 use serde_json::{Value, json};
 use tokio::time::sleep;
@@ -119,7 +120,7 @@ async fn flapping_link_and_slow_disks_fire_their_alerts() -> Result<()> {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn lack_of_capacity_and_a_stale_archive_fire_their_alerts_and_every_panel_has_data() -> Result<()> {
-    let (fixture, prometheus) = start_monitored_cluster("vat_memory_mib = 1").await?;
+    let (fixture, prometheus) = start_monitored_cluster("vat_memory_mib = 2\nthreads_per_worker = 2").await?;
     let cluster = &fixture.cluster;
     let alerts = [select_node_alert(&fixture, "DiskFilling", 1)];
     assert_fires_after(&prometheus, &alerts, || cluster.set_disk_space(1, 190 * GIB, 1000 * GIB)).await?;
@@ -127,17 +128,20 @@ async fn lack_of_capacity_and_a_stale_archive_fire_their_alerts_and_every_panel_
     let node = cluster.get_node_id(1).context("the node has no id")?;
     assert!(status.contains(&format!("Warning: The disk of node {node} is filling up\n")), "{status}");
 
-    // The working set grows until it exceeds the memory, whatever the size of a vat.
-    let mut counters = Vec::new();
-    let mut call_counters = async || {
-        if counters.len() < 4000 {
-            counters.extend(try_join_all((0..100).map(|_| fixture.spawn_vat(COUNTER, Some(ShardId(2))))).await?);
-        }
-        try_join_all(counters.iter().map(|counter| call_method(counter, "add", json!([1])))).await.map(drop)
+    // They hold 10 MiB.
+    let create_registry = async |_| {
+        let registry = fixture.spawn_vat(REGISTRY, Some(ShardId(2))).await?;
+        call_method(&registry, "put", json!(["key", convert_bytes(&[7; 20 << 10]), []])).await.map(|_| registry)
     };
-    assert_fires_during(&prometheus, &[select_alert("WorkingSetExceedsMemory", "")], &mut call_counters).await?;
+    let registries = try_join_all((0..512).map(create_registry)).await?;
+    let call_registries = async || {
+        let calls =
+            registries.iter().map(|registry| call_method(registry, "put", json!(["a", convert_bytes(&[1]), []])));
+        try_join_all(calls).await.map(drop)
+    };
+    assert_fires_during(&prometheus, &[select_alert("WorkingSetExceedsMemory", "")], &call_registries).await?;
     wait_until(async || {
-        call_counters().await?;
+        call_registries().await?;
         let status = fixture.build_admin_command("status").output()?.stdout;
         Ok(String::from_utf8(status)?.contains("of the turns of shards 2 load a vat that was evicted"))
     })
