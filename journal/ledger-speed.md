@@ -88,8 +88,8 @@ An audit of a small ledger took 370 ms after that benchmark had created other le
 
 ## Memory
 
-100 million purses were not measured. With 8 million, three nodes of two workers took 3.0 GiB, of which the traders' own heaps and references were 1.2 GiB. At that rate
-the contracts of `hot-mint` alone would take 15 GiB, so the ledger's part needs `resident_vat_bytes` subtracted, or a lower `vat_memory_mib`. The command is:
+With [100 million purses](../docs/performance.md#many-purses), the heaps and references of the benchmark's traders take 8.5 GiB. They belong to the application, so the target of 16 GiB
+counts the nodes' memory without `resident_vat_bytes` and `standby_bytes`. It is met by that count, and missed by the total. The stall of a failover doubles. The command is:
 
 ```sh
 echo '[{"at_s": 3, "action": "kill", "target": {"follower_of_issuer": 0}, "duration_s": 3}]' > kill.json
