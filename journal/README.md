@@ -115,6 +115,7 @@ current figures.
 |---|---|
 | [links](links.md) | Connections and TLS between workers |
 | [node-relays](node-relays.md) | Routing in a small cluster |
+| [growth](growth.md) | The default number of shards, and their spread over added nodes |
 | [grid-routing](grid-routing.md) | Routing and pacing on many machines |
 | [slow-nodes](slow-nodes.md) | Finding slow nodes of a grid, and relaying and leading without them |
 | [grid-rounds](grid-rounds.md) | Aligned bursts, their adaptive length, direct links and output from a follower |
