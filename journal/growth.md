@@ -33,3 +33,19 @@ Twelve nodes have four times the capacity only if they are even. The controller 
 | Version | 3 nodes, swaps/s | 12 nodes | Ratio | Busiest node's CPU time over the mean |
 |---|---|---|---|---|
 | The second rule, and kernels on the worker's thread | 37,914 | 98,135 | 2.59 | 1.15 |
+| The chosen rule, on a loaded host with one core per node, two for the load, and a fifth of the data | 31,343 | 55,302 | 1.76 | 1.12 |
+
+The work spreads, but three times the load is not shown. The second row's ratio says little, since its nodes shared the host's cores with builds; the first configuration was not repeated with the chosen rule. Growth also makes
+a swap more expensive: a twelfth of the messages stay on their node instead of a third.
+
+## The cost of a shard
+
+`bench swap --local-nodes 6 --workers-per-node 1 --scale 0.02 --rate 16000` ran twice for each count on a loaded host, whose noise exceeds the differences in CPU time.
+
+| Shards | Swaps per CPU-second | Log bytes per swap |
+|---|---|---|
+| 24 | 4,153, 5,261 | 1,264, 1,190 |
+| 48 | 4,547, 4,845 | 1,242, 1,248 |
+| 96 | 4,370, 4,937 | 1,320, 1,291 |
+
+What 36 shards instead of six cost three small nodes was not measured.

@@ -103,3 +103,7 @@ Pacing the downloads or the hand-overs was not built. On a quiet host, nine node
 
 Cutting off a zone of 66 local nodes, with clients still reaching it, stalled calls for 7 s although the shards had moved within 200 ms. A client's gateways are one row, and so nearly all in one zone. Each shard tried them in turn,
 and started again whenever their list changed. A client now avoids all silent gateways of that zone at once.
+The longest stall was then 0.5 s, on a loaded host and at an eighth of the load.
+
+At 1,000 nodes, a worker's 62 links were left as they are. At 60,000 swaps/s it has the load at which [36 machines](grid-rounds.md#direct-links-and-no-pacing) needed no pacing, so its frames should follow
+its records and not its links. That is an estimate.
