@@ -453,6 +453,7 @@ fn released_calls_are_admitted_although_their_replies_fill_the_session() {
         let (mut model, session) = start_model(RoutingOptions::default());
         submit_calls_beyond_the_event_quota(&mut model, session, is_released);
         assert_eq!(model.shard.list_executed_calls().len(), 31, "is_released {is_released}");
+        assert_eq!(model.shard.count_saved_events(session), if is_released { 30 } else { 0 });
     }
 }
 
