@@ -18,6 +18,7 @@ mod fixture;
 mod http;
 mod identity_file;
 mod interposer;
+mod isolation;
 mod lost_nodes;
 mod membership;
 mod operations;
