@@ -26,7 +26,7 @@ pub const FAILURE_COST: Duration = Duration::from_micros(150);
 /// What one turn, command or built-in method writes and sends within its other prices.
 pub const FREE_OUTPUT_BYTES: u64 = 2048;
 /// A byte reaches three logs and is merged later, and all threads of a machine share one disk.
-const OUTPUT_BYTE_COST_NS: u64 = 100;
+pub const OUTPUT_BYTE_COST_NS: u64 = 100;
 
 /// What arrives with an input, and pays for its work or is saved.
 #[derive(Clone, Copy)]

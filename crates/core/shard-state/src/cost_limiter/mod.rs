@@ -14,7 +14,7 @@ use std::time::Duration;
 use kenvat_protocol::{AccountId, HashMap, Timestamp};
 
 use self::budget::{Budget, HEAVY_COST_S, PERIOD, RECENT_HORIZON_S, get_decay, get_period};
-use crate::cost::Credit;
+use crate::cost::{Credit, OUTPUT_BYTE_COST_NS};
 
 /// The part of the thread that the pool lends at least.
 const MIN_POOL_RATE: f64 = 0.25;
@@ -32,6 +32,11 @@ const RECENT_TIMEOUT: Duration = Duration::from_secs(1);
 const LIGHT_USE_S: f64 = 0.000_5;
 /// Work that cannot get through has no use either, so a smaller reservation per period counts as none.
 const MIN_RESERVED_S: f64 = 0.000_1;
+/// What a turn may write beyond its balance while debts wait for the pool.
+const UNPAID_WRITTEN_BYTES: u64 = 32 << 10;
+/// Equal shares repay equal debts at the same time. Those of at least this size end one after another, so that the work which follows
+/// them does not reach the disk at once.
+const LARGE_DEBT_S: f64 = 0.002;
 /// Bounds the wait after one very long turn.
 const MAX_DEBT_S: f64 = 1.0;
 /// Reservations stop growing while work without credit takes this part of the thread.
@@ -108,8 +113,10 @@ pub struct CostLimiter {
     /// The budgets that have not been charged since `rotated_at`.
     idle_budgets: HashMap<Payer, Budget>,
     rotated_at: Timestamp,
-    /// The payers whose work waits.
-    debts: BTreeMap<Payer, DebtId>,
+    /// The payers whose work waits, with whether their debts have reached [`LARGE_DEBT_S`].
+    debts: BTreeMap<Payer, (DebtId, bool)>,
+    /// When the next large debt may end.
+    release_time: Timestamp,
     debt_count: u64,
     /// When each account last exceeded [`HEAVY_COST_S`], or ended a period with a debt. The calls of these do not limit the pool.
     heavy_accounts: HashMap<AccountId, Timestamp>,
@@ -173,7 +180,7 @@ impl CostLimiter {
         let debt_count = self.debts.len().max(1) as f64;
         let share = (self.pool_balance - POOL_RESERVE_S).max(0.0) / debt_count;
         let mut wait_s = MAX_REPAYMENT_INTERVAL.as_secs_f64();
-        self.debts.retain(|payer, _| {
+        self.debts.retain(|payer, (_, is_large)| {
             let budget = self.budgets.get_mut(payer).expect("a payer with a debt has a budget");
             if get_period(budget.updated_at) < get_period(now) {
                 self.uncovered_cost += budget.end_period(self.growth_time <= now, now);
@@ -186,6 +193,13 @@ impl CostLimiter {
             self.pool_balance -= loan;
             if budget.balance < 0.0 {
                 wait_s = wait_s.min(-budget.balance / (budget.get_reserved_rate() + rate / debt_count));
+            }
+            if budget.balance >= 0.0 && *is_large && self.pool_rate.is_some() {
+                if now < self.release_time {
+                    wait_s = wait_s.min((self.release_time - now).as_secs_f64());
+                    return true;
+                }
+                self.release_time = now + Duration::from_secs_f64(LARGE_DEBT_S / rate);
             }
             budget.balance < 0.0
         });
@@ -265,7 +279,7 @@ impl CostLimiter {
         if budget.balance < 0.0 {
             budget.deferred_at = Some(now);
             self.debt_count += 1;
-            self.debts.entry(payer).or_insert(DebtId(self.debt_count));
+            self.debts.entry(payer).or_insert((DebtId(self.debt_count), false)).1 |= budget.balance <= -LARGE_DEBT_S;
             self.next_repayment = self.next_repayment.min(now + MIN_REPAYMENT_INTERVAL);
         }
     }
@@ -281,12 +295,22 @@ impl CostLimiter {
     /// Returns the debt for which the next work of `payer` must wait.
     #[inline]
     pub fn find_debt(&self, payer: Payer) -> Option<DebtId> {
-        self.debts.get(&payer).copied()
+        self.debts.get(&payer).map(|&(id, _)| id)
     }
 
     #[inline]
     pub fn has_debts(&self) -> bool {
         !self.debts.is_empty()
+    }
+
+    /// Returns how much a turn of `payer` may write without an advance. Otherwise the first turns of many accounts would together stall the disk.
+    #[inline]
+    pub fn get_affordable_bytes(&self, payer: Payer) -> u64 {
+        if self.debts.keys().all(|other| other.0 == payer.0) {
+            return u64::MAX;
+        }
+        let balance = self.budgets.get(&payer).map_or(0.0, |budget| budget.balance);
+        UNPAID_WRITTEN_BYTES + (balance * 1e9) as u64 / OUTPUT_BYTE_COST_NS
     }
 
     /// Returns when work that waits for a debt should ask again.

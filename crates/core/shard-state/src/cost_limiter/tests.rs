@@ -116,3 +116,18 @@ fn reservation_of_the_operator_applies_at_once() {
         assert_eq!(limiter.find_debt(payer), None);
     });
 }
+
+#[test]
+fn equal_large_debts_end_one_after_another() {
+    let mut model = create_established_model(0);
+    let payers = Vec::from_iter((2..22).map(|id| Payer(AccountId(id), WorkKind::Turns)));
+    payers.iter().for_each(|&payer| model.limiter.charge_cost(payer, 10_000 * MICROSECOND, Credit::NONE, || 0));
+    assert_eq!(model.limiter.get_affordable_bytes(payers[0]), UNPAID_WRITTEN_BYTES);
+    assert!(model.limiter.get_affordable_bytes(HONEST) > 1 << 20);
+    let mut debt_count = payers.len();
+    model.run_for(1_500, |limiter| {
+        let previous_count = std::mem::replace(&mut debt_count, limiter.debts.len());
+        assert!(previous_count - debt_count <= 1, "{previous_count} debts became {debt_count}");
+    });
+    assert_eq!(debt_count, 0);
+}

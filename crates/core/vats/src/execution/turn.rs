@@ -10,7 +10,7 @@ use kenvat_sandbox::limits::MAX_HEAP_BYTES;
 use kenvat_sandbox::{TurnFailure, TurnLimits, TurnOutcome};
 use kenvat_shard_state::batch_limits::MAX_TURN_WRITTEN_BYTES;
 use kenvat_shard_state::object_ids::LEDGER_RECOVERY_OBJECT;
-use kenvat_shard_state::{Flow, is_system_contract};
+use kenvat_shard_state::{Flow, Payer, WorkKind, is_system_contract};
 
 use super::crash_defense::Activity;
 use super::guest_call::{GuestCall, GuestEnvironment, TimedOutcome};
@@ -108,7 +108,7 @@ impl Dispatcher<'_, '_> {
             && (input.id == LEDGER_RECOVERY_OBJECT || is_current && has_margin)
     }
 
-    /// Returns `None`, with nothing changed, if the turn would occupy the worker for too long.
+    /// Returns `None`, with nothing changed, if the turn would occupy the worker for too long, or must be paid for in advance.
     fn attempt_contract_turn(&mut self, input: &Input) -> Result<Option<TurnOutcome>, StateError> {
         let (limits, account) = (self.get_contract_limits(), self.vat.record.account);
         let instance = self.vat.get_instance();
@@ -117,8 +117,16 @@ impl Dispatcher<'_, '_> {
         }
         let is_timed = instance.charged_bytes > MIN_TIMED_RESIDENT_BYTES;
         let max_fuel = limits.max_fuel.min(self.context.runtime.options.max_inline_fuel).min(MAX_LONG_LANE_FUEL);
-        let outcome = self.call_guest(input, account, TurnLimits { max_fuel, ..limits }, is_timed)?;
-        if matches!(outcome.turn.result, Err(TurnFailure::OutOfFuel { .. })) && max_fuel < limits.max_fuel {
+        let affordable_bytes = self.context.runtime.cost_limiter.get_affordable_bytes(Payer(account, WorkKind::Turns));
+        let max_written_bytes = limits.max_written_bytes.min(affordable_bytes);
+        let outcome =
+            self.call_guest(input, account, TurnLimits { max_fuel, max_written_bytes, ..limits }, is_timed)?;
+        let needs_job = match outcome.turn.result {
+            Err(TurnFailure::OutOfFuel { .. }) => max_fuel < limits.max_fuel,
+            Err(TurnFailure::WriteLimitExceeded { .. }) => max_written_bytes < limits.max_written_bytes,
+            _ => false,
+        };
+        if needs_job {
             self.undo_effects();
             self.charge_turn(&outcome, input);
             return Ok(None);
