@@ -20,6 +20,10 @@ const BUDGET_GROWTH_DIVISOR: u64 = 32;
 const MAX_BUDGET_FACTOR: u64 = 8;
 /// Throttled accounts together get one part in this many of the budget.
 const THROTTLED_BUDGET_DIVISOR: u64 = 16;
+/// A flood leaves a backlog at its senders. While it keeps asking for grants, its account therefore stays throttled for this multiple of
+/// the flood's duration.
+const DRAIN_TIME_FACTOR: u32 = 4;
+const MAX_DRAIN_TIME: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy, Default, PartialEq)]
 enum Standing {
@@ -36,6 +40,7 @@ enum Standing {
 struct AccountDemand {
     total_bytes: u64,
     standing: Standing,
+    throttled_since: Timestamp,
     throttled_until: Timestamp,
     /// By the source shard and the flow's target, with the time of the request.
     requests: HashMap<(ShardId, VatId), (u64, Timestamp)>,
@@ -97,7 +102,11 @@ impl GrantBudget {
             let previous = account.requests.insert((source, request.flow.target), (demand_bytes, now));
             account.total_bytes = account.total_bytes + demand_bytes - previous.map_or(0, |(bytes, _)| bytes);
             if request.is_throttled || limiter.find_debt(payer).is_some() {
-                account.throttled_until = now + GRANT_LIFETIME / 2;
+                if account.throttled_until <= now {
+                    account.throttled_since = now;
+                }
+                let drain_time = ((now - account.throttled_since) * DRAIN_TIME_FACTOR).min(MAX_DRAIN_TIME);
+                account.throttled_until = now + GRANT_LIFETIME / 2 + drain_time;
             }
             account.standing = match limiter.is_within_reservation(payer) {
                 _ if now < account.throttled_until => Standing::Throttled,
