@@ -14,6 +14,7 @@ Each note records how a bug was found, its cause, its fix and its test. The open
 | [added-shard-ignores-quotas](added-shard-ignores-quotas.md) | An account's quotas did not apply on added shards |
 | [aligned-allocations-leak-heap](aligned-allocations-leak-heap.md) | The allocator leaked blocks with alignment 16 |
 | [approvals-charged-to-issuer](approvals-charged-to-issuer.md) | A policy's approvals counted for the issuer, whose quota then blocked them all |
+| [archive-start-names-an-unrestorable-time](archive-start-names-an-unrestorable-time.md) | `archive start` could return before any time was restorable |
 | [auction-refunded-bid](auction-refunded-bid.md) | A refunded bid decided an auction |
 | [audit-never-ends](audit-never-ends.md) | An audit did not end during an outage, once 256 calls waited |
 | [audit-omits-unregistered-ledger](audit-omits-unregistered-ledger.md) | After a loss on shard 1, `audit` omitted ledgers and reported success |
@@ -32,6 +33,7 @@ Each note records how a bug was found, its cause, its fix and its test. The open
 | [busy-contract-suspended-by-restarts](busy-contract-suspended-by-restarts.md) | Restarts of a node suspended an honest busy contract |
 | [cached-confirmed-reply](cached-confirmed-reply.md) | A node returned a reply that was confirmed through another node |
 | [call-hangs-behind-full-inbox](call-hangs-behind-full-inbox.md) | A single call stalled behind a node's full inbox |
+| [call-overtakes-confirmation](call-overtakes-confirmation.md) | A fast caller's handled replies filled its session |
 | [call-save-rejected](call-save-rejected.md) | Commands reported "no effect" after a step that had one |
 | [calls-to-different-partitions](calls-to-different-partitions.md) | Calls to different partitions are not ordered |
 | [cancel-escapes-postponement](cancel-escapes-postponement.md) | An unused reference exempted a cancel from postponement |
@@ -52,7 +54,6 @@ Each note records how a bug was found, its cause, its fix and its test. The open
 | [colluding-floods](colluding-floods.md) | Colluding accounts delayed others |
 | [combined-floods-fill-ledger-queue](combined-floods-fill-ledger-queue.md) | Four floods together tripled the latency at a ledger |
 | [concurrent-backups-overwrite](concurrent-backups-overwrite.md) | Two backups to one location both succeeded |
-| [call-overtakes-confirmation](call-overtakes-confirmation.md) | A fast caller's handled replies filled its session |
 | [confirmation-ignored-beyond-full-inbox](confirmation-ignored-beyond-full-inbox.md) | A node ignored `confirm_replies` beyond its full inbox |
 | [confirmation-redirects-events](confirmation-redirects-events.md) | The confirmation of single replies stalled calls behind a load balancer |
 | [confirmed-replies-fill-other-nodes](confirmed-replies-fill-other-nodes.md) | Replies that were confirmed through one node filled the caches of the others |
