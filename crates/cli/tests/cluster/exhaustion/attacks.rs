@@ -110,11 +110,10 @@ impl<'a> Attacker<'a> {
         Ok(Self { fixture, home, token })
     }
 
-    /// Runs `attacks` concurrently for `duration`. The vats that they have started continue afterwards.
-    pub async fn run_attacks(&self, attacks: &[Attack], duration: Duration) -> Result<()> {
-        let attempts = join_all(attacks.iter().map(|&attack| self.run_attack(attack)));
-        _ = tokio::join!(tokio::time::timeout(duration, attempts), tokio::time::sleep(duration));
-        Ok(())
+    /// Runs `attacks` concurrently, and never returns, since the vats that they have started continue.
+    pub async fn run_attacks(&self, attacks: &[Attack]) -> Result<()> {
+        join_all(attacks.iter().map(|&attack| self.run_attack(attack))).await;
+        std::future::pending().await
     }
 
     async fn run_attack(&self, attack: Attack) -> Result<()> {

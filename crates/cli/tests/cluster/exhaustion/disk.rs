@@ -69,7 +69,7 @@ async fn assert_disks_keep_space(attacks: &[Attack], duration: Duration) -> Resu
     let fixture = disks.start_cluster().await?;
     let attacker = Attacker::create(&fixture).await?;
     let measure_node = |node_index| disks.read_used_bytes(node_index);
-    assert_bounded_during(&fixture, attacker.run_attacks(attacks, duration), measure_node, DISK_BYTES - (16 << 20))
+    assert_bounded_during(&fixture, attacker.run_attacks(attacks), duration, measure_node, DISK_BYTES - (16 << 20))
         .await
 }
 

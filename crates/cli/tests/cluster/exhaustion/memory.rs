@@ -25,7 +25,7 @@ async fn assert_bounded_memory(attacks: &[Attack], duration: Duration) -> Result
         Fixture::start_with_options(LocalClusterOptions { node_configuration, ..create_cluster_options() }).await?;
     let attacker = Attacker::create(&fixture).await?;
     let measure_node = |node_index| read_resident_bytes(&fixture, node_index);
-    assert_bounded_during(&fixture, attacker.run_attacks(attacks, duration), measure_node, MAX_RESIDENT_BYTES).await
+    assert_bounded_during(&fixture, attacker.run_attacks(attacks), duration, measure_node, MAX_RESIDENT_BYTES).await
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -8,7 +8,7 @@ mod disk;
 mod long_turns;
 mod memory;
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use kenvat_local_cluster::LocalClusterOptions;
@@ -18,8 +18,8 @@ use crate::fixture::{BINARY, Fixture, TEST_TIMEOUT};
 use crate::swaps::Market;
 
 const NODE_COUNT: usize = 3;
-/// The sequential swaps that must be paid during an attack. A loaded host reaches 10 under the worst.
-const MIN_SWAP_COUNT: u64 = 3;
+/// The sequential swaps that must start and be paid after an attack has had its whole duration, while it continues.
+const LATE_SWAP_COUNT: u64 = 3;
 
 fn create_cluster_options() -> LocalClusterOptions {
     let (workers_per_node, shards_per_worker) = (Some(1), Some(2));
@@ -33,19 +33,24 @@ fn list_attack_groups() -> impl Iterator<Item = &'static [Attack]> {
     ALL_ATTACKS.chunks(group_size).chain([&ALL_ATTACKS[..]])
 }
 
-/// Runs `attack` beside swaps that must all be paid. Fails as soon as `measure_node` exceeds `limit_bytes` for a node.
+/// Runs `attack` for at least `duration`, beside swaps that must all be paid. Fails as soon as `measure_node` exceeds
+/// `limit_bytes` for a node.
 async fn assert_bounded_during(
     fixture: &Fixture,
     attack: impl Future<Output = Result<()>>,
+    duration: Duration,
     measure_node: impl Fn(usize) -> Result<u64>,
     limit_bytes: u64,
 ) -> Result<()> {
     let (market, mut swap_count, mut peak_bytes) = (Market::create(fixture).await?, 0, 0);
     let run_swaps = async {
-        loop {
+        let (start, mut late_count) = (Instant::now(), 0);
+        while late_count < LATE_SWAP_COUNT {
+            late_count += u64::from(start.elapsed() >= duration);
             market.assert_swap_is_paid().await?;
             swap_count += 1;
         }
+        Ok(())
     };
     let check_nodes = async {
         loop {
@@ -63,6 +68,5 @@ async fn assert_bounded_during(
     };
     println!("peak {} of {} MiB, {swap_count} swaps", peak_bytes >> 20, limit_bytes >> 20);
     result.and(fixture.cluster.check_processes())?;
-    anyhow::ensure!(swap_count >= MIN_SWAP_COUNT, "{swap_count} swaps were paid, expected at least {MIN_SWAP_COUNT}");
     market.assert_conserved().await
 }
