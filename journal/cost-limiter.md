@@ -27,7 +27,23 @@ Six local nodes on 32 cores, `--scale 0.1`, one run each. The attack is 8 accoun
 | One idle agent gets 45,000 swaps/s | 22,000 | | Under 4,000 | 45,000 |
 | A sale of 40,000 attempts/s beside ordinary load | | | 236,605 rejected | 0 rejected; others' p99 from 31 to 55 ms |
 
-The controlled pool starved honest load because an account that had waited once earned nothing, and because the slowest commit is too noisy a signal. [Performance](../docs/performance.md#hostile-contracts) has the current figures.
+The controlled pool starved honest load because an account that had waited once earned nothing, and because the slowest commit is too noisy a signal.
+
+## Result
+
+`scripts/bench-isolation`, on the code of commit `9c82dbab` without link-time optimization or the execution profile, one run each. None had a violation.
+
+| Load | Result |
+|---|---|
+| `attack` | No swap was rejected. The p99 rose from 46 to 256 ms; by second it was 204, 79, 108, 95, 76 and 322 ms. The target of twice the normal value is missed. |
+| `burst` | 146,000 to 166,000 swaps/s settled after its first second, which had 102,000. Refusals lasted for 3 s after it. Whether the generator was late again is not known. |
+| `sale` | No attempt was rejected, and 38,000 settled in its first second. The others' p99 went from about 22 to at most 45 ms, apart from one second with 132 ms, probably the sale's set-up. |
+| Saturated, `--typescript-agents 1` | 117,576 swaps/s at a p99 of 295 ms, and none rejected. With the fuel rate, the p99 was 3 s. |
+| `realistic-attack`, `expiry` | No result. Both were stopped after 85 s, which is less than `expiry` needs. |
+
+The set-up takes 14 to 16 s, against 11.8 s before. Advance payment for large writes and the spacing of large debts were added for the attack's first second, which had 285 to 455 ms in earlier
+runs. They were not measured by themselves. The last second's peak is unexplained. The first advances for jobs are repaid at about that time. With a least pool rate of 0.1, the first version's later seconds had 48 to 94 ms, and with 0.25,
+67 to 194 ms.
 
 ## What failed on the way
 
