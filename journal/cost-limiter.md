@@ -57,6 +57,7 @@ runs. They were not measured by themselves. The last second's peak is unexplaine
 | Every call of an escrow brings credit. | An agent could provoke refusals of its proposals for ever. | `handle_settlement_refused` brings none. |
 | Windows sum to the receiver's budget. | The backlog moved from the channels into the windows, where load shedding did not see it. | The wait of four flows counts as their channel's. |
 | An account is throttled only while it has a debt. | When eight floods ended, their backlogs got whole budgets, and 13% of the honest calls were shed for a second. | It stays throttled while it drains. |
+| An upload costs 100 ns per byte, like any call of a client. | Spawning 7,400 traders in accounts of their own took 22.7 s instead of 1.1. | Built-in methods pay only for their reads and writes. The attack above was measured before that. |
 | Dropping a flood's requests is enough. | Eight clients with 200,000 urgent cancels per second raised the p99 from 112 to 602 ms on a noisy host, more than any other behavior. | A connection whose requests are nearly all dropped is paused. |
 
 The refusals that seemed to last for 6 s after a burst came partly from the load generator. Four threads cannot create 700,000 swaps/s, so they sent the burst late.

@@ -183,11 +183,10 @@ impl ActiveSession<'_, '_> {
         // A slot can stand for a reference that is a thousand times larger.
         let content_bytes = get_content_bytes(&message);
         self.services.retained_bytes += content_bytes as usize - message.payload.len();
+        // A built-in method is charged for what it really writes. Many new accounts upload a module that the shard has already.
+        let output_cost = if is_built_in { Duration::ZERO } else { get_output_cost(content_bytes) };
         // Overload cannot refuse an urgent call, so it brings no credit.
-        self.charge_cost(
-            INPUT_COST + get_output_cost(content_bytes),
-            if is_urgent { Credit::NONE } else { COMMAND_CREDIT },
-        );
+        self.charge_cost(INPUT_COST + output_cost, if is_urgent { Credit::NONE } else { COMMAND_CREDIT });
         self.services.router.send(message);
         self.session.progress.expected_event_count += 1;
         self.session.call_log.insert_call(sender, sequence, &mut self.services.overlay);
