@@ -167,7 +167,7 @@ of memory, against 6.2. With `--realistic`, these figures are 2.5 kB and 8.0 GiB
 kenvat bench swap --local-nodes 6 --scale 0.1 --rate 66500 --warmup-s 15 --duration-s 15 --seed 2 --hostile "$BEHAVIORS"
 ```
 
-`BEHAVIORS` lists the 13 [behaviors](../docs/benchmark.md#overload-and-hostile-contracts) that 0.1.0 has, which are all but `cancel_flood` and `shared_deadline`.
+`BEHAVIORS` lists the 13 [behaviors](../docs/internals/benchmark.md#overload-and-hostile-contracts) that 0.1.0 has, which are all but `cancel_flood` and `shared_deadline`.
 
 | Version | Normal p99, ms | p99 with hostile contracts, ms | In the worst second | Rejected |
 |---|---|---|---|---|
