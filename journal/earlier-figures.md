@@ -209,3 +209,30 @@ with `--rate 66500` and seed 2 on another such host. No run rejected a swap. Bot
 |---|---|---|---|---|---|
 | 0.3.0 | 60,200-60,400 | 4,792; 5,067; 5,041 | 37; 37; 38 | 57; 57; 58 | 1,560-1,570 |
 | 0.2.0 | 60,200-60,300 | 5,693; 5,792; 6,027 | 31; 33; 32 | 47; 49; 47 | 1,443-1,448 |
+
+## Speed of the TypeScript client
+
+This section and the next were measured on another host, at commits that were not recorded.
+
+`npm run bench-swaps` times the swap of `kenvat bench swap` through this client, between two traders on `kenvat dev`. These are the ranges
+of three rounds with a release build, on a shared 32-core machine with a load average of about 30:
+
+| Swaps in flight | Swaps per second | p50 | Client CPU time per swap |
+|---|---|---|---|
+| 1 | 98–102 | 9.6–10.0 ms | 2.5–3.2 ms |
+| 32 | 2,580–2,750 | 11.5–11.9 ms | 92–109 µs |
+| 1,024 | 12,800–15,300 | 67–73 ms | 39–41 µs |
+
+## Speed of the Python client
+
+Calls per second of one session with asyncio, as the range of three alternating rounds of [`npm run bench`](../docs/performance.md#calls-through-each-client). The cluster had three local nodes
+of a development build, and TLS. The 32-core machine was shared and had a load average of 40 to 70, so compare the columns rather than read them as limits.
+
+| Call | In flight | Python | TypeScript |
+|---|---|---|---|
+| Small | 1 | 217–283 | 209–294 |
+| Small | 200 | 10,500–16,400 | 2,700–22,900 |
+| 64 KiB argument | 1 | 99–110 | 123–150 |
+| 64 KiB argument | 16 | 490–620 | 440–640 |
+| 64 KiB result | 1 | 150–188 | 175–204 |
+| 64 KiB result | 16 | 570–610 | 840–970 |

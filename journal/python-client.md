@@ -14,7 +14,7 @@ Backends in Python are written both ways. About 90 typed methods and a pipeline 
 | One I/O thread, and results that can be awaited or blocked on | Chosen. Each method has one signature, blocking code pipelines too, and a session progresses while its caller computes. |
 
 Only the chosen design was built. Its cost is two changes of thread for each call. A queue in each direction wakes the other thread once for a whole burst.
-With one call in flight the client is as fast as the TypeScript one, and with 200 it reaches 10,500–16,400 calls/s against about 22,000 ([figures](../docs/python-client.md#speed)).
+With one call in flight the client is as fast as the TypeScript one, and with 200 it reaches 10,500–16,400 calls/s against about 22,000 ([figures](earlier-figures.md#speed-of-the-python-client)).
 
 The library is aiohttp: the client needs cancellable requests and the progress of a download, and nothing blocking.
 
