@@ -327,6 +327,8 @@ impl Worker {
     pub fn release_output_early(&mut self, clock: Clock) {
         self.set_clock(clock);
         self.advance_replication();
+        // A group with leftover work can be busy again at every `advance`.
+        self.start_deferred_leaderships();
     }
 
     /// Does the work that the inputs since the last call have made possible. Then drain the kernel jobs, the disk jobs

@@ -413,3 +413,18 @@ fn kernel_of_an_earlier_leadership_does_not_replace_the_current_one() {
     assert_eq!(worker.replicator.get_uncommitted(SHARD).0, 0);
     assert_eq!(worker.get_status().shards[0].metrics["batches_total"], 0);
 }
+
+/// Between two rounds the event loop does not call `advance`, and a group with leftover work gets its next job at once.
+#[test]
+fn leadership_that_awaits_a_busy_group_starts_before_its_next_job() {
+    let mut cluster = Cluster::start_workers();
+    let job = cluster.start_kernel_job();
+    let worker = &mut cluster.workers[0];
+    let term = worker.router.get_leader_hint(SHARD).unwrap().term;
+    worker.stop_leading(SHARD);
+    worker.start_leading(SHARD, term);
+    assert!(worker.deferred_leaderships.contains_key(&SHARD));
+    worker.handle_kernel_completion(job.run(), cluster.clock);
+    worker.release_output_early(cluster.clock);
+    assert!(worker.led_shards.contains_key(&SHARD));
+}
