@@ -138,3 +138,10 @@ does not recover:** about 4% of the swaps were refused, also for the 40 s of loa
 | TLS costs three times as much during the outage. | 0.039 of a core against 0.013, and one worker's profile has the modular multiplication of handshakes. Each handshake took 3.2 ms then, and [now takes 0.34](http-gateway.md#handshakes). Who repeats them is not established. | Find that, and move them off the workers. |
 | The zone's return interrupts the whole cluster. | In five of the ten seconds from second 76 on, 40,000 to 102,000 swaps settled. The network's tunnel was reconfigured just before, so the cause is not established. | Repeat it with a kill and no partition. |
 | An agent's turn copies more as its open offers grow. | `memmove` and compiled contract code were the first symbols on the two workers with 6,000 open offers. | [Done](await-cost.md#an-agent-with-open-offers). |
+
+| An agent's turn copies more as its open offers grow. | `memmove` and compiled contract code were the first symbols on the two workers with 6,000 open offers. | Profile the example agent with a backlog. |
+
+## Third table
+
+Turns now run on kernel threads beside the I/O, and slow machines neither lead nor relay. The questions for 200 machines: do these lower the p99 at 600,000 swaps/s, and
+does a zone's return interrupt the cluster when its machines lose power without a partition?
