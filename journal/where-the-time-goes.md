@@ -145,3 +145,5 @@ does not recover:** about 4% of the swaps were refused, also for the 40 s of loa
 
 Turns now run on kernel threads beside the I/O, and slow machines neither lead nor relay. The questions for 200 machines: do these lower the p99 at 600,000 swaps/s, and
 does a zone's return interrupt the cluster when its machines lose power without a partition?
+
+After that run, the windows to a hot shard, the placement of hot shards and the limiter changed. The question for 200 machines: do the refusals end, with and without a zone?
