@@ -1,149 +1,134 @@
 # Where the time goes
 
-[Profiling](../docs/internals/profiling.md) has the method.
+`bench swap --scale 1` on 200 two-core machines in three zones, with default settings, no partitions, and eight or ten eight-core load machines. One host cannot replace them, because its frames are full and its links
+cost a tenth as much. Traffic is tunnelled in software on the same cores, and processors differ by up to a factor of two. [Profiling](../docs/internals/profiling.md) has the method.
 
-## Questions for 200 machines
+**Each commit ran on other machines, so the tables do not compare the commits.** Those of the last had a round trip of 3 ms instead of 2, and twice the stolen time.
 
-One host cannot answer these, because its frames are full and its links cost a tenth as much.
+| Commit | New in it | Question | Answer |
+|---|---|---|---|
+| `e2092c0b` | The native ledger, with a stale execution profile | Does it settle 600,000 swaps/s, and do the machines compute or wait? | It does, and they wait. |
+| `91edceaa` | [The ledger's queue](#earlier-findings) | Does the cluster recover from the loss of a zone? | It no longer collapses, but refusals continue. |
+| `4bd9525a` | [Kernel threads](kernel-threads.md), [slow nodes' marks](slow-nodes.md) | Do they lower the p99? Does a zone's return interrupt the cluster without a partition? | The p99 was 151 ms against 177 at a tenth of the load, and refusals hid it at the full load. The return interrupts nothing. |
+| Close to `806ded0d` | [The limiter](cost-limiter.md), larger windows to hot shards, scattered placement | Do the refusals end? | No. There are none at 400,000 swaps/s. |
 
-1. Does the native ledger settle 600,000 swaps/s on 200 two-core machines in three zones, without partitions? If not, are the machines busy, or do they wait?
-2. What is its capacity there, and which machines limit it?
-3. What does the loss of a zone do at that load?
+## Runs
 
-## First table: commit `e2092c0b`
+Each row is one run, and none had a violation. Rejections include the warm-up, and count as the slowest swaps.
 
-200 two-core machines in three zones, 2 ms apart, and ten eight-core load machines. `bench swap --scale 1` with default settings and no partitions. The
-execution profile was stale. Traffic is tunnelled in software on the same cores, and processors differ by up to a factor of two. Each row is one run, and none had a violation.
+| Commit | Load | Duration | Settled/s | p50, ms | p99, ms | Rejected | Longest stall | Node CPU per swap |
+|---|---|---|---|---|---|---|---|---|
+| `e2092c0b` | `--rate 66500` | 16 s | 61,098 | 64 | 177 | 0 | | 1,062 µs |
+| | `--rate 660000` | 20 s | 604,705 | 110 | 393 | 0 | | 174 µs |
+| | `--in-flight 250000` | 14 s | 939,036 | 177 | 2,425 | 68,442 | | 133 µs |
+| | `--rate 660000`, a zone lost for 60 s | 105 s | 513,873 | 277 | Rejected | 8.7 million, and 274,299 unfinished | 27.7 s | 186 µs |
+| `91edceaa` | `--rate 660000` | 20 s | 601,864 | 141 | 602 | 31,337 | | 179 µs |
+| | That, a zone lost for 60 s | 115 s | 568,227 | 251 | Rejected | 3.6 million | 3.3 s | 181 µs |
+| `4bd9525a` | `--rate 66500` | 12 s | 61,009 | 57 | 151 | 0 | | 1,044 µs |
+| | `--rate 660000` | 20 s | 593,097 | 100 | Rejected | 283,144 | | 170 µs |
+| | That, a zone lost for 45 s | 90 s | 561,779 | 181 | Rejected | 2.4 million | 15.9 s | 175 µs |
+| `806ded0d` | `--rate 66500` | 12 s | 61,000 | 91 | 240 | 0 | | 1,086 µs |
+| | `--rate 440000` | 15 s | 402,229 | 127 | 496 | 0 | | 248 µs |
+| | `--rate 660000` | 25 s | 600,010 | 166 | 10,879 | 154,890 | | 188 µs |
+| | That, a zone lost for 45 s¹ | 85 s | 552,478 | 346 | Rejected | 4.8 million | 13.9 s | 202 µs |
+| The limit | Round trip of 2 ms; of 3 ms | | About 10 million | 13; 19 | 17; 25 | | | 25 µs |
 
-| Load | Duration | Settled/s | p50, ms | p99, ms | Rejected | Node CPU per swap |
-|---|---|---|---|---|---|---|
-| `--rate 66500` | 16 s | 61,098 | 64 | 177 | 0 | 1,062 µs |
-| `--rate 660000` | 20 s | 604,705 | 110 | 393 | 0 | 174 µs |
-| `--in-flight 250000` | 14 s | 939,036 | 177 | 2,425 | 68,442 | 133 µs |
-| `--rate 660000`, one zone without power for 60 s | 105 s | 513,873 | 277 | Over 1% rejected | 8.7 million, and 274,299 unfinished 40 s later | 186 µs |
-| The limit | | About 10 million | 13 | 17 | | 25 µs |
+¹ From 10 s before the measured period, so the stall excludes the failover. The zone was back at second 37, and its last snapshot at second 60.
 
 The limit of the CPU time counts a swap's warm guest code (3.5 µs), deliveries (4), cold cache lines (10) and eight passes over its log bytes (8). The limit of the rate is the
-280 cores that the tunnel leaves, divided by that and rounded down; the tunnel's cost for more bytes was not measured. The limit of the latency is three commits of a 2 ms round trip and a 0.3 ms sync, two messages of two 1 ms hops, and
+280 cores that the tunnel leaves, divided by that and rounded down; the tunnel's cost for more bytes was not measured. The limit of the latency is three commits of a round trip and a 0.3 ms sync, two messages of two hops, and
 the client's round trip. A swap with a policy, which sets the p99, has one more commit and message.
 
-At 604,705 swaps/s, over 8 s. 100% is one of a machine's two cores:
+## The machines
 
-| | Median machine | 90% | Last | Mean of the last tenth by Commit, p99, ms |
-|---|---|---|---|---|
-| Commit, p50, ms | 3.8 | 7.7 | 50.1 | 13.9 |
-| Commit, p99, ms | 15.6 | 52.3 | 223 | 85.8 |
-| Hop, mean, ms | 2.9 | 5.3 | 22.9 | 8.9 |
-| Round, ms | 13.9 | 13.9 | 15.0 | 14.0 |
-| Turns per second | 18,905 | 25,872 | 54,107 | 15,783 |
-| Frames sent per second | 3,291 | 3,877 | 4,288 | 2,579 |
-| MB sent per second | 13.4 | 16.3 | 29.6 | 13.2 |
-| Syncs per second | 456 | 641 | 782 | 189 |
-| Workers run, % of a core | 44.4 | 51.6 | 65.4 | 46.4 |
-| Workers wait for a core, % | 23.0 | 33.3 | 38.8 | 33.5 |
-| Log and disk threads run, % | 6.0 | 7.1 | 8.5 | 5.3 |
-| Other threads run, % | 1.4 | 1.9 | 2.7 | 2.0 |
-| Other processes and interrupts, % | 60.1 | 67.3 | 75.1 | 46.3 |
-| Stolen by the hypervisor, % | 4.9 | 44.0 | 105 | 59.8 |
-| Idle with disk I/O pending, % | 9.2 | 11.5 | 13.0 | 4.2 |
-| Idle, % | 64.7 | 77.6 | 97.1 | 33.5 |
-| Workers: system calls and page faults, % | 12.7 | 15.6 | 23.5 | 15.0 |
-| Workers: contracts, % | 3.4 | 4.5 | 7.1 | 3.6 |
-| Workers: TLS, % | 1.1 | 1.8 | 2.4 | 1.1 |
-| Workers: copies and allocation, % | 3.7 | 4.8 | 9.0 | 3.7 |
-| Workers: ledger and escrow, % | 6.4 | 8.1 | 13.4 | 6.8 |
-| Workers: scheduling and sessions, % | 7.8 | 9.9 | 12.1 | 7.9 |
-| Workers: channels, % | 2.6 | 3.5 | 4.9 | 2.6 |
-| Workers: storage, % | 0.4 | 0.8 | 1.6 | 0.5 |
-| Workers: replication, % | 1.0 | 1.7 | 2.4 | 1.0 |
-| Workers: routing and sockets, % | 1.7 | 2.5 | 3.2 | 1.5 |
-| Workers: other, % | 3.4 | 4.4 | 6.0 | 2.8 |
+At `--rate 660000`, over 8 s. 100% is one of a machine's two cores. The slowest tenth is by the p99 of commits.
 
-**The machines mostly wait.** The median one computes swaps for 0.32 of a core, spends 0.13 in its workers' system calls and 0.60 in the tunnel and interrupts, waits for its disk
-for 0.09, and is idle for 0.65. A swap's p50 is 7.9 rounds of 13.9 ms, although it has three commits, whose median takes 3.8 ms, and a hop takes 2.9 ms. At a tenth of the load it is 6.6 rounds of 9.7 ms.
-The rest is waiting for the next burst, at the client's entry and at each hop. The cost follows the frames and not the swaps: at a tenth of the load, the tunnel takes 0.73 of a core for 4,250 frames/s.
+| | `e2092c0b`: median | `4bd9525a`: median | `806ded0d`: median | 90% | Last | Mean of the slowest tenth | Without a zone: median | 90% | Last |
+|---|---|---|---|---|---|---|---|---|---|
+| Commit, p50, ms | 3.8 | 4.1 | 6.4 | 11.7 | 43.3 | 19.7 | 15.2 | 96.0 | 303 |
+| Commit, p99, ms | 15.6 | 15.6 | 28.9 | 62.4 | 241 | 125 | 74.6 | 296 | 1,428 |
+| Hop, mean, ms | 2.9 | 2.2 | 3.4 | 6.3 | 14.2 | 8.6 | 4.6 | 10.4 | 83.4 |
+| Round, ms | 13.9 | 12.9 | 19.3 | 20.3 | 22.5 | 19.6 | 24.5 | 24.5 | 24.5 |
+| Turns per second | 18,905 | 20,717 | 19,423 | 31,409 | 60,408 | | 29,776 | 46,430 | 65,383 |
+| Frames sent per second | 3,291 | 3,402 | 2,595 | 3,086 | 4,674 | 2,176 | 1,874 | 2,410 | 3,187 |
+| MB sent per second | 13.4 | 14.1 | 12.5 | 18.3 | 29.1 | 13.4 | 14.9 | 19.5 | 42.8 |
+| Syncs per second | 456 | 428 | 287 | 424 | 614 | 148 | 88 | 187 | 298 |
+| Worker and kernel thread run, % | 44.4 | 49.3 | 52.9 | 62.8 | 87.9 | 56.5 | 69.5 | 83.0 | 93.4 |
+| Of that, the kernel thread, % | | 23.8 | 28.3 | 39.3 | 67.9 | 36.8 | 46.5 | 61.0 | 73.3 |
+| Of that, system calls and page faults, % | 12.7 | 15.7 | 14.6 | 18.4 | 27.2 | 18.5 | 17.1 | 22.3 | 28.9 |
+| They wait for a core, summed, % | 23.0 | 40.4 | 39.9 | 60.9 | 79.6 | 65.4 | 42.6 | 69.5 | 91.1 |
+| Log and disk threads run, % | 6.0 | 6.4 | 5.8 | 7.8 | 11.2 | 6.1 | 5.5 | 8.5 | 14.4 |
+| Other threads run, % | 1.4 | 1.5 | 1.7 | 2.3 | 4.1 | 2.3 | 1.4 | 2.3 | 4.1 |
+| The tunnel and interrupts, % | 60.1 | 62.7 | 55.5 | 64.4 | 78.8 | 46.5 | 45.7 | 56.8 | 78.3 |
+| Stolen by the hypervisor, % | 4.9 | 5.5 | 11.5 | 48.8 | 118 | 53.6 | 13.1 | 84.5 | 139 |
+| Idle with disk I/O pending, % | 9.2 | 7.4 | 6.4 | 9.4 | 15.9 | 3.3 | 2.4 | 4.7 | 6.4 |
+| Idle, % | 64.7 | 59.5 | 57.8 | 73.2 | 134 | 30.3 | 54.2 | 77.8 | 154 |
 
-**The last machines are slower machines.** The tenth with the slowest commits has less work than the median, but the hypervisor takes 0.60 of a core from it, against 0.05. The
-last one lost a whole core, committed in 50 ms, and kept both its leaderships. A swap touches three or four leaders and about eight relays, so that tenth sets the p99. The busiest machine, with 54,000 turns/s, committed in 10 ms.
+The columns of `4bd9525a` have 173 machines, those of `806ded0d` 183, and those of its outage all 134. A sample began with a machine's first escrow messages, so most machines that led nothing are missing, among them 16 of the last run's 25 marked
+ones. A shard's counters restart with its leader, which falsifies the turns of 10 or 11 machines per run.
 
-**The loss of a zone** kept every promise, but the cluster did not recover while the load lasted. The p99 was already over 1 s before the fault, which the saturated run
-had preceded by 30 s. In the outage:
+**The median machine mostly waits.** In the last run it computes swaps for 0.38 of a core: 0.10 in scheduling and sessions, 0.07 in copies and allocation, 0.06 in the ledger and escrow, and 0.03 in contracts. Sending takes 0.15 in
+system calls and 0.56 in the tunnel. It waits for its disk for 0.06, and is idle for 0.58. A swap's p50 is 8.6 rounds (7.9 at `e2092c0b`), although it has three commits of a third of a round each. The rest is waiting for the next burst, at the client's entry
+and at each hop. The cost follows the frames and not the swaps: at a tenth of the load, the tunnel of `e2092c0b` took 0.73 of a core for 4,250 frames/s.
 
-| Observation | Figure |
-|---|---|
-| On the shards of the busiest traders, ledger calls queued, and the work for each grew with the queue. | Up to 170,000 calls with 255 steps; `run_background_work` took up to half of the worker's samples. After the load, 10,000 swaps/s drained. |
-| Leaderships were uneven, and slow machines kept theirs. | 1 to 4 shards per worker. One with 0.76 of a core stolen led three, with a median commit of 311 ms. |
-| The zone's replicas were demoted, and returned by snapshots. | 401 demotions and 497 downloads: 95 replicas downloaded twice. |
-| One shard stalled, and no gap between elections explains it. | 27.7 s |
-| The second core stayed idle. | The median machine was idle for 0.75 of a core, while the busiest worker ran for 0.87 and waited for a core for 0.12. |
+**The last machines are slower, or lead for slower ones.** The slowest tenth loses 0.54 of a core to the hypervisor, against 0.12. A swap touches three or four leaders and about eight relays, so that tenth sets the p99.
 
-Two first guesses were wrong. The 2.4 million timeouts of channels were no storm of retransmissions: they send empty probes, 1% of the packets. And the snapshots did not lower
-the throughput, which fell at the outage and not at the return.
+## Causes at `806ded0d`
 
-So the order of work is: the ledger's queue; moving leaders and relays off slow machines; fewer waits per round; and only then the CPU time of a turn.
-
-## Second table: commit `91edceaa`
-
-Since the first, an offer no longer waits for its escrow's window before its debit, an overdue cancel no longer scans its caller's calls, a failed zone's leaderships spread
-evenly, an agent's rate limit is four times as high, and the execution profile is new. The question for 200 machines: does the cluster now recover from the loss of a zone at 600,000 swaps/s?
-
-These were other machines, some without AVX-512, with eight load machines. Their rounds took 17.7 ms against 13.9, so the two tables do not compare the commits. Each row is one run, and neither had a violation or an unfinished swap.
-
-| Load | Duration | Settled/s | p50, ms | p99, ms | Rejected | Node CPU per swap |
-|---|---|---|---|---|---|---|
-| `--rate 660000` | 20 s | 601,864 | 141 | 602 | 31,337, nearly all in two seconds and as `inbox_share` | 179 µs |
-| The same, with one zone without power from second 14 to 74 | 115 s | 568,227 | 251 | 285 to 401 before; then over 1% rejected | 3.6 million, nearly all as `flow_queue` | 181 µs |
-| The limit | | About 10 million | 13 | 17 | | 25 µs |
-
-The 134 remaining machines during the outage:
-
-| | Median machine | 90% | Last | Mean of the last tenth by Commit, p99, ms |
-|---|---|---|---|---|
-| Commit, p50, ms | 9.8 | 24.1 | 96.0 | 43.7 |
-| Commit, p99, ms | 53.6 | 184 | 445 | 250 |
-| Hop, mean, ms | 4.7 | 8.1 | 41.7 | 13.6 |
-| Round, ms | 24.5 | 24.5 | 24.5 | 24.5 |
-| Turns per second | 28,012 | 42,565 | 74,761 | 39,408 |
-| Frames sent per second | 1,966 | 2,567 | 3,125 | 1,336 |
-| MB sent per second | 13.2 | 16.9 | 27.2 | 15.7 |
-| Syncs per second | 166 | 249 | 343 | 75.2 |
-| Workers run, % of a core | 60.2 | 71.3 | 85.2 | 67.3 |
-| Workers wait for a core, % | 17.3 | 28.2 | 33.8 | 19.2 |
-| Log and disk threads run, % | 5.7 | 7.1 | 12.2 | 6.8 |
-| Other threads run, % | 1.3 | 1.6 | 2.1 | 1.5 |
-| Other processes and interrupts, % | 49.2 | 60.1 | 65.2 | 38.9 |
-| Stolen by the hypervisor, % | 2.0 | 22.8 | 120 | 25.0 |
-| Idle with disk I/O pending, % | 4.9 | 6.9 | 9.2 | 2.7 |
-| Idle, % | 71.8 | 84.6 | 97.7 | 57.7 |
-| Workers: system calls and page faults, % | 12.8 | 16.6 | 20.7 | 14.5 |
-| Workers: contracts, % | 5.8 | 8.9 | 15.8 | 7.8 |
-| Workers: TLS, % | 3.9 | 4.9 | 5.8 | 3.8 |
-| Workers: copies and allocation, % | 5.5 | 7.3 | 13.3 | 6.9 |
-| Workers: ledger and escrow, % | 8.7 | 11.8 | 15.2 | 10.2 |
-| Workers: scheduling and sessions, % | 13.1 | 16.4 | 19.4 | 14.0 |
-| Workers: channels, % | 2.5 | 3.3 | 4.2 | 2.6 |
-| Workers: storage, % | 0.6 | 1.4 | 2.3 | 1.1 |
-| Workers: replication, % | 0.6 | 1.0 | 1.6 | 0.3 |
-| Workers: routing and sockets, % | 1.8 | 2.5 | 3.8 | 1.5 |
-| Workers: other, % | 4.4 | 5.5 | 7.5 | 4.8 |
-
-The ledger's queues stayed short, and the longest stall was 3.3 s. The two zones settled 530,000 to 690,000 swaps per second from the third second on. **But the cluster
-does not recover:** about 4% of the swaps were refused, also for the 40 s of load after the zone's return. What stands in the way:
-
-| Obstacle | Measurement | Next |
+| Symptom | Measured | Inferred |
 |---|---|---|
-| A node has one worker thread, and the busiest are saturated beside an idle core. | The last worker ran for 0.85 of a core and waited for one for 0.14, with 75,000 turns/s, while its machine was idle for 0.66. The median machine was idle for 0.72. | Run kernels, TLS and sockets on separate threads. |
-| Slow machines lead and relay. | The one that lost 1.2 cores to the hypervisor had 14,000 waiting messages for its one shard, and hops of 42 ms against 4.7. | Balance by commit delay, and prefer the faster relay. |
-| Rounds reach their longest length, and flows are refused when their round trips grow. | 24.5 ms on every machine. 3.8 million `flow_queue` refusals. Which flows they were is not known. | The [limiter](cost-limiter.md) |
-| TLS costs three times as much during the outage. | 0.039 of a core against 0.013, and one worker's profile has the modular multiplication of handshakes. Each handshake took 3.2 ms then, and [now takes 0.34](http-gateway.md#handshakes). Who repeats them is not established. | Find that, and move them off the workers. |
-| The zone's return interrupts the whole cluster. | In five of the ten seconds from second 76 on, 40,000 to 102,000 swaps settled. The network's tunnel was reconfigured just before, so the cause is not established. | Repeat it with a kill and no partition. |
-| An agent's turn copies more as its open offers grow. | `memmove` and compiled contract code were the first symbols on the two workers with 6,000 open offers. | [Done](await-cost.md#an-agent-with-open-offers). |
+| Slow machines still lead. | All 25 marks were taken a minute before the first load, and 44 were later displaced, so a new one mostly needed a delay of over 5 times the median. Fourteen unmarked machines lost over half a core, and led one to three shards each. | These machines have more slow ones than the limit of an eighth. |
+| A fast machine led four shards at 60,000 turns/s, with commits of 43 ms. | Both followers of two of them were marked. It gained those in the set-up, one when its leader was starved of CPU. The other two had one unmarked follower each, and stayed. Its kernel thread ran or waited for a core 90% of the time. It made 42% of the refusals that the samples counted. | Neither move met the balancer's margin. One of the four has a hot trader. |
+| In the outage, a marked machine led three shards with commits of 300 to 365 ms. | It led none before. Their only other live replica was marked too, and both lost a whole core. Thirteen slices on the two exceeded 500 ms, and each made its worker hand over everything. One shard had 21 elections in 52 s. | Neither the limit of marks nor the balancer could help. Each new leader starts cold with a backlog, which makes the next long slice. With an eighth marked, about six of 400 shards have two slow survivors. |
+| 4.1 million dropped requests | In the outage's sample, two machines dropped any, and that one 87% of 320,000. The count at `4bd9525a` was 1,268. | An account's requests fill its half of the shard's queue of 32 MiB, and clients resend them, up to 4,096 at first per session. Resends count again. |
+| The stall of 13.9 s | The failover's 145 elections took 3 s, before the probes began. The report does not name the shard. | It is one of those three. A probe shares the load's account, and is repeated while it is dropped or refused, so overload counts as a stall. |
+| `over_rate` in the outage | Of 458,000 in 8 s, 83% came from the 39 machines whose kernel threads ran or waited at least 80% of the time. Nine with few ledger calls beyond their steps made 54%, and eleven with 1,200 to 7,400 made 33%. No account was throttled, and only one machine had stopped flows. | The nine refuse requests that have waited 500 ms (`admit_request`). The eleven refuse by the ledger's rules, after 3 s in its outbox (`check_outbox`) or 1 s of postponement (`Entry::admit_call`). One counter covers all rules. |
+| `over_rate` without a fault | Three of eight load machines had 99% of the rejections. The fast machine above had 7,800 waiting ledger calls. Another had 5,700 and had refused 11,000, with one shard and a kernel thread that was idle half of the time. | The ledger's rules refuse a few hot traders. On the second machine the limit is a window or its receiver, and not its own CPU. |
+| Refusals outlast the outage. | 40,000 to 70,000 per second continued after the last snapshot, at a p50 of 170 to 220 ms. The load ended with 614,000 open offers and 174,000 ledger calls, and some swaps took a minute. In the outage two machines had about 50,000 open offers each. | Not established, since nothing was sampled then. A hot agent that has fallen behind is the first suspect. |
+| 11,588 link failures | Every survivor dialed all 66 failed nodes, most within 3 s. The counter excludes those 8,800, and rose by 270 per second afterwards. Open links went from 7,000 to 23,000, as at `4bd9525a`. TLS took no more time than without a fault, and the return caused no dip. | Sparing the failed nodes three of four leader queries did not help: the fourth still bypasses the grid. The router forgets such a link after 5 s, and counts it again at the next query, while the server keeps dialing. |
+| Reusing the deployment took 38 to 42 s instead of 16. | Opening 16,000 sessions took 20 to 28 s instead of 8. In a new deployment it took 14 s at both commits, and only the leader of shard 2 dropped requests: 215,000 at `4bd9525a`, and 521,000 now. | All sessions get their references through the deployment's one home shard, whose queue overflows. Slower leaders of that shard and the limiter are both possible causes of the difference. |
 
-| An agent's turn copies more as its open offers grow. | `memmove` and compiled contract code were the first symbols on the two workers with 6,000 open offers. | Profile the example agent with a backlog. |
+### The kernel thread on two cores
 
-## Third table
+Medians of the machines with 3 to 10% of stolen time and 14,000 to 26,000 turns/s. The first row is the median of all machines, which lies in both ranges.
 
-Turns now run on kernel threads beside the I/O, and slow machines neither lead nor relay. The questions for 200 machines: do these lower the p99 at 600,000 swaps/s, and
-does a zone's return interrupt the cluster when its machines lose power without a partition?
+| Commit | Machines | Stolen, % | Commit, p50 / p99, ms | Hop, ms | Worker + kernel thread run, % | Wait for a core, % |
+|---|---|---|---|---|---|---|
+| `e2092c0b`, one thread | | 4.9 | 3.8 / 15.6 | 2.9 | 44 | 23 |
+| `4bd9525a` | 36 | 5.8 | 3.7 / 15.3 | 2.2 | 27 + 22 | 29 + 14 |
+| `806ded0d` | 21 | 5.2 | 5.0 / 19.5 | 2.9 | 26 + 25 | 26 + 12 |
 
-After that run, the windows to a hot shard, the placement of hot shards and the limiter changed. The question for 200 machines: do the refusals end, with and without a zone?
+The 40% of waiting is the sum of two threads that can wait at once. The second thread costs about 0.04 of a core, leaves commits as they were, and probably shortens hops. It adds little capacity: no machine ran the two for more than 0.93 of a core, against 0.85 to 0.87
+with one. It stays. At equal stolen time, a turn of `806ded0d` took 13.2 µs of the kernel thread against 10.7, and `memmove` rose from 4.7 to 7.8% of the samples. Whether the code or the machines did that is unknown.
+
+## Next changes, in order
+
+Paths are under `crates`.
+
+1. **Name the rule and the shard.** Give `FlowControl::count_refusal` (`core/flow-control/src/admission.rs`) the rule as a label. Keep the busiest shards' own counters in `scripts/time_breakdown.py`, start all samples at one time, and take one after the zone's return.
+   Let `StallProbes` (`testing/bench/src/measure/stalls.rs`) use its own account, and report the shard. Most inferences above rest on these.
+2. **End the hand-overs between two slow replicas.** `handle_kernel_tick` (`core/node/src/worker/kernel_groups.rs`) resigns after 500 ms, and `Replicator` is eligible again as soon as the slice ends. Stay `Degraded` for a period that grows with each
+   relapse, and lengthen the 500 ms likewise while a worker completes its slices. Simulate two slow survivors.
+3. **Move a replica when no follower can lead.** `relieve_slow_leaders` and `balance_leaders` (`core/control/src/leader_balancing.rs`) choose between two followers. Add a step to `Balancer` that calls `move_replica` for a shard with two marked replicas, or for the
+   light shards of a saturated worker. It must run before an outage, since a copy takes 10 to 20 s from the leader.
+4. **Rank slow nodes instead of marking an eighth.** Keep `MAX_SLOW_SHARE_DIVISOR` (`core/control/src/slow_nodes.rs`) for relays, and give each node's delay ratio to `CostModel::estimate_weight` (`load.rs`), so that an unmarked slow node leads less.
+5. **Find the backlog that outlasts an outage.** Slow one hot agent's shard for 45 s in the harness of 200 shards, and follow its open offers and the senders' `check_outbox` (`core/ledger/src/outbox.rs`). Offers should be refused before they wait for a minute.
+6. **Wait for fewer rounds,** which is most of the p50: [bursts half a round apart](kernel-threads.md#not-built), in `core/node/src/routing/frame_pacer.rs`. Then record the callers of `memmove`, the first symbol of the busiest kernel threads.
+7. **Dial no failed zone.** In `query_leader` (`core/node/src/routing/mod.rs`), bypass the grid only if no replica has answered. Close the server's link (`service/server/src/network/links.rs`) when `Links::handle_timeouts` forgets it.
+8. **Bound the benchmark's set-up.** Limit the bytes that `localize_vats_for` (`testing/bench/src/generator.rs`) has in flight to the home shard. Time external faults from the start of the load.
+
+## Earlier findings
+
+| Commit | Observation | Outcome |
+|---|---|---|
+| `e2092c0b` | In the outage, up to 170,000 calls queued on the busiest traders' shards, and the work for each grew with the queue: `run_background_work` took up to half of a worker. The p99 was over 1 s before the fault, 30 s after the saturated run. | An offer no longer waits for its escrow's window before its debit, an overdue cancel no longer scans its caller's calls, and an agent's rate limit is four times as high. |
+| | Workers led 1 to 4 shards in the outage. Machines that lost a core kept theirs, with commits of 50 to 311 ms. | A failed zone's leaderships spread evenly, and [slow nodes are marked](slow-nodes.md). |
+| | 95 of the zone's 401 replicas downloaded their snapshots twice. | The last two outages had 402 and 401 downloads. Snapshots did not lower the throughput, which fell at the outage and not at the return. |
+| | 2.4 million timeouts of channels | They are no storm of retransmissions: they send empty probes, 1% of the packets. |
+| `91edceaa` | The busiest worker was saturated at 75,000 turns/s, while its machine was idle for 0.66 of a core. | [Kernel threads](kernel-threads.md) |
+| | Rounds reached their limit of 24.5 ms, and flows were refused as their round trips grew, for 40 s after the zone's return too. | [The limiter](cost-limiter.md) |
+| | TLS cost three times as much in the outage, at 3.2 ms per handshake. After the return, five of ten seconds settled at most 102,000 swaps; the tunnel had just been reconfigured. | A handshake [takes 0.34 ms](http-gateway.md#handshakes). Neither recurred at `806ded0d`, whose zone lost its power without a partition. |
+| | An agent's turn copied more as its open offers grew. | [Fixed](await-cost.md#an-agent-with-open-offers) |
+| `4bd9525a` | Marginal nodes took all marks, and slow machines and hot shards were each other's only followers. | [Changed](slow-nodes.md#what-200-machines-changed) |
+| | 1.3% were refused without a fault. Inferred, and reproduced in a harness of 200 shards: offers waited 3 s in outboxes for the window to one hot escrow. | [Its three causes](swap-records.md) are fixed. |
+| | After the outage's load, the backlog drained for 55 s, at last by 1,000 swaps/s. | Not explained. It took 16 s at `806ded0d`. |
