@@ -117,7 +117,9 @@ def compute_figures(increases: Values, gauges: Values, profile: dict[str, dict[s
         "Workers wait for a core, %": get_percent("runnable:worker", "runnable:kernel"),
         "Of those, kernel threads run, %": get_percent("running:kernel"),
         "Log and disk threads run, %": get_percent("running:log", "running:disk", "running:flush"),
-        "Other threads run, %": node_percent - workers_percent - get_percent("running:log", "running:disk", "running:flush"),
+        "Other threads run, %": node_percent
+        - workers_percent
+        - get_percent("running:log", "running:disk", "running:flush"),
         "Other processes and interrupts, %": get_percent(*busy_states) - node_percent,
         "Stolen by the hypervisor, %": get_percent("machine:steal"),
         "Idle with disk I/O pending, %": get_percent("machine:iowait"),
