@@ -161,6 +161,7 @@ Each note records how a bug was found, its cause, its fix and its test. The open
 | [ledger-with-duplicate-partitions](ledger-with-duplicate-partitions.md) | A second argument of `create_ledger` chose the partitions of the ledger |
 | [limit-of-zero-hides-full-disk](limit-of-zero-hides-full-disk.md) | A ledger reported a "limit of 0 purses" on a nearly full disk |
 | [listing-outlasts-own-shard](listing-outlasts-own-shard.md) | `audit NAME` did not end while the account's own shard was unavailable |
+| [log-fills-small-disk](log-fills-small-disk.md) | The log of a worker with four kernel threads filled a small disk |
 | [log-flood-in-small-turns](log-flood-in-small-turns.md) | Small turns evaded the pacing of a log flood |
 | [log-flood-slows-other-workers](log-flood-slows-other-workers.md) | A flood of log entries slowed the accounts of other workers |
 | [long-turn-blocks-other-accounts](long-turn-blocks-other-accounts.md) | An endless turn blocked the long turns of all other accounts |

@@ -23,6 +23,10 @@ pub(super) const ALARM_SPARE_BYTES: u64 = 1 << 30;
 const RESERVE_BYTES: u64 = 8 << 30;
 /// A disk is nearly full when it has less to spare than twice its reserve.
 const NEARLY_FULL_FACTOR: u64 = 2;
+/// No quota limits the logs, so those of a node share this part of its disk, or the reserve once that disk is nearly full.
+const LOG_SPACE_DIVISOR: u64 = 8;
+/// With a shorter log, a follower would need a snapshot after a small delay.
+const MIN_LOG_SHARE_BYTES: u64 = 128 << 20;
 
 struct Report<T> {
     value: T,
@@ -90,12 +94,19 @@ impl Worker {
         self.disk_reports.own_spare_bytes = Some(spare_bytes);
         let missing_bytes = (required_bytes - borrowed_bytes).saturating_sub(space.available_bytes);
         let used_bytes = self.measure_used_reserve(missing_bytes, granted_bytes - borrowed_bytes);
+        let is_nearly_full = spare_bytes < NEARLY_FULL_FACTOR * reserve_bytes;
+        let log_bytes = if is_nearly_full { reserve_bytes } else { space.total_bytes / LOG_SPACE_DIVISOR };
+        self.storage.limit_log_size((log_bytes / self.count_node_workers()).max(MIN_LOG_SHARE_BYTES));
         Some(DiskLimits {
             spare_bytes,
-            is_nearly_full: spare_bytes < NEARLY_FULL_FACTOR * reserve_bytes,
+            is_nearly_full,
             used_reserve_percent: (100 * used_bytes.min(reserve_bytes) / reserve_bytes.max(1)) as u8,
             exhausted_accounts,
         })
+    }
+
+    fn count_node_workers(&self) -> u64 {
+        self.cluster_map().get_node(self.id.node()).map_or(1, |node| node.workers().count().max(1) as u64)
     }
 
     /// Returns how much of the `missing_bytes` of the reserve the node's own growth has taken. A disk that another program fills
@@ -105,8 +116,7 @@ impl Worker {
             self.disk_reports.min_own_bytes = None;
             return 0;
         }
-        let map = self.cluster_map();
-        let worker_count = map.get_node(self.id.node()).map_or(1, |node| node.workers().count() as u64);
+        let (map, worker_count) = (self.cluster_map(), self.count_node_workers());
         let stored_bytes: u64 =
             (0..=map.shard_count()).map(|shard| self.storage.get_replica_bytes(ShardId(shard))).sum();
         let own_bytes = granted_bytes.saturating_add(stored_bytes * worker_count);

@@ -353,6 +353,23 @@ fn follower_with_a_nearly_full_disk_frees_deleted_values() {
 }
 
 #[test]
+fn log_takes_at_most_an_eighth_of_a_small_disk() {
+    let mut cluster = Cluster::start_workers();
+    cluster.disks[2].set_reported_space(DiskSpace { available_bytes: 1 << 30, total_bytes: 1 << 30 });
+    let (key, value) = (StateKey::new(kenvat_protocol::tables::VAT_DATA, [1, 1, 0]), vec![1; 4 << 20]);
+    cluster.workers[0].call_kernel(SHARD, |_, _, _| Err(StateError("injected".into())));
+    for _ in 0..40 {
+        let mut batch = WriteBatch::default();
+        batch.push(key, Operation::Put(&value));
+        cluster.workers[0].replicator.propose(SHARD, BatchId(1), batch.into_bytes());
+        cluster.run_for_ms(100);
+    }
+    cluster.run_for_ms(500);
+    let log_mib = [1, 2].map(|index| cluster.workers[index].get_status().metrics["log_size_bytes"] >> 20);
+    assert!(log_mib[0] >= 160 && (100..=128).contains(&log_mib[1]), "the logs have {log_mib:?} MiB");
+}
+
+#[test]
 fn batch_commits_during_a_kernel_job_and_its_answer_follows_the_job() {
     let mut cluster = Cluster::start_workers();
     let client = ClientAddress { worker: cluster.workers[0].id, connection: ConnectionId(1) };

@@ -52,6 +52,11 @@ impl Storage {
         self.table_files.reclamation.is_disk_nearly_full = is_nearly_full;
     }
 
+    /// Lowers `max_log_bytes` to `limit_bytes` until the next call.
+    pub fn limit_log_size(&mut self, limit_bytes: u64) {
+        self.options.max_log_bytes = self.configured_max_log_bytes.min(limit_bytes);
+    }
+
     fn get_min_reclaimed_bytes(&self) -> u64 {
         (self.options.replica_memtable_bytes as u64)
             .div_ceil(self.table_files.reclamation.get_policy().min_bytes_divisor)

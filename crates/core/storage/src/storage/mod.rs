@@ -46,6 +46,8 @@ use crate::{FileSystem, StorageError, StorageOptions};
 /// After each batch of calls, drain [`Self::poll_job`]. Writes made between two such drains become durable atomically.
 pub struct Storage {
     options: StorageOptions,
+    /// `options.max_log_bytes` before [`Self::limit_log_size`].
+    configured_max_log_bytes: u64,
     disk: Disk,
     files: FileCache,
     health: RefCell<Health>,
@@ -120,6 +122,7 @@ impl Storage {
         let (log, recovered) = recovery::recover_directory(&disk, &options, &mut health)?;
         Ok(Self {
             files: FileCache::new(disk.clone(), options.max_open_files),
+            configured_max_log_bytes: options.max_log_bytes,
             options,
             disk,
             health: RefCell::new(health),
