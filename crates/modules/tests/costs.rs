@@ -107,13 +107,14 @@ fn create_module(index: u8) -> ByteString {
 }
 
 impl Meter {
-    fn read_totals(&mut self) -> [u64; 2] {
+    /// The system account pays for background work, so that counts only for the shared scans of an `audit`.
+    fn read_totals(&mut self, method: &str) -> [u64; 2] {
         let mut sum_metric = |name| self.market.cluster().sum_metric(name);
         let charge = sum_metric("fuel_total")
             + sum_metric("escrow_fuel_total")
             + sum_metric("ledger_fuel_total")
             + TURN_FUEL * (sum_metric("turns_total") + sum_metric("escrow_messages_total"))
-            + sum_metric("background_work_ns_total")
+            + u64::from(method == "audit") * sum_metric("background_work_ns_total")
             + sum_metric("built_in_work_ns_total");
         [charge, sum_metric("batch_bytes_total")]
     }
@@ -121,13 +122,13 @@ impl Meter {
     fn measure_call(&mut self, target: Handle, method: &str, arguments: &dyn Encode) {
         // Earlier calls' journal records are retired, and their charges are paid.
         self.market.advance_time(Duration::from_secs(3));
-        let (initial_totals, start, mut status) = (self.read_totals(), Instant::now(), None);
+        let (initial_totals, start, mut status) = (self.read_totals(method), Instant::now(), None);
         let allocations = allocation_counter::measure(|| {
             let call = self.market.start_call(target, method, arguments);
             self.market.advance_time(Duration::from_millis(30));
             status = self.market.poll_reply::<AnyValue>(call).and_then(Result::err).map(|error| error.status());
         });
-        let (duration, totals) = (start.elapsed(), self.read_totals());
+        let (duration, totals) = (start.elapsed(), self.read_totals(method));
         assert_ne!(status, Some(Status::Overloaded), "{method}");
         let request_bytes = encode_payload(arguments).0.len() as u64;
         self.costs.push(Cost {

@@ -164,7 +164,7 @@ fn agent_cannot_multiply_the_refusals_of_one_offer() -> Result {
         market.advance_time(Duration::from_millis(10));
         max_message_count = max_message_count.max(market.cluster().sum_metric("inbox_messages"));
         // The stop follows the slice in which the quota is exceeded, and each turn of that provokes 8 refusals.
-        assert!(max_message_count < 1_000, "{max_message_count} messages wait");
+        assert!(max_message_count < 650, "{max_message_count} messages wait");
     }
     assert!(max_message_count > 50, "the agent provoked no backlog");
     market.cancel_offer(offer)?;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use kenvat_harness::interface::{Amount, LedgerOptions, OverloadCause, Supply};
 use kenvat_harness::{
-    Faults, Handle, Harness, HarnessOptions, NoArguments, PendingCall, ShardId, SpawnOptions, Status,
+    Faults, Handle, Harness, HarnessOptions, NoArguments, PendingCall, Result, ShardId, SpawnOptions, Status,
 };
 use kenvat_protocol::session::{
     Command, EventKind, MAX_CONFIRMED_REPLY_COUNT, ROOT_SLOT, ReplyReport, SessionCredential, SessionKey,
@@ -234,6 +234,16 @@ fn large_calls_are_refused_beyond_the_pool_until_the_operator_reserves_their_rat
     set_quota(&mut clients.harness, "fuel_per_second", 12_000_000_000);
     clients.harness.advance_time(Duration::from_secs(1));
     assert_eq!(clients.count_refusals(2_000), 0);
+}
+
+#[test]
+fn window_of_a_session_on_another_shard_shrinks_beyond_the_pool() {
+    let mut clients = LedgerClients::new(false);
+    let calls = clients.run_flood(2_000);
+    let results = Vec::from_iter(calls.into_iter().filter_map(|call| clients.harness.poll_reply::<()>(call)));
+    let is_executed = |result: &&Result<()>| result.as_ref().unwrap_err().overload_cause().is_none();
+    let executed_count = results.iter().filter(is_executed).count();
+    assert!((100..1_400).contains(&executed_count), "{executed_count} of 2,000 calls have run");
 }
 
 #[test]

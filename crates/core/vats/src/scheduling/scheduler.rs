@@ -239,6 +239,10 @@ mod tests {
                 }
             }
         }
-        assert!(turn_counts[0] > 50 && turn_counts[0].abs_diff(turn_counts[1]) <= 5, "{turn_counts:?}");
+        // A quarter of 9 s pays for 225 turns on each shard.
+        assert!(
+            (225..300).contains(&turn_counts[0]) && turn_counts[0].abs_diff(turn_counts[1]) <= 5,
+            "{turn_counts:?}"
+        );
     }
 }
