@@ -486,7 +486,8 @@ impl Run {
             assert_eq!(self.fixture.get_ledger_bytes(account), new_fixture.get_ledger_bytes(account));
         }
         let [records, expected_records] = [self.fixture, new_fixture].map(|fixture| {
-            let permanent_tables = [tables::PURSE_PAGES, tables::LEDGER_STORE_VALUES];
+            // `STORED_SIZES` is the history for billing, which outlasts the data. The current sizes are compared above.
+            let permanent_tables = [tables::PURSE_PAGES, tables::LEDGER_STORE_VALUES, tables::STORED_SIZES];
             let records = fixture.host.state.values.into_iter();
             Vec::from_iter(records.filter(|(key, _)| key.table >= 128 && !permanent_tables.contains(&key.table)))
         });
