@@ -72,7 +72,7 @@ impl WorkKind {
 pub struct Payer(pub AccountId, pub WorkKind);
 
 /// Identifies one debt. Work that has waited for it does not also wait for the next, or one shard could starve the thread's others.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct DebtId(u64);
 
 /// The order in which a slice serves payers.
@@ -180,7 +180,8 @@ impl CostLimiter {
         let debt_count = self.debts.len().max(1) as f64;
         let share = (self.pool_balance - POOL_RESERVE_S).max(0.0) / debt_count;
         let mut wait_s = MAX_REPAYMENT_INTERVAL.as_secs_f64();
-        self.debts.retain(|payer, (_, is_large)| {
+        let mut repaid_large_debts = Vec::new();
+        self.debts.retain(|payer, (id, is_large)| {
             let budget = self.budgets.get_mut(payer).expect("a payer with a debt has a budget");
             if get_period(budget.updated_at) < get_period(now) {
                 self.uncovered_cost += budget.end_period(self.growth_time <= now, now);
@@ -195,14 +196,19 @@ impl CostLimiter {
                 wait_s = wait_s.min(-budget.balance / (budget.get_reserved_rate() + rate / debt_count));
             }
             if budget.balance >= 0.0 && *is_large && self.pool_rate.is_some() {
-                if now < self.release_time {
-                    wait_s = wait_s.min((self.release_time - now).as_secs_f64());
-                    return true;
-                }
-                self.release_time = now + Duration::from_secs_f64(LARGE_DEBT_S / rate);
+                repaid_large_debts.push((*id, *payer));
+                return true;
             }
             budget.balance < 0.0
         });
+        // The oldest ends first. Payers with reservations can repay new debts faster than these end.
+        if let Some((_, payer)) = repaid_large_debts.iter().min() {
+            if self.release_time <= now {
+                self.debts.remove(payer);
+                self.release_time = now + Duration::from_secs_f64(LARGE_DEBT_S / rate);
+            }
+            wait_s = wait_s.min((self.release_time - now).as_secs_f64());
+        }
         self.pool_balance = self.pool_balance.clamp(0.0, POOL_RESERVE_S + rate * POOL_BURST_S);
         self.next_repayment = now + Duration::from_secs_f64(wait_s).max(MIN_REPAYMENT_INTERVAL);
     }

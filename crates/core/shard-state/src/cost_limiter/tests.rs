@@ -131,3 +131,20 @@ fn equal_large_debts_end_one_after_another() {
     });
     assert_eq!(debt_count, 0);
 }
+
+#[test]
+fn large_debt_ends_although_older_accounts_keep_making_new_ones() {
+    let (mut model, newcomer) = (create_established_model(0), Payer(AccountId(1000), WorkKind::Turns));
+    let run_long_turns = |limiter: &mut CostLimiter| {
+        for payer in (2..10).map(|id| Payer(AccountId(id), WorkKind::Turns)) {
+            if limiter.find_debt(payer).is_none() {
+                limiter.charge_cost(payer, 2_500 * MICROSECOND, Credit::NONE, || 0);
+            }
+        }
+    };
+    model.run_for(120_000, run_long_turns);
+    model.limiter.charge_cost(newcomer, 10_000 * MICROSECOND, Credit::NONE, || 0);
+    assert!(model.limiter.find_debt(newcomer).is_some());
+    model.run_for(1_000, run_long_turns);
+    assert_eq!(model.limiter.find_debt(newcomer), None);
+}
