@@ -26,6 +26,9 @@ Growing a heap writes nothing, so one account could take the pool between two re
 exceeds the pool. The first version counted that as a use of the reserve, so one account took all others' minimums, and `no_attack_fills_a_small_disk` got an honest offer refused. Borrowed grants now count only
 once they are written, and their owner stops writing before the minimums are gone.
 
+Reservations had the same fault. With 1 GiB reserved on each of three shards of a disk of 2 GiB, which was 38% full, the reports of the second and third shard counted as the node's growth, and every account's calls were
+refused. Reserved space now also counts as growth only once it is written.
+
 ## What is not counted
 
 An account's use omits its queued calls, names, tokens, uploads and offers in escrows. Their default quotas permit about 3 GiB per shard and 6 GiB at the home, and they fall with the allowance. A shard reports its 16 largest

@@ -77,6 +77,8 @@ pub struct DiskUse {
     pub granted_bytes: u64,
     /// The part of that which large accounts have borrowed. It can exceed the pool, so it never counts as a use of the reserve.
     pub borrowed_grant_bytes: u64,
+    /// The part of `granted_bytes` within reservations. The operator can set more than a disk has, so it is no growth of the node's data.
+    pub reserved_grant_bytes: u64,
     /// The accounts that have taken the most from the pool.
     pub borrowers: Vec<(AccountId, u64)>,
 }
@@ -86,6 +88,9 @@ impl DiskUse {
     pub fn new(granted_bytes: u64, pool: &DiskPool, other_sizes: impl Iterator<Item = (AccountId, u64)>) -> Self {
         let borrowed_grant_bytes =
             pool.users.values().map(|user| user.granted_bytes.min(user.get_borrowed_bytes())).sum();
+        let get_reserved_grant = |user: &DiskUser| user.granted_bytes.saturating_sub(user.get_borrowed_bytes());
+        let reserved_grant_bytes =
+            pool.users.values().map(get_reserved_grant).fold(pool.sum_unused_bytes(), u64::saturating_add);
         let borrowed_sizes =
             pool.users.iter().map(|(&account, user)| (account, user.get_borrowed_bytes())).chain(other_sizes);
         let rounded_sizes =
@@ -93,7 +98,12 @@ impl DiskUse {
         let mut borrowers = Vec::from_iter(rounded_sizes.filter(|&(_, bytes)| bytes >= MIN_LISTED_BYTES));
         borrowers.sort_unstable_by_key(|&(account, bytes)| (Reverse(bytes), account));
         borrowers.truncate(MAX_BORROWER_COUNT);
-        Self { granted_bytes, borrowed_grant_bytes, borrowers }
+        Self { granted_bytes, borrowed_grant_bytes, reserved_grant_bytes, borrowers }
+    }
+
+    /// Returns the part of `granted_bytes` that is neither borrowed nor reserved.
+    pub fn get_small_grant_bytes(&self) -> u64 {
+        self.granted_bytes.saturating_sub(self.borrowed_grant_bytes).saturating_sub(self.reserved_grant_bytes)
     }
 
     /// Returns the accounts that have borrowed more than `spare_bytes` on all `shards` of a disk together.
@@ -259,5 +269,23 @@ impl DiskPool {
             user.earned_bytes = user.earned_bytes.saturating_add_signed(difference_bytes);
             difference_bytes == 0 || user.save(account, batch)
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_reservation_counts_as_a_small_grant() {
+        const SMALL_GRANT_BYTES: u64 = 5 << 20;
+        let usage = Usage { heap_bytes: 100 << 20, ..Usage::default() };
+        for configured_bytes in [0, 40 << 20, 100 << 20, 1 << 40] {
+            let mut pool = DiskPool::default();
+            pool.update_user(AccountId(7), &usage, configured_bytes, &mut WriteBatch::default());
+            let granted_bytes = SMALL_GRANT_BYTES + usage.get_granted_bytes() + pool.sum_unused_bytes();
+            let disk_use = DiskUse::new(granted_bytes, &pool, std::iter::empty());
+            assert_eq!(disk_use.get_small_grant_bytes(), SMALL_GRANT_BYTES, "configured_bytes is {configured_bytes}");
+        }
     }
 }

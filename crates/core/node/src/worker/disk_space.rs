@@ -90,10 +90,11 @@ impl Worker {
         let spare_bytes = space.available_bytes.saturating_sub(required_bytes);
         let borrowed_bytes: u64 =
             disk_uses.clone().map(|disk_use| disk_use.borrowed_grant_bytes.min(disk_use.granted_bytes)).sum();
+        let small_grant_bytes = disk_uses.clone().map(DiskUse::get_small_grant_bytes).fold(0, u64::saturating_add);
         let exhausted_accounts = DiskUse::list_exhausted_accounts(disk_uses, spare_bytes);
         self.disk_reports.own_spare_bytes = Some(spare_bytes);
         let missing_bytes = (required_bytes - borrowed_bytes).saturating_sub(space.available_bytes);
-        let used_bytes = self.measure_used_reserve(missing_bytes, granted_bytes - borrowed_bytes);
+        let used_bytes = self.measure_used_reserve(missing_bytes, small_grant_bytes);
         let is_nearly_full = spare_bytes < NEARLY_FULL_FACTOR * reserve_bytes;
         let log_bytes = if is_nearly_full { reserve_bytes } else { space.total_bytes / LOG_SPACE_DIVISOR };
         self.storage.limit_log_size((log_bytes / self.count_node_workers()).max(MIN_LOG_SHARE_BYTES));

@@ -253,12 +253,26 @@ fn minimum_allowance_falls_with_the_own_use_of_the_reserve_and_not_with_that_of_
     // The last grant is that of one account which has outrun the reports.
     let allowances =
         [(0, 0), (2 << 30, 0), (4 << 30, 0), (4 << 30, 4 << 30)].map(|(granted_bytes, borrowed_grant_bytes)| {
-            let disk_use = DiskUse { granted_bytes, borrowed_grant_bytes, borrowers: Vec::new() };
+            let disk_use = DiskUse { granted_bytes, borrowed_grant_bytes, ..DiskUse::default() };
             cluster.workers[2].record_disk_use(follower, ShardId(100), disk_use);
             cluster.run_for_ms(1_000);
             cluster.workers[0].get_status().shards[0].metrics["storage_allowance_bytes"] >> 20
         });
     assert_eq!(allowances, [8, 4, 0, 8]);
+}
+
+#[test]
+fn reservation_beyond_the_size_of_a_disk_leaves_the_minimum_allowance() {
+    let mut cluster = Cluster::start_workers();
+    cluster.disks[2].set_reported_space(DiskSpace { available_bytes: 200 << 30, total_bytes: 256 << 30 });
+    let follower = cluster.workers[2].id;
+    let allowances = [100, 101, 102].map(|shard| {
+        let disk_use = DiskUse { granted_bytes: 300 << 30, reserved_grant_bytes: 300 << 30, ..DiskUse::default() };
+        cluster.workers[2].record_disk_use(follower, ShardId(shard), disk_use);
+        cluster.run_for_ms(1_000);
+        cluster.workers[0].get_status().shards[0].metrics["storage_allowance_bytes"] >> 20
+    });
+    assert_eq!(allowances, [8, 8, 8]);
 }
 
 #[test]
