@@ -276,6 +276,24 @@ fn reservation_beyond_the_size_of_a_disk_leaves_the_minimum_allowance() {
 }
 
 #[test]
+#[should_panic(expected = "a disk with room has lost its reserve")]
+fn known_issue_writes_beside_an_excessive_reservation_leave_the_reserve() {
+    let mut cluster = Cluster::start_workers();
+    cluster.disks[2].set_reported_space(DiskSpace { available_bytes: 200 << 20, total_bytes: 256 << 20 });
+    let (follower, value) = (cluster.workers[2].id, vec![1; 1 << 20]);
+    let disk_use = DiskUse { granted_bytes: 1 << 30, reserved_grant_bytes: 1 << 30, ..DiskUse::default() };
+    cluster.workers[2].record_disk_use(follower, ShardId(100), disk_use);
+    cluster.run_for_ms(1_000);
+    let mut batch = WriteBatch::default();
+    (0..20).for_each(|index| batch.put(StateKey::new(kenvat_protocol::tables::VAT_DATA, [1, 1, index]), &value));
+    cluster.workers[0].call_kernel(SHARD, |_, _, _| Err(StateError("injected".into())));
+    cluster.workers[0].replicator.propose(SHARD, BatchId(1), batch.into_bytes());
+    cluster.run_for_ms(3_000);
+    let used_percent = cluster.workers[2].disk_reports.find_limits(follower).unwrap().used_reserve_percent;
+    assert!(used_percent < 50, "a disk with room has lost its reserve: {used_percent}% are used");
+}
+
+#[test]
 fn follower_reports_repeated_elections_until_they_end() {
     let mut cluster = Cluster::start_workers();
     for _ in 0..5 {

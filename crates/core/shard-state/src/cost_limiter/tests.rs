@@ -148,3 +148,13 @@ fn large_debt_ends_although_older_accounts_keep_making_new_ones() {
     model.run_for(1_000, run_long_turns);
     assert_eq!(model.limiter.find_debt(newcomer), None);
 }
+
+#[test]
+#[should_panic(expected = "the account still waits after 10 s")]
+fn known_issue_one_large_write_blocks_its_account_only_briefly() {
+    let (mut model, payer) = (create_established_model(8), Payer(AccountId(2), WorkKind::Turns));
+    model.run_for(1_000, |_| {});
+    model.limiter.charge_cost(payer, crate::cost::get_output_cost(8 << 20), CLIENT_CALL_CREDIT, || 0);
+    model.run_for(10_000, |_| {});
+    assert!(model.limiter.find_debt(payer).is_none(), "the account still waits after 10 s");
+}
