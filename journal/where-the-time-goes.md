@@ -107,8 +107,9 @@ Paths are under `crates`.
 
 1. **Name the rule and the shard.** Give `FlowControl::count_refusal` (`core/flow-control/src/admission.rs`) the rule as a label. Keep the busiest shards' own counters in `scripts/time_breakdown.py`, start all samples at one time, and take one after the zone's return.
    Let `StallProbes` (`testing/bench/src/measure/stalls.rs`) use its own account, and report the shard. Most inferences above rest on these.
-2. **End the hand-overs between two slow replicas.** `handle_kernel_tick` (`core/node/src/worker/kernel_groups.rs`) resigns after 500 ms, and `Replicator` is eligible again as soon as the slice ends. Stay `Degraded` for a period that grows with each
-   relapse, and lengthen the 500 ms likewise while a worker completes its slices. Simulate two slow survivors.
+2. **Confirm on many machines that two slow replicas keep their leaderships.** A worker resigned after 500 ms, and was eligible again as soon as the slice ended. Now a kernel thread that has completed such a slice has a timeout of 2 s for the next 30 s
+   (`core/node/src/worker/kernel_groups.rs`). In a test with two survivors, two groups and slices of 700 ms, the elections in the last 37 of 52 s fell from 122 to none. Slices of over 2 s still cause a hand-over each, since a stuck thread must lose its
+   leaderships. If those occur, also stay `Degraded` for a period that grows with each relapse. That was not built: a `Degraded` worker still resigns at its timeout, so it does not end the exchange by itself.
 3. **Move a replica when no follower can lead.** `relieve_slow_leaders` and `balance_leaders` (`core/control/src/leader_balancing.rs`) choose between two followers. Add a step to `Balancer` that calls `move_replica` for a shard with two marked replicas, or for the
    light shards of a saturated worker. It must run before an outage, since a copy takes 10 to 20 s from the leader.
 4. **Rank slow nodes instead of marking an eighth.** Keep `MAX_SLOW_SHARE_DIVISOR` (`core/control/src/slow_nodes.rs`) for relays, and give each node's delay ratio to `CostModel::estimate_weight` (`load.rs`), so that an unmarked slow node leads less.

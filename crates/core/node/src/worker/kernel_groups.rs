@@ -16,6 +16,11 @@ pub const MAX_KERNEL_THREAD_COUNT: usize = u64::BITS as usize;
 /// A worker hands over its leaderships while one job lasts this many ticks, which is when followers would suspect the worker
 /// itself. A pause of the whole process is one tick.
 const STALLED_TICK_COUNT: u32 = 5;
+/// Replaces [`STALLED_TICK_COUNT`] as the timeout for the hand-over in a group that has recently completed a stalled job. Its
+/// thread is slow and not stuck, and two slow replicas would otherwise exchange their leaderships at each such job.
+const EXTENDED_TIMEOUT_TICK_COUNT: u32 = 20;
+/// For how many ticks after the end of a stalled job [`EXTENDED_TIMEOUT_TICK_COUNT`] applies.
+const TIMEOUT_EXTENSION_TICK_COUNT: u32 = 300;
 /// A slice without input takes about as long as this much input.
 const SLICE_OVERHEAD_BYTES: usize = 256;
 /// The weight of the earlier jobs in [`KernelJob::estimated_time`], at each new one.
@@ -34,6 +39,10 @@ pub(super) struct KernelGroup {
     unfinished_job_time: Duration,
     /// The ticks since the job in progress began.
     busy_tick_count: u32,
+    /// What remains of [`TIMEOUT_EXTENSION_TICK_COUNT`].
+    remaining_extension_tick_count: u32,
+    /// Whether the job in progress has exceeded the timeout for the hand-over.
+    has_timed_out: bool,
     /// The time that the jobs have taken since the last [`Worker::record_load`].
     busy_time: Duration,
     /// What the next job passes to [`Runtime::record_load`].
@@ -49,6 +58,15 @@ impl KernelGroup {
         self.busy_tick_count >= STALLED_TICK_COUNT
     }
 
+    /// Returns whether the job in progress has timed out at this tick.
+    fn handle_tick(&mut self) -> bool {
+        self.busy_tick_count = self.busy_tick_count.saturating_add(self.runtime.is_none().into());
+        self.remaining_extension_tick_count = self.remaining_extension_tick_count.saturating_sub(1);
+        let timeout_tick_count =
+            if self.remaining_extension_tick_count > 0 { EXTENDED_TIMEOUT_TICK_COUNT } else { STALLED_TICK_COUNT };
+        self.busy_tick_count >= timeout_tick_count && !std::mem::replace(&mut self.has_timed_out, true)
+    }
+
     fn estimate_job_time(&self, input_bytes: usize) -> Duration {
         self.recent_time.mul_f64(input_bytes as f64 / self.recent_input_bytes.max(1.0)).max(self.unfinished_job_time)
     }
@@ -59,7 +77,10 @@ impl KernelGroup {
         self.recent_input_bytes = self.recent_input_bytes * JOB_HISTORY_WEIGHT + job.input_bytes as f64;
         self.unfinished_job_time = if job.has_leftover_work { job_time } else { Duration::ZERO };
         self.is_due |= job.has_leftover_work;
-        (self.busy_time, self.busy_tick_count) = (self.busy_time + job_time, 0);
+        if self.is_stalled() {
+            self.remaining_extension_tick_count = TIMEOUT_EXTENSION_TICK_COUNT;
+        }
+        (self.busy_time, self.busy_tick_count, self.has_timed_out) = (self.busy_time + job_time, 0, false);
     }
 }
 
@@ -189,21 +210,19 @@ impl Worker {
         (0..self.kernel_groups.len()).min_by_key(rank_group).expect("kernel_thread_count is at least 1")
     }
 
-    pub(super) fn has_stalled_kernels(&self) -> bool {
-        self.kernel_groups.iter().any(KernelGroup::is_stalled)
-    }
-
     pub(super) fn handle_kernel_tick(&mut self) {
         self.led_shards.values_mut().for_each(|led_shard| led_shard.has_unseen_tick = true);
         for group_index in 0..self.kernel_groups.len() {
             let group = &mut self.kernel_groups[group_index];
-            group.busy_tick_count = group.busy_tick_count.saturating_add(group.runtime.is_none().into());
+            if group.handle_tick() {
+                let tick_count = group.busy_tick_count;
+                tracing::warn!(group_index, tick_count, "a slice of turns has timed out; handing over all leaderships");
+            }
             if group.busy_tick_count == STALLED_TICK_COUNT {
-                tracing::warn!(group_index, "a slice of turns has not ended for 500 ms; handing over all leaderships");
                 self.resume_actions(group_index);
             }
         }
-        self.replicator.set_kernels_stalled(self.has_stalled_kernels());
+        self.replicator.set_kernels_stalled(self.kernel_groups.iter().any(|group| group.has_timed_out));
     }
 
     /// Returns when a group that is not busy next has work without any input.

@@ -41,6 +41,9 @@ impl FrameSink for PeerFrames {
     fn close_client(&mut self, _: ConnectionId) {}
 }
 
+/// The job in progress of each worker, with the time at which it ends.
+type PendingKernelJobs = [Option<(Timestamp, KernelJob)>; 3];
+
 struct Cluster {
     workers: Vec<Worker>,
     disks: [SimulatedFileSystem; 3],
@@ -121,8 +124,29 @@ impl Cluster {
     }
 
     fn run_worker(&mut self, index: usize) {
+        self.workers[index].advance_with_turns(self.clock);
+        self.run_worker_io(index);
+    }
+
+    /// Runs all workers but the first, which is unreachable. Each of their kernel jobs takes `job_duration`.
+    fn run_slow_survivors(&mut self, job_duration: Duration, duration_ms: u64, jobs: &mut PendingKernelJobs) {
+        for _ in 0..duration_ms {
+            self.advance_clock();
+            for (index, worker) in self.workers.iter_mut().enumerate().skip(1) {
+                if let Some((_, job)) = jobs[index].take_if(|(end, _)| *end <= self.clock.now) {
+                    worker.handle_kernel_completion(job.run(), self.clock);
+                }
+                worker.advance(self.clock);
+                if let Some(job) = worker.poll_kernel_job() {
+                    jobs[index] = Some((self.clock.now + job_duration, job));
+                }
+            }
+            (1..self.workers.len()).for_each(|index| self.run_worker_io(index));
+        }
+    }
+
+    fn run_worker_io(&mut self, index: usize) {
         let worker = &mut self.workers[index];
-        worker.advance_with_turns(self.clock);
         while let Some(job) = worker.poll_disk_job() {
             worker.handle_disk_completion(job.run()).unwrap();
         }
@@ -445,6 +469,38 @@ fn stalled_kernel_job_ends_the_leadership_and_its_late_batch_is_dropped() {
     assert_eq!(count_batches(&cluster), expected_count);
     cluster.run_for_ms(10_000);
     assert!(cluster.workers[0].led_shards.contains_key(&SHARD), "the preferred leader returns");
+}
+
+#[test]
+fn two_slow_survivors_stop_exchanging_their_leaderships() {
+    let count_elections = |cluster: &Cluster| {
+        [1, 2].map(|index| cluster.workers[index].get_status().metrics["replication_elections_won_total"])
+    };
+    let (mut cluster, mut jobs) = (Cluster::start_workers(), PendingKernelJobs::default());
+    let job_duration = Duration::from_millis(700);
+    cluster.run_slow_survivors(job_duration, 15_000, &mut jobs);
+    let expected_counts = count_elections(&cluster);
+    cluster.run_slow_survivors(job_duration, 37_000, &mut jobs);
+    assert_eq!(count_elections(&cluster), expected_counts);
+    assert!(cluster.workers[1..].iter().any(|worker| worker.led_shards.contains_key(&SHARD)));
+}
+
+#[test]
+fn stuck_kernel_job_ends_the_leadership_within_a_timeout_that_a_slow_job_extends_temporarily() {
+    for (interval_ms, timeout_ms) in [(10_000, 2_000), (31_000, 500)] {
+        let mut cluster = Cluster::start_workers();
+        let slow_job = cluster.start_kernel_job();
+        cluster.run_for_ms(700);
+        cluster.workers[0].handle_kernel_completion(slow_job.run(), cluster.clock);
+        cluster.run_for_ms(interval_ms);
+
+        let _stuck_job = cluster.start_kernel_job();
+        cluster.run_for_ms(timeout_ms - 200);
+        assert!(cluster.workers[0].led_shards.contains_key(&SHARD), "interval_ms = {interval_ms}");
+        cluster.run_for_ms(500);
+        let has_successor = cluster.workers[1..].iter().any(|worker| worker.led_shards.contains_key(&SHARD));
+        assert!(has_successor, "interval_ms = {interval_ms}");
+    }
 }
 
 #[test]
