@@ -73,3 +73,7 @@ The refusals that seemed to last for 6 s after a burst came partly from the load
 - A flood of ordinary client calls is a burst. Reserved work goes first, but threads are saturated, and load shedding refuses all accounts alike.
 - Colluders can save credit, and can earn reservations until work without credit takes half of a thread.
 - Honest contracts that drive themselves, and start cold beside other accounts' calls, get a quarter of each thread at first. `fuel_per_second` lifts that.
+
+## 48 machines
+
+On one host, the attackers also compete for the load generator's cores and for one disk. The question for 48 two-core machines: does the attack at 20,000 swaps/s still get honest swaps rejected, and what does it do to their p99?
