@@ -77,3 +77,20 @@ The refusals that seemed to last for 6 s after a burst came partly from the load
 ## 48 machines
 
 On one host, the attackers also compete for the load generator's cores and for one disk. The question for 48 two-core machines: does the attack at 20,000 swaps/s still get honest swaps rejected, and what does it do to their p99?
+
+Commit `c8deeed1`, three zones, one eight-core load machine, `--scale 0.1 --rate 20000 --warmup-s 10 --duration-s 24 --hostile --hostile-accounts 8`. The three runs followed each other on one cluster,
+so the later ones had the earlier ones' accounts too. None had a violation or a rejected swap; 0.3.0 rejected 17,000 to 19,000.
+
+| Seed | Normal p99, ms | During the attack | Ratio | Set-up, s |
+|---|---|---|---|---|
+| 1 | 94 | 220 | 2.35 | 14.5 |
+| 2 | 104 | 197 | 1.88 | 25.3 |
+| 3 | 221 | 1,155 | 5.22 | 29.3 |
+
+The third run was slow before its attack too. Neither that nor the growing set-up time is explained. Work that the earlier attacks left behind is a suspect.
+
+## Spread overload
+
+Open. In `known_issue_spread_overload_waits_outside_the_inboxes_and_is_refused_at_the_entry`, the accounts of six shards overload three others. One shard's inboxes reach 29,600 messages, where the
+test permits 5,000, and some sends of admitted turns are refused. The test passed until uploads stopped being charged by the byte. That probably hid the fault, because each account's upload left it throttled when the load began.
+The suspect is that grants follow the demand of accounts that are not throttled.
