@@ -74,7 +74,7 @@ The refusals that seemed to last for 6 s after a burst came partly from the load
 - Colluders can save credit, and can earn reservations until work without credit takes half of a thread.
 - Honest contracts that drive themselves, and start cold beside other accounts' calls, get a quarter of each thread at first. `fuel_per_second` lifts that.
 - An honest client's bulk job is throttled by the calls that it makes to other accounts' contracts, since the pool protects those. With `--realistic --scale 0.1`, one account funds 37,000 traders in accounts
-  of their own. On a loaded host, that took 25 to 31 s and opening their sessions 8 to 14 s, against 2.9 and 1.6 s in 0.3.0. The benchmark now reserves `fuel_per_second` for that account, which gave 9.0 and 2.1 s in one run.
+  of their own. On a loaded host, that took 25 to 31 s and opening their sessions 8 to 14 s, against 2.9 and 1.6 s in 0.3.0. Reserving `fuel_per_second` for that account (commit `d42263e0`) gave 9.0 and 2.1 s in one run. That was removed, because the benchmark must show the default settings. No test covers this yet.
 
 ## 48 machines
 

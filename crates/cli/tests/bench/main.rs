@@ -190,20 +190,6 @@ fn realistic_swaps_settle_through_the_http_api() {
 }
 
 #[test]
-fn realistic_setup_exempts_only_the_main_account_from_the_cost_limiter() {
-    let cluster = start_cluster();
-    let arguments = "swap --scale 0.0003 --rate 100 --duration-s 1 --threads 2 --realistic --deployment exempt";
-    read_report(start_remote_benchmark(&cluster, arguments));
-    let is_exempt = |suffix: &str| {
-        let arguments = format!("account quotas bench-exempt{suffix} --profile bench.toml");
-        let output = start_command(cluster.directory(), &arguments).wait_with_output().unwrap();
-        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
-        String::from_utf8(output.stdout).unwrap().contains(&(1_u64 << 50).to_string())
-    };
-    assert_eq!(["", "-trader-0", "-agents-0", "-issuers-0"].map(is_exempt), [true, false, false, false]);
-}
-
-#[test]
 fn many_threads_share_the_busiest_cells() {
     let report = run_benchmark("swap --local-nodes 3 --scale 0.002 --rate 1000 --duration-s 2 --threads 16");
     assert!(report["settled_count"].as_u64() > Some(1_000) && report["checked_purse_count"] == 14_800, "{report}");

@@ -13,7 +13,7 @@ use kenvat_protocol::{HashMap, ShardId};
 use serde::Deserialize;
 
 use super::check::{read_purses, wait_for_earlier_offers};
-use super::trader_accounts::{exempt_main_account, spawn_in_own_accounts};
+use super::trader_accounts::spawn_in_own_accounts;
 use super::{Balances, Exchange, PurseName};
 use crate::contracts::{Issuer, Trader};
 use crate::deployment::{Store, poll_until, retry_overloaded};
@@ -131,9 +131,6 @@ impl Market {
         if generator.run.is_reused {
             wait_for_earlier_offers(generator, &market).await?;
         } else {
-            if population.traders_per_account() == 1 {
-                exempt_main_account(generator).await?;
-            }
             // Neighbouring traders have purses of the same ledgers, so a scattered order spreads the load.
             let mut traders = Vec::from_iter(generator.select_share(0..population.trader_count()));
             traders.sort_unstable_by_key(|trader| trader.reverse_bits());

@@ -25,14 +25,6 @@ async fn open_administration(generator: &Generator) -> Result<Administration> {
     Ok(Administration(retry_overloaded(|| generator.client.open_session(&generator.run.admin_token)).await?.root()))
 }
 
-/// Exempts the main account from the cost limiter, which would throttle its set-up calls to protect the traders' accounts.
-/// Those accounts, which make the load's calls, keep their default quotas.
-pub(super) async fn exempt_main_account(generator: &Generator) -> Result<()> {
-    let administration = open_administration(generator).await?;
-    generator.run.deployment.raise_fuel_quota(&administration, "").await?;
-    Ok(administration.0.session().close().await?)
-}
-
 /// Returns the new traders as the session of `store` holds them.
 pub(super) async fn spawn_in_own_accounts(
     generator: &Generator,
