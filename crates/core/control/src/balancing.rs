@@ -6,8 +6,11 @@ use kenvat_protocol::cluster::{ClusterMap, Placement};
 use kenvat_protocol::{HashMap, HashSet, NodeId, ShardId, WorkerId};
 
 use crate::disk_space::SpareSpace;
+use crate::load::{AverageLoad, CostModel};
+use crate::move_budgets::MoveBudgets;
 use crate::occupancy::Occupancy;
 use crate::partition_spread::PartitionSpread;
+use crate::successors::FailureDomain;
 
 /// The most replica moves in which one worker takes part at a time. This is the rate limit of repairs.
 const MAX_REPAIRS_PER_WORKER: usize = 3;
@@ -17,9 +20,11 @@ const MAX_MOVES_PER_ROUND: usize = 128;
 const MAX_CANDIDATE_COUNT: usize = 64;
 /// A worker above this multiple of the mean load gets a new replica only if no other can take it.
 pub(crate) const HOT_LOAD_RATIO: f64 = 2.0;
+/// Such a worker is overloaded if its kernel threads are also busy for this share of the time.
+const MIN_OVERLOAD_UTILIZATION: f64 = 0.6;
 
 /// What the controller has observed of one shard.
-pub(crate) struct ShardCondition {
+pub(crate) struct ShardCondition<'a> {
     /// The leader that has reported recently. Only a leader can carry out a change.
     pub leader: Option<WorkerId>,
     /// Whether the Raft group and its leader are as placed.
@@ -32,19 +37,13 @@ pub(crate) struct ShardCondition {
     pub size_bytes: u64,
     /// The replicas that have been refusing a snapshot for lack of disk space.
     pub refusing_replicas: Vec<WorkerId>,
-    /// The load that leading the shard puts on each kernel thread of each of its replicas' workers.
-    pub weights: Vec<(WorkerId, f64)>,
+    pub load: &'a AverageLoad,
 }
 
-impl ShardCondition {
+impl ShardCondition<'_> {
     /// Call it after a change of the placement.
     pub fn unsettle(&mut self) {
         (self.is_settled, self.is_leader_settled) = (false, false);
-    }
-
-    /// A worker that has become a replica in this round gets the leader's weight.
-    pub fn get_weight(&self, leader: WorkerId) -> f64 {
-        self.weights.iter().find(|(worker, _)| *worker == leader).unwrap_or(&self.weights[0]).1
     }
 }
 
@@ -54,11 +53,15 @@ pub(crate) struct Balancer<'a> {
     pub occupancy: Occupancy,
     space: SpareSpace,
     /// Indexed by shard id.
-    pub conditions: Vec<ShardCondition>,
+    pub conditions: Vec<ShardCondition<'a>>,
     /// The weight of the shards that each worker of `occupancy` should lead now, per kernel thread.
     pub loads: HashMap<WorkerId, f64>,
     /// Of the workers that should lead.
     pub mean_load: f64,
+    /// The weight that the loss of a failure domain would add to a worker's load.
+    pub standby_loads: HashMap<(FailureDomain, WorkerId), f64>,
+    pub costs: CostModel,
+    pub budgets: &'a mut MoveBudgets,
     pub spread: PartitionSpread,
 }
 
@@ -67,13 +70,16 @@ impl<'a> Balancer<'a> {
         map: &'a mut ClusterMap,
         occupancy: Occupancy,
         mut space: SpareSpace,
-        conditions: Vec<ShardCondition>,
+        conditions: Vec<ShardCondition<'a>>,
+        costs: CostModel,
+        budgets: &'a mut MoveBudgets,
         spread: PartitionSpread,
     ) -> Self {
         let mut loads: HashMap<_, _> = occupancy.workers.keys().map(|&worker| (worker, 0.0)).collect();
         for (placement, condition) in map.placements.iter().zip(&conditions).skip(1) {
             let leader = occupancy.find_leader(&placement.replicas);
-            loads.entry(leader).and_modify(|load| *load += condition.get_weight(leader));
+            let weight = costs.estimate_weight(condition.load, leader) / occupancy.get_thread_count(leader) as f64;
+            loads.entry(leader).and_modify(|load| *load += weight);
         }
         let best_rank = loads.keys().map(|&worker| occupancy.get_leader_rank(worker)).min();
         let leaders = loads.keys().filter(|&&id| Some(occupancy.get_leader_rank(id)) == best_rank);
@@ -86,15 +92,40 @@ impl<'a> Balancer<'a> {
             let targets = placement.replicas.iter().rev().take(placement.outgoing.len());
             targets.for_each(|target| space.reserve_bytes(target.node(), condition.size_bytes));
         }
-        Self { map, occupancy, space, conditions, loads, mean_load, spread }
+        Self {
+            map,
+            occupancy,
+            space,
+            conditions,
+            loads,
+            mean_load,
+            standby_loads: HashMap::default(),
+            costs,
+            budgets,
+            spread,
+        }
+    }
+
+    /// Returns the load that leading `shard` puts on each kernel thread of `worker`.
+    pub fn get_weight(&self, shard: ShardId, worker: WorkerId) -> f64 {
+        self.costs.estimate_weight(self.conditions[shard.0 as usize].load, worker)
+            / self.occupancy.get_thread_count(worker) as f64
+    }
+
+    pub fn get_overload_threshold(&self) -> f64 {
+        (HOT_LOAD_RATIO * self.mean_load).max(MIN_OVERLOAD_UTILIZATION * self.costs.get_thread_capacity())
+    }
+
+    pub fn are_all_replicas_available(&self) -> bool {
+        let mut replicas = self.map.placements.iter().flat_map(|placement| &placement.replicas);
+        replicas.all(|id| self.occupancy.workers.contains_key(id))
     }
 
     /// Starts to replace the replicas that are on `nodes`, have no room on their disks, or share a machine or a zone, as far as
     /// the rate limit permits.
     pub fn evacuate_nodes(&mut self, nodes: &BTreeSet<NodeId>) {
         // A silent node may be about to change its address too. And a separation must not delay a repair.
-        let mut replicas = self.map.placements.iter().flat_map(|placement| &placement.replicas);
-        let can_separate = replicas.all(|id| self.occupancy.workers.contains_key(id));
+        let can_separate = self.are_all_replicas_available();
         let mut move_count = 0;
         for index in 0..self.map.placements.len() {
             let (shard, placement) = (ShardId(index as u32), &self.map.placements[index]);
@@ -176,7 +207,9 @@ impl<'a> Balancer<'a> {
         };
         let [mut targets, mut sources] = [1, -1]
             .map(|change| Vec::from_iter(workers.keys().map(|&id| (self.occupancy.predict_density(id, change), id))));
-        targets.retain(|&(_, id)| workers[&id].shards.len() < get_expected_count(id) && !self.is_hot(id));
+        // Otherwise each copy for a successor would cause a second one, to the worker that it has relieved.
+        let slack = usize::from(self.costs.get_thread_capacity().is_finite());
+        targets.retain(|&(_, id)| workers[&id].shards.len() + slack < get_expected_count(id) && !self.is_hot(id));
         targets.sort_unstable();
         sources.sort_unstable_by(|left, right| right.cmp(left));
         let Some(&(lowest_density, _)) = targets.first() else { return };
@@ -210,7 +243,7 @@ impl<'a> Balancer<'a> {
         }
     }
 
-    fn is_idle(&self, worker: WorkerId) -> bool {
+    pub fn is_idle(&self, worker: WorkerId) -> bool {
         self.occupancy.workers.get(&worker).is_some_and(|worker| worker.move_count == 0)
     }
 
@@ -219,6 +252,7 @@ impl<'a> Balancer<'a> {
         self.conditions[shard.0 as usize].is_settled
             && replicas[0] != source
             && replicas.iter().all(|&replica| self.is_idle(replica))
+            && !self.is_needed_successor(shard, source)
     }
 
     /// `replicas` are the movable ones, those of the fullest workers first.
@@ -240,10 +274,12 @@ impl<'a> Balancer<'a> {
 
     /// Returns whether `worker` is slow, or has much more load than the mean.
     pub fn is_hot(&self, worker: WorkerId) -> bool {
-        self.occupancy.is_slow(worker) || self.loads[&worker] > HOT_LOAD_RATIO * self.mean_load
+        self.occupancy.is_slow(worker)
+            || self.costs.get_delay_factor(worker) > 1.0
+            || self.loads[&worker] > HOT_LOAD_RATIO * self.mean_load
     }
 
-    fn list_remaining_replicas(&self, shard: ShardId, source: WorkerId) -> Vec<WorkerId> {
+    pub fn list_remaining_replicas(&self, shard: ShardId, source: WorkerId) -> Vec<WorkerId> {
         self.map.placements[shard.0 as usize].replicas.iter().copied().filter(|&worker| worker != source).collect()
     }
 
@@ -251,13 +287,14 @@ impl<'a> Balancer<'a> {
         replicas.iter().filter(|replica| !self.occupancy.workers[&target].partners.contains(replica)).count()
     }
 
-    fn move_replica(&mut self, shard: ShardId, source: WorkerId, target: WorkerId) {
+    pub fn move_replica(&mut self, shard: ShardId, source: WorkerId, target: WorkerId) {
         tracing::info!(%shard, %source, %target, "moving replica");
-        let placement = &mut self.map.placements[shard.0 as usize];
-        if placement.replicas[0] == source && self.occupancy.is_responsive(source) && shard != ShardId::CONTROL {
-            let weight = self.conditions[shard.0 as usize].get_weight(placement.replicas[1]);
-            self.loads.entry(placement.replicas[1]).and_modify(|load| *load += weight);
+        let replicas = &self.map.placements[shard.0 as usize].replicas;
+        if replicas[0] == source && self.occupancy.is_responsive(source) && shard != ShardId::CONTROL {
+            let weight = self.get_weight(shard, replicas[1]);
+            self.loads.entry(replicas[1]).and_modify(|load| *load += weight);
         }
+        let placement = &mut self.map.placements[shard.0 as usize];
         assert!(placement.replicas.contains(&source), "worker {source} has no replica of shard {shard}");
         placement.replicas.retain(|&worker| worker != source);
         placement.outgoing.retain(|&worker| worker != target);

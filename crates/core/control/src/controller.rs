@@ -15,6 +15,7 @@ use crate::balancing::{Balancer, ShardCondition};
 use crate::disk_space::{DiskObservations, DiskReport};
 use crate::load::{AverageLoad, CostModel, ShardLoad};
 use crate::map_forks::{ForkResolution, MapReports};
+use crate::move_budgets::MoveBudgets;
 use crate::occupancy::{Occupancy, WorkerObservation};
 use crate::outages::{Outages, Silence};
 use crate::partition_spread::PartitionSpread;
@@ -118,9 +119,12 @@ pub struct Controller {
     outages: Outages,
     slow_nodes: SlowNodes,
     disks: DiskObservations,
+    move_budgets: MoveBudgets,
     shards: Vec<ShardObservation>,
     /// For how many consecutive rounds each worker has had a leadership that should move.
     imbalance_round_counts: BTreeMap<WorkerId, u32>,
+    /// For how many consecutive rounds each shard has had no follower that can lead it.
+    successor_round_counts: BTreeMap<ShardId, u32>,
 }
 
 impl Controller {
@@ -143,7 +147,9 @@ impl Controller {
             outages: Outages::default(),
             slow_nodes: SlowNodes::default(),
             disks: DiskObservations::default(),
+            move_budgets: MoveBudgets::default(),
             imbalance_round_counts: BTreeMap::new(),
+            successor_round_counts: BTreeMap::new(),
         }
     }
 
@@ -278,8 +284,7 @@ impl Controller {
             self.disk_stall_times.remove(&worker);
         }
         if let Some(delay_us) = report.queueing_delay_us {
-            let turns_per_s = report.led_shards.iter().map(|shard| shard.load.turns_per_s);
-            self.slow_nodes.record_delay(worker, delay_us, turns_per_s.fold(0, u64::saturating_add));
+            self.slow_nodes.record_delay(worker, delay_us, report.led_shards.iter().map(|shard| &shard.load));
         }
         self.disks.handle_report(worker, &report.disk_space, now);
         self.remove_lost_nodes(&report.lost_nodes);
@@ -319,23 +324,49 @@ impl Controller {
         }
         self.next_balancing_at = now + self.options.report_interval;
         self.sample_loads(now);
+        self.move_budgets.begin_round();
         self.slow_nodes.update_marks(&mut self.map);
         settings::end_expired_maintenance(&mut self.map, self.cluster_time_us);
 
         let evacuated_nodes = self.list_evacuated_nodes(now);
         let occupancy = self.build_occupancy(now);
-        let conditions = self.list_shard_conditions(&occupancy, now);
+        let conditions = self.shards.iter().zip(self.map.shards()).map(|(observation, (shard, placement))| {
+            let is_refusing = |&worker: &WorkerId| self.disks.is_refusing(worker, shard, now);
+            let leader = self.get_leader(observation, now);
+            let is_down = |&worker: &WorkerId| !occupancy.is_responsive(worker);
+            let is_steady = observation.is_placement_reached
+                || placement.outgoing.is_empty() && placement.replicas.iter().any(is_down);
+            ShardCondition {
+                is_leader_settled: is_steady && leader == Some(occupancy.find_leader(&placement.replicas)),
+                leader,
+                is_settled: observation.is_placement_reached && leader == Some(placement.replicas[0]),
+                is_cold: now < observation.cold_until,
+                size_bytes: observation.size_bytes,
+                refusing_replicas: placement.replicas.iter().copied().filter(is_refusing).collect(),
+                load: &observation.average_load,
+            }
+        });
+        let conditions = Vec::from_iter(conditions);
+        let costs = CostModel::new(conditions.iter().map(|shard| shard.load), self.slow_nodes.list_sustained_ratios());
         let spread = PartitionSpread::new(
             self.shards.iter().map(|shard| &shard.last_load.partitioned_ledgers[..]),
             occupancy.workers.len(),
         );
-        let mut balancer =
-            Balancer::new(&mut self.map, occupancy, self.disks.measure_spare_space(now), conditions, spread);
+        let mut balancer = Balancer::new(
+            &mut self.map,
+            occupancy,
+            self.disks.measure_spare_space(now),
+            conditions,
+            costs,
+            &mut self.move_budgets,
+            spread,
+        );
         balancer.resize_control_group(&evacuated_nodes);
         balancer.evacuate_nodes(&evacuated_nodes);
         balancer.relieve_excluded_leaders();
         balancer.relieve_slow_leaders();
         balancer.balance_leaders(&mut self.imbalance_round_counts);
+        balancer.choose_successors(&mut self.successor_round_counts);
         balancer.balance_replicas();
     }
 
@@ -457,35 +488,6 @@ impl Controller {
         let nodes = outages.list_evacuated_nodes(&self.map, get_silence, self.options.replacement_timeout, now);
         self.outages = outages;
         nodes
-    }
-
-    fn list_shard_conditions(&self, occupancy: &Occupancy, now: Timestamp) -> Vec<ShardCondition> {
-        let shards = self.shards.iter().zip(self.map.shards());
-        let costs = CostModel::new(self.shards.iter().map(|shard| &shard.average_load));
-        shards
-            .map(|(shard, (shard_id, placement))| {
-                let is_refusing = |&worker: &WorkerId| self.disks.is_refusing(worker, shard_id, now);
-                let leader = self.get_leader(shard, now);
-                let is_down = |&worker: &WorkerId| !occupancy.is_responsive(worker);
-                let is_steady = shard.is_placement_reached
-                    || placement.outgoing.is_empty() && placement.replicas.iter().any(is_down);
-                ShardCondition {
-                    is_leader_settled: is_steady && leader == Some(occupancy.find_leader(&placement.replicas)),
-                    leader,
-                    is_settled: shard.is_placement_reached && leader == Some(placement.replicas[0]),
-                    is_cold: now < shard.cold_until,
-                    size_bytes: shard.size_bytes,
-                    refusing_replicas: placement.replicas.iter().copied().filter(is_refusing).collect(),
-                    weights: placement
-                        .replicas
-                        .iter()
-                        .map(|&id| {
-                            (id, costs.estimate_weight(&shard.average_load, id) / occupancy.get_thread_count(id) as f64)
-                        })
-                        .collect(),
-                }
-            })
-            .collect()
     }
 
     fn sample_loads(&mut self, now: Timestamp) {

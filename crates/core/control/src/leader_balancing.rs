@@ -68,7 +68,7 @@ impl Balancer<'_> {
     }
 
     /// Gives each shard of a slow worker to its least loaded follower that is not slow, unless that would overload it. A hot
-    /// shard, which may itself be why its worker is slow, therefore moves only if it is expected to run faster there.
+    /// shard, which may itself be why its worker is slow, therefore moves only if it is expected to run clearly faster there.
     pub fn relieve_slow_leaders(&mut self) {
         let thread_count: usize = self.occupancy.workers.values().map(|worker| worker.thread_count).sum();
         let max_count_per_thread = MAX_RELIEF_LOAD_RATIO * f64::from(self.map.shard_count()) / thread_count as f64;
@@ -79,9 +79,11 @@ impl Balancer<'_> {
             else {
                 continue;
             };
-            let max_load = condition.get_weight(source).max(MAX_RELIEF_LOAD_RATIO * self.mean_load);
+            let shard = ShardId(index as u32);
+            let max_load =
+                (MAX_TARGET_LOAD_RATIO * self.get_weight(shard, source)).max(MAX_RELIEF_LOAD_RATIO * self.mean_load);
             let candidates = replicas.iter().enumerate().filter_map(|(replica_index, &follower)| {
-                let load = self.loads.get(&follower)? + condition.get_weight(follower);
+                let load = self.loads.get(&follower)? + self.get_weight(shard, follower);
                 let is_better = occupancy.get_leader_rank(follower) < occupancy.get_leader_rank(source);
                 let worker = &occupancy.workers[&follower];
                 let is_led =
@@ -91,8 +93,9 @@ impl Balancer<'_> {
                 (is_better && load <= max_load && count_per_thread <= max_count_per_thread)
                     .then_some((load as u64, replica_index))
             });
-            if let Some((_, replica_index)) = candidates.min() {
-                self.move_leader(ShardId(index as u32), replica_index);
+            if let Some((_, replica_index)) = candidates.min().filter(|_| self.budgets.permits_move(shard)) {
+                self.budgets.record_move(shard);
+                self.move_leader(shard, replica_index);
             }
         }
     }
@@ -121,22 +124,27 @@ impl Balancer<'_> {
             let round_count = previous_counts.get(&source).map_or(1, |count| count + 1);
             imbalance_round_counts.insert(source, round_count);
             for step in moves.into_iter().filter(|_| round_count >= MIN_IMBALANCE_ROUND_COUNT) {
+                self.budgets.record_move(step.shard);
                 cold_workers.insert(self.move_leader(step.shard, step.replica_index));
             }
         }
     }
 
-    /// Returns the moves of the shards that `source` leads to followers that are no less eligible.
+    /// Returns the moves of the shards that `source` leads to followers that are no less eligible. A slow one is better than
+    /// an overloaded source, if its weights say so.
     fn list_leader_moves(&self, source: WorkerId) -> impl Iterator<Item = LeaderMove> {
+        let is_overloaded = self.loads[&source] > self.get_overload_threshold();
         let is_movable = move |shard: &ShardId| {
             let condition = &self.conditions[shard.0 as usize];
-            *shard != ShardId::CONTROL && condition.is_leader_settled && condition.leader == Some(source)
+            (*shard != ShardId::CONTROL && self.budgets.permits_move(*shard))
+                && (condition.is_leader_settled && condition.leader == Some(source))
         };
         self.occupancy.workers[&source].shards.iter().copied().filter(is_movable).flat_map(move |shard| {
             let is_eligible = move |&(_, target): &(usize, WorkerId)| {
+                let (exclusion, is_slow) = self.occupancy.get_leader_rank(target);
                 target != source
                     && self.loads.contains_key(&target)
-                    && self.occupancy.get_leader_rank(target) <= self.occupancy.get_leader_rank(source)
+                    && (exclusion, is_slow && !is_overloaded) <= self.occupancy.get_leader_rank(source)
             };
             let followers = self.map.placements[shard.0 as usize].replicas.iter().copied().enumerate();
             followers.filter(is_eligible).map(move |(replica_index, target)| {
@@ -148,10 +156,13 @@ impl Balancer<'_> {
         })
     }
 
+    /// A late node gets later with work. Its delay therefore counts twice for a shard that it gains, or the shard would leave it again.
     fn predict_load(&self, worker: WorkerId, moves: &[LeaderMove]) -> f64 {
         let get_change = |step: &LeaderMove| {
-            let sign = f64::from(step.target == worker) - f64::from(step.source == worker);
-            sign * self.conditions[step.shard.0 as usize].get_weight(worker)
+            let delay_factor =
+                (self.costs.get_delay_factor(worker) / self.costs.get_delay_factor(step.source)).max(1.0);
+            let factor = f64::from(step.target == worker) * delay_factor - f64::from(step.source == worker);
+            factor * self.get_weight(step.shard, worker)
         };
         self.loads[&worker] + moves.iter().map(get_change).sum::<f64>()
     }
@@ -198,7 +209,8 @@ impl Balancer<'_> {
             (&mut self.map.placements[shard.0 as usize], &mut self.conditions[shard.0 as usize]);
         let leader_index = self.occupancy.find_leader_index(&placement.replicas);
         let (source, target) = (placement.replicas[leader_index], placement.replicas[replica_index]);
-        tracing::info!(%shard, %source, %target, "moving leadership");
+        let [source_load, target_load] = [source, target].map(|id| self.loads.get(&id).map(|&load| load as u64));
+        tracing::info!(%shard, %source, %target, source_load, target_load, "moving leadership");
         if placement.replicas.iter().all(|&worker| self.occupancy.is_responsive(worker)) {
             // The source becomes the least preferred, so that a failover does not return the shard to it.
             placement.replicas.swap(1, replica_index);
@@ -210,8 +222,9 @@ impl Balancer<'_> {
         placement.version += 1;
         condition.unsettle();
         if shard != ShardId::CONTROL {
-            self.loads.entry(source).and_modify(|load| *load -= condition.get_weight(source));
-            self.loads.entry(target).and_modify(|load| *load += condition.get_weight(target));
+            let [source_weight, target_weight] = [source, target].map(|worker| self.get_weight(shard, worker));
+            self.loads.entry(source).and_modify(|load| *load -= source_weight);
+            self.loads.entry(target).and_modify(|load| *load += target_weight);
         }
         target
     }

@@ -11,12 +11,14 @@ mod leader_balancing;
 mod load;
 mod map_forks;
 mod membership;
+mod move_budgets;
 mod occupancy;
 mod outages;
 mod partition_spread;
 mod placement;
 mod settings;
 mod slow_nodes;
+mod successors;
 
 pub use controller::{ControlOptions, Controller, LeaderReport, WorkerReport};
 pub use disk_space::DiskReport;

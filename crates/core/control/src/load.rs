@@ -3,16 +3,22 @@
 
 use std::collections::BTreeMap;
 
-use kenvat_protocol::{HashMap, VatId, WorkerId};
+use kenvat_protocol::{HashMap, NodeId, VatId, WorkerId};
 use serde::{Deserialize, Serialize};
+
+use crate::slow_nodes::SLOW_DELAY_RATIO;
 
 /// The weight of an idle shard, so that leader counts are even when there is no load.
 const BASE_SHARD_WEIGHT: f64 = 500.0;
 /// The share of each new report in an average.
 const LOAD_SMOOTHING: f64 = 0.15;
+/// Its share in the timings of former leaders, which are thus forgotten within about ten minutes. A machine may recover.
+const FORMER_LEADER_SMOOTHING: f64 = 0.002;
 /// The most by which a shard is expected to be faster or slower on another worker. A larger difference between the two
 /// workers' turns is rather one between their contracts.
 const MAX_SPEED_RATIO: f64 = 2.0;
+/// A node's weights grow in proportion to its sustained delay above this multiple of the median node's.
+const MAX_NORMAL_DELAY_RATIO: f64 = 1.5;
 
 /// What a leader measured in one report interval.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,19 +65,21 @@ pub(crate) struct AverageLoad {
     demand_per_s: f64,
     /// The leader of the last sample.
     leader: Option<WorkerId>,
-    /// For each replica that has led the shard. A move that was a mistake is therefore not repeated.
+    /// For each replica that has led the shard. A move that was a mistake is therefore not repeated soon.
     timings: BTreeMap<WorkerId, Timing>,
 }
 
 impl AverageLoad {
     pub fn add_sample(&mut self, load: &ShardLoad, leader: WorkerId, replicas: &[WorkerId]) {
-        let smooth_value = |average: &mut f64, value: u64| *average += LOAD_SMOOTHING * (value as f64 - *average);
-        smooth_value(&mut self.demand_per_s, load.get_demand_per_s());
+        self.demand_per_s += LOAD_SMOOTHING * (load.get_demand_per_s() as f64 - self.demand_per_s);
         self.timings.retain(|worker, _| replicas.contains(worker));
         let (turn_count, busy_us) = (load.turns_per_s as f64, load.busy_us_per_s as f64);
-        let timing = self.timings.entry(leader).or_insert(Timing { turn_count, busy_us });
-        smooth_value(&mut timing.turn_count, load.turns_per_s);
-        smooth_value(&mut timing.busy_us, load.busy_us_per_s);
+        self.timings.entry(leader).or_insert(Timing { turn_count, busy_us });
+        for (&worker, timing) in &mut self.timings {
+            let smoothing = if worker == leader { LOAD_SMOOTHING } else { FORMER_LEADER_SMOOTHING };
+            timing.turn_count += smoothing * (turn_count - timing.turn_count);
+            timing.busy_us += smoothing * (busy_us - timing.busy_us);
+        }
         self.leader = Some(leader);
     }
 
@@ -80,8 +88,31 @@ impl AverageLoad {
         self.demand_per_s += LOAD_SMOOTHING * (load.turns_per_s as f64 - self.demand_per_s).max(0.0);
     }
 
+    pub fn is_busy(&self) -> bool {
+        self.demand_per_s > BASE_SHARD_WEIGHT
+    }
+
     fn get_last_timing(&self) -> Option<(WorkerId, Timing)> {
         self.leader.map(|leader| (leader, self.timings[&leader]))
+    }
+}
+
+/// The sums for the shards that a worker leads, and for those that it has led.
+#[derive(Default)]
+struct WorkerTimings {
+    current: Timing,
+    former: Timing,
+}
+
+impl WorkerTimings {
+    /// Returns `current` without its part `excluded` or, if that leaves no turns, `former`.
+    fn select_timing(&self, excluded: Timing) -> Timing {
+        let turn_count = self.current.turn_count - excluded.turn_count;
+        if turn_count < 1.0 {
+            self.former
+        } else {
+            Timing { turn_count, busy_us: self.current.busy_us - excluded.busy_us }
+        }
     }
 }
 
@@ -89,25 +120,51 @@ impl AverageLoad {
 pub(crate) struct CostModel {
     /// `None` if no time was measured.
     mean_turn_us: Option<f64>,
-    worker_timings: HashMap<WorkerId, Timing>,
+    worker_timings: HashMap<WorkerId, WorkerTimings>,
+    /// See [`crate::slow_nodes::SlowNodes::list_sustained_ratios`].
+    delay_ratios: HashMap<NodeId, f64>,
 }
 
 impl CostModel {
-    pub fn new<'a>(loads: impl Iterator<Item = &'a AverageLoad>) -> Self {
-        let (mut total, mut worker_timings) = (Timing::default(), HashMap::<_, Timing>::default());
-        for (leader, timing) in loads.filter_map(AverageLoad::get_last_timing) {
-            total.add_timing(timing);
-            worker_timings.entry(leader).or_default().add_timing(timing);
+    pub fn new<'a>(loads: impl Iterator<Item = &'a AverageLoad>, delay_ratios: HashMap<NodeId, f64>) -> Self {
+        let (mut total, mut worker_timings) = (Timing::default(), HashMap::<_, WorkerTimings>::default());
+        for load in loads {
+            for (&worker, &timing) in &load.timings {
+                let timings = worker_timings.entry(worker).or_default();
+                if load.leader == Some(worker) {
+                    total.add_timing(timing);
+                    timings.current.add_timing(timing);
+                } else {
+                    timings.former.add_timing(timing);
+                }
+            }
         }
-        Self {
-            mean_turn_us: Some(total.busy_us / total.turn_count).filter(|turn_us| turn_us.is_normal()),
-            worker_timings,
-        }
+        let mean_turn_us = Some(total.busy_us / total.turn_count).filter(|turn_us| turn_us.is_normal());
+        Self { mean_turn_us, worker_timings, delay_ratios }
     }
 
-    /// Returns the load of leading a shard on `worker`, in turns per second of the cluster's mean length.
+    /// Returns the load that keeps a kernel thread busy. It is infinite if no time was measured.
+    pub fn get_thread_capacity(&self) -> f64 {
+        self.mean_turn_us.map_or(f64::INFINITY, |turn_us| 1e6 / turn_us)
+    }
+
+    pub fn is_slow(&self, worker: WorkerId) -> bool {
+        self.get_delay_ratio(worker) > SLOW_DELAY_RATIO
+    }
+
+    /// Returns the load of leading a shard on `worker`, in turns per second of the cluster's mean length. A node's pauses delay
+    /// its shards by more than they lengthen its turns, so its delay counts too.
     pub fn estimate_weight(&self, load: &AverageLoad, worker: WorkerId) -> f64 {
-        BASE_SHARD_WEIGHT + load.demand_per_s * self.estimate_cost(load, worker).unwrap_or(1.0)
+        let weight = BASE_SHARD_WEIGHT + load.demand_per_s * self.estimate_cost(load, worker).unwrap_or(1.0);
+        weight * self.get_delay_factor(worker)
+    }
+
+    pub fn get_delay_factor(&self, worker: WorkerId) -> f64 {
+        (self.get_delay_ratio(worker) / MAX_NORMAL_DELAY_RATIO).max(1.0)
+    }
+
+    fn get_delay_ratio(&self, worker: WorkerId) -> f64 {
+        self.delay_ratios.get(&worker.node()).copied().unwrap_or(1.0)
     }
 
     fn estimate_cost(&self, load: &AverageLoad, worker: WorkerId) -> Option<f64> {
@@ -115,8 +172,10 @@ impl CostModel {
         if let Some(timing) = load.timings.get(&worker) {
             return Some(timing.get_cost(mean_turn_us));
         }
-        let [worker_cost, leader_cost] =
-            [worker, leader].map(|id| self.worker_timings.get(&id).copied().unwrap_or_default().get_cost(mean_turn_us));
+        // The shard's own turns say nothing of its leader's speed. Otherwise an expensive one would look better on every other worker.
+        let [worker_cost, leader_cost] = [(worker, Timing::default()), (leader, last_timing)].map(|(id, excluded)| {
+            self.worker_timings.get(&id).map_or(1.0, |timings| timings.select_timing(excluded).get_cost(mean_turn_us))
+        });
         // If the leader's other shards have longer turns, that is due to their contracts and not to its speed.
         let cost = last_timing.get_cost(mean_turn_us);
         Some(cost * (worker_cost / leader_cost.min(cost)).clamp(MAX_SPEED_RATIO.recip(), MAX_SPEED_RATIO))

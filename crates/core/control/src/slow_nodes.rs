@@ -6,12 +6,15 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use kenvat_protocol::cluster::ClusterMap;
-use kenvat_protocol::{NodeId, WorkerId};
+use kenvat_protocol::{HashMap, NodeId, WorkerId};
+
+use crate::balancing::HOT_LOAD_RATIO;
+use crate::load::ShardLoad;
 
 /// A node's delay is the median of this many samples, so one stall marks no node.
 const SAMPLE_COUNT: usize = 5;
 /// A node becomes slow above this multiple of the median node's delay, and counts as recovered below the second.
-const SLOW_DELAY_RATIO: f64 = 2.5;
+pub(crate) const SLOW_DELAY_RATIO: f64 = 2.5;
 const RECOVERED_DELAY_RATIO: f64 = 1.75;
 /// A lower median counts as this. A node that is not slow by it adds only a small part of a round.
 const MIN_REFERENCE_DELAY_US: f64 = 1_500.0;
@@ -26,11 +29,17 @@ const SEVERITY_DECAY_FACTOR: f64 = 0.995;
 const MIN_HOLD_ROUND_COUNT: u32 = 60;
 const MAX_HOLD_ROUND_COUNT: u32 = 3_840;
 const RELAPSE_FACTOR: u32 = 4;
+/// The share of each round in a node's sustained ratio. That falls slowly, because the delay may end only with the node's work.
+const RISING_SMOOTHING: f64 = 0.1;
+const FALLING_SMOOTHING: f64 = 0.02;
+/// A round counts as at most this ratio, so that a few seconds do not outweigh a minute.
+const MAX_SUSTAINED_RATIO: f64 = 6.0;
 
 #[derive(Clone, Copy, Default)]
 struct Sample {
     delay_us: f64,
     turns_per_s: f64,
+    busy_us_per_s: f64,
 }
 
 #[derive(Default)]
@@ -41,6 +50,10 @@ struct NodeHistory {
     delay_ratios: VecDeque<f64>,
     /// The highest recent result of [`Self::compute_ratio`].
     severity: f64,
+    /// The smoothed result of [`Self::compute_ratio`], less 1.
+    sustained_excess: f64,
+    /// How many of the next rounds still have a sample of a hot worker in `delay_ratios`.
+    hot_round_count: usize,
     /// The rounds since a marked node last had its symptom. They continue after the mark has ended.
     recovered_round_count: u32,
     /// It is 0 if this control leader has never marked the node.
@@ -50,6 +63,11 @@ struct NodeHistory {
 impl NodeHistory {
     fn compute_ratio(&self) -> f64 {
         get_median(self.delay_ratios.iter().copied().chain([0.0; SAMPLE_COUNT]).take(SAMPLE_COUNT))
+    }
+
+    fn update_sustained_ratio(&mut self) {
+        let change = self.compute_ratio().clamp(1.0, MAX_SUSTAINED_RATIO) - 1.0 - self.sustained_excess;
+        self.sustained_excess += change * if change > 0.0 { RISING_SMOOTHING } else { FALLING_SMOOTHING };
     }
 
     fn is_sampled(&self) -> bool {
@@ -63,11 +81,20 @@ pub(crate) struct SlowNodes {
 }
 
 impl SlowNodes {
-    pub fn record_delay(&mut self, worker: WorkerId, delay_us: u32, turns_per_s: u64) {
+    pub fn record_delay<'a>(&mut self, worker: WorkerId, delay_us: u32, loads: impl Iterator<Item = &'a ShardLoad>) {
         let sample = self.histories.entry(worker.node()).or_default().sample.get_or_insert_default();
         if f64::from(delay_us) >= sample.delay_us {
-            *sample = Sample { delay_us: delay_us.into(), turns_per_s: turns_per_s as f64 };
+            *sample = Sample { delay_us: delay_us.into(), ..Sample::default() };
+            for load in loads {
+                sample.turns_per_s += load.turns_per_s as f64;
+                sample.busy_us_per_s += load.busy_us_per_s as f64;
+            }
         }
+    }
+
+    /// Returns each node's delay over the median node's, smoothed over about a minute. It is at least 1.
+    pub fn list_sustained_ratios(&self) -> HashMap<NodeId, f64> {
+        self.histories.iter().map(|(&node, history)| (node, 1.0 + history.sustained_excess)).collect()
     }
 
     /// Sets [`kenvat_protocol::cluster::NodeRecord::is_slow`] from the samples. Call it once per report interval.
@@ -118,7 +145,9 @@ impl SlowNodes {
         let samples = self.histories.values().filter_map(|history| history.sample);
         let reference_delay_us = get_median(samples.clone().map(|sample| sample.delay_us)).max(MIN_REFERENCE_DELAY_US);
         // With leader zones, most nodes lead nothing.
-        let median_turns_per_s = get_median(samples.map(|sample| sample.turns_per_s).filter(|&rate| rate > 0.0));
+        let leaders = samples.filter(|sample| sample.turns_per_s > 0.0);
+        let median_turns_per_s = get_median(leaders.clone().map(|sample| sample.turns_per_s));
+        let max_busy_us_per_s = HOT_LOAD_RATIO * get_median(leaders.map(|sample| sample.busy_us_per_s));
         let is_busy = median_turns_per_s >= MIN_TURNS_PER_S;
         // A node that is late because it has more work would only pass that on to another.
         let compute_ratio =
@@ -128,6 +157,12 @@ impl SlowNodes {
             if is_busy {
                 history.delay_ratios.push_front(sample.map_or(0.0, compute_ratio));
                 history.delay_ratios.truncate(SAMPLE_COUNT);
+                // The delay of a hot worker may be due to its shards, and not to its machine.
+                let is_hot = sample.is_some_and(|sample| sample.busy_us_per_s > max_busy_us_per_s);
+                history.hot_round_count = if is_hot { SAMPLE_COUNT } else { history.hot_round_count.saturating_sub(1) };
+                if sample.is_some() && history.hot_round_count == 0 {
+                    history.update_sustained_ratio();
+                }
             }
         }
         is_busy

@@ -1,6 +1,7 @@
 mod growth;
 mod leadership;
 mod slow_nodes;
+mod uneven_machines;
 mod zones;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -44,6 +45,9 @@ struct TestCluster {
     /// The kernel threads of each worker of some nodes. The others have one.
     thread_counts: BTreeMap<NodeId, u8>,
     lost_nodes: Vec<NodeId>,
+    /// The seconds by which a replica's move takes longer, and how many of them have passed for each shard.
+    copy_duration_s: u32,
+    copy_ages_s: BTreeMap<ShardId, u32>,
     longest_tick: Duration,
 }
 
@@ -99,6 +103,8 @@ impl TestCluster {
             default_delay_us: None,
             thread_counts: BTreeMap::new(),
             lost_nodes: Vec::new(),
+            copy_duration_s: 0,
+            copy_ages_s: BTreeMap::new(),
             longest_tick: Duration::ZERO,
         };
         for index in 1..node_count {
@@ -150,11 +156,15 @@ impl TestCluster {
                         backlog_count: self.backlog_counts.get(&shard).copied().unwrap_or(0),
                         partitioned_ledgers: Vec::from_iter(self.partition_shards.contains(&shard).then_some(VatId(5))),
                     };
+                    let age_s = self.copy_ages_s.entry(shard).or_default();
+                    *age_s = if placement.outgoing.is_empty() { 0 } else { *age_s + 1 };
+                    let is_copying = (1..=self.copy_duration_s).contains(age_s);
                     let report = LeaderReport {
                         shard,
                         load,
                         size_bytes: SHARD_BYTES,
-                        reached_version: (running.len() == placement.replicas.len()).then_some(placement.version),
+                        reached_version: (running.len() == placement.replicas.len() && !is_copying)
+                            .then_some(placement.version),
                     };
                     reports.get_mut(running[0]).unwrap().push(report);
                 }

@@ -262,6 +262,12 @@ fn measure_ticks_of_large_clusters() {
         run_phase(&mut cluster, "zone doubled");
         cluster.set_leader_zones(&["a", "b"]).unwrap();
         run_phase(&mut cluster, "two leader zones");
+        cluster.set_leader_zones(&[]).unwrap();
+        let slow_nodes = Vec::from_iter(cluster.map.members().map(|node| node.id).step_by(5));
+        cluster.node_costs = slow_nodes.iter().map(|&node| (node, 2.0)).collect();
+        cluster.delays_us = slow_nodes.iter().map(|&node| (node, 10_000)).collect();
+        cluster.default_delay_us = Some(2_000);
+        run_phase(&mut cluster, "a fifth of the nodes slow");
     }
 }
 
