@@ -31,15 +31,23 @@ ACTIVITY_PATTERNS = {
     "routing and sockets": r"kenvat_(node|server)|mio",
     "other": r"",
 }
+# The columns of the table of shards: gauges, and then counters as rates.
+SHARD_GAUGES = ["open_offers", "ledger_calls", "ledger_steps", "waiting_offers", "waiting_messages", "inbox_messages"]
+SHARD_COUNTERS = ["turns_total", "escrow_messages_total", "batches_total", "dropped_requests_total"]
 
 
-def read_counters(pid: int, url: str, context: ssl.SSLContext) -> Values:
-    """Returns the node's metrics summed over their labels, and the times of its threads and its machine in seconds."""
+def read_counters(pid: int, url: str, context: ssl.SSLContext) -> tuple[Values, dict[str, Values]]:
+    """Returns the node's metrics summed over their labels, with the times of its threads and its machine in seconds,
+    and the metrics of each shard that it leads."""
     values: Values = defaultdict(float)
+    shards: dict[str, Values] = defaultdict(dict)
     with urllib.request.urlopen(url, context=context) as response:
         for name, labels, value in re.findall(r"^kenvat_(\w+)(\{.*\})? (\S+)$", response.read().decode(), re.MULTILINE):
             bound = re.search(r'\ble="([^"]+)"', labels)
             values[f"{name}:{bound[1]}" if bound else name] += float(value)
+            shard = re.search(r'\bshard="(\d+)"', labels)
+            if shard and (name.startswith("shard_") or name == "replica_term"):
+                shards[shard[1]][name.removeprefix("shard_")] = float(value)
     for task in Path(f"/proc/{pid}/task").iterdir():
         try:
             thread = re.sub(r"-\d+$", "", (task / "comm").read_text().strip())
@@ -51,7 +59,17 @@ def read_counters(pid: int, url: str, context: ssl.SSLContext) -> Values:
     for state, ticks in zip(PROCESSOR_STATES, Path("/proc/stat").read_text().split()[1:]):
         values[f"machine:{state}"] = int(ticks) / os.sysconf("SC_CLK_TCK")
     values["time"] = time.monotonic()
-    return values
+    return values, {shard: metrics for shard, metrics in shards.items() if "turns_total" in metrics}
+
+
+def compute_shard_changes(start: Values, end: Values, duration_s: float) -> Values:
+    """Returns the nonzero gauges of `end`, and the rates of its counters, which restart with each leader."""
+    is_same_leader = start.get("replica_term") == end.get("replica_term")
+    changes = {
+        name: (value - is_same_leader * start.get(name, 0)) / duration_s if name.endswith("_total") else value
+        for name, value in end.items()
+    }
+    return {name: value for name, value in changes.items() if value}
 
 
 def profile_threads(pid: int, duration_s: float) -> dict[str, dict[str, int]]:
@@ -70,13 +88,23 @@ def profile_threads(pid: int, duration_s: float) -> dict[str, dict[str, int]]:
 
 def sample_node(arguments: argparse.Namespace) -> None:
     context = ssl.create_default_context(cafile=arguments.ca_file)
-    start = read_counters(arguments.pid, arguments.url, context)
+    time.sleep(max(arguments.start_time - time.time(), 0))
+    start_time = time.time()
+    start, start_shards = read_counters(arguments.pid, arguments.url, context)
     time.sleep(arguments.duration_s)
-    end = read_counters(arguments.pid, arguments.url, context)
+    end, end_shards = read_counters(arguments.pid, arguments.url, context)
     # The profile follows the counters, so that its cost is not in them.
-    profile = profile_threads(arguments.pid, arguments.profile_s)
+    profile = profile_threads(arguments.pid, arguments.profile_s) if arguments.profile_s else {}
     increases = {name: value - start.get(name, 0) for name, value in end.items()}
-    json.dump({"increases": increases, "gauges": end, "profile": profile}, sys.stdout)
+    shards = {
+        shard: compute_shard_changes(start_shards.get(shard, {}), metrics, increases["time"])
+        for shard, metrics in end_shards.items()
+    }
+    for name in [name for name in increases if name.startswith("shard_") and name.endswith("_total")]:
+        rate = sum(metrics.get(name.removeprefix("shard_"), 0) for metrics in shards.values())
+        increases[name] = rate * increases["time"]
+    sample = {"start_time": start_time, "increases": increases, "gauges": end, "shards": shards, "profile": profile}
+    json.dump(sample, sys.stdout)
 
 
 def compute_commit_quantile_ms(increases: Values, fraction: float) -> float:
@@ -133,8 +161,35 @@ def compute_figures(increases: Values, gauges: Values, profile: dict[str, dict[s
     return figures | {f"Workers: {name}, %": count * scale for name, count in activities.items()}
 
 
+def format_refusals(metrics: Values) -> str:
+    rates = [(name, rate) for name, rate in metrics.items() if name.startswith("refused_by_")]
+    return ", ".join(f"{name.removeprefix('refused_by_').removesuffix('_total')} {rate:,.0f}" for name, rate in rates)
+
+
+def print_busiest_shards(shards: list[tuple[str, Values, Values]], row_count: int) -> None:
+    """Prints the sum of `shards`, each a name with its metrics and its machine's figures, and the first `row_count` by
+    each of refusals, dropped requests, backlog and turns."""
+    columns = SHARD_GAUGES + SHARD_COUNTERS
+    machine_columns = ["Commit, p50, ms", "Of those, kernel threads run, %", "Stolen by the hypervisor, %"]
+    titles = [name.replace("_total", "/s") for name in columns] + machine_columns + ["Refusals/s"]
+    print("\n| Shard | " + " | ".join(titles) + " |\n|" + "---|" * (len(titles) + 1))
+    total: Values = defaultdict(float)
+    for _, metrics, _ in shards:
+        for name, value in metrics.items():
+            total[name] += value
+    rows: dict[str, tuple[Values, Values]] = {"All": (total, {})}
+    for names in (["overloaded_calls_total"], ["dropped_requests_total"], SHARD_GAUGES, ["turns_total"]):
+        ranks = sorted((-sum(shard[1].get(name, 0) for name in names), index) for index, shard in enumerate(shards))
+        rows |= {shards[index][0]: shards[index][1:] for rank, index in ranks[:row_count] if rank}
+    for shard, (metrics, figures) in rows.items():
+        cells = [f"{metrics.get(name, 0):,.0f}" for name in columns]
+        cells += [f"{figures[name]:,.0f}" if figures else "" for name in machine_columns]
+        print(f"| {shard} | " + " | ".join([*cells, format_refusals(metrics)]) + " |")
+
+
 def summarize_samples(arguments: argparse.Namespace) -> None:
-    machines = [compute_figures(**json.loads(path.read_text())) for path in arguments.samples]
+    samples = [json.loads(path.read_text()) for path in arguments.samples]
+    machines = [compute_figures(sample["increases"], sample["gauges"], sample["profile"]) for sample in samples]
     slowest = sorted(machines, key=lambda figures: figures[arguments.rank_by])[len(machines) * 9 // 10 :]
     print(f"| | Median machine | 90% | Last | Mean of the last tenth by {arguments.rank_by} |\n|---|---|---|---|---|")
     for name in machines[0]:
@@ -142,6 +197,12 @@ def summarize_samples(arguments: argparse.Namespace) -> None:
         slowest_mean = sum(figures[name] for figures in slowest) / len(slowest)
         cells = [values[len(values) // 2], values[len(values) * 9 // 10], values[-1], slowest_mean]
         print(f"| {name} | " + " | ".join(f"{cell:,.{0 if cell >= 100 else 1}f}" for cell in cells) + " |")
+    shards = [
+        (f"{shard} in {path}", metrics, figures)
+        for path, sample, figures in zip(arguments.samples, samples, machines)
+        for shard, metrics in sample["shards"].items()
+    ]
+    print_busiest_shards(shards, arguments.shard_count)
 
 
 def main() -> None:
@@ -152,11 +213,13 @@ def main() -> None:
     sample.add_argument("--url", required=True, help="the node's /metrics")
     sample.add_argument("--ca-file", required=True)
     sample.add_argument("--duration-s", type=float, default=10)
-    sample.add_argument("--profile-s", type=float, default=4)
+    sample.add_argument("--profile-s", type=float, default=4, help="0 takes no profile")
+    sample.add_argument("--start-time", type=float, default=0, help="the Unix time at which to start")
     sample.set_defaults(run=sample_node)
     summarize = commands.add_parser("summarize", help="print a Markdown table of the machines' samples")
     summarize.add_argument("samples", type=Path, nargs="+")
     summarize.add_argument("--rank-by", default="Commit, p99, ms", help="the row that selects the last tenth")
+    summarize.add_argument("--shard-count", type=int, default=8, help="the shards to list for each ranking")
     summarize.set_defaults(run=summarize_samples)
     arguments = parser.parse_args()
     arguments.run(arguments)

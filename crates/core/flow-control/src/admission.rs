@@ -2,7 +2,7 @@
 
 use kenvat_channels::{Channels, MAX_WAIT};
 use kenvat_protocol::{AccountId, Clock, OverloadCause, Role, VatId};
-use kenvat_shard_state::{Flow, StopReason, is_trusted};
+use kenvat_shard_state::{Flow, RefusalRule, StopReason, is_trusted};
 
 use super::queues::SpaceOwner;
 use super::{FlowControl, LoadShedder};
@@ -15,10 +15,10 @@ const LIGHT_WAIT_FACTOR: u64 = 2;
 impl FlowControl {
     /// Counts a refusal of a call of `account`, and returns its cause.
     #[cold]
-    pub fn count_refusal(&mut self, account: AccountId, cause: OverloadCause) -> OverloadCause {
-        *self.refusal_counts.entry(cause).or_default() += 1;
+    pub fn count_refusal(&mut self, account: AccountId, rule: RefusalRule) -> OverloadCause {
+        *self.refusal_counts.entry(rule).or_default() += 1;
         *self.account_refusal_counts.entry(account).or_default() += 1;
-        cause
+        rule.to_cause()
     }
 
     /// Returns how many calls of `account` this leader has refused.
@@ -37,7 +37,7 @@ impl FlowControl {
     ) -> Result<(), OverloadCause> {
         match self.find_overload(sender, flow, 1 + u32::from(is_urgent), channels) {
             None => Ok(()),
-            Some(cause) => Err(self.count_refusal(flow.account, cause)),
+            Some(rule) => Err(self.count_refusal(flow.account, rule)),
         }
     }
 
@@ -53,20 +53,20 @@ impl FlowControl {
     ) -> Result<(), OverloadCause> {
         // An urgent call has already waited, and its refusal would cost the shard about as much as its admission.
         let Some(account) = account.filter(|_| !is_urgent) else { return Ok(()) };
-        let cause = if self.request_wait.for_other_accounts > MAX_WAIT {
-            OverloadCause::LoadShedding
+        let rule = if self.request_wait.for_other_accounts > MAX_WAIT {
+            RefusalRule::SharedRequestWait
         } else if self.request_wait.total > MAX_WAIT {
-            OverloadCause::OverRate
+            RefusalRule::RequestWait
         } else if !shedder.is_window_open(account, clock) {
-            OverloadCause::LoadShedding
+            RefusalRule::SheddingWindow
         } else {
             return Ok(());
         };
-        Err(self.count_refusal(account, cause))
+        Err(self.count_refusal(account, rule))
     }
 
     #[inline]
-    fn find_overload(&mut self, sender: VatId, flow: Flow, factor: u32, channels: &Channels) -> Option<OverloadCause> {
+    fn find_overload(&mut self, sender: VatId, flow: Flow, factor: u32, channels: &Channels) -> Option<RefusalRule> {
         let (can_wait, peer, now) = (!is_trusted(sender), flow.target.shard(), self.now);
         let is_urgent = factor > 1 && can_wait;
         for (_, stop) in self.stops.find_stops(flow) {
@@ -77,7 +77,7 @@ impl FlowControl {
                 Some(_) => !is_urgent || stop.start + MAX_WAIT * factor <= now,
             };
             if is_refused {
-                return stop.report.map(|report| report.reason.to_cause());
+                return stop.report.map(|report| report.reason.to_rule());
             }
         }
         let limit_bytes = self.get_waiting_limit();
@@ -87,7 +87,7 @@ impl FlowControl {
                 || channels.get_spilled_bytes(peer) < limit_bytes
                 || self.windows.has_recorded_room(flow.widen_to_shard(), now));
         if !has_space {
-            return Some(OverloadCause::QueueFull);
+            return Some(RefusalRule::CallSpace);
         }
         let is_behind = self.queues.get_length((sender, flow.target)) > 0;
         // A trusted target consumes every reply, and its queue is parked only until it has answered a new leader.
@@ -97,13 +97,13 @@ impl FlowControl {
             && !self.scheduled_pairs.contains_key(&(sender, flow.target))
         {
             // It would take the caller's space behind replies that the receiver does not consume.
-            return Some(OverloadCause::QueueFull);
+            return Some(RefusalRule::ReplySpace);
         }
         if can_wait
             && self.windows.is_wait_too_long(flow.widen_to_shard(), (OWN_WAIT_FACTOR * factor).into(), channels, now)
         {
             self.windows.record_refusal(flow.widen_to_shard());
-            return Some(OverloadCause::OverRate);
+            return Some(RefusalRule::WindowWait);
         }
         // A call of a system contract continues work that has been admitted. The account's window bounds what its urgent calls
         // add to the channel.
@@ -111,7 +111,7 @@ impl FlowControl {
             && !is_urgent
             && channels.is_backlog_too_long(peer, 1)
             && (!self.windows.is_light(flow.widen_to_shard()) || channels.is_backlog_too_long(peer, LIGHT_WAIT_FACTOR));
-        is_refused.then_some(OverloadCause::LoadShedding)
+        is_refused.then_some(RefusalRule::ChannelBacklog)
     }
 
     /// See [`Admission::record_forward`](kenvat_shard_state::Admission::record_forward).

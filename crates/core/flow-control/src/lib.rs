@@ -28,7 +28,7 @@ use kenvat_protocol::message::Message;
 use kenvat_protocol::state::{StateError, StateReader, WriteBatch};
 use kenvat_protocol::status::{Metric, ShardStatus};
 use kenvat_protocol::{AccountId, BatchId, HashMap, OverloadCause, Role, ShardId, Timestamp};
-use kenvat_shard_state::{Charge, Class, CostLimiter, Flow, StorageAllowance};
+use kenvat_shard_state::{Charge, Class, CostLimiter, Flow, RefusalRule, StorageAllowance};
 
 pub use self::catch_up::CatchUpPeriod;
 use self::feedback::GrantRequest;
@@ -86,7 +86,7 @@ pub struct FlowControl {
     /// The requests for grants that have arrived since the last slice, each after its sender.
     received_requests: Vec<(ShardId, GrantRequest)>,
     next_pressure_report: Timestamp,
-    refusal_counts: BTreeMap<OverloadCause, u64>,
+    refusal_counts: BTreeMap<RefusalRule, u64>,
     account_refusal_counts: HashMap<AccountId, u64>,
     shard_count: u32,
     waited_message_count: u64,
@@ -343,9 +343,10 @@ impl FlowControl {
         ] {
             status.metrics.add(metric, value);
         }
-        for cause in OverloadCause::list_causes() {
-            let count = self.refusal_counts.get(&cause).copied().unwrap_or(0);
-            status.metrics.add_overload_count(cause, count);
+        OverloadCause::list_causes().for_each(|cause| status.metrics.add_overload_count(cause, 0));
+        for (rule, &count) in &self.refusal_counts {
+            status.metrics.add_overload_count(rule.to_cause(), count);
+            status.metrics.add_refusal_count(rule.name(), count);
         }
     }
 }

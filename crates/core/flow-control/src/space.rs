@@ -5,7 +5,7 @@
 
 use kenvat_protocol::message::ReplyTarget;
 use kenvat_protocol::{AccountId, OverloadCause, VatId};
-use kenvat_shard_state::{Flow, StopReason};
+use kenvat_shard_state::{Flow, RefusalRule, StopReason};
 
 use crate::queues::SpaceOwner;
 use crate::{FlowControl, StopReport};
@@ -51,7 +51,7 @@ impl FlowControl {
         {
             return Ok(());
         }
-        Err(self.count_refusal(target.account, OverloadCause::QueueFull))
+        Err(self.count_refusal(target.account, RefusalRule::ReplySpace))
     }
 
     /// Returns whether messages of `vat` already wait for a `target` that does not consume its results. An event's handler

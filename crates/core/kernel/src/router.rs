@@ -7,8 +7,8 @@ use kenvat_protocol::abi::is_required_reply;
 use kenvat_protocol::message::{Message, MessageKind, ReplyTarget};
 use kenvat_protocol::{AccountId, OverloadCause, Role, ShardId, Status, VatId};
 use kenvat_shard_state::{
-    Admission, Flow, MAX_SMALL_REPLY_BYTES, MessageSink, Refusal, StopReason, Value, get_content_bytes, is_service_vat,
-    is_trusted, refuse_message,
+    Admission, Flow, MAX_SMALL_REPLY_BYTES, MessageSink, Refusal, RefusalRule, StopReason, Value, get_content_bytes,
+    is_service_vat, is_trusted, refuse_message,
 };
 
 pub struct Router {
@@ -55,7 +55,7 @@ impl Router {
 
     /// Fails if `flow` goes to the entry, and too many calls of its account wait there.
     #[inline]
-    fn admit_ledger_call(&self, sender: VatId, flow: Flow, is_urgent: bool) -> Result<(), OverloadCause> {
+    fn admit_ledger_call(&self, sender: VatId, flow: Flow, is_urgent: bool) -> Result<(), RefusalRule> {
         let ledger = self.ledger.as_ref().filter(|_| self.is_for_ledger_entry(flow.target));
         ledger.map_or(Ok(()), |ledger| ledger.admit_call(sender, flow.account, is_urgent))
     }
@@ -96,7 +96,7 @@ impl Admission for Router {
             return Ok(());
         }
         self.admit_ledger_call(sender, flow, is_urgent)
-            .map_err(|cause| self.flow_control.count_refusal(flow.account, cause))?;
+            .map_err(|rule| self.flow_control.count_refusal(flow.account, rule))?;
         self.flow_control.admit_call(sender, self.resolve_flow(flow), is_urgent, &self.transport.channels)
     }
 
@@ -166,8 +166,8 @@ impl Admission for Router {
         self.transport.channels.get_acknowledged_sequence(peer)
     }
 
-    fn count_refusal(&mut self, account: AccountId, cause: OverloadCause) {
-        self.flow_control.count_refusal(account, cause);
+    fn count_refusal(&mut self, account: AccountId, rule: RefusalRule) {
+        self.flow_control.count_refusal(account, rule);
     }
 }
 

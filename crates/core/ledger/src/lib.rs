@@ -46,8 +46,8 @@ use kenvat_protocol::codec::{decode_value, encode_value};
 use kenvat_protocol::message::{Message, ObjectReference};
 use kenvat_protocol::state::{StateError, StateKey, StateReader, WriteBatch};
 use kenvat_protocol::tables::{LEDGER_SERVICE_VALUES, create_key};
-use kenvat_protocol::{AccountId, BatchId, OverloadCause, ShardId, VatId};
-use kenvat_shard_state::{Failure, Host};
+use kenvat_protocol::{AccountId, BatchId, ShardId, VatId};
+use kenvat_shard_state::{Failure, Host, RefusalRule};
 use serde::{Deserialize, Serialize};
 
 pub use self::accounts::PursePosition;
@@ -151,7 +151,7 @@ impl LedgerService {
 
     /// Decides whether `sender`, which is on this shard, may send a new call of `account` to a ledger.
     #[inline]
-    pub fn admit_call(&self, sender: VatId, account: AccountId, is_urgent: bool) -> Result<(), OverloadCause> {
+    pub fn admit_call(&self, sender: VatId, account: AccountId, is_urgent: bool) -> Result<(), RefusalRule> {
         if is_urgent { Ok(()) } else { self.entry.admit_call(sender, account) }
     }
 
@@ -195,6 +195,11 @@ impl LedgerService {
     /// Returns the number of unfinished calls of this shard's vats and sessions, and of the offers that wait for their flows.
     pub fn waiting_call_count(&self) -> usize {
         self.entry.call_count() + self.outbox.message_count()
+    }
+
+    /// The part of [`Self::waiting_call_count`] that is in the outbox.
+    pub fn waiting_offer_count(&self) -> usize {
+        self.outbox.message_count()
     }
 
     /// Returns the number of calls that wait or have a reservation at this shard's purses.

@@ -6,7 +6,7 @@ use kenvat_protocol::state::StateError;
 use kenvat_protocol::{AccountId, OverloadCause, Role, ShardId, Status, VatId};
 use kenvat_shard_state::outgoing::{NEXT_REFERENCE, encode_payload};
 use kenvat_shard_state::{
-    Host, MAX_SMALL_REPLY_BYTES, Refusal, create_overload_refusal, create_report_target, format_report,
+    Host, MAX_SMALL_REPLY_BYTES, Refusal, RefusalRule, create_overload_refusal, create_report_target, format_report,
     get_content_bytes,
 };
 use smallvec::SmallVec;
@@ -239,7 +239,7 @@ impl<'a> Operation<'a> {
             && !self.host.get_admission().has_reply_space(reply.sender, reply.account, target)
         {
             self.fuel_used += reply.payload.len() as u64 * BYTE_FUEL;
-            self.host.get_admission().count_refusal(target.account, OverloadCause::QueueFull);
+            self.host.get_admission().count_refusal(target.account, RefusalRule::ReplySpace);
             let refusal = create_overload_refusal(OverloadCause::QueueFull);
             reply = create_reply(reply.sender, reply.account, target, Err(refusal));
         }

@@ -10,8 +10,8 @@ use kenvat_protocol::codec::{Reader, write_value};
 use kenvat_protocol::message::Message;
 use kenvat_protocol::state::{StateError, StateReader, WriteBatch};
 use kenvat_protocol::tables::LEDGER_OUTBOX;
-use kenvat_protocol::{AccountId, HashMap, HashSet, OverloadCause, ShardId};
-use kenvat_shard_state::{Failure, Flow, WINDOW_OVERHEAD_BYTES, get_content_bytes};
+use kenvat_protocol::{AccountId, HashMap, HashSet, ShardId};
+use kenvat_shard_state::{Failure, Flow, RefusalRule, WINDOW_OVERHEAD_BYTES, get_content_bytes};
 
 use crate::call_limits::{BYTES_PER_WEIGHT, get_weight_limit};
 use crate::ids::get_escrow_vat;
@@ -168,16 +168,16 @@ impl Operation<'_> {
             return Ok(false);
         }
         let limit = get_weight_limit(self.host.get_quotas(account)?.max_pending_calls, outbox.messages.len());
-        let cause =
-            if oldest.is_some_and(|oldest| oldest.arrival_time_us + MAX_WAIT_US < self.host.get_steady_time_us()) {
-                OverloadCause::OverRate
-            } else if outbox.account_weights.get(&account).is_some_and(|&weight| weight >= limit) {
-                OverloadCause::QueueFull
-            } else {
-                return Ok(true);
-            };
-        self.host.get_admission().count_refusal(flow.account, cause);
-        Err(cause.into())
+        let rule = if oldest.is_some_and(|oldest| oldest.arrival_time_us + MAX_WAIT_US < self.host.get_steady_time_us())
+        {
+            RefusalRule::OfferWait
+        } else if outbox.account_weights.get(&account).is_some_and(|&weight| weight >= limit) {
+            RefusalRule::OfferCount
+        } else {
+            return Ok(true);
+        };
+        self.host.get_admission().count_refusal(flow.account, rule);
+        Err(rule.to_cause().into())
     }
 
     /// Queues the `add` of offer `offer_id`, or without an id the cancel of a queued offer, as a message of that offer's account.

@@ -29,6 +29,11 @@ impl Metrics {
         self.add_by_name(&format!("overloaded_{}_total", cause.name()), call_count);
     }
 
+    /// Adds to the part of [`Metric::OverloadedCallsTotal`] that the rule `rule_name` has refused.
+    pub fn add_refusal_count(&mut self, rule_name: &str, call_count: u64) {
+        self.add_by_name(&format!("refused_by_{rule_name}_total"), call_count);
+    }
+
     /// For tools that sum whatever the nodes report.
     pub fn add_by_name(&mut self, name: &str, value: u64) {
         *self.0.entry(name.to_owned()).or_default() += value;
@@ -122,6 +127,7 @@ define_metrics! {
 
     // Shard: ledger service
     LedgerCalls = "ledger_calls", "Unfinished calls of the shard's contracts and sessions to ledgers, apart from open offers";
+    WaitingOffers = "waiting_offers", "The part of ledger_calls that is funded offers, which wait for the window to their escrow";
     LedgerSteps = "ledger_steps", "Calls that wait, or have reserved an amount, at the shard's purses";
     LedgerMessagesTotal = "ledger_messages_total", "Calls and messages that the ledger service has handled";
     LedgerFuelTotal = "ledger_fuel_total", "Fuel that was charged for the ledger service's work";

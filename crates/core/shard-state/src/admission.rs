@@ -3,7 +3,7 @@
 use kenvat_protocol::message::{Message, ReplyTarget};
 use kenvat_protocol::{AccountId, OverloadCause, Role, ShardId, VatId};
 
-use crate::Flow;
+use crate::{Flow, RefusalRule};
 
 /// Decides whether a shard takes more work. The provided methods admit everything.
 pub trait Admission {
@@ -72,7 +72,7 @@ pub trait Admission {
     }
 
     /// Counts a refusal that the vats have decided by a quota.
-    fn count_refusal(&mut self, _account: AccountId, _cause: OverloadCause) {}
+    fn count_refusal(&mut self, _account: AccountId, _rule: RefusalRule) {}
 }
 
 /// Takes the output of turns and native services, including messages to vats of the same shard.

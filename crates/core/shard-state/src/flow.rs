@@ -4,7 +4,7 @@ use kenvat_protocol::message::{Message, MessageKind};
 use kenvat_protocol::{AccountId, OverloadCause, Role, VatId};
 use serde::{Deserialize, Serialize};
 
-use crate::get_content_bytes;
+use crate::{RefusalRule, get_content_bytes};
 
 /// A reply of up to this size is never stopped, because its call has reserved the space. It covers every receipt for
 /// fungible units.
@@ -51,8 +51,12 @@ impl StopReason {
         [is_unconsumed, size_bytes / 2 > quota_bytes].map(|is_stopped| is_stopped.then_some(Self::UnconsumedResults))
     }
 
+    pub fn to_rule(self) -> RefusalRule {
+        if self <= Self::OverRate { RefusalRule::StoppedRate } else { RefusalRule::StoppedSpace }
+    }
+
     pub fn to_cause(self) -> OverloadCause {
-        if self <= Self::OverRate { OverloadCause::OverRate } else { OverloadCause::QueueFull }
+        self.to_rule().to_cause()
     }
 }
 

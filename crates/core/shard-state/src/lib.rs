@@ -24,6 +24,7 @@ pub mod outgoing;
 mod overlay;
 mod quotas;
 mod refusal;
+mod refusal_rule;
 mod steady_clock;
 mod storage_allowance;
 pub mod testing;
@@ -54,6 +55,7 @@ pub use self::refusal::{
     GROUP_OFFER_METHOD, OFFER_METHOD, Refusal, create_overload_refusal, create_report_target, format_report,
     is_refusal_report, refuse_message, report_one_way_error, truncate_reason,
 };
+pub use self::refusal_rule::RefusalRule;
 pub use self::steady_clock::{ClockContinuity, MIN_CHECKPOINT_INTERVAL, SteadyClock};
 pub use self::storage_allowance::{ENTRY_BYTES, MIN_SHARD_RESERVE_BYTES, QUEUED_MESSAGE_BYTES, StorageAllowance};
 pub use self::usage_log::UsageLog;

@@ -151,6 +151,35 @@ impl Deployment {
             .with_context(|| format!("cannot open a session on shard {shard}"))
     }
 
+    /// As [`Self::open_shard_session`] for each of `shards`, with new registries of the account `name_suffix`, which is created
+    /// if it does not exist. No limit of another account applies to their calls.
+    pub async fn open_separate_sessions(
+        &self,
+        client: &Client,
+        name_suffix: &str,
+        shards: &[ShardId],
+    ) -> Result<Vec<Session>> {
+        let administration = Administration(retry_overloaded(|| client.open_session(&self.admin_token)).await?.root());
+        let name = format!("{}{name_suffix}", self.name);
+        let token = match retry_overloaded(|| administration.find_account(&name)).await? {
+            Some(_) => self.find_token(&administration, name_suffix).await?,
+            None => self.create_account(&administration, name_suffix).await?,
+        };
+        administration.0.session().close().await?;
+        let home = self.open_store(client, &token).await?.home;
+        let code_hash = retry_overloaded(|| home.upload(&ByteString(kenvat_modules::REGISTRY.to_vec()))).await?;
+        let open_session = async |&shard: &ShardId| {
+            let options = SpawnOptions { shard: Some(shard.0), ..SpawnOptions::new(Code::Hash(&code_hash)) };
+            let registry = retry_overloaded(|| home.spawn(options)).await?.root;
+            let token = Token { shard, secret: self.derive_secret(&format!("vat-{}", registry.vat())) };
+            retry_overloaded(|| home.export_token(&registry, &hash_secret(&token.secret), None)).await?;
+            retry_overloaded(|| client.open_session(&token)).await
+        };
+        let sessions = try_join_all(shards.iter().map(open_session)).await?;
+        home.0.session().close().await?;
+        Ok(sessions)
+    }
+
     fn derive_secret(&self, purpose: &str) -> [u8; 32] {
         TokenHash::from_secret(&encode_value(&(&self.name, purpose, self.admin_token.secret))).0
     }

@@ -23,6 +23,11 @@ use crate::run::Run;
 
 const CONCURRENT_ACCOUNT_COUNT: usize = 16;
 const CONCURRENT_SESSION_COUNT: usize = 256;
+/// What all generators together have in flight to the deployment's home shard, which drops an account's requests beyond 16 MiB.
+const MAX_PASSED_BYTES: usize = 4 << 20;
+/// Upper bounds of what a request takes of that shard's queue, without references and for each.
+const REQUEST_BYTES: usize = 1 << 10;
+const REFERENCE_BYTES: usize = 16;
 
 /// Applies `function` to `items`, to at most `limit` at once, and returns the results in order.
 pub async fn map_concurrently<I, T>(
@@ -224,8 +229,10 @@ impl Generator {
             let shared_references: Arc<[Reference]> = references.split_off(vats.len()).into();
             Ok((shard, (references.into_iter(), shared_references)))
         };
-        let shards =
-            self.run_phase("sessions opened", shard_vats.iter(), CONCURRENT_SESSION_COUNT, |_| 1, localize_shard);
+        let reference_count = shared_references.len() + vats.len().div_ceil(shard_vats.len().max(1));
+        let session_bytes = REQUEST_BYTES + reference_count * REFERENCE_BYTES;
+        let limit = (MAX_PASSED_BYTES / self.count / session_bytes).clamp(1, CONCURRENT_SESSION_COUNT);
+        let shards = self.run_phase("sessions opened", shard_vats.iter(), limit, |_| 1, localize_shard);
         let mut shards = BTreeMap::from_iter(shards.await?);
         let take_local_vat = |vat: &Reference| {
             let (references, shared_references) = shards.get_mut(&vat.vat().shard())?;

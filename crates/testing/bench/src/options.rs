@@ -51,6 +51,9 @@ pub struct RunOptions {
     /// Measure stalls and unaffected latency for faults that something else injects
     #[arg(long, global = true, conflicts_with_all = ["faults", "random_faults"])]
     pub external_faults: bool,
+    /// Start the load and its warm-up at this time, or after the set-up if that ends later
+    #[arg(long, global = true, value_name = "UNIX_SECONDS")]
+    pub start_time: Option<u64>,
     /// Archive the local cluster to this directory or s3://BUCKET/PREFIX, from the end of the set-up
     #[arg(long, global = true, value_name = "LOCATION")]
     pub archive: Option<String>,

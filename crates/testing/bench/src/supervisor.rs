@@ -183,12 +183,17 @@ impl Supervisor {
         self.injector.prepare_nodes().await?;
         let start_delay_us = if run.options.process_count > 1 { START_DELAY_US } else { 0 };
         let start_us = (get_unix_time_us() + start_delay_us).max(run.earliest_start_us.load(Ordering::Relaxed));
+        let start_us = start_us.max(run.options.start_time.unwrap_or(0).saturating_mul(SECOND_US));
         let start_times = self.gather_values("start", start_us).await?;
         self.store.put_value(COMPLETE_KEY, &()).await?;
         let warmup_us = load_options.map_or(0, |options| u64::from(options.warmup_s) * SECOND_US);
         // Several processes must use the same time, even if one learns it late.
         let own_start_us = (run.options.process_count == 1).then(get_unix_time_us);
-        let clock = RunClock::new(start_times.into_iter().chain(own_start_us).max().unwrap_or_default(), warmup_us);
+        let start_us = start_times.into_iter().chain(own_start_us).max().unwrap_or_default();
+        if run.options.external_faults || run.options.start_time.is_some() {
+            run.progress.print_line(format!("the load starts at Unix time {:.1}", start_us as f64 / 1e6));
+        }
+        let clock = RunClock::new(start_us, warmup_us);
         _ = run.clock.set(clock);
 
         let load_end = SetOnce::new();
@@ -206,11 +211,10 @@ impl Supervisor {
             never = self.probes.probe_shards(clock) => match never {},
         };
         let silences = self.probes.list_silences(clock.get_time_us());
-        let own_result = (self.injector.compute_max_stall_us(&silences), *run.own_unfinished_count.lock());
+        let own_result = (self.injector.find_longest_stall(&silences), *run.own_unfinished_count.lock());
         let results = self.gather_values("end", own_result).await?;
         _ = run.total_unfinished_count.set(results.iter().map(|(_, unfinished_count)| unfinished_count).sum());
-        observations.max_stall_us =
-            run.affected_shards.as_ref().and(results.iter().map(|&(stall_us, _)| stall_us).max());
+        observations.longest_stall = results.iter().filter_map(|&(stall, _)| stall).max();
         observations.faults = self.injector.list_faults();
         Ok((observations, setup_s))
     }
@@ -234,7 +238,7 @@ impl Supervisor {
         let reported_cpu_us = usage.counters.get_value(Metric::ProcessCpuMicrosecondsTotal);
         let cpu_s = local_cpu_time.unwrap_or(Duration::from_micros(reported_cpu_us)).as_secs_f64();
         let generator_cpu_s = get_own_cpu_s() - start_own_cpu_s;
-        Observations { duration_us, usage, cpu_s, generator_cpu_s, max_stall_us: None, faults: Vec::new() }
+        Observations { duration_us, usage, cpu_s, generator_cpu_s, longest_stall: None, faults: Vec::new() }
     }
 
     /// Keeps the usage current across restarts and leader changes, and notices external faults.

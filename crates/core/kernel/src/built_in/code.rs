@@ -7,7 +7,7 @@ use kenvat_protocol::tables::{UPLOAD_COPIES, UPLOADS, create_hash_key};
 use kenvat_protocol::{AccountId, CodeHash, Role, ShardId, Status, VatId};
 use kenvat_sandbox::limits::MAX_MODULE_BYTES;
 use kenvat_shard_state::object_ids::OPERATOR_ACCOUNT;
-use kenvat_shard_state::{Failure, Refusal, Value, check_quota, check_size};
+use kenvat_shard_state::{Failure, Refusal, RefusalRule, Value, check_quota, check_size};
 use kenvat_vats::{DrainPolicy, Validation, VatCode};
 use minicbor::data::Type;
 use minicbor::decode::Error;
@@ -346,11 +346,8 @@ pub fn upload_module(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> M
     let (mut record, unvalidated_bytes) = (objects.read_account(account)?, size_bytes.max(MIN_UNVALIDATED_BYTES));
     let allowance = objects.services.vats.get_allowance(account, &mut objects.context.as_vat_context())?;
     if record.unvalidated_bytes >= allowance.lower_limit(MAX_UNVALIDATED_BYTES, 1) {
-        let cause = objects
-            .services
-            .router
-            .flow_control
-            .count_refusal(call.caller.account, kenvat_protocol::OverloadCause::QueueFull);
+        let cause =
+            objects.services.router.flow_control.count_refusal(call.caller.account, RefusalRule::UnvalidatedUploads);
         return Err(Failure::new_refusal(
             Status::Overloaded,
             format!("{cause}: too many uploads wait for validation; retry later"),

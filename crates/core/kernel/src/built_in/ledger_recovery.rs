@@ -3,9 +3,11 @@
 use kenvat_ledger::ids::locate_recovery_page;
 use kenvat_protocol::message::{MAX_PAYLOAD_BYTES, Message, MessageKind, ObjectReference, ReplyTarget};
 use kenvat_protocol::state::StateError;
-use kenvat_protocol::{OverloadCause, Role, Status, VatId};
+use kenvat_protocol::{Role, Status, VatId};
 use kenvat_shard_state::object_ids::{LEDGER_RECOVERY_OBJECT, LEDGER_REPAIR_OBJECT, get_kernel_vat};
-use kenvat_shard_state::{Admission, Failure, Flow, MessageSink, Refusal, Value, check_size, is_service_vat};
+use kenvat_shard_state::{
+    Admission, Failure, Flow, MessageSink, Refusal, RefusalRule, Value, check_size, is_service_vat,
+};
 use minicbor::data::Type;
 use minicbor::decode::Error;
 
@@ -122,7 +124,7 @@ pub fn recover_purses(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> 
             .services
             .router
             .flow_control
-            .count_refusal(call.caller.account, OverloadCause::OverRate)
+            .count_refusal(call.caller.account, RefusalRule::BuiltInWork)
             .into());
     }
     objects.request_references(call, vat, vec![cursor], Some(requester))

@@ -42,10 +42,10 @@ use bytes::Bytes;
 use kenvat_protocol::abi::is_delegated_session_id;
 use kenvat_protocol::message::{Message, MessageKind, ObjectReference, Reference};
 use kenvat_protocol::state::{StateError, StateKey};
-use kenvat_protocol::{AccountId, OverloadCause, Role, Status};
+use kenvat_protocol::{AccountId, Role, Status};
 use kenvat_shard_state::cost::Credit;
 use kenvat_shard_state::object_ids::{ADMINISTRATION, KERNEL_PEER_OBJECT};
-use kenvat_shard_state::{Failure, Payer, References, Value, WorkKind, get_content_bytes};
+use kenvat_shard_state::{Failure, Payer, References, RefusalRule, Value, WorkKind, get_content_bytes};
 use serde::de::DeserializeOwned;
 
 use self::arguments::{Argument, ArgumentReader};
@@ -240,7 +240,7 @@ impl BuiltInObjects<'_, '_> {
         if self.services.work_budget.has_budget_for_token(call.caller.account, is_delegated, self.context.clock.now) {
             return Ok(());
         }
-        Err(self.services.router.flow_control.count_refusal(call.caller.account, OverloadCause::OverRate).into())
+        Err(self.services.router.flow_control.count_refusal(call.caller.account, RefusalRule::BuiltInWork).into())
     }
 
     /// Charges for work that the reads and writes of `call` do not show.

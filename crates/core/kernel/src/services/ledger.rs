@@ -98,6 +98,7 @@ impl Services {
     pub fn collect_ledger_status(&self, status: &mut ShardStatus) {
         if let Some(ledger) = &self.router.ledger {
             status.metrics.add(Metric::LedgerCalls, ledger.waiting_call_count() as u64);
+            status.metrics.add(Metric::WaitingOffers, ledger.waiting_offer_count() as u64);
             status.metrics.add(Metric::LedgerSteps, ledger.step_count() as u64);
         }
         status.metrics.add(Metric::LedgerMessagesTotal, self.ledger_schedule.message_count);

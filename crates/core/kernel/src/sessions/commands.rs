@@ -14,10 +14,10 @@ use kenvat_protocol::session::{
     SessionResponse,
 };
 use kenvat_protocol::state::StateError;
-use kenvat_protocol::{AccountId, OverloadCause, Role, Status, VatId};
+use kenvat_protocol::{AccountId, Role, Status, VatId};
 use kenvat_shard_state::cost::{COMMAND_CREDIT, Credit, INPUT_COST, get_output_cost};
 use kenvat_shard_state::{
-    Admission, Failure, Flow, MessageSink, Payer, Refusal, Value, WorkKind, check_size, get_content_bytes,
+    Admission, Failure, Flow, MessageSink, Payer, Refusal, RefusalRule, Value, WorkKind, check_size, get_content_bytes,
 };
 use smallvec::SmallVec;
 
@@ -87,7 +87,7 @@ impl ActiveSession<'_, '_> {
         let result = match command {
             Command::Call { .. } | Command::Attenuate { .. } if !has_space => {
                 let account = self.session.record.token.account;
-                Err(self.services.router.flow_control.count_refusal(account, OverloadCause::QueueFull).into())
+                Err(self.services.router.flow_control.count_refusal(account, RefusalRule::SessionSpace).into())
             }
             Command::Call { target_slot, method, payload, handles, is_urgent } => {
                 self.send_call(sequence, target_slot, method, payload, &handles, is_urgent)
@@ -143,7 +143,7 @@ impl ActiveSession<'_, '_> {
                 .services
                 .router
                 .flow_control
-                .count_refusal(self.session.record.token.account, OverloadCause::OverRate)
+                .count_refusal(self.session.record.token.account, RefusalRule::BuiltInWork)
                 .into());
         }
         check_size("method name length", method.len(), MAX_METHOD_BYTES)?;
@@ -250,7 +250,7 @@ impl ActiveSession<'_, '_> {
                         .services
                         .router
                         .flow_control
-                        .count_refusal(message.account, OverloadCause::QueueFull)
+                        .count_refusal(message.account, RefusalRule::SessionSpace)
                         .into());
                 }
                 if let Err(failure) = result {

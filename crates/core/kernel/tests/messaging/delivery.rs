@@ -113,6 +113,10 @@ fn calls_to_a_stopped_shard_are_refused_at_the_size_limit_and_the_accepted_ones_
     let sent_count: u64 =
         (0..100).map(|_| harness.call::<u64>(sender, "send_messages", &(receiver, 1, 100, 1_000)).unwrap()).sum();
     assert!(harness.cluster().sum_metric("overloaded_queue_full_total") > 0);
+    for status in harness.cluster().get_statuses() {
+        let rule_counts = status.metrics.iter().filter(|(name, _)| name.starts_with("refused_by_"));
+        assert_eq!(rule_counts.map(|(_, count)| count).sum::<u64>(), status.metrics["overloaded_calls_total"]);
+    }
     assert!(harness.cluster().sum_metric("waiting_bytes") < MAX_WAITING_BYTES);
     harness.cluster().start_shard(ShardId(3));
     harness.run_until_idle();

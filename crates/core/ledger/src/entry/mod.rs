@@ -17,7 +17,7 @@ use kenvat_protocol::message::ObjectReference;
 use kenvat_protocol::prefetch::{Lookahead, prefetch_value};
 use kenvat_protocol::state::{StateError, StateReader, WriteBatch};
 use kenvat_protocol::{AccountId, HashMap, HashSet, OverloadCause, Role, ShardId, Status, VatId, tables};
-use kenvat_shard_state::{Flow, Refusal};
+use kenvat_shard_state::{Flow, Refusal, RefusalRule};
 use serde::{Deserialize, Serialize};
 
 use crate::call::{Call, Method, Offer, OfferName, Order, Route};
@@ -328,13 +328,15 @@ impl Entry {
     /// A contract is refused well before the account's quota applies, which the sender of a one-way call could not notice. A session
     /// is not, so that its freeze can use the reserve beyond that quota. Nothing refuses a revocation.
     #[inline]
-    pub fn admit_call(&self, sender: VatId, account: AccountId) -> Result<(), OverloadCause> {
+    pub fn admit_call(&self, sender: VatId, account: AccountId) -> Result<(), RefusalRule> {
         let Some(usage) = self.usages.get(&Owner::from_account(account)) else { return Ok(()) };
         let is_near_limit = |quota| usage.weight > get_weight_limit(quota, self.calls.len() / 3 * 4) / 4 * 3;
         match sender.role() {
-            Some(Role::Contract) if usage.max_pending_calls.is_some_and(is_near_limit) => Err(OverloadCause::QueueFull),
+            Some(Role::Contract) if usage.max_pending_calls.is_some_and(is_near_limit) => {
+                Err(RefusalRule::LedgerCallCount)
+            }
             Some(Role::Contract | Role::Session) if self.overloaded_accounts.contains(&account) => {
-                Err(OverloadCause::OverRate)
+                Err(RefusalRule::LedgerCallWait)
             }
             _ => Ok(()),
         }

@@ -2,8 +2,8 @@
 
 use kenvat_interface::{Amount, ItemRange, NoArguments, Supply, Terms};
 use kenvat_protocol::message::ObjectReference;
-use kenvat_protocol::{AccountId, OverloadCause, Role, ShardId, Status, VatId};
-use kenvat_shard_state::Quotas;
+use kenvat_protocol::{AccountId, Role, ShardId, Status, VatId};
+use kenvat_shard_state::{Quotas, RefusalRule};
 
 use crate::cluster::{ACCOUNT, AGENT, Cluster, REFERENCE, get_caller, place_on};
 
@@ -94,7 +94,7 @@ fn accounts_together_cannot_fill_a_shard_with_waiting_calls() {
     });
     assert_eq!(waiting_counts, [93_750, (1 << 17) - 93_750, 4_096]);
     let service = &cluster.shards[1].service;
-    assert_eq!(service.admit_call(get_caller(2), cluster.account, false), Err(OverloadCause::QueueFull));
+    assert_eq!(service.admit_call(get_caller(2), cluster.account, false), Err(RefusalRule::LedgerCallCount));
     assert_eq!(service.admit_call(get_caller(2), ACCOUNT, false), Ok(()));
 }
 

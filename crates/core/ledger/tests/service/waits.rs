@@ -8,8 +8,8 @@ use kenvat_ledger::ids::{get_service_vat, locate_object};
 use kenvat_protocol::codec::encode_value;
 use kenvat_protocol::message::ObjectReference;
 use kenvat_protocol::tables::{LEDGER_STORE_VALUES, create_key};
-use kenvat_protocol::{OverloadCause, ShardId, Status, VatId};
-use kenvat_shard_state::{Flow, Host};
+use kenvat_protocol::{ShardId, Status, VatId};
+use kenvat_shard_state::{Flow, Host, RefusalRule};
 
 use crate::cluster::{ACCOUNT, CallId, Cluster, ESCROW, POLICY, REFERENCE, Shard, get_caller};
 
@@ -241,7 +241,7 @@ fn call_waits_without_effect_while_its_flow_exceeds_its_window() {
     assert_eq!(reads.map(|call| cluster.get_status(call)), [None, Some(Status::Ok)]);
     assert_eq!(cluster.shards[0].service.admit_call(CALLER, ACCOUNT, false), Ok(()));
     cluster.advance_time(1_001_000);
-    assert_eq!(cluster.shards[0].service.admit_call(CALLER, ACCOUNT, false), Err(OverloadCause::OverRate));
+    assert_eq!(cluster.shards[0].service.admit_call(CALLER, ACCOUNT, false), Err(RefusalRule::LedgerCallWait));
     cluster.shards[0].host.congested_flows.clear();
     cluster.advance_time(1_000);
     assert_eq!((cluster.get_status(transfer), cluster.replies[&reads[0]].decode::<u64>()), (Some(Status::Ok), 7));

@@ -3,7 +3,7 @@
 use kenvat_protocol::message::{Message, MessageKind};
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::{OverloadCause, Role, Status};
-use kenvat_shard_state::{Refusal, is_system_contract};
+use kenvat_shard_state::{Refusal, RefusalRule, is_system_contract};
 
 use super::inbox::{Inbox, SenderHead};
 use super::queues::READ_BYTES;
@@ -62,7 +62,7 @@ impl Dispatcher<'_, '_> {
                     return Ok(Some((earlier_message, Some(InboxKind::Deferred))));
                 }
                 self.shared.consume_message(self.vat, Some(InboxKind::Deferred), earlier_message.account);
-                self.sink.count_refusal(earlier_message.account, OverloadCause::VatBusy);
+                self.sink.count_refusal(earlier_message.account, RefusalRule::Upgrade);
                 let (cause, id) = (OverloadCause::VatBusy, self.vat.id);
                 let reason =
                     format!("{cause}: the upgrade of vat {id} waits for a later reply of this session; retry later");

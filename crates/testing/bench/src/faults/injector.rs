@@ -18,6 +18,7 @@ use super::{Action, Fault, FaultPlan, FaultTarget, InjectedFault};
 use crate::deployment::poll_until;
 use crate::load::{RunClock, SECOND_US};
 use crate::measure::observer::{ClusterView, Observer};
+use crate::measure::stalls::Stall;
 use crate::run::Run;
 
 /// For how long after a fault the shards that the node led still count as affected, since they move back to it.
@@ -95,9 +96,14 @@ impl FaultInjector {
         active_faults.flat_map(|fault| &fault.nodes).filter_map(|&index| cluster.as_ref()?.get_node_id(index)).collect()
     }
 
-    pub fn compute_max_stall_us(&self, silences: &[(ShardId, Range<u64>)]) -> u64 {
+    pub fn find_longest_stall(&self, silences: &[(ShardId, Range<u64>)]) -> Option<Stall> {
         let faults = self.faults.borrow();
-        silences.iter().map(|(shard, silence)| compute_stall_us(*shard, silence, &faults)).max().unwrap_or_default()
+        let measure_stall = |&(shard, ref silence): &(ShardId, Range<u64>)| Stall {
+            duration_us: compute_stall_us(shard, silence, &faults),
+            shard,
+            silence_start_us: silence.start,
+        };
+        silences.iter().map(measure_stall).max()
     }
 
     fn get_base_sync_delay(&self) -> Duration {

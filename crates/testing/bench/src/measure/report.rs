@@ -9,6 +9,7 @@ use serde::Serialize;
 
 use super::observer::Usage;
 use super::recorder::Interval;
+use super::stalls::Stall;
 use super::{Measurements, Outcome};
 use crate::faults::InjectedFault;
 use crate::load::SECOND_US;
@@ -22,7 +23,7 @@ pub struct Observations {
     pub cpu_s: f64,
     pub generator_cpu_s: f64,
     /// `None` in a run without faults.
-    pub max_stall_us: Option<u64>,
+    pub longest_stall: Option<Stall>,
     pub faults: Vec<InjectedFault>,
 }
 
@@ -52,6 +53,9 @@ pub struct Report {
     pub violation_count: u64,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub max_stall_ms: Option<f64>,
+    pub max_stall_shard: Option<u32>,
+    /// From the start of the warm-up.
+    pub max_stall_start_s: Option<f64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub unaffected_p99_ms: Option<f64>,
     pub duration_s: f64,
@@ -79,7 +83,7 @@ pub fn compute_ratio(dividend: f64, divisor: f64) -> f64 {
 
 impl Report {
     pub(crate) fn new(mut measurements: Measurements, observations: Observations, setup_s: f64) -> Self {
-        let Observations { duration_us, usage, cpu_s, generator_cpu_s, max_stall_us, faults } = observations;
+        let Observations { duration_us, usage, cpu_s, generator_cpu_s, longest_stall, faults } = observations;
         let (duration_s, second_count) = (duration_us as f64 / 1e6, duration_us.div_ceil(SECOND_US) as usize);
         for (name, latencies) in std::mem::take(&mut measurements.distributions) {
             for (suffix, quantile) in [("p50", 0.5), ("p99", 0.99), ("max", 1.0)] {
@@ -95,7 +99,7 @@ impl Report {
             settled_count: interval.settled_count,
             p50_ms: interval.latencies.get_quantile_ms(0.5),
             p99_ms: interval.latencies.get_quantile_ms(0.99),
-            unaffected_p99_ms: max_stall_us.map(|_| interval.unaffected_latencies.get_quantile_ms(0.99)),
+            unaffected_p99_ms: longest_stall.map(|_| interval.unaffected_latencies.get_quantile_ms(0.99)),
         };
         let log_bytes = usage.counters.get_value(Metric::LogBytesTotal) as f64;
         if let Some(lag_us) = usage.max_archive_lag_us {
@@ -121,7 +125,9 @@ impl Report {
             log_bytes_per_swap: compute_ratio(log_bytes / REPLICA_COUNT, settled_count),
             max_node_rss_bytes: usage.max_resident_bytes.values().copied().max().unwrap_or_default(),
             violation_count: measurements.violation_count,
-            max_stall_ms: max_stall_us.map(|stall_us| stall_us as f64 / 1e3),
+            max_stall_ms: longest_stall.map(|stall| stall.duration_us as f64 / 1e3),
+            max_stall_shard: longest_stall.map(|stall| stall.shard.0),
+            max_stall_start_s: longest_stall.map(|stall| stall.silence_start_us as f64 / 1e6),
             unaffected_p99_ms: summarize_interval(&total).unaffected_p99_ms,
             duration_s,
             setup_s,
@@ -156,7 +162,8 @@ impl fmt::Display for Report {
         write_row("turns per second of the hottest vat", format_args!("{:.0}", self.hottest_vat_turns_per_s))?;
         write_row("memory of the largest node", format_args!("{}", HumanBytes(self.max_node_rss_bytes)))?;
         if let Some((stall_ms, p99_ms)) = self.max_stall_ms.zip(self.unaffected_p99_ms) {
-            write_row("longest stall of a shard", format_args!("{stall_ms:.0} ms"))?;
+            let (shard, start_s) = self.max_stall_shard.zip(self.max_stall_start_s).unwrap_or_default();
+            write_row("longest stall of a shard", format_args!("{stall_ms:.0} ms, shard {shard} at {start_s:.1} s"))?;
             write_row("latency p99 of the unaffected", format_args!("{p99_ms:.1} ms"))?;
         }
         for (name, &count) in &self.counts {

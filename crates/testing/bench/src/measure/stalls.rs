@@ -1,7 +1,8 @@
 //! Measures for how long each shard answers nothing.
 //!
 //! A late swap does not say which of its shards stalled, so each shard gets a steady series of calls that involve no
-//! other shard. A silence runs from one answer to the next, and so overstates a stall by up to the probe interval.
+//! other shard. A silence runs from one answer to the next, and so overstates a stall by up to the probe interval. The probes
+//! have their own account, so that refusals of the load's account do not count as a stall.
 
 use std::cell::RefCell;
 use std::ops::Range;
@@ -11,6 +12,7 @@ use anyhow::Result;
 use futures_util::future::{join_all, try_join_all};
 use kenvat_client::Client;
 use kenvat_protocol::ShardId;
+use serde::{Deserialize, Serialize};
 
 use crate::contracts::Registry;
 use crate::deployment::retry_overloaded;
@@ -19,6 +21,15 @@ use crate::run::Run;
 
 const MIN_PROBE_INTERVAL_US: u64 = 10_000;
 const MAX_PROBES_PER_S: u64 = 4_000;
+
+/// Stalls are ordered by their durations.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Stall {
+    pub duration_us: u64,
+    pub shard: ShardId,
+    /// On the run's clock, which starts with the warm-up.
+    pub silence_start_us: u64,
+}
 
 pub struct StallProbes {
     registries: Vec<Registry>,
@@ -31,8 +42,12 @@ impl StallProbes {
     pub async fn open(run: &Run, client: &Client) -> Result<Self> {
         let shard_count = if run.affected_shards.is_some() { run.deployment.shard_count } else { 0 };
         let shards = (1..=shard_count).skip(run.options.process_index).step_by(run.options.process_count);
-        let sessions =
-            try_join_all(shards.map(|shard| run.deployment.open_shard_session(client, ShardId(shard)))).await?;
+        let (shards, name_suffix) =
+            (Vec::from_iter(shards.map(ShardId)), format!("-probes-{}", run.options.process_index));
+        let sessions = match shards.is_empty() {
+            true => Vec::new(),
+            false => run.deployment.open_separate_sessions(client, &name_suffix, &shards).await?,
+        };
         let registries = sessions.iter().map(|session| Registry(session.root())).collect();
         Ok(Self { registries, silences: vec![RefCell::default(); sessions.len()] })
     }

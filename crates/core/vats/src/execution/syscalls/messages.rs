@@ -8,8 +8,8 @@ use kenvat_protocol::message::{Message, MessageKind, MethodName, Payload, Refere
 use kenvat_protocol::{AccountId, OverloadCause, Role, Status, VatId};
 use kenvat_sandbox::{Guest, TurnFailure};
 use kenvat_shard_state::{
-    Accounts, Flow, MessageSink, QUEUED_MESSAGE_BYTES, Refusal, format_report, get_body_bytes, is_refusal_report,
-    is_system_contract,
+    Accounts, Flow, MessageSink, QUEUED_MESSAGE_BYTES, Refusal, RefusalRule, format_report, get_body_bytes,
+    is_refusal_report, is_system_contract,
 };
 use smallvec::SmallVec;
 
@@ -122,7 +122,7 @@ impl TurnHost<'_> {
         if usage.queued_message_count / 4 > quotas.max_queued_messages {
             let limit = self.accounts.get_configured_quotas(self.account).max_queued_messages;
             self.lowered_quota = (usage.queued_message_count / 4 <= limit).then_some("max_queued_messages");
-            self.sink.count_refusal(self.account, OverloadCause::QueueFull);
+            self.sink.count_refusal(self.account, RefusalRule::InboxQuota);
             return Err(self.record_overload(OverloadCause::QueueFull));
         }
         Ok(())
