@@ -11,6 +11,7 @@ cost a tenth as much. Traffic is tunnelled in software on the same cores, and pr
 | `91edceaa` | [The ledger's queue](#earlier-findings) | Does the cluster recover from the loss of a zone? | It no longer collapses, but refusals continue. |
 | `4bd9525a` | [Kernel threads](kernel-threads.md), [slow nodes' marks](slow-nodes.md) | Do they lower the p99? Does a zone's return interrupt the cluster without a partition? | The p99 was 151 ms against 177 at a tenth of the load, and refusals hid it at the full load. The return interrupts nothing. |
 | Close to `806ded0d` | [The limiter](cost-limiter.md), larger windows to hot shards, scattered placement | Do the refusals end? | No. There are none at 400,000 swaps/s. |
+| `f7ff2ca3` | Refusals by rule, leaderships weighted by delay | Which rule refuses, on which shards, and what outlasts an outage? | |
 
 ## Runs
 
