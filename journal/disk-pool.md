@@ -29,6 +29,20 @@ once they are written, and their owner stops writing before the minimums are gon
 Reservations had the same fault. With 1 GiB reserved on each of three shards of a disk of 2 GiB, which was 38% full, the reports of the second and third shard counted as the node's growth, and every account's calls were
 refused. Reserved space now also counts as growth only once it is written.
 
+## Reservations that a disk cannot hold
+
+Such a reservation still emptied the pool, and the node's next growth by half of the reserve took all minimums, although the disk had room.
+
+| Option | Outcome |
+|---|---|
+| Refuse the quota | The home knows no disk, and disks and replica counts change later. |
+| Set aside at most half of the free space | On paper: that half shrinks as others grow, so they can take a reservation that fitted. |
+| The same, but never lower the amount | On paper: each restart forgets it, and it depends on the order of the shards' reports. |
+| Set each account's reservation aside whole or not at all, the smallest first | Chosen. It needs no state, and one wrong value costs no other account its reservation. |
+
+A reservation fits if the disk's free space holds it, even at the cost of the reserve. The node's own growth stops within the reserve, so other accounts cannot make it cease to fit.
+A shard lists its 16 largest reservations, and the others count as one.
+
 ## What is not counted
 
 An account's use omits its queued calls, names, tokens, uploads and offers in escrows. Their default quotas permit about 3 GiB per shard and 6 GiB at the home, and they fall with the allowance. A shard reports its 16 largest

@@ -18,8 +18,8 @@ use crate::{MAX_SMALL_REPLY_BYTES, StorageAllowance, Usage};
 
 /// A smaller account has no entry, unless the operator has reserved space for it.
 const MIN_LISTED_BYTES: u64 = 16 << 20;
-/// The most accounts in one shard's report.
-const MAX_BORROWER_COUNT: usize = 16;
+/// The most accounts in each list of one shard's report.
+const MAX_LISTED_COUNT: usize = 16;
 /// An entry follows its account in steps of this size.
 const ENTRY_STEP_BYTES: u64 = 4 << 20;
 /// An earned reservation approaches 5/4 of its account's use with this time constant.
@@ -79,6 +79,8 @@ pub struct DiskUse {
     pub borrowed_grant_bytes: u64,
     /// The part of `granted_bytes` within reservations. The operator can set more than a disk has, so it is no growth of the node's data.
     pub reserved_grant_bytes: u64,
+    /// The accounts that have the largest parts of `reserved_grant_bytes` through `reserved_shard_disk_bytes`.
+    pub reservations: Vec<(AccountId, u64)>,
     /// The accounts that have taken the most from the pool.
     pub borrowers: Vec<(AccountId, u64)>,
 }
@@ -88,17 +90,13 @@ impl DiskUse {
     pub fn new(granted_bytes: u64, pool: &DiskPool, other_sizes: impl Iterator<Item = (AccountId, u64)>) -> Self {
         let borrowed_grant_bytes =
             pool.users.values().map(|user| user.granted_bytes.min(user.get_borrowed_bytes())).sum();
-        let get_reserved_grant = |user: &DiskUser| user.granted_bytes.saturating_sub(user.get_borrowed_bytes());
         let reserved_grant_bytes =
-            pool.users.values().map(get_reserved_grant).fold(pool.sum_unused_bytes(), u64::saturating_add);
-        let borrowed_sizes =
-            pool.users.iter().map(|(&account, user)| (account, user.get_borrowed_bytes())).chain(other_sizes);
-        let rounded_sizes =
-            borrowed_sizes.map(|(account, bytes)| (account, bytes / ENTRY_STEP_BYTES * ENTRY_STEP_BYTES));
-        let mut borrowers = Vec::from_iter(rounded_sizes.filter(|&(_, bytes)| bytes >= MIN_LISTED_BYTES));
-        borrowers.sort_unstable_by_key(|&(account, bytes)| (Reverse(bytes), account));
-        borrowers.truncate(MAX_BORROWER_COUNT);
-        Self { granted_bytes, borrowed_grant_bytes, reserved_grant_bytes, borrowers }
+            pool.users.values().map(DiskUser::get_reserved_grant_bytes).fold(0, u64::saturating_add);
+        let owners = pool.users.iter().filter(|(_, user)| user.configured_bytes > 0);
+        let reservations = list_largest(owners.map(|(&account, user)| (account, user.get_reserved_grant_bytes())));
+        let borrowed_sizes = pool.users.iter().map(|(&account, user)| (account, user.get_borrowed_bytes()));
+        let borrowers = list_largest(borrowed_sizes.chain(other_sizes));
+        Self { granted_bytes, borrowed_grant_bytes, reserved_grant_bytes, reservations, borrowers }
     }
 
     /// Returns the part of `granted_bytes` that is neither borrowed nor reserved.
@@ -108,13 +106,54 @@ impl DiskUse {
 
     /// Returns the accounts that have borrowed more than `spare_bytes` on all `shards` of a disk together.
     pub fn list_exhausted_accounts<'a>(shards: impl Iterator<Item = &'a Self>, spare_bytes: u64) -> Vec<AccountId> {
-        let mut sums = BTreeMap::<AccountId, u64>::new();
-        for &(account, bytes) in shards.flat_map(|shard| &shard.borrowers) {
-            let sum = sums.entry(account).or_default();
-            *sum = sum.saturating_add(bytes);
-        }
+        let sums = sum_by_account(shards.flat_map(|shard| &shard.borrowers));
         sums.into_iter().filter(|&(_, bytes)| bytes > spare_bytes).map(|(account, _)| account).collect()
     }
+
+    /// Sets the reservations on all `shards` of a disk aside, the smallest first, while they fit in `available_bytes`. One that
+    /// the disk cannot hold would only keep every other account from the space that it has.
+    pub fn fit_reservations<'a>(shards: impl Iterator<Item = &'a Self> + Clone, available_bytes: u64) -> ReservedSpace {
+        let get_unlisted_bytes = |shard: &Self| {
+            shard.reservations.iter().map(|&(_, bytes)| bytes).fold(shard.reserved_grant_bytes, u64::saturating_sub)
+        };
+        let unlisted_bytes = shards.clone().map(get_unlisted_bytes).fold(0, u64::saturating_add);
+        let sums = sum_by_account(shards.flat_map(|shard| &shard.reservations));
+        let mut sizes = Vec::from_iter(sums.into_values().chain([unlisted_bytes]));
+        sizes.sort_unstable();
+        let mut space = ReservedSpace::default();
+        for size_bytes in sizes {
+            if size_bytes <= available_bytes - space.set_aside_bytes {
+                space.set_aside_bytes += size_bytes;
+            } else {
+                space.excess_bytes = space.excess_bytes.saturating_add(size_bytes);
+            }
+        }
+        space
+    }
+}
+
+/// The sums of the reservations that a disk can hold, and of the others.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ReservedSpace {
+    pub set_aside_bytes: u64,
+    pub excess_bytes: u64,
+}
+
+fn list_largest(sizes: impl Iterator<Item = (AccountId, u64)>) -> Vec<(AccountId, u64)> {
+    let rounded_sizes = sizes.map(|(account, bytes)| (account, bytes / ENTRY_STEP_BYTES * ENTRY_STEP_BYTES));
+    let mut sizes = Vec::from_iter(rounded_sizes.filter(|&(_, bytes)| bytes >= MIN_LISTED_BYTES));
+    sizes.sort_unstable_by_key(|&(account, bytes)| (Reverse(bytes), account));
+    sizes.truncate(MAX_LISTED_COUNT);
+    sizes
+}
+
+fn sum_by_account<'a>(sizes: impl Iterator<Item = &'a (AccountId, u64)>) -> BTreeMap<AccountId, u64> {
+    let mut sums = BTreeMap::<AccountId, u64>::new();
+    for &(account, bytes) in sizes {
+        let sum = sums.entry(account).or_default();
+        *sum = sum.saturating_add(bytes);
+    }
+    sums
 }
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -134,6 +173,16 @@ impl DiskUser {
     /// Returns what the account has taken beyond the operator's reservation.
     fn get_borrowed_bytes(&self) -> u64 {
         self.used_bytes.max(self.earned_bytes).saturating_sub(self.configured_bytes)
+    }
+
+    /// Returns the reserved space that the account does not use yet.
+    fn get_unused_bytes(&self) -> u64 {
+        self.configured_bytes.max(self.earned_bytes).saturating_sub(self.used_bytes)
+    }
+
+    /// Returns what the account can still write within its reservation.
+    fn get_reserved_grant_bytes(&self) -> u64 {
+        self.get_unused_bytes().saturating_add(self.granted_bytes.saturating_sub(self.get_borrowed_bytes()))
     }
 
     fn save(&self, account: AccountId, batch: &mut WriteBatch) -> bool {
@@ -210,9 +259,7 @@ impl DiskPool {
 
     /// Returns the reserved space that its accounts do not use yet.
     pub(crate) fn sum_unused_bytes(&self) -> u64 {
-        let get_unused_bytes =
-            |user: &DiskUser| user.configured_bytes.max(user.earned_bytes).saturating_sub(user.used_bytes);
-        self.users.values().map(get_unused_bytes).fold(0, u64::saturating_add)
+        self.users.values().map(DiskUser::get_unused_bytes).fold(0, u64::saturating_add)
     }
 
     /// Starts a new growth step for each account, once the workers have had time to count the last one.
@@ -275,6 +322,18 @@ impl DiskPool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn disk_sets_aside_each_reservation_that_fits_beside_the_smaller_ones() {
+        let mut pool = DiskPool::default();
+        for (account, configured_bytes) in [(7, u64::MAX), (8, 1 << 30), (9, 3 << 30)] {
+            pool.update_user(AccountId(account), &Usage::default(), configured_bytes, &mut WriteBatch::default());
+        }
+        let shards = [(); 2].map(|()| DiskUse::new(pool.sum_unused_bytes(), &pool, std::iter::empty()));
+        let set_aside_sizes = [1, 2, 7, 9, 1000]
+            .map(|size_gib| DiskUse::fit_reservations(shards.iter(), size_gib << 30).set_aside_bytes >> 30);
+        assert_eq!(set_aside_sizes, [0, 2, 2, 8, 8]);
+    }
 
     #[test]
     fn no_reservation_counts_as_a_small_grant() {

@@ -72,6 +72,14 @@ impl Worker {
                 "delete data or add space",
             ));
         }
+        if let excess_mib @ 1.. = self.disk_reports.excess_reservation_bytes >> 20 {
+            alarms.push(Alarm::new(
+                ProblemKind::DiskNearlyFull,
+                format!("Node {own_node} cannot set all reserved disk space aside"),
+                format!("reservations of {excess_mib} MiB do not fit, so other accounts can take their space"),
+                "lower the largest reserved_shard_disk_bytes, or add space",
+            ));
+        }
         let refused_shards = self.replicator.list_refused_shards();
         if !refused_shards.is_empty() {
             alarms.push(Alarm::new(

@@ -41,6 +41,8 @@ pub(super) struct DiskReports {
     disk_uses: BTreeMap<ShardId, Report<DiskUse>>,
     /// By how much the state on this worker's disk can still grow, if that is known.
     pub own_spare_bytes: Option<u64>,
+    /// The sum of the reservations that this worker's disk cannot hold.
+    pub excess_reservation_bytes: u64,
     /// `None` until the size of the disk is known.
     shard_reserve_bytes: Option<u64>,
     /// The least size of the node's stored and granted data since the disk has had nothing to spare.
@@ -85,15 +87,18 @@ impl Worker {
         let reserve_bytes = RESERVE_BYTES.max(shard_count * MIN_SHARD_RESERVE_BYTES).min(space.total_bytes / 8);
         self.disk_reports.shard_reserve_bytes = Some(reserve_bytes / shard_count);
         let disk_uses = self.disk_reports.disk_uses.values().map(|report| &report.value);
-        let granted_bytes = disk_uses.clone().map(|disk_use| disk_use.granted_bytes).fold(0, u64::saturating_add);
-        let required_bytes = reserve_bytes.saturating_add(granted_bytes);
-        let spare_bytes = space.available_bytes.saturating_sub(required_bytes);
+        let small_grant_bytes = disk_uses.clone().map(DiskUse::get_small_grant_bytes).fold(0, u64::saturating_add);
+        let reserved_space =
+            DiskUse::fit_reservations(disk_uses.clone(), space.available_bytes.saturating_sub(small_grant_bytes));
+        self.disk_reports.excess_reservation_bytes = reserved_space.excess_bytes;
+        let required_bytes =
+            reserve_bytes.saturating_add(small_grant_bytes).saturating_add(reserved_space.set_aside_bytes);
         let borrowed_bytes: u64 =
             disk_uses.clone().map(|disk_use| disk_use.borrowed_grant_bytes.min(disk_use.granted_bytes)).sum();
-        let small_grant_bytes = disk_uses.clone().map(DiskUse::get_small_grant_bytes).fold(0, u64::saturating_add);
+        let spare_bytes = space.available_bytes.saturating_sub(required_bytes).saturating_sub(borrowed_bytes);
         let exhausted_accounts = DiskUse::list_exhausted_accounts(disk_uses, spare_bytes);
         self.disk_reports.own_spare_bytes = Some(spare_bytes);
-        let missing_bytes = (required_bytes - borrowed_bytes).saturating_sub(space.available_bytes);
+        let missing_bytes = required_bytes.saturating_sub(space.available_bytes);
         let used_bytes = self.measure_used_reserve(missing_bytes, small_grant_bytes);
         let is_nearly_full = spare_bytes < NEARLY_FULL_FACTOR * reserve_bytes;
         let log_bytes = if is_nearly_full { reserve_bytes } else { space.total_bytes / LOG_SPACE_DIVISOR };

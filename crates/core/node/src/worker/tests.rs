@@ -286,7 +286,7 @@ fn minimum_allowance_falls_with_the_own_use_of_the_reserve_and_not_with_that_of_
 }
 
 #[test]
-fn reservation_beyond_the_size_of_a_disk_leaves_the_minimum_allowance() {
+fn reservation_beyond_the_size_of_a_disk_raises_an_alarm_and_lowers_no_allowance() {
     let mut cluster = Cluster::start_workers();
     cluster.disks[2].set_reported_space(DiskSpace { available_bytes: 200 << 30, total_bytes: 256 << 30 });
     let follower = cluster.workers[2].id;
@@ -294,14 +294,29 @@ fn reservation_beyond_the_size_of_a_disk_leaves_the_minimum_allowance() {
         let disk_use = DiskUse { granted_bytes: 300 << 30, reserved_grant_bytes: 300 << 30, ..DiskUse::default() };
         cluster.workers[2].record_disk_use(follower, ShardId(shard), disk_use);
         cluster.run_for_ms(1_000);
-        cluster.workers[0].get_status().shards[0].metrics["storage_allowance_bytes"] >> 20
+        cluster.workers[0].get_status().shards[0].metrics.get("storage_allowance_bytes").copied()
     });
-    assert_eq!(allowances, [8, 8, 8]);
+    assert_eq!(allowances, [None; 3]);
+    assert_eq!(cluster.count_alarms(), [0, 0, 1]);
 }
 
 #[test]
-#[should_panic(expected = "a disk with room has lost its reserve")]
-fn known_issue_writes_beside_an_excessive_reservation_leave_the_reserve() {
+fn reservation_that_fits_is_set_aside_beside_an_excessive_one() {
+    let mut cluster = Cluster::start_workers();
+    cluster.disks[2].set_reported_space(DiskSpace { available_bytes: 200 << 30, total_bytes: 256 << 30 });
+    let (follower, reservations) = (cluster.workers[2].id, vec![(AccountId(7), 300 << 30), (AccountId(8), 65 << 30)]);
+    let disk_use =
+        DiskUse { granted_bytes: 365 << 30, reserved_grant_bytes: 365 << 30, reservations, ..DiskUse::default() };
+    for shard in [100, 101, 102].map(ShardId) {
+        cluster.workers[2].record_disk_use(follower, shard, disk_use.clone());
+        cluster.run_for_ms(1_000);
+    }
+    // The pool is empty, and no report has counted as a use of the reserve.
+    assert_eq!(cluster.workers[0].get_status().shards[0].metrics["storage_allowance_bytes"] >> 20, 8);
+}
+
+#[test]
+fn writes_beside_an_excessive_reservation_leave_the_reserve() {
     let mut cluster = Cluster::start_workers();
     cluster.disks[2].set_reported_space(DiskSpace { available_bytes: 200 << 20, total_bytes: 256 << 20 });
     let (follower, value) = (cluster.workers[2].id, vec![1; 1 << 20]);
@@ -313,8 +328,7 @@ fn known_issue_writes_beside_an_excessive_reservation_leave_the_reserve() {
     cluster.workers[0].call_kernel(SHARD, |_, _, _| Err(StateError("injected".into())));
     cluster.workers[0].replicator.propose(SHARD, BatchId(1), batch.into_bytes());
     cluster.run_for_ms(3_000);
-    let used_percent = cluster.workers[2].disk_reports.find_limits(follower).unwrap().used_reserve_percent;
-    assert!(used_percent < 50, "a disk with room has lost its reserve: {used_percent}% are used");
+    assert_eq!(cluster.workers[2].disk_reports.find_limits(follower), None, "a disk with room limits its accounts");
 }
 
 #[test]
