@@ -156,5 +156,6 @@ current figures.
 | [history-checker](history-checker.md) | The check of what real clients saw |
 | [library-assumptions](library-assumptions.md) | What the code assumes of its libraries and of Linux |
 | [test-scheduling](test-scheduling.md) | How CI uses its cores |
+| [audit-of-tests-and-switches](audit-of-tests-and-switches.md) | Whether the changed tests of 0.4.0 are as strict as before, and what is off by default |
 | [code-structure](code-structure.md) | The directories, the registries of tables, metrics and quotas, and the test markets |
 | [design-review](design-review.md) | A review of structure, dead code, names and input files |

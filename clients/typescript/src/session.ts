@@ -7,7 +7,10 @@ import { Recovery, type RecoveryOwner, claimSession, createNeverArrivedError } f
 import { type Value, decodeValue, encodeValue, refuseArgument } from "./values.js";
 
 export interface SessionOptions {
-  /** Makes the cluster keep each reply until `confirmReply`, so that a crash cannot lose one that was being handled. */
+  /**
+   * Makes the cluster keep each reply until `confirmReply`, so that a crash cannot lose one that was being handled. It is
+   * off because replies that nobody confirms fill the session. Set it in a process that resumes its sessions.
+   */
   retainsReplies?: boolean;
 }
 

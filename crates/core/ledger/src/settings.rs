@@ -46,6 +46,8 @@ pub struct Settings {
     /// The vat of each partition. An ordinary ledger is its own only partition.
     pub partitions: Vec<VatId>,
     pub policy_timeout_us: u64,
+    /// Lets the issuer freeze any purse and take from it. It is off by default because holders must then trust the issuer; one that
+    /// owes chargebacks or seizures sets it at the creation. See `journal/end-users.md`.
     pub is_seizable: bool,
 
     /// Counts the changes of the next four fields.
@@ -57,6 +59,8 @@ pub struct Settings {
     pub is_policy_exempt: bool,
     /// For each [`Authority`] that has frozen the ledger, the version since which it has.
     pub freeze_versions: [Option<u64>; 2],
+    /// A journal gives statements and the outcomes of past offers. It is off by default because it adds about half to the CPU time
+    /// of a swap; an issuer that needs that history calls `enable_journal`. See `journal/ledger-history.md`.
     pub journal: Option<JournalSettings>,
 
     /// How often the mint has been revoked. Only the home's copy is current, and only a seizable ledger updates the others.

@@ -20,7 +20,8 @@ pub const CUT_STAMP_KEY: StateKey = StateKey::new(RESTORE_PROGRESS_KEY.table, [2
 pub const MAX_INTERVAL_S: u32 = 60;
 pub const MAX_LOCATION_BYTES: usize = 1024;
 
-/// The cluster's archive, as the cluster map has it.
+/// The cluster's archive, as the cluster map has it. It permits a restore to any recent time. A new cluster has none, because it
+/// needs a location outside the cluster; start one wherever data matters. See `journal/continuous-archive.md`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ArchiveSettings {
     /// Random. The location has it too, so that no node writes to another archive or to an unmounted directory.

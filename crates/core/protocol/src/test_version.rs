@@ -5,6 +5,8 @@
 //!
 //! - In a shard's batches, and so in logs, replication and archives, a put has another operation kind.
 //! - In a client's frames, every byte is inverted.
+//!
+//! No release reads those, so set the variable only for a cluster that a test discards. See `journal/rolling-updates.md`.
 
 use bytes::Bytes;
 

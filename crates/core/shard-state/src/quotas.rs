@@ -48,11 +48,15 @@ macro_rules! define_quotas {
 
 define_quotas! {
     max_turn_fuel = DEFAULT_TURN_FUEL, "The fuel of one turn. A [small heap](internals/vats.md#long-turns) gets less.";
+    // It is 0 because steady use earns a reservation, and what one account has reserved is not there for the others. Raise it for
+    // an account whose bursts must not wait for the pool. See `journal/cost-limiter.md`.
     fuel_per_second = 0, "What the account has [reserved](flow-control.md#reservations) of each kernel thread, at least. A whole thread is 3,000,000,000.";
     max_turn_written_bytes = 4 << 30, "Heap bytes that one turn writes";
     max_heap_bytes = 256 << 20, "The heap of one contract";
     max_shard_heap_bytes = 32 << 30, "The heaps of the account's contracts on one shard";
     max_shard_ledger_bytes = 8 << 30, "What the account keeps in the ledgers of one shard";
+    // It is 0 because every replica's disk sets it aside, used or not. Raise it for an account that needs more than half of a
+    // disk's pool, or that others must not crowd out. See `journal/disk-pool.md`.
     reserved_shard_disk_bytes = 0, "Disk space that is [set aside](internals/vats.md#disk-space) for the account on each shard";
     max_references = 1_000_000, "References that one contract holds";
     max_timers = 100_000, "Timers of one contract";

@@ -151,7 +151,15 @@ fn cheating_agent_takes_nothing_and_cannot_decide_a_neighboring_offer() -> Resul
 
 #[test]
 fn agent_cannot_multiply_the_refusals_of_one_offer() -> Result {
-    let mut market = Market::default();
+    // The stop follows the slice in which the quota is exceeded, and each turn of that provokes 8 refusals.
+    let mut options = HarnessOptions::default();
+    check_refusal_backlog(options.clone(), 650)?;
+    options.kernel.vats.slice_fuel = 1;
+    check_refusal_backlog(options, 150)
+}
+
+fn check_refusal_backlog(options: HarnessOptions, limit_count: u64) -> Result {
+    let mut market = Market::new(options);
     let (purse, neighbor) = (market.open_ledger(UNITS).treasury, market.spawn_example(TRADER).root);
     let cheater = spawn_hostile(&mut market, neighbor)?;
     market.set_quota("mallory", "max_queued_messages", 100);
@@ -163,8 +171,7 @@ fn agent_cannot_multiply_the_refusals_of_one_offer() -> Result {
         market.query::<u64>(neighbor, "get_paid_count");
         market.advance_time(Duration::from_millis(10));
         max_message_count = max_message_count.max(market.cluster().sum_metric("inbox_messages"));
-        // The stop follows the slice in which the quota is exceeded, and each turn of that provokes 8 refusals.
-        assert!(max_message_count < 650, "{max_message_count} messages wait");
+        assert!(max_message_count < limit_count, "{max_message_count} messages wait");
     }
     assert!(max_message_count > 50, "the agent provoked no backlog");
     market.cancel_offer(offer)?;

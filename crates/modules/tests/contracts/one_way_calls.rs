@@ -563,17 +563,21 @@ fn one_way_calls_of_a_home_do_not_accumulate_for_a_stopped_shard() -> Result {
         });
         market.call::<String>(home, "publish", &("published", sender.root))?;
         market.cluster().stop_shard(ShardId::ROOT);
-        let record_counts = [(); 2].map(|()| {
+        let counts = [(); 2].map(|()| {
             for _ in 0..100 {
                 market.call::<()>(sender.root, "send_one_way", &(home, method, 100)).unwrap();
                 market.advance_time(Duration::from_millis(100));
             }
             market.advance_time(Duration::from_secs(10));
-            // The usage journal has a record for each batch until it is merged.
-            let keys = market.cluster().get_state(shard).values.keys();
-            keys.filter(|key| key.table != kenvat_protocol::tables::USAGE_JOURNAL).count()
+            let values = &market.cluster().get_state(shard).values;
+            let journal_count = values.keys().filter(|key| key.table == kenvat_protocol::tables::USAGE_JOURNAL).count();
+            (values.len() - journal_count, journal_count)
         });
-        assert!(record_counts[1] < record_counts[0] + 100, "{method} leaves {record_counts:?} records");
+        // The usage journal has a record for each batch until it is merged, and none for each of the 10,000 calls.
+        assert!(
+            counts[1].0 < counts[0].0 + 100 && counts[1].1 < counts[0].1 + 300,
+            "{method} leaves {counts:?} records"
+        );
         assert!(market.read_logs(sender.control)?.last().unwrap().contains("had no effect"));
 
         let token_hash = "00".repeat(32);

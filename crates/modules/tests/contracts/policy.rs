@@ -662,7 +662,12 @@ fn object_that_is_no_purse_is_refused_as_the_destination_of_an_offer_or_a_fee() 
         let arguments = ("order", TEST_AGENT, destination, create_terms(5, 5));
         let result = market.call::<kenvat_interface::Data>(cash.treasury, "submit_offer", &arguments);
         assert_error(result, Status::InvalidArgument, "not a purse");
+        for method in ["transfer", "deposit"] {
+            let result = market.call::<()>(ledger.treasury, method, &(destination, 1));
+            assert_error(result, Status::Forbidden, "purse");
+        }
     }
+    market.assert_balance(ledger.treasury, 995);
     market.assert_balance(cash.treasury, 1000);
     Ok(())
 }

@@ -203,8 +203,8 @@ fn token_of_one_purse_leaves_its_owner_half_of_each_quota() -> Result {
     Ok(())
 }
 
-#[test]
-fn contract_revokes_a_mint_together_with_its_auditor_but_not_the_operators() -> Result {
+/// Returns the operator's auditor facet of the first ledger.
+pub fn get_listed_auditor(market: &mut Market, administration: Handle) -> Handle {
     #[derive(Decode)]
     #[value(crate = kenvat_interface, extensible)]
     struct LedgerEntry {
@@ -215,7 +215,11 @@ fn contract_revokes_a_mint_together_with_its_auditor_but_not_the_operators() -> 
     struct LedgerPage {
         items: Vec<LedgerEntry>,
     }
+    market.query::<LedgerPage>(administration, "list_ledgers").items[0].audit
+}
 
+#[test]
+fn contract_revokes_a_mint_together_with_its_auditor_but_not_the_operators() -> Result {
     for partition_count in [1, 3] {
         let mut market = Market::default();
         let (ledger, home) = (market.open_partitioned_ledger(partition_count, None), market.home);
@@ -231,7 +235,7 @@ fn contract_revokes_a_mint_together_with_its_auditor_but_not_the_operators() -> 
         market.assert_balance(new_purse, 5);
         assert_error(list_purses(&mut market, leaked_auditor), Status::Retired, "revoked");
         let administration = market.administration();
-        let operators_auditor = market.query::<LedgerPage>(administration, "list_ledgers").items[0].audit;
+        let operators_auditor = get_listed_auditor(&mut market, administration);
         for auditor in [market.query(mint, "get_auditor"), operators_auditor] {
             list_purses(&mut market, auditor)?;
         }
@@ -520,12 +524,20 @@ fn waiter_of_a_revoked_reference_gets_no_payout_purse() -> Result {
 
 #[test]
 fn waiting_repeat_through_a_revoked_reference_gets_no_withdrawn_purse() -> Result {
+    [false, true].into_iter().try_for_each(revoke_during_repeated_withdrawal)
+}
+
+/// `is_registered` means that the account already has a purse on the shard of the new one.
+fn revoke_during_repeated_withdrawal(is_registered: bool) -> Result {
     let mut market = Market::default();
     let (ledger, home) = (market.open_partitioned_ledger(4, None), market.home);
     let partitions = list_partitions(&mut market);
     let partition = find_stoppable_partition(&market, &partitions);
     let leaked_purse: Handle = market.call(ledger.treasury, "withdraw", &(10, 0))?;
     let (remote_shard, arguments) = (partitions[partition].shard(), (7, partition as u32, "wallet"));
+    if is_registered {
+        market.call::<Handle>(ledger.treasury, "withdraw", &(0, partition as u32))?;
+    }
     market.run_until_idle();
     market.cluster().stop_shard(remote_shard);
     let [first_call, repeat] = [(); 2].map(|()| market.start_call(leaked_purse, "withdraw", &arguments));
@@ -533,9 +545,15 @@ fn waiting_repeat_through_a_revoked_reference_gets_no_withdrawn_purse() -> Resul
     let purse: Handle = market.call(home, "revoke_purse", &(leaked_purse,))?;
     market.cluster().start_shard(remote_shard);
     assert_error(market.wait_for_reply::<Handle>(repeat), Status::Retired, "revoked");
-    // The first call has waited for the account's registration on that shard, and so has debited nothing.
-    assert_error(market.wait_for_reply::<Handle>(first_call), Status::Retired, "revoked");
-    let wallet = market.call(purse, "withdraw", &arguments)?;
+    let (first_result, retry) = (market.wait_for_reply(first_call), market.call(purse, "withdraw", &arguments));
+    let wallet = if is_registered {
+        assert_error(retry, Status::Conflict, "before the source was revoked");
+        first_result?
+    } else {
+        // The first call has waited for the account's registration on that shard, and so has debited nothing.
+        assert_error(first_result, Status::Retired, "revoked");
+        retry?
+    };
     [(wallet, 7), (purse, 3)].into_iter().for_each(|(purse, amount)| market.assert_balance(purse, amount));
     Ok(())
 }

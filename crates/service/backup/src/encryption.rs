@@ -9,7 +9,9 @@ use ring::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use ring::hkdf::{HKDF_SHA256, Salt};
 use ring::hmac;
 
-/// Names the file with the key, for every command and node that reaches a store.
+/// Names the file with the key, for every command and node that reaches a store. It hides the state and the tokens' hashes from
+/// the store's readers, so set it unless they are trusted. It has no default, because a backup is lost with its key, which must
+/// therefore be kept outside the cluster. See `journal/continuous-archive.md`.
 pub const KEY_FILE_VARIABLE: &str = "KENVAT_BACKUP_KEY_FILE";
 const SALT_BYTES: usize = 32;
 

@@ -95,7 +95,8 @@ pub struct HttpConfig {
     pub threads: Option<NonZeroU8>,
     /// Limits connections and, separately, requests in progress.
     pub max_connections: NonZeroU32,
-    /// The directory or `s3://BUCKET/PREFIX` under which `PUT /v1/backups/{name}` writes.
+    /// The directory or `s3://BUCKET/PREFIX` under which `PUT /v1/backups/{name}` writes. Set it to make backups without the
+    /// `kenvat` command. It has no default, because a node knows no location that outlasts it. See `journal/audit-of-tests-and-switches.md`.
     pub backup_location: Option<String>,
 }
 

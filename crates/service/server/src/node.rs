@@ -299,26 +299,23 @@ impl Node {
         })
     }
 
+    fn create_network(&self, worker: WorkerId, poll: Poll, mailboxes: Arc<[Mailbox]>) -> Result<Network> {
+        let (tls_config, versions) = (self.handle.tls_material.build_dialer_config()?, self.versions.clone());
+        Ok(Network::new(worker, poll, mailboxes, tls_config, versions, self.faults.clone(), &self.config)?)
+    }
+
     fn spawn_monitor(&self, incarnation: u64, inputs: mpsc::Receiver<MonitorInput>) -> Result<Arc<[Mailbox]>> {
-        let NodeHandle { id, tls_material, mailboxes: worker_mailboxes, supervisor, .. } = self.handle.clone();
-        let (poll, tls_config) = (Poll::new()?, tls_material.build_dialer_config()?);
+        let NodeHandle { id, mailboxes: worker_mailboxes, supervisor, .. } = self.handle.clone();
+        let poll = Poll::new()?;
         let mailboxes: Arc<[Mailbox]> = Arc::new([Mailbox::new(&poll)?]);
-        let network = Network::new(
-            WorkerId::new(id, 0),
-            poll,
-            mailboxes.clone(),
-            tls_config,
-            self.versions.clone(),
-            self.faults.clone(),
-            &self.config,
-        )?;
+        let network = self.create_network(WorkerId::new(id, 0), poll, mailboxes.clone())?;
         let map = self.identity.initial_map.clone();
         let thread = MonitorThread::new(network.into_monitor_network(), map, inputs, worker_mailboxes);
         supervisor.spawn_thread("monitor", move || thread.run(id, incarnation)).map(|()| mailboxes)
     }
 
     fn spawn_worker(&self, id: WorkerId, incarnation: u64, poll: Poll, spare_cores: Vec<SpareCore>) -> Result<()> {
-        let NodeHandle { tls_material, mailboxes, supervisor, worker_readiness, .. } = self.handle.clone();
+        let NodeHandle { mailboxes, supervisor, worker_readiness, .. } = self.handle.clone();
         let directory = self.data_directory.open_worker_directory(id)?;
         let file_system: Arc<dyn FileSystem> = match self.faults.clone() {
             Some(faults) => Arc::new(SlowDisk { inner: directory, faults }),
@@ -340,16 +337,7 @@ impl Node {
             options,
         };
         let disk_threads = DiskThreads::spawn(&supervisor, &mailboxes, id.index())?;
-        let tls_config = tls_material.build_dialer_config()?;
-        let network = Network::new(
-            id,
-            poll,
-            mailboxes.clone(),
-            tls_config,
-            self.versions.clone(),
-            self.faults.clone(),
-            &self.config,
-        )?;
+        let network = self.create_network(id, poll, mailboxes.clone())?;
         let [pacer, grid_pacer] = [self.config.loop_period_us, self.config.grid_loop_period_us]
             .map(|period_us| LoopPacer::new(Duration::from_micros(period_us.into())));
         let readiness = Readiness::new(worker_readiness[usize::from(id.index())].clone());

@@ -1,7 +1,7 @@
 //! `kenvat cluster declare-lost`.
 
 use std::collections::BTreeSet;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
@@ -25,19 +25,26 @@ pub struct Arguments {
     /// Confirm that the nodes' disks will never return, and that the other nodes' disks are intact
     #[arg(long, required = true)]
     yes: bool,
+    #[command(flatten)]
+    absent: AbsentNodes,
+}
+
+// The arguments of the commands that work without the control group.
+#[derive(clap::Args)]
+pub(super) struct AbsentNodes {
     /// File that holds the cluster's join token, which authorizes this command instead of the administrator token
     #[arg(long, value_name = "FILE")]
     join_token_file: PathBuf,
     #[command(flatten)]
-    selection: NodeSelection,
+    pub selection: NodeSelection,
     #[command(flatten)]
     connection: ConnectionArguments,
 }
 
 /// Tells every other worker directly, because the control group may itself be waiting for the nodes. Returns their ids.
 pub async fn declare_lost(arguments: &Arguments) -> Result<Vec<NodeId>> {
-    let (operator, map) = connect_with_join_token(&arguments.connection, &arguments.join_token_file).await?;
-    let nodes = select_lost_nodes(&operator, &map, &arguments.selection).await?;
+    let (operator, map) = connect_with_join_token(&arguments.absent).await?;
+    let nodes = select_lost_nodes(&operator, &map, &arguments.absent.selection).await?;
     let workers =
         Vec::from_iter(map.members().filter(|other| !nodes.contains(&other.id)).flat_map(NodeRecord::workers));
     let mut unreachable_workers = Vec::new();
@@ -84,8 +91,7 @@ async fn select_lost_nodes(operator: &Operator, map: &ClusterMap, selection: &No
 
 /// A profile only supplies the addresses, so `--cluster` can replace it.
 pub(super) async fn connect_with_join_token(
-    connection: &ConnectionArguments,
-    path: &Path,
+    AbsentNodes { join_token_file: path, connection, .. }: &AbsentNodes,
 ) -> Result<(Operator, ClusterMap)> {
     let join_token = read_join_token(path)?;
     let addresses = match &connection.cluster[..] {

@@ -1,7 +1,6 @@
 //! `kenvat cluster resume-without`.
 
 use std::collections::BTreeSet;
-use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
@@ -12,9 +11,7 @@ use kenvat_protocol::status::{ReplicaRole, WorkerStatus};
 use kenvat_protocol::{NodeId, ShardId};
 use serde_json::json;
 
-use super::lost_node::connect_with_join_token;
-use super::node_selection::NodeSelection;
-use crate::connection::ConnectionArguments;
+use super::lost_node::{AbsentNodes, connect_with_join_token};
 use crate::output::Output;
 
 /// The control group resumes first, and then records the others' resumption with the next reports.
@@ -26,19 +23,14 @@ pub struct Arguments {
     /// Confirm that no running node's disk or machine was rolled back to a snapshot or an older copy
     #[arg(long, required = true)]
     yes: bool,
-    /// File that holds the cluster's join token, which authorizes this command instead of the administrator token
-    #[arg(long, value_name = "FILE")]
-    join_token_file: PathBuf,
     #[command(flatten)]
-    selection: NodeSelection,
-    #[command(flatten)]
-    connection: ConnectionArguments,
+    absent: AbsentNodes,
 }
 
 /// Tells every running worker directly, because the control group may itself be waiting.
 pub async fn resume_shards(arguments: &Arguments, output: Output) -> Result<()> {
-    let (operator, map) = connect_with_join_token(&arguments.connection, &arguments.join_token_file).await?;
-    let absent_nodes = Vec::from_iter(arguments.selection.find_nodes(&map)?.iter().map(|node| node.id));
+    let (operator, map) = connect_with_join_token(&arguments.absent).await?;
+    let absent_nodes = Vec::from_iter(arguments.absent.selection.find_nodes(&map)?.iter().map(|node| node.id));
     let mut statuses = operator.get_worker_statuses(map.members().flat_map(NodeRecord::workers)).await;
     if let Some(status) = statuses.iter().find(|status| absent_nodes.contains(&status.worker.node())) {
         bail!("node {} is running; `kenvat status` says what the shards wait for", status.worker.node());

@@ -126,6 +126,8 @@ async fn ledger_discards_the_payouts_whose_holds_were_lost_and_ends_new_offers()
     }
     assert_eq!(purse.get_balance().await?, Amount::Units(1000));
     restored.build_admin_command("audit").capture_output(true)?;
+    let mut command = restored.build_admin_command("cluster reconcile --yes");
+    command.env("KENVAT_TOKEN", restored.token.expose_secret()).assert_fails_with("does not permit this request");
     restored.build_admin_command("cluster reconcile").assert_prints("discarded");
     restored.build_admin_command("status").assert_fails_with("`kenvat cluster reconcile --yes`");
     let payout = restored.build_admin_command("cluster reconcile --yes").get_json()?["discarded_payouts"][2].take();
@@ -178,7 +180,7 @@ async fn restore_freezes_the_ledger_in_which_a_lost_debit_has_created_units() ->
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
-async fn restore_names_a_lost_ledger_and_freezes_those_that_have_lost_purses_until_all_are_unfrozen() -> Result<()> {
+async fn restore_names_the_lost_ledgers_and_freezes_those_that_have_lost_purses_until_all_are_unfrozen() -> Result<()> {
     let fixture = Fixture::start(6).await?;
     let (shard, node_indexes) = find_disjoint_shard(&fixture, ShardId::ROOT)?;
     // Homes are placed in rotation, and a purse is on the shard of its owner.
@@ -206,14 +208,20 @@ async fn restore_names_a_lost_ledger_and_freezes_those_that_have_lost_purses_unt
         let path = holder.publish(name, &purse).await?;
         treasury.transfer(&Purse(fixture.home.lookup(&path).await?), &Amount::Units(7), None).await?;
     }
-    let lost_ledger = create_ledger_on_shard(&fixture.home, shard).await?.0.vat();
+    // The rotation places one ledger on each shard.
+    let (shards, mut expected_ledgers) = (fixture.wait_until_healthy()?, Vec::new());
+    for _ in 0..12 {
+        let vat = fixture.home.create_ledger(&LedgerOptions::new("coin", Supply::Units(9))).await?.root.0.vat();
+        let is_lost = shards[vat.shard().0 as usize].list_nodes().iter().all(|node| node_indexes.contains(node));
+        expected_ledgers.extend(is_lost.then_some(vat));
+    }
+    expected_ledgers.sort();
+    assert!(expected_ledgers.len() > 1, "{expected_ledgers:?}");
     wait_for_acknowledgments().await;
     roll_back_nodes(&fixture, &node_indexes)?;
 
     let (restored, output) = force_salvage(&fixture).await?;
-    // The rotation may have placed a further ledger on another shard of those nodes.
-    let lost_ledgers = output["ledgers"]["lost_ledgers"].as_array().context("no list")?;
-    assert!(lost_ledgers.contains(&json!(lost_ledger)), "{output}");
+    assert_eq!(output["ledgers"]["lost_ledgers"], json!(expected_ledgers));
     assert_eq!(output["ledgers"]["frozen_ledgers"], json!([treasuries[0].1.0.vat(), treasuries[1].1.0.vat()]));
     let withdraw = async |name| Purse(restored.home.get_reference(name).await?).withdraw(&Amount::Units(1)).await;
     for name in ["gold", "silver"] {

@@ -36,6 +36,8 @@ async fn assert_wallet_is_restored(fixture: &Fixture) -> Result<()> {
     let (restored, _) = restore_salvage(fixture).await?;
     assert_eq!(Purse(restored.home.get_reference("wallet").await?).get_balance().await?, Amount::Units(100));
     assert_eq!(restored.build_admin_command("audit").get_json()?["balanced_count"], 1);
+    // A reset of a ledger that has lost nothing would abandon its calls in progress.
+    assert_eq!(restored.build_admin_command("cluster reconcile --yes").get_json()?["balanced_count"], json!(null));
     restored.wait_until_healthy().map(drop)
 }
 

@@ -11,7 +11,7 @@ use kenvat_protocol::session::{EventKind, SessionCredential, SessionKey, Session
 use kenvat_protocol::state::StateKey;
 
 use crate::queue_quotas::call_without_confirming;
-use crate::support::{get_usage, measure_settled_state, set_quota};
+use crate::support::{assert_error, get_usage, measure_settled_state, set_quota};
 
 use crate::work_limits::collect_responses;
 
@@ -29,9 +29,13 @@ fn create_harness() -> Harness {
 
 /// Leaves the results of all contracts only their callers' space.
 fn create_harness_without_producer_space() -> Harness {
+    create_harness_with_producer_space(0)
+}
+
+fn create_harness_with_producer_space(size_bytes: usize) -> Harness {
     let mut options = HarnessOptions::default();
     options.kernel.max_waiting_bytes = HELD_BYTES as u64;
-    options.kernel.vats.default_quotas.max_shard_result_bytes = 0;
+    options.kernel.vats.default_quotas.max_shard_result_bytes = size_bytes as u64;
     Harness::new(options)
 }
 
@@ -97,7 +101,11 @@ fn assert_bounded_growth(harness: &mut Harness, initial_bytes: usize) {
 
 #[test]
 fn colluding_callee_cannot_fill_an_unconfirmed_session() {
-    let mut harness = create_harness_without_producer_space();
+    [0, 10 << 20].into_iter().for_each(check_colluding_callee);
+}
+
+fn check_colluding_callee(producer_bytes: usize) {
+    let mut harness = create_harness_with_producer_space(producer_bytes);
     let [alice, bob] = ["alice", "bob"].map(|name| harness.create_account(name));
     set_quota(&mut harness, "max_session_event_bytes", QUOTA_BYTES as u64);
     let callee = spawn_hostile(&mut harness, bob, 1).root;
@@ -106,12 +114,17 @@ fn colluding_callee_cannot_fill_an_unconfirmed_session() {
     call_without_confirming(&mut harness, token, SessionKey([0; 16]), ("withhold_reply", &NoArguments), 300, 299);
     let other_root = harness.export_token(bob, callee).and_then(|token| harness.open_session(token)).unwrap();
     let initial_bytes = measure_settled_state(&mut harness).1;
-    for _ in 0..300 {
-        harness.start_call(other_root, "answer_calls", &(1, REPLY_BYTES));
+    let calls = [(); 300].map(|()| {
+        let call = harness.start_call(other_root, "answer_calls", &(1, REPLY_BYTES));
         harness.advance_time(Duration::from_millis(100));
-    }
-    assert_bounded_growth(&mut harness, initial_bytes);
+        call
+    });
+    // The producer's quota includes what waits within the caller's space.
+    assert_bounded_growth(&mut harness, initial_bytes + producer_bytes.saturating_sub(HELD_BYTES));
+    assert_eq!(harness.poll_reply::<usize>(calls[299]), None, "the callee cannot save all results");
 
+    let root = harness.open_session(token).unwrap();
+    assert_error(harness.call::<()>(root, "withhold_reply", &NoArguments), Status::Overloaded, "are unconsumed");
     assert_eq!(request_large_reply(&mut harness, callee, callee), Ok(REPLY_BYTES));
     // The same sessions still get the large replies of another owner's contracts.
     let carol = harness.create_account("carol");
@@ -122,7 +135,7 @@ fn colluding_callee_cannot_fill_an_unconfirmed_session() {
 
     let token_hash = ByteString(kenvat_protocol::TokenHash::from_secret(&token.secret).0.into());
     harness.call::<()>(alice, "revoke_token", &(token_hash,)).unwrap();
-
+    harness.wait_for_reply::<usize>(calls[299]).unwrap();
     assert_eq!(request_large_reply(&mut harness, target, callee), Ok(REPLY_BYTES));
 }
 

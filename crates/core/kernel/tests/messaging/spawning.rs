@@ -146,7 +146,9 @@ fn operator_audits_every_ledger_and_inspects_escrows() {
     let ledgers: Vec<SystemContract> = list_items(&mut harness, administration, "list_ledgers");
     assert_eq!(ledgers.len(), 3);
     for SystemContract { vat, audit, .. } in ledgers {
-        assert_error(harness.call::<()>(administration, "delete_vat", &(vat,)), Status::Forbidden, "system contract");
+        for method in ["delete_vat", "suspend_vat"] {
+            assert_error(harness.call::<()>(administration, method, &(vat,)), Status::Forbidden, "system contract");
+        }
         let description: Description = harness.call(administration, "describe_vat", &(vat,)).unwrap();
         assert_eq!((description.role.as_str(), description.code_hash.as_ref()), ("ledger", None));
         let audit: Audit = harness.call(audit.unwrap(), "audit", &NoArguments).unwrap();

@@ -3,6 +3,7 @@
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use kenvat_kernel::Quotas;
 use kenvat_kernel::vats::{VatCode, VatOptions};
 use kenvat_protocol::abi::InputKind;
 use kenvat_protocol::message::{ObjectReference, Reference};
@@ -184,8 +185,37 @@ fn slow_turn_is_paced_by_its_time_whatever_its_fuel() {
         harness.deliver(create_report_message(large_vat, 2));
     }
     assert_eq!(harness.collect_reports_after(0), [1, 1, 2]);
-    assert_eq!(harness.collect_reports_after(SECOND_US / 50), []);
-    assert_eq!(harness.collect_reports_after(SECOND_US / 4), [2]);
+    let pause_ms = measure_pause_ms(&mut harness, 2);
+    // The pool lends at least a quarter of the thread.
+    assert!((21..=80).contains(&pause_ms), "a turn of 20 ms has paused its account for {pause_ms} ms");
+}
+
+/// Returns the time until a program reports `expected_word`.
+fn measure_pause_ms(harness: &mut Harness, expected_word: u64) -> u64 {
+    let has_reported = |_: &u64| harness.collect_reports_after(1_000) == [expected_word];
+    (1..10_000).find(has_reported).expect("the account stays paused")
+}
+
+#[test]
+fn raised_reservation_ends_the_pause_that_a_debt_has_caused() {
+    static CPU_TIME_MS: AtomicU64 = AtomicU64::new(0);
+    let pauses_ms = [0, 3_000_000_000].map(|fuel_per_second| {
+        let read_cpu_time = || Duration::from_millis(CPU_TIME_MS.fetch_add(200, Ordering::Relaxed));
+        let options = VatOptions { read_cpu_time: Some(read_cpu_time), ..VatOptions::default() };
+        let mut harness = Harness::with_options(options, &[]);
+        let vat = harness.spawn_for_account(BOB);
+        harness.run_program(vat, Program::new().grow_memory(40));
+        harness.add_busy_neighbor();
+        (1..=2).for_each(|word| harness.deliver(create_report_message(vat, word)));
+        assert_eq!(harness.collect_reports_after(0), [1]);
+        harness.set_quotas(BOB, Quotas { fuel_per_second, ..Quotas::default() });
+        measure_pause_ms(&mut harness, 2)
+    });
+    // The reservation is a whole thread, which repays the 200 ms in at most as long.
+    assert!(
+        pauses_ms[0] > 400 && pauses_ms[1] <= 200,
+        "the pauses without and with a reservation took {pauses_ms:?} ms"
+    );
 }
 
 #[test]

@@ -261,11 +261,21 @@ fn inject_fault(cluster: &mut Cluster) {
 /// The harness fails as soon as a leader lacks a value that was committed after the rollback.
 #[test]
 fn directory_that_returns_among_random_faults_replaces_no_later_value() {
+    return_directory_among_random_faults(None);
+}
+
+#[test]
+fn directory_that_returns_among_random_faults_and_small_messages_replaces_no_later_value() {
+    return_directory_among_random_faults(Some(8000));
+}
+
+fn return_directory_among_random_faults(max_message_bytes: Option<usize>) {
     let run_seed = |seed| {
         let mut cluster = Cluster::new(seed, 3, 1);
         // The larger batches cause flushes, which put the abandoned entries into the stored state.
         cluster.environment.batch_bytes = choose_value(&mut cluster, &[10, 3000, 3000]);
         cluster.environment.proposal_interval = Some(milliseconds(20));
+        cluster.options.max_message_bytes = max_message_bytes.unwrap_or(cluster.options.max_message_bytes);
         cluster.start_all();
         cluster.wait_until_converged();
         cluster.run_for(milliseconds(500));

@@ -63,4 +63,6 @@ fn logs_with_an_era_and_an_acceptance_continue_and_one_that_has_missed_the_era_i
     let storage = &cluster.get_process(2).storage;
     assert!(storage.has_kept_files());
     assert_eq!(storage.alarms(), [""; 0]);
+    cluster.repair_replica(2, SHARD);
+    assert_eq!(cluster.get_process(2).storage.alarms().len(), 1, "a later fault of the disk is reported");
 }

@@ -1,7 +1,7 @@
 use std::collections::BTreeMap;
 
 use kenvat_protocol::state::{MemoryState, WriteBatch};
-use kenvat_protocol::tables::HOURLY_VAT_USAGE;
+use kenvat_protocol::tables::{HOURLY_VAT_USAGE, STORED_SIZES};
 use kenvat_protocol::usage::{NO_VAT, OTHER_VATS};
 use kenvat_protocol::{BatchId, ShardId};
 
@@ -171,4 +171,41 @@ fn journal_and_rows_are_bounded_without_a_reader() {
     }
     assert_eq!(fixture.state.values.keys().filter(|key| key.table == HOURLY_VAT_USAGE).count(), 1);
     assert_eq!(fixture.read_rows(UsageQuery { is_by_vat: false, ..ALL_ROWS }).len(), 2);
+}
+
+#[test]
+fn journal_of_small_batches_is_bounded_without_a_reader() {
+    let mut fixture = Fixture { hour: FIRST_HOUR, ..Fixture::default() };
+    let max_record_count = FOLDED_BYTES / RECORD_OVERHEAD_BYTES;
+    for batch_index in 0..4 * max_record_count {
+        fixture.add_usage(get_account(1), NO_VAT, 1);
+        fixture.commit_batch();
+        let key_count = fixture.state.values.len() as u64;
+        assert!(key_count < max_record_count * 5 / 4, "{key_count} keys after {batch_index} batches");
+    }
+}
+
+/// Other tests' checks for leaks omit this table.
+#[test]
+fn stored_sizes_take_one_key_per_hour_and_expire() {
+    let (mut fixture, mut size) = (Fixture { hour: FIRST_HOUR, ..Fixture::default() }, StoredSize::default());
+    let count_keys = |fixture: &Fixture| fixture.state.values.keys().filter(|key| key.table == STORED_SIZES).count();
+    for minute in 0..600 {
+        let mut batch = WriteBatch::default();
+        size.record_size(
+            get_account(1),
+            (1 + minute % 2) << 20,
+            FIRST_HOUR * HOUR_US + minute * HOUR_US / 60,
+            &mut batch,
+        );
+        fixture.state.apply_batch(&batch.into_bytes()).unwrap();
+    }
+    assert_eq!(count_keys(&fixture), 10 + 1);
+
+    fixture.hour += 10 + rows::ACCOUNT_RETENTION_HOURS;
+    for _ in 0..10 {
+        fixture.add_usage(get_account(1), NO_VAT, 1);
+        fixture.read_rows(UsageQuery { first_hour: fixture.hour, ..ALL_ROWS });
+    }
+    assert_eq!(count_keys(&fixture), 1, "only the current size remains");
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kenvat_harness::SpawnOptions;
-use kenvat_interface::{Data, Decode, Handle, LedgerInfo, LedgerOptions, NoArguments, Result, Status, encode_payload};
+use kenvat_interface::{Data, Handle, LedgerInfo, LedgerOptions, NoArguments, Result, Status, encode_payload};
 use kenvat_modules::CURRENCY_ISSUER;
 use kenvat_protocol::{Role, ShardId, VatId};
 
@@ -11,18 +11,7 @@ use super::{NO_MEMO, find_stoppable_partition, open_purse};
 use crate::ledger_conversion::{convert_ledgers, open_released_market};
 use crate::market::{Ledger, Market, UNITS, assert_error};
 use crate::policy::{answer_request, open_governed_ledger};
-
-#[derive(Decode)]
-#[value(crate = kenvat_interface, extensible)]
-struct LedgerEntry {
-    audit: Handle,
-}
-
-#[derive(Decode)]
-#[value(crate = kenvat_interface, extensible)]
-struct LedgerPage {
-    items: Vec<LedgerEntry>,
-}
+use crate::revocation::get_listed_auditor;
 
 #[test]
 fn operations_that_waited_in_the_old_code_end_in_their_order() -> Result {
@@ -94,7 +83,7 @@ fn revocation_of_the_mint_ends_an_auditor_facet_of_the_first_release() -> Result
     market.call::<Handle>(home, "revoke_mint", &(ledger.mint,))?;
     convert_ledgers(&mut market);
     assert_error(market.call::<Data>(leaked_auditor, "list_purses", &(0,)), Status::Retired, "revoked");
-    let operators_auditor = market.query::<LedgerPage>(administration, "list_ledgers").items[0].audit;
+    let operators_auditor = get_listed_auditor(&mut market, administration);
     market.call::<Data>(operators_auditor, "list_purses", &(0,)).map(drop)
 }
 

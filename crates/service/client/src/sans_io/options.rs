@@ -19,7 +19,8 @@ pub struct SessionOptions {
     pub confirmation_delay: Duration,
     /// How often an idle session resumes so that it does not expire.
     pub keepalive_interval: Duration,
-    /// While the inbox takes this much memory, later events stay at the shard until some are confirmed.
+    /// While the inbox takes this much memory, later events stay at the shard until some are confirmed. It is unlimited by
+    /// default, because an awaited reply may be behind unread events. A cache of many sessions sets it. See `journal/audit-of-tests-and-switches.md`.
     pub max_inbox_bytes: usize,
     /// Whether a session that is no longer used still delivers its confirmations. A cache turns it off to free the inbox at once.
     pub confirms_after_release: bool,

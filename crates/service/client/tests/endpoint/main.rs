@@ -409,6 +409,19 @@ fn resumed_session_keeps_the_replies_to_its_released_calls() {
     assert_eq!(model.get_state(session).inbox().len(), 1);
 }
 
+/// The reply exceeds the size at which a client confirms without waiting for a command, and arrives after the resume.
+#[test]
+fn resumed_session_keeps_a_large_reply_to_a_released_call() {
+    let (mut model, session) = start_model(RoutingOptions::default());
+    let credential = model.get_state(session).credential();
+    model.submit_command(session, create_padded_call("echo", 1, 300 << 10), 1);
+    assert!(model.client.sessions_mut().release_session(session, model.now));
+    model.client.sessions_mut().restore_session(credential, model.now);
+    complete_call(&mut model, session, 2);
+    model.run_for_ms(60_000);
+    assert_eq!([model.get_state(session).inbox().len(), model.shard.count_saved_events(session)], [1, 1]);
+}
+
 /// The replies exceed the size at which a client confirms without waiting for a command.
 #[test]
 fn replies_that_arrive_after_an_outage_stay_unconfirmed_for_a_released_session() {
