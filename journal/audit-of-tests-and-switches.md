@@ -17,6 +17,14 @@ A reviewer that wrote none of the changes read the removed and changed assertion
 | `equivalence.rs` | `model/` for the random programs, and `call_order.rs` for the others. The model omits `get_info`, `get_ledger`, `list_items` and the read-only facet, which change nothing. | `issuer_that_is_the_policy_…`, for the same special order | |
 | `mixed_versions.rs` | `released_code.rs`, and the kernel's `rotation.rs` for the auditor facets | Old and new partitions side by side | An auditor facet is no source or destination of a transfer. |
 | The models' `rejoin.rs` | All 14 larger bounds are unchanged, one test each. | | |
+| `ledgers/quotas.rs` | A token that moves the issuer's items leaves the documented quarter instead of half, which is now checked in bytes. | | Both tests that new ledgers stay within `max_shard_ledger_bytes`, at the native ledger's smaller sizes |
+
+The changes of `ledgers/{keys,outages}.rs`, `history.rs`, `idempotency.rs`, `failover.rs`, both `fencing.rs`, `identity_file.rs` and `audit.rs` were read too, and follow the changelog.
+The other changed files were not. These tests are gone without a successor:
+
+- `popular_agent_is_not_refused_for_deciding_the_offers_of_others`, which drove a Wasm ledger
+- `known_issue_fourfold_burst_reaches_the_capacity_in_its_first_second`
+- The models of the Wasm partitions' audit and transfers. Only random tests and the simulator check those protocols of the native ledger.
 
 ## Loosenings
 

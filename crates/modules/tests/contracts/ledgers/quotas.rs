@@ -5,12 +5,18 @@ use std::time::Duration;
 
 use kenvat_harness::{HarnessOptions, PendingCall, StorageAllowance};
 use kenvat_interface::{
-    Allocation, Amount, Data, DecodeOwned, Fee, Handle, HoldInfo, NoArguments, Page, Result, Status, SubmittedOffer,
+    Allocation, Amount, Data, Decode, DecodeOwned, Fee, Handle, HoldInfo, LedgerOptions, NoArguments, Page, Result,
+    Status, SubmittedOffer,
 };
 use kenvat_modules::CURRENCY_ISSUER;
 
 use super::{NO_MEMO, open_purse};
+use crate::approval_charges::get_ledger_bytes;
 use crate::market::{ITEMS, Market, TEST_AGENT, UNITS, assert_error, create_refund_receipt, create_terms};
+
+#[derive(Decode)]
+#[value(crate = kenvat_interface, extensible)]
+struct CreatedLedger {}
 
 /// Returns `purse` as the session of a new token for it holds it.
 pub fn open_token_session(market: &mut Market, purse: Handle) -> Result<Handle> {
@@ -26,6 +32,41 @@ fn fill_ledger_bytes(market: &mut Market, purse: Handle, prefix: &str) -> Result
         let calls = Vec::from_iter(keys.map(|key| market.start_call(purse, "transfer", &(purse, 0, NO_MEMO, key))));
         Vec::from_iter(calls.into_iter().map(|call| market.wait_for_reply::<()>(call))).into_iter().collect()
     })
+}
+
+#[test]
+fn ledger_that_exceeds_the_ledger_bytes_is_refused_with_that_quota() {
+    let mut market = Market::default();
+    let (home, options) = (market.home, LedgerOptions::<Handle>::new("test", UNITS));
+    market.set_quota("alice", "max_vats", 1);
+    for limit_bytes in [0, 1, 100] {
+        market.set_quota("alice", "max_shard_ledger_bytes", limit_bytes);
+        assert_error(market.create_ledger(home, &options), Status::QuotaExceeded, "max_shard_ledger_bytes");
+    }
+    market.set_quota("alice", "max_shard_ledger_bytes", 1 << 20);
+    market.create_ledger(home, &options).unwrap();
+}
+
+#[test]
+fn pipelined_partitioned_ledgers_stay_within_the_ledger_bytes() {
+    const QUOTA_BYTES: u64 = 8 << 10;
+    for partition_count in [2, 3, 7] {
+        let mut market = Market::default();
+        let (home, options) = (market.home, LedgerOptions::<Handle>::new("test", UNITS));
+        let options = options.with_partition_count(partition_count);
+        market.set_quota("alice", "max_shard_ledger_bytes", QUOTA_BYTES);
+        let calls = [(); 60].map(|()| market.start_call(home, "create_ledger", &(&options,)));
+        let results = calls.map(|call| market.wait_for_reply::<CreatedLedger>(call).map(drop));
+        assert!(results[0].is_ok(), "{results:?}");
+        let ledger_bytes = get_ledger_bytes(&mut market, home);
+        assert!(ledger_bytes < 3 * 2 * QUOTA_BYTES, "{ledger_bytes} bytes on 3 shards");
+        for result in results.into_iter().filter(Result::is_err) {
+            assert_error(result, Status::QuotaExceeded, "max_shard_ledger_bytes");
+        }
+        // The finished creations reserve nothing.
+        let result = (0..60).try_for_each(|_| market.create_ledger(home, &options).map(drop));
+        assert_error(result, Status::QuotaExceeded, "would exceed max_shard_ledger_bytes");
+    }
 }
 
 #[test]
@@ -124,6 +165,8 @@ fn items_that_a_policy_delays_leave_the_owner_a_quarter_of_the_ledger_bytes() {
     assert_token_leaves_ledger_bytes::<()>(&mut market, |market, index| {
         market.start_call(customer, "transfer", &(purse, Amount::from([index << 32])))
     });
+    let home = market.home;
+    assert!(get_ledger_bytes(&mut market, home) <= 3 * (2 << 20) / 4);
     (0..1000).for_each(|_| _ = market.open_purse(ledger, 0));
 }
 
