@@ -11,7 +11,7 @@ cost a tenth as much. Traffic is tunnelled in software on the same cores, and pr
 | `91edceaa` | [The ledger's queue](#earlier-findings) | Does the cluster recover from the loss of a zone? | It no longer collapses, but refusals continue. |
 | `4bd9525a` | [Kernel threads](kernel-threads.md), [slow nodes' marks](slow-nodes.md) | Do they lower the p99? Does a zone's return interrupt the cluster without a partition? | The p99 was 151 ms against 177 at a tenth of the load, and refusals hid it at the full load. The return interrupts nothing. |
 | Close to `806ded0d` | [The limiter](cost-limiter.md), larger windows to hot shards, scattered placement | Do the refusals end? | No. There are none at 400,000 swaps/s. |
-| `f7ff2ca3` | Refusals by rule, leaderships weighted by delay | Which rule refuses, on which shards, and what outlasts an outage? | |
+| `f7ff2ca3` | Refusals by rule, leaderships weighted by delay | Which rule refuses, on which shards, and what outlasts an outage? | Offers wait too long in the outboxes of the busiest traders' shards, whose threads are half idle. The stall is 1.4 s. |
 
 ## Runs
 
@@ -32,6 +32,7 @@ Each row is one run, and none had a violation. Rejections include the warm-up, a
 | | `--rate 440000` | 15 s | 402,229 | 127 | 496 | 0 | | 248 µs |
 | | `--rate 660000` | 25 s | 600,010 | 166 | 10,879 | 154,890 | | 188 µs |
 | | That, a zone lost for 45 s¹ | 85 s | 552,478 | 346 | Rejected | 4.8 million | 13.9 s | 202 µs |
+| `f7ff2ca3` | `--rate 660000`, a zone lost for 60 s | 210 s | 591,543 | 168 | Rejected | 2.3 million | 1.4 s | 183 µs |
 | The limit | Round trip of 2 ms; of 3 ms | | About 10 million | 13; 19 | 17; 25 | | | 25 µs |
 
 ¹ From 10 s before the measured period, so the stall excludes the failover. The zone was back at second 37, and its last snapshot at second 60.
@@ -73,6 +74,19 @@ system calls and 0.56 in the tunnel. It waits for its disk for 0.06, and is idle
 and at each hop. The cost follows the frames and not the swaps: at a tenth of the load, the tunnel of `e2092c0b` took 0.73 of a core for 4,250 frames/s.
 
 **The last machines are slower, or lead for slower ones.** The slowest tenth loses 0.54 of a core to the hypervisor, against 0.12. A swap touches three or four leaders and about eight relays, so that tenth sets the p99.
+
+## Causes at `f7ff2ca3`
+
+Every machine's counters were sampled every 10 s. The zone failed 89 s into the measured period.
+
+| Period | Refused per second by `offer_wait` | By `request_wait` | Open offers | Round, ms | Median commit, ms |
+|---|---|---|---|---|---|
+| Before the outage | 0 to 7,900 | 0 to 280 | 68,000, rising to 150,000 | 17.3 | 5.5 |
+| In it | 7,500 to 14,000 | 0 to 16,000 | Rising to 543,000 | 22.8 | 8.5 |
+| The 50 s after it | 9,000 to 23,500 | 4,800 to 17,000, and none in the last 10 s | 729,000, falling to 418,000 | 21.3 | 6.5 |
+
+Four shards with the busiest traders made most refusals of `offer_wait`. Each had up to 13,000 waiting offers while its kernel thread ran for 35 to 58% of the time. The open offers are probably the partners of refused
+ones, which stay until their deadline. In the sample of the outage, `request_wait` came from one shard, the busiest, whose machine lost 0.86 of a core and committed in 98 ms.
 
 ## Causes at `806ded0d`
 
