@@ -55,3 +55,6 @@ The other changed files were not. These tests are gone without a successor:
 
 The other flags, such as `--force`, `--follow` and `drop_tasks`, are arguments of one request. No stub or half-built feature was found. Each branch for an earlier
 release reads stored data, runs a stored contract, or serves the HTTP clients of 0.3.0, as the changelog promises.
+
+Five public functions of the SDK's crates have no caller here: `get_escrow_vat_id`, `begin_open_array`, `begin_open_map`, `IdMap::create_page` and `Reply::send_if_error`. They stay,
+because contracts' sources may call them.
