@@ -40,6 +40,18 @@ Six one-worker nodes in network namespaces, 2,000 swaps/s, a shared host, one ru
 
 With zones 30, 30 and 70 ms apart, only the injected cut caused a timeout in 98 s. It stalled a shard for 581 ms, where a swap's p99 was 410 ms, and the node with packet loss last led after 5.4 s.
 
+A second run had nine nodes at 4,000 swaps/s, commit `6163ef73`, and one run for each figure. `status` named the node and a cause each time.
+
+| Fault | It last led after, s |
+|---|---|
+| nftables drops 5% on the bridge, in both directions | 2.4, 3.1 |
+| Only towards the node; only from it | 5.1; 4.6, 5.3 |
+| Link down for 1 s of every 3 | 6.7 |
+| Link down for 0.3 s of every 1.3 | 7.8 |
+
+The last counts as `packet_loss`, because its first gap lengthens the timeout beyond the others. Until then, leaders hand back to the node after each gap: one shard had eight elections.
+A drop in the node's own output hook is no loss, since TCP sees the error and counts no retransmission. Such a rule excluded nothing within 12 s, and did not raise the p99.
+
 Two rules were wrong at first:
 
 - A link counted as a witness if it was just below the threshold. With 5% loss everywhere, chance then excluded five of six nodes in a simulation. A witness now has under a quarter of the threshold.

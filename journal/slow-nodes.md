@@ -64,4 +64,40 @@ The first version marked nodes from twice the median's delay, up to a fifth. At 
 
 The new placements made one of 20 modelled clusters move a shard twice. It had shared a worker with an expensive contract, and so was expected to be twice as fast elsewhere. A leader now counts as no slower than the moved shard's own turns show.
 
-A leadership still moves only to one of its two followers, and during a zone's outage to one. Moving a replica to make room was not built: the copy would take 10 to 20 s from the overloaded leader.
+## Weights and successors
+
+The next 200 machines had [more slow ones than marks](where-the-time-goes.md#causes-at-806ded0d), a fast one that kept four shards, and shards with two slow survivors. A leadership could move only to one of
+its two followers, and during a zone's outage to one.
+
+The controller alone ran a model of them (`tests/controller/uneven_machines.rs`, three seeds). Processors differ by 2 times, a fifth of the machines are starved, loads follow two Zipf distributions, a node's delay grows
+with its work, and a copy takes 15 s. A node is saturated if its kernel thread has more than a second of work per second.
+
+| After 240 s of load | Before | After |
+|---|---|---|
+| Shards that starved machines lead | 37 to 44 | 10 to 13 |
+| Shards with two starved replicas | 42 to 61 | 0 or 1 |
+| Saturated nodes at the moment a zone is lost | 8 to 15 | 0 to 3 |
+| Replicas moved so far | 4 | 100 to 112 |
+| Leaderships moved per minute, 20 minutes later | 7 to 12 | 2 to 4 |
+| Saturated nodes 15 s into an outage, then | 4 to 9 | 0 or 1 |
+
+With equal machines and loads, and noise of 20 to 40%, nothing moves. What was tried, in order:
+
+| Step | Result |
+|---|---|
+| A node's smoothed delay multiplies its weights, and a shard without a successor gets one | 200 copies in 540 s. The balancing of replica counts answered each with a second one. |
+| Under load, that balancing tolerates one missing replica. Only a sustained delay causes a copy, not a mark, and only after 20 s. | 120 copies. Nodes that were late only under load still gained and lost a shard every 100 s, as they had before. |
+| The delay counts twice for a shard that a node gains | Moves after 20 minutes fell from about 6 per minute to 0 to 2. |
+| A worker that leads nothing keeps its former shards' timings | It had counted as average, and so as a good successor. The worst load after a zone's loss fell from 1.57 to 1.24 in one seed. |
+| Those timings fade within ten minutes | A machine that had once been slow would otherwise not get its shards back. It costs about two moves per minute. |
+
+A shard that itself makes every leader late then moved every 17 s for ever, and took replicas with it. It had also moved before these changes. There were three causes:
+
+- A marked node handed over a hot shard without any margin, so noise sufficed.
+- A shard with long turns made its leader look slow, and so was expected to be twice as fast on every new worker. A leader's speed now comes from its other shards.
+- The delay of a hot worker counted against its machine.
+
+A shard with short turns and large messages could still do it, and no signal tells it from a slow machine. Each shard therefore has a budget of moves.
+
+Four-second episodes of delay on a random node every 9 s cause about 12 copies per minute in the model. Their cost on real machines is not measured. Taking all replicas off slow machines was not built. In an outage a commit
+needs both survivors, so it would help there too, but it would copy a fifth of all data, and again whenever other machines become slow.

@@ -98,6 +98,10 @@ On 200 machines, TLS cost three times as much during the outage, and the cluster
 |---|---|
 | A channel's timeout asks all replicas for their leader. The query for the failed one came back from its relay and took a direct link, which was then dialed twice a second for good. Up to 9,000 such links would complete their handshakes at the return. | Only every fourth successive query leaves the grid, and an unused failed link is forgotten. |
 | Clients went back to a gateway as soon as it accepted a connection, while it knew no leader and was downloading snapshots. | They keep the other row for 30 s. |
+| Every survivor still dialed all failed nodes. Packets for their shards, and responses for their clients, come back from the relays too. | A worker whose column has no working link to a zone sends such records through a third zone, whose relay drops them if it has none either. |
+| The server kept dialing a link that the router had forgotten, and each failure revived it. | The server stops 5 s after the last frame, and the router ignores such failures. |
+
+Bypassing the grid only if no replica answers a query was not built. Replicas answer only with news, so it needs more records, and it would spare only the dials of a single failed node.
 
 Pacing the downloads or the hand-overs was not built. On a quiet host, nine nodes at 40,000 swaps/s returned by 38 snapshots and 13 hand-overs, and the p99 rose in one or two single seconds: from 30 to 58 ms on a disk, and from 24 to 44 ms on a tmpfs.
 

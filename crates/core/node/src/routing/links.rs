@@ -160,6 +160,13 @@ impl Links {
         }
     }
 
+    /// Takes note of a closed connection or a failed dial, unless the link has been forgotten.
+    pub fn handle_closure(&mut self, peer: WorkerId, now: Timestamp) {
+        if !self.pacer.is_on_grid() || self.links.contains_key(&peer) {
+            self.handle_failure(peer, now);
+        }
+    }
+
     pub fn handle_failure(&mut self, peer: WorkerId, now: Timestamp) {
         let link = self.links.entry(peer).or_default();
         link.unanswered_since = Some(now);

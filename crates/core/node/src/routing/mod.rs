@@ -29,6 +29,8 @@ const MAP_REQUEST_TIMEOUT: Duration = Duration::from_millis(500);
 const LEADER_QUERY_INTERVAL: Duration = Duration::from_millis(500);
 /// Only one in this many successive queries bypasses the grid. Otherwise each worker would open a link to each failed replica.
 const QUERY_COUNT_PER_BYPASS: u32 = 4;
+/// A zone counts as unreachable only if the column has this many workers in it, since one may fail alone.
+const MIN_ZONE_WITNESS_COUNT: usize = 2;
 
 /// What this worker knows of one shard's leader.
 #[derive(Clone, Copy, Default)]
@@ -243,6 +245,7 @@ impl PeerRouter {
             }
             Route::Grid | Route::GridOnly => self.send_record(destination, record),
             Route::Returned => self.bypass_grid(destination, record),
+            Route::Detour if self.is_zone_unreachable(destination) => {}
             Route::Detour => self.links.send_routed_record(destination, destination, record),
         }
     }
@@ -272,8 +275,31 @@ impl PeerRouter {
             .or_else(|| hops.clone().find(|&hop| !self.links.is_down(hop)))
     }
 
-    /// Uses the direct link or, if that is down, any relay.
+    fn get_zone(&self, worker: WorkerId) -> Option<&str> {
+        self.map.get_node(worker.node()).map(|node| node.descriptor.zone.as_str())
+    }
+
+    /// Returns whether `worker` is in another zone, to which all links of the column have failed.
+    fn is_zone_unreachable(&self, worker: WorkerId) -> bool {
+        let zone = self.get_zone(worker);
+        let mut witnesses = self.grid.column().iter().copied().filter(|&peer| self.get_zone(peer) == zone);
+        zone != self.get_zone(self.own_id)
+            && witnesses.clone().all(|peer| self.links.is_failed(peer))
+            && witnesses.nth(MIN_ZONE_WITNESS_COUNT - 1).is_some()
+    }
+
+    /// Uses the direct link or, if that is down, any relay. An unreachable zone is tried only through a third one, or every worker
+    /// would dial each of its workers.
     fn bypass_grid(&mut self, destination: WorkerId, record: RoutedRecord<'_>) {
+        if self.is_zone_unreachable(destination) {
+            let own_zone = self.get_zone(self.own_id);
+            let is_usable = |&relay: &WorkerId| self.get_zone(relay) != own_zone && !self.links.is_failed(relay);
+            let mut relays = self.grid.column().iter().copied().filter(is_usable);
+            // Without a third zone, another worker of the own one may still have a route.
+            let relay = relays.nth(self.probe_count % relays.clone().count().max(1));
+            let relay = relay.unwrap_or_else(|| self.choose_relay(destination));
+            return self.send_through(relay, Route::Detour, destination, record);
+        }
         self.links.record_use(destination);
         let hop = if self.links.is_down(destination) { self.choose_relay(destination) } else { destination };
         self.send_through(hop, Route::Detour, destination, record);

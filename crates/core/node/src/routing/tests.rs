@@ -25,20 +25,25 @@ fn get_worker(node: u32) -> WorkerId {
 }
 
 fn create_router(own_node: u32, down_links: &[[u32; 2]]) -> PeerRouter {
+    create_zoned_router(own_node, down_links, &[""; NODE_COUNT as usize])
+}
+
+/// `zones` has the zone of each node.
+fn create_zoned_router(own_node: u32, down_links: &[[u32; 2]], zones: &[&str]) -> PeerRouter {
     let describe_node = |node: u32| {
         NodeRecord::new(
             NodeId(node),
             NodeDescriptor {
                 address: node.to_string(),
                 machine: node.to_string(),
-                zone: String::new(),
+                zone: zones[node as usize - 1].to_owned(),
                 worker_count: 1,
             },
         )
     };
     let mut router =
         PeerRouter::new(get_worker(own_node), RoutingOptions { max_direct_workers: 4, ..Default::default() });
-    let nodes = (1..=NODE_COUNT).map(describe_node).collect();
+    let nodes = (1..=zones.len() as u32).map(describe_node).collect();
     router.set_map(ClusterMap { nodes, placements: vec![Placement::default()], ..ClusterMap::default() });
     for link in down_links.iter().filter(|link| link.contains(&own_node)) {
         for now in [Timestamp::ZERO, Timestamp::ZERO + Duration::from_secs(1)] {
@@ -50,15 +55,19 @@ fn create_router(own_node: u32, down_links: &[[u32; 2]]) -> PeerRouter {
 
 /// Returns the nodes that a record visits, from `source` to `destination` or to the node that drops it.
 fn trace_record(source: u32, destination: u32, down_links: &[[u32; 2]]) -> Vec<u32> {
+    trace_through_routers(source, destination, |node| create_router(node, down_links))
+}
+
+fn trace_through_routers(source: u32, destination: u32, create_router: impl Fn(u32) -> PeerRouter) -> Vec<u32> {
     let mut path = vec![source];
-    let mut router = create_router(source, down_links);
+    let mut router = create_router(source);
     router.send_value(get_worker(destination), Content::Worker, &"body");
     loop {
         let (sender, mut sent_frame) = (router.own_id, None);
         router.links.drain_frames(0, Timestamp::ZERO + Duration::from_secs(1), &mut sent_frame);
         let Some((receiver, records)) = sent_frame else { return path };
         path.push(receiver.node().0);
-        router = create_router(receiver.node().0, down_links);
+        router = create_router(receiver.node().0);
         match frame::read_record(&mut Reader::new(&records)).unwrap() {
             Record::Routed { destination, record } if destination != receiver => {
                 router.relay_record(sender, destination, record);
@@ -135,4 +144,40 @@ fn forgets_a_failed_link_outside_the_grid_unless_records_need_it() {
         router.links.drain_frames(0, now, &mut None);
     }
     assert_eq!([3, 5, 7, 9].map(|node| router.links.is_down(get_worker(node))), [true, false, true, true]);
+}
+
+/// Returns the router of one of 36 nodes in three zones of two rows. Its grid links to nodes 25 to 36 are down if `is_cut_off`.
+fn create_router_beside_lost_zone(own_node: u32, is_cut_off: bool) -> PeerRouter {
+    let zones = ["a", "b", "c"].map(|zone| [zone; 12]).concat();
+    let down_links = [25, 31].map(|first_node| [own_node, first_node + (own_node - 1) % 6]);
+    create_zoned_router(own_node, if is_cut_off { &down_links } else { &[] }, &zones)
+}
+
+#[test]
+fn dials_no_worker_of_a_zone_whose_grid_links_have_all_failed() {
+    for (source, destination) in (1..=24).flat_map(|source| (25..=36).map(move |destination| (source, destination))) {
+        let path = trace_through_routers(source, destination, |node| create_router_beside_lost_zone(node, node <= 24));
+        assert!(!path.contains(&destination), "path {path:?}");
+    }
+}
+
+#[test]
+fn reaches_a_zone_through_a_third_one_if_only_the_own_is_cut_off_from_it() {
+    for (source, destination) in (1..=12).flat_map(|source| (25..=36).map(move |destination| (source, destination))) {
+        let path = trace_through_routers(source, destination, |node| create_router_beside_lost_zone(node, node <= 12));
+        assert!(matches!(path[..], [.., 13..=24, last] if last == destination), "path {path:?} to {destination}");
+    }
+}
+
+#[test]
+fn failed_dial_does_not_revive_a_forgotten_link() {
+    let mut router = create_router(1, &[[1, 5]]);
+    for now in (10..400).map(|index| Timestamp(index * 100_000)) {
+        if now.0.is_multiple_of(500_000) {
+            router.links.handle_closure(get_worker(5), now);
+        }
+        router.links.handle_timeouts(now);
+        router.links.drain_frames(0, now, &mut None);
+        assert!(now.0 < 20_000_000 || !router.links.is_failed(get_worker(5)), "at {now:?}");
+    }
 }

@@ -295,7 +295,7 @@ impl Worker {
     /// Reports a closed connection or a failed attempt to connect.
     pub fn handle_link_closed(&mut self, peer: WorkerId, clock: Clock) {
         if !self.fenced_nodes.contains(&peer.node()) {
-            self.router.links.handle_failure(peer, clock.now);
+            self.router.links.handle_closure(peer, clock.now);
             self.elections.record_disconnection(peer.node(), clock.now);
             self.replicator.handle_link_closed(peer);
         }

@@ -27,6 +27,8 @@ const MIN_RETRY_DELAY: Duration = Duration::from_millis(5);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
 /// Keeps an idle node's connection count independent of the cluster's size.
 pub(super) const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+/// A failed link is dialed again for this long after its last frame. The worker keeps probing the links that it needs.
+pub(super) const REDIAL_DURATION: Duration = Duration::from_secs(5);
 /// Beyond this backlog, whole frames are dropped. It is twice what replication keeps in flight.
 pub(super) const MAX_UNSENT_BYTES: usize = 32 << 20;
 /// The largest backlog while the link is not open.
@@ -42,6 +44,8 @@ struct Link {
     is_open: bool,
     /// When the current attempt started or, on an open link, when the last frame passed.
     last_activity: Timestamp,
+    /// When a frame was last sent, or the link was last open.
+    last_use: Timestamp,
     next_check: Timestamp,
     /// Failures since the link was last open.
     failure_count: u32,
@@ -100,6 +104,7 @@ impl Links {
             self.next_check = Timestamp::ZERO;
             Link::default()
         });
+        link.last_use = now;
         match (&mut link.stream, link.is_open) {
             (Some(stream), true) if stream.unsent_bytes() < MAX_UNSENT_BYTES => {
                 stream.queue_frame(frame);
@@ -245,7 +250,8 @@ impl Links {
     fn dial_link(&mut self, peer: WorkerId, map: &ClusterMap, now: Timestamp) -> Result<()> {
         let link = self.links.entry(peer).or_default();
         let record = map.get_node(peer.node());
-        if link.queued_frames.is_empty() && record.is_some_and(|record| record.state == NodeState::Removed) {
+        let is_removed = record.is_some_and(|record| record.state == NodeState::Removed);
+        if link.queued_frames.is_empty() && (is_removed || now - link.last_use > REDIAL_DURATION) {
             self.links.remove(&peer);
             return Ok(());
         }
@@ -298,8 +304,8 @@ impl Links {
         self.events.push(NetworkEvent::LinkOpened(peer));
     }
 
-    /// Drops the connection and its frames. Attempts continue even if nothing is sent, so that the worker learns when
-    /// the peer is back.
+    /// Drops the connection and its frames. Attempts continue for [`REDIAL_DURATION`] even if nothing is sent, so that the worker
+    /// learns when the peer is back.
     fn fail_link(&mut self, peer: WorkerId, error: &Error, now: Timestamp) {
         let link = self.links.entry(peer).or_default();
         if link.failure_count == 0 && !self.dialer.is_monitor {
@@ -309,7 +315,8 @@ impl Links {
         }
         let delay = MIN_RETRY_DELAY.saturating_mul(2u32.saturating_pow(link.failure_count)).min(MAX_RETRY_DELAY);
         let next_check = now + delay.mul_f32(rand::random_range(0.5..=1.0));
-        *link = Link { failure_count: link.failure_count.saturating_add(1), next_check, ..Link::default() };
+        let last_use = if link.is_open { now } else { link.last_use };
+        *link = Link { failure_count: link.failure_count.saturating_add(1), last_use, next_check, ..Link::default() };
         self.next_check = self.next_check.min(next_check);
         self.events.push(NetworkEvent::LinkClosed(peer));
     }

@@ -387,3 +387,18 @@ fn attempts_to_reach_a_closed_port_start_no_handshake() {
     cluster.wait_until(|workers| workers[0].events.contains(&NetworkEvent::LinkOpened(SECOND)));
     cluster.exchange_frames(b"delivered");
 }
+
+#[test]
+fn stops_dialing_a_failed_link_without_frames() {
+    let mut cluster = TestCluster::start(NodeConfig::default());
+    let socket = socket2::Socket::new(socket2::Domain::IPV4, socket2::Type::STREAM, None).unwrap();
+    socket.bind(&SocketAddr::from(([127, 0, 0, 1], 0)).into()).unwrap();
+    cluster.map.nodes[1].descriptor.address = socket.local_addr().unwrap().as_socket().unwrap().to_string();
+    cluster.workers[0].network.send_peer_frame(SECOND, b"lost");
+    cluster.wait_until(|workers| workers[0].has_link_failure());
+    for _ in 0..2 {
+        cluster.now = cluster.now + links::REDIAL_DURATION;
+        cluster.workers[0].run_iteration(&cluster.map, cluster.now, &[]);
+    }
+    assert_eq!(cluster.workers[0].network.links.next_deadline(), Timestamp::MAX);
+}
