@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use kenvat_protocol::{ShardId, Timestamp};
+use kenvat_protocol::{HashSet, ShardId, Timestamp};
 
 /// The unused time that may be spent in one burst.
 const MAX_BURST: Duration = Duration::from_millis(4);
@@ -31,6 +31,8 @@ pub struct CatchUpBudget {
     credit_bytes: usize,
     credit_expiry: Timestamp,
     waiting_shards: VecDeque<ShardId>,
+    /// The groups that commit nothing until a follower has caught up. Their catch-up is live traffic, and has no limit.
+    exempt_shards: HashSet<ShardId>,
 }
 
 impl CatchUpBudget {
@@ -43,6 +45,19 @@ impl CatchUpBudget {
             credit_bytes: 0,
             credit_expiry: Timestamp::ZERO,
             waiting_shards: VecDeque::new(),
+            exempt_shards: HashSet::default(),
+        }
+    }
+
+    pub fn is_exempt(&self, shard: ShardId) -> bool {
+        self.exempt_shards.contains(&shard)
+    }
+
+    pub fn set_exempt(&mut self, shard: ShardId, is_exempt: bool) {
+        if is_exempt {
+            self.exempt_shards.insert(shard);
+        } else {
+            self.exempt_shards.remove(&shard);
         }
     }
 

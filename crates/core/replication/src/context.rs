@@ -100,7 +100,7 @@ impl Context<'_> {
 
     /// Returns whether the replica may send a catch-up message. If not, it is advanced again once it may.
     pub fn request_catch_up(&mut self) -> bool {
-        self.worker.budget.request_send(self.shard, self.now)
+        self.worker.budget.is_exempt(self.shard) || self.worker.budget.request_send(self.shard, self.now)
     }
 
     /// Returns the last index through `last_index` that can be read after `previous_index` without waiting for the disk.
@@ -115,7 +115,9 @@ impl Context<'_> {
     }
 
     pub fn charge_catch_up(&mut self, size_bytes: usize) {
-        self.worker.budget.charge_bytes(size_bytes, self.now);
+        if !self.worker.budget.is_exempt(self.shard) {
+            self.worker.budget.charge_bytes(size_bytes, self.now);
+        }
         self.worker.counters.catch_up_bytes += size_bytes as u64;
     }
 }

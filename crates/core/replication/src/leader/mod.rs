@@ -80,6 +80,7 @@ impl Leader {
         for follower in &mut self.followers {
             follower.release_window(u64::MAX, context);
         }
+        context.worker.budget.set_exempt(context.shard, false);
         if self.is_serving {
             context.emit_event(Event::LostLeadership { shard: context.shard });
         }
@@ -149,6 +150,8 @@ impl Leader {
             context.send_with_urgency(to, GroupMessage::Raft(envelope), urgency);
         };
         self.choose_quorum_partner(consensus, log, context);
+        let needs_catch_up = !self.has_current_quorum(consensus, log, context);
+        context.worker.budget.set_exempt(context.shard, needs_catch_up);
         for follower in &mut self.followers {
             let progress = consensus.get_progress_mut(follower.id);
             let is_needed = self.quorum_partner.is_none_or(|partner| partner == follower.id);
@@ -190,6 +193,17 @@ impl Leader {
         if let Some(batch) = last_batch {
             context.emit_event(Event::Committed { shard, batch });
         }
+    }
+
+    /// Returns whether a majority of the voters is reachable, and has been sent every committed entry.
+    fn has_current_quorum(&self, consensus: &Consensus, log: &ReplicaLog, context: &Context) -> bool {
+        let is_current = |&&voter: &&WorkerId| {
+            voter == context.worker.id
+                || consensus.get_progress(voter).next_idx > log.commit_index()
+                    && context.worker.peers.is_reachable(voter)
+        };
+        let voters = &log.membership().voters;
+        voters.iter().filter(is_current).count() > voters.len() / 2
     }
 
     /// Keeps the partner until another voter overtakes it, so a slow or failed one delays a commit by one deferral.

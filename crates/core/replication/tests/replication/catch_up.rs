@@ -127,3 +127,14 @@ fn follower_gains_at_the_rate_of_the_proposals() {
     cluster.run_for(milliseconds(600));
     assert!(get_lag_entry_count(&cluster) < 3, "{} entries behind", get_lag_entry_count(&cluster));
 }
+
+/// The budget alone would take 5 s for the lag, and no proposal adds to it while nothing commits.
+#[test]
+fn catch_up_that_a_quorum_needs_is_not_limited_by_the_budget() {
+    for killed_index in [0, 1] {
+        let mut cluster = create_cluster_with_lagging_follower();
+        cluster.kill_worker(killed_index);
+        let stall = cluster.measure_stall(seconds(3));
+        assert!(stall < milliseconds(500), "stall {stall:?} without worker {killed_index}");
+    }
+}
