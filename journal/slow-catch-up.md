@@ -29,6 +29,13 @@ lag, over 20 s, waited for the budget in about half of that time, and otherwise 
 | Twice the proposals | Chosen. It is what the worker already sends to two followers, and a lag is removed in the time in which it arose. Its effect on live latency is unmeasured. |
 | The leader slows down | Still [not built](lagging-replicas.md). Only this helps a follower whose disk is the limit. |
 
+## A catch-up that a quorum needs
+
+One of two kills at `--scale 1` stalled for 9.6 s, and the throughput was 28% until the killed node had returned. That is the share of swaps that avoid the 12 of 36 shards which two neighbors have in common. The set-up had
+saturated the disk, so a neighbor was probably still lagging; that run left no logs. The budget then applied to the very catch-up for which those shards waited, and their own proposals no longer added to it.
+
+A group without a quorum of current voters is now exempt. In the replication tests, with a negligible fixed rate, a kill beside a follower that lags by 300 ms stalled for over 3 s, and now for under 500 ms.
+
 ## What remains
 
 The checker did not fail before the change when it was pinned to one core, because its load falls with the nodes' speed. So the failure itself was not reproduced on real nodes.

@@ -99,5 +99,14 @@ A shard that itself makes every leader late then moved every 17 s for ever, and 
 
 A shard with short turns and large messages could still do it, and no signal tells it from a slow machine. Each shard therefore has a budget of moves.
 
-Four-second episodes of delay on a random node every 9 s cause about 12 copies per minute in the model. Their cost on real machines is not measured. Taking all replicas off slow machines was not built. In an outage a commit
+### On 200 machines
+
+One run at 660,000 swaps/s for 230 s, with a zone off for 60 s. The longest stall was 1.4 s, against 13.9 s on other machines before. Under load, about one leadership, one successor and 0.8 replicas moved per second,
+since real loads and delays fluctuate more than the model's. A copy took 0.4 to 4 s. Refusals hid any effect of the moves on the p99.
+
+The hottest shard still spent the outage on a starved machine. Its other survivor was slow too, but only one of them counted as slow, because a hot worker's delay is ignored. A hot shard now keeps no slow follower.
+
+Copying only above 2.5 times the mean load instead of 2 saved a fifth of the model's copies, and left up to 4 saturated nodes. It was not kept.
+
+Taking all replicas off slow machines was not built. In an outage a commit
 needs both survivors, so it would help there too, but it would copy a fifth of all data, and again whenever other machines become slow.

@@ -288,7 +288,8 @@ impl<'a> Balancer<'a> {
     }
 
     pub fn move_replica(&mut self, shard: ShardId, source: WorkerId, target: WorkerId) {
-        tracing::info!(%shard, %source, %target, "moving replica");
+        let (is_source_slow, mean_load) = (self.costs.is_slow(source), self.mean_load as u64);
+        tracing::info!(%shard, %source, %target, is_source_slow, mean_load, "moving replica");
         let replicas = &self.map.placements[shard.0 as usize].replicas;
         if replicas[0] == source && self.occupancy.is_responsive(source) && shard != ShardId::CONTROL {
             let weight = self.get_weight(shard, replicas[1]);

@@ -14,7 +14,7 @@ const MAX_FOLLOWER_LOAD_RATIO: f64 = 0.8;
 /// The same for a worker that needs a copy of the shard first.
 const MAX_COPY_LOAD_RATIO: f64 = 0.7;
 /// The rounds for which a shard must lack a successor before its followers change their order, and before it is copied.
-const MIN_REORDER_ROUND_COUNT: u32 = 5;
+const MIN_REORDER_ROUND_COUNT: u32 = 10;
 const MIN_COPY_ROUND_COUNT: u32 = 20;
 /// The shards for which a round compares all workers. It bounds the round's duration.
 const MAX_SEARCH_COUNT: usize = 32;
@@ -25,7 +25,7 @@ const WORKERS_PER_COPY: usize = 16;
 pub(crate) type FailureDomain = Option<usize>;
 
 impl Balancer<'_> {
-    /// Replaces overloaded successors, and slow followers of the shards that have two slow replicas. Leaderships then move to the
+    /// Replaces overloaded successors, and slow followers of hot shards and of those with two slow replicas. Leaderships then move to the
     /// new replicas by the usual rules. It does nothing while a replica is down, so an outage starts no copy.
     ///
     /// `round_counts` carries each shard's run of such rounds from one call to the next.
@@ -54,7 +54,8 @@ impl Balancer<'_> {
                 && (free_copy_count > 0 && self.budgets.permits_move(shard))
                 && replicas.iter().all(|&replica| self.is_idle(replica));
             if self.prefers_second_follower(shard) {
-                tracing::info!(%shard, source = %replicas[1], target = %replicas[2], "changing successor");
+                let load = self.get_successor_load(shard) as u64;
+                tracing::info!(%shard, source = %replicas[1], target = %replicas[2], load, "changing successor");
                 self.add_standby_load(shard, -1.0);
                 self.map.placements[index].replicas.swap(1, 2);
                 self.map.placements[index].version += 1;
@@ -91,11 +92,17 @@ impl Balancer<'_> {
         let needs_successor = self.occupancy.topology.enforces_zones()
             || self.loads[&self.map.placements[shard.0 as usize].replicas[0]] > threshold;
         (self.is_busy(shard) && condition.is_settled && !condition.is_cold)
-            && (self.has_two_slow_replicas(shard) || needs_successor && self.get_successor_load(shard) > threshold)
+            && (self.has_excess_slow_replica(shard) || needs_successor && self.get_successor_load(shard) > threshold)
     }
 
-    fn has_two_slow_replicas(&self, shard: ShardId) -> bool {
-        self.map.placements[shard.0 as usize].replicas.iter().filter(|&&id| self.costs.is_slow(id)).count() >= 2
+    /// A shard that is heavier than the mean worker's load tolerates no slow follower, and any other one slow replica.
+    fn has_excess_slow_replica(&self, shard: ShardId) -> bool {
+        let replicas = &self.map.placements[shard.0 as usize].replicas;
+        match replicas[1..].iter().filter(|&&follower| self.costs.is_slow(follower)).count() {
+            0 => false,
+            1 => self.costs.is_slow(replicas[0]) || self.get_weight(shard, replicas[0]) > self.mean_load,
+            _ => true,
+        }
     }
 
     fn prefers_second_follower(&self, shard: ShardId) -> bool {
@@ -108,11 +115,11 @@ impl Balancer<'_> {
     /// Returns a follower, and the worker with the lowest failover load that should replace it.
     fn find_new_follower(&self, shard: ShardId) -> Option<(WorkerId, WorkerId)> {
         let (replicas, occupancy) = (&self.map.placements[shard.0 as usize].replicas, &self.occupancy);
-        let (has_two_slow_replicas, mut moves) = (self.has_two_slow_replicas(shard), Vec::new());
+        let (has_excess_slow_replica, mut moves) = (self.has_excess_slow_replica(shard), Vec::new());
         let has_slow_follower = replicas[1..].iter().any(|&follower| self.costs.is_slow(follower));
         // The second follower is first, so that it is replaced if a target can replace either.
         for &source in replicas[1..].iter().rev().filter(|&&id| self.costs.is_slow(id) == has_slow_follower) {
-            let (max_load, max_exclusion) = if has_two_slow_replicas {
+            let (max_load, max_exclusion) = if has_excess_slow_replica {
                 let load = self.predict_failover_load(shard, source).max(self.get_overload_threshold());
                 (load, occupancy.get_exclusion(source))
             } else {

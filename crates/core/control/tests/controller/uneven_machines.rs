@@ -242,3 +242,15 @@ fn machine_that_was_slow_leads_again_after_its_recovery() {
     fleet.run_seconds(1_000);
     assert!(fleet.count_led_shards(node) > 0);
 }
+
+/// A hot leader's own delay says nothing of its machine, so it may be the second slow replica.
+#[test]
+fn hot_shard_keeps_no_slow_follower() {
+    let (mut fleet, shard) = (Fleet::create_uniform(0), ShardId(49));
+    fleet.mean_loads.insert(shard, 28_000.0);
+    fleet.run_seconds(60);
+    let slow_node = fleet.list_replica_nodes(shard)[2];
+    fleet.starved_nodes.insert(slow_node, 6.0);
+    fleet.run_seconds(60);
+    assert!(!fleet.list_replica_nodes(shard).contains(&slow_node));
+}
