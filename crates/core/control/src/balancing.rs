@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use kenvat_protocol::cluster::{ClusterMap, Placement};
 use kenvat_protocol::{HashMap, HashSet, NodeId, ShardId, WorkerId};
 
+use crate::REPLICA_COUNT;
 use crate::disk_space::SpareSpace;
 use crate::load::{AverageLoad, CostModel};
 use crate::move_budgets::MoveBudgets;
@@ -47,6 +48,10 @@ impl ShardCondition<'_> {
     }
 }
 
+fn compute_weight(costs: &CostModel, occupancy: &Occupancy, condition: &ShardCondition, worker: WorkerId) -> f64 {
+    costs.estimate_weight(condition.load, worker) / occupancy.get_thread_count(worker) as f64
+}
+
 /// One round of changes to the placements of `map`.
 pub(crate) struct Balancer<'a> {
     pub map: &'a mut ClusterMap,
@@ -54,6 +59,8 @@ pub(crate) struct Balancer<'a> {
     space: SpareSpace,
     /// Indexed by shard id.
     pub conditions: Vec<ShardCondition<'a>>,
+    /// For each shard, the results of [`Self::get_weight`] for the replicas with which it began the round.
+    replica_weights: Vec<[(WorkerId, f64); REPLICA_COUNT]>,
     /// The weight of the shards that each worker of `occupancy` should lead now, per kernel thread.
     pub loads: HashMap<WorkerId, f64>,
     /// Of the workers that should lead.
@@ -76,9 +83,12 @@ impl<'a> Balancer<'a> {
         spread: PartitionSpread,
     ) -> Self {
         let mut loads: HashMap<_, _> = occupancy.workers.keys().map(|&worker| (worker, 0.0)).collect();
-        for (placement, condition) in map.placements.iter().zip(&conditions).skip(1) {
-            let leader = occupancy.find_leader(&placement.replicas);
-            let weight = costs.estimate_weight(condition.load, leader) / occupancy.get_thread_count(leader) as f64;
+        let replica_weights = Vec::from_iter(map.placements.iter().zip(&conditions).map(|(placement, condition)| {
+            let replicas = std::array::from_fn(|index| placement.replicas[index]);
+            replicas.map(|worker| (worker, compute_weight(&costs, &occupancy, condition, worker)))
+        }));
+        for (placement, weights) in map.placements.iter().zip(&replica_weights).skip(1) {
+            let (leader, weight) = weights[occupancy.find_leader_index(&placement.replicas)];
             loads.entry(leader).and_modify(|load| *load += weight);
         }
         let best_rank = loads.keys().map(|&worker| occupancy.get_leader_rank(worker)).min();
@@ -97,6 +107,7 @@ impl<'a> Balancer<'a> {
             occupancy,
             space,
             conditions,
+            replica_weights,
             loads,
             mean_load,
             standby_loads: HashMap::default(),
@@ -108,8 +119,10 @@ impl<'a> Balancer<'a> {
 
     /// Returns the load that leading `shard` puts on each kernel thread of `worker`.
     pub fn get_weight(&self, shard: ShardId, worker: WorkerId) -> f64 {
-        self.costs.estimate_weight(self.conditions[shard.0 as usize].load, worker)
-            / self.occupancy.get_thread_count(worker) as f64
+        match self.replica_weights[shard.0 as usize].iter().find(|(replica, _)| *replica == worker) {
+            Some(&(_, weight)) => weight,
+            None => compute_weight(&self.costs, &self.occupancy, &self.conditions[shard.0 as usize], worker),
+        }
     }
 
     pub fn get_overload_threshold(&self) -> f64 {

@@ -159,10 +159,14 @@ impl Balancer<'_> {
     /// A late node gets later with work. Its delay therefore counts twice for a shard that it gains, or the shard would leave it again.
     fn predict_load(&self, worker: WorkerId, moves: &[LeaderMove]) -> f64 {
         let get_change = |step: &LeaderMove| {
-            let delay_factor =
-                (self.costs.get_delay_factor(worker) / self.costs.get_delay_factor(step.source)).max(1.0);
-            let factor = f64::from(step.target == worker) * delay_factor - f64::from(step.source == worker);
-            factor * self.get_weight(step.shard, worker)
+            if step.target == worker {
+                let delay_factor = self.costs.get_delay_factor(worker) / self.costs.get_delay_factor(step.source);
+                self.get_weight(step.shard, worker) * delay_factor.max(1.0)
+            } else if step.source == worker {
+                -self.get_weight(step.shard, worker)
+            } else {
+                0.0
+            }
         };
         self.loads[&worker] + moves.iter().map(get_change).sum::<f64>()
     }

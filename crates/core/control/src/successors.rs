@@ -17,7 +17,7 @@ const MAX_COPY_LOAD_RATIO: f64 = 0.7;
 const MIN_REORDER_ROUND_COUNT: u32 = 10;
 const MIN_COPY_ROUND_COUNT: u32 = 20;
 /// The shards for which a round compares all workers. It bounds the round's duration.
-const MAX_SEARCH_COUNT: usize = 32;
+const MAX_SEARCH_COUNT: usize = 16;
 /// No copy starts while one is in progress for every this many workers.
 const WORKERS_PER_COPY: usize = 16;
 
