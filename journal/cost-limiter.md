@@ -93,6 +93,8 @@ The third run was slow before its attack too. Neither that nor the growing set-u
 
 ## Spread overload
 
-Open. In `known_issue_spread_overload_waits_outside_the_inboxes_and_is_refused_at_the_entry`, the accounts of six shards overload three others. One shard's inboxes reach 29,600 messages, where the
-test permits 5,000, and some sends of admitted turns are refused. The test passed until uploads stopped being charged by the byte. That probably hid the fault, because each account's upload left it throttled when the load began.
-The suspect is that grants follow the demand of accounts that are not throttled.
+In `spread_overload_waits_outside_the_inboxes_and_is_refused_at_the_entry`, the accounts of six shards overload three others. One shard's inboxes reached 29,600 messages, where the test permits 5,000.
+A shard counted as behind only with over 32 runnable accounts. Half of the 64 senders were throttled, and the others' windows of 125 messages arrived one after another, so each slice took 2,048 more
+messages of 32 accounts. The messages count now too, up to 512 per account, so that a few floods still slow no other input.
+
+Two guesses were wrong. No flow had a reserved grant. And the accounts' `queued_message_count` omits what the last slice has taken, which admitted a second 2,048 (5,875 in all).

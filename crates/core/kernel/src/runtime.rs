@@ -73,6 +73,8 @@ impl KernelOptions {
 const LOAD_SAMPLE_WEIGHT: f64 = 0.5;
 /// A worker that is busy for less of its time has time to spare.
 const MAX_SPARE_BUSY_FRACTION: f64 = 0.7;
+/// Up to this, its idle time pays for the calls of clients.
+const MAX_IDLE_BUSY_FRACTION: f64 = 0.9;
 
 /// The state that all shards of one worker share. None of it is durable.
 pub struct Runtime {
@@ -141,6 +143,7 @@ impl Runtime {
     pub fn record_load(&mut self, busy_time: Duration, period: Duration) {
         self.busy_fraction += LOAD_SAMPLE_WEIGHT * (busy_time.div_duration_f64(period).min(1.0) - self.busy_fraction);
         self.credit.has_spare_time = self.has_spare_time();
+        self.vats.cost_limiter.set_idle_time(self.busy_fraction < MAX_IDLE_BUSY_FRACTION);
     }
 
     /// Returns whether the worker often waits for events. Its slices can still be long, since slow commits release input in bursts.

@@ -31,8 +31,10 @@ pub const OUTPUT_BYTE_COST_NS: u64 = 100;
 /// What arrives with an input, and pays for its work or is saved.
 #[derive(Clone, Copy)]
 pub enum Credit {
-    /// A client's call, or an offer. Overload refuses those before they are admitted, so the limiter need not slow them.
+    /// A client's call. Overload refuses it before it is admitted, so the limiter need not slow it.
     FromClient(Duration),
+    /// Another account's offer, which overload refuses likewise.
+    FromEscrow(Duration),
     /// Another contract has called, and has prepaid this much. Contracts on many threads can do so at once.
     FromContract(Duration),
     /// The work continues an operation that its origin has paid for.
@@ -41,6 +43,13 @@ pub enum Credit {
 
 impl Credit {
     pub const NONE: Self = Self::Internal(Duration::ZERO);
+
+    #[inline]
+    pub fn get_amount(self) -> Duration {
+        let (Self::FromClient(amount) | Self::FromEscrow(amount) | Self::FromContract(amount) | Self::Internal(amount)) =
+            self;
+        amount
+    }
 }
 
 #[inline]

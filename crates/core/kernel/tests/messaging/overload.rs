@@ -131,8 +131,7 @@ fn flood_of_modules_to_one_shard_is_refused_at_the_home() {
 
 /// No stop covers a load that is spread over many vats and accounts, so it would all be written to inboxes.
 #[test]
-#[should_panic(expected = "messages are in inboxes")]
-fn known_issue_spread_overload_waits_outside_the_inboxes_and_is_refused_at_the_entry() {
+fn spread_overload_waits_outside_the_inboxes_and_is_refused_at_the_entry() {
     let mut harness = create_slow_harness(100_000);
     let mut pairs = Vec::new();
     for index in 0..3 * 92 {

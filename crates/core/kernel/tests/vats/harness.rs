@@ -98,6 +98,7 @@ pub struct Harness {
     pub standby: Option<Standby>,
     uncommitted_batches: VecDeque<(BatchId, Bytes, Vec<Message>)>,
     batch_count: u64,
+    has_busy_neighbor: bool,
 }
 
 impl Harness {
@@ -133,6 +134,7 @@ impl Harness {
             runtime,
             uncommitted_batches,
             batch_count: 0,
+            has_busy_neighbor: false,
         }
     }
 
@@ -248,16 +250,24 @@ impl Harness {
         standby.is_prepared()
     }
 
-    /// Makes the cost limiter protect another account for the next seconds. It advances the time by 100 ms.
+    /// Makes the cost limiter protect another account, whose calls continue from now on. It advances the time by 100 ms.
     pub fn add_busy_neighbor(&mut self) {
         let (limiter, payer) = (&mut self.runtime.cost_limiter, Payer(AccountId(99), WorkKind::Turns));
         limiter.advance_time(self.clock.now);
         (0..10_000).for_each(|_| limiter.charge_cost(payer, INPUT_COST, CLIENT_CALL_CREDIT, || 0));
+        self.has_busy_neighbor = true;
         self.advance_time(100_000);
         self.runtime.cost_limiter.advance_time(self.clock.now);
     }
 
     pub fn advance_time(&mut self, duration_us: u64) {
+        if self.has_busy_neighbor {
+            let (limiter, payer) = (&mut self.runtime.cost_limiter, Payer(AccountId(99), WorkKind::Requests));
+            for offset_us in (0..duration_us).step_by(300_000) {
+                limiter.advance_time(Timestamp(self.clock.now.0 + offset_us));
+                (0..50).for_each(|_| limiter.charge_cost(payer, INPUT_COST, CLIENT_CALL_CREDIT, || 0));
+            }
+        }
         self.clock.now.0 += duration_us;
         self.clock.unix_time_us += duration_us;
     }

@@ -7,18 +7,18 @@ use kenvat_protocol::Timestamp;
 /// Use is compared with the reservation, and added to the means, in periods of this length.
 pub const PERIOD: Duration = Duration::from_millis(100);
 const PERIOD_S: f64 = PERIOD.as_secs_f64();
-/// The earned reservation is this multiple of the mean use.
+/// The earned reservation is this multiple of the larger mean use.
 const RESERVATION_FACTOR: f64 = 2.0;
-/// The time constant with which the mean grows while none of the payer's work waits.
-const FAST_HORIZON_S: f64 = 2.0;
-/// The time constant with which it falls, and grows otherwise.
-const SLOW_HORIZON_S: f64 = 60.0;
+/// The time constants of the two means. Neither falls more slowly than it grows, or a burst would reserve many times its cost.
+const MEAN_HORIZONS_S: [f64; 2] = [2.0, 60.0];
+/// An unused reservation is saved for this long. Otherwise many idle accounts could spend theirs together.
+const SAVED_RESERVATION_S: f64 = 1.0;
 /// The time constant of [`Budget::recent_cost`] and [`Budget::recent_call_count`].
 pub const RECENT_HORIZON_S: f64 = 5.0;
 /// A payer whose cost in one period exceeds twice its credit by this much is *heavy*.
 pub const HEAVY_COST_S: f64 = 0.000_5;
 const INITIAL_BALANCE_S: f64 = 0.000_2;
-/// Covers an occasional expensive turn, such as the growth of a table.
+/// Unused credit is saved up to this. It covers an occasional expensive turn, such as the growth of a table.
 const MAX_BALANCE_S: f64 = 0.25;
 
 pub fn get_period(time: Timestamp) -> u64 {
@@ -39,7 +39,10 @@ pub struct Budget {
     pub deferred_at: Option<Timestamp>,
     /// What the operator has reserved.
     pub configured_rate: f64,
-    mean_rate: f64,
+    /// What the payer has paid for jobs that have not ended.
+    pub advance: f64,
+    /// For each of [`MEAN_HORIZONS_S`].
+    mean_rates: [f64; 2],
     /// The decaying sum of the costs before the period of `updated_at`.
     recent_cost: f64,
     /// The decaying count of the clients' calls that the pool protects, as of the period of `updated_at`.
@@ -60,7 +63,8 @@ impl Budget {
             updated_at: now,
             deferred_at: None,
             configured_rate,
-            mean_rate: 0.0,
+            advance: 0.0,
+            mean_rates: [0.0; 2],
             recent_cost: 0.0,
             previous_cost: 0.0,
             period_cost: 0.0,
@@ -73,7 +77,7 @@ impl Budget {
 
     #[inline]
     pub fn get_reserved_rate(&self) -> f64 {
-        self.configured_rate.max(RESERVATION_FACTOR * self.mean_rate)
+        self.configured_rate.max(RESERVATION_FACTOR * self.mean_rates[0].max(self.mean_rates[1]))
     }
 
     /// Returns the decaying sum of all costs in `period`.
@@ -112,12 +116,15 @@ impl Budget {
     pub fn end_period(&mut self, can_grow: bool, now: Timestamp) -> f64 {
         let (period, rate) = (get_period(now), (self.period_cost / PERIOD_S).min(1.0));
         let idle_count = period - get_period(self.updated_at) - 1;
-        let is_fast = rate > self.mean_rate && !self.was_deferred_within(2 * PERIOD, now);
-        if can_grow || rate < self.mean_rate {
-            self.mean_rate +=
-                (rate - self.mean_rate) * PERIOD_S / if is_fast { FAST_HORIZON_S } else { SLOW_HORIZON_S };
+        let can_grow_fast = can_grow && !self.was_deferred_within(2 * PERIOD, now);
+        for ((mean_rate, horizon_s), can_grow) in
+            self.mean_rates.iter_mut().zip(MEAN_HORIZONS_S).zip([can_grow_fast, can_grow])
+        {
+            if can_grow || rate < *mean_rate {
+                *mean_rate += (rate - *mean_rate) * PERIOD_S / horizon_s;
+            }
+            *mean_rate *= get_decay(idle_count, horizon_s);
         }
-        self.mean_rate *= get_decay(idle_count, SLOW_HORIZON_S);
         self.recent_cost = self.get_recent_cost(period);
         self.recent_call_count = self.get_recent_call_count(period);
         self.previous_cost = if idle_count == 0 { self.period_cost } else { 0.0 };
@@ -133,6 +140,8 @@ impl Budget {
     pub fn add_income(&mut self, credit: f64, now: Timestamp) {
         let elapsed_s = (now.0 - std::mem::replace(&mut self.updated_at, now).0) as f64 * 1e-6;
         let max_balance = MAX_BALANCE_S + self.configured_rate * PERIOD_S;
-        self.balance = (self.balance + credit + self.get_reserved_rate() * elapsed_s).min(max_balance);
+        let rate = self.get_reserved_rate();
+        let reserved_balance = (self.balance + rate * elapsed_s).min(rate * SAVED_RESERVATION_S);
+        self.balance = (self.balance.max(reserved_balance) + credit).min(max_balance);
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! A payer pays for its work from its reservation, and from the credit that clients' calls bring. It borrows the rest from one
 //! pool, and its work waits only while that is empty. More accounts therefore gain nothing. The pool is unlimited unless other
-//! accounts, which stay within their credit, get calls on the thread.
+//! accounts, which stay within their credit, get calls on the thread. Idle time pays for the clients' calls themselves.
 
 mod budget;
 #[cfg(test)]
@@ -22,6 +22,10 @@ const MIN_POOL_RATE: f64 = 0.25;
 const POOL_RATE_SCALE: f64 = 2.5;
 /// A higher rate counts as unlimited.
 const MAX_POOL_RATE: f64 = 8.0;
+/// Earlier calls limit the pool only as far as those of this many periods confirm their rate.
+const CONFIRMATION_PERIOD_COUNT: usize = 5;
+/// The most that idle time pays for one call of a client. It bounds the bytes and the messages, which load other threads.
+const MAX_IDLE_PAYMENT_S: f64 = 0.002;
 /// The pool saves its rate for this long, beyond [`POOL_RESERVE_S`].
 const POOL_BURST_S: f64 = 0.01;
 /// The part of the pool that only payers without a recent debt can borrow, so that they do not wait behind the others.
@@ -100,12 +104,6 @@ pub struct AccountRates {
     pub reserved_ns_per_s: u64,
 }
 
-/// Returns the pool's rate beside `recent_call_count` protected calls, unless it is unlimited.
-fn get_pool_rate(recent_call_count: f64) -> Option<f64> {
-    let rate = POOL_RATE_SCALE / (recent_call_count.max(0.0) / RECENT_HORIZON_S).sqrt();
-    (rate < MAX_POOL_RATE).then_some(rate.max(MIN_POOL_RATE))
-}
-
 #[derive(Default)]
 pub struct CostLimiter {
     now: Timestamp,
@@ -130,6 +128,11 @@ pub struct CostLimiter {
     next_repayment: Timestamp,
     /// The sum of [`Budget::recent_call_count`] over all payers.
     recent_call_count: f64,
+    /// The protected calls of the current period, and of those before it.
+    period_call_counts: [u32; CONFIRMATION_PERIOD_COUNT],
+    has_idle_time: bool,
+    /// The payer of the slice's last call of a client, and what idle time still pays for that call.
+    idle_payment: Option<(Payer, f64)>,
     /// The costs beyond their credit that the current period has found.
     uncovered_cost: f64,
     /// No reservation grows before this.
@@ -143,7 +146,7 @@ impl CostLimiter {
     /// Repays debts up to `now`. Call it before each slice.
     pub fn advance_time(&mut self, now: Timestamp) {
         let previous_time = std::mem::replace(&mut self.now, now.max(self.repaid_at));
-        self.now = self.now.max(previous_time);
+        (self.now, self.idle_payment) = (self.now.max(previous_time), None);
         let period_count = get_period(self.now) - get_period(previous_time);
         if period_count > 0 {
             self.end_period(period_count);
@@ -157,6 +160,9 @@ impl CostLimiter {
     fn end_period(&mut self, period_count: u64) {
         let now = self.now;
         self.recent_call_count *= get_decay(period_count, RECENT_HORIZON_S);
+        let ended_count = CONFIRMATION_PERIOD_COUNT.min(period_count as usize);
+        self.period_call_counts.rotate_right(ended_count);
+        self.period_call_counts[..ended_count].fill(0);
         if std::mem::take(&mut self.uncovered_cost) > MAX_UNCOVERED_RATE * PERIOD.as_secs_f64() {
             self.record_congestion();
         }
@@ -168,17 +174,27 @@ impl CostLimiter {
         }
     }
 
-    fn update_pool_rate(&mut self) {
-        self.pool_rate =
-            if self.is_log_flooded() { Some(MIN_POOL_RATE) } else { get_pool_rate(self.recent_call_count) };
+    /// Returns the pool's rate beside `recent_call_count` protected calls, unless it is unlimited.
+    fn get_pool_rate(&self, recent_call_count: f64) -> Option<f64> {
+        let confirmation_s = (CONFIRMATION_PERIOD_COUNT - 1) as f64 * PERIOD.as_secs_f64();
+        let confirmed_rate = self.period_call_counts.into_iter().map(f64::from).sum::<f64>() / confirmation_s;
+        let rate = POOL_RATE_SCALE / (recent_call_count.max(0.0) / RECENT_HORIZON_S).min(confirmed_rate).sqrt();
+        (rate < MAX_POOL_RATE).then_some(rate.max(MIN_POOL_RATE))
     }
 
-    /// Divides what the pool has gained equally among the debts.
+    fn update_pool_rate(&mut self) {
+        self.pool_rate =
+            if self.is_log_flooded() { Some(MIN_POOL_RATE) } else { self.get_pool_rate(self.recent_call_count) };
+    }
+
+    /// Divides what the pool has gained: half of it equally among the debts, and half to the oldest, so that a large one ends soon.
     fn repay_debts(&mut self) {
         let (now, rate) = (self.now, self.pool_rate.unwrap_or(MAX_POOL_RATE));
         self.pool_balance += rate * (now - std::mem::replace(&mut self.repaid_at, now)).as_secs_f64();
         let debt_count = self.debts.len().max(1) as f64;
-        let share = (self.pool_balance - POOL_RESERVE_S).max(0.0) / debt_count;
+        let half_gain = (self.pool_balance - POOL_RESERVE_S).max(0.0) / 2.0;
+        let unpaid_debts = self.debts.iter().filter(|(payer, _)| self.budgets[payer].balance < 0.0);
+        let oldest_id = unpaid_debts.map(|(_, (id, _))| *id).min();
         let mut wait_s = MAX_REPAYMENT_INTERVAL.as_secs_f64();
         let mut repaid_large_debts = Vec::new();
         self.debts.retain(|payer, (id, is_large)| {
@@ -188,12 +204,14 @@ impl CostLimiter {
             }
             budget.add_income(0.0, now);
             let debt = (-budget.balance).max(0.0);
+            let half_count = 1.0 / debt_count + f64::from(oldest_id == Some(*id));
+            let share = half_count * half_gain;
             // A small debt gets the whole share too, or its payer could run only one step per repayment.
             let loan = if self.pool_rate.is_some() { share.min(debt + rate * POOL_BURST_S) } else { debt };
             (budget.balance, budget.deferred_at) = (budget.balance + loan, Some(now));
             self.pool_balance -= loan;
             if budget.balance < 0.0 {
-                wait_s = wait_s.min(-budget.balance / (budget.get_reserved_rate() + rate / debt_count));
+                wait_s = wait_s.min(-budget.balance / (budget.get_reserved_rate() + half_count * rate / 2.0));
             }
             if budget.balance >= 0.0 && *is_large && self.pool_rate.is_some() {
                 repaid_large_debts.push((*id, *payer));
@@ -228,20 +246,26 @@ impl CostLimiter {
             self.uncovered_cost += budget.end_period(self.growth_time <= now, now);
             budget.configured_rate = get_rate();
         }
-        let (Credit::FromClient(amount) | Credit::FromContract(amount) | Credit::Internal(amount)) = credit;
-        let (amount, is_call) = (amount.as_secs_f64(), !matches!(credit, Credit::Internal(_)));
+        let amount = credit.get_amount().as_secs_f64();
         budget.add_income(amount, now);
+        if self.has_idle_time && matches!(credit, Credit::FromClient(_)) {
+            self.idle_payment = Some((payer, MAX_IDLE_PAYMENT_S));
+        }
+        if let Some((_, remaining_payment)) = self.idle_payment.as_mut().filter(|(other, _)| *other == payer) {
+            let payment = cost.min(*remaining_payment);
+            (budget.balance, *remaining_payment) = (budget.balance + payment, *remaining_payment - payment);
+        }
         budget.balance -= cost;
         budget.period_cost += cost;
         budget.period_credit += amount;
         budget.period_prepaid += if matches!(credit, Credit::FromContract(_)) { amount } else { 0.0 };
-        if is_call && !self.heavy_accounts.contains_key(&payer.0) {
-            budget.recent_call_count += 1.0;
-            self.recent_call_count += 1.0;
-        }
         let is_overdrawn = budget.balance < 0.0;
         if budget.period_cost > 2.0 * budget.period_credit + HEAVY_COST_S {
             self.mark_heavy(payer.0);
+        } else if !matches!(credit, Credit::Internal(_)) && !self.heavy_accounts.contains_key(&payer.0) {
+            budget.recent_call_count += 1.0;
+            self.recent_call_count += 1.0;
+            self.period_call_counts[0] += 1;
         }
         if is_overdrawn {
             self.borrow_from_pool(payer);
@@ -267,7 +291,7 @@ impl CostLimiter {
     fn is_alone(&self, account: AccountId) -> bool {
         let get_count = |budget: &Budget| budget.get_recent_call_count(get_period(self.now));
         let other_count = self.recent_call_count - self.list_budgets(account).map(get_count).sum::<f64>();
-        get_pool_rate(other_count).is_none()
+        self.get_pool_rate(other_count).is_none()
     }
 
     fn borrow_from_pool(&mut self, payer: Payer) {
@@ -275,7 +299,7 @@ impl CostLimiter {
         let (now, budget) = (self.now, self.budgets.get_mut(&payer).expect("the payer has just been charged"));
         let was_deferred = budget.was_deferred_within(RECENT_TIMEOUT, now);
         if is_unlimited || (now < self.failover_end && !was_deferred) {
-            budget.balance = 0.0;
+            (budget.balance, budget.advance) = (0.0, 0.0);
             return;
         }
         let available = self.pool_balance - if was_deferred { POOL_RESERVE_S } else { 0.0 };
@@ -290,11 +314,23 @@ impl CostLimiter {
         }
     }
 
-    /// Takes back a `cost` that was charged in advance.
-    pub fn refund_cost(&mut self, payer: Payer, cost: Duration) {
+    /// Makes `payer` pay `amount` for a job that has yet to run. That is no use, so it earns no reservation.
+    pub fn charge_advance(&mut self, payer: Payer, amount: Duration, get_configured_rate: impl Fn() -> u64) {
+        self.charge_cost(payer, Duration::ZERO, Credit::NONE, get_configured_rate);
+        let budget = self.budgets.get_mut(&payer).expect("the payer has just been charged");
+        budget.balance -= amount.as_secs_f64();
+        budget.advance += amount.as_secs_f64();
+        if budget.balance < 0.0 {
+            self.mark_heavy(payer.0);
+            self.borrow_from_pool(payer);
+        }
+    }
+
+    /// Takes back an advance of `amount`, unless an unlimited pool has lent it.
+    pub fn refund_advance(&mut self, payer: Payer, amount: Duration) {
         if let Some(budget) = self.budgets.get_mut(&payer) {
-            budget.balance += cost.as_secs_f64();
-            budget.period_cost = (budget.period_cost - cost.as_secs_f64()).max(0.0);
+            let refund = budget.advance.min(amount.as_secs_f64());
+            (budget.balance, budget.advance) = (budget.balance + refund, budget.advance - refund);
         }
     }
 
@@ -364,6 +400,11 @@ impl CostLimiter {
     /// Records that the thread has no time to spare, so that no reservation grows.
     pub fn record_congestion(&mut self) {
         self.growth_time = self.now + 2 * PERIOD;
+    }
+
+    /// Records whether the worker has measured idle time on the thread.
+    pub fn set_idle_time(&mut self, has_idle_time: bool) {
+        self.has_idle_time = has_idle_time;
     }
 
     /// Records that the thread has taken over a shard.

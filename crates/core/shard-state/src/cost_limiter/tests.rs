@@ -1,5 +1,5 @@
 use super::*;
-use crate::cost::CLIENT_CALL_CREDIT;
+use crate::cost::{CLIENT_CALL_CREDIT, COMMAND_CREDIT, get_output_cost};
 
 const HONEST: Payer = Payer(AccountId(1), WorkKind::Turns);
 const MICROSECOND: Duration = Duration::from_micros(1);
@@ -150,11 +150,86 @@ fn large_debt_ends_although_older_accounts_keep_making_new_ones() {
 }
 
 #[test]
-#[should_panic(expected = "the account still waits after 10 s")]
-fn known_issue_one_large_write_blocks_its_account_only_briefly() {
+fn one_large_write_blocks_its_account_only_briefly() {
     let (mut model, payer) = (create_established_model(8), Payer(AccountId(2), WorkKind::Turns));
     model.run_for(1_000, |_| {});
-    model.limiter.charge_cost(payer, crate::cost::get_output_cost(8 << 20), CLIENT_CALL_CREDIT, || 0);
+    model.limiter.charge_cost(payer, get_output_cost(8 << 20), CLIENT_CALL_CREDIT, || 0);
     model.run_for(10_000, |_| {});
     assert!(model.limiter.find_debt(payer).is_none(), "the account still waits after 10 s");
+}
+
+#[test]
+fn pool_is_unlimited_half_a_second_after_the_last_protected_call() {
+    let mut model = create_established_model(1);
+    model.run_for(1_000, |_| {});
+    model.call_count = 0;
+    model.run_for(500, |_| {});
+    assert_eq!(model.run_for(1_000, |_| {}), 1.0);
+}
+
+/// One client calls a contract of another account each millisecond, with 6 KB of arguments, and each turn sends 50 calls.
+#[test]
+fn bulk_calls_of_a_client_wait_only_without_idle_time() {
+    let have_waited = [true, false].map(|has_idle_time| {
+        let (mut model, mut account_ids, mut has_waited) = (create_established_model(0), 1_000.., false);
+        model.limiter.set_idle_time(has_idle_time);
+        model.run_for(1_000, |limiter| {
+            let client = Payer(AccountId(2), WorkKind::Requests);
+            limiter.charge_cost(client, get_output_cost(6_000), COMMAND_CREDIT, || 0);
+            limiter.charge_cost(client, 100 * MICROSECOND, Credit::NONE, || 0);
+            let owner = Payer(AccountId(account_ids.next().unwrap()), WorkKind::Turns);
+            limiter.charge_cost(owner, 1_000 * MICROSECOND, CLIENT_CALL_CREDIT, || 0);
+            (0..50).for_each(|_| limiter.charge_cost(owner, 4 * MICROSECOND, Credit::NONE, || 0));
+            has_waited |= limiter.has_debts();
+        });
+        has_waited
+    });
+    assert_eq!(have_waited, [false, true]);
+}
+
+#[test]
+fn idle_time_pays_neither_for_later_work_nor_for_large_writes_or_offers() {
+    for (cost, credit, later_cost) in [
+        (MICROSECOND, CLIENT_CALL_CREDIT, 1_000 * MICROSECOND),
+        (get_output_cost(64 << 10), CLIENT_CALL_CREDIT, Duration::ZERO),
+        (1_000 * MICROSECOND, Credit::FromEscrow(MICROSECOND), Duration::ZERO),
+    ] {
+        let mut model = create_established_model(0);
+        model.limiter.set_idle_time(true);
+        let payers = Vec::from_iter((2..102).map(|id| Payer(AccountId(id), WorkKind::Turns)));
+        for &payer in &payers {
+            model.limiter.charge_cost(payer, cost, credit, || 0);
+            model.limiter.advance_time(model.limiter.now);
+            model.limiter.charge_cost(payer, later_cost, Credit::NONE, || 0);
+        }
+        assert!(model.limiter.debts.len() > 80, "{} debts for {cost:?} and {later_cost:?}", model.limiter.debts.len());
+    }
+}
+
+/// Returns the part of the thread that 100 floods use in their first second. 10 s earlier, each has run `prepare_flood` on an idle thread.
+fn measure_first_second(prepare_flood: impl Fn(&mut CostLimiter, Payer)) -> f64 {
+    let mut model = Model::default();
+    for payer in (100..200).map(|id| Payer(AccountId(id), WorkKind::Turns)) {
+        prepare_flood(&mut model.limiter, payer);
+        model.run_for(100, |_| {});
+    }
+    model.call_count = 2;
+    model.run_for(10_000, |_| {});
+    Model { flood_count: 100, ..model }.run_for(1_000, |_| {})
+}
+
+#[test]
+fn earlier_bursts_give_floods_no_large_reservations_or_savings() {
+    let rate =
+        measure_first_second(|limiter, payer| limiter.charge_cost(payer, 30_000 * MICROSECOND, Credit::NONE, || 0));
+    assert!(rate < 0.5, "the floods use {rate}");
+}
+
+#[test]
+fn advances_that_an_unlimited_pool_has_lent_are_not_refunded() {
+    let rate = measure_first_second(|limiter, payer| {
+        limiter.charge_advance(payer, 100_000 * MICROSECOND, || 0);
+        limiter.refund_advance(payer, 100_000 * MICROSECOND);
+    });
+    assert!(rate < 0.31, "the floods use {rate}");
 }

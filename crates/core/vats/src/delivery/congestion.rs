@@ -2,6 +2,8 @@
 //!
 //! Every rule selects the accounts that cause the load, so that a flood does not stop other accounts' calls.
 
+use std::collections::VecDeque;
+
 use kenvat_protocol::state::{StateError, StateReader};
 use kenvat_protocol::{AccountId, VatId};
 use kenvat_shard_state::{Flow, QUEUED_MESSAGE_BYTES, StopReason, is_system_contract, select_stop};
@@ -24,12 +26,25 @@ const INBOX_SHARE_COUNT: u64 = 8;
 const RESTRICTED_ACCOUNT_MESSAGE_COUNT: u64 = 64;
 /// A slice that leaves more scheduler groups than this runnable was too short for light accounts too.
 const MAX_WAITING_GROUP_COUNT: usize = 32;
+/// The same holds if the runnable groups have more messages than this. A channel can deliver the bursts of a few at a time.
+const MAX_SPREAD_MESSAGE_COUNT: u64 = 2048;
+/// The most that one group counts towards that, because a stop limits a few large backlogs.
+const MAX_COUNTED_MESSAGE_COUNT: u64 = MAX_SPREAD_MESSAGE_COUNT / 4;
 
 impl Vats {
     /// Returns whether the last slice has left work that no single vat or account is to blame for, so that the shard
     /// should take less input.
     pub fn is_behind(&mut self) -> bool {
-        self.shared.scheduling.scheduler.count_runnable_groups() > MAX_WAITING_GROUP_COUNT
+        if self.shared.scheduling.scheduler.count_runnable_groups() > MAX_WAITING_GROUP_COUNT {
+            return true;
+        }
+        let count_messages = |vats: &VecDeque<VatId>| {
+            let lengths = vats.iter().take(MAX_COUNTED_MESSAGE_COUNT as usize).map(|&vat| self.get_inbox_length(vat));
+            lengths.sum::<u64>().min(MAX_COUNTED_MESSAGE_COUNT)
+        };
+        let groups = self.shared.scheduling.scheduler.list_runnable_groups();
+        self.get_backlog() > MAX_SPREAD_MESSAGE_COUNT
+            && groups.map(count_messages).sum::<u64>() > MAX_SPREAD_MESSAGE_COUNT
     }
 
     /// Returns the owner of `vat` if that is loaded on this shard.

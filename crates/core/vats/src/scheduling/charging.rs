@@ -89,7 +89,7 @@ impl Dispatcher<'_, '_> {
             {
                 let amount = PREPAID_COST + cost.min(MAX_SERVICE_CALL_CREDIT);
                 // A policy is also asked in bulk, as when an issuer funds many purses.
-                if role == Role::Escrow { Credit::FromClient(amount) } else { Credit::Internal(amount) }
+                if role == Role::Escrow { Credit::FromEscrow(amount) } else { Credit::Internal(amount) }
             }
             Some(Role::Session | Role::Contract) if input.sender != self.vat.id => {
                 Credit::FromContract(PREPAID_TURN_COST)
@@ -104,7 +104,7 @@ impl Dispatcher<'_, '_> {
         let (account, advance) =
             (self.vat.record.account, self.discount_transfer(JOB_ADVANCES[usize::from(is_extended)]));
         let get_rate = || self.shared.accounts.get_reserved_rate(account);
-        self.context.runtime.cost_limiter.charge_cost(Payer(account, WorkKind::Turns), advance, Credit::NONE, get_rate);
+        self.context.runtime.cost_limiter.charge_advance(Payer(account, WorkKind::Turns), advance, get_rate);
     }
 
     /// Like [`Self::charge_turn`], after [`Self::prepay_job`].
@@ -113,7 +113,7 @@ impl Dispatcher<'_, '_> {
             if is_extended { Duration::ZERO } else { get_fuel_cost(outcome.scheduling_fuel) * LANE_COST_FACTOR };
         let cost = self.compute_turn_cost(outcome) + lane_cost;
         let advance = self.discount_transfer(JOB_ADVANCES[usize::from(is_extended)]);
-        self.context.runtime.cost_limiter.refund_cost(Payer(self.vat.record.account, WorkKind::Turns), advance);
+        self.context.runtime.cost_limiter.refund_advance(Payer(self.vat.record.account, WorkKind::Turns), advance);
         self.charge_owner(cost, Credit::NONE);
     }
 

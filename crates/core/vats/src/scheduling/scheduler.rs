@@ -181,6 +181,12 @@ impl Scheduler {
         self.runnable_groups.len() + self.predicted_groups.len() + self.yielded_groups.len()
     }
 
+    /// Lists the vats of each group that [`Self::count_runnable_groups`] has just counted.
+    pub fn list_runnable_groups(&self) -> impl Iterator<Item = &VecDeque<VatId>> {
+        let queued_groups = self.runnable_groups.iter().map(|entry| &entry.0);
+        queued_groups.chain(&self.predicted_groups).chain(&self.yielded_groups).map(|(_, id)| &self.groups[id].vats)
+    }
+
     pub fn next_deadline(&self) -> Timestamp {
         if self.new_vats.is_empty() && self.yielded_groups.is_empty() && self.peek_group().is_none() {
             if self.deferred_groups.is_empty() { Timestamp::MAX } else { self.resume_time }
