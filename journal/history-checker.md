@@ -206,3 +206,29 @@ A debug build of 2aa6163 ran on five two-core machines, with a spare machine and
 
 `kenvat status` named the wrong clock and the full disk. The last of its three runs was refused, probably because the token was rotated just after it
 had read the profile. The run did not cover backups, damaged files, evictions, the grid, or keys of anything but transfers.
+
+## Ledger programs, reports and restores, for 0.4.0
+
+No history had `issue`, `redeem`, `deposit`, freezes, seizures, spending limits, closed purses or diverted payouts, and none compared statements, the feed of
+settlements, the usage counters or a restore with the receipts. The existing workloads reveal their order by avoiding contention, which is where a ledger
+over several shards can go wrong. So the new workload uses the search that the design had rejected, and keeps it small: each program has a new ledger with four
+purses and about 20 calls. Reads that match are placed at once, and states are memoized.
+
+A freeze and a revocation have no single moment: a shard refuses before the answer, and a transfer that has left a revoked purse still arrives. Their
+refusals are checked against intervals, and only the successes enter the search.
+
+The model needed three corrections, two of which the manual needed too:
+
+| Assumption | Finding |
+|---|---|
+| The serial order keeps each caller's order, as the guarantees said. | Rule 1 of the ledger orders only calls that share a purse, and lets a call start once the earlier one has *sent* its credit. Another caller can see the second of two pipelined transfers first. The page on order had not promised more; the guarantees now say the same. The check keeps the whole call order while one caller is active, and otherwise that of reads and refusals with the calls that name their purse. |
+| A single caller gets exactly the answers of its call order. | In 1 of 1,551 programs, a read that waited for a reservation included the payout of a *later* offer in the same ledger. A payout is no call, and an offer does not wait for calls of its destination, which is usually in another ledger. Such a wait would not suffice either, since a later offer can settle an earlier one. The manual now says so, and the agent counts as a second caller. |
+| Closing a purse with a balance gives `InvalidArgument`. | It gives `Forbidden`, like a freeze. |
+
+### The question for separate machines
+
+Does a confirmed turn of 0.4.0 survive a real power loss of a node, a zone and all nodes at once? A killed process keeps its unsynced writes, so one machine cannot
+show a missing sync. The last such run was of 0.2.0, before zones, the native ledger and the feed. Six two-core servers in three zones and one client suffice.
+
+The simulated power loss of those machines keeps direct writes, and the log uses direct I/O, so the earlier runs cannot have lost a log frame. This time most
+processes get `EINVAL` for `O_DIRECT`, and use the buffered fallback. A control run, in which syncs do nothing, must lose data.

@@ -30,8 +30,8 @@ fn assert_no_violation(node_count: usize, kinds: Vec<FaultKind>) -> anyhow::Resu
         ..LocalClusterOptions::new(env!("CARGO_BIN_EXE_kenvat"), node_count)
     })?);
     let history_path = cluster.directory().join("history.jsonl");
-    let faults = FaultOptions { fault_count: FAULTS_PER_KIND * kinds.len(), kinds, seed: 1 };
-    record_local_run(&cluster, LoadOptions { scale: 2, delay_ms: 20 }, faults, &history_path)?;
+    let faults = FaultOptions { fault_count: FAULTS_PER_KIND * kinds.len(), kinds, seed: 1, restore_count: 0 };
+    record_local_run(&cluster, LoadOptions { scale: 2, program_count: 2, delay_ms: 20 }, faults, &history_path)?;
 
     let report = check_history(&read_history(&history_path)?);
     assert!(report.violations.is_empty(), "{report}");
@@ -45,6 +45,8 @@ fn assert_no_violation(node_count: usize, kinds: Vec<FaultKind>) -> anyhow::Resu
         "contended transfers: revoked",
         "sales: fills",
         "sales: unsafe settlements refused",
+        "programs with a serial order",
+        "settlements in the feed",
         "refusals",
         "audits",
         "heap verifications",

@@ -141,7 +141,12 @@ fn history_of_an_update_with_a_step_back_has_no_violation() -> Result<()> {
     let options = LocalClusterOptions { shards_per_worker: Some(1), ..Fixture::create_options(3, 1) };
     let cluster = Arc::new(LocalCluster::start(options)?);
     let history_path = cluster.directory().join("history.jsonl");
-    record_procedure(&cluster, LoadOptions { scale: 1, delay_ms: 20 }, &history_path, update_go_back_and_finalize)?;
+    record_procedure(
+        &cluster,
+        LoadOptions { scale: 1, program_count: 2, delay_ms: 20 },
+        &history_path,
+        update_go_back_and_finalize,
+    )?;
     let report = check_history(&read_history(&history_path)?);
     assert!(report.violations.is_empty(), "{report}");
     for name in ["counter adds", "messages between vats", "offers", "audits"] {

@@ -107,6 +107,17 @@ pub enum Operation {
         sale: u64,
         step: SaleStep,
     },
+    Program(ProgramCall),
+    /// Returns the next batch of the feed, as `[shard, number, [[offer_key, payout]]]` for each settlement.
+    ReadSettlements,
+    /// Returns the whole feed of a new cluster, into which `time_us` of the run's archive was restored.
+    ReadRestoredSettlements {
+        time_us: u64,
+    },
+    /// Returns the `turn_count` of a counter that has no call in progress.
+    ReadUsage {
+        counter: u64,
+    },
     Offer(Offer),
     Cancel {
         swap: u64,
@@ -211,6 +222,92 @@ pub enum SaleStep {
         index: u64,
         is_source: bool,
     },
+}
+
+/// A call of a short, random program on a ledger of its own, whose whole supply starts in the treasury.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ProgramCall {
+    pub program: u64,
+    /// The index of the session.
+    pub caller: usize,
+    pub is_fungible: bool,
+    /// Whether the ledger's policy refuses this call.
+    pub is_vetoed: bool,
+    pub action: Action,
+}
+
+/// Purses are indexes below [`Action::PURSE_COUNT`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Action {
+    /// `id` is the memo, and the idempotency key if `is_keyed`. A withdrawal has no `destination`.
+    Move {
+        method: MoveMethod,
+        id: u64,
+        is_keyed: bool,
+        source: usize,
+        destination: Option<usize>,
+        amount: Amount,
+    },
+    /// It wants nothing, and its agent swaps it with any other offer of the program.
+    Offer {
+        offer_key: u64,
+        uses_facet: bool,
+        source: usize,
+        destination: usize,
+        amount: Amount,
+    },
+    Cancel {
+        offer_key: u64,
+        source: usize,
+    },
+    /// Only this and `ReadStatement` can use the reference that a revocation has returned.
+    ReadBalance {
+        purse: usize,
+        is_renewed: bool,
+    },
+    ReadLimit,
+    /// Without a `purse`, it applies to the ledger.
+    SetFrozen {
+        purse: Option<usize>,
+        is_frozen: bool,
+    },
+    Revoke {
+        purse: usize,
+    },
+    /// Closes the spending facet, or deletes its wallet.
+    CloseFacet,
+    ClosePurse {
+        purse: usize,
+    },
+    /// It follows the responses to all other actions.
+    ReadStatement {
+        purse: usize,
+    },
+    Audit,
+}
+
+impl Action {
+    pub const PURSE_COUNT: usize = 4;
+    pub const TREASURY: usize = 0;
+    /// The purse of the program's only spending facet.
+    pub const FACET_PURSE: usize = 1;
+    pub const FACET_LIMIT: u64 = 5;
+    /// The number of units, or of items from id 0.
+    pub const SUPPLY_COUNT: u64 = 16;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum MoveMethod {
+    Transfer,
+    /// A transfer through the spending facet.
+    Spend,
+    Deposit,
+    Withdraw,
+    Issue,
+    Redeem,
+    Seize,
 }
 
 /// One side of a swap.

@@ -9,5 +9,6 @@ pub mod faults;
 pub mod history;
 mod operator;
 mod recorder;
+mod restores;
 pub mod run;
 pub mod workloads;

@@ -15,6 +15,7 @@ use crate::faults::{FaultInjector, FaultKind, FaultOptions, FaultPlan};
 use crate::history::Entry;
 use crate::operator::MIN_NODE_COUNT_FOR_DRAIN;
 use crate::recorder::Recorder;
+use crate::restores::Archive;
 use crate::workloads::{Context, LoadOptions, Workloads, repeat_admin_token_rotations};
 
 /// Limits the deployment, and the wait for outstanding calls after the load has stopped.
@@ -43,7 +44,7 @@ pub struct RemoteOptions {
 /// Records load on a running cluster, whose faults are the caller's to inject.
 pub fn record_remote_run(options: &RemoteOptions, load: LoadOptions, history_path: &Path) -> Result<()> {
     let rotated_profile_path = options.rotate_admin_token.then_some(options.profile.as_path());
-    record_run(Profile::load(&options.profile)?, rotated_profile_path, load, history_path, async |context| {
+    record_load(Profile::load(&options.profile)?, rotated_profile_path, load, history_path, async |context| {
         if options.permit_full_disks {
             context.recorder.write_entry(Entry::DisksMayFill);
         }
@@ -55,7 +56,8 @@ pub fn record_remote_run(options: &RemoteOptions, load: LoadOptions, history_pat
         }
         tokio::time::sleep_until(end).await;
         Ok(())
-    })
+    })?
+    .finish_history()
 }
 
 async fn change_membership(Context { operator, recorder, .. }: &Context) -> Result<()> {
@@ -76,12 +78,17 @@ pub fn record_local_run(
     faults: FaultOptions,
     history_path: &Path,
 ) -> Result<()> {
+    let archive = (faults.restore_count > 0).then(|| Archive::start(cluster)).transpose()?;
     let mut profile = cluster.admin_profile();
     let plan = FaultPlan::new(cluster, &faults, &mut profile)?;
-    record_run(profile, Some(&cluster.admin_profile_path()), load, history_path, async |context| {
+    let recorder = record_load(profile, Some(&cluster.admin_profile_path()), load, history_path, async |context| {
         let (cluster, recorder, operator) = (cluster.clone(), context.recorder.clone(), context.operator.clone());
         tokio::task::spawn_blocking(move || FaultInjector::inject_faults(&cluster, &recorder, operator, plan)).await?
-    })
+    })?;
+    if let Some(Err(error)) = archive.map(|archive| archive.record_restores(cluster, faults.restore_count, &recorder)) {
+        record_failure(&recorder, &error);
+    }
+    recorder.finish_history()
 }
 
 /// Records load on `cluster` for as long as `run_procedure` takes. That may block, and may stop nodes.
@@ -91,31 +98,36 @@ pub fn record_procedure(
     history_path: &Path,
     run_procedure: fn(&LocalCluster) -> Result<()>,
 ) -> Result<()> {
-    record_run(cluster.admin_profile(), None, load, history_path, async |context| {
+    record_load(cluster.admin_profile(), None, load, history_path, async |context| {
         context.recorder.write_entry(Entry::FaultInjected("a procedure".to_owned()));
         let cluster = cluster.clone();
         tokio::task::spawn_blocking(move || run_procedure(&cluster)).await?
-    })
+    })?
+    .finish_history()
 }
 
 /// Once the cluster has answered, a failure goes into the history, where the check reports it.
-fn record_run(
+fn record_load(
     profile: Profile,
     rotated_profile_path: Option<&Path>,
     load: LoadOptions,
     history_path: &Path,
     run_faults: impl AsyncFnOnce(&Context) -> Result<()>,
-) -> Result<()> {
+) -> Result<Arc<Recorder>> {
     let recorder = Arc::new(Recorder::create(history_path)?);
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let context = runtime.block_on(Context::connect(profile, load, recorder.clone()))?;
     if let Err(error) = runtime.block_on(run_phases(&context, rotated_profile_path, run_faults)) {
-        eprintln!("The run failed: {error:#}");
-        recorder.write_entry(Entry::Failure(format!("{error:#}")));
+        record_failure(&recorder, &error);
     }
     // After a failure, a blocking task may wait for ever for a cluster that does not answer.
     runtime.shutdown_background();
-    recorder.finish_history()
+    Ok(recorder)
+}
+
+fn record_failure(recorder: &Recorder, error: &anyhow::Error) {
+    eprintln!("The run failed: {error:#}");
+    recorder.write_entry(Entry::Failure(format!("{error:#}")));
 }
 
 async fn run_phases(

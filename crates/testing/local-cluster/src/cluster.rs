@@ -155,6 +155,10 @@ impl LocalCluster {
         }
     }
 
+    pub fn binary(&self) -> &Path {
+        &self.options.binary
+    }
+
     pub fn node_count(&self) -> usize {
         self.nodes.len()
     }

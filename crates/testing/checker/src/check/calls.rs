@@ -14,6 +14,7 @@ pub struct Call<'a> {
     pub request_line: usize,
     /// `usize::MAX` if there is no response.
     pub response_line: usize,
+    pub request_time_us: u64,
     pub latency_us: u64,
     /// The largest injected skew between the request and the response.
     pub clock_skew_us: u64,
@@ -63,6 +64,7 @@ pub fn pair_calls<'a>(lines: &'a [Line], report: &mut Report) -> Vec<Call<'a>> {
                     response: None,
                     request_line: line_number,
                     response_line: usize::MAX,
+                    request_time_us: line.time_us,
                     latency_us: 0,
                     clock_skew_us: clock_skews.last().map_or(0, |skew| skew.1),
                 });
@@ -70,7 +72,7 @@ pub fn pair_calls<'a>(lines: &'a [Line], report: &mut Report) -> Vec<Call<'a>> {
             Entry::Response(call_id, response) if calls.get(*call_id).is_some_and(|call| call.response.is_none()) => {
                 let call = &mut calls[*call_id];
                 (call.response, call.response_line) = (Some(response), line_number);
-                call.latency_us = line.time_us.saturating_sub(lines[call.request_line - 1].time_us);
+                call.latency_us = line.time_us.saturating_sub(call.request_time_us);
                 let later_skews = clock_skews.iter().rev().take_while(|skew| skew.0 > call.request_line);
                 call.clock_skew_us = later_skews.map(|skew| skew.1).fold(call.clock_skew_us, u64::max);
                 report.max_latency_us = report.max_latency_us.max(call.latency_us);

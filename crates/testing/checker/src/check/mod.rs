@@ -6,8 +6,10 @@ mod contention;
 mod counters;
 mod lifecycle;
 mod monotonic;
+mod programs;
 mod repeats;
 mod report;
+mod reporting;
 mod responses;
 mod sales;
 mod streams;
@@ -28,6 +30,9 @@ pub fn check_history(lines: &[Line]) -> Report {
     contention::check_contention(&calls, &mut report);
     swaps::check_swaps(&calls, &mut report);
     sales::check_sales(&calls, &mut report);
+    programs::check_programs(&calls, &mut report);
+    reporting::check_settlement_feed(&calls, &mut report);
+    reporting::check_usage(&calls, &mut report);
     lifecycle::check_upgrades(&calls, &mut report);
     report.violations.sort_by_key(|violation| violation.line_number);
     report

@@ -19,6 +19,12 @@ pub enum Guarantee {
     Atomicity,
     /// P5: a request without authority is refused.
     Authority,
+    /// A ledger's answers are those of a serial order of its calls.
+    Order,
+    /// Statements, the feed of settlements and the usage counters have each confirmed operation once.
+    Reporting,
+    /// A time of an archive has every turn that was confirmed before it.
+    Restore,
     /// An upgrade is atomic, and the kernel attests the code that it left.
     Upgrade,
     /// No node crashes, and once the faults end every call gets a documented response.

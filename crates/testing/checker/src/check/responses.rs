@@ -84,7 +84,8 @@ pub fn check_responses(calls: &[Call<'_>], may_disks_fill: bool, report: &mut Re
                 Some(Response::Rejected { .. } | Response::Failed(_)),
             ) => {}
             (Operation::Contend { step: ContentionStep::Transfer { .. }, .. }, Some(Response::Rejected { .. })) => {}
-            (Operation::KeyedTransfer { .. }, Some(Response::Rejected { .. })) if has_outcome(call) => {}
+            (Operation::KeyedTransfer { .. } | Operation::Program(_), Some(Response::Rejected { .. }))
+                if has_outcome(call) => {}
             (_, Some(Response::Ok(_))) => {}
             _ => report.add_violation(Guarantee::Liveness, call, "a valid call failed"),
         }
@@ -95,9 +96,13 @@ pub fn check_responses(calls: &[Call<'_>], may_disks_fill: bool, report: &mut Re
 fn is_explained_by_full_disk(call: &Call<'_>) -> bool {
     match (call.operation, call.response) {
         (Operation::Upgrade { .. }, Some(Response::Failed(message))) => message.contains("a disk is nearly full"),
-        (Operation::Prepare { .. } | Operation::Upgrade { .. } | Operation::KeyedTransfer { .. }, _) => {
-            call.is_rejected_with("QuotaExceeded")
-        }
+        (
+            Operation::Prepare { .. }
+            | Operation::Upgrade { .. }
+            | Operation::KeyedTransfer { .. }
+            | Operation::Program(_),
+            _,
+        ) => call.is_rejected_with("QuotaExceeded"),
         _ => false,
     }
 }

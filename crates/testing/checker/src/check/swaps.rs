@@ -10,7 +10,7 @@ use crate::history::{AgentKind, Amount, Offer, Operation, PurseName, Response};
 
 /// How much earlier than its timeout an offer may expire, because a new leader's clock is ahead. An injected
 /// skew adds to it.
-const MAX_CLOCK_SKEW_US: u64 = 1_000_000;
+pub const MAX_CLOCK_SKEW_US: u64 = 1_000_000;
 
 #[derive(Deserialize)]
 #[serde(tag = "outcome", rename_all = "snake_case")]

@@ -95,6 +95,9 @@ pub struct FaultOptions {
     /// Determines the sequence of faults, but not their effect on the processes
     #[arg(long, default_value_t = rand::random(), hide_default_value = true)]
     pub seed: u64,
+    /// Archive the cluster, and after the load restore this many random times into new clusters
+    #[arg(long = "restores", default_value_t = 0)]
+    pub restore_count: usize,
 }
 
 #[derive(Debug)]

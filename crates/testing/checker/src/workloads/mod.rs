@@ -15,7 +15,9 @@ mod large_replies;
 mod market;
 mod overload;
 mod probes;
+mod programs;
 mod repeats;
+mod reporting;
 mod rings;
 mod sales;
 mod streams;
@@ -37,6 +39,8 @@ use self::hostile::HostileAccount;
 use self::large_replies::LargeReplies;
 use self::market::Market;
 use self::overload::OverloadedCounter;
+use self::reporting::FeedReader;
+pub(crate) use self::reporting::encode_settlement;
 use self::sales::Sales;
 use self::streams::Streams;
 
@@ -45,6 +49,9 @@ pub struct LoadOptions {
     /// Scales the load: each unit adds a shared counter, 4 streams, 2 pairs of traders and an authority probe
     #[arg(long, default_value_t = 6, value_parser = clap::value_parser!(u16).range(1..=256))]
     pub scale: u16,
+    /// How many random ledger programs run at once
+    #[arg(long = "programs", default_value_t = 16)]
+    pub program_count: u16,
     /// The mean delay between two rounds of one client
     #[arg(long, default_value_t = 40)]
     pub delay_ms: u32,
@@ -112,6 +119,7 @@ impl Workloads {
     }
 
     pub async fn run_until_stopped(&self, context: &Context) -> Result<()> {
+        let mut feed_reader = FeedReader::default();
         tokio::try_join!(
             try_join_all(self.counters.iter().map(|counter| counter.run_until_stopped(context))),
             try_join_all(self.crashing_clients.iter().map(|client| client.run_until_stopped(context))),
@@ -122,11 +130,14 @@ impl Workloads {
             self.market.run_until_stopped(context),
             self.contended_purses.run_until_stopped(context),
             self.sales.run_until_stopped(context),
+            try_join_all((0..context.options.program_count).map(|_| programs::run_until_stopped(context))),
+            feed_reader.run_until_stopped(context),
+            reporting::compare_usage_until_stopped(context),
             self.hostile_account.run_until_stopped(context),
             added_shards::run_until_stopped(context),
             self.large_replies.run_until_stopped(context),
             coverage::record_node_metrics(context).map(Ok),
         )?;
-        Ok(())
+        feed_reader.read_to_end(context).await
     }
 }

@@ -1,5 +1,7 @@
 //! The check accepts a correct history, and finds each kind of violation in a doctored copy.
 
+mod programs;
+
 use kenvat_checker::check::{Guarantee, check_history};
 use kenvat_checker::history::{
     AgentKind, Amount, ContentionStep, DenialReason, Entry, Line, Offer, Operation, PurseName, Response, SaleStep,
