@@ -272,8 +272,10 @@ pub enum Action {
         purse: Option<usize>,
         is_frozen: bool,
     },
+    /// A deletion of the purse's account revokes it too. It first disables that account, and closes the purse if it is empty.
     Revoke {
         purse: usize,
+        deletes_account: bool,
     },
     /// Closes the spending facet, or deletes its wallet.
     CloseFacet,

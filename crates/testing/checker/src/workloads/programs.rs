@@ -4,13 +4,14 @@ use std::cell::RefCell;
 use std::time::Duration;
 
 use anyhow::Result;
+use futures_util::FutureExt;
 use futures_util::future::{join_all, try_join_all};
 use kenvat_client::Reference;
 use kenvat_client::json::{convert_bytes, convert_integer};
 use rand::seq::IndexedRandom;
 use serde_json::{Value, json};
 
-use super::context::{Context, encode_reference};
+use super::context::{Context, encode_reference, retry_request};
 use super::swaps::choose_race_delay_us;
 use crate::history::{Action, Amount, MoveMethod, Operation, ProgramCall};
 
@@ -26,6 +27,8 @@ const INITIAL_COUNT_PER_PURSE: u64 = Action::SUPPLY_COUNT / Action::PURSE_COUNT 
 const JOURNAL_ENTRY_COUNT: u32 = 128;
 /// Longer than any outage, so that it is neither a policy's timeout nor the end of a spending period.
 const WEEK_US: u64 = 7 * 86_400_000_000;
+/// The only purse that another account than the issuer's can have created.
+const HOLDER_PURSE: usize = Action::PURSE_COUNT - 1;
 const WALLET_SUBJECT: &str = "holder";
 
 struct Deployment {
@@ -55,6 +58,8 @@ struct Program<'a> {
     has_policy: bool,
     has_journal: bool,
     has_wallet: bool,
+    /// The home of the account that has created [`HOLDER_PURSE`], if the program may delete that.
+    holder: Option<Reference>,
     references: Vec<References>,
     purse_ids: Vec<Value>,
     /// What `revoke_purse` has returned, in the session of caller 0.
@@ -146,8 +151,16 @@ impl<'a> Program<'a> {
         }
         let fetch_facet = |method| context.fetch_reference(&mint, method, json!([]));
         let (treasury, auditor) = tokio::try_join!(fetch_facet("get_treasury"), fetch_facet("get_auditor"))?;
-        let create_purse =
-            |_| context.fetch_reference(&treasury, "withdraw", json!([0, deployment.choose_placement(context)]));
+        let holder = if rand::random_ratio(1, 6) { Some(context.create_home().await?) } else { None };
+        let create_purse = async |purse| {
+            let arguments = json!([0, deployment.choose_placement(context)]);
+            let Some(holder) = holder.as_ref().filter(|_| purse == HOLDER_PURSE) else {
+                return context.fetch_reference(&treasury, "withdraw", arguments).await;
+            };
+            let shared_treasury = context.share_reference(&treasury, holder).await?;
+            let purse = context.fetch_reference(&shared_treasury, "withdraw", arguments).await?;
+            context.share_reference(&purse, &deployment.home).await
+        };
         let mut purses = try_join_all((1..Action::PURSE_COUNT).map(create_purse)).await?;
         purses.insert(Action::TREASURY, treasury);
         let get_id = async |purse| anyhow::Ok(context.call_method(purse, "get_id", json!([])).await?.to_json()?);
@@ -164,6 +177,7 @@ impl<'a> Program<'a> {
             has_policy,
             has_journal,
             has_wallet,
+            holder,
             references: deployment.share_references(context, &references).await?,
             purse_ids,
             renewed_purses: RefCell::default(),
@@ -171,7 +185,7 @@ impl<'a> Program<'a> {
     }
 
     async fn run_actions(&self) -> Result<()> {
-        let mut generator = ActionGenerator::new(self.is_fungible);
+        let mut generator = ActionGenerator::new(self.is_fungible, self.holder.is_some());
         join_all(generator.list_initial_issues().into_iter().map(|issue| self.send_action(0, issue))).await;
         let only_caller = rand::random_ratio(1, 3).then(|| rand::random_range(0..CALLER_COUNT));
         let actions = (0..ACTIONS_PER_PROGRAM).flat_map(|_| generator.generate_actions(only_caller));
@@ -184,9 +198,10 @@ impl<'a> Program<'a> {
         let run_action = async |(delay, caller, action)| {
             tokio::time::sleep(delay).await;
             match action {
-                Action::Revoke { purse } => self.revoke_purse(purse).await,
+                Action::Revoke { purse, deletes_account: false } => self.revoke_purse(purse).await,
+                Action::Revoke { deletes_account: true, .. } => self.delete_holder().await,
                 Action::Audit => self.run_audit(caller).await,
-                _ => Ok(self.send_action(caller, action).await),
+                _ => self.send_action(caller, action).map(Ok).await,
             }
         };
         try_join_all(schedule.into_iter().map(run_action)).await?;
@@ -201,13 +216,43 @@ impl<'a> Program<'a> {
     }
 
     async fn revoke_purse(&self, purse: usize) -> Result<()> {
-        let (operation, home) = (self.describe_action(0, Action::Revoke { purse }), &self.deployment.home);
+        let operation = self.describe_action(0, Action::Revoke { purse, deletes_account: false });
+        let home = &self.deployment.home;
         let arguments = json!([encode_reference(&self.references[0].purses[purse])]);
         if let Ok(reply) = self.context.recorder.send_call(operation, home, "revoke_purse", &arguments).await {
             self.renewed_purses.borrow_mut()[purse] = Some(reply.get_reference(0)?);
             self.read_balance(purse).await;
         }
         Ok(())
+    }
+
+    /// The issuer inherits the purse. If it finds none, that counts as a read of an empty one.
+    async fn delete_holder(&self) -> Result<()> {
+        let (context, home, purse) = (self.context, &self.deployment.home, HOLDER_PURSE);
+        let accounts = self.holder.iter().chain([home]).map(|home| convert_integer(home.vat().0));
+        let operation = self.describe_action(0, Action::Revoke { purse, deletes_account: true });
+        context.call_administration(operation, "delete_account", accounts.collect()).await?;
+        let (ledger, mut cursor) = (encode_reference(&self.references[0].mint), Value::Null);
+        loop {
+            let reply = context.call_method(home, "recover_purses", json!([ledger, cursor])).await?;
+            let mut page = reply.to_json()?;
+            for index in 0..page["entries"].as_array().map_or(0, Vec::len) {
+                let reference = reply.get_reference(index)?;
+                // The program can close any other purse meanwhile.
+                let id = retry_request(async || reference.call_json("get_id", &json!([])).await?.to_json()).await;
+                if id.is_ok_and(|id| id == self.purse_ids[purse]) {
+                    self.renewed_purses.borrow_mut()[purse] = Some(reference);
+                    self.read_balance(purse).await;
+                    return Ok(());
+                }
+            }
+            cursor = page["next"].take();
+            if cursor.is_null() {
+                let operation = self.describe_action(0, Action::ReadBalance { purse, is_renewed: true });
+                context.recorder.write_response(context.recorder.write_request(operation, None), Ok(0.into()));
+                return Ok(());
+            }
+        }
     }
 
     async fn read_balance(&self, purse: usize) {
@@ -286,6 +331,7 @@ impl<'a> Program<'a> {
 
 struct ActionGenerator {
     is_fungible: bool,
+    has_holder: bool,
     last_id: u64,
     /// The purse of each unit or item, if all moves so far succeed.
     expected_purses: Vec<Option<usize>>,
@@ -296,10 +342,11 @@ struct ActionGenerator {
 }
 
 impl ActionGenerator {
-    fn new(is_fungible: bool) -> Self {
+    fn new(is_fungible: bool, has_holder: bool) -> Self {
         let get_purse = |item| Some((item / INITIAL_COUNT_PER_PURSE) as usize);
         Self {
             is_fungible,
+            has_holder,
             last_id: 0,
             expected_purses: Vec::from_iter((0..Action::SUPPLY_COUNT).map(get_purse)),
             deferred_actions: Vec::new(),
@@ -320,27 +367,30 @@ impl ActionGenerator {
     fn generate_actions(&mut self, only_caller: Option<usize>) -> Vec<(usize, Action)> {
         let caller = only_caller.unwrap_or_else(|| rand::random_range(0..CALLER_COUNT));
         let mut actions = Vec::from_iter(self.deferred_actions.extract_if(.., |_| rand::random()));
-        let (purse, holder_purse) = (choose_purse(), rand::random_range(1..Action::PURSE_COUNT));
+        let (purse, other_purse) = (choose_purse(), rand::random_range(1..Action::PURSE_COUNT));
         let action = match rand::random_range(0..64) {
             0..12 => Action::ReadBalance { purse, is_renewed: false },
             12..15 => Action::ReadLimit,
             15..19 => {
-                let purse = rand::random::<bool>().then_some(holder_purse);
+                let purse = rand::random::<bool>().then_some(other_purse);
                 self.deferred_actions.push((caller, Action::SetFrozen { purse, is_frozen: false }));
                 Action::SetFrozen { purse, is_frozen: true }
             }
-            19..21 if !std::mem::replace(&mut self.is_revocation_generated, true) => {
-                return [actions, vec![(0, Action::Revoke { purse: holder_purse })]].concat();
+            kind @ (19..21 | 31..40)
+                if (kind < 21 || self.has_holder) && !std::mem::replace(&mut self.is_revocation_generated, true) =>
+            {
+                let purse = if self.has_holder { HOLDER_PURSE } else { other_purse };
+                return [actions, vec![(0, Action::Revoke { purse, deletes_account: self.has_holder })]].concat();
             }
             21 if !std::mem::replace(&mut self.is_facet_closure_generated, true) => {
                 return [actions, vec![(0, Action::CloseFacet)]].concat();
             }
             22..24 => {
-                let items = self.list_items(holder_purse);
+                let items = self.list_items(other_purse);
                 let amount = self.move_items(items, Some(Action::TREASURY));
                 actions
-                    .push((caller, self.create_move(MoveMethod::Redeem, holder_purse, Some(Action::TREASURY), amount)));
-                Action::ClosePurse { purse: holder_purse }
+                    .push((caller, self.create_move(MoveMethod::Redeem, other_purse, Some(Action::TREASURY), amount)));
+                Action::ClosePurse { purse: other_purse }
             }
             24 => Action::Audit,
             25..28 => self.generate_offer(caller),

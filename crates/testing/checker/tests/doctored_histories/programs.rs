@@ -61,7 +61,7 @@ fn create_script() -> Script {
         ("frozen transfer", create_move(Transfer, 5, [2, 1], 0), forbidden()),
         ("seizure", create_move(Seize, 6, [2, 0], 1), null()),
         ("early close", Action::ClosePurse { purse: 1 }, forbidden()),
-        ("revocation", Action::Revoke { purse: 3 }, null()),
+        ("revocation", Action::Revoke { purse: 3, deletes_account: false }, null()),
         ("revoked issue", create_move(Issue, 7, [0, 3], 1), retired()),
         ("diverted offer", create_offer(101, [1, 3], 2), create_receipt(1, true)),
         ("paid offer", create_offer(102, [0, 1], 1), create_receipt(2, false)),
@@ -159,6 +159,19 @@ fn pipelined_calls_are_ordered_only_for_one_caller() {
         assert_eq!(is_pipeline_accepted(vec![freeze, later_issue]), is_accepted);
         let transfer = (reader, create_move(MoveMethod::Transfer, 2, [1, 2], 5), create_result(()));
         assert_eq!(is_pipeline_accepted(vec![transfer, issue]), is_accepted);
+    }
+}
+
+#[test]
+fn deletion_of_an_account_refuses_its_debits_but_keeps_its_units() {
+    for (inherited_count, is_accepted) in [(5, true), (0, false)] {
+        let calls = vec![
+            (0, create_move(MoveMethod::Issue, 1, [0, 3], 5), create_result(())),
+            (1, Action::Revoke { purse: 3, deletes_account: true }, create_result(())),
+            (0, create_move(MoveMethod::Transfer, 2, [3, 1], 5), create_rejection("Forbidden")),
+            (0, Action::ReadBalance { purse: 3, is_renewed: true }, create_result(inherited_count)),
+        ];
+        assert_eq!(is_pipeline_accepted(calls), is_accepted);
     }
 }
 

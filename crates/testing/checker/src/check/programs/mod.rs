@@ -75,7 +75,7 @@ impl Step<'_> {
             | Action::Cancel { source: purse, .. }
             | Action::ReadBalance { purse, .. }
             | Action::ReadStatement { purse }
-            | Action::Revoke { purse }
+            | Action::Revoke { purse, .. }
             | Action::ClosePurse { purse } => [Some(purse), None],
             Action::SetFrozen { purse, .. } => [purse, None],
             Action::ReadLimit | Action::CloseFacet => [Some(Action::FACET_PURSE), None],
@@ -198,6 +198,7 @@ impl<'a> Program<'a> {
                 .may_be_retired(step)
                 .then_some("refused as retired")
                 .ok_or((Guarantee::Order, "no reference of the call had been revoked or closed")),
+            None if self.may_be_refused_by_deletion(step) => Ok("refused during a deletion"),
             None if self.is_refused_as_invalid(step) => Ok("refused as invalid"),
             None if step.call.is_rejected_with("Forbidden") && step.request.is_vetoed => Ok("vetoed"),
             None if step.call.is_rejected_with("Forbidden") => {
@@ -239,15 +240,17 @@ impl<'a> Program<'a> {
             Action::Move { method: MoveMethod::Spend, .. } => Ok("transfers within a limit"),
             Action::Move { .. } => Ok("other moves"),
             Action::ClosePurse { .. } => Ok("closed purses"),
+            Action::Revoke { deletes_account: true, .. } => Ok("deleted accounts"),
             _ => Ok("others"),
         }
     }
 
     /// A revocation diverts the payouts of later offers only. A purse can be closed until the payout.
     fn classify_payout(&self, offer: Step<'_>, destination: usize) -> Result<&'static str, Finding> {
-        let find_step = |action: Action| self.list_successes().find(|step| *step.action() == action);
-        let revocation = find_step(Action::Revoke { purse: destination });
-        let closure = find_step(Action::ClosePurse { purse: destination });
+        let is_revocation =
+            |step: &Step<'_>| matches!(*step.action(), Action::Revoke { purse, .. } if purse == destination);
+        let revocation = self.list_successes().find(is_revocation);
+        let closure = self.list_successes().find(|step| *step.action() == Action::ClosePurse { purse: destination });
         let has_cause =
             revocation.iter().chain(&closure).any(|cause| cause.call.request_line < offer.call.response_line);
         match offer.is_diverted() {
@@ -261,7 +264,7 @@ impl<'a> Program<'a> {
 
     fn list_revocations(&self, step: Step<'_>) -> impl Iterator<Item = Step<'a>> {
         self.list_successes().filter(move |other| match *other.action() {
-            Action::Revoke { purse } => step.uses_first_reference(purse),
+            Action::Revoke { purse, .. } => step.uses_first_reference(purse),
             Action::CloseFacet => step.uses_facet(),
             _ => false,
         })
@@ -270,16 +273,31 @@ impl<'a> Program<'a> {
     /// Returns whether only a balance, a limit or a closed purse can explain the refusal.
     fn is_refused_as_invalid(&self, step: Step<'_>) -> bool {
         match step.action() {
+            _ if self.may_be_refused_by_deletion(step) => false,
             Action::ClosePurse { .. } => step.call.is_rejected_with("Forbidden") && !self.may_be_frozen(step),
             _ => step.call.is_rejected_with("InvalidArgument"),
         }
+    }
+
+    fn may_be_refused_by_deletion(&self, step: Step<'_>) -> bool {
+        self.list_successes().any(|deletion| {
+            let Action::Revoke { purse, deletes_account: true } = *deletion.action() else { return false };
+            let is_disabled = step.is_stopped_by_freeze(Some(purse))
+                && step.call.is_rejected_with("Forbidden")
+                && !self.is_ordered(deletion, step);
+            let is_closed =
+                matches!(step.action(), Action::SetFrozen { .. } | Action::Move { method: MoveMethod::Seize, .. })
+                    && step.get_purses()[0] == Some(purse)
+                    && step.call.is_rejected_with("InvalidArgument");
+            (is_disabled || is_closed) && deletion.call.request_line < step.call.response_line
+        })
     }
 
     fn may_be_retired(&self, step: Step<'_>) -> bool {
         let is_destination =
             |purse| matches!(*step.action(), Action::Offer { destination, .. } if destination == purse);
         let other_causes = self.list_successes().filter(|other| match *other.action() {
-            Action::Revoke { purse } => is_destination(purse),
+            Action::Revoke { purse, .. } => is_destination(purse),
             Action::ClosePurse { purse } => is_destination(purse) || step.get_purses().contains(&Some(purse)),
             _ => false,
         });

@@ -103,6 +103,7 @@ pub fn find_unexplained_step<'a>(program: &'a Program<'a>) -> Option<Step<'a>> {
 fn list_events<'a>(program: &Program<'a>) -> Vec<Event<'a>> {
     let is_modeled = |step: &&Step<'_>| match step.action() {
         Action::Cancel { .. } | Action::CloseFacet | Action::ReadStatement { .. } | Action::Audit => false,
+        Action::Revoke { deletes_account: true, .. } => false,
         _ => step.is_successful() || program.is_refused_as_invalid(**step),
     };
     let moments = Vec::from_iter(program.steps.iter().filter(is_modeled).flat_map(|&step| {
@@ -167,7 +168,8 @@ impl Ledger {
         if (self.successful_keys | self.failed_keys) & key != 0 {
             return (step.is_successful() == (self.successful_keys & key != 0)).then_some(self);
         }
-        let is_closed = step.get_purses().iter().flatten().any(|purse| self.closed_purses & 1 << purse != 0);
+        let is_closed = step.get_purses().iter().flatten().any(|purse| self.closed_purses & 1 << purse != 0)
+            && !matches!(step.action(), Action::ReadBalance { is_renewed: true, .. });
         let Some(result) = step.call.get_result() else {
             self.failed_keys |= if is_closed { 0 } else { key };
             return (is_closed || self.is_invalid(program, step)).then_some(self);
