@@ -217,12 +217,13 @@ purses and about 20 calls. Reads that match are placed at once, and states are m
 A freeze and a revocation have no single moment: a shard refuses before the answer, and a transfer that has left a revoked purse still arrives. Their
 refusals are checked against intervals, and only the successes enter the search.
 
-The model needed three corrections, two of which the manual needed too:
+The model needed four corrections, two of which the manual needed too:
 
 | Assumption | Finding |
 |---|---|
 | The serial order keeps each caller's order, as the guarantees said. | Rule 1 of the ledger orders only calls that share a purse, and lets a call start once the earlier one has *sent* its credit. Another caller can see the second of two pipelined transfers first. The page on order had not promised more; the guarantees now say the same. The check keeps the whole call order while one caller is active, and otherwise that of reads and refusals with the calls that name their purse. |
 | A single caller gets exactly the answers of its call order. | In 1 of 1,551 programs, a read that waited for a reservation included the payout of a *later* offer in the same ledger. A payout is no call, and an offer does not wait for calls of its destination, which is usually in another ledger. Such a wait would not suffice either, since a later offer can settle an earlier one. The manual now says so, and the agent counts as a second caller. |
+| The repeat of a key waits for its caller's earlier reads, like the first call. | It is answered at once, which cannot change its answer. In 1 of 11,780 programs, that had ordered two reads of different purses through it. |
 | Closing a purse with a balance gives `InvalidArgument`. | It gives `Forbidden`, like a freeze. |
 
 ### The question for separate machines

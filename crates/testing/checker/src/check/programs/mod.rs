@@ -123,9 +123,7 @@ impl Step<'_> {
     /// Returns whether the answer shows the state of the first purse without the transfers that have only left it.
     fn waits_for_transfers(&self) -> bool {
         match self.action() {
-            Action::Move { .. } | Action::Offer { .. } => {
-                !self.is_successful() && (self.get_key().is_none() || self.call.is_rejected_with("Forbidden"))
-            }
+            Action::Move { .. } | Action::Offer { .. } => !self.is_successful(),
             Action::SetFrozen { is_frozen, .. } => *is_frozen,
             _ => true,
         }
@@ -165,8 +163,9 @@ impl<'a> Program<'a> {
         } else if pair.iter().any(is_setting) {
             pair.iter().all(|step| step.call.latency_us + step.call.clock_skew_us < MAX_ORDERED_SETTING_LATENCY_US)
         } else {
-            // Another caller can see two pipelined transfers take effect in either order.
-            observes(first, second) || observes(second, first) || !self.has_concurrent_callers()
+            // Another caller can see two pipelined transfers take effect in either order, and a repeat waits for nothing.
+            let has_key = pair.iter().any(|step| step.get_key().is_some());
+            (!has_key && (observes(first, second) || observes(second, first))) || !self.has_concurrent_callers()
         }
     }
 
@@ -297,8 +296,10 @@ impl<'a> Program<'a> {
         let is_destination =
             |purse| matches!(*step.action(), Action::Offer { destination, .. } if destination == purse);
         let other_causes = self.list_successes().filter(|other| match *other.action() {
-            Action::Revoke { purse, .. } => is_destination(purse),
-            Action::ClosePurse { purse } => is_destination(purse) || step.get_purses().contains(&Some(purse)),
+            Action::Revoke { purse, deletes_account: false } => is_destination(purse),
+            Action::ClosePurse { purse } | Action::Revoke { purse, deletes_account: true } => {
+                is_destination(purse) || step.get_purses().contains(&Some(purse))
+            }
             _ => false,
         });
         self.list_revocations(step).chain(other_causes).any(|cause| cause.call.request_line < step.call.response_line)
