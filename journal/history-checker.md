@@ -221,7 +221,7 @@ The model needed four corrections, two of which the manual needed too:
 
 | Assumption | Finding |
 |---|---|
-| The serial order keeps each caller's order, as the guarantees said. | Rule 1 of the ledger orders only calls that share a purse, and lets a call start once the earlier one has *sent* its credit. Another caller can see the second of two pipelined transfers first. The page on order had not promised more; the guarantees now say the same. The check keeps the whole call order while one caller is active, and otherwise that of reads and refusals with the calls that name their purse. |
+| The serial order keeps each caller's order, as the guarantees said. | By its code, rule 1 of the ledger orders only calls that share a purse, and lets a call start once the earlier one has *sent* its credit. Another caller can see the second of two pipelined transfers first. The page on order had not promised more; the guarantees now say the same. The check keeps the whole call order while one caller is active, and otherwise that of reads and refusals with the calls that name their purse. |
 | A single caller gets exactly the answers of its call order. | In 1 of 1,551 programs, a read that waited for a reservation included the payout of a *later* offer in the same ledger. A payout is no call, and an offer does not wait for calls of its destination, which is usually in another ledger. Such a wait would not suffice either, since a later offer can settle an earlier one. The manual now says so, and the agent counts as a second caller. |
 | The repeat of a key waits for its caller's earlier reads, like the first call. | It is answered at once, which cannot change its answer. In 1 of 11,780 programs, that had ordered two reads of different purses through it. |
 | Closing a purse with a balance gives `InvalidArgument`. | It gives `Forbidden`, like a freeze. |
@@ -233,3 +233,26 @@ show a missing sync. The last such run was of 0.2.0, before zones, the native le
 
 The simulated power loss of those machines keeps direct writes, and the log uses direct I/O, so the earlier runs cannot have lost a log frame. This time most
 processes get `EINVAL` for `O_DIRECT`, and use the buffered fallback. A control run, in which syncs do nothing, must lose data.
+
+A release build of 82793a30 ran for 400 s with `--programs 32 --rotate-admin-token`. It was the only run, and had no violation.
+
+| Subject | Result |
+|---|---|
+| Faults | 41 power losses: 9 of a node, 19 of a zone and 13 of all nodes. Some struck during the 7 partitions, during a recovery, or at 400 disk operations per second. |
+| Processes | 131 starts, 97 of them with buffered I/O. None exited or logged an error. |
+| Calls | 2,020,912, all answered, the slowest after 18 s |
+| P1, P2 | 625,435 adds, 5,719 heap verifications and 982,084 messages between vats |
+| P3, P4 | 57,494 balances, 14,267 paid offers and 412 fills. `kenvat audit` then found all 4,120 ledgers balanced. |
+| Programs and reports | 4,107 programs with 646 deleted accounts, 8,068 settlements in the feed, and 670 usage reports |
+| Control | Without syncs, one power loss of all nodes lost committed state, and shards refused to serve for that reason. Its checker had already ended, so this shows only that the fault drops writes. |
+
+### Local runs
+
+Release builds on a shared machine with a load average of 40 to 90, with all kinds of faults that the cluster permits.
+
+| Nodes × workers, zones | Faults | Calls | Programs | Restores | Result |
+|---|---|---|---|---|---|
+| 6 × 1, 3 | 66 | 661,669 | 2,923 | 0 | No violation |
+| 4 × 1 | 30 | 105,992 | 470 | 3 | No violation |
+| 6 × 2, 3 | 100 | 1,673,903 | 11,780 | 3 | The false alarm about a repeated key, above |
+| 6 × 1, 3 | 90 | 1,086,007 | 10,884 | 2 | No violation; with deleted accounts |
