@@ -12,6 +12,7 @@ cost a tenth as much. Traffic is tunnelled in software on the same cores, and pr
 | `4bd9525a` | [Kernel threads](kernel-threads.md), [slow nodes' marks](slow-nodes.md) | Do they lower the p99? Does a zone's return interrupt the cluster without a partition? | The p99 was 151 ms against 177 at a tenth of the load, and refusals hid it at the full load. The return interrupts nothing. |
 | Close to `806ded0d` | [The limiter](cost-limiter.md), larger windows to hot shards, scattered placement | Do the refusals end? | No. There are none at 400,000 swaps/s. |
 | `f7ff2ca3` | Refusals by rule, leaderships weighted by delay | Which rule refuses, on which shards, and what outlasts an outage? | Offers wait too long in the outboxes of the busiest traders' shards, whose threads are half idle. The stall is 1.4 s. |
+| `a8f532de` | No throttling at hot escrows, fast successors for hot shards | Do the refusals end? Does `--realistic` run at this size? | |
 
 ## Runs
 
