@@ -18,8 +18,8 @@ const [FAST_WINDOW_GROWTH, SLOW_WINDOW_GROWTH] = [1 / 2, 1 / 16];
 /** A short wait finds a silent node soon while commands are unconfirmed. */
 const SUBMIT_WAIT_MS = 1000;
 const POLL_WAIT_MS = 10_000;
-/** While this many requests are younger than `BATCH_DELAY_MS`, new commands wait and share the next one. */
-const MAX_RECENT_REQUEST_COUNT = 2;
+/** While the requests younger than `BATCH_DELAY_MS` carry this many commands, new ones share the next. A poll counts as one. */
+const MAX_RECENT_COMMAND_COUNT = 2;
 const BATCH_DELAY_MS = 10;
 const MAX_REQUEST_COUNT = 32;
 /** A node can answer before it has passed a command on, and then lose it or be cut off from the cluster. */
@@ -193,8 +193,9 @@ export class Pipeline {
     if (this.#isStopped || requests.length >= MAX_REQUEST_COUNT) return false;
     if (requests.length === 0) return this.#commands.size > 0 || this.#owner.expectsEvents();
     if (this.#isWindowFull()) return requests.every((request) => request.waitMs > 0);
-    const recentCount = requests.filter((request) => request.isRecent).length;
-    return this.#getUnsentCommand() !== undefined && recentCount < MAX_RECENT_REQUEST_COUNT;
+    const recentRequests = requests.filter((request) => request.isRecent);
+    const recentCount = recentRequests.reduce((count, { batch }) => count + Math.max(batch.commandCount, 1), 0);
+    return this.#getUnsentCommand() !== undefined && recentCount < MAX_RECENT_COMMAND_COUNT;
   }
 
   #getUnsentCommand(): string | undefined {

@@ -29,8 +29,8 @@ SLOW_WINDOW_GROWTH = 1 / 16
 #: A short wait finds a silent node soon while commands are unadmitted.
 SUBMIT_WAIT_S = 1
 POLL_WAIT_S = 10
-#: While this many requests are younger than `BATCH_DELAY_S`, new commands wait and share the next one.
-MAX_RECENT_REQUEST_COUNT = 2
+#: While the requests younger than `BATCH_DELAY_S` carry this many commands, new ones share the next. A poll counts as one.
+MAX_RECENT_COMMAND_COUNT = 2
 BATCH_DELAY_S = 0.01
 MAX_REQUEST_COUNT = 32
 #: A node can answer before it has passed a command on, and then lose it or be cut off from the cluster.
@@ -172,8 +172,8 @@ class Pipeline:
             return bool(self.commands) or self._owner._expects_events()
         if self._is_window_full():
             return all(batch.wait_s > 0 for batch in self._tasks)
-        has_unsent_command = self._sent_sequence + 1 in self.commands
-        return has_unsent_command and sum(batch.is_recent for batch in self._tasks) < MAX_RECENT_REQUEST_COUNT
+        recent_count = sum(max(len(batch.commands), 1) for batch in self._tasks if batch.is_recent)
+        return self._sent_sequence + 1 in self.commands and recent_count < MAX_RECENT_COMMAND_COUNT
 
     def _take_batch(self) -> Batch:
         batch, size_bytes = Batch(self._sent_sequence + 1, []), 0

@@ -37,9 +37,9 @@ use crate::load::get_unix_time_us;
 use crate::side_client::BackgroundRuntime;
 
 const MAX_BATCH_COMMAND_COUNT: usize = 1024;
-/// While this many requests are younger than [`BATCH_DELAY`], new commands wait and share the next one. All three values are
-/// those of `clients/typescript/src/pipeline.ts`.
-const MAX_RECENT_REQUEST_COUNT: usize = 2;
+/// While the requests younger than [`BATCH_DELAY`] carry this many commands, new ones share the next. A poll counts as one. All three
+/// values are those of `clients/typescript/src/pipeline.ts`.
+const MAX_RECENT_COMMAND_COUNT: usize = 2;
 const BATCH_DELAY: Duration = Duration::from_millis(10);
 const MAX_REQUEST_COUNT: usize = 32;
 const SUBMIT_WAIT_MS: u64 = 1_000;
@@ -272,11 +272,11 @@ impl Pipeline {
 
     async fn run(mut self, mut receiver: mpsc::UnboundedReceiver<QueuedCall>) -> Result<()> {
         let (mut requests, mut calls) = (FuturesUnordered::new(), Vec::new());
-        // For each request that may be recent, oldest first: its number, and until when it is.
-        let (mut recent_requests, mut request_count) = (VecDeque::<(u64, Instant)>::new(), 0);
+        // For each request that may be recent, oldest first: its number, its command count, and until when it is.
+        let (mut recent_requests, mut request_count) = (VecDeque::<(u64, usize, Instant)>::new(), 0);
         loop {
             let is_delayed = self.sent_count < self.commands.len();
-            let delay_end = recent_requests.front().filter(|_| is_delayed).map(|&(_, end)| end);
+            let delay_end = recent_requests.front().filter(|_| is_delayed).map(|&(.., end)| end);
             tokio::select! {
                 () = async { sleep_until(delay_end.expect("the branch is enabled").into()).await }, if delay_end.is_some() => {}
                 call_count = receiver.recv_many(&mut calls, MAX_BATCH_COMMAND_COUNT) => if call_count == 0 {
@@ -284,7 +284,7 @@ impl Pipeline {
                 },
                 Some((number, result)) = requests.next() => match result? {
                     Some(page) => {
-                        recent_requests.retain(|&(recent_number, _)| recent_number != number);
+                        recent_requests.retain(|&(recent_number, ..)| recent_number != number);
                         self.handle_page(page)?;
                     }
                     None => {
@@ -308,17 +308,18 @@ impl Pipeline {
                 self.reply_senders.insert(self.admitted_sequence + self.commands.len() as u64, sender);
             }
             let now = Instant::now();
-            recent_requests.retain(|&(_, end)| now < end);
+            recent_requests.retain(|&(.., end)| now < end);
             while (self.sent_count < self.commands.len()
-                && recent_requests.len() < MAX_RECENT_REQUEST_COUNT
+                && recent_requests.iter().map(|&(_, count, _)| count.max(1)).sum::<usize>() < MAX_RECENT_COMMAND_COUNT
                 && requests.len() < MAX_REQUEST_COUNT)
                 || (requests.is_empty() && !self.reply_senders.is_empty())
             {
                 let wait_ms = if self.commands.is_empty() { POLL_WAIT_MS } else { SUBMIT_WAIT_MS };
+                let previous_count = self.sent_count;
                 let (request, number) =
                     (self.nodes.clone().send_request(self.take_batch(wait_ms)?, wait_ms), request_count);
                 requests.push(request.map(move |result| (number, result)));
-                recent_requests.push_back((number, now + BATCH_DELAY));
+                recent_requests.push_back((number, self.sent_count - previous_count, now + BATCH_DELAY));
                 request_count += 1;
             }
         }
