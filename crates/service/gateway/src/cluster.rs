@@ -4,6 +4,7 @@
 
 use std::collections::HashMap;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -23,6 +24,8 @@ pub const CLUSTER_TIMEOUT: Duration = Duration::from_secs(10);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
 const PROBE_DELAY: Duration = Duration::from_millis(100);
 const SWEEP_INTERVAL: Duration = Duration::from_millis(500);
+/// Workers read once per round, so a frame for each request would mostly cost system calls.
+const BUSY_FRAME_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_CACHED_BYTES: usize = 256 << 20;
 const SESSION_OVERHEAD_BYTES: usize = 4 << 10;
 
@@ -69,9 +72,10 @@ impl Drop for Attachment {
     }
 }
 
+/// `future` is a reference, because each level of `async fn` would copy it and have room for that copy.
 async fn run_until_evicted<T>(
     eviction: &CancellationToken,
-    future: impl Future<Output = ApiResult<T>>,
+    future: Pin<&mut impl Future<Output = ApiResult<T>>>,
 ) -> ApiResult<T> {
     eviction.run_until_cancelled(future).await.unwrap_or_else(|| {
         Err(ApiError::new_unavailable(format!(
@@ -184,13 +188,13 @@ impl ClusterAccess {
             let eviction = &attachment.eviction;
             if !eviction.is_cancelled() {
                 let (session, attached_epoch) =
-                    run_until_evicted(eviction, self.attach_session(&attachment, saved, epoch)).await?;
+                    run_until_evicted(eviction, pin!(self.attach_session(&attachment, saved, epoch))).await?;
                 if attached_epoch > epoch {
                     return Err(ClientError::SessionTakenOver.into());
                 } else if attached_epoch == epoch {
                     session.set_listening(true);
                     let lease = SessionLease { session, was_idle, attachment: attachment.clone() };
-                    return run_until_evicted(eviction, serve_request(lease)).await;
+                    return run_until_evicted(eviction, pin!(serve_request(lease))).await;
                 }
                 // The earlier owner's pending commands and confirmations must not be sent with this epoch.
                 eviction.cancel();
@@ -210,7 +214,7 @@ impl ClusterAccess {
             *attachment.full_load_time.lock() = session.is_blocked_after(u64::MAX).then(Instant::now);
             Ok::<_, ClientError>((session, epoch))
         };
-        let (session, attached_epoch) = attachment.session.get_or_try_init(load_session).await?;
+        let (session, attached_epoch) = attachment.session.get_or_try_init(|| Box::pin(load_session())).await?;
         // An integer comparison takes the same time wherever the keys differ.
         if u128::from_ne_bytes(session.save().credential.key.0) != u128::from_ne_bytes(saved.credential.key.0) {
             return Err(
@@ -297,6 +301,7 @@ fn create_client_options() -> ClientOptions {
         confirms_after_release: false,
         ..SessionOptions::default()
     };
-    let routing = RoutingOptions { gateway_count: 1, ..RoutingOptions::default() };
+    let routing =
+        RoutingOptions { gateway_count: 1, busy_frame_interval: BUSY_FRAME_INTERVAL, ..RoutingOptions::default() };
     ClientOptions { request_timeout: CLUSTER_TIMEOUT, session, routing, ..ClientOptions::default() }
 }

@@ -1,10 +1,10 @@
 //! The pools that all requests share. A holding is released by its `Drop`, or earlier by its eviction, and never twice.
 
-use std::collections::HashMap;
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use kenvat_protocol::HashMap;
 use kenvat_protocol::client::{Holding, Party, select_evictions};
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;

@@ -91,7 +91,8 @@ async fn supervise_request(
     let _request_holding = state.requests.add_holding(&requester.holder, 1, &eviction);
     let body_holding = state.body_bytes.add_holding(&requester.holder, 0, &eviction);
     request.extensions_mut().insert(requester.clone());
-    let response = eviction.run_until_cancelled(run_handler(request, body_holding, next)).await.unwrap_or_else(|| {
+    let response = eviction.run_until_cancelled(pin!(run_handler(request, body_holding, next))).await;
+    let response = response.unwrap_or_else(|| {
         let message = "this node has too many requests or bytes in progress, and this caller has the most";
         ApiError::new_unavailable(message).into_response()
     });

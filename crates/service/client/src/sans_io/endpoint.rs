@@ -14,6 +14,8 @@ use super::table::get_response_shard;
 use super::{LinkAction, LinkId, RoutingOptions, SessionEvent, SessionOptions, SessionTable};
 
 const OPERATOR_RETRY_INTERVAL: Duration = Duration::from_millis(400);
+/// From this many sessions on, [`RoutingOptions::busy_frame_interval`] applies.
+const BUSY_SESSION_COUNT: usize = 16;
 
 #[derive(Debug)]
 pub enum EndpointEvent<T> {
@@ -174,7 +176,9 @@ impl<T> Endpoint<T> {
 
     /// Returns how long the transport should wait after it has sent a link's frames, before it sends further ones.
     pub fn get_frame_interval(&self) -> Duration {
-        if self.router.is_small_cluster() { Duration::ZERO } else { GRID_CLIENT_FRAME_INTERVAL }
+        let is_busy = self.sessions.session_count() >= BUSY_SESSION_COUNT;
+        let interval = if self.router.is_small_cluster() { Duration::ZERO } else { GRID_CLIENT_FRAME_INTERVAL };
+        if is_busy { interval.max(self.router.options.busy_frame_interval) } else { interval }
     }
 
     fn handle_response(&mut self, link: LinkId, response: ClientResponse, now: Timestamp) {

@@ -39,6 +39,8 @@ pub struct RoutingOptions {
     pub is_discovery_enabled: bool,
     /// How long a ping or a handshake may take before another connection is used.
     pub ping_timeout: Duration,
+    /// The least time between a connection's frames while the client has many sessions, whose requests then share system calls.
+    pub busy_frame_interval: Duration,
 }
 
 impl Default for RoutingOptions {
@@ -48,6 +50,7 @@ impl Default for RoutingOptions {
             max_direct_worker_count: 64,
             is_discovery_enabled: true,
             ping_timeout: Duration::from_millis(300),
+            busy_frame_interval: Duration::ZERO,
         }
     }
 }
@@ -89,7 +92,7 @@ struct Route {
 }
 
 pub(super) struct RequestRouter {
-    options: RoutingOptions,
+    pub options: RoutingOptions,
     random: SmallRng,
     links: Vec<NodeLink>,
     /// The links that are connecting or open.

@@ -139,6 +139,10 @@ impl<T> SessionTable<T> {
         }
     }
 
+    pub fn session_count(&self) -> usize {
+        self.sessions.len()
+    }
+
     pub fn get_session(&self, session: VatId) -> Option<&SessionState<T>> {
         self.sessions.get(&session).map(Box::as_ref)
     }

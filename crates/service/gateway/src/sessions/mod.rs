@@ -8,6 +8,7 @@ mod single_calls;
 
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
+use std::pin::pin;
 use std::time::Duration;
 
 use axum::extract::{FromRequestParts, Path, Query, State};
@@ -148,10 +149,10 @@ impl SessionRequest {
                 confirmation.await?;
             }
             let confirm = async { if let Some(confirmation) = confirmation { confirmation.await } else { Ok(()) } };
-            let serve = async {
+            let serve = pin!(async {
                 lease.evict_if_blocked(self.after_index.max(last_index))?;
                 serve_request(lease).await
-            };
+            });
             tokio::try_join!(biased; confirm, serve).map(|((), answer)| answer)
         };
         self.state.cluster.run_in_session(self.saved, self.epoch, confirm_and_serve).await
@@ -402,7 +403,7 @@ pub async fn submit_batch(request: SessionRequest, Extension(body): Extension<Re
             }
             match timeout(request.wait_duration, session.wait_for_events(request.after_index, 1)).await {
                 Ok(events) => Ok(events.map(drop)?),
-                Err(_) => wait_for_admission(session, last_sequence).await,
+                Err(_) => Box::pin(wait_for_admission(session, last_sequence)).await,
             }
         };
         let after_index = tokio::select! {
@@ -429,8 +430,8 @@ pub async fn submit_batch(request: SessionRequest, Extension(body): Extension<Re
             };
             tokio::select! {
                 biased;
-                result = wait_for_admission(session, last_sequence) => result?,
-                result = wait_for_blocking_events => {
+                result = Box::pin(wait_for_admission(session, last_sequence)) => result?,
+                result = Box::pin(wait_for_blocking_events) => {
                     result?;
                     return request.build_event_page(StatusCode::ACCEPTED, session, after_index).await;
                 }
