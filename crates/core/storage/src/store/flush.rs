@@ -5,6 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use kenvat_protocol::HashMap;
 use kenvat_protocol::codec::{DecodeError, Reader};
+use kenvat_protocol::prefetch::{prefetch_line, prefetch_value};
 use kenvat_protocol::state::{Operation, StateKey, WriteBatch, read_operation};
 
 use super::combiner::{Combiner, wrap_value};
@@ -13,6 +14,11 @@ use super::table::Table;
 use super::table_writer::TableWriter;
 use crate::StorageError;
 use crate::disk::Disk;
+
+/// How far the loads of a batch run ahead of its decoding.
+const PREFETCH_DISTANCE_BYTES: usize = 1024;
+/// Swaps write about this much for each key that a flush keeps.
+const BATCH_BYTES_PER_KEY: usize = 1024;
 
 pub struct Flush {
     pub table_number: u64,
@@ -71,16 +77,20 @@ impl<'a> GroupedOperations<'a> {
     /// A key that is deleted and not stored is dropped at once, so short-lived keys are never sorted or written.
     fn new(batches: &'a [Bytes], may_be_stored: impl Fn(&StateKey) -> bool) -> Result<Self, DecodeError> {
         let batch_bytes: usize = batches.iter().map(Bytes::len).sum();
-        let (mut group_indexes, mut groups) = (HashMap::default(), Vec::<Group<'_>>::new());
+        let mut groups = Vec::<Group<'_>>::with_capacity(batch_bytes / BATCH_BYTES_PER_KEY);
+        let mut group_indexes = HashMap::with_capacity_and_hasher(groups.capacity(), Default::default());
         // Reusing the groups of short-lived keys keeps the working set within the core's cache.
         let mut free_indexes = Vec::new();
         let mut patches = Vec::with_capacity(batch_bytes / 128);
-        for batch in batches {
-            super::load_into_cache(batch);
+        for (batch_index, batch) in batches.iter().enumerate() {
+            batches.get(batch_index + 1).inspect(|next_batch| prefetch_value(&next_batch[..]));
             let mut reader = Reader::new(batch);
             while !reader.is_empty() {
-                let (key, operation) = read_operation(&mut reader)?;
-                if matches!(operation, Operation::Delete) && !may_be_stored(&key) {
+                prefetch_line(reader.remaining().as_ptr().wrapping_add(PREFETCH_DISTANCE_BYTES));
+                let (state_key @ StateKey { table, parts }, operation) = read_operation(&mut reader)?;
+                // A tuple is hashed and compared in registers, and an array in memory.
+                let key = (table, parts[0], parts[1], parts[2]);
+                if matches!(operation, Operation::Delete) && !may_be_stored(&state_key) {
                     let group_index = group_indexes.remove(&key);
                     free_indexes.extend(group_index.filter(|&index: &usize| groups[index].patch_bytes == 0));
                     continue;
@@ -108,7 +118,8 @@ impl<'a> GroupedOperations<'a> {
                 }
             }
         }
-        let mut keys: Vec<_> = group_indexes.into_iter().collect();
+        let convert_key = |(table, first, second, third)| StateKey::new(table, [first, second, third]);
+        let mut keys = Vec::from_iter(group_indexes.into_iter().map(|(key, index)| (convert_key(key), index)));
         keys.sort_unstable_by_key(|&(key, _)| key);
         Ok(Self { keys, groups, patches })
     }

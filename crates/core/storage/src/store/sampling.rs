@@ -65,6 +65,7 @@ fn count_obsolete_samples(
     samples: &mut Samples,
     obsolete_bytes: &mut [u64],
 ) -> Result<(), StorageError> {
+    super::load_into_cache(operations);
     let mut reader = Reader::new(operations);
     while !reader.is_empty() {
         let (key, operation) = read_operation(&mut reader).map_err(describe_malformed_batch)?;
