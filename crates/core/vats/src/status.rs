@@ -47,6 +47,12 @@ pub struct Counters {
 }
 
 impl Counters {
+    #[inline]
+    pub fn prefetch_loads(&self, vat: &Vat, now: Timestamp) {
+        self.vat_load.prefetch_set((vat.id, vat.record.account), now);
+        self.account_load.prefetch_set(vat.record.account, now);
+    }
+
     pub fn record_turn(&mut self, vat: &Vat, account: AccountId, fuel_used: u64, duration: Duration, now: Timestamp) {
         let key = (vat.id, vat.record.account);
         if duration.is_zero() {

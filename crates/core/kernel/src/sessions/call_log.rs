@@ -3,6 +3,8 @@
 //! Each call is one bit in a word for 64 consecutive numbers. The newest words follow the session's progress in its
 //! record, so most calls need no write of their own. Older words move to [`SESSION_UNANSWERED_CALLS`].
 
+use std::collections::BTreeMap;
+
 use kenvat_protocol::VatId;
 use kenvat_protocol::state::{StateError, StateKey, StateReader};
 use kenvat_protocol::tables::SESSION_UNANSWERED_CALLS;
@@ -20,6 +22,9 @@ pub struct CallLog {
     last_unlogged_sequence: u64,
     /// How many of those await their replies.
     unlogged_call_count: u64,
+    /// A copy of the stored words that have left `recent_words` since the load, which saves each late reply a read. No word is zero.
+    #[serde(skip)]
+    older_words: BTreeMap<u64, u64>,
 }
 
 fn create_word_key(session: VatId, word_index: u64) -> StateKey {
@@ -34,7 +39,7 @@ fn locate_bit(sequence: u64) -> (u64, u64) {
 impl CallLog {
     /// Starts the log of a session that version 0.2.0 or earlier has saved.
     pub fn new_after(last_unlogged_sequence: u64, unlogged_call_count: u64) -> Self {
-        Self { recent_words: SmallVec::new(), last_unlogged_sequence, unlogged_call_count }
+        Self { last_unlogged_sequence, unlogged_call_count, ..Self::default() }
     }
 
     /// `sequence` must exceed all earlier ones. The caller saves the session's progress.
@@ -47,6 +52,7 @@ impl CallLog {
         if self.recent_words.len() > MAX_RECENT_WORD_COUNT {
             let (word_index, word) = self.recent_words.remove(0);
             overlay.put_record(create_word_key(session, word_index), &word);
+            self.older_words.insert(word_index, word);
         }
     }
 
@@ -81,9 +87,16 @@ impl CallLog {
         if !self.remove_recent_call(sequence) {
             let (word_index, bit) = locate_bit(sequence);
             let key = create_word_key(session, word_index);
-            match overlay.read_record::<u64>(state, key)?.unwrap_or(0) & !bit {
+            let word = match self.older_words.remove(&word_index) {
+                Some(word) => word,
+                None => overlay.read_record(state, key)?.unwrap_or(0),
+            };
+            match word & !bit {
                 0 => overlay.delete(key),
-                word => overlay.put_record(key, &word),
+                word => {
+                    overlay.put_record(key, &word);
+                    self.older_words.insert(word_index, word);
+                }
             }
         }
         Ok(())

@@ -6,12 +6,12 @@
 use bytes::Bytes;
 use kenvat_ledger::ids::get_escrow_vat;
 use kenvat_protocol::client::ClientAddress;
-use kenvat_protocol::message::Message;
+use kenvat_protocol::message::{Message, MessageKind};
 use kenvat_protocol::prefetch::{LOOKAHEAD_COUNT, Lookahead, prefetch_value};
 use kenvat_protocol::session::{Command, SessionRequest};
 use kenvat_protocol::state::StateError;
-use kenvat_protocol::{Role, ShardId, VatId};
-use kenvat_shard_state::Flow;
+use kenvat_protocol::{AccountId, Role, ShardId, VatId};
+use kenvat_shard_state::{Flow, Payer, WorkKind};
 
 use super::Shard;
 use crate::Context;
@@ -49,6 +49,14 @@ fn prefetch_start(bytes: &[u8]) {
     prefetch_value(&bytes[..bytes.len().min(PREFETCHED_BYTES)]);
 }
 
+/// Loads the budgets that work of `kind` for `accounts` will charge.
+#[inline]
+fn prefetch_budgets(accounts: &[AccountId], kind: WorkKind, context: &Context<'_>) {
+    for &account in accounts {
+        std::hint::black_box(context.runtime.cost_limiter().get_priority(Payer(account, kind)));
+    }
+}
+
 impl Shard {
     /// Handles `inputs` in order, and leaves the vector empty.
     pub fn handle_inputs(
@@ -59,7 +67,7 @@ impl Shard {
         let mut remaining_inputs = inputs.drain(..);
         for index in 0.. {
             if index % LOOKAHEAD_COUNT == 0 {
-                self.prefetch_inputs(remaining_inputs.as_slice());
+                self.prefetch_inputs(remaining_inputs.as_slice(), context);
             }
             match remaining_inputs.next() {
                 Some(KernelInput::Packet { from, packet }) => self.accept_packet(from, packet, context)?,
@@ -74,7 +82,7 @@ impl Shard {
     }
 
     /// Loads what the first of `inputs` will read.
-    fn prefetch_inputs(&self, inputs: &[KernelInput]) {
+    fn prefetch_inputs(&self, inputs: &[KernelInput], context: &Context<'_>) {
         let (Router { transport, flow_control, .. }, mut peers, mut requests) =
             (&self.services.router, Lookahead::new(), Lookahead::new());
         inputs.iter().take(2 * LOOKAHEAD_COUNT).for_each(prefetch_value);
@@ -98,16 +106,16 @@ impl Shard {
         flow_control.prefetch_acknowledgments(&peers);
         let sessions =
             Lookahead::from_iter(requests.iter().filter_map(|request| Some(request.get_sender()?.0.session)));
-        self.prefetch_sessions(&sessions);
+        prefetch_budgets(&self.prefetch_sessions(&sessions), WorkKind::Requests, context);
         let targets = self.sessions.prefetch_slots(&requests);
         targets.into_iter().for_each(|vat| self.services.vats.prefetch_entry(vat));
     }
 
-    fn prefetch_sessions(&self, ids: &[VatId]) {
-        self.sessions
-            .prefetch_sessions(ids)
-            .into_iter()
-            .for_each(|account| self.services.vats.prefetch_account(account));
+    /// Returns the accounts of the resident sessions among `ids`.
+    fn prefetch_sessions(&self, ids: &[VatId]) -> Lookahead<AccountId> {
+        let accounts = self.sessions.prefetch_sessions(ids);
+        accounts.iter().for_each(|&account| self.services.vats.prefetch_account(account));
+        accounts
     }
 
     pub(super) fn deliver_received_messages(&mut self, context: &mut Context<'_>) -> Result<(), StateError> {
@@ -118,7 +126,9 @@ impl Shard {
         let mut remaining_messages = messages.drain(..);
         for index in 0.. {
             if index % LOOKAHEAD_COUNT == 0 {
-                self.prefetch_messages(remaining_messages.as_slice());
+                let group = &remaining_messages.as_slice()[..self.prefetch_messages(remaining_messages.as_slice())];
+                let calls = group.iter().filter(|message| matches!(message.kind, MessageKind::Call { .. }));
+                prefetch_budgets(&Lookahead::from_iter(calls.map(|call| call.account)), WorkKind::Deliveries, context);
             }
             let Some(message) = remaining_messages.next() else { break };
             self.deliver_message(self.received.origins[index], message, context)?;

@@ -150,14 +150,18 @@ impl CompactHeap {
         }
     }
 
-    /// Takes time in proportion to the heap, however many blocks are added and wherever they are.
+    /// Takes at most time in proportion to the heap, however many blocks are added and wherever they are.
     #[cold]
     fn add_blocks(&mut self, mut blocks: AddedBlocks, memory: &[Block]) {
         self.reserve_blocks(blocks.len());
-        let indexes = self.runs.drain(..).flat_map(Run::get_indexes).map(|index| index as u32);
-        blocks.extend(indexes.zip(self.changed_words.drain(..)));
+        // An allocator usually adds blocks after all others, which then stay where they are.
+        let end_index = self.runs.last().map_or(0, |run| run.get_indexes().end);
+        if blocks.iter().any(|&(index, _)| (index as usize) < end_index) {
+            let indexes = self.runs.drain(..).flat_map(Run::get_indexes).map(|index| index as u32);
+            blocks.extend(indexes.zip(self.changed_words.drain(..)));
+            self.blocks.clear();
+        }
         blocks.sort_by_key(|&(index, _)| index);
-        self.blocks.clear();
         for (index, changed_words) in blocks {
             self.insert_block(self.runs.len(), index, changed_words, &memory[index as usize]);
         }

@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 
+use kenvat_protocol::HashMap;
 use kenvat_protocol::state::{StateError, StateReader};
 use kenvat_protocol::usage::{UsageCounters, UsageKey};
 
@@ -54,18 +55,19 @@ impl UsageLog {
 
     fn read_records(&mut self, overlay: &StateOverlay, state: &mut dyn StateReader) -> Result<(), StateError> {
         let (fold, progress, mut size_bytes) = (&mut self.fold, &self.progress, 0);
+        // Most increments repeat a key of the same step, and so need no search in the tree.
+        let mut step_sums = HashMap::<UsageKey, UsageCounters>::default();
         while fold.next_serial < progress.end_serial && size_bytes < READ_BYTES {
             let range = create_record_key(fold.next_serial)..=create_record_key(progress.end_serial - 1);
             let records = overlay.scan_bytes(state, range, READ_RECORD_COUNT)?;
             fold.next_serial = records.last().map_or(progress.end_serial, |(key, _)| key.parts[1] + 1);
             for (_, record) in records {
                 size_bytes += super::RECORD_OVERHEAD_BYTES as usize + record.len();
-                decode_record(&record, |key, counters| {
-                    if Some(key) > progress.last_folded_key {
-                        *fold.sums.entry(key).or_default() += counters;
-                    }
-                })?;
+                decode_record(&record, |key, counters| *step_sums.entry(key).or_default() += counters)?;
             }
+        }
+        for (key, counters) in step_sums.into_iter().filter(|&(key, _)| Some(key) > progress.last_folded_key) {
+            *fold.sums.entry(key).or_default() += counters;
         }
         Ok(())
     }

@@ -84,12 +84,12 @@ impl Vats {
             && let Some((group, id)) = self.shared.scheduling.scheduler.pop_vat(&context.runtime.cost_limiter)
         {
             if prefetched_id != Some(id) {
-                self.prefetch_turn(id);
+                self.prefetch_turn(id, now);
             }
             let predicted_ids = self.shared.scheduling.scheduler.predict_vats();
             self.prefetch_metadata(&predicted_ids, &context.runtime.cost_limiter);
             prefetched_id =
-                self.shared.scheduling.scheduler.predict_next_vat(group).inspect(|&id| self.prefetch_turn(id));
+                self.shared.scheduling.scheduler.predict_next_vat(group).inspect(|&id| self.prefetch_turn(id, now));
             let vat = self.table.get_mut(&id).expect("a scheduled vat is in the table");
             vat.is_scheduled = false;
             let mut dispatcher = Dispatcher { vat, shared: &mut self.shared, context, sink, fuel_used: 0 };

@@ -1,7 +1,7 @@
 //! Loads a vat's memory into the cache while another vat runs. Most turns find their vat cold, and would otherwise wait for
 //! its entry, then its c-list and then its heap. See `journal/cache-misses.md`.
 
-use kenvat_protocol::{AccountId, VatId};
+use kenvat_protocol::{AccountId, Timestamp, VatId};
 use kenvat_sandbox::prefetch_value;
 use kenvat_shard_state::{CostLimiter, Payer, WorkKind, is_system_contract};
 use smallvec::SmallVec;
@@ -56,13 +56,14 @@ impl Vats {
 
     /// Starts to load what the next turn of `id` reads. Its entry should be in the cache.
     #[inline]
-    pub(crate) fn prefetch_turn(&self, id: VatId) {
+    pub(crate) fn prefetch_turn(&self, id: VatId, now: Timestamp) {
         if let Some(vat) = self.table.get(&id)
             && let Some(instance) = &vat.instance
         {
             self.shared.delivery.arrivals.prefetch_message(&vat.arrivals);
             instance.clist.prefetch_slots();
             instance.heap.prefetch_memory();
+            self.shared.counters.prefetch_loads(vat, now);
         }
     }
 }

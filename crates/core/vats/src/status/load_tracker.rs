@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::hash::{BuildHasher, Hash};
 use std::time::Duration;
 
+use kenvat_protocol::prefetch::prefetch_value;
 use kenvat_protocol::status::Load;
 use kenvat_protocol::{HashMap, Timestamp};
 
@@ -50,7 +51,18 @@ impl<Key: Copy + Default> Default for LoadTracker<Key> {
     }
 }
 
+#[inline]
+fn get_set_index<Key: Hash>(key: Key) -> usize {
+    HashMap::<Key, ()>::default().hasher().hash_one(key) as usize % SET_COUNT
+}
+
 impl<Key: Copy + Default + Hash + Ord> LoadTracker<Key> {
+    /// Starts to load what [`Self::record_turn`] changes.
+    #[inline]
+    pub fn prefetch_set(&self, key: Key, now: Timestamp) {
+        prefetch_value(&self.windows[(now.0 / WINDOW_US) as usize % 2].sets[get_set_index(key)]);
+    }
+
     #[inline]
     pub fn record_turn(&mut self, key: Key, fuel: u64, now: Timestamp) {
         self.record_work(key, 1, fuel, now.0 / WINDOW_US);
@@ -79,8 +91,7 @@ impl<Key: Copy + Default + Hash + Ord> LoadTracker<Key> {
         if window.index != index {
             *window = Window::new(index);
         }
-        let hash = HashMap::<Key, ()>::default().hasher().hash_one(key);
-        let set = &mut window.sets[hash as usize % SET_COUNT];
+        let set = &mut window.sets[get_set_index(key)];
         let entry = match set.iter().position(|entry| entry.key == key) {
             Some(position) => &mut set[position],
             None => {
