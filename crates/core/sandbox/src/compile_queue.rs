@@ -12,6 +12,8 @@ use crate::native::CompileLimits;
 const SLOT_COUNT: usize = 5_000;
 /// A module takes one slot for each such part of its native code, which bounds the memory too.
 const SLOT_BYTES: usize = 256 << 10;
+/// The engine's cache and the queue hold a module that no vat runs.
+const IDLE_HOLDER_COUNT: usize = 2;
 
 /// Each lane needs its own thread, so that a slow compilation delays only its like.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -63,8 +65,15 @@ impl CompileQueue {
         self.lanes[CompileLane::Complex as usize].push_item(account, 1, module.clone());
     }
 
+    /// Skips the third-party modules that no vat runs any longer. Those of an attack would occupy the compiler for minutes after its end.
     pub fn pop_module(&mut self, lane: CompileLane) -> Option<Module> {
-        self.lanes[lane as usize].pop_item()
+        loop {
+            let module = self.lanes[lane as usize].pop_item()?;
+            if module.count_holders() > IDLE_HOLDER_COUNT || self.release_module(module.hash()).is_none() {
+                return Some(module);
+            }
+            module.reset_promotion();
+        }
     }
 
     pub fn is_third_party_module(&self, hash: CodeHash) -> bool {

@@ -198,7 +198,7 @@ impl ModuleCache {
             return evicted_modules;
         }
         self.bytes_since_eviction = 0;
-        let unused_modules = self.modules.values().filter(|(module, _)| !module.is_shared());
+        let unused_modules = self.modules.values().filter(|(module, _)| module.count_holders() == 1);
         let mut candidates = Vec::from_iter(unused_modules.cloned());
         candidates.sort_unstable_by_key(|(_, last_use)| *last_use);
         let mut total_bytes = 0;

@@ -174,8 +174,8 @@ impl Module {
         _ = self.data.compiled_code.set(code);
     }
 
-    pub(crate) fn is_shared(&self) -> bool {
-        self.script.as_ref().map_or(Arc::strong_count(&self.data), Arc::strong_count) > 1
+    pub(crate) fn count_holders(&self) -> usize {
+        self.script.as_ref().map_or(Arc::strong_count(&self.data), Arc::strong_count)
     }
 
     /// Counts `fuel` towards promotion. Returns `true` once, when the module has earned its compilation.

@@ -12,7 +12,7 @@ use kenvat_protocol::message::{Message, ObjectReference};
 use kenvat_protocol::status::RecentLoad;
 use kenvat_protocol::{Status, Timestamp, VatId, tables};
 use kenvat_sandbox::{Engine, EngineOptions, ExecutionMode};
-use kenvat_shard_state::Quotas;
+use kenvat_shard_state::{Payer, Quotas, WorkKind};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -343,6 +343,18 @@ fn invalid_module_fails_its_spawn_upgrade_and_validation() {
         assert_eq!(harness.run_until_idle(), []);
         assert!(!harness.apply(|vats, context| vats.has_module(hash, context)));
     }
+}
+
+#[test]
+fn validation_of_a_large_module_delays_the_requests_of_its_account_beside_a_busy_one() {
+    let mut harness = Harness::new();
+    let hash = harness.store_module(Bytes::from(vec![1; 1 << 20]));
+    harness.add_busy_neighbor();
+    let validation = Validation { hash, account: ALICE, reply: create_reply_target(1) };
+    harness.apply(|vats, context| vats.validate_module(validation, context)).unwrap();
+    assert_eq!(harness.run_until_idle().len(), 1);
+    let wait = harness.runtime.cost_limiter.estimate_wait(Payer(ALICE, WorkKind::Requests));
+    assert!((100..300).contains(&wait.as_millis()), "the requests wait for {wait:?}");
 }
 
 #[test]

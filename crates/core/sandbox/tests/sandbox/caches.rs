@@ -73,7 +73,7 @@ fn module_gets_path_code_after_a_few_turns_and_leaves_it_for_new_paths() {
 #[test]
 fn system_module_is_compiled_before_busy_modules() {
     let mut executor = create_executor(ExecutionMode::Tiered);
-    earn_compilation(&mut executor, &build_counter(1), AccountId(1));
+    let _busy_module = earn_compilation(&mut executor, &build_counter(1), AccountId(1));
     let system_module = executor.engine().load_system_module(&build_counter(2)).unwrap();
     executor.engine().poll_compile_job(CompileLane::Simple).unwrap().run_without_limits().unwrap();
     assert!(system_module.is_compiled());
@@ -82,12 +82,22 @@ fn system_module_is_compiled_before_busy_modules() {
 #[test]
 fn account_with_many_busy_modules_neither_fills_nor_blocks_the_compile_queue() {
     let mut executor = create_executor(ExecutionMode::Tiered);
-    (1..=2_000).for_each(|step| _ = earn_compilation(&mut executor, &build_counter(step), AccountId(1)));
+    let _busy_modules =
+        Vec::from_iter((1..=2_000).map(|step| earn_compilation(&mut executor, &build_counter(step), AccountId(1))));
     let honest_module = earn_compilation(&mut executor, &build_counter(0), AccountId(2));
     let mut jobs = std::iter::from_fn(|| executor.engine().poll_compile_job(CompileLane::Simple));
     jobs.by_ref().take(2).for_each(|job| job.run_without_limits().unwrap());
     assert!(honest_module.is_compiled());
     assert!(jobs.count() <= 5_000 / 3);
+}
+
+#[test]
+fn module_without_a_vat_leaves_the_compile_queue_until_it_is_busy_again() {
+    let mut executor = create_executor(ExecutionMode::Tiered);
+    drop(earn_compilation(&mut executor, &build_counter(1), AccountId(1)));
+    assert!(executor.engine().poll_compile_job(CompileLane::Simple).is_none());
+    let _module = earn_compilation(&mut executor, &build_counter(1), AccountId(1));
+    assert!(executor.engine().poll_compile_job(CompileLane::Simple).is_some());
 }
 
 #[test]

@@ -5,9 +5,11 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use kenvat_protocol::message::{Message, ReplyTarget};
 use kenvat_protocol::state::{StateError, StateKey};
+use kenvat_protocol::usage::NO_VAT;
 use kenvat_protocol::{AccountId, CodeHash, HashMap, Status, tables};
 use kenvat_sandbox::{Engine, Module, ModuleError};
-use kenvat_shard_state::{MessageSink, Refusal, SYSTEM_ACCOUNT, is_system_contract};
+use kenvat_shard_state::cost::{Credit, get_fuel_cost};
+use kenvat_shard_state::{MessageSink, Payer, Refusal, SYSTEM_ACCOUNT, WorkKind, is_system_contract};
 use serde::{Deserialize, Serialize};
 
 use crate::execution::crash_defense::{Activity, CRASH_CAUSE};
@@ -173,6 +175,11 @@ impl Shared {
         let (held_bytes, is_system) = (code.len(), account == SYSTEM_ACCOUNT);
         let load_bytes = context.runtime.executor.engine().get_load_bytes(&code);
         let estimated_fuel = load_bytes as u64 * LOADED_BYTE_FUEL;
+        // A vat's load can follow a failover or an eviction, which is not its owner's doing.
+        if matches!(waiter, Waiter::Validation(_)) {
+            let (payer, cost) = (Payer(account, WorkKind::Requests), get_fuel_cost(estimated_fuel));
+            self.charge_cost(payer, NO_VAT, cost, Credit::NONE, context.runtime);
+        }
         let recorder = context.runtime.options.record_activity.filter(|_| !is_system);
         let load_module = move |engine: &Engine| {
             Activity::from_module(hash).run_recorded(recorder, || load_account_module(engine, account, &code))

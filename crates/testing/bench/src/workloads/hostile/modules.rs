@@ -95,7 +95,8 @@ mod tests {
     #[test]
     fn slow_module_is_valid_and_reaches_the_compiler() {
         let engine = Engine::new(EngineOptions::default());
-        engine.request_compilation(&engine.load_module(&build_slow_module(0, 1)).unwrap(), AccountId(1));
+        let module = engine.load_module(&build_slow_module(0, 1)).unwrap();
+        engine.request_compilation(&module, AccountId(1));
         assert!(engine.poll_compile_job(CompileLane::Simple).is_some());
     }
 }
