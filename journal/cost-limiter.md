@@ -66,15 +66,14 @@ The refusals that seemed to last for 6 s after a burst came partly from the load
 
 - `SCHED_IDLE` for jobs. It would starve honest long turns on a loaded machine. Jobs are paid for before they start instead.
 - Saved reservations. A thread that takes over a shard lends freely for 2 s, in which they are earned again.
-- One budget for built-in methods too. They keep their limit per account, which also separates an owner from its delegated tokens.
+- One budget for built-in methods too. They run on delivery, also on other shards, where no debt can delay them. `work_budget` refuses them instead, and separates an owner from its delegated tokens.
+- Removing `spare_cores`. The limiter paces each thread's jobs, but not how many of a node's run at once.
 
 ## Limits of the design
 
 - A flood of ordinary client calls is a burst. Reserved work goes first, but threads are saturated, and load shedding refuses all accounts alike.
-- Colluders can save credit, and can earn reservations until work without credit takes half of a thread.
+- Colluders can save the credit of their clients' calls, and can earn reservations until work without credit takes half of a thread.
 - Honest contracts that drive themselves, and start cold beside other accounts' calls, get a quarter of each thread at first. `fuel_per_second` lifts that.
-- An honest client's bulk job is throttled by the calls that it makes to other accounts' contracts, since the pool protects those. With `--realistic --scale 0.1`, one account funds 37,000 traders in accounts
-  of their own. On a loaded host, that took 25 to 31 s and opening their sessions 8 to 14 s, against 2.9 and 1.6 s in 0.3.0. Reserving `fuel_per_second` for that account (commit `d42263e0`) gave 9.0 and 2.1 s in one run. That was removed, because the benchmark must show the default settings. No test covers this yet.
 
 ## 48 machines
 
@@ -89,7 +88,7 @@ so the later ones had the earlier ones' accounts too. None had a violation or a 
 | 2 | 104 | 197 | 1.88 | 25.3 |
 | 3 | 221 | 1,155 | 5.22 | 29.3 |
 
-The third run was slow before its attack too. Neither that nor the growing set-up time is explained. Work that the earlier attacks left behind is a suspect.
+The third run was slow before its attack too. Neither that nor the growing set-up time is explained. [Two likely causes](#what-an-attack-left-behind) have since been removed.
 
 ## Spread overload
 
@@ -98,3 +97,55 @@ A shard counted as behind only with over 32 runnable accounts. Half of the 64 se
 messages of 32 accounts. The messages count now too, up to 512 per account, so that a few floods still slow no other input.
 
 Two guesses were wrong. No flow had a reserved grant. And the accounts' `queued_message_count` omits what the last slice has taken, which admitted a second 2,048 (5,875 in all).
+
+## Bulk jobs on an idle cluster
+
+With `--realistic --scale 0.1`, one client funds 37,000 traders in accounts of their own. The set-up took 45 s, against 9 s in 0.3.0. Reserving `fuel_per_second` for that client (commit `d42263e0`) was removed, because
+the benchmark must show the default settings. A temporary trace of each limiter showed two causes:
+
+1. **Calls that had ended.** The pool followed a mean over 5 s, and its square root. After 1,000 calls/s, it stayed at its least rate for 7 s and below one thread for 15 s, while nobody called. The last 0.5 s must now confirm the mean.
+2. **The job's own calls.** Its cheap calls are protected, and throttle its expensive ones, which cost 1.1 ms and have 6 KB of arguments. A controller that follows the protected calls' latency would do the same, since the job's load delays them.
+   Idle time now pays up to 2 ms for a client's call. That gives an attacker nothing new, because the credit of 4,000 trivial calls per second already buys a thread.
+
+| Realistic set-up, without link-time optimization, on a host that other tenants slowed | Seconds |
+|---|---|
+| The first change alone | 25.8 |
+| Both, with idle time up to 70% busy | 18.6 |
+| Both, up to 90% (kept) | 17.9 |
+
+Idle time does not pay for what contracts start by themselves beside other accounts' calls. At 66,500 swaps/s, kernel threads are 70% idle, yet a quarter of each for ledger floods doubles the p99, as the next table shows. A thread's idle
+time says nothing about the followers, the disk or the host's other cores.
+
+One write of 8 MiB costs 0.84 s, and blocked its account for 23 s beside eight borrowers with equal shares. Half of the pool now repays the oldest debt, which bounds that to 6.7 s after the older debts, and halves the others' shares at worst.
+
+## What the attack's first second spent
+
+In a traced local run, the attackers spent 1.6 s per thread in their first half second, of which 0.7 s came from their balances. Their deployment on the idle cluster had filled those in three ways:
+
+| Leak | Now |
+|---|---|
+| The mean grew with 2 s and fell with 60 s, so a burst reserved 60 times its cost. | There are two means, and each falls as fast as it grows. |
+| An unused reservation was saved up to 250 ms, by each of 128 accounts. | It is saved for 1 s. |
+| An unlimited pool lent a job's advance, whose refund then became savings. | Only what was paid is refunded. |
+
+With those three changes, on six nodes with `--scale 0.03`, 66,500 swaps/s and 8 accounts per behavior, one run each. Without an attack, the nodes took 11 cores, and the p99 by second was 35 to 50 ms.
+
+| Behaviors | p99 by second, ms | The second after | Added cores |
+|---|---|---|---|
+| `endless_loop`, `stack_overflow`, `memory_exhaustion`, on a noisy host | 67, 143, 115, 58 | 45 | Up to 3.1 for extended turns |
+| `typescript` | 54, 47, 48, 47 | 40 | 0.8 for jobs, in the first second |
+| `heap_writes`, `large_messages` | 66, 48, 57, 46 | 40 | 3 in the first second |
+| `large_uploads` | 54, 54, 47, 49 | 35 | 3.8 for validation and 1.3 for workers, **with no debt** |
+| `slow_compilation` | 50, 56, 51, 53 | 39 | 2 to 4.7 for compilers, and **2.4 after the attack** |
+| `cancel_flood` | 84, 97, 84, 76 | 100 | 3.5 for kernels, 1.2 for workers, and 1.8 for its own clients |
+| `trap_after_send`, `message_flood`, `timer_flood`, `unanswered_calls` | 48, 52, 37, 39 | 100 | 1.6 for kernels |
+| `ledger_flood`, `cheating_agent`, `shared_deadline` | 92, 75, 88, 95 | 121 | 6 for kernels |
+
+The validation of uploads is now charged. The peak of the last second is the attack's end: swaps that start then meet the deletion of 128 vats per shard, with their inboxes. A profile of it, and of the first half second, had no dominant function.
+
+## What an attack left behind
+
+- Each `slow_compilation` account leaves a module per second in every node's compile queue, and each takes 2 s in the first lane and up to 30 s in the second. Modules that no vat runs are now skipped.
+- The previous run's calls limited the pool during the next set-up, as above.
+
+Neither was confirmed on 48 machines.
