@@ -25,6 +25,7 @@ two journals was ambiguous. The escrow is the one place that sees a whole settle
 | Where the merge is | In each client; or once, in Rust | Once. The command and the HTTP route use it, and the TypeScript and Python iterators only repeat that route. The route keeps no state, so any node continues any cursor. |
 | An unavailable shard | Wait, for one order by time; or continue | Wait for a second, and then continue. An export of a healthy cluster is sorted, and an outage does not stop the other shards' webhooks. |
 | A cursor beyond the feed | Continue, as `read_settlements` does; or report it | Report it. After a restore, the reader's database has trades that no longer exist, and the feed's list of skipped numbers says from where. |
+| A second restore, of a later backup | A tag for each history; or the skipped numbers in the cursor | The cursor. With only its next number, a reader that had followed the first restore silently skipped what only the later backup has. A tag would not tell where the histories differ. |
 | A cursor of another cluster | The cluster's id; or a tag of each feed | 16 bits of the time of the feed's first settlement. They survive a restore, which changes the cluster's credentials. |
 
 `crates/core/escrow/tests/escrow/feed.rs` tests these rules and the size.

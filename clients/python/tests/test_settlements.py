@@ -262,3 +262,47 @@ async def test_readers_get_every_settlement_through_kills_and_a_restore(tmp_path
             {"kind": "undone", "shard": shard, "first_number": saved_shards.count(shard) + 1} for shard in [1, 2, 3]
         ]
         assert sorted(receiver.gaps, key=lambda gap: gap["shard"]) == expected_gaps
+
+
+def test_reader_that_has_followed_one_restore_skips_no_settlement_of_a_later_backup(tmp_path):
+    def settle_swap(cluster):
+        with Client(cluster.plain_urls) as client:
+            home = Home(client.open_session(cluster.token).result().root)
+            purse = home.create_ledger("coin", units=2).result().get_treasury().result()
+            agent = home.spawn(read_module("swap-agent"), shard=1).result().root
+            offers = [purse.make_offer(agent, purse, give=1, want=1, data=1, timeout_us=10**9) for _ in range(2)]
+            return offers[1].receipt.result()["settlement"][1]
+
+    def read_feed(cluster, cursor):
+        with Client(cluster.plain_urls) as client:
+            batches = list(client.read_settlements(cluster.admin_token, cursor, accept_gaps=True))
+        numbers = [settlement["number"] for batch in batches for settlement in batch["settlements"]]
+        return (
+            [gap for batch in batches for gap in batch["gaps"]],
+            numbers,
+            batches[-1]["cursor"] if batches else cursor,
+        )
+
+    @contextlib.contextmanager
+    def start_cluster(*arguments):
+        cluster = Cluster(tmp_path, *arguments)
+        try:
+            yield cluster
+        finally:
+            cluster.stop()
+
+    with start_cluster() as cluster:
+        for name in ["earlier", "later"]:
+            settle_swap(cluster)
+            subprocess.run(
+                [BINARY, "backup", "create", tmp_path / name, "--profile", cluster.admin_profile_path], check=True
+            )
+    with start_cluster("--restore-from", tmp_path / "earlier", "--keep-tokens", "--reset") as cluster:
+        expected_numbers = [1, settle_swap(cluster)]
+        gaps, numbers, cursor = read_feed(cluster, None)
+        assert (gaps, numbers) == ([], expected_numbers)
+    with start_cluster("--restore-from", tmp_path / "later", "--keep-tokens", "--reset") as cluster:
+        expected_numbers = [2, settle_swap(cluster)]
+        gaps, numbers, cursor = read_feed(cluster, cursor)
+        assert (gaps, numbers) == ([{"kind": "undone", "shard": 1, "first_number": 2}], expected_numbers)
+        assert read_feed(cluster, cursor)[:2] == ([], [])

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::ops::Range;
 use std::str::FromStr;
 
 use kenvat_protocol::settlement_feed::FeedPosition;
@@ -11,27 +12,61 @@ const PREFIX: &str = "kvc1";
 /// Reveals a truncated copy.
 const SUFFIX: &str = "_end";
 
-/// It has the form `kvc1_<shard>.<number>.<tag>_…_end`. A shard that it omits is read from its first settlement.
+/// It has the form `kvc1_<shard>.<number>.<tag>_…_end`, with `.<start>-<end>` after the tag for each range of numbers that a restore
+/// has skipped. A shard that it omits is read from its first settlement.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct SettlementCursor {
-    pub(super) positions: BTreeMap<u32, FeedPosition>,
+    pub(super) shards: BTreeMap<u32, ShardCursor>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) struct ShardCursor {
+    position: FeedPosition,
+    /// The numbers before `position` that the reader's history lacks. Another restore can have settlements there.
+    skipped_ranges: Vec<Range<u64>>,
 }
 
 impl SettlementCursor {
+    pub(super) fn get_position(&self, shard: u32) -> FeedPosition {
+        self.shards.get(&shard).map_or(FeedPosition::FIRST, |cursor| cursor.position)
+    }
+
+    fn get_shard_mut(&mut self, shard: u32) -> &mut ShardCursor {
+        self.shards.entry(shard).or_insert(ShardCursor { position: FeedPosition::FIRST, skipped_ranges: Vec::new() })
+    }
+
     pub(super) fn set_position(&mut self, shard: u32, position: FeedPosition) {
         if position.number > FeedPosition::FIRST.number {
-            self.positions.insert(shard, position);
+            let cursor = self.get_shard_mut(shard);
+            cursor.position = position;
+            cursor.skipped_ranges.retain(|range| range.end < position.number);
         } else {
-            self.positions.remove(&shard);
+            self.shards.remove(&shard);
         }
+    }
+
+    /// Moves past the settlement `number`, which follows the position in the shard's feed.
+    pub(super) fn pass_settlement(&mut self, shard: u32, number: u64, next_position: FeedPosition) {
+        let cursor = self.get_shard_mut(shard);
+        if cursor.position.number < number {
+            cursor.skipped_ranges.push(cursor.position.number..number);
+        }
+        cursor.position = next_position;
+    }
+
+    /// Returns the start of the skipped range that has the number before `number`.
+    pub(super) fn find_skipped_start(&self, shard: u32, number: u64) -> Option<u64> {
+        let mut ranges = self.shards.get(&shard)?.skipped_ranges.iter();
+        ranges.find(|range| range.start < number && number <= range.end).map(|range| range.start)
     }
 }
 
 impl fmt::Display for SettlementCursor {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str(PREFIX)?;
-        for (shard, FeedPosition { number, feed_tag }) in &self.positions {
+        for (shard, ShardCursor { position: FeedPosition { number, feed_tag }, skipped_ranges }) in &self.shards {
             write!(formatter, "_{shard}.{number}.{feed_tag}")?;
+            skipped_ranges.iter().try_for_each(|Range { start, end }| write!(formatter, ".{start}-{end}"))?;
         }
         formatter.write_str(SUFFIX)
     }
@@ -47,15 +82,21 @@ impl FromStr for SettlementCursor {
     type Err = &'static str;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let parse_position = |text: &str| {
-            let mut fields = text.splitn(3, '.');
+        let parse_range = |text: &str| {
+            let (start, end) = text.split_once('-')?;
+            Some(start.parse().ok()?..end.parse().ok()?)
+        };
+        let parse_shard = |text: &str| {
+            let mut fields = text.split('.');
             let shard = fields.next()?.parse().ok().filter(|&shard| shard > 0)?;
-            Some((shard, FeedPosition { number: fields.next()?.parse().ok()?, feed_tag: fields.next()?.parse().ok()? }))
+            let position =
+                FeedPosition { number: fields.next()?.parse().ok()?, feed_tag: fields.next()?.parse().ok()? };
+            Some((shard, ShardCursor { position, skipped_ranges: fields.map(parse_range).collect::<Option<_>>()? }))
         };
         let parse_cursor = || {
             let mut parts = text.trim().strip_suffix(SUFFIX)?.split('_');
             parts.next().filter(|&part| part == PREFIX)?;
-            Some(Self { positions: parts.map(parse_position).collect::<Option<_>>()? })
+            Some(Self { shards: parts.map(parse_shard).collect::<Option<_>>()? })
         };
         parse_cursor()
             .ok_or("the cursor is malformed; expected the text from `kvc1` to `end` that a reader has returned")
@@ -72,6 +113,7 @@ mod tests {
         assert_eq!(cursor.to_string().parse(), Ok(cursor.clone()));
         cursor.set_position(12, FeedPosition { number: u64::MAX, feed_tag: 7 });
         cursor.set_position(3, FeedPosition { number: 25, feed_tag: 65_535 });
+        cursor.pass_settlement(3, 9_000, FeedPosition { number: 9_001, feed_tag: 65_535 });
         let text = cursor.to_string();
         assert_eq!(format!(" {text}\r\n").parse(), Ok(cursor));
         assert_eq!((0..text.len()).find(|&length| text[..length].parse::<SettlementCursor>().is_ok()), None);

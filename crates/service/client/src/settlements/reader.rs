@@ -80,10 +80,10 @@ impl SettlementReader {
         let mut cursor =
             if let SettlementStart::After(cursor) = &start { cursor.clone() } else { SettlementCursor::default() };
         let mut shard_count = operator.get_cluster_map().await?.1.shard_count();
-        if cursor.positions.keys().next_back().is_some_and(|&shard| shard > shard_count) {
+        if cursor.shards.keys().next_back().is_some_and(|&shard| shard > shard_count) {
             shard_count = operator.get_current_map().await?.shard_count();
         }
-        let unknown_shards = cursor.positions.split_off(&(shard_count + 1)).into_keys();
+        let unknown_shards = cursor.shards.split_off(&(shard_count + 1)).into_keys();
         let gaps = Vec::from_iter(unknown_shards.map(|shard| FeedGap::Undone { shard, first_number: 1 }));
         if let Some(&gap) = gaps.first().filter(|_| !accept_gaps) {
             return Err(SettlementError::Gap(gap));
@@ -160,8 +160,8 @@ impl SettlementReader {
             let can_merge = self.awaited_shards.is_empty() && self.error.is_none();
             let Some(Reverse((_, shard))) = can_merge.then(|| self.next_entries.pop()).flatten() else { return false };
             let (fetched, page) = self.feeds[shard as usize - 1].current.take().expect("the shard has an entry");
+            self.batch.cursor.pass_settlement(shard, fetched.entry.number, fetched.next_position);
             self.batch.settlements.push(Settlement { shard, entry: fetched.entry });
-            self.batch.cursor.set_position(shard, fetched.next_position);
             self.batch_bytes += fetched.stored_bytes;
             self.advance_feed(shard, Some(page));
         }
@@ -192,8 +192,13 @@ impl SettlementReader {
         let max_page_bytes = (MAX_TOTAL_BYTES / self.feeds.len() as u32).clamp(MIN_PAGE_BYTES, MAX_PAGE_BYTES);
         let feed = &mut self.feeds[shard as usize - 1];
         let page = feed.next_page.take()?;
-        let undone = page.first_undone_number.map(|first_number| FeedGap::Undone { shard, first_number });
-        let expired = (page.expired_count > 0).then_some(FeedGap::Expired { shard, count: page.expired_count });
+        // The reader has followed another restore, so its history differs from an earlier number on than the shard can know.
+        let fork_number =
+            page.first_undone_number.and_then(|number| self.batch.cursor.find_skipped_start(shard, number));
+        let undone =
+            fork_number.or(page.first_undone_number).map(|first_number| FeedGap::Undone { shard, first_number });
+        let has_expired = page.expired_count > 0 && fork_number.is_none();
+        let expired = has_expired.then_some(FeedGap::Expired { shard, count: page.expired_count });
         for gap in undone.into_iter().chain(expired) {
             if !feed.accepts_gap {
                 self.error = Some(SettlementError::Gap(gap));
@@ -201,6 +206,13 @@ impl SettlementReader {
             }
             self.batch.gaps.push(gap);
             self.has_news = true;
+        }
+        if let Some(number) = fork_number {
+            let position = FeedPosition { number, ..page.start };
+            self.batch.cursor.set_position(shard, position);
+            (feed.query.start, feed.is_behind) = (FeedStart::At(position), true);
+            self.start_read(shard, Duration::ZERO);
+            return None;
         }
         self.batch.cursor.set_position(shard, page.start);
         if !self.follow {
@@ -245,7 +257,7 @@ impl SettlementReader {
         for shard in self.feeds.len() as u32 + 1..=shard_count {
             let feed_start = match *start {
                 SettlementStart::Recent(count) => FeedStart::Recent(count),
-                _ => FeedStart::At(self.batch.cursor.positions.get(&shard).copied().unwrap_or(FeedPosition::FIRST)),
+                _ => FeedStart::At(self.batch.cursor.get_position(shard)),
             };
             self.feeds.push(ShardFeed {
                 query: FeedQuery {
