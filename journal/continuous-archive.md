@@ -58,6 +58,17 @@ Compaction uses the code of storage's flush. Within a second, the channel log, h
 A swap's 1,290 bytes of log become 123 in the archive. In a profile of a development build at 11,000 swaps per second, the archive's threads had 5.3% of the nodes' samples, and nearly half
 of that was DEFLATE. Level 1 would trade bytes for that time, and is not measured. [Performance](../docs/performance.md#archive-and-backup) has the runs of release builds.
 
+## A stopped archive
+
+No cut begins while an archive is stopped. After the next `start`, one segment spanned the whole stop if the log still had it, and `--to-time` within the stop restored its end: on real
+nodes, 3.5 s of later calls. Its names look like those of a cluster that was down, whose times are restorable.
+
+| Option | Outcome |
+|---|---|
+| Keep stamping while it is stopped | On paper: a `start` would first upload up to hours of segments, and be behind meanwhile. |
+| Start a new chain | On paper: every `start` would need new bases. |
+| `start` records the period in the store | Chosen. It changes no node. The period begins at the stored log's end, because a node with an outdated map can begin a cut within it. |
+
 ## Distant backups
 
 A backup read one fragment of 256 KiB per round trip, and paused for each upload. With the nodes 70 ms away, 141 MiB took nine times as long as without a delay.

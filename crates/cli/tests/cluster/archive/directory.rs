@@ -12,14 +12,37 @@ use kenvat_modules::COUNTER;
 use kenvat_protocol::ShardId;
 use serde_json::json;
 
-use super::{create_options, open_restored_account, start_empty_cluster, wait_until_archived};
-use crate::fixture::{Fixture, ProcessGuard, RunCommand, build_command, call_method, wait_until};
+use super::{create_options, get_unix_time_us, open_restored_account, start_empty_cluster, wait_until_archived};
+use crate::fixture::{Fixture, ProcessGuard, RunCommand, build_command, call_method, create_operator, wait_until};
 
 /// In the order of their cuts. Those that are being written have a `#`.
 fn list_files(directory: &Path) -> Vec<PathBuf> {
     let entries = walkdir::WalkDir::new(directory).sort_by_file_name().into_iter().flatten();
     let files = entries.filter(|entry| entry.file_type().is_file()).map(walkdir::DirEntry::into_path);
     files.filter(|path| !path.to_string_lossy().contains('#')).collect()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn refuses_a_time_between_a_stop_and_the_next_start() -> Result<()> {
+    let fixture = Fixture::start_with_options(create_options(3, &vec![])).await?;
+    let build = |arguments: &str| fixture.build_admin_command(arguments);
+    build("archive start archive").capture_output(true)?;
+    build("archive stop").capture_output(true)?;
+    // No worker begins a cut once it has the map with the stop.
+    let operator = create_operator(&fixture)?;
+    let version = operator.get_current_map().await?.version;
+    wait_until(async || {
+        let (_, _, statuses) = operator.get_cluster_status().await?;
+        Ok(statuses.iter().filter(|status| status.map_version >= version).count() == 3)
+    })
+    .await?;
+    let time_us = (get_unix_time_us() + 1_000_000).next_multiple_of(1_000_000);
+    wait_until(async || Ok(get_unix_time_us() > time_us + 1_500_000)).await?;
+    build("archive start archive").capture_output(true)?;
+    let time = format_time_us(time_us);
+    build_command(fixture.cluster.directory(), &format!("backup verify archive --to-time {time}"))
+        .assert_fails_with(&format!("cannot restore {time}"));
+    Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]

@@ -11,13 +11,15 @@ use kenvat_protocol::problem::format_ids;
 use serde::Serialize;
 
 use super::Archive;
-use super::layout::{Base, Segment};
+use super::layout::{Base, Segment, Stop};
 
 const MAX_CONCURRENT_LIST_COUNT: usize = 32;
 /// Times are shown in whole seconds, and each shown time must select its cut.
 const SECOND_US: u64 = 1_000_000;
 /// Unless the cluster is down or its clocks jump.
 const MAX_CUT_DURATION_US: u64 = 2 * MAX_INTERVAL_S as u64 * SECOND_US;
+/// A shorter cut is an ordinary one, even within a [`Stop`].
+const MIN_STOPPED_CUT_DURATION_US: u64 = 2 * SECOND_US;
 /// The last second of the year 9999, which is the last that RFC 3339 can show.
 const MAX_SHOWN_TIME_S: u64 = 253_402_300_799;
 
@@ -141,12 +143,13 @@ pub(super) struct Catalog {
     pub shards: BTreeMap<ShardId, ShardCatalog>,
     /// Oldest first.
     pub cuts: Vec<Cut>,
+    stops: Vec<Stop>,
     /// Whether it has all segments that any base needs.
     is_whole: bool,
 }
 
 impl Catalog {
-    fn new(shards: BTreeMap<ShardId, ShardCatalog>, is_whole: bool) -> Self {
+    fn new(shards: BTreeMap<ShardId, ShardCatalog>, stops: Vec<Stop>, is_whole: bool) -> Self {
         let segments = shards.values().flat_map(|shard| &shard.usable_segments);
         let numbers = BTreeSet::from_iter(segments.map(|(segment, _)| segment.start.cut));
         let find_cut = |number| {
@@ -166,7 +169,14 @@ impl Catalog {
             let last_index = (cut.shard_count as usize).checked_sub(1)?;
             (covered_shards.get(last_index) == Some(&cut.shard_count)).then_some(cut)
         };
-        Self { cuts: numbers.into_iter().filter_map(find_cut).collect(), shards, is_whole }
+        Self { cuts: numbers.into_iter().filter_map(find_cut).collect(), shards, stops, is_whole }
+    }
+
+    /// Returns whether `next` restores every time after that of `cut`. After a stop it has far later turns than most of those.
+    fn is_continuous(&self, cut: &Cut, next: &Cut) -> bool {
+        let is_long = next.unix_time_us.saturating_sub(cut.unix_time_us) >= MIN_STOPPED_CUT_DURATION_US;
+        let overlaps_cut = |stop: &Stop| cut.unix_time_us < stop.end_time_us && stop.start_time_us < next.unix_time_us;
+        cut.next_number == next.number && !(is_long && self.stops.iter().any(overlaps_cut))
     }
 
     /// Lists each shard's segments from `base_count` bases before `target` to as many after it.
@@ -191,7 +201,8 @@ impl Catalog {
         };
         let loads = stream::iter(archive.list_shards().await?).map(&load_shard);
         let (shards, whole_flags): (_, Vec<bool>) = loads.buffered(MAX_CONCURRENT_LIST_COUNT).try_collect().await?;
-        Ok(Self::new(shards, !whole_flags.contains(&false)))
+        // A stop is recorded before the segments that span it, so it must be listed after them.
+        Ok(Self::new(shards, archive.list_stops().await?, !whole_flags.contains(&false)))
     }
 
     pub async fn load_whole(archive: &Archive<'_>) -> Result<Self> {
@@ -227,8 +238,8 @@ impl Catalog {
             Target::UnixTimeUs(time_us) => {
                 let previous_index = find_previous_index(&self.cuts, time_us);
                 let cut = *self.cuts.get(previous_index.map_or(0, |index| index + 1))?;
-                let is_adjacent = previous_index.is_some_and(|index| self.cuts[index].next_number == cut.number);
-                (is_adjacent || cut.unix_time_us - time_us < SECOND_US).then_some(cut)
+                let is_continuous = previous_index.is_some_and(|index| self.is_continuous(&self.cuts[index], &cut));
+                (is_continuous || cut.unix_time_us - time_us < SECOND_US).then_some(cut)
             }
         }
     }
@@ -294,7 +305,7 @@ impl Catalog {
     }
 
     pub fn list_ranges(&self) -> Vec<RestorableRange> {
-        let runs = self.cuts.chunk_by(|cut, next| cut.next_number == next.number);
+        let runs = self.cuts.chunk_by(|cut, next| self.is_continuous(cut, next));
         Vec::from_iter(runs.map(|cuts| RestorableRange {
             first_unix_time_s: cuts[0].unix_time_us / SECOND_US,
             last_unix_time_s: cuts[cuts.len() - 1].unix_time_us / SECOND_US,

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use futures_util::future::select_ok;
 use kenvat_protocol::ShardId;
 use kenvat_protocol::archive::ArchiveSettings;
 use kenvat_protocol::cluster::ClusterMap;
@@ -13,6 +14,7 @@ use kenvat_protocol::status::WorkerStatus;
 use serde::Serialize;
 
 use super::{Archive, format_time_us};
+use crate::transport::{REQUEST_TIMEOUT, get_current_map, send_with_timeout};
 use crate::{BackupStore, Transport};
 
 const DEFAULT_INTERVAL_S: u32 = 1;
@@ -60,8 +62,11 @@ pub async fn start_archive(
         is_running: true,
     };
     settings.check_limits().map_err(anyhow::Error::msg)?;
-    if continued.is_some() {
-        Archive::open(store, settings.id).await?;
+    if let Some(continued) = continued {
+        let archive = Archive::open(store, settings.id).await?;
+        if !continued.is_running {
+            archive.record_stop(get_cluster_time_us(transport).await?).await?;
+        }
     } else {
         ensure!(archive.is_none(), "{} holds another archive; choose another location, or delete it", store.location());
         store.check_unused().await?;
@@ -83,6 +88,20 @@ async fn get_archive_settings(transport: &impl Transport) -> Result<Option<Archi
         OperatorResponse::ClusterMap { .. } => bail!("the cluster is not formed"),
         _ => bail!("the response is not a cluster map"),
     }
+}
+
+async fn get_cluster_time_us(transport: &impl Transport) -> Result<u64> {
+    let map = get_current_map(transport).await?;
+    let workers = map.get_placement(ShardId::CONTROL).context("the cluster is not formed")?.members();
+    let requests = workers.map(|worker| {
+        Box::pin(async move {
+            match send_with_timeout(transport, OperatorRequest::GetWorkerStatus { worker }, REQUEST_TIMEOUT).await? {
+                OperatorResponse::WorkerStatus(status) => Ok(status.cluster_time_us),
+                _ => bail!("worker {worker} sent another kind of response"),
+            }
+        })
+    });
+    Ok(select_ok(requests).await.context("no worker of the control group reports the cluster's time")?.0)
 }
 
 async fn set_archive_settings(transport: &impl Transport, settings: ArchiveSettings) -> Result<ArchiveSettings> {

@@ -6,6 +6,7 @@ use serde::Serialize;
 
 /// The segments of this many cuts share a directory, so that no listing needs all of them.
 pub(super) const DIRECTORY_CUT_COUNT: u64 = 3600;
+pub(super) const STOP_DIRECTORY: &str = "stops";
 
 /// A shard's batches from one stamp up to the next. After them, the shard has its state of the cuts `start.cut..end.cut`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -29,6 +30,13 @@ pub(super) struct Base {
     pub part_count: u64,
     pub size_bytes: u64,
     pub admin_token_generation: u64,
+}
+
+/// A period in which the archive may have been stopped. No cut begins while it is, so one cut can have turns of the whole period.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Stop {
+    pub start_time_us: u64,
+    pub end_time_us: u64,
 }
 
 pub(super) fn get_shard_directory(shard: ShardId) -> String {
@@ -99,5 +107,15 @@ impl Base {
     /// Returns the cut in the name of a directory of parts.
     pub fn parse_part_directory(name: &str) -> Option<u64> {
         parse_numbers(name).map(|[cut, _]| cut)
+    }
+}
+
+impl Stop {
+    pub fn get_name(&self) -> String {
+        format!("{STOP_DIRECTORY}/{}-{}", self.start_time_us, self.end_time_us)
+    }
+
+    pub fn parse(file_name: &str) -> Option<Self> {
+        parse_numbers(file_name).map(|[start_time_us, end_time_us]| Self { start_time_us, end_time_us })
     }
 }

@@ -12,7 +12,8 @@ use kenvat_protocol::ShardId;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use super::layout::{Base, Segment, get_directory_number, get_shard_directory, parse_shard_directory};
+use super::layout::{Base, DIRECTORY_CUT_COUNT, STOP_DIRECTORY, Segment, Stop};
+use super::layout::{get_directory_number, get_shard_directory, parse_shard_directory};
 use crate::BackupStore;
 use crate::encryption::{EncryptionKey, KEY_FILE_VARIABLE};
 use crate::manifest::{decode_file, encode_file};
@@ -169,6 +170,21 @@ impl<'a> Archive<'a> {
         let mut shards = Vec::from_iter(directories.iter().filter_map(|name| parse_shard_directory(name)));
         shards.sort();
         Ok(shards)
+    }
+
+    /// Records that the archive was stopped from the end of its stored log until `end_time_us`.
+    pub(super) async fn record_stop(&self, end_time_us: u64) -> Result<()> {
+        let directory = self.list_log_directories(ShardId::ROOT).await?.pop().unwrap_or(0);
+        let cuts = directory.saturating_mul(DIRECTORY_CUT_COUNT)..=u64::MAX;
+        let last_segment = self.list_segments(ShardId::ROOT, cuts).await?.pop();
+        let start_time_us = last_segment.map_or(0, |segment| segment.end.unix_time_us);
+        let name = Stop { start_time_us, end_time_us }.get_name();
+        self.store.put_archive_object(&name, self.create_codec()?.encode_object(&name, &[]).into()).await
+    }
+
+    pub(super) async fn list_stops(&self) -> Result<Vec<Stop>> {
+        let objects = self.store.list_directory(STOP_DIRECTORY).await?.objects;
+        Ok(objects.iter().filter_map(|(name, _)| Stop::parse(name)).collect())
     }
 
     /// Returns the complete bases, oldest first.

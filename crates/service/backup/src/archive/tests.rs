@@ -87,6 +87,25 @@ async fn refuses_a_time_in_a_gap_and_offers_its_neighbors() {
 }
 
 #[tokio::test]
+async fn refuses_a_time_at_which_the_archive_was_stopped() {
+    let store = BackupStore::new_in_memory();
+    let archive = &Archive::create(&store, 1).await.unwrap();
+    // The cluster is down from 3 to 8. The archive is stopped from 15 to 90, although its last two cuts are not stored yet.
+    write_chain(archive, 1, &create_stamps((0..=3).chain(8..=13), 1), &[0]).await;
+    archive.record_stop(90_000_000).await.unwrap();
+    // At 50, a node with an outdated map begins a cut.
+    write_chain(archive, 1, &create_stamps((13..=15).chain([50, 90, 91, 99]), 1), &[]).await;
+
+    assert_eq!(list_ranges(archive).await, [(1, 15), (50, 50), (90, 99)]);
+    for (time_s, expected_time_s) in [(5, 8), (14, 14), (15, 15), (50, 50), (90, 90), (95, 99)] {
+        assert_eq!(verify_time(archive, Some(time_s)).await, Ok((expected_time_s, 1)));
+    }
+    let expected_texts = ["before it is --to-time 1970-01-01T00:00:15Z", "after it is --to-time 1970-01-01T00:00:50Z"];
+    assert_mentions(verify_time(archive, Some(16)).await, &expected_texts);
+    assert_mentions(verify_time(archive, Some(89)).await, &["cannot restore 1970-01-01T00:01:29Z"]);
+}
+
+#[tokio::test]
 async fn needs_an_added_shard_from_the_first_cut_that_knows_it() {
     let store = BackupStore::new_in_memory();
     let archive = &Archive::create(&store, 1).await.unwrap();
