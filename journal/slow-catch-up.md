@@ -31,10 +31,13 @@ lag, over 20 s, waited for the budget in about half of that time, and otherwise 
 
 ## A catch-up that a quorum needs
 
-One of two kills at `--scale 1` stalled for 9.6 s, and the throughput was 28% until the killed node had returned. That is the share of swaps that avoid the 12 of 36 shards which two neighbors have in common. The set-up had
-saturated the disk, so a neighbor was probably still lagging; that run left no logs. The budget then applied to the very catch-up for which those shards waited, and their own proposals no longer added to it.
+One of two kills at `--scale 1` stalled for 9.6 s, and the throughput was 28% until the killed node had returned. That is about the share of swaps that avoid the third of the shards which two neighbors have in common. The set-up had
+saturated the disk, so a neighbor may have been lagging; that run left no logs. The budget would then have applied to the very catch-up for which those shards waited, and their own proposals no longer added to it.
 
 A group without a quorum of current voters is now exempt. In the replication tests, with a negligible fixed rate, a kill beside a follower that lags by 300 ms stalled for over 3 s, and now for under 500 ms.
+
+**That this caused the 9.6 s is not confirmed.** Three further kills on a quiet host had no lagging follower beforehand, and rejected nothing. They stalled for 245 ms without the change, and for 726 and 171 ms with it. The first two
+had a warm-up of 3 s instead of 12. In the second, the disk was saturated throughout, and one second during the node's restart settled only 12,000 swaps. A neighbor that pauses for 2 s, and so must rejoin, would fit too.
 
 ## What remains
 

@@ -106,6 +106,9 @@ since real loads and delays fluctuate more than the model's. A copy took 0.4 to 
 
 The hottest shard still spent the outage on a starved machine. Its other survivor was slow too, but only one of them counted as slow, because a hot worker's delay is ignored. A hot shard now keeps no slow follower.
 
+In the next run, the hottest shard got three new followers, and still stayed on its leader for the whole time before the outage, while it refused requests. A follower that has shards of its own rarely meets the margin
+for a hot one. Emptying a fast worker for it was not built. That run moved 407 replicas, 95 of them off slow nodes.
+
 Copying only above 2.5 times the mean load instead of 2 saved a fifth of the model's copies, and left up to 4 saturated nodes. It was not kept.
 
 Taking all replicas off slow machines was not built. In an outage a commit

@@ -85,6 +85,11 @@ Repair and balancing at first tested every worker for every shard, which took up
 
 A later run on a loaded host took up to 12 ms in the steady state and 43 ms for the replacement. With hash tables, and at most 128 moves per round, the replacement took 11 ms, and the longest phase 22 ms.
 
+With [successors](slow-nodes.md#weights-and-successors), the best of three runs on a noisy host took 10 ms in the steady state at 1,000 nodes, and up to 30 ms in the other phases. The code before took 9 and 29 ms beside it.
+
+The simulated outage has become slower since the first table. At 200 nodes, its first probes take 2.02 s, with 26 links in use. At 1,000, they exceed the timeout of 3 s, so `measure_zone_outage_on_1000_nodes` fails before it counts
+links. Both results are the same without the rule for unreachable zones. The cause is unknown.
+
 ## The loss of a zone under load
 
 `scripts/bench-zone-loss target/release/kenvat` measures it on nine nodes at 40,000 swaps/s. That has not been run on a quiet host. A development build on an overloaded one, at 1,370 swaps/s, stalled for 617 ms
@@ -100,6 +105,8 @@ On 200 machines, TLS cost three times as much during the outage, and the cluster
 | Clients went back to a gateway as soon as it accepted a connection, while it knew no leader and was downloading snapshots. | They keep the other row for 30 s. |
 | Every survivor still dialed all failed nodes. Packets for their shards, and responses for their clients, come back from the relays too. | A worker whose column has no working link to a zone sends such records through a third zone, whose relay drops them if it has none either. |
 | The server kept dialing a link that the router had forgotten, and each failure revived it. | The server stops 5 s after the last frame, and the router ignores such failures. |
+
+With both changes, 200 machines logged 1,025 failed links in a zone's outage, against 8,744 on other machines before.
 
 Bypassing the grid only if no replica answers a query was not built. Replicas answer only with news, so it needs more records, and it would spare only the dials of a single failed node.
 
