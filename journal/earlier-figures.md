@@ -236,3 +236,37 @@ of a development build, and TLS. The 32-core machine was shared and had a load a
 | 64 KiB argument | 16 | 490–620 | 440–640 |
 | 64 KiB result | 1 | 150–188 | 175–204 |
 | 64 KiB result | 16 | 570–610 | 840–970 |
+
+## Commits between 0.3.0 and 0.4.0
+
+### Growth before the release
+
+`TMPDIR=/dev/shm scripts/bench-growth KENVAT 125` adds nine two-core nodes to three. In one run of `7a6abc88`, the three settled 35,800 swaps/s. The vats spread under half of that load at a p99 of 28 ms,
+without a rejection, and the busiest node used 1.39 times the mean CPU time. A timeout of 175 s ended the run before it had the rate of twelve nodes.
+
+The p99 with [a million vats](disk-pool.md#a-million-vats) is not measured on this code.
+
+### Failover before the release
+
+```sh
+echo '[{"at_s": 3, "action": "kill", "target": {"leader_of_issuer": 0}, "duration_s": 3}]' > fault.json
+kenvat bench swap --local-nodes 6 --scale 1 --rate 66500 --warmup-s 12 --duration-s 12 --faults fault.json
+```
+
+Each row is one run of commit `e2092c0b`, and none had a rejected swap or a violation. The last two have `--local-nodes 9 --local-zones 3 --rate 44400`, and a fault of 11 s.
+
+| Fault | Scale | Longest stall, ms | p99 before, ms | p99 in its first second, and in the next, ms |
+|---|---|---|---|---|
+| A leader's node is killed | 1 | 189 | 198-206¹ | 249; 204 |
+| It is paused | 0.1 | 141 | 39-42 | 175; 37 |
+| It is cut off | 0.1 | 186 | 39-41 | 214; 45 |
+| A zone is killed | 0.1 | 152 | 33-35 | 467; 33 |
+| A zone is cut off | 0.1 | 177 | 33-35 | 203; 32 |
+
+¹ Other tenants took about one of the host's cores.
+
+At commit `0148c170`, on a host whose other tenants took several cores, one run of `scripts/bench-zone-loss` stalled for 188 ms after the kill and 256 ms after the cut, and rejected
+nothing. The p99 was normal after a second, but two to four times as high for up to 8 s after the zone's return.
+
+A saturated cluster had no timeout and no election in 15 s, also with each node pinned to two cores and three of them sharing those with busy loops.
+[The journal](failure-detection.md) has the figures for unhealthy nodes, distant zones and 200 machines.
