@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use kenvat_interface::{CloseReason, OfferId};
 use kenvat_protocol::state::StateError;
-use kenvat_protocol::{AccountId, HashMap};
+use kenvat_protocol::{AccountId, HashMap, Role};
 use kenvat_shard_state::cost::get_output_cost;
 
 use crate::operation::Operation;
@@ -20,25 +20,43 @@ const QUANTUM_OFFER_COUNT: usize = 8;
 const EXPIRY_COST: Duration = Duration::from_micros(20);
 /// How often the host is asked again about a postponed account.
 const RECHECK_INTERVAL_US: u64 = 1_000;
+/// The most that [`DueOffers::credit_count`] saves.
+const MAX_CREDIT_COUNT: i64 = 64;
+
+/// One account's offers past their deadline.
+#[derive(Default)]
+struct DueOffers {
+    resident_ids: VecDeque<OfferId>,
+    /// The refunds that need not wait for windows. Each new offer adds one, since its agent could have had it refunded at once.
+    /// Some flow of a busy account is nearly always overdrawn by its payouts, which would otherwise starve its expiries.
+    credit_count: i64,
+}
 
 /// The accounts that have offers past their deadline.
 #[derive(Default)]
 pub struct ExpiryQueue {
-    /// The ids of each account's resident offers among those. Each account is in `rotation` or in `postponed_accounts`.
-    due_ids: HashMap<AccountId, VecDeque<OfferId>>,
+    /// Each account is in `rotation` or in `postponed_accounts`.
+    accounts: HashMap<AccountId, DueOffers>,
     rotation: VecDeque<AccountId>,
     postponed_accounts: Vec<AccountId>,
     last_step_us: u64,
 }
 
 impl ExpiryQueue {
-    fn insert_account(&mut self, account: AccountId) -> &mut VecDeque<OfferId> {
-        match self.due_ids.entry(account) {
+    fn insert_account(&mut self, account: AccountId) -> &mut DueOffers {
+        match self.accounts.entry(account) {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => {
                 self.rotation.push_back(account);
-                entry.insert(VecDeque::new())
+                entry.insert(DueOffers::default())
             }
+        }
+    }
+
+    #[inline]
+    pub fn record_new_offer(&mut self, account: AccountId) {
+        if let Some(offers) = self.accounts.get_mut(&account) {
+            offers.credit_count = MAX_CREDIT_COUNT.min(offers.credit_count + 1);
         }
     }
 
@@ -54,18 +72,20 @@ impl Operation<'_> {
         queue.last_step_us = self.time_us;
         queue.rotation.extend(queue.postponed_accounts.drain(..));
         while let Some((account, id)) = offers.resident.pop_due_offer(self.time_us) {
-            queue.insert_account(account).push_back(id);
+            queue.insert_account(account).resident_ids.push_back(id);
         }
         while let Some(account) = offers.archive.pop_due_account(self.time_us) {
             queue.insert_account(account);
         }
         while let Some(account) = self.escrow.expiries.rotation.pop_front() {
-            if self.should_postpone_expiries(account) {
+            let is_overdrawn = self.host.get_admission().find_flow_exceeding_window(account, Role::Ledger).is_some();
+            let has_credit = self.escrow.expiries.insert_account(account).credit_count > 0;
+            if self.host.must_defer_background_work(account) || (is_overdrawn && !has_credit) {
                 self.escrow.expiries.postponed_accounts.push(account);
-            } else if self.expire_quantum(account)? {
+            } else if self.expire_quantum(account, is_overdrawn)? {
                 self.escrow.expiries.rotation.push_back(account);
             } else {
-                self.escrow.expiries.due_ids.remove(&account);
+                self.escrow.expiries.accounts.remove(&account);
             }
             if self.fuel_used >= max_fuel {
                 break;
@@ -74,20 +94,21 @@ impl Operation<'_> {
         Ok(())
     }
 
-    fn expire_offer(&mut self, account: AccountId, stored: &StoredOffer) {
+    fn expire_offer(&mut self, account: AccountId, stored: &StoredOffer, uses_credit: bool) {
+        self.escrow.expiries.insert_account(account).credit_count -= i64::from(uses_credit);
         self.close_offer(stored, "expired", CloseReason::Expired);
         self.host.charge_background_work(account, EXPIRY_COST + get_output_cost(stored.record_bytes as u64));
     }
 
     /// Returns whether `account` may have further offers past their deadline.
-    fn expire_quantum(&mut self, account: AccountId) -> Result<bool, StateError> {
+    fn expire_quantum(&mut self, account: AccountId, uses_credit: bool) -> Result<bool, StateError> {
         for _ in 0..QUANTUM_OFFER_COUNT {
-            let Some(id) = self.escrow.expiries.insert_account(account).pop_front() else { break };
+            let Some(id) = self.escrow.expiries.insert_account(account).resident_ids.pop_front() else { break };
             // An offer that has moved to the archive is found there.
             let Some(stored) = self.escrow.offers.resident.find_offer(id)? else { continue };
             self.charge_offer(&stored);
             if stored.offer.deadline_us <= self.time_us {
-                self.expire_offer(account, &stored);
+                self.expire_offer(account, &stored, uses_credit);
             } else {
                 // The operator has set the shard's time back, so the offer awaits its deadline again.
                 self.escrow.offers.modify_offer(stored, |_| {}, self.host);
@@ -96,8 +117,9 @@ impl Operation<'_> {
         let archived_offers = self.escrow.offers.archive.read_due_offers(account, QUANTUM_OFFER_COUNT, self.host)?;
         for stored in &archived_offers {
             self.charge_offer(stored);
-            self.expire_offer(account, stored);
+            self.expire_offer(account, stored, uses_credit);
         }
-        Ok(archived_offers.len() == QUANTUM_OFFER_COUNT || !self.escrow.expiries.insert_account(account).is_empty())
+        Ok(archived_offers.len() == QUANTUM_OFFER_COUNT
+            || !self.escrow.expiries.insert_account(account).resident_ids.is_empty())
     }
 }

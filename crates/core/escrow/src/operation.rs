@@ -227,12 +227,6 @@ impl Operation<'_> {
         self.host.get_admission().admit_call(self.escrow.id, Flow { target: agent, account }, false).is_ok()
     }
 
-    /// Returns whether the refunds of the expired offers of `account` must wait. Such offers cannot settle meanwhile.
-    pub fn should_postpone_expiries(&mut self, account: AccountId) -> bool {
-        self.host.must_defer_background_work(account)
-            || self.host.get_admission().find_flow_exceeding_window(account, Role::Ledger).is_some()
-    }
-
     /// Answers `call` if it has requested a reply.
     #[inline]
     pub fn send_result(&mut self, call: &Message, value: &impl Encode) {

@@ -211,6 +211,7 @@ impl Operation<'_> {
     /// Handles the `add` of a ledger service, now or once its turn has come.
     #[inline]
     pub fn receive_offer(&mut self, message: Message, offer: FundedOffer) -> Result<(), StateError> {
+        self.escrow.expiries.record_new_offer(message.account);
         let (postponed, source) = (&mut self.escrow.postponed, get_source(&message, &offer));
         let mut check = Check::from_offer(Some(&offer));
         if let Check::Awaited { id, .. } = check

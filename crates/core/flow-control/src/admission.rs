@@ -131,6 +131,11 @@ impl FlowControl {
         (self.windows.exceeds_window(flow) || is_stopped) && channels.is_live(flow.target.shard(), self.now)
     }
 
+    /// See [`Admission::is_wait_transient`](kenvat_shard_state::Admission::is_wait_transient).
+    pub fn is_wait_transient(&self, flow: Flow, channels: &Channels) -> bool {
+        channels.is_recovering(flow.target.shard(), self.now) || self.windows.can_grow(flow)
+    }
+
     /// See [`Admission::record_backlog`](kenvat_shard_state::Admission::record_backlog).
     pub fn record_backlog(&mut self, flow: Flow, size_bytes: u64) {
         self.windows.record_backlog(flow, size_bytes, self.now);

@@ -172,6 +172,11 @@ impl Windows {
             .is_none_or(|window| window.waiting.is_none() && window.in_flight_bytes < self.implicit_bytes)
     }
 
+    /// Returns whether the receiver of `flow` has promised that later grants will cover its demand.
+    pub fn can_grow(&self, flow: Flow) -> bool {
+        self.windows.get(&flow).is_none_or(|window| window.limit == WindowLimit::None)
+    }
+
     pub fn exceeds_window(&self, flow: Flow) -> bool {
         self.windows.get(&flow).is_some_and(|window| window.exceeds_window)
     }

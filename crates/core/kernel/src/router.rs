@@ -133,6 +133,10 @@ impl Admission for Router {
         self.flow_control.exceeds_window(flow, &self.transport.channels)
     }
 
+    fn is_wait_transient(&self, flow: Flow) -> bool {
+        self.flow_control.is_wait_transient(flow, &self.transport.channels)
+    }
+
     fn record_backlog(&mut self, flow: Flow, size_bytes: u64) {
         self.flow_control.record_backlog(flow, size_bytes);
     }

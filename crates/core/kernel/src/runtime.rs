@@ -75,6 +75,9 @@ const LOAD_SAMPLE_WEIGHT: f64 = 0.5;
 const MAX_SPARE_BUSY_FRACTION: f64 = 0.7;
 /// Up to this, its idle time pays for the calls of clients.
 const MAX_IDLE_BUSY_FRACTION: f64 = 0.9;
+/// Replaces it on a grid. The budgets of a worker without time to spare fill none of a grid's long round trips, so they would hold
+/// it at that fraction, and its backlog would not drain.
+const MAX_GRID_SPARE_BUSY_FRACTION: f64 = 0.9;
 
 /// The state that all shards of one worker share. None of it is durable.
 pub struct Runtime {
@@ -82,6 +85,8 @@ pub struct Runtime {
     pub(crate) admin_token: AdminToken,
     /// The cluster's active one. Each shard adopts it at the end of its next batch.
     pub format_version: FormatVersion,
+    /// Whether messages between shards cross a grid.
+    pub is_on_grid: bool,
     pub(crate) credit: CreditBudget,
     pub(crate) grants: GrantBudget,
     pub(crate) load_shedder: LoadShedder,
@@ -114,6 +119,7 @@ impl Runtime {
             options,
             admin_token,
             format_version: RELEASE_VERSIONS.oldest,
+            is_on_grid: false,
             rng,
             busy_fraction: 1.0,
             vats,
@@ -148,7 +154,7 @@ impl Runtime {
 
     /// Returns whether the worker often waits for events. Its slices can still be long, since slow commits release input in bursts.
     pub(crate) fn has_spare_time(&self) -> bool {
-        self.busy_fraction < MAX_SPARE_BUSY_FRACTION
+        self.busy_fraction < if self.is_on_grid { MAX_GRID_SPARE_BUSY_FRACTION } else { MAX_SPARE_BUSY_FRACTION }
     }
 
     #[inline]

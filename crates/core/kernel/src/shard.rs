@@ -151,9 +151,15 @@ impl Shard {
         })
     }
 
+    /// Returns whether input must wait until the open batch is taken. A worker that would otherwise delay that batch then takes it,
+    /// or each commit would bound the shard's throughput by `max_batch_bytes`.
+    pub fn is_batch_full(&self) -> bool {
+        self.services.get_open_bytes() >= self.max_batch_bytes
+    }
+
     /// Returns whether new work must wait until the open batch is taken or an earlier one commits.
     fn is_saturated(&self) -> bool {
-        self.services.get_open_bytes() >= self.max_batch_bytes || self.uncommitted_bytes >= self.max_uncommitted_bytes
+        self.is_batch_full() || self.uncommitted_bytes >= self.max_uncommitted_bytes
     }
 
     fn can_take_input(&self) -> bool {

@@ -19,8 +19,10 @@ use crate::lanes::Lanes;
 use crate::operation::Operation;
 use crate::store::slots::{SlotRecord, SlotTable};
 
-/// A flow takes no new offers while its oldest message has waited for longer than this.
+/// A flow takes no offer that would wait for longer than this, once its oldest message has.
 const MAX_WAIT_US: u64 = 3_000_000;
+/// The time constant of [`Backlog::sent_bytes`].
+const RATE_HORIZON_US: u64 = 1_000_000;
 const POLL_INTERVAL_US: u64 = 1_000;
 const VISIT_FUEL: u64 = 200;
 /// An upper bound of a record without its message's content.
@@ -68,6 +70,27 @@ impl SlotRecord for WaitingMessage {
     }
 }
 
+/// The messages of one flow, by what they take of its window.
+#[derive(Default)]
+struct Backlog {
+    waiting_bytes: u64,
+    /// The decaying sum of what the flow has sent, as of the steady time `updated_us`.
+    sent_bytes: f64,
+    updated_us: u64,
+}
+
+impl Backlog {
+    fn record_visit(&mut self, sent_bytes: u64, now_us: u64) {
+        let elapsed_us = now_us.saturating_sub(std::mem::replace(&mut self.updated_us, now_us));
+        self.sent_bytes = self.sent_bytes / (1.0 + elapsed_us as f64 / RATE_HORIZON_US as f64) + sent_bytes as f64;
+    }
+
+    /// Returns whether the waiting messages take over [`MAX_WAIT_US`] at the recent rate.
+    fn is_too_long(&self) -> bool {
+        self.waiting_bytes as f64 * RATE_HORIZON_US as f64 > self.sent_bytes * MAX_WAIT_US as f64
+    }
+}
+
 pub struct Outbox {
     messages: SlotTable<WaitingMessage>,
     lanes: Lanes<Flow>,
@@ -80,8 +103,8 @@ pub struct Outbox {
     offer_ids: HashSet<OfferId>,
     /// No entry is 0.
     account_weights: HashMap<AccountId, u64>,
-    /// What the messages of each flow will take of its window. No entry is 0.
-    flow_bytes: HashMap<Flow, u64>,
+    /// Of each flow that has a lane.
+    backlogs: HashMap<Flow, Backlog>,
 }
 
 impl Outbox {
@@ -89,17 +112,9 @@ impl Outbox {
         let messages = SlotTable::<WaitingMessage>::open(LEDGER_OUTBOX, state)?;
         let mut slots = Vec::from_iter(messages.iter().map(|(slot, record)| (record.sequence, slot)));
         slots.sort_unstable();
-        let (lanes, flows, offer_ids, account_weights, flow_bytes) = Default::default();
-        let mut outbox = Self {
-            messages,
-            lanes,
-            flows,
-            unvisited_count: 0,
-            poll_time_us: 0,
-            offer_ids,
-            account_weights,
-            flow_bytes,
-        };
+        let (lanes, flows, offer_ids, account_weights, backlogs) = Default::default();
+        let mut outbox =
+            Self { messages, lanes, flows, unvisited_count: 0, poll_time_us: 0, offer_ids, account_weights, backlogs };
         slots.into_iter().for_each(|(_, slot)| outbox.index_message(slot));
         Ok(outbox)
     }
@@ -136,7 +151,7 @@ impl Outbox {
         self.lanes.push(flow, slot);
         self.offer_ids.extend(record.offer_id);
         *self.account_weights.entry(flow.account).or_default() += record.get_weight();
-        *self.flow_bytes.entry(flow).or_default() += record.get_window_bytes();
+        self.backlogs.entry(flow).or_default().waiting_bytes += record.get_window_bytes();
     }
 
     fn pop_message(&mut self, flow: Flow) -> Option<Message> {
@@ -149,10 +164,10 @@ impl Outbox {
         if *weight == 0 {
             self.account_weights.remove(&flow.account);
         }
-        let size_bytes = self.flow_bytes.entry(flow).or_default();
-        *size_bytes -= record.get_window_bytes();
-        if *size_bytes == 0 {
-            self.flow_bytes.remove(&flow);
+        let backlog = self.backlogs.entry(flow).or_default();
+        backlog.waiting_bytes -= record.get_window_bytes();
+        if backlog.waiting_bytes == 0 {
+            self.backlogs.remove(&flow);
         }
         Some(record.message)
     }
@@ -168,14 +183,16 @@ impl Operation<'_> {
             return Ok(false);
         }
         let limit = get_weight_limit(self.host.get_quotas(account)?.max_pending_calls, outbox.messages.len());
-        let rule = if oldest.is_some_and(|oldest| oldest.arrival_time_us + MAX_WAIT_US < self.host.get_steady_time_us())
-        {
-            RefusalRule::OfferWait
-        } else if outbox.account_weights.get(&account).is_some_and(|&weight| weight >= limit) {
-            RefusalRule::OfferCount
-        } else {
-            return Ok(true);
-        };
+        let is_late =
+            oldest.is_some_and(|oldest| oldest.arrival_time_us + MAX_WAIT_US < self.host.get_steady_time_us());
+        let rule =
+            if is_late && outbox.backlogs[&flow].is_too_long() && !self.host.get_admission().is_wait_transient(flow) {
+                RefusalRule::OfferWait
+            } else if outbox.account_weights.get(&account).is_some_and(|&weight| weight >= limit) {
+                RefusalRule::OfferCount
+            } else {
+                return Ok(true);
+            };
         self.host.get_admission().count_refusal(flow.account, rule);
         Err(rule.to_cause().into())
     }
@@ -198,17 +215,22 @@ impl Operation<'_> {
             && self.fuel_used < max_fuel
             && let Some(flow) = self.service.outbox.flows.pop_front()
         {
+            let mut sent_bytes = 0;
             while self.fuel_used < max_fuel
                 && !self.host.get_admission().exceeds_window(flow)
                 && let Some(message) = self.service.outbox.pop_message(flow)
             {
+                sent_bytes += get_content_bytes(&message) + WINDOW_OVERHEAD_BYTES;
                 self.send_message(message);
             }
             // Any `max_fuel` lets the first flow send one message.
             self.fuel_used += VISIT_FUEL;
             let outbox = &mut self.service.outbox;
             outbox.unvisited_count -= 1;
-            let backlog_bytes = outbox.flow_bytes.get(&flow).copied();
+            let backlog_bytes = outbox.backlogs.get_mut(&flow).map(|backlog| {
+                backlog.record_visit(sent_bytes, now_us);
+                backlog.waiting_bytes
+            });
             outbox.flows.extend(backlog_bytes.map(|_| flow));
             self.host.get_admission().record_backlog(flow, backlog_bytes.unwrap_or(0));
         }

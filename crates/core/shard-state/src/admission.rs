@@ -36,6 +36,12 @@ pub trait Admission {
         false
     }
 
+    /// Returns whether what waits for `flow` follows from an outage or from long round trips, and not from a lack of time at its
+    /// receiver. Refusals would then gain nothing.
+    fn is_wait_transient(&self, _flow: Flow) -> bool {
+        false
+    }
+
     /// Records that messages of `size_bytes` in total wait at their sender because `flow`
     /// [exceeds its window](Self::exceeds_window). They count as its demand.
     fn record_backlog(&mut self, _flow: Flow, _size_bytes: u64) {}

@@ -121,6 +121,11 @@ impl Cluster {
         self.network.timing = timing;
     }
 
+    /// Replaces the timing of the commits and the work of `shard`, or with `None` restores it.
+    pub fn set_shard_timing(&mut self, shard: ShardId, timing: Option<Timing>) {
+        self.get_host(shard).timing = timing;
+    }
+
     /// While paused, `shard` runs on but commits nothing, like a leader without a quorum.
     pub fn set_commits_paused(&mut self, shard: ShardId, is_paused: bool) {
         self.get_host(shard).are_commits_paused = is_paused;

@@ -39,6 +39,8 @@ pub struct Timing {
     /// A shard takes no input while it works.
     pub message_time: Duration,
     pub time_per_million_fuel: Duration,
+    /// Whether a shard runs as on a loaded grid: only a full batch joins one in flight, and its worker measures how busy it is.
+    pub is_grid: bool,
 }
 
 impl Timing {
@@ -50,6 +52,7 @@ impl Timing {
         iteration_time: Duration::from_micros(500),
         message_time: Duration::ZERO,
         time_per_million_fuel: Duration::ZERO,
+        is_grid: false,
     };
     /// Hundreds of small machines, on which one ledger runs about 110,000 transfers per second.
     pub const FLEET: Self = Self {
@@ -59,6 +62,7 @@ impl Timing {
         iteration_time: Duration::from_millis(1),
         message_time: Duration::from_micros(6),
         time_per_million_fuel: Duration::from_micros(200),
+        is_grid: false,
     };
 }
 

@@ -1,6 +1,7 @@
 //! Stands in for one shard's leader and its replicas.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use bytes::Bytes;
 use kenvat_kernel::vats::{Standby, StandbyRole};
@@ -11,10 +12,13 @@ use kenvat_protocol::state::{MemoryState, StateError};
 use kenvat_protocol::{BatchId, Clock, ShardId, Timestamp};
 use rand::Rng;
 
+use crate::Timing;
 use crate::network::{Delivery, Network};
 
 /// A standby whose module awaits a compiler thread never completes, because the harness has none.
 const MAX_STANDBY_STEP_COUNT: usize = 1000;
+/// How often a worker measures how busy it is.
+const LOAD_INTERVAL: Duration = Duration::from_millis(100);
 
 struct UncommittedBatch {
     id: BatchId,
@@ -32,6 +36,10 @@ pub struct ShardHost {
     /// Follows the committed batches until the next leader adopts it.
     standby: Option<Standby>,
     pub are_commits_paused: bool,
+    /// Replaces that of the network for commits and work.
+    pub timing: Option<Timing>,
+    /// The start of the current [`LOAD_INTERVAL`], and the time of the work since then.
+    load: (Timestamp, Duration),
     /// The end of the last iteration's work.
     pub busy_until: Timestamp,
     /// What has arrived since that iteration.
@@ -69,6 +77,8 @@ impl ShardHost {
             shard: None,
             standby: None,
             are_commits_paused: false,
+            timing: None,
+            load: Default::default(),
             busy_until,
             pending_inputs,
             charged_work,
@@ -150,18 +160,26 @@ impl ShardHost {
                 Ok(())
             });
         }
+        let timing = self.timing.unwrap_or(network.timing);
+        self.runtime.is_on_grid = timing.is_grid;
+        if timing.is_grid && self.load.0 + LOAD_INTERVAL <= clock.now {
+            let (start, busy_time) = std::mem::replace(&mut self.load, (clock.now, Duration::ZERO));
+            self.runtime.record_load(busy_time, clock.now - start);
+        }
+        let can_propose = !timing.is_grid || self.uncommitted_batches.is_empty();
         let mut output = NetworkOutput { from: self.id, network, now: clock.now };
         let batch = self.call_shard(clock, |shard, context| {
             shard.run(context)?;
             shard.drain_output(context, &mut output)?;
-            Ok(shard.take_batch(context))
+            Ok((can_propose || shard.is_batch_full()).then(|| shard.take_batch(context)).flatten())
         });
         while self.runtime.run_next_job() {}
-        let (work, timing) = (self.shard.as_ref().map_or((0, 0), Shard::measure_work), network.timing);
+        let work = self.shard.as_ref().map_or((0, 0), Shard::measure_work);
         let (message_count, fuel) = std::mem::replace(&mut self.charged_work, work);
         self.busy_until = clock.now
             + timing.message_time * (work.0 - message_count) as u32
             + timing.time_per_million_fuel.mul_f64((work.1 - fuel) as f64 / 1e6);
+        self.load.1 += self.busy_until - clock.now;
         if let Some((id, encoded)) = batch.flatten() {
             self.uncommitted_batches.push_back(UncommittedBatch {
                 id,

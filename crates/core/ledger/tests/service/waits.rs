@@ -284,6 +284,29 @@ fn congested_escrow_delays_only_the_offers_to_itself() {
 }
 
 #[test]
+fn outbox_refuses_offers_by_the_wait_that_they_would_have() {
+    const OFFER_COUNT: u64 = 100;
+    for (sent_count, expected_status) in [(10, Some(Status::Overloaded)), (30, None)] {
+        let (mut cluster, _, [source, ..]) = open_purses(false);
+        let flow = Flow { target: ESCROW, account: ACCOUNT };
+        cluster.shards[0].host.congested_flows.push(flow);
+        (0..OFFER_COUNT).for_each(|offer_key| _ = cluster.start_offer(CALLER, &source, offer_key, &source, 0));
+        cluster.advance_time(ORDER_WAIT_US + 1);
+        let Shard { service, host } = &mut cluster.shards[0];
+        host.congested_flows.clear();
+        for _ in 0..sent_count {
+            host.steady_time_us += 1_000;
+            service.run_step(1, host).unwrap();
+        }
+        host.congested_flows.push(flow);
+        assert_eq!(service.waiting_offer_count() as u64, OFFER_COUNT - sent_count);
+        let offer = cluster.start_offer(CALLER, &source, OFFER_COUNT, &source, 0);
+        cluster.run_until_idle();
+        assert_eq!(cluster.get_status(offer), expected_status, "after {sent_count} offers were sent");
+    }
+}
+
+#[test]
 fn overdue_cancels_behind_held_offers_take_linear_work() {
     const OFFER_COUNT: u64 = 2_000;
     let (mut cluster, _, [_, source, _]) = open_purses(false);

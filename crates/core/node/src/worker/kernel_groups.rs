@@ -243,9 +243,11 @@ impl Worker {
         }
     }
 
-    /// Gives a slice to each kernel of the group that has work. None proposes while it has `max_batch_count` uncommitted batches.
+    /// Gives a slice to each kernel of the group that has work. None proposes while it has `max_batch_count` uncommitted batches,
+    /// apart from full ones on a grid, which `max_uncommitted_bytes` bounds.
     fn create_kernel_job(&mut self, group_index: usize, max_batch_count: usize) -> Option<KernelJob> {
         let (stamp, mut slices, mut input_bytes) = (self.create_stamp(), Vec::new(), 0);
+        let is_on_grid = self.uses_grid();
         for (&shard, led_shard) in self.led_shards.iter_mut().filter(|(_, shard)| shard.group_index == group_index) {
             let can_propose = !led_shard.is_restarting && self.replicator.get_uncommitted(shard).0 < max_batch_count;
             let stamp = (stamp.cut > led_shard.cut).then_some(stamp);
@@ -268,6 +270,7 @@ impl Worker {
                 serial: led_shard.serial,
                 kernel,
                 can_propose,
+                can_propose_full_batch: is_on_grid && !led_shard.is_restarting,
                 stamp,
                 is_first_after_tick,
                 output,
@@ -278,6 +281,7 @@ impl Worker {
         let group = &mut self.kernel_groups[group_index];
         let mut runtime = group.runtime.take_if(|_| !slices.is_empty())?;
         runtime.follow_runtime(&self.runtime);
+        runtime.is_on_grid = is_on_grid;
         if let Some((busy_time, period)) = group.unrecorded_load.take() {
             runtime.record_load(busy_time, period);
         }

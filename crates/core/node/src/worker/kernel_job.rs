@@ -69,6 +69,8 @@ pub(super) struct Slice {
     pub serial: u64,
     pub kernel: Box<Kernel>,
     pub can_propose: bool,
+    /// Whether a full batch may be proposed even without `can_propose`.
+    pub can_propose_full_batch: bool,
     /// Set if the shard's cut has ended.
     pub stamp: Option<CutStamp>,
     pub is_first_after_tick: bool,
@@ -93,7 +95,7 @@ impl Slice {
         shard.handle_inputs(inputs, context)?;
         shard.run(context)?;
         shard.drain_output(context, &mut self.output)?;
-        if !self.can_propose {
+        if !(self.can_propose || self.can_propose_full_batch && shard.is_batch_full()) {
             return Ok(None);
         }
         // An idle shard must end its cut too.

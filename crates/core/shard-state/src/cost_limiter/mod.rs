@@ -390,11 +390,14 @@ impl CostLimiter {
         self.budgets.entry(payer).and_modify(|budget| budget.deferred_at = Some(self.now));
     }
 
-    /// Returns whether `account` is heavy, and some of its work on this thread has just had to wait.
+    /// Returns whether `account` is heavy, and its turns or requests on this thread have just had to wait. Its deliveries and
+    /// expiries also wait after an outage, and small grants for that would prolong their backlog.
     #[inline]
     pub fn is_throttled(&self, account: AccountId) -> bool {
-        self.heavy_accounts.contains_key(&account)
-            && self.list_budgets(account).any(|budget| budget.was_deferred_within(PERIOD, self.now))
+        let mut budgets = [WorkKind::Turns, WorkKind::Requests]
+            .into_iter()
+            .filter_map(|kind| self.budgets.get(&Payer(account, kind)));
+        self.heavy_accounts.contains_key(&account) && budgets.any(|budget| budget.was_deferred_within(PERIOD, self.now))
     }
 
     /// Records that the thread has no time to spare, so that no reservation grows.

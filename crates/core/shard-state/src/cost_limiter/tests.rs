@@ -233,3 +233,14 @@ fn advances_that_an_unlimited_pool_has_lent_are_not_refunded() {
     });
     assert!(rate < 0.31, "the floods use {rate}");
 }
+
+#[test]
+fn only_debts_of_turns_and_requests_throttle_the_flows_of_an_account() {
+    let results = WorkKind::ALL.map(|kind| {
+        let (mut limiter, payer) = (create_established_model(0).limiter, Payer(AccountId(2), kind));
+        limiter.charge_cost(payer, Duration::from_millis(100), Credit::NONE, || 0);
+        assert!(limiter.find_debt(payer).is_some());
+        limiter.is_throttled(payer.0)
+    });
+    assert_eq!(results, [true, true, false, false]);
+}

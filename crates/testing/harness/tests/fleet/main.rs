@@ -3,6 +3,7 @@
 //! `cargo test -p kenvat-harness --test fleet -- --nocapture` prints each scenario by second of virtual time.
 
 mod busy_account;
+mod market;
 mod model;
 mod outages;
 mod scenarios;
