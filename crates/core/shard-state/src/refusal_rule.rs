@@ -44,8 +44,9 @@ define_refusal_rules! {
     // The ledger service
     LedgerCallCount = "ledger_call_count", QueueFull, "The account has too many unfinished calls at the entry.";
     LedgerCallWait = "ledger_call_wait", OverRate, "A call of the account has waited too long at the entry for its flow.";
+    CancelFlood = "cancel_flood", OverRate, "The owner's calls wait for their flow, and most of them are cancels.";
     OfferCount = "offer_count", QueueFull, "The account has too many offers in the outbox.";
-    OfferWait = "offer_wait", OverRate, "An offer of the flow has waited too long in the outbox.";
+    OfferWait = "offer_wait", OverRate, "The offer would wait too long in the outbox.";
 
     // Vats and built-in objects
     InboxQuota = "inbox_quota", QueueFull, "The account's queued messages exceed four times `max_queued_messages`.";

@@ -10,7 +10,10 @@ use kenvat_protocol::message::{Message, MessageKind, Reference};
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::{ShardId, Status};
 use kenvat_shard_state::object_ids::OPERATOR_ACCOUNT;
-use kenvat_shard_state::{Failure, Flow, Refusal, WINDOW_OVERHEAD_BYTES, check_restriction, refuse_message};
+use kenvat_shard_state::{
+    Failure, Flow, Refusal, RefusalRule, WINDOW_OVERHEAD_BYTES, check_restriction, create_overload_refusal,
+    refuse_message,
+};
 
 use super::{EntryCall, KeyCheck, Lane, Phase, get_caller_key, get_key_lane, is_barrier};
 use crate::call::{Call, Method, Order, Placement, Query, Route, Setting, Withdrawal};
@@ -24,8 +27,6 @@ use crate::steps::{Attempt, Reservation, StepId};
 
 /// How long a cancel, a setting or a query waits for calls that do not advance, and how long the last two delay later calls.
 pub const MAX_ORDER_WAIT_US: u64 = 3_000_000;
-/// An account's new calls are refused while one has waited for its flow for longer than this.
-const MAX_POSTPONEMENT_US: u64 = 1_000_000;
 const POLL_INTERVAL_US: u64 = 1_000;
 const MAX_CACHED_FACET_COUNT: usize = 1 << 16;
 
@@ -133,6 +134,11 @@ impl Operation<'_> {
                 }
                 _ => {}
             }
+        }
+        if !is_unobstructed && self.service.entry.is_cancel_flood(&call) {
+            self.host.get_admission().count_refusal(call.owner.account, RefusalRule::CancelFlood);
+            self.send_answer(&call, Err(create_overload_refusal(RefusalRule::CancelFlood.to_cause())));
+            return Ok(());
         }
         match self.check_entry_quota(&call) {
             Ok(quota) => self.service.entry.record_quota(call.owner.account, Some(quota)),
@@ -317,14 +323,13 @@ impl Operation<'_> {
         let (now_us, entry) = (self.host.get_steady_time_us(), &mut self.service.entry);
         if entry.poll_time_us <= now_us {
             entry.poll_time_us = now_us + POLL_INTERVAL_US;
-            entry.overloaded_accounts.clear();
+            entry.postponements_us.clear();
             entry.postponed_flows.retain(|&flow, &mut start_time_us| {
                 let Some(slot) = entry.lanes.get_first(Lane::Postponed(flow)) else { return false };
                 // A call may have waited for an outage before, which is no overload.
                 let arrival_time_us = entry.calls.get(slot).map_or(now_us, |record| record.arrival_time_us);
-                if arrival_time_us.max(start_time_us) + MAX_POSTPONEMENT_US < now_us {
-                    entry.overloaded_accounts.insert(flow.account);
-                }
+                let wait_us = entry.postponements_us.entry(flow.account).or_default();
+                *wait_us = now_us.saturating_sub(arrival_time_us.max(start_time_us)).max(*wait_us);
                 // Most of the flow's calls wait behind earlier calls of their purses, so their number is unknown.
                 self.host.get_admission().record_backlog(flow, WINDOW_OVERHEAD_BYTES);
                 entry.ready_slots.push_back(slot);

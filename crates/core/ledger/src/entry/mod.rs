@@ -16,7 +16,7 @@ use kenvat_protocol::codec::{decode_value, write_value};
 use kenvat_protocol::message::ObjectReference;
 use kenvat_protocol::prefetch::{Lookahead, prefetch_value};
 use kenvat_protocol::state::{StateError, StateReader, WriteBatch};
-use kenvat_protocol::{AccountId, HashMap, HashSet, OverloadCause, Role, ShardId, Status, VatId, tables};
+use kenvat_protocol::{AccountId, HashMap, OverloadCause, Role, ShardId, Status, VatId, tables};
 use kenvat_shard_state::{Flow, Refusal, RefusalRule};
 use serde::{Deserialize, Serialize};
 
@@ -30,6 +30,10 @@ use crate::store::slots::{SlotRecord, SlotTable};
 
 /// Calls whose mint keys fall into one bucket are ordered as if they had one key.
 const KEY_BUCKET_COUNT: u32 = 1 << 16;
+/// An account's new calls are refused while one has waited for its flow for longer than this.
+const MAX_POSTPONEMENT_US: u64 = 1_000_000;
+/// Up to this many waiting cancels of an account are never a flood.
+const MAX_LIGHT_CANCEL_COUNT: u64 = 256;
 
 /// A caller and a ledger.
 type CallerKey = (VatId, VatId);
@@ -185,6 +189,8 @@ struct CallerCounts {
 #[derive(Clone, Copy, Default)]
 struct Usage {
     weight: u64,
+    /// Each also counts in `weight`.
+    cancel_count: u64,
     /// The account's quota when its last call arrived, if any has since the entry was opened.
     max_pending_calls: Option<u64>,
 }
@@ -206,8 +212,8 @@ pub struct Entry {
     postponed_flows: BTreeMap<Flow, u64>,
     /// The steady time at which the windows of `postponed_flows` are checked again.
     poll_time_us: u64,
-    /// The accounts with a call that has waited too long for its flow.
-    overloaded_accounts: HashSet<AccountId>,
+    /// The longest wait of each account's postponed calls for their flows, as of the last poll.
+    postponements_us: HashMap<AccountId, u64>,
 }
 
 fn get_caller_key(call: &Call) -> CallerKey {
@@ -216,6 +222,10 @@ fn get_caller_key(call: &Call) -> CallerKey {
 
 fn is_barrier(call: &Call) -> bool {
     matches!(call.get_order(), Order::Setting | Order::Query)
+}
+
+fn is_cancel(call: &Call) -> bool {
+    matches!(call.method, Method::CancelOffer { .. })
 }
 
 fn get_key_lane(call: &Call) -> Option<Lane> {
@@ -300,7 +310,7 @@ impl Entry {
             facet_purses: HashMap::default(),
             postponed_flows: BTreeMap::new(),
             poll_time_us: 0,
-            overloaded_accounts: HashSet::default(),
+            postponements_us: HashMap::default(),
         };
         let mut slots = Vec::from_iter(entry.calls.iter().map(|(slot, record)| (record.number, slot)));
         slots.sort_unstable();
@@ -335,11 +345,26 @@ impl Entry {
             Some(Role::Contract) if usage.max_pending_calls.is_some_and(is_near_limit) => {
                 Err(RefusalRule::LedgerCallCount)
             }
-            Some(Role::Contract | Role::Session) if self.overloaded_accounts.contains(&account) => {
+            Some(Role::Contract | Role::Session) if self.get_postponement_us(account) > MAX_POSTPONEMENT_US => {
                 Err(RefusalRule::LedgerCallWait)
             }
             _ => Ok(()),
         }
+    }
+
+    #[inline]
+    fn get_postponement_us(&self, account: AccountId) -> u64 {
+        self.postponements_us.get(&account).copied().unwrap_or(0)
+    }
+
+    /// Returns whether `call` is a cancel that would join a flood of its owner's cancels. Cancels are urgent, so they pass
+    /// [`Self::admit_call`] and the backlog of other calls. Only a caller that awaits a reply can repeat one.
+    fn is_cancel_flood(&self, call: &Call) -> bool {
+        let is_flood = |usage: &Usage| usage.cancel_count > MAX_LIGHT_CANCEL_COUNT.max(usage.weight / 2);
+        is_cancel(call)
+            && call.reply.is_some()
+            && self.get_postponement_us(call.owner.account) > MAX_POSTPONEMENT_US / 2
+            && self.usages.get(&call.owner).is_some_and(is_flood)
     }
 
     /// Loads what new calls read, each of which has a caller and a source.
@@ -416,7 +441,9 @@ impl Entry {
             self.lanes.push(Lane::Barriers(caller), slot);
         }
         for owner in call.owner.iterate_scopes() {
-            self.usages.entry(owner).or_default().weight += get_weight(call);
+            let usage = self.usages.entry(owner).or_default();
+            usage.weight += get_weight(call);
+            usage.cancel_count += u64::from(is_cancel(call));
         }
     }
 
@@ -515,6 +542,7 @@ impl Entry {
         for owner in record.call.owner.iterate_scopes() {
             let usage = self.usages.entry(owner).or_default();
             usage.weight -= get_weight(&record.call);
+            usage.cancel_count -= u64::from(is_cancel(&record.call));
             if usage.weight == 0 {
                 self.usages.remove(&owner);
             }

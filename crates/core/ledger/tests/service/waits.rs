@@ -307,6 +307,22 @@ fn outbox_refuses_offers_by_the_wait_that_they_would_have() {
 }
 
 #[test]
+fn cancels_are_refused_only_behind_a_majority_of_waiting_cancels() {
+    for (read_count, cancel_count, expected_status) in
+        [(0, 256, None), (400, 300, None), (0, 300, Some(Status::Overloaded))]
+    {
+        let (mut cluster, _, [_, source, _]) = open_purses(false);
+        cluster.shards[0].host.congested_flows.push(Flow { target: get_service_vat(ShardId(2)), account: ACCOUNT });
+        (0..read_count).for_each(|_| _ = cluster.start_call(CALLER, &source, "get_balance", &NoArguments, &[]));
+        (0..cancel_count).for_each(|_| _ = cluster.start_call(CALLER, &source, "cancel_offer", &(1,), &[]));
+        cluster.advance_time(501_000);
+        let cancel = cluster.start_call(CALLER, &source, "cancel_offer", &(1,), &[]);
+        cluster.run_until_idle();
+        assert_eq!(cluster.get_status(cancel), expected_status, "{read_count} reads, {cancel_count} cancels");
+    }
+}
+
+#[test]
 fn overdue_cancels_behind_held_offers_take_linear_work() {
     const OFFER_COUNT: u64 = 2_000;
     let (mut cluster, _, [_, source, _]) = open_purses(false);

@@ -73,10 +73,8 @@ fn eight_colluding_accounts_get_no_honest_call_refused() {
     run_hostile_behavior("ledger_flood", 8).assert_nothing_refused();
 }
 
-/// Disturbed honest calls would fail it with another message.
 #[test]
-#[should_panic(expected = "the flood was never refused")]
-fn known_issue_flood_of_urgent_calls_is_refused_and_slows_only_its_account() {
+fn flood_of_urgent_calls_is_refused_and_slows_only_its_account() {
     let mut fleet = Fleet::new();
     let (home, traders) = spawn_hostile_traders(&mut fleet);
     let open_session =
