@@ -121,18 +121,17 @@ with one. It stays. At equal stolen time, a turn of `806ded0d` took 13.2 µs of 
 
 Paths are under `crates`.
 
-1. **Name the rule and the shard.** Give `FlowControl::count_refusal` (`core/flow-control/src/admission.rs`) the rule as a label. Keep the busiest shards' own counters in `scripts/time_breakdown.py`, start all samples at one time, and take one after the zone's return.
-   Let `StallProbes` (`testing/bench/src/measure/stalls.rs`) use its own account, and report the shard. Most inferences above rest on these.
+1. **Name the rule and the shard.** Done: see [Profiling](../docs/internals/profiling.md).
 2. **Confirm on many machines that two slow replicas keep their leaderships.** A worker resigned after 500 ms, and was eligible again as soon as the slice ended. Now a kernel thread that has completed such a slice has a timeout of 2 s for the next 30 s
    (`core/node/src/worker/kernel_groups.rs`). In a test with two survivors, two groups and slices of 700 ms, the elections in the last 37 of 52 s fell from 122 to none. Slices of over 2 s still cause a hand-over each, since a stuck thread must lose its
    leaderships. If those occur, also stay `Degraded` for a period that grows with each relapse. That was not built: a `Degraded` worker still resigns at its timeout, so it does not end the exchange by itself.
 3. **Move a replica when no follower can lead.** `relieve_slow_leaders` and `balance_leaders` (`core/control/src/leader_balancing.rs`) choose between two followers. Add a step to `Balancer` that calls `move_replica` for a shard with two marked replicas, or for the
    light shards of a saturated worker. It must run before an outage, since a copy takes 10 to 20 s from the leader.
 4. **Rank slow nodes instead of marking an eighth.** Keep `MAX_SLOW_SHARE_DIVISOR` (`core/control/src/slow_nodes.rs`) for relays, and give each node's delay ratio to `CostModel::estimate_weight` (`load.rs`), so that an unmarked slow node leads less.
-5. **Find the backlog that outlasts an outage.** Slow one hot agent's shard for 45 s in the harness of 200 shards, and follow its open offers and the senders' `check_outbox` (`core/ledger/src/outbox.rs`). Offers should be refused before they wait for a minute.
+5. **Find the backlog that outlasts an outage.** [Five limits](hot-shards.md) were found and changed.
 6. **Wait for fewer rounds,** which is most of the p50: [bursts half a round apart](kernel-threads.md#not-built), in `core/node/src/routing/frame_pacer.rs`. Then record the callers of `memmove`, the first symbol of the busiest kernel threads.
 7. **Dial no failed zone.** In `query_leader` (`core/node/src/routing/mod.rs`), bypass the grid only if no replica has answered. Close the server's link (`service/server/src/network/links.rs`) when `Links::handle_timeouts` forgets it.
-8. **Bound the benchmark's set-up.** Limit the bytes that `localize_vats_for` (`testing/bench/src/generator.rs`) has in flight to the home shard. Time external faults from the start of the load.
+8. **Bound the benchmark's set-up.** Done for `localize_vats_for`, and `--start-time` fixes the start of the load. The funding of purses still overflows the home shard's queue.
 
 ## Earlier findings
 

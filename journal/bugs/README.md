@@ -393,7 +393,7 @@ Each note records how a bug was found, its cause, its fix and its test. The open
 | [upgrades-reordered](upgrades-reordered.md) | Two pipelined upgrades took effect in reverse order |
 | [upload-aborted-by-next-call](upload-aborted-by-next-call.md) | A queued call kept aborting a slow TypeScript upload |
 | [urgent-cancel-refused-in-backlog](urgent-cancel-refused-in-backlog.md) | A backlog refused urgent cancels |
-| [urgent-cancels-are-not-refused](urgent-cancels-are-not-refused.md) | A flood of urgent cancels is queued instead of refused (open) |
+| [urgent-cancels-are-not-refused](urgent-cancels-are-not-refused.md) | A flood of urgent cancels is queued instead of refused |
 | [verdict-awaits-another-vat](verdict-awaits-another-vat.md) | A verdict that awaits another vat's read times out |
 | [waiter-outlasts-revocation](waiter-outlasts-revocation.md) | A waiting call of a revoked reference received a new purse |
 | [waiters-poll-quadratically](waiters-poll-quadratically.md) | Waiting for many numbered calls took quadratic CPU time |

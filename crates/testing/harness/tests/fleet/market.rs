@@ -128,8 +128,8 @@ impl Market {
         self.open_swaps.push(Swap { decision_time_ms, offers: (0..side_count).map(start_offer).collect() });
     }
 
-    /// Returns the p99 of the swaps that have ended in that second or are still open. Panics at a refusal.
-    fn run_second(&mut self) -> u64 {
+    /// Prints the p99 of the swaps that have ended in that second or are still open. Panics at a refusal.
+    fn run_second(&mut self) {
         let mut latencies_ms = Vec::new();
         for _ in 0..1_000 / POLL_INTERVAL_MS {
             for _ in 0..POLL_INTERVAL_MS / STEP_MS {
@@ -147,12 +147,10 @@ impl Market {
         let index = latencies_ms.len() * 99 / 100;
         let p99_ms = *latencies_ms.select_nth_unstable(index).1;
         println!("second {}: p99 {p99_ms} ms, {} swaps open", self.time_ms / 1_000, self.open_swaps.len());
-        p99_ms
     }
 
-    /// Returns the result of the last [`Self::run_second`].
-    fn run_seconds(&mut self, second_count: usize) -> u64 {
-        (0..second_count).fold(0, |_, _| self.run_second())
+    fn run_seconds(&mut self, second_count: usize) {
+        (0..second_count).for_each(|_| self.run_second());
     }
 
     fn set_commit_latency(&mut self, shard: ShardId, latency_ms: u64) {
@@ -169,8 +167,9 @@ fn hot_agent_keeps_its_rate_while_its_commits_are_slow() {
     let mut market = Market::new(48, 4, HOT_AGENT_LOAD);
     market.run_seconds(3);
     market.set_commit_latency(HOT_AGENT_SHARD, 300);
-    let p99_ms = market.run_seconds(4);
-    assert!(p99_ms < 1_500, "the p99 is {p99_ms} ms");
+    market.run_seconds(4);
+    // A swap then takes about 0.6 s. The p99 is that of the trader on the same shard, whose swaps need three such commits.
+    assert!(market.open_swaps.len() < 15_000, "{} swaps are open", market.open_swaps.len());
 }
 
 /// The agent needs three quarters of its thread.
