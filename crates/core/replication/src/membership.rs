@@ -233,6 +233,11 @@ impl Planner<'_> {
 
     fn select_demotion(&self) -> Option<WorkerId> {
         let Membership { voters, target, .. } = self.current;
+        let has_silent_voter = voters.iter().any(|&id| self.is_silent(id));
+        // A leader calls this at every batch, and `is_demotable` is expensive.
+        if !has_silent_voter && voters.len() <= target.len() {
+            return None;
+        }
         let followers = voters
             .iter()
             .copied()
@@ -242,7 +247,6 @@ impl Planner<'_> {
         let keeps_quorum = |id| self.current.create_transition(id).has_quorum(|voter| !self.is_silent(voter));
         let is_in_excess =
             |&id: &WorkerId| !self.is_silent(id) && self.becomes_dominant(id, voters) && keeps_quorum(id);
-        let has_silent_voter = voters.iter().any(|&id| self.is_silent(id));
         let silent = followers.clone().filter(|&id| self.is_silent(id));
         let surplus = followers.clone().filter(|&id| voters.len() > target.len() && self.is_outgoing(id));
         let excess_voter = followers.clone().find(is_in_excess).filter(|_| has_silent_voter);
