@@ -138,6 +138,7 @@ current figures.
 | [loop-pacing](loop-pacing.md) | Why a worker limits its rate of iterations |
 | [early-replies](early-replies.md) | A ledger's reply ahead of the session's commit |
 | [commit-latency](commit-latency.md) | Where a commit waits |
+| [round-overhead](round-overhead.md) | What a round costs, where kernel threads wake, and schedules for a grid that gain nothing |
 | [rounds](rounds.md) | Why loaded workers run their turns at the same instants |
 | [profile-guided-build](profile-guided-build.md) | How a release build is optimized with a committed profile |
 | [cache-misses](cache-misses.md) | Why a swap waits for memory, and how its misses overlap |

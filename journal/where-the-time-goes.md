@@ -129,7 +129,7 @@ Paths are under `crates`.
    light shards of a saturated worker. It must run before an outage, since a copy takes 10 to 20 s from the leader.
 4. **Rank slow nodes instead of marking an eighth.** Keep `MAX_SLOW_SHARE_DIVISOR` (`core/control/src/slow_nodes.rs`) for relays, and give each node's delay ratio to `CostModel::estimate_weight` (`load.rs`), so that an unmarked slow node leads less.
 5. **Find the backlog that outlasts an outage.** [Five limits](hot-shards.md) were found and changed.
-6. **Wait for fewer rounds,** which is most of the p50: [bursts half a round apart](kernel-threads.md#not-built), in `core/node/src/routing/frame_pacer.rs`. Then record the callers of `memmove`, the first symbol of the busiest kernel threads.
+6. **Cross fewer links.** Other schedules of the bursts [gain at most 5% in a model](round-overhead.md#fewer-rounds-on-a-grid) without more frames, and `memmove` has no large caller.
 7. **Dial no failed zone.** In `query_leader` (`core/node/src/routing/mod.rs`), bypass the grid only if no replica has answered. Close the server's link (`service/server/src/network/links.rs`) when `Links::handle_timeouts` forgets it.
 8. **Bound the benchmark's set-up.** Done for `localize_vats_for`, and `--start-time` fixes the start of the load. The funding of purses still overflows the home shard's queue.
 

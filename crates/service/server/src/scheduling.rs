@@ -1,13 +1,24 @@
 //! Hints to the operating system's scheduler, which keep the threads of a commit from waiting for a core.
 
+use std::time::Duration;
 use std::{fs, io};
 
-use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use rand::seq::IteratorRandom;
+use rustix::process::getpid;
+use rustix::thread::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity};
 
 /// A smaller machine has few disk interrupts, and no core to spare.
 const MIN_CORE_COUNT: u32 = 8;
 /// The shortest time slice that Linux accepts.
 const MIN_TIME_SLICE_NS: u64 = 100_000;
+/// A longer wake-up has waited for another thread on its core.
+const MAX_WAKEUP_DELAY: Duration = Duration::from_micros(400);
+/// What such a wake-up adds to the contention score. Any other subtracts 1, so a quarter of them may be late.
+const LATE_WAKEUP_SCORE: u32 = 3;
+/// At this score, a thread moves to a random core.
+const MAX_CONTENTION_SCORE: u32 = 4 * LATE_WAKEUP_SCORE;
+/// The least number of waits from one move to the next. A move is expensive, and on a busy machine every core is contended.
+const MOVE_INTERVAL_WAIT_COUNT: u32 = 50;
 
 /// Lets the calling thread preempt others when it wakes, without a larger share of the CPU or any privilege. Otherwise
 /// it may wait for a timer tick. Linux ignores the request before version 6.12. See `journal/commit-latency.md`.
@@ -50,6 +61,55 @@ pub fn avoid_disk_interrupt_core() -> io::Result<()> {
     Ok(())
 }
 
+/// Makes a thread wake on the core on which it last ran, unless it is often late there.
+///
+/// In a virtual machine, the scheduler often puts threads that wake together on one core, although others are idle.
+/// A running thread is never pinned, so load balancing still moves it. See `journal/round-overhead.md`.
+#[derive(Default)]
+pub(crate) struct CorePinning {
+    contention_score: u32,
+    /// The waits since the last move.
+    wait_count: u32,
+}
+
+impl CorePinning {
+    pub fn record_wakeup_delay(&mut self, delay: Duration) {
+        self.contention_score = if delay > MAX_WAKEUP_DELAY {
+            MAX_CONTENTION_SCORE.min(self.contention_score + LATE_WAKEUP_SCORE)
+        } else {
+            self.contention_score.saturating_sub(1)
+        };
+    }
+
+    /// Calls `wait` while the calling thread's affinity is a single core. If that is refused, only speed suffers.
+    pub fn wait_on_core<T>(&mut self, wait: impl FnOnce() -> T) -> T {
+        let read_process_cores = || sched_getaffinity(Some(getpid()));
+        let (Ok(thread_cores), Ok(process_cores)) = (sched_getaffinity(None), read_process_cores()) else {
+            return wait();
+        };
+        let mut pinned_cores = CpuSet::new();
+        pinned_cores.set(self.choose_core(&thread_cores, sched_getcpu()));
+        _ = sched_setaffinity(None, &pinned_cores);
+        let result = wait();
+        // An affinity that the operator has set meanwhile takes precedence.
+        if sched_getaffinity(None) == Ok(pinned_cores) {
+            let changed_cores = read_process_cores().ok().filter(|cores| *cores != process_cores);
+            _ = sched_setaffinity(None, &changed_cores.unwrap_or(thread_cores));
+        }
+        result
+    }
+
+    fn choose_core(&mut self, allowed_cores: &CpuSet, current_index: usize) -> usize {
+        self.wait_count = self.wait_count.saturating_add(1);
+        if self.contention_score < MAX_CONTENTION_SCORE || self.wait_count < MOVE_INTERVAL_WAIT_COUNT {
+            return current_index;
+        }
+        *self = Self::default();
+        let other_indexes = (0..CpuSet::MAX_CPU).filter(|&index| index != current_index && allowed_cores.is_set(index));
+        other_indexes.choose(&mut rand::rng()).unwrap_or(current_index)
+    }
+}
+
 /// `softirqs` has one row for each kind of software interrupt, with a count for each core.
 fn find_disk_interrupt_core(softirqs: &str) -> Option<usize> {
     let row = softirqs.lines().find_map(|line| line.trim_start().strip_prefix("BLOCK:"))?;
@@ -61,6 +121,29 @@ fn find_disk_interrupt_core(softirqs: &str) -> Option<usize> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn thread_is_pinned_only_while_it_waits() {
+        let expected_cores = sched_getaffinity(None).unwrap();
+        let pinned_cores = CorePinning::default().wait_on_core(|| sched_getaffinity(None).unwrap());
+        assert_eq!(pinned_cores.count(), 1);
+        assert_eq!(sched_getaffinity(None).unwrap(), expected_cores);
+    }
+
+    #[test]
+    fn thread_moves_to_another_allowed_core_only_if_it_is_often_late() {
+        let mut allowed_cores = CpuSet::new();
+        [2, 5].into_iter().for_each(|index| allowed_cores.set(index));
+        for (late_period, expected_move_count) in [(1, 4), (2, 3), (4, 0)] {
+            let mut pinning = CorePinning::default();
+            let core_indexes = (0..200).map(|index| {
+                pinning.record_wakeup_delay(Duration::from_millis((index % late_period == 0).into()));
+                pinning.choose_core(&allowed_cores, 2)
+            });
+            let moves = Vec::from_iter(core_indexes.filter(|&index| index != 2));
+            assert_eq!(moves, vec![5; expected_move_count], "late_period {late_period}");
+        }
+    }
 
     #[test]
     fn finds_a_core_only_if_it_has_most_disk_completions() {

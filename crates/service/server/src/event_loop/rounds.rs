@@ -11,8 +11,12 @@ use kenvat_protocol::Timestamp;
 
 /// The log waits for this part of a round, by when the peers' appends have arrived.
 const SYNC_OFFSET_RATIO: f64 = 0.375;
-/// Finished batches wait at most this part of a round for those of the other groups, so that they reach the followers before that.
+/// Finished batches wait at most this part of a round for those of the other groups, so that they share their frames.
 const APPEND_OFFSET_RATIO: f64 = 0.3;
+/// The least values of these two offsets. Wake-ups and cold caches do not shrink with the round, and each group that ends
+/// later causes further frames and a further sync. See `journal/round-overhead.md`.
+const MIN_SYNC_OFFSET: Duration = Duration::from_micros(1_850);
+const MIN_APPEND_OFFSET: Duration = Duration::from_micros(2_500);
 /// A worker uses rounds from this rate of turns per kernel thread. Below it they would be nearly empty, and only add latency.
 pub(super) const START_TURNS_PER_S: u64 = 15_000;
 const STOP_TURNS_PER_S: u64 = 11_000;
@@ -49,12 +53,17 @@ impl Rounds {
 
     /// Returns until when the batches of the groups that have ended wait for the others.
     pub fn get_append_time(&self) -> Timestamp {
-        self.subtract_from_turn_time(self.round.length.mul_f64(1.0 - APPEND_OFFSET_RATIO))
+        self.add_to_round_start(self.round.length.mul_f64(APPEND_OFFSET_RATIO).max(MIN_APPEND_OFFSET))
     }
 
     /// Returns until when the output of commits waits for further commits. Later output would miss the next turns.
     pub fn get_output_time(&self) -> Timestamp {
         self.subtract_from_turn_time(self.round.hop_time.max(self.round.length / 4))
+    }
+
+    /// Returns [`Timestamp::ZERO`] if work is left over.
+    fn add_to_round_start(&self, offset: Duration) -> Timestamp {
+        self.subtract_from_turn_time(self.round.length.saturating_sub(offset))
     }
 
     fn subtract_from_turn_time(&self, duration: Duration) -> Timestamp {
@@ -63,7 +72,7 @@ impl Rounds {
 
     /// Returns how long to sleep, whatever arrives. Nothing can be acknowledged before the sync.
     pub fn get_time_until_sync(&self, now: Timestamp) -> Duration {
-        self.get_turn_time() - (now + self.round.length.mul_f64(1.0 - SYNC_OFFSET_RATIO))
+        self.add_to_round_start(self.round.length.mul_f64(SYNC_OFFSET_RATIO).max(MIN_SYNC_OFFSET)) - now
     }
 }
 
@@ -80,16 +89,18 @@ mod tests {
         rounds.begin_turns(ROUND);
         rounds.end_turns(false);
         assert_eq!(rounds.get_turn_time(), ROUND.end);
-        for (time_us, expected_us) in [(4_050, 1_450), (4_700, 800), (5_500, 0), (7_999, 0), (9_000, 0)] {
+        for (time_us, expected_us) in [(4_050, 1_800), (4_700, 1_150), (5_850, 0), (7_999, 0), (9_000, 0)] {
             assert_eq!(rounds.get_time_until_sync(Timestamp(time_us)).as_micros(), expected_us, "time_us {time_us}");
         }
+        rounds.begin_turns(Round { length: Duration::from_millis(8), ..ROUND });
+        assert_eq!(rounds.get_time_until_sync(Timestamp::ZERO), Duration::from_millis(3));
     }
 
     #[test]
-    fn holds_batches_until_before_the_sync_and_output_until_a_hop_before_the_turns() {
+    fn holds_batches_for_the_other_groups_and_output_until_a_hop_before_the_turns() {
         let mut rounds = Rounds::default();
         rounds.begin_turns(ROUND);
-        assert_eq!((rounds.get_append_time(), rounds.get_output_time()), (Timestamp(5_200), Timestamp(7_000)));
+        assert_eq!((rounds.get_append_time(), rounds.get_output_time()), (Timestamp(6_500), Timestamp(7_000)));
         rounds.begin_turns(Round { hop_time: Duration::from_millis(2), ..ROUND });
         assert_eq!(rounds.get_output_time(), Timestamp(6_000));
         rounds.end_turns(true);
