@@ -31,6 +31,7 @@ current figures.
 | [end-users](end-users.md) | Wallets, the closure of accounts, and seizures |
 | [settlement-feed](settlement-feed.md) | How an escrow keeps its settlements for the operator without delaying a swap |
 | [swap-records](swap-records.md) | What a swap delivers and stores, what each cut gained, and why busy traders were refused |
+| [swap-cost-limits](swap-cost-limits.md) | What realistic and HTTP traffic add to a swap, the last small gains, and what remains |
 | [hot-shards](hot-shards.md) | Why hot shards with idle time refused swaps, and kept their backlogs |
 | [ledger-speed](ledger-speed.md) | Why the ledger service was slow across shards and behind a slow escrow, and what each change gained |
 | [ledger-storage](ledger-storage.md) | How the native ledger stores purses, holds, keys and journals |

@@ -121,7 +121,7 @@ That did not meet the target of 1.5 times the Rust client's path. On a quiet hos
 
 With so many sessions a request has only 1.6 calls, and costs 88 µs, a third of it in the kernel. Each waits for a probe of its shard, which takes about a commit, so the client's window alone sets their number.
 The benchmark had a window of three, and now has the real clients' rule of two within 10 ms. Holding superseded requests in the gateway would gain little under that rule, since the clients send another after 10 ms.
-What remains is a window of one, which delays a call behind a long poll, or one stream for many calls and sessions. Neither is built.
+A busy session [now has a window of one](swap-cost-limits.md#http). One stream for many calls and sessions is not built.
 
 ## Handshakes
 
