@@ -113,6 +113,8 @@ the benchmark must show the default settings. A temporary trace of each limiter 
 | Both, with idle time up to 70% busy | 18.6 |
 | Both, up to 90% (kept) | 17.9 |
 
+On a quiet host and with the release profile, it took 10.4 s, and 10.2 s with an unlimited pool, so the limiter no longer slows it. The ordinary set-up took 11.0 s, of which 6.2 s for funding, and was not run with an unlimited pool.
+
 Idle time does not pay for what contracts start by themselves beside other accounts' calls. At 66,500 swaps/s, kernel threads are 70% idle, yet a quarter of each for ledger floods doubles the p99, as the next table shows. A thread's idle
 time says nothing about the followers, the disk or the host's other cores.
 
@@ -142,6 +144,17 @@ With those three changes, on six nodes with `--scale 0.03`, 66,500 swaps/s and 8
 | `ledger_flood`, `cheating_agent`, `shared_deadline` | 92, 75, 88, 95 | 121 | 6 for kernels |
 
 The validation of uploads is now charged. The peak of the last second is the attack's end: swaps that start then meet the deletion of 128 vats per shard, with their inboxes. A profile of it, and of the first half second, had no dominant function.
+
+All behaviors together, with `--scale 0.1` and the release profile on a quiet host, one run each. None had a rejected swap or a violation.
+
+| Load | Normal p99, ms | During the attack | By second |
+|---|---|---|---|
+| `attack` | 41 | 91 | 121, 55, 72, 61, 66, 79 |
+| The same with a least pool rate of 0.1 (not adopted) | 47 | 97 | 135, 54, 58, 58, 58, 46 |
+| With `--realistic`, for 6 s | 68 | 356 | 276, 428, 377, 143, 104, 79 |
+
+The first second decides the ratio, and a smaller pool does not change it: each of the 128 accounts runs one step on every thread before it has a debt. The realistic attack began during a flush, with 23 cores busy.
+Before uploads were charged, one such run without link-time optimization had a p99 of 190 ms before its attack, and then rejected 278,000 swaps.
 
 ## What an attack left behind
 
