@@ -107,7 +107,14 @@ since real loads and delays fluctuate more than the model's. A copy took 0.4 to 
 The hottest shard still spent the outage on a starved machine. Its other survivor was slow too, but only one of them counted as slow, because a hot worker's delay is ignored. A hot shard now keeps no slow follower.
 
 In the next run, the hottest shard got three new followers, and still stayed on its leader for the whole time before the outage, while it refused requests. A follower that has shards of its own rarely meets the margin
-for a hot one. Emptying a fast worker for it was not built. That run moved 407 replicas, 95 of them off slow nodes.
+for a hot one. Emptying a fast worker for it was not built. That run moved 205 replicas, 95 of them off slow nodes.
+
+Those copies did not converge. They ran at about 50 per minute from the first minute of load to the last, because 64 different machines were slow at some time. Of the 147 workers involved, 72 both lost and gained replicas.
+None started while the zone was down. Twelve started during its catch-up, beside 420 downloads of snapshots, and eleven of those went to workers that earlier copies had relieved.
+
+A model in which 30 random machines are slow for a minute each made 40 to 52 copies in every minute. The cluster now has a budget of copies, from which only heavy shards are exempt, and the model makes 4 to 8 from its sixth minute.
+That has not run on real machines. A smaller budget per shard would not help, since 115 of 154 shards were copied only once. Returning no replica to a relieved worker for ten minutes saved only about two more copies
+per minute, and was not kept.
 
 Copying only above 2.5 times the mean load instead of 2 saved a fifth of the model's copies, and left up to 4 saturated nodes. It was not kept.
 

@@ -52,6 +52,7 @@ impl Balancer<'_> {
             let (index, replicas) = (shard.0 as usize, &self.map.placements[shard.0 as usize].replicas);
             let can_copy = round_counts[&shard] >= MIN_COPY_ROUND_COUNT
                 && (free_copy_count > 0 && self.budgets.permits_move(shard))
+                && (self.budgets.permits_copy() || self.is_heavy_on_all_replicas(shard))
                 && replicas.iter().all(|&replica| self.is_idle(replica));
             if self.prefers_second_follower(shard) {
                 let load = self.get_successor_load(shard) as u64;
@@ -68,7 +69,7 @@ impl Balancer<'_> {
                 self.add_standby_load(shard, -1.0);
                 self.move_replica(shard, source, target);
                 self.add_standby_load(shard, 1.0);
-                self.budgets.record_move(shard);
+                self.budgets.record_copy(shard, self.map.shard_count());
                 free_copy_count -= 1;
             }
         }
@@ -84,6 +85,11 @@ impl Balancer<'_> {
 
     fn is_busy(&self, shard: ShardId) -> bool {
         shard != ShardId::CONTROL && self.conditions[shard.0 as usize].load.is_busy()
+    }
+
+    /// Such a shard is exempt from the cluster's budget of copies. Its weight is its own, and not due to a slow machine.
+    fn is_heavy_on_all_replicas(&self, shard: ShardId) -> bool {
+        self.map.placements[shard.0 as usize].replicas.iter().all(|&id| self.get_weight(shard, id) > self.mean_load)
     }
 
     fn lacks_successor(&self, shard: ShardId) -> bool {

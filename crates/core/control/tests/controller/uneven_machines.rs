@@ -149,6 +149,17 @@ fn uneven_machines_become_ready_for_the_loss_of_any_zone_and_then_stable() {
     }
 }
 
+/// The hypervisor starves different machines from one minute to the next, so no placement stays the best.
+#[test]
+fn copies_become_rare_although_the_slow_machines_change() {
+    let mut fleet = Fleet::create_uneven(0);
+    let copy_counts = [(); 10].map(|()| {
+        fleet.starved_nodes = (0..30).map(|_| (NodeId(fleet.random.random_range(1..=NODE_COUNT)), 4.0)).collect();
+        fleet.count_moves(60).1
+    });
+    assert!(copy_counts[6..].iter().all(|&count| count <= 10), "copy_counts {copy_counts:?}");
+}
+
 #[test]
 fn copies_are_limited_and_none_starts_in_an_outage() {
     let mut fleet = Fleet::create_uneven(0);
