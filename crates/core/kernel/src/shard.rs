@@ -166,6 +166,7 @@ impl Shard {
         self.remaining_input_count > self.received.messages.len() as i64
             && !self.is_saturated()
             && self.undelivered.is_empty()
+            && self.services.escrow.has_budget()
     }
 
     fn accept_packet(&mut self, from: ShardId, packet: Bytes, context: &mut Context<'_>) -> Result<(), StateError> {
@@ -497,6 +498,7 @@ impl Shard {
     #[inline]
     fn can_deliver(&self) -> bool {
         self.services.ledger_schedule.has_budget()
+            && self.services.escrow.has_budget()
             && self.services.get_written_bytes() / DELIVERY_LIMIT_FACTOR < self.max_batch_bytes
             && self.services.estimate_unwritten_bytes() / TURN_LIMIT_FACTOR < self.max_batch_bytes
     }
@@ -504,6 +506,7 @@ impl Shard {
     fn resume_deliveries(&mut self, context: &mut Context<'_>) -> Result<(), StateError> {
         while self.can_run_turns()
             && self.services.ledger_schedule.has_budget()
+            && self.services.escrow.has_budget()
             && let Some((from, message)) = self.undelivered.pop_message(&mut self.services.batch)
         {
             self.services.retained_bytes += size_of::<Message>() + get_content_bytes(&message) as usize;

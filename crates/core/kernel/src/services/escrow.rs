@@ -2,6 +2,9 @@
 //!
 //! A message runs when it is delivered, so an offer reaches its agent, and a decision its offers, within one batch. Only past
 //! a slice's budget, or during the conversion of a Wasm escrow, do messages wait in the escrow's inbox.
+//!
+//! Those of ledger services have a smaller budget of their own, beyond which the shard takes no input. The inbox serves its senders in
+//! rotation, so new offers from hundreds of shards would starve the decisions that end them.
 
 use kenvat_escrow::Escrow;
 use kenvat_ledger::LedgerService;
@@ -32,6 +35,10 @@ pub struct EscrowRunner {
     has_backlog: bool,
     /// What messages may still use before the next slice.
     remaining_fuel: u64,
+    /// What the messages of ledger services may still use. The shard then delivers nothing until the next slice.
+    remaining_ledger_fuel: u64,
+    /// Whether the inbox may hold messages of ledgers, which later ones must not pass.
+    has_ledger_backlog: bool,
     /// The operator's actions, until the shard has recorded them.
     pub events: Vec<AdministrativeEvent>,
     message_count: u64,
@@ -49,7 +56,22 @@ impl EscrowRunner {
         escrow.is_ledger_native = ledger.is_some();
         escrow.observe_cut(ledger.map_or(0, LedgerService::cut_number));
         let has_backlog = vats.has_service_inbox(escrow.id());
-        Ok(Self { escrow, has_backlog, remaining_fuel: 1, events: Vec::new(), message_count: 0, fuel_used: 0 })
+        Ok(Self {
+            escrow,
+            has_backlog,
+            remaining_fuel: 1,
+            remaining_ledger_fuel: context.runtime.options.vats.slice_fuel.max(1),
+            has_ledger_backlog: has_backlog,
+            events: Vec::new(),
+            message_count: 0,
+            fuel_used: 0,
+        })
+    }
+
+    /// Returns whether the escrow can handle a message of a ledger service before the next slice.
+    #[inline]
+    pub fn has_budget(&self) -> bool {
+        self.remaining_ledger_fuel > 0
     }
 
     /// Returns when [`Services::run_escrow`] next has work.
@@ -60,7 +82,7 @@ impl EscrowRunner {
         ];
         match deadlines.into_iter().flatten().min().filter(|_| !vats.is_paused()) {
             _ if vats.has_wasm_escrow() => Timestamp::MAX,
-            _ if self.has_backlog => Timestamp::ZERO,
+            _ if self.has_backlog || !self.has_budget() => Timestamp::ZERO,
             deadline => deadline.unwrap_or(Timestamp::MAX),
         }
     }
@@ -93,8 +115,17 @@ impl Services {
     /// Runs or queues a message for the escrow.
     #[inline]
     pub fn deliver_to_escrow(&mut self, message: Message, context: &mut Context<'_>) -> Result<(), StateError> {
+        let is_from_ledger = message.sender.role() == Some(Role::Ledger);
+        if is_from_ledger && self.router.is_ledger_native && !self.escrow.has_ledger_backlog {
+            let EscrowRunner { remaining_fuel, remaining_ledger_fuel, .. } = &mut self.escrow;
+            let saved_fuel = std::mem::replace(remaining_fuel, *remaining_ledger_fuel);
+            let result = self.run_escrow_message(message, context);
+            self.escrow.remaining_ledger_fuel = std::mem::replace(&mut self.escrow.remaining_fuel, saved_fuel);
+            return result;
+        }
         self.escrow.has_backlog |= self.escrow.remaining_fuel == 0;
         if self.escrow.has_backlog {
+            self.escrow.has_ledger_backlog |= is_from_ledger;
             self.vats.deliver(message, &mut context.as_vat_context())
         } else {
             self.run_escrow_message(message, context)
@@ -161,10 +192,11 @@ impl Services {
         }
         let slice_fuel = context.runtime.options.vats.slice_fuel;
         self.escrow.remaining_fuel = slice_fuel.saturating_mul(2).max(1);
+        self.escrow.remaining_ledger_fuel = slice_fuel.max(1);
         while self.escrow.has_backlog && self.escrow.remaining_fuel > 0 {
             match self.vats.pop_service_message(self.escrow.escrow.id(), context.state)? {
                 Some(message) => self.run_escrow_message(message, context)?,
-                None => self.escrow.has_backlog = false,
+                None => (self.escrow.has_backlog, self.escrow.has_ledger_backlog) = (false, false),
             }
         }
         if self.vats.is_paused() {

@@ -60,8 +60,12 @@ struct Market {
 
 impl Market {
     fn new(shard_count: u32, trader_account_count: usize, load: Load) -> Self {
-        let options = HarnessOptions { shard_count, is_compiled: true, ..HarnessOptions::default() };
-        let mut harness = Harness::new(options);
+        Self::with_options(HarnessOptions { shard_count, ..HarnessOptions::default() }, trader_account_count, load)
+    }
+
+    fn with_options(options: HarnessOptions, trader_account_count: usize, load: Load) -> Self {
+        let shard_count = options.shard_count;
+        let mut harness = Harness::new(HarnessOptions { is_compiled: true, ..options });
         let spawn_vat = |harness: &mut Harness, home, module, shard| {
             let options = SpawnOptions { shard: Some(shard), ..SpawnOptions::default() };
             harness.spawn_with_options(home, module, &NoArguments, options).unwrap().root
@@ -201,5 +205,23 @@ fn slow_shard_of_one_trader_delays_no_expiries_of_its_account() {
         let status = market.harness.cluster().get_statuses().find(|status| status.shard == HOT_AGENT_SHARD).unwrap();
         // 450 wait for their deadlines, and about 300 for their other sides.
         assert!(status.metrics["open_offers"] < 900, "{} offers are open", status.metrics["open_offers"]);
+    }
+}
+
+/// All offers are archived, as when many are open, and a slice has fuel for a small part of its input.
+#[test]
+fn backlog_of_new_offers_delays_no_decisions() {
+    let mut options = HarnessOptions { shard_count: 48, ..HarnessOptions::default() };
+    (options.kernel.max_resident_offer_count, options.kernel.vats.slice_fuel) = (0, 3_000_000);
+    let mut market = Market::with_options(options, 4, Load { swaps_per_ms: 10, ..HOT_AGENT_LOAD });
+    market.harness.cluster().stop_shard(HOT_AGENT_SHARD);
+    market.run_seconds(2);
+    market.harness.cluster().start_shard(HOT_AGENT_SHARD);
+    for _ in 0..4 {
+        market.run_second();
+        let [message_count, offer_count] =
+            ["inbox_messages", "open_offers"].map(|name| market.harness.cluster().sum_metric(name));
+        println!("{message_count} messages wait in inboxes, and {offer_count} offers are open");
+        assert!(message_count < 1_000, "{message_count} messages wait in inboxes");
     }
 }
