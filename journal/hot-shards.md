@@ -20,6 +20,23 @@ Each row adds to those above it.
 
 The second row fits the fleet: one account owns the 256 busiest traders, on consecutive shards, so it has a trader beside every hot escrow. The fleet's metrics do not show an account's standing, so that is an inference.
 
+## The escrow's inbox
+
+With those changes, `offer_wait` refused nothing on 200 machines without a fault. But one hot escrow fell behind in the outage, and then had 374,000 open offers and 189,000 messages in inboxes. It settled 2,000 swaps/s
+without any load, while stops refused 15,000 calls per second.
+
+A slice takes 2,048 messages, and archived offers cost more than the escrow's fuel for that many. The rest went to its inbox, which serves its senders in rotation, so the agent's decisions got one part in 400. By the code,
+they then exceeded their account's quota and were refused, and both offers stayed open until their deadline. The messages of ledger services now have half the fuel of the decisions, and beyond it wait in their channels.
+In the model, with all offers archived, the backlog of 2 s left 15,000 messages in inboxes and 18,000 open offers before, and none and 4,300 now. The model was too short to reach the refusals.
+
+## Bursts
+
+On ten shared cores, a ninefold burst (`--local-nodes 3 --scale 0.03 --rate 25000 --burst-rate 220000`) settled 18,000 swaps/s, less than before it. `request_wait` made 1.27 million refusals, which continued
+for 6 s after the burst. The wait in the queues of requests is no part of any pressure, so clients get little advice, and the shards spend their time on refusals.
+
+Tried and not kept: advice for the session's account, from that wait, once it has reached 500 ms. In one run it settled 15,000 swaps/s, and refusals lasted for over 20 s. That build also had the five changes above,
+and the host was disturbed (a p99 of 926 ms before the burst), so the run does not show which of them was the cause.
+
 ## Wrong guesses
 
 - Work that grows with the queue, and a count of steps per round. Neither appeared.
@@ -27,4 +44,4 @@ The second row fits the fleet: one account owns the 256 busiest traders, on cons
 
 ## What remains
 
-A shard whose thread is saturated still refuses, by `request_wait`. In the fleet's outage the busiest trader's shard stayed on a machine that had lost most of a core, which only its placement can change.
+A shard whose thread is saturated still refuses, by `request_wait`. Without a fault, the busiest trader's shard still refused 1,000 to 15,000 calls per second that way, with 12 batches per second and a kernel thread that ran half of the time. That is not explained. In the first outage the busiest trader's shard stayed on a machine that had lost most of a core, which only its placement can change.
