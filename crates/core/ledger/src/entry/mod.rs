@@ -189,7 +189,7 @@ struct CallerCounts {
 #[derive(Clone, Copy, Default)]
 struct Usage {
     weight: u64,
-    /// Each also counts in `weight`.
+    /// Each also counts in `weight`. An account's omits those of its tokens, whose floods must not refuse its own cancels.
     cancel_count: u64,
     /// The account's quota when its last call arrived, if any has since the entry was opened.
     max_pending_calls: Option<u64>,
@@ -443,7 +443,7 @@ impl Entry {
         for owner in call.owner.iterate_scopes() {
             let usage = self.usages.entry(owner).or_default();
             usage.weight += get_weight(call);
-            usage.cancel_count += u64::from(is_cancel(call));
+            usage.cancel_count += u64::from(is_cancel(call) && owner == call.owner);
         }
     }
 
@@ -542,7 +542,7 @@ impl Entry {
         for owner in record.call.owner.iterate_scopes() {
             let usage = self.usages.entry(owner).or_default();
             usage.weight -= get_weight(&record.call);
-            usage.cancel_count -= u64::from(is_cancel(&record.call));
+            usage.cancel_count -= u64::from(is_cancel(&record.call) && owner == record.call.owner);
             if usage.weight == 0 {
                 self.usages.remove(&owner);
             }

@@ -119,6 +119,8 @@ pub struct Cluster {
     /// The account of the next calls.
     pub account: AccountId,
     last_call_id: CallId,
+    /// The serial number of the delegated token that makes the next calls, or 0.
+    pub token: u64,
     ledger_count: u64,
 }
 
@@ -253,7 +255,7 @@ impl Cluster {
 
     fn handle_message(&mut self, origin: ShardId, shard: ShardId, message: Message) {
         let Shard { service, host } = &mut self.shards[shard.0 as usize - 1];
-        service.handle_message(origin, 0, message, host).unwrap();
+        service.handle_message(origin, self.token, message, host).unwrap();
         self.collect_messages(shard);
     }
 

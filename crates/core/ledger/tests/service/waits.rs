@@ -323,6 +323,21 @@ fn cancels_are_refused_only_behind_a_majority_of_waiting_cancels() {
 }
 
 #[test]
+fn cancel_flood_of_one_token_refuses_no_cancel_of_its_account_or_of_another_token() {
+    let (mut cluster, _, [_, source, _]) = open_purses(false);
+    cluster.shards[0].host.congested_flows.push(Flow { target: get_service_vat(ShardId(2)), account: ACCOUNT });
+    cluster.token = 1;
+    (0..300).for_each(|_| _ = cluster.start_call(CALLER, &source, "cancel_offer", &(1,), &[]));
+    cluster.advance_time(501_000);
+    for (token, expected_status) in [(1, Some(Status::Overloaded)), (2, None), (0, None)] {
+        cluster.token = token;
+        let cancel = cluster.start_call(CALLER, &source, "cancel_offer", &(1,), &[]);
+        cluster.run_until_idle();
+        assert_eq!(cluster.get_status(cancel), expected_status, "token {token}");
+    }
+}
+
+#[test]
 fn overdue_cancels_behind_held_offers_take_linear_work() {
     const OFFER_COUNT: u64 = 2_000;
     let (mut cluster, _, [_, source, _]) = open_purses(false);
