@@ -87,8 +87,18 @@ A later run on a loaded host took up to 12 ms in the steady state and 43 ms for 
 
 With [successors](slow-nodes.md#weights-and-successors), the best of three runs on a noisy host took 10 ms in the steady state at 1,000 nodes, and up to 30 ms in the other phases. The code before took 9 and 29 ms beside it.
 
-The simulated outage has become slower since the first table. At 200 nodes, its first probes take 2.02 s, with 26 links in use. At 1,000, they exceed the timeout of 3 s, so `measure_zone_outage_on_1000_nodes` fails before it counts
-links. Both results are the same without the rule for unreachable zones. The cause is unknown.
+The simulated outage then seemed to have become slower. At 200 nodes its first probes took 2.02 s, and at 1,000 they exceeded the timeout of 3 s. Retry timers and leader discovery were wrong guesses. In the trace at 200 nodes, every shard
+had a leader after 0.48 s, every first offer had its answer after 0.79 s, and no channel retried. The probe had gained a swap, whose keyed offer the workload repeats after a random sleep of up to 3 s, and one probe slept for 1.1 s.
+
+A timed probe now sleeps for at most 50 ms. The untimed probe after it, and the random runs, still repeat late. With the swap:
+
+| Nodes | Probes before | Probes that start with the outage | 5 s later | Most shards led | Most links in use |
+|---|---|---|---|---|---|
+| 66 | 0.36 s | 0.94 s | 0.43 s | 3 | 15 |
+| 200 | 0.65 s | 1.40 s | 0.71 s | 4 | 26 |
+| 1,000 | 2.30 s | 2.78 s | 2.36 s | 4 | 54 |
+
+So the simulator does not explain the stalls of 1.4 and 2.0 s on 200 machines. In the later of those runs, the elections ended within 0.5 s of the first overdue heartbeat. Its logs do not show what took the remainder.
 
 ## The loss of a zone under load
 

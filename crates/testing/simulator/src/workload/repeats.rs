@@ -14,6 +14,9 @@ use crate::violation::{Result, ensure};
 
 /// The index in a [`super::market::SharedObject`] of each session that uses the keys.
 const SESSION_INDEXES: [usize; 2] = [1, 2];
+/// A request is repeated while it is in progress, or long after it.
+pub const EARLY_REPEAT_DELAY_US: u64 = 50_000;
+pub const LATE_REPEAT_DELAY_US: u64 = 3_000_000;
 
 /// No clock jump of a run ends this retention.
 fn create_key(text: &str) -> IdempotencyKey<'_> {
@@ -35,14 +38,15 @@ impl<'a> Market<'a> {
         }
     }
 
-    /// Runs `request` with 0, and with 1 while the first is in progress or long after it. Both must get one outcome.
+    /// Runs `request` with 0, and with 1 at most `max_delay_us` later. Both must get one outcome.
     async fn request_twice<T: Debug + PartialEq>(
         &self,
         key: &str,
+        max_delay_us: u64,
         request: impl AsyncFn(usize) -> Result<T>,
     ) -> Result<T> {
         let repeat = async {
-            let max_delay_us = self.simulation.random().choose_value(&[1000, 50_000, 3_000_000]);
+            let max_delay_us = self.simulation.random().choose_value(&[1000, EARLY_REPEAT_DELAY_US, max_delay_us]);
             self.simulation.sleep_randomly(1..max_delay_us).await;
             request(1).await
         };
@@ -59,7 +63,7 @@ impl<'a> Market<'a> {
         let Some(pairs) = self.fetch_purse_pairs([(payer, ledger), (payee, ledger)]).await? else { return Ok(()) };
         let amount = self.debit_random_amount(payer, ledger);
         let key = format!("transfer-{}", self.simulation.random().random::<u64>());
-        self.request_twice(&key, async |index| {
+        self.request_twice(&key, LATE_REPEAT_DELAY_US, async |index| {
             let (source, destination) = pairs[index];
             Ok(source.call_until_admitted::<()>("transfer", &(destination, &amount, (), create_key(&key))).await?)
         })
@@ -75,6 +79,7 @@ impl<'a> Market<'a> {
         (trader, agent): (usize, usize),
         ledgers: [usize; 2],
         terms: &Terms,
+        max_repeat_delay_us: u64,
     ) -> Result<Option<Receipt>> {
         let Some(pairs) = self.fetch_purse_pairs(ledgers.map(|ledger| (trader, ledger))).await? else {
             return Ok(None);
@@ -88,6 +93,6 @@ impl<'a> Market<'a> {
             ensure!(is_consistent, EscrowOutcome, "key {key} gave {offer:?} and then {receipt:?}");
             Ok((offer.offer_key, receipt))
         };
-        Ok(Some(self.request_twice(key, submit_offer).await?.1))
+        Ok(Some(self.request_twice(key, max_repeat_delay_us, submit_offer).await?.1))
     }
 }

@@ -8,6 +8,9 @@ use kenvat_interface::{Amount, Outcome, Receipt, Terms};
 use rand::Rng;
 
 use super::market::{AGENT_COUNT, LEDGER_COUNT, Market, TRADER_COUNT};
+#[cfg(test)]
+use super::repeats::EARLY_REPEAT_DELAY_US;
+use super::repeats::LATE_REPEAT_DELAY_US;
 use crate::configuration::RandomChoices;
 use crate::monitor::MAX_TIME_ERROR;
 use crate::violation::{Result, ensure};
@@ -24,6 +27,7 @@ struct Swap<'a> {
     agent_index: usize,
     sides: [Side; 2],
     timeout: Duration,
+    max_repeat_delay_us: u64,
     open_offer_count: &'a Cell<u64>,
 }
 
@@ -47,7 +51,15 @@ fn draw_sides(market: &Market<'_>) -> [Side; 2] {
 #[cfg(test)]
 pub async fn run_one_sided_swap(market: &Market<'_>, timeout: Duration) -> Result {
     let (id, open_offer_count) = (market.swap_count.replace(market.swap_count.get() + 1), &Cell::new(0));
-    let swap = Swap { market, id, agent_index: 0, sides: draw_sides(market), timeout, open_offer_count };
+    let swap = Swap {
+        market,
+        id,
+        agent_index: 0,
+        sides: draw_sides(market),
+        timeout,
+        max_repeat_delay_us: LATE_REPEAT_DELAY_US,
+        open_offer_count,
+    };
     swap.record_outcome(1, Outcome::Refunded);
     swap.make_offer(0).await.map(drop)
 }
@@ -57,7 +69,9 @@ pub async fn run_one_sided_swap(market: &Market<'_>, timeout: Duration) -> Resul
 pub async fn run_paid_swap(market: &Market<'_>) -> Result {
     let (id, open_offer_count) = (market.swap_count.replace(market.swap_count.get() + 1), &Cell::new(0));
     let (agent_index, timeout) = (id as usize % AGENT_COUNT, Duration::from_secs(60));
-    let swap = Swap { market, id, agent_index, sides: draw_sides(market), timeout, open_offer_count };
+    // The caller times the swap, so it must not sleep for seconds before it repeats a keyed offer.
+    let (sides, max_repeat_delay_us) = (draw_sides(market), EARLY_REPEAT_DELAY_US);
+    let swap = Swap { market, id, agent_index, sides, timeout, max_repeat_delay_us, open_offer_count };
     let outcomes = futures::future::try_join(swap.make_offer(0), swap.make_offer(1)).await?;
     ensure!(outcomes == (Outcome::Paid, Outcome::Paid), Availability, "swap {id} ended with {outcomes:?}");
     Ok(())
@@ -71,7 +85,8 @@ pub async fn run_swap(market: &Market<'_>, open_offer_count: &Cell<u64>) -> Resu
     let timeout = simulation.random().draw_duration(timeout_us);
     let agent_index = simulation.random().random_range(0..AGENT_COUNT);
     let id = market.swap_count.replace(market.swap_count.get() + 1);
-    let swap = Swap { market, id, agent_index, sides, timeout, open_offer_count };
+    let swap =
+        Swap { market, id, agent_index, sides, timeout, max_repeat_delay_us: LATE_REPEAT_DELAY_US, open_offer_count };
 
     let second_offer = async {
         simulation.sleep_randomly(10..200_000).await;
@@ -112,7 +127,8 @@ impl Swap<'_> {
         // Only the first offer is cancelled, which needs its offer key.
         if side_index == 1 && market.simulation.random().random_ratio(1, 4) {
             let (key, ledgers) = (format!("swap-{}", self.id), [own.ledger_index, other.ledger_index]);
-            return market.make_keyed_offer(&key, (own.trader_index, self.agent_index), ledgers, terms).await;
+            let parties = (own.trader_index, self.agent_index);
+            return market.make_keyed_offer(&key, parties, ledgers, terms, self.max_repeat_delay_us).await;
         }
         let agent = market.agents[self.agent_index][side_index];
         let arguments = (self.id, agent, own.ledger_index, other.ledger_index, terms);
