@@ -90,6 +90,8 @@ so the later ones had the earlier ones' accounts too. None had a violation or a 
 
 The third run was slow before its attack too. Neither that nor the growing set-up time is explained. [Two likely causes](#what-an-attack-left-behind) have since been removed.
 
+The question for the release, `45a862f5`: with leftover compile jobs cancelled, is the third run as fast as the first, and does the attack stay within 2 times the normal p99?
+
 ## Spread overload
 
 In `spread_overload_waits_outside_the_inboxes_and_is_refused_at_the_entry`, the accounts of six shards overload three others. One shard's inboxes reached 29,600 messages, where the test permits 5,000.

@@ -13,6 +13,7 @@ cost a tenth as much. Traffic is tunnelled in software on the same cores, and pr
 | Close to `806ded0d` | [The limiter](cost-limiter.md), larger windows to hot shards, scattered placement | Do the refusals end? | No. There are none at 400,000 swaps/s. |
 | `f7ff2ca3` | Refusals by rule, leaderships weighted by delay | Which rule refuses, on which shards, and what outlasts an outage? | Offers wait too long in the outboxes of the busiest traders' shards, whose threads are half idle. The stall is 1.4 s. |
 | `a8f532de` | No throttling at hot escrows, fast successors for hot shards | Do the refusals end? Does `--realistic` run at this size? | |
+| `45a862f5` | Release 0.4.0, with the trained profile | Does the release meet the required figures? Does a backlogged hot escrow recover? | |
 
 ## Runs
 
