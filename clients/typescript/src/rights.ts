@@ -130,6 +130,11 @@ export interface JournalPage<A extends Amount = bigint> {
   missed_count: bigint;
   /** The shards that have not confirmed in time that all their entries have arrived. Later pages will have those. */
   missing_shards?: bigint[];
+  /**
+   * Present if a restore has undone the entry before the cursor: the number of the entry that now precedes it.
+   * If you have not processed that entry, continue after your last one below it.
+   */
+  previous_number?: bigint;
 }
 
 export interface OutcomeSearch<A extends Amount = bigint> {

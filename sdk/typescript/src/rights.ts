@@ -339,7 +339,13 @@ export interface Auditor extends Reference, Pick<Ledger, "getInfo" | "audit"> {
   readJournal(
     partition: bigint,
     cursor?: bigint,
-  ): Promise<{ entries: JournalEntry[]; next: bigint; missed_count: bigint; missing_shards?: bigint[] }>;
+  ): Promise<{
+    entries: JournalEntry[];
+    next: bigint;
+    missed_count: bigint;
+    missing_shards?: bigint[];
+    previous_number?: bigint;
+  }>;
 }
 
 /** The methods of an account's home that recover from a leak. Restrict a home to them before giving it to a contract. */

@@ -176,6 +176,9 @@ class JournalPage(TypedDict, Generic[AmountT]):
     missed_count: int
     #: The shards that have not confirmed in time that all their entries have arrived. Later pages will have those.
     missing_shards: NotRequired[list[int]]
+    #: Present if a restore has undone the entry before the cursor: the number of the entry that now precedes it.
+    #: If you have not processed that entry, continue after your last one below it.
+    previous_number: NotRequired[int]
 
 
 class OutcomeSearch(TypedDict, Generic[AmountT]):

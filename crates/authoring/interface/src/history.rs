@@ -122,6 +122,9 @@ pub struct JournalPage {
     pub missed_count: u64,
     /// The shards that have not confirmed in time that all their entries have arrived. Later pages will have those.
     pub missing_shards: Option<Vec<u32>>,
+    /// Present if a restore has undone the entry before the cursor: the number of the entry that now precedes the cursor, or 0.
+    /// A reader that has not processed that entry lacks some. It must continue after its last processed entry below that number.
+    pub previous_number: Option<u64>,
 }
 
 /// One step of the search for the end of an offer.

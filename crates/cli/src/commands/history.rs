@@ -18,6 +18,8 @@ use crate::output::{
 
 const COLUMNS: [&str; 9] =
     ["number", "time", "kind", "purse", "amount", "balance", "counterparty", "offer_key", "memo"];
+/// A restore makes a journal's numbers jump to at least this. A reader with a lower cursor has followed none, and so lacks no entry.
+const MIN_RESTORED_NUMBER: u64 = 1 << 32;
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(clap::Args)]
@@ -136,6 +138,14 @@ pub async fn print_journal(arguments: JournalArguments, output: Output) -> Resul
         let mut next_page = fetch_page(cursor);
         loop {
             let page = next_page.await??;
+            if let Some(previous_number) = page.previous_number {
+                ensure!(
+                    cursor < Some(MIN_RESTORED_NUMBER),
+                    "a restore has undone the entries before the cursor, and may have brought back others; pass as --cursor the \
+                     number after that of your last entry up to {previous_number}"
+                );
+                eprintln!("warning: a restore has undone the entries between {previous_number} and the cursor");
+            }
             let (missed_count, first_number) = (page.missed_count, page.next - page.entries.len() as u64);
             ensure!(
                 missed_count == 0 || cursor.is_none(),

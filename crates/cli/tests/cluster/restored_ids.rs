@@ -192,6 +192,10 @@ async fn restored_ledger_gives_other_ids_to_purses_offers_and_journal_entries() 
         let treasury = mint.get_treasury().await?;
         if let Some(cursor) = lost_cursor {
             assert_eq!(follow_journal(&mint, cursor).await?.0, [0u64; 0]);
+            let export_journal =
+                |cursor: u64| fixture.build_admin_command(&format!("journal {} --cursor {cursor}", mint.0.vat()));
+            export_journal(cursor).assert_prints("number,time");
+            export_journal(1 << 50).assert_fails_with(&format!("your last entry up to {}", saved_numbers.len()));
         }
         call_method(&fixture.home.get_reference("purse").await?, "close", json!([])).await?;
         for _ in 0..4 {

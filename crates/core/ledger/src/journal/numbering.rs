@@ -48,6 +48,12 @@ impl Numbering {
         number
     }
 
+    /// Returns what readers see of the entry before `number`, if `cursor`, which resolves to `number`, is from another history.
+    pub(super) fn find_fork(&self, cursor: u64, number: u64) -> Option<u64> {
+        let previous_number = self.to_visible(number - 1);
+        (cursor != previous_number + 1 && cursor != self.to_visible(number)).then_some(previous_number)
+    }
+
     /// Returns the first entry after `number` that follows a jump.
     pub(super) fn find_next_jump(&self, number: u64) -> Option<u64> {
         self.jumps.iter().map(|&(first_number, _)| first_number).find(|&first_number| first_number > number)

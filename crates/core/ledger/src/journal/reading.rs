@@ -101,7 +101,8 @@ impl Journals {
         }));
         let entry_count = entries.len() as u64;
         let next = numbering.to_visible(start) + entry_count;
-        let page = JournalPage { entries, next, missed_count: start - cursor, missing_shards: None };
+        let previous_number = numbering.find_fork(visible_cursor, cursor);
+        let page = JournalPage { entries, next, missed_count: start - cursor, missing_shards: None, previous_number };
         Ok((page, start + entry_count == next_number))
     }
 

@@ -248,6 +248,44 @@ fn cursor_from_lost_turns_continues_with_the_first_entry_after_the_restore() {
 }
 
 #[test]
+fn reader_that_has_followed_one_restore_skips_no_entry_of_a_later_backup() {
+    // Each history has the first `saved_count` entries of the original one, and `new_count` after its restore at `time_us`.
+    let restore_journal = |saved_count, time_us, new_count| {
+        let mut fixture = JournalFixture::new(1000, None);
+        (0..saved_count).for_each(|_| fixture.append_credit(1));
+        (fixture.host.id_epoch, fixture.host.time.time_us) = (time_us as u32, time_us);
+        (0..new_count).for_each(|_| fixture.append_credit(1));
+        fixture
+    };
+    // The reader of the manual, whose state is the numbers that it has processed.
+    let follow_journal = |mut fixture: JournalFixture, numbers: &mut Vec<u64>| {
+        let mut cursor = numbers.last().map_or(1, |number| number + 1);
+        loop {
+            let result = fixture.journals.read_journal_page(LEDGER, Some(cursor), &mut fixture.host);
+            let (page, is_end) = into_refusal(result).unwrap();
+            if let Some(previous_number) = page.previous_number {
+                assert!(previous_number + 1 < cursor);
+                numbers.retain(|&number| number <= previous_number);
+                cursor = numbers.last().map_or(1, |number| number + 1);
+                continue;
+            }
+            numbers.extend(page.entries.iter().map(|entry| entry.number));
+            cursor = page.next;
+            if is_end {
+                return;
+            }
+        }
+    };
+    for new_count in [2, 0] {
+        let mut numbers = Vec::new();
+        for (saved_count, time_us, new_count) in [(3, 1000, 2), (6, 2000, new_count), (6, 3000, 1), (0, 4000, 1)] {
+            follow_journal(restore_journal(saved_count, time_us, new_count), &mut numbers);
+            assert_eq!(numbers, Vec::from_iter((1..=saved_count).chain(time_us..time_us + new_count)));
+        }
+    }
+}
+
+#[test]
 fn issuer_pays_once_for_a_journal_whose_size_cannot_change() {
     let mut fixture = JournalFixture::new(1000, None);
     fixture.append_credit(1);
