@@ -222,7 +222,7 @@ The model needed four corrections, two of which the manual needed too:
 | Assumption | Finding |
 |---|---|
 | The serial order keeps each caller's order, as the guarantees said. | By its code, rule 1 of the ledger orders only calls that share a purse, and lets a call start once the earlier one has *sent* its credit. Another caller can see the second of two pipelined transfers first. The page on order had not promised more; the guarantees now say the same. The check keeps the whole call order while one caller is active, and otherwise that of reads and refusals with the calls that name their purse. |
-| A single caller gets exactly the answers of its call order. | In 1 of 1,551 programs, a read that waited for a reservation included the payout of a *later* offer in the same ledger. A payout is no call, and an offer does not wait for calls of its destination, which is usually in another ledger. Such a wait would not suffice either, since a later offer can settle an earlier one. The manual now says so, and the agent counts as a second caller. |
+| A single caller gets exactly the answers of its call order. | In 1 of 1,551 programs, a read that waited for a reservation included the payout of a *later* offer in the same ledger. That was a [bug](bugs/read-includes-later-payout.md), and the model now orders a payout after the earlier calls of its destination. |
 | The repeat of a key waits for its caller's earlier reads, like the first call. | It is answered at once, which cannot change its answer. In 1 of 11,780 programs, that had ordered two reads of different purses through it. |
 | Closing a purse with a balance gives `InvalidArgument`. | It gives `Forbidden`, like a freeze. |
 

@@ -232,6 +232,7 @@ Each note records how a bug was found, its cause, its fix and its test. The open
 | [random-scenario-settles-nothing](random-scenario-settles-nothing.md) | A property test failed when every random settlement was invalid |
 | [raw-value-key](raw-value-key.md) | serde_json's parser bypassed two limits of the HTTP API |
 | [read-error-leaks-turn-effects](read-error-leaks-turn-effects.md) | A read error in one shard's turn damaged a vat of another |
+| [read-includes-later-payout](read-includes-later-payout.md) | A waiting call saw the payout of its caller's later offer (open) |
 | [rebuild-keeps-old-sdk](rebuild-keeps-old-sdk.md) | The upgrade steps left a project with its old SDK |
 | [recovery-call-starts-ledger](recovery-call-starts-ledger.md) | Any account's `recover_purses` could start another's ledger |
 | [recovery-outlasts-revocation](recovery-outlasts-revocation.md) | A leaked home recovered a purse after its rotation and revocation |
@@ -312,6 +313,7 @@ Each note records how a bug was found, its cause, its fix and its test. The open
 | [seat-sold-during-purchase](seat-sold-during-purchase.md) | The ticket issuer called a seat sold before it was |
 | [second-formation](second-formation.md) | A repeated `cluster form` formed a second cluster |
 | [second-restore-refuses-cursor](second-restore-refuses-cursor.md) | A second restore of one backup refused a journal's cursor |
+| [second-restore-skips-journal-entries](second-restore-skips-journal-entries.md) | A second restore made a journal's reader skip entries |
 | [second-upgrade-not-excluded](second-upgrade-not-excluded.md) | An upgrade by hash during another upgrade was neither refused nor awaited |
 | [session-call-overtakes-replies](session-call-overtakes-replies.md) | A session's call overtook its own replies |
 | [session-limit-ratchets](session-limit-ratchets.md) | Small calls let a session grow beyond its limit |

@@ -3,6 +3,8 @@
 //! The caller's and the source's shard check their own purses. Any other shard gets a request from the entry, while the source
 //! funds the offer, and reports to the escrow. That early request only saves time: a congested flow omits it or its report, and a new
 //! leader of the escrow has forgotten the report. The escrow then sends a request itself, which is always answered.
+//!
+//! The entry *defers* a check, on any shard, while an earlier call of the offer's caller must not see the payout.
 
 use kenvat_protocol::message::{Message, ObjectReference};
 use kenvat_protocol::state::StateError;
@@ -19,6 +21,13 @@ use crate::operation::Operation;
 /// Names the check of one offer: a shard, and a number that its service has allocated.
 pub type CheckId = (ShardId, u64);
 
+/// Set in the number of a deferred check's id, so that the escrow's request goes through the entry.
+const DEFERRED_FLAG: u64 = 1 << 63;
+
+pub(crate) fn get_deferred_check_id(entry: ShardId, number: u64) -> CheckId {
+    (entry, number | DEFERRED_FLAG)
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum DestinationCheck {
     /// The source's shard makes or requests it.
@@ -28,6 +37,8 @@ pub enum DestinationCheck {
     Done {
         is_revoked: bool,
     },
+    /// The entry requests it when its record with this number ends.
+    Deferred(u64),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -39,7 +50,7 @@ pub struct CheckRequest {
 }
 
 impl CheckRequest {
-    fn new(id: CheckId, destination: &ObjectReference, escrow: ShardId) -> Self {
+    pub(crate) fn new(id: CheckId, destination: &ObjectReference, escrow: ShardId) -> Self {
         Self { id, destination: (destination.vat, destination.object_id), escrow }
     }
 }
@@ -51,8 +62,12 @@ pub fn create_check_request(
     (escrow, account): (VatId, AccountId),
     cut_number: u64,
 ) -> Message {
-    let message = PeerMessage::CheckDestination(CheckRequest::new(id, destination, escrow.shard()));
-    Envelope { cut_number, message }.to_message(escrow, account, locate_object(destination))
+    let (request, shard) = (CheckRequest::new(id, destination, escrow.shard()), locate_object(destination));
+    let (message, receiver) = match id.1 & DEFERRED_FLAG {
+        0 => (PeerMessage::CheckDestination(request), shard),
+        _ => (PeerMessage::RequestDeferredCheck(id.1 & !DEFERRED_FLAG, shard, request), id.0),
+    };
+    Envelope { cut_number, message }.to_message(escrow, account, receiver)
 }
 
 /// Replaces a revoked `destination` by its read-only facet, which can receive no payout. That keeps the size of its encoding.
@@ -83,6 +98,7 @@ impl Operation<'_> {
     /// At the entry, decides who checks the destination of call `number`, if that is an offer whose source is on another shard.
     pub fn plan_destination_check(&mut self, call: &mut Call, source: ShardId, number: u64) -> Result<(), StateError> {
         if let (Method::Offer(offer), None) = (&mut call.method, &call.argument_error)
+            && offer.destination_check == DestinationCheck::Unsent
             && source != self.shard()
             && source != locate_object(&offer.destination)
         {
@@ -112,6 +128,9 @@ impl Operation<'_> {
         let mut destination = offer.destination.clone();
         let is_revoked = match offer.destination_check {
             DestinationCheck::Requested(number) => return Ok((destination, Some((call.caller.shard(), number)))),
+            DestinationCheck::Deferred(number) => {
+                return Ok((destination, Some(get_deferred_check_id(call.caller.shard(), number))));
+            }
             DestinationCheck::Done { is_revoked } => Some(is_revoked),
             DestinationCheck::Unsent => self.check_local_destination(&destination)?,
         };
@@ -126,7 +145,12 @@ impl Operation<'_> {
         Ok((destination, None))
     }
 
-    fn send_early_request(&mut self, id: CheckId, Offer { agent, destination, .. }: &Offer, account: AccountId) {
+    pub(crate) fn send_early_request(
+        &mut self,
+        id: CheckId,
+        Offer { agent, destination, .. }: &Offer,
+        account: AccountId,
+    ) {
         let shard = locate_object(destination);
         if self.has_flow_space(get_service_vat(shard), account) {
             let request = CheckRequest::new(id, destination, agent.vat.shard());

@@ -75,6 +75,8 @@ pub enum PeerMessage {
     Journal(JournalMessage),
     Query(QueryMessage),
     Conversion(ConversionMessage),
+    /// From an escrow to an offer's entry, with the number of the check's record and the shard of the destination.
+    RequestDeferredCheck(u64, ShardId, CheckRequest),
 
     /// From an escrow. It has [its own encoding](crate::settlement::Apply::encode). `serde` can skip only the last variant.
     #[serde(skip)]

@@ -173,6 +173,9 @@ impl<'a> Operation<'a> {
             PeerMessage::FacetResolved(facet, purse) => self.handle_resolved_facet(facet, purse),
             PeerMessage::CheckDestination(request) => self.handle_check_request(request, account, false)?,
             PeerMessage::CheckDestinationEarly(request) => self.handle_check_request(request, account, true)?,
+            PeerMessage::RequestDeferredCheck(number, shard, request) => {
+                self.handle_deferred_request(number, shard, request, account)
+            }
             PeerMessage::Audit(message) => self.handle_audit_message(origin, message)?,
             PeerMessage::Revoked(revocation) => self.handle_revoked_destination(revocation),
             PeerMessage::Registration(message) => self.handle_registration_message(origin, account, message)?,

@@ -119,7 +119,12 @@ impl Operation<'_> {
             && is_facet_resolved
             && !is_barrier(&call)
             && !self.must_postpone(&call, &route, None);
-        if is_unobstructed && route.shard == shard && (counts.call_count == 0 || self.has_empty_lanes(&call, &route)) {
+        let defers_check = self.service.entry.must_defer_check(&call, &route);
+        if is_unobstructed
+            && !defers_check
+            && route.shard == shard
+            && (counts.call_count == 0 || self.has_empty_lanes(&call, &route))
+        {
             let quota = match call.may_credit_other_shard(&route).then(|| self.check_entry_quota(&call)) {
                 Some(Err(failure)) => failure.into_refusal().map(|_| None)?,
                 result => result.and_then(Result::ok),
@@ -146,6 +151,9 @@ impl Operation<'_> {
                 self.send_answer(&call, Err(failure.into_refusal()?));
                 return Ok(());
             }
+        }
+        if defers_check {
+            self.defer_check(&mut call);
         }
         let (number, arrival_time_us) = (self.service.allocate_number(), self.host.get_steady_time_us());
         self.plan_destination_check(&mut call, route.shard, number)?;

@@ -5,6 +5,7 @@
 //! ledger. A call that needs neither another shard nor a wait runs at once, and gets no record.
 
 mod arrival;
+mod deferred_checks;
 mod order;
 
 use std::borrow::Cow;
@@ -20,6 +21,7 @@ use kenvat_protocol::{AccountId, HashMap, OverloadCause, Role, ShardId, Status, 
 use kenvat_shard_state::{Flow, Refusal, RefusalRule};
 use serde::{Deserialize, Serialize};
 
+use self::deferred_checks::{get_check_lane, is_balance_call};
 use crate::call::{Call, Method, Offer, OfferName, Order, Route};
 use crate::call_limits::{get_weight, get_weight_limit};
 use crate::ids::{HoldKey, LedgerObject, Owner, PurseKey};
@@ -62,6 +64,10 @@ enum Lane {
     Facet(PurseKey),
     /// The held calls that wait for a flow's window.
     Postponed(Flow),
+    /// The deferred checks that wait for a caller's submitted or held calls of a purse.
+    PurseChecks(VatId, PurseKey),
+    /// Those that wait for the calls in [`Self::Unresolved`].
+    UnresolvedChecks(CallerKey, ShardId),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -89,6 +95,10 @@ enum Phase {
     CreditSent(ShardId),
     /// The call is in no lane. Until it ends, it only counts against its account's quota.
     Detached,
+    /// The record is no call, but an offer's [deferred check](deferred_checks). `is_awaited` says that the escrow has requested it.
+    DeferredCheck {
+        is_awaited: bool,
+    },
 }
 
 /// The progress of a keyed redemption's lookup at the mint, which keeps a repeat from reserving anything.
@@ -182,6 +192,8 @@ struct CallerCounts {
     verdict_count: u32,
     early_count: u32,
     refused_count: u32,
+    /// The calls that satisfy [`is_balance_call`].
+    balance_call_count: u32,
     /// The steady time at which the oldest call last ended.
     progress_time_us: u64,
 }
@@ -206,6 +218,9 @@ pub struct Entry {
     ready_slots: VecDeque<Slot>,
     deadlines: BTreeSet<(u64, Slot)>,
     held_offers: BTreeSet<HeldOffer>,
+    /// Of all callers. While these two are 0, the rule of [`deferred_checks`] costs no lookup.
+    balance_call_count: usize,
+    deferred_check_count: usize,
     /// The purses of other shards' spending facets, which never change.
     facet_purses: HashMap<PurseKey, PurseKey>,
     /// With the steady time since which each has had a postponed call.
@@ -238,7 +253,7 @@ impl EntryCall {
     /// Omits the terms and the references of a submitted offer, which only its step needs.
     fn get_stored_call(&self) -> Cow<'_, Call> {
         let Method::Offer(offer) = &self.call.method else { return Cow::Borrowed(&self.call) };
-        if matches!(self.phase, Phase::Held) {
+        if matches!(self.phase, Phase::Held | Phase::DeferredCheck { .. }) {
             return Cow::Borrowed(&self.call);
         }
         let [agent, destination] = [const { ObjectReference::new(VatId(0), 0) }; 2];
@@ -280,7 +295,10 @@ impl EntryCall {
 impl CallerCounts {
     /// Adds `record` if `sign` is 1, and subtracts it if `sign` is -1.
     fn add_call(&mut self, record: &EntryCall, sign: i32) {
-        let (is_held, is_ordered) = (matches!(record.phase, Phase::Held), !matches!(record.phase, Phase::Detached));
+        let (is_held, is_ordered) = (
+            matches!(record.phase, Phase::Held),
+            !matches!(record.phase, Phase::Detached | Phase::DeferredCheck { .. }),
+        );
         let is_early = matches!(record.phase, Phase::Trying | Phase::Untrying | Phase::Reserved { is_early: true, .. });
         for (count, is_counted) in [
             (&mut self.call_count, true),
@@ -289,6 +307,7 @@ impl CallerCounts {
             (&mut self.verdict_count, record.awaits_verdict),
             (&mut self.early_count, is_early),
             (&mut self.refused_count, matches!(record.phase, Phase::Refused)),
+            (&mut self.balance_call_count, is_balance_call(&record.call)),
         ] {
             *count = count.strict_add_signed(sign * i32::from(is_counted));
         }
@@ -307,6 +326,8 @@ impl Entry {
             ready_slots: VecDeque::new(),
             deadlines: BTreeSet::new(),
             held_offers: BTreeSet::new(),
+            balance_call_count: 0,
+            deferred_check_count: 0,
             facet_purses: HashMap::default(),
             postponed_flows: BTreeMap::new(),
             poll_time_us: 0,
@@ -318,7 +339,7 @@ impl Entry {
             entry.index_call(slot);
             match entry.get_call(slot).phase {
                 Phase::Held => entry.enter_held_lanes(slot),
-                Phase::Detached => entry.lanes.remove(slot, |_| true, |_, _| {}),
+                Phase::Detached | Phase::DeferredCheck { .. } => entry.lanes.remove(slot, |_| true, |_, _| {}),
                 _ => entry.enter_submitted_lanes(slot),
             }
             entry.ready_slots.push_back(slot);
@@ -436,6 +457,8 @@ impl Entry {
         self.slots_by_number.insert(record.number, slot);
         self.callers.entry(caller).or_default().add_call(record, 1);
         self.deadlines.extend(record.deadline_us.map(|deadline_us| (deadline_us, slot)));
+        self.balance_call_count += usize::from(is_balance_call(call));
+        self.deferred_check_count += usize::from(matches!(record.phase, Phase::DeferredCheck { .. }));
         self.lanes.push(Lane::All(caller), slot);
         if is_barrier(call) {
             self.lanes.push(Lane::Barriers(caller), slot);
@@ -498,7 +521,11 @@ impl Entry {
 
     /// Takes a call out of some lanes, and wakes the calls that followed it there.
     fn leave_lanes(&mut self, slot: Slot, is_selected: impl Fn(Lane) -> bool) {
-        let Self { lanes, ready_slots, .. } = self;
+        let Self { lanes, ready_slots, deferred_check_count, .. } = self;
+        if *deferred_check_count > 0 {
+            let left_lanes = lanes.iterate_neighbors(slot).map(|(lane, ..)| lane).filter(|&lane| is_selected(lane));
+            ready_slots.extend(left_lanes.filter_map(|lane| lanes.get_first(get_check_lane(lane)?)));
+        }
         // A barrier or an unresolved facet delays every call up to the next of its kind.
         for (lane, _, next_obstacle) in lanes.iterate_neighbors(slot).filter(|&(lane, ..)| is_selected(lane)) {
             let delayed_lane = match lane {
@@ -529,6 +556,8 @@ impl Entry {
         let was_oldest = self.lanes.get_first(Lane::All(caller)) == Some(slot);
         self.leave_lanes(slot, |_| true);
         self.slots_by_number.remove(&record.number);
+        self.balance_call_count -= usize::from(is_balance_call(&record.call));
+        self.deferred_check_count -= usize::from(matches!(record.phase, Phase::DeferredCheck { .. }));
         record.get_held_offer().inspect(|offer| _ = self.held_offers.remove(offer));
         record.deadline_us.inspect(|&deadline_us| _ = self.deadlines.remove(&(deadline_us, slot)));
         let counts = self.callers.entry(caller).or_default();

@@ -57,6 +57,7 @@ impl Operation<'_> {
         let entry = &self.service.entry;
         match entry.calls.get(slot).map(|record| &record.phase) {
             Some(Phase::Held) => self.advance_held_call(slot),
+            Some(Phase::DeferredCheck { .. }) => self.advance_deferred_check(slot),
             Some(Phase::Parked | Phase::Refused) => match self.start_step(slot) {
                 Mode::Park => {}
                 mode => self.send_step_request(slot, StepRequest::Start(mode)),
@@ -284,7 +285,7 @@ impl Operation<'_> {
         for slot in Vec::from_iter(records.map(|(slot, _)| slot)) {
             let EntryCall { number, route, ref phase, .. } = *self.service.entry.get_call(slot);
             let (shard, message) = match *phase {
-                Phase::Held => continue,
+                Phase::Held | Phase::DeferredCheck { .. } => continue,
                 Phase::CreditSent(shard) => (shard, RepairMessage::ProbeCredit(number)),
                 _ => {
                     self.service.entry.detach_call(slot);

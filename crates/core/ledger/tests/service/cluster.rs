@@ -7,7 +7,7 @@ use kenvat_interface::{
     encode_payload,
 };
 use kenvat_ledger::LedgerService;
-use kenvat_ledger::destination_check::{CheckId, disable_destination};
+use kenvat_ledger::destination_check::{CheckId, create_check_request, disable_destination};
 use kenvat_ledger::escrow_messages::{EscrowMessage, FundedOffer};
 use kenvat_ledger::ids::{HoldKey, LedgerObject, PurseKey};
 use kenvat_ledger::settlement::{DecidedOffer, HoldId, build_refund, create_opening_notice};
@@ -115,6 +115,7 @@ pub struct Cluster {
     unopened_offers: VecDeque<(OpenOffer, Option<CheckId>)>,
     /// Whether the destination of each check was revoked.
     reports: BTreeMap<CheckId, bool>,
+    requested_checks: BTreeSet<CheckId>,
     pub cancelled_offer_ids: Vec<u64>,
     /// The account of the next calls.
     pub account: AccountId,
@@ -332,6 +333,21 @@ impl Cluster {
                 self.open_checked_offers();
             }
             MessageKind::Call { method, .. } => panic!("unexpected call of {method:?}"),
+        }
+    }
+
+    /// Does what a failover does to an escrow.
+    pub fn forget_reports(&mut self) {
+        self.reports.clear();
+        self.requested_checks.clear();
+    }
+
+    /// Requests each missing report once, as an escrow does after a delay.
+    pub fn request_reports(&mut self) {
+        for (offer, check) in self.unopened_offers.clone() {
+            if let Some(id) = check.filter(|&id| !self.reports.contains_key(&id) && self.requested_checks.insert(id)) {
+                self.send_message(ESCROW.shard(), create_check_request(id, &offer.destination, (ESCROW, ACCOUNT), 0));
+            }
         }
     }
 

@@ -8,7 +8,7 @@ use kenvat_protocol::{AccountId, Role, ShardId, Status, VatId};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::cluster::{ACCOUNT, CallId, Cluster, ESCROW, SHARD_COUNT, get_caller};
+use crate::cluster::{ACCOUNT, CallId, Cluster, ESCROW, REFERENCE, SHARD_COUNT, get_caller};
 
 /// Two open offers of 10 units, each of which wants the other's ledger.
 struct Trade {
@@ -210,4 +210,133 @@ fn recovery_lists_the_first_purse_that_a_payout_has_created_on_a_shard() {
     let reply = &cluster.replies[&recovery];
     assert_eq!(reply.decode::<Page<Handle>>().next, None);
     assert!(reply.references.contains(&purse), "the recovery omits the purse of an earlier receipt");
+}
+
+/// Settles the escrow's two offers of 10 units, if both are open.
+fn settle_open_offers(cluster: &mut Cluster) {
+    if cluster.offers.len() == 2 {
+        let (offers, payout) = (std::mem::take(&mut cluster.offers), Amount::Units(10));
+        let shares = [0, 1].map(|side| OfferShare {
+            remainder_count: None,
+            offer: offers[side].to_decided_offer(),
+            payout: &payout,
+            change: None,
+            payer_index: None,
+        });
+        for (shard, apply) in build_settlement(ESCROW.shard(), 1, &shares, &[]) {
+            cluster.send_message(ESCROW.shard(), apply.into_message(ESCROW, shard, 0));
+        }
+    }
+}
+
+#[test]
+fn pipelined_calls_see_no_payout_of_a_later_offer() {
+    for seed in 0..600 {
+        let random = &mut ChaCha8Rng::seed_from_u64(seed);
+        let mut cluster = Cluster::new();
+        let mints = [(); 2].map(|()| cluster.create_ledger(random.random_ratio(1, 3)));
+        let (gold, silver) = (&mints[0], &mints[seed as usize % 2]);
+        let [source, destination, payee, other_source, other_destination] = [gold, silver, silver, silver, gold]
+            .map(|mint| cluster.open_purse(mint, random.random_range(1..=SHARD_COUNT), 10));
+        let facet = cluster.call(&destination, "create_spending_facet", &(100,), &[]).get_reference();
+        cluster.start_offer(VatId::new(ShardId(1), Role::Session, 2), &other_source, 1, &other_destination, 10);
+
+        let (caller, payer) =
+            (get_caller(random.random_range(1..=SHARD_COUNT)), [&destination, &facet][seed as usize / 2 % 2]);
+        cluster.start_call(caller, payer, "transfer", &(REFERENCE, 1), &[&payee]);
+        let uncovered_transfer = cluster.start_call(caller, payer, "transfer", &(REFERENCE, 10), &[&payee]);
+        let read = cluster.start_call(caller, &destination, "get_balance", &NoArguments, &[]);
+        let offer = cluster.start_offer(caller, &source, 1, &destination, 10);
+        while cluster.run_random_event(random, |_| true) || {
+            cluster.request_reports();
+            cluster.run_round()
+        } {
+            match random.random_range(0..30) {
+                0 => cluster.forget_reports(),
+                1..4 => cluster.request_reports(),
+                _ => {}
+            }
+            settle_open_offers(&mut cluster);
+        }
+        assert_eq!(cluster.get_status(uncovered_transfer), Some(Status::InvalidArgument), "seed {seed}");
+        assert_eq!(cluster.replies[&read].decode::<u64>(), 9, "seed {seed}");
+        assert_eq!(cluster.replies[&offer].decode::<Receipt<Handle>>().outcome, Outcome::Paid, "seed {seed}");
+        cluster.assert_nothing_waits();
+    }
+}
+
+/// Returns three purses of 10 units on shard 1, and a read of the first that waits for its transfer to the stopped shard 3.
+fn start_waiting_read() -> (Cluster, [ObjectReference; 3], CallId) {
+    let mut cluster = Cluster::new();
+    let mint = cluster.create_ledger(false);
+    let (purses, payee) = ([(); 3].map(|()| cluster.open_purse(&mint, 1, 10)), cluster.open_purse(&mint, 3, 0));
+    cluster.stopped_shards.insert(3);
+    cluster.start_call(get_caller(1), &purses[0], "transfer", &(REFERENCE, 1), &[&payee]);
+    let read = cluster.start_call(get_caller(1), &purses[0], "get_balance", &NoArguments, &[]);
+    (cluster, purses, read)
+}
+
+#[test]
+fn offer_behind_a_waiting_call_of_its_destination_is_funded_and_delays_no_other_call() {
+    let (mut cluster, [destination, source, other_purse], read) = start_waiting_read();
+    cluster.start_offer(get_caller(1), &other_purse, 1, &other_purse, 1);
+    cluster.start_offer(get_caller(2), &other_purse, 2, &destination, 1);
+    cluster.run_until_idle();
+    cluster.start_offer(get_caller(1), &source, 1, &destination, 4);
+    let source_read = cluster.start_call(get_caller(1), &source, "get_balance", &NoArguments, &[]);
+    cluster.start_call(get_caller(1), &source, "cancel_offer", &(1,), &[]);
+    cluster.run_until_idle();
+    cluster.request_reports();
+    cluster.run_until_idle();
+    cluster.fail_over(1);
+    cluster.advance_time(60_000_000);
+    assert_eq!((cluster.offers.len(), cluster.cancelled_offer_ids.len()), (2, 1));
+    assert_eq!((cluster.replies[&source_read].decode::<u64>(), cluster.get_status(read)), (6, None));
+
+    cluster.stopped_shards.clear();
+    cluster.run_until_idle();
+    assert_eq!((cluster.replies[&read].decode::<u64>(), cluster.offers.len()), (9, 3));
+    cluster.assert_nothing_waits();
+}
+
+/// See `journal/bugs/read-includes-later-payout.md`.
+#[test]
+#[should_panic(expected = "the read includes a payout")]
+fn known_issue_read_precedes_the_payout_of_an_earlier_offer_that_a_later_one_settles() {
+    let mut cluster = Cluster::new();
+    let (mint, caller) = (cluster.create_ledger(false), get_caller(1));
+    let [destination, first_source, second_source, payee] =
+        [1, 1, 1, 3].map(|shard| cluster.open_purse(&mint, shard, 10));
+    cluster.start_offer(caller, &first_source, 1, &destination, 10);
+    cluster.stopped_shards.insert(3);
+    cluster.start_call(caller, &destination, "transfer", &(REFERENCE, 1), &[&payee]);
+    let read = cluster.start_call(caller, &destination, "get_balance", &NoArguments, &[]);
+    cluster.start_offer(caller, &second_source, 1, &second_source, 10);
+    cluster.run_until_idle();
+    settle_open_offers(&mut cluster);
+    cluster.run_until_idle();
+    cluster.stopped_shards.clear();
+    cluster.run_until_idle();
+    assert_eq!(cluster.replies[&read].decode::<u64>(), 9, "the read includes a payout");
+}
+
+/// See `journal/bugs/read-includes-later-payout.md`.
+#[test]
+#[should_panic(expected = "a later offer's payout has covered the offer")]
+fn known_issue_uncovered_offer_fails_before_the_payout_of_a_later_offer() {
+    let mut cluster = Cluster::new();
+    let ([gold, silver], caller) = ([false, true].map(|has_policy| cluster.create_ledger(has_policy)), get_caller(1));
+    let [source, destination, other_source] = [&gold, &silver, &silver].map(|mint| cluster.open_purse(mint, 1, 10));
+    cluster.start_offer(get_caller(2), &other_source, 1, &source, 10);
+    cluster.run_until_idle();
+    cluster.answer_request(0, true);
+    let uncovered_offer = cluster.start_offer(caller, &destination, 1, &source, 20);
+    cluster.start_offer(caller, &source, 1, &destination, 10);
+    cluster.run_until_idle();
+    settle_open_offers(&mut cluster);
+    cluster.run_until_idle();
+    (0..cluster.requests.len()).for_each(|_| cluster.answer_request(0, true));
+    cluster.run_until_idle();
+    let status = cluster.get_status(uncovered_offer);
+    assert_eq!(status, Some(Status::InvalidArgument), "a later offer's payout has covered the offer");
 }

@@ -163,6 +163,40 @@ fn pipelined_calls_are_ordered_only_for_one_caller() {
 }
 
 #[test]
+fn payout_follows_the_earlier_calls_of_its_destination() {
+    let (read, transfer) = (create_read(1), create_move(MoveMethod::Transfer, 1, [1, 2], 2));
+    for (caller, action, response, is_accepted) in [
+        (0, read.clone(), create_result(0), true),
+        (0, read.clone(), create_result(2), false),
+        (1, read, create_result(2), true),
+        (0, transfer.clone(), create_rejection("InvalidArgument"), true),
+        (0, transfer, create_result(()), false),
+    ] {
+        let is_read = matches!(action, Action::ReadBalance { .. });
+        let mut calls = vec![
+            (caller, action, response),
+            (0, create_offer(101, [0, 1], 1), create_receipt(2, false)),
+            (0, create_offer(102, [0, 2], 2), create_receipt(1, false)),
+        ];
+        assert_eq!(is_pipeline_accepted(calls.clone()), is_accepted);
+        calls.push((1, create_read(3), create_result(0)));
+        assert!(!is_read || is_pipeline_accepted(calls) == is_accepted, "with another caller");
+    }
+}
+
+#[test]
+fn read_follows_a_keyed_call_without_a_repeat_beside_other_callers() {
+    for (unit_count, is_accepted) in [(5, true), (0, false)] {
+        let calls = vec![
+            (0, create_move(MoveMethod::Issue, 10, [0, 1], 5), create_result(())),
+            (0, create_read(1), create_result(unit_count)),
+            (1, create_read(3), create_result(0)),
+        ];
+        assert_eq!(is_pipeline_accepted(calls), is_accepted);
+    }
+}
+
+#[test]
 fn deletion_of_an_account_refuses_its_debits_but_keeps_its_units() {
     for (inherited_count, is_accepted) in [(5, true), (0, false)] {
         let calls = vec![

@@ -129,6 +129,14 @@ impl Step<'_> {
         }
     }
 
+    /// Returns whether `offer` is a later one of the same caller, and has paid the purse that this call debits, reads or changes.
+    fn is_source_paid_by(&self, offer: Step<'_>) -> bool {
+        matches!(*offer.action(), Action::Offer { destination, .. } if self.get_purses()[0] == Some(destination))
+            && self.request.caller == offer.request.caller
+            && self.call.request_line < offer.call.request_line
+            && matches!(parse_receipt(offer.call), Some(Receipt::Paid { .. }))
+    }
+
     /// A cancel can end an offer before its hold, and so before any check.
     fn may_be_unfunded(&self) -> bool {
         matches!(parse_receipt(self.call), Some(Receipt::Refunded { reason, .. }) if reason == "cancelled")
@@ -164,23 +172,36 @@ impl<'a> Program<'a> {
             pair.iter().all(|step| step.call.latency_us + step.call.clock_skew_us < MAX_ORDERED_SETTING_LATENCY_US)
         } else {
             // Another caller can see two pipelined transfers take effect in either order, and a repeat waits for nothing.
-            let has_key = pair.iter().any(|step| step.get_key().is_some());
-            (!has_key && (observes(first, second) || observes(second, first))) || !self.has_concurrent_callers()
+            let has_repeat = pair.iter().any(|&step| self.has_repeat(step));
+            (!has_repeat && (observes(first, second) || observes(second, first)))
+                || !(self.has_concurrent_callers() || self.may_pay_earlier_offer())
         }
     }
 
-    /// An agent that settles offers is a caller too.
+    /// Returns whether `step` must take effect before the payout of `offer`, because it reads or debits that offer's destination.
+    fn precedes_payout(&self, step: Step<'_>, offer: Step<'_>) -> bool {
+        step.is_source_paid_by(offer)
+            && !matches!(step.action(), Action::Offer { .. } | Action::Revoke { .. } | Action::CloseFacet)
+            && !self.has_repeat(step)
+            && (step.waits_for_transfers() || !self.has_concurrent_callers())
+    }
+
+    fn has_repeat(&self, step: Step<'_>) -> bool {
+        step.get_key().is_some() && self.steps.iter().filter(|other| other.get_key() == step.get_key()).count() > 1
+    }
+
+    /// A payout can cover an earlier offer of its caller, which is a known issue.
+    fn may_pay_earlier_offer(&self) -> bool {
+        let mut offers = self.list_successes().filter(|step| matches!(step.action(), Action::Offer { .. }));
+        offers.any(|first| self.steps.iter().any(|&second| first.is_source_paid_by(second)))
+    }
+
     fn has_concurrent_callers(&self) -> bool {
         let overlaps = |first: &Step<'_>, second: &Step<'_>| {
             (first.call.request_line..first.call.response_line).contains(&second.call.request_line)
         };
-        let is_paid = |step: &Step<'_>| matches!(parse_receipt(step.call), Some(Receipt::Paid { .. }));
         self.steps.iter().any(|first| {
-            is_paid(first)
-                || self
-                    .steps
-                    .iter()
-                    .any(|second| first.request.caller != second.request.caller && overlaps(first, second))
+            self.steps.iter().any(|second| first.request.caller != second.request.caller && overlaps(first, second))
         })
     }
 

@@ -115,7 +115,8 @@ fn list_events<'a>(program: &Program<'a>) -> Vec<Event<'a>> {
         let precedes = |&(other, is_other_receipt): &(Step<'_>, bool)| match is_other_receipt {
             true => other.call.response_line < step.call.request_line,
             false => {
-                program.is_ordered(other, step) || (is_receipt && other.call.request_line == step.call.request_line)
+                let is_own_hold = other.call.request_line == step.call.request_line;
+                program.is_ordered(other, step) || (is_receipt && (is_own_hold || program.precedes_payout(other, step)))
             }
         };
         let predecessors = moments.iter().enumerate().filter(|(_, other)| precedes(other));
