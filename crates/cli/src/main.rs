@@ -1,5 +1,13 @@
 //! The `kenvat` command line.
 
+/// Replaces the standard macro in all modules. That one panics if a reader such as `head` has closed standard error.
+macro_rules! eprintln {
+    ($($arguments:tt)*) => {{
+        use std::io::Write as _;
+        _ = writeln!(std::io::stderr(), $($arguments)*);
+    }};
+}
+
 mod allocator;
 mod call_arguments;
 mod commands;

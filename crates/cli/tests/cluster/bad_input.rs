@@ -118,3 +118,17 @@ async fn node_refuses_a_wrong_directory_token_or_configuration() -> Result<()> {
     fixture.cluster.restart_node(1)?;
     fixture.wait_until_healthy().map(drop)
 }
+
+/// As in `kenvat status 2>&1 | head`.
+#[test]
+fn commands_fail_without_an_abort_or_leftover_files_when_their_output_is_closed() -> Result<()> {
+    let bench =
+        "bench messages --local-nodes 3 --vats 4 --rate 10 --duration-s 1 --workers-per-node 1 --shards-per-worker 1";
+    for arguments in ["status", bench] {
+        let (directory, (_, writer)) = (tempfile::tempdir()?, std::io::pipe()?);
+        let mut command = build_command(directory.path(), arguments);
+        let status = command.env("TMPDIR", directory.path()).stdout(writer.try_clone()?).stderr(writer).status()?;
+        assert_eq!((status.code(), fs::read_dir(directory.path())?.count()), (Some(1), 0), "{arguments}");
+    }
+    Ok(())
+}

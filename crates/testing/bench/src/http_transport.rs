@@ -34,6 +34,7 @@ use tokio::time::{sleep, sleep_until, timeout};
 
 use crate::generator::{Generator, map_concurrently};
 use crate::load::get_unix_time_us;
+use crate::progress::print_diagnostic;
 use crate::side_client::BackgroundRuntime;
 
 const MAX_BATCH_COMMAND_COUNT: usize = 1024;
@@ -92,9 +93,13 @@ impl HttpTransport {
             session.synchronize().await?;
             let (sender, receiver) = mpsc::unbounded_channel();
             let pipeline = Pipeline::new(session.clone(), nodes.clone(), generator.index + index);
-            drop(runtime.spawn_task(
-                pipeline.run(receiver).map(|result| Ok(_ = result.inspect_err(|error| eprintln!("{error:#}")))),
-            ));
+            drop(
+                runtime.spawn_task(
+                    pipeline
+                        .run(receiver)
+                        .map(|result| Ok(_ = result.inspect_err(|error| print_diagnostic(format!("{error:#}"))))),
+                ),
+            );
             Ok((session.id(), (session, sender)))
         };
         let sessions =

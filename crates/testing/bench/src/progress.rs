@@ -2,10 +2,16 @@
 
 use std::collections::BTreeMap;
 use std::fmt::Display;
+use std::io::{self, Write};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use indicatif::{HumanCount, MultiProgress, ProgressBar, ProgressStyle};
 use parking_lot::Mutex;
+
+/// Unlike `eprintln!`, it does not panic if a reader such as `head` has closed standard error.
+pub fn print_diagnostic(line: impl Display) {
+    _ = writeln!(io::stderr(), "{line}");
+}
 
 #[derive(Default)]
 pub struct Progress {
@@ -24,7 +30,7 @@ impl Progress {
     }
 
     pub fn print_line(&self, line: impl Display) {
-        self.bars.suspend(|| eprintln!("{line}"));
+        self.bars.suspend(|| print_diagnostic(line));
     }
 
     /// Adds one generator's `step_count` to a phase. `label` follows a count, as in "12 traders spawned".

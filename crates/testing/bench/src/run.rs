@@ -24,7 +24,7 @@ use crate::market::{History, MarketLayout};
 use crate::measure::report::Report;
 use crate::measure::{AffectedShards, Measurements, Recorder};
 use crate::options::{LoadOptions, RunOptions, Target};
-use crate::progress::Progress;
+use crate::progress::{Progress, print_diagnostic};
 use crate::supervisor::Supervisor;
 
 pub trait Workload: Send + Sync + 'static {
@@ -216,7 +216,8 @@ fn start_local_cluster(mut cluster_options: LocalClusterOptions, options: &RunOp
     }
     let start_time = Instant::now();
     let cluster = LocalCluster::start(cluster_options)?;
-    eprintln!("{} node processes started in {:.1} s", cluster.node_count(), start_time.elapsed().as_secs_f64());
+    let (node_count, elapsed_s) = (cluster.node_count(), start_time.elapsed().as_secs_f64());
+    print_diagnostic(format!("{node_count} node processes started in {elapsed_s:.1} s"));
     Ok(cluster)
 }
 
