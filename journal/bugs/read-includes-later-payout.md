@@ -15,11 +15,11 @@ waited for the transfer, and then included the payout. In the same way, a transf
 
 **Cost.** Without a waiting call on the shard, an offer reads one more counter. That was not measured.
 
-**Open.** Two cases remain, each with a `known_issue` test in `crates/core/ledger/tests/service/payouts.rs`.
+The first version exempted earlier *offers* from the destination, because a trader that buys and sells then awaits their verdicts or round trips. That let a
+payout cover an offer that had to fail, so they count too.
 
-- Earlier *offers* from the destination defer nothing, because a trader that buys and sells would await a verdict or a round trip for each offer. So a
-  payout can cover one that still waits. Counting them in `is_balance_call` fixes it, at a price that should be measured first.
-- A later offer between other purses can settle an earlier one, whose payout a call in between then sees. The agent is a second caller here. Preventing
-  it needs the first option.
+**Open.** A later offer between other purses can settle an earlier one, whose payout a call in between then sees. The agent is a second caller here. Preventing
+it needs the first option. The `known_issue` test is in `crates/core/ledger/tests/service/payouts.rs`.
 
-**Tests.** `pipelined_calls_see_no_payout_of_a_later_offer`, `offer_behind_a_waiting_call_of_its_destination_is_funded_and_delays_no_other_call`.
+**Tests.** `pipelined_calls_see_no_payout_of_a_later_offer`, `uncovered_offer_fails_before_the_payout_of_a_later_offer`,
+`offer_behind_a_waiting_call_of_its_destination_is_funded_and_delays_no_other_call`.

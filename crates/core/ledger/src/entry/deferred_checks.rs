@@ -17,9 +17,9 @@ use crate::lanes::Slot;
 use crate::messages::PeerMessage;
 use crate::operation::Operation;
 
-/// Returns whether `call` defers the checks of later offers. Offers do not, or a trader's would wait for each other's verdicts.
+/// Returns whether `call` defers the checks of later offers. An offer does so only until it is funded.
 pub(super) fn is_balance_call(call: &Call) -> bool {
-    matches!(call.get_order(), Order::Balance | Order::Close) && !matches!(call.method, Method::Offer(_))
+    matches!(call.get_order(), Order::Balance | Order::Close)
 }
 
 /// Returns the lane of the deferred checks that wait for the calls in `lane`.

@@ -320,10 +320,8 @@ fn known_issue_read_precedes_the_payout_of_an_earlier_offer_that_a_later_one_set
     assert_eq!(cluster.replies[&read].decode::<u64>(), 9, "the read includes a payout");
 }
 
-/// See `journal/bugs/read-includes-later-payout.md`.
 #[test]
-#[should_panic(expected = "a later offer's payout has covered the offer")]
-fn known_issue_uncovered_offer_fails_before_the_payout_of_a_later_offer() {
+fn uncovered_offer_fails_before_the_payout_of_a_later_offer() {
     let mut cluster = Cluster::new();
     let ([gold, silver], caller) = ([false, true].map(|has_policy| cluster.create_ledger(has_policy)), get_caller(1));
     let [source, destination, other_source] = [&gold, &silver, &silver].map(|mint| cluster.open_purse(mint, 1, 10));

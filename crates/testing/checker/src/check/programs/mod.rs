@@ -173,27 +173,20 @@ impl<'a> Program<'a> {
         } else {
             // Another caller can see two pipelined transfers take effect in either order, and a repeat waits for nothing.
             let has_repeat = pair.iter().any(|&step| self.has_repeat(step));
-            (!has_repeat && (observes(first, second) || observes(second, first)))
-                || !(self.has_concurrent_callers() || self.may_pay_earlier_offer())
+            (!has_repeat && (observes(first, second) || observes(second, first))) || !self.has_concurrent_callers()
         }
     }
 
     /// Returns whether `step` must take effect before the payout of `offer`, because it reads or debits that offer's destination.
     fn precedes_payout(&self, step: Step<'_>, offer: Step<'_>) -> bool {
         step.is_source_paid_by(offer)
-            && !matches!(step.action(), Action::Offer { .. } | Action::Revoke { .. } | Action::CloseFacet)
+            && !matches!(step.action(), Action::Revoke { .. } | Action::CloseFacet)
             && !self.has_repeat(step)
             && (step.waits_for_transfers() || !self.has_concurrent_callers())
     }
 
     fn has_repeat(&self, step: Step<'_>) -> bool {
         step.get_key().is_some() && self.steps.iter().filter(|other| other.get_key() == step.get_key()).count() > 1
-    }
-
-    /// A payout can cover an earlier offer of its caller, which is a known issue.
-    fn may_pay_earlier_offer(&self) -> bool {
-        let mut offers = self.list_successes().filter(|step| matches!(step.action(), Action::Offer { .. }));
-        offers.any(|first| self.steps.iter().any(|&second| first.is_source_paid_by(second)))
     }
 
     fn has_concurrent_callers(&self) -> bool {
