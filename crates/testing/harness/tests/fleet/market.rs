@@ -37,6 +37,8 @@ struct Swap {
     decision_time_ms: u64,
     /// Those without a receipt.
     offers: Vec<PendingCall>,
+    /// False if one of its traders is on [`HOT_AGENT_SHARD`], so that it needs three commits of that shard instead of one.
+    is_measured: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -129,11 +131,16 @@ impl Market {
             )
         };
         let decision_time_ms = self.time_ms + 1_000 * u64::from(side_count == 1);
-        self.open_swaps.push(Swap { decision_time_ms, offers: (0..side_count).map(start_offer).collect() });
+        let is_measured = !trader_indexes.contains(&((HOT_AGENT_SHARD.0 - HOT_TRADER_SHARD.0) as usize));
+        self.open_swaps.push(Swap {
+            decision_time_ms,
+            offers: (0..side_count).map(start_offer).collect(),
+            is_measured,
+        });
     }
 
-    /// Prints the p99 of the swaps that have ended in that second or are still open. Panics at a refusal.
-    fn run_second(&mut self) {
+    /// Returns the p99 of the measured swaps that have ended in that second or are still open. Panics at a refusal.
+    fn run_second(&mut self) -> u64 {
         let mut latencies_ms = Vec::new();
         for _ in 0..1_000 / POLL_INTERVAL_MS {
             for _ in 0..POLL_INTERVAL_MS / STEP_MS {
@@ -143,18 +150,22 @@ impl Market {
             }
             self.open_swaps.retain_mut(|swap| {
                 swap.offers.retain(|&offer| self.harness.poll_reply::<Receipt>(offer).map(Result::unwrap).is_none());
-                latencies_ms.extend(swap.offers.is_empty().then(|| self.time_ms.saturating_sub(swap.decision_time_ms)));
+                let is_sample = swap.is_measured && swap.offers.is_empty();
+                latencies_ms.extend(is_sample.then(|| self.time_ms.saturating_sub(swap.decision_time_ms)));
                 !swap.offers.is_empty()
             });
         }
-        latencies_ms.extend(self.open_swaps.iter().map(|swap| self.time_ms.saturating_sub(swap.decision_time_ms)));
+        let open_swaps = self.open_swaps.iter().filter(|swap| swap.is_measured);
+        latencies_ms.extend(open_swaps.map(|swap| self.time_ms.saturating_sub(swap.decision_time_ms)));
         let index = latencies_ms.len() * 99 / 100;
         let p99_ms = *latencies_ms.select_nth_unstable(index).1;
         println!("second {}: p99 {p99_ms} ms, {} swaps open", self.time_ms / 1_000, self.open_swaps.len());
+        p99_ms
     }
 
-    fn run_seconds(&mut self, second_count: usize) {
-        (0..second_count).for_each(|_| self.run_second());
+    /// Returns the result of the last [`Self::run_second`].
+    fn run_seconds(&mut self, second_count: usize) -> u64 {
+        (0..second_count).fold(0, |_, _| self.run_second())
     }
 
     fn set_commit_latency(&mut self, shard: ShardId, latency_ms: u64) {
@@ -171,8 +182,8 @@ fn hot_agent_keeps_its_rate_while_its_commits_are_slow() {
     let mut market = Market::new(48, 4, HOT_AGENT_LOAD);
     market.run_seconds(3);
     market.set_commit_latency(HOT_AGENT_SHARD, 300);
-    market.run_seconds(4);
-    // A swap then takes about 0.6 s. The p99 is that of the trader on the same shard, whose swaps need three such commits.
+    let p99_ms = market.run_seconds(4);
+    assert!(p99_ms < 1_500, "the p99 is {p99_ms} ms");
     assert!(market.open_swaps.len() < 15_000, "{} swaps are open", market.open_swaps.len());
 }
 
