@@ -91,6 +91,17 @@ so the later ones had the earlier ones' accounts too. None had a violation or a 
 The third run was slow before its attack too. Neither that nor the growing set-up time is explained. [Two likely causes](#what-an-attack-left-behind) have since been removed.
 
 The question for the release, `45a862f5`: with leftover compile jobs cancelled, is the third run as fast as the first, and does the attack stay within 2 times the normal p99?
+The options were the same, and the machines were others. None of the runs had a violation or a rejected swap.
+
+| Seed | Normal p99, ms | During the attack | Ratio | Set-up, s | p99 by second of the attack, ms |
+|---|---|---|---|---|---|
+| 21 | 122 | 655 | 5.4 | 14.6 | 606, 983, 232, 171, 248, 137, 105, 81 |
+| 22 | 110 | 856 | 7.8 | 8.8 | 510, 1,499, 1,368, 130, 309, 614, 524, 151 |
+| 23 | 163 | 233 | 1.4 | 9.3 | 434, 197, 169, 287, 200, 177, 132, 150 |
+
+The set-up no longer grows, and no sample had a queued compilation. The third run's normal p99 is still the highest, which also lowers its ratio. The target is missed by more than before, mostly in the attack's first three seconds.
+Samples of 10 s do not show why: the median machine stayed idle for 0.65 of a core or more. The worst machine lost over a core to the hypervisor throughout, and the thread for extended turns ran for up to 0.3 of a core
+in the two slow runs, against 0.06 in the third.
 
 ## Spread overload
 
@@ -163,4 +174,4 @@ Before uploads were charged, one such run without link-time optimization had a p
 - Each `slow_compilation` account leaves a module per second in every node's compile queue, and each takes 2 s in the first lane and up to 30 s in the second. Modules that no vat runs are now skipped.
 - The previous run's calls limited the pool during the next set-up, as above.
 
-Neither was confirmed on 48 machines.
+With both changes, the set-up [on 48 machines](#48-machines) no longer grows.

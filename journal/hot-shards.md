@@ -44,4 +44,4 @@ and the host was disturbed (a p99 of 926 ms before the burst), so the run does n
 
 ## What remains
 
-A shard whose thread is saturated still refuses, by `request_wait`. Without a fault, the busiest trader's shard still refused 1,000 to 15,000 calls per second that way, with 12 batches per second and a kernel thread that ran half of the time. That is not explained. In the first outage the busiest trader's shard stayed on a machine that had lost most of a core, which only its placement can change.
+A shard whose thread is saturated still refuses, by `request_wait`. Without a fault, the busiest trader's shard still refused 1,000 to 15,000 calls per second that way, with 12 batches per second and a kernel thread that ran half of the time. At the release that thread [waited for a core](where-the-time-goes.md#what-stands-in-the-way-in-order) for most of the other half. In the first outage the busiest trader's shard stayed on a machine that had lost most of a core, which only its placement can change.

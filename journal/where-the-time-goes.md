@@ -3,7 +3,7 @@
 `bench swap --scale 1` on 200 two-core machines in three zones, with default settings, no partitions, and eight or ten eight-core load machines. One host cannot replace them, because its frames are full and its links
 cost a tenth as much. Traffic is tunnelled in software on the same cores, and processors differ by up to a factor of two. [Profiling](../docs/internals/profiling.md) has the method.
 
-**Each commit ran on other machines, so the tables do not compare the commits.** Those of the last had a round trip of 3 ms instead of 2, and twice the stolen time.
+**Each commit ran on other machines, so the tables do not compare the commits.** Those of `806ded0d` had a round trip of 3 ms instead of 2, and twice the stolen time.
 
 | Commit | New in it | Question | Answer |
 |---|---|---|---|
@@ -12,12 +12,12 @@ cost a tenth as much. Traffic is tunnelled in software on the same cores, and pr
 | `4bd9525a` | [Kernel threads](kernel-threads.md), [slow nodes' marks](slow-nodes.md) | Do they lower the p99? Does a zone's return interrupt the cluster without a partition? | The p99 was 151 ms against 177 at a tenth of the load, and refusals hid it at the full load. The return interrupts nothing. |
 | Close to `806ded0d` | [The limiter](cost-limiter.md), larger windows to hot shards, scattered placement | Do the refusals end? | No. There are none at 400,000 swaps/s. |
 | `f7ff2ca3` | Refusals by rule, leaderships weighted by delay | Which rule refuses, on which shards, and what outlasts an outage? | Offers wait too long in the outboxes of the busiest traders' shards, whose threads are half idle. The stall is 1.4 s. |
-| `a8f532de` | No throttling at hot escrows, fast successors for hot shards | Do the refusals end? Does `--realistic` run at this size? | |
-| `45a862f5` | Release 0.4.0, with the trained profile | Does the release meet the required figures? Does a backlogged hot escrow recover? | |
+| `c9c3c956` | No throttling at hot escrows, fast successors for hot shards, with a stale profile | Do the refusals end? Does `--realistic` run at this size? | Those of `offer_wait` end without a fault, but [one hot escrow never recovered](hot-shards.md#the-escrows-inbox) from the outage. `--realistic` runs. |
+| `45a862f5` | Release 0.4.0, with the trained profile | Does the release meet the required figures? Does a backlogged hot escrow recover? | It meets the rate, and misses every p99 and the stall. No escrow had over 7,400 open offers in a sample, and those drained during the outage. |
 
 ## Runs
 
-Each row is one run, and none had a violation. Rejections include the warm-up, and count as the slowest swaps.
+Each row is one run, and none had a violation. The unfinished swaps of `c9c3c956` left 243,944 purses unchecked. Rejections include the warm-up, and count as the slowest swaps.
 
 | Commit | Load | Duration | Settled/s | p50, ms | p99, ms | Rejected | Longest stall | Node CPU per swap |
 |---|---|---|---|---|---|---|---|---|
@@ -35,6 +35,11 @@ Each row is one run, and none had a violation. Rejections include the warm-up, a
 | | `--rate 660000` | 25 s | 600,010 | 166 | 10,879 | 154,890 | | 188 µs |
 | | That, a zone lost for 45 s¹ | 85 s | 552,478 | 346 | Rejected | 4.8 million | 13.9 s | 202 µs |
 | `f7ff2ca3` | `--rate 660000`, a zone lost for 60 s | 210 s | 591,543 | 168 | Rejected | 2.3 million | 1.4 s | 183 µs |
+| `c9c3c956` | `--rate 660000`, a zone lost for 60 s | 180 s | 586,653 | 206 | Rejected | 2.4 million, and 124,329 unfinished | 2.0 s | 182 µs |
+| | `--realistic --rate 330000` | 25 s | 302,543 | 120 | 348 | 3,541 | | 353 µs |
+| `45a862f5` | `--rate 660000` | 300 s | 603,978 | 100 | 307 | 63,728 | | 167 µs |
+| | `--rate 66500` | 20 s | 61,095 | 59 | 152 | 0 | | 1,032 µs |
+| | `--rate 660000`, a zone lost for 60 s | 125 s | 598,674 | 132 | 2,966 | 548,202 | 3.2 s | 157 µs |
 | The limit | Round trip of 2 ms; of 3 ms | | About 10 million | 13; 19 | 17; 25 | | | 25 µs |
 
 ¹ From 10 s before the measured period, so the stall excludes the failover. The zone was back at second 37, and its last snapshot at second 60.
@@ -43,7 +48,45 @@ The limit of the CPU time counts a swap's warm guest code (3.5 µs), deliveries 
 280 cores that the tunnel leaves, divided by that and rounded down; the tunnel's cost for more bytes was not measured. The limit of the latency is three commits of a round trip and a 0.3 ms sync, two messages of two hops, and
 the client's round trip. A swap with a policy, which sets the p99, has one more commit and message.
 
-## The machines
+## The release
+
+The three runs of `45a862f5` followed each other on one deployment, with a round trip of 2 ms. Each column group is one sample of 10 s from every running machine. 100% is one of a machine's two cores.
+
+| | `--rate 66500`: median | `--rate 660000`: median | 90% | Last | Mean of the slowest tenth | 25 s without a zone: median | 90% | Last |
+|---|---|---|---|---|---|---|---|---|
+| Commit, p50, ms | 3.2 | 4.5 | 6.8 | 31.7 | 8.5 | 6.2 | 14.3 | 55.1 |
+| Commit, p99, ms | 12.5 | 15.9 | 30.1 | 127 | 45.2 | 30.9 | 63.3 | 229 |
+| Hop, mean, ms | 2.0 | 2.6 | 4.1 | 11.4 | 4.5 | 2.5 | 4.5 | 13.5 |
+| Round, ms | 10.3 | 14.0 | 14.0 | 14.0 | 14.0 | 17.6 | 17.6 | 17.6 |
+| Turns per second | 1,995 | 20,100 | 33,110 | 47,910 | 17,113 | 33,994 | 48,704 | 84,501 |
+| Frames sent per second | 3,923 | 3,262 | 4,126 | 5,452 | 2,987 | 2,951 | 3,845 | 5,560 |
+| MB sent per second | 1.8 | 13.3 | 18.9 | 37.0 | 12.1 | 13.3 | 18.0 | 26.3 |
+| Syncs per second | 572 | 393 | 585 | 704 | 265 | 314 | 462 | 659 |
+| Worker and kernel thread run, % | 25.3 | 46.4 | 54.0 | 59.5 | 45.9 | 57.0 | 70.6 | 85.0 |
+| Of that, the kernel thread, % | 1.6 | 21.9 | 30.4 | 39.5 | 24.7 | 33.6 | 49.9 | 65.9 |
+| They wait for a core, summed, % | 32.8 | 42.7 | 55.0 | 75.1 | 56.1 | 44.0 | 64.5 | 79.1 |
+| Log and disk threads run, % | 5.1 | 5.9 | 7.4 | 10.1 | 6.2 | 5.6 | 8.0 | 16.9 |
+| Other threads run, % | 2.2 | 2.1 | 3.2 | 6.7 | 2.8 | 1.6 | 2.3 | 6.7 |
+| The tunnel and interrupts, % | 73.8 | 67.3 | 76.8 | 94.4 | 67.9 | 59.3 | 73.3 | 88.7 |
+| Stolen by the hypervisor, % | 9.5 | 6.7 | 25.0 | 101 | 22.7 | 5.7 | 30.7 | 117 |
+| Idle with disk I/O pending, % | 10.0 | 7.3 | 10.4 | 16.6 | 5.5 | 5.4 | 9.4 | 12.2 |
+| Idle, % | 64.9 | 60.3 | 79.8 | 147 | 47.0 | 57.0 | 78.1 | 154 |
+
+Without a fault, the median second had a p99 of 274 ms, and 107 of 300 were within 250 ms. Nearly all refusals came in the first 30 s of load, by `request_wait`. Those in the samples were on the two busiest traders' shards.
+
+| Seconds since the zone failed | Settled/s | p99 of the median second, ms | Refused per second | Open offers |
+|---|---|---|---|---|
+| The 20 before | 604,000 | 350 | 0 | 47,000 |
+| 0 to 3 | 496,000 | 1,819 | 4,800 | 150,000 |
+| 3 to 15 | 595,000 | Rejected | 18,300 | 127,000 |
+| 15 to 60 | 601,000 | 975 | 9,000, falling to 1,700 | 100,000, falling to 60,000 |
+| 60 to 75, while the zone downloads snapshots | 596,000 | 938 | 5,200 | 62,000 |
+| 75 to 90 | 605,000 | 676 | 0 | 54,000 |
+| 90 to 105 | 605,000 | 326 | 0 | 46,000 |
+
+The last two columns are from the nearest samples. `offer_wait` refused 2 calls in this run, and `request_wait` all others. No inbox held more than 10 messages in a sample, so recovery from a backlog as large as that of `c9c3c956` remains untested here.
+
+## The machines of earlier commits
 
 At `--rate 660000`, over 8 s. 100% is one of a machine's two cores. The slowest tenth is by the p99 of commits.
 
@@ -68,10 +111,10 @@ At `--rate 660000`, over 8 s. 100% is one of a machine's two cores. The slowest 
 | Idle with disk I/O pending, % | 9.2 | 7.4 | 6.4 | 9.4 | 15.9 | 3.3 | 2.4 | 4.7 | 6.4 |
 | Idle, % | 64.7 | 59.5 | 57.8 | 73.2 | 134 | 30.3 | 54.2 | 77.8 | 154 |
 
-The columns of `4bd9525a` have 173 machines, those of `806ded0d` 183, and those of its outage all 134. A sample began with a machine's first escrow messages, so most machines that led nothing are missing, among them 16 of the last run's 25 marked
+The columns of `4bd9525a` have 173 machines, those of `806ded0d` 183, and those of its outage all 134. A sample began with a machine's first escrow messages, so most machines that led nothing are missing, among them 16 of that commit's 25 marked
 ones. A shard's counters restart with its leader, which falsifies the turns of 10 or 11 machines per run.
 
-**The median machine mostly waits.** In the last run it computes swaps for 0.38 of a core: 0.10 in scheduling and sessions, 0.07 in copies and allocation, 0.06 in the ledger and escrow, and 0.03 in contracts. Sending takes 0.15 in
+**The median machine mostly waits.** At `806ded0d` it computes swaps for 0.38 of a core: 0.10 in scheduling and sessions, 0.07 in copies and allocation, 0.06 in the ledger and escrow, and 0.03 in contracts. Sending takes 0.15 in
 system calls and 0.56 in the tunnel. It waits for its disk for 0.06, and is idle for 0.58. A swap's p50 is 8.6 rounds (7.9 at `e2092c0b`), although it has three commits of a third of a round each. The rest is waiting for the next burst, at the client's entry
 and at each hop. The cost follows the frames and not the swaps: at a tenth of the load, the tunnel of `e2092c0b` took 0.73 of a core for 4,250 frames/s.
 
@@ -118,21 +161,20 @@ Medians of the machines with 3 to 10% of stolen time and 14,000 to 26,000 turns/
 The 40% of waiting is the sum of two threads that can wait at once. The second thread costs about 0.04 of a core, leaves commits as they were, and probably shortens hops. It adds little capacity: no machine ran the two for more than 0.93 of a core, against 0.85 to 0.87
 with one. It stays. At equal stolen time, a turn of `806ded0d` took 13.2 µs of the kernel thread against 10.7, and `memmove` rose from 4.7 to 7.8% of the samples. Whether the code or the machines did that is unknown.
 
-## Next changes, in order
+## What stands in the way, in order
 
-Paths are under `crates`.
+Paths are under `crates`. The measurements are of `45a862f5`; none of the changes has been tried.
 
-1. **Name the rule and the shard.** Done: see [Profiling](../docs/internals/profiling.md).
-2. **Confirm on many machines that two slow replicas keep their leaderships.** A worker resigned after 500 ms, and was eligible again as soon as the slice ended. Now a kernel thread that has completed such a slice has a timeout of 2 s for the next 30 s
-   (`core/node/src/worker/kernel_groups.rs`). In a test with two survivors, two groups and slices of 700 ms, the elections in the last 37 of 52 s fell from 122 to none. Slices of over 2 s still cause a hand-over each, since a stuck thread must lose its
-   leaderships. If those occur, also stay `Degraded` for a period that grows with each relapse. That was not built: a `Degraded` worker still resigns at its timeout, so it does not end the exchange by itself.
-3. **Move a replica when no follower can lead.** `relieve_slow_leaders` and `balance_leaders` (`core/control/src/leader_balancing.rs`) choose between two followers. Add a step to `Balancer` that calls `move_replica` for a shard with two marked replicas, or for the
-   light shards of a saturated worker. It must run before an outage, since a copy takes 10 to 20 s from the leader.
-4. **Rank slow nodes instead of marking an eighth.** Keep `MAX_SLOW_SHARE_DIVISOR` (`core/control/src/slow_nodes.rs`) for relays, and give each node's delay ratio to `CostModel::estimate_weight` (`load.rs`), so that an unmarked slow node leads less.
-5. **Find the backlog that outlasts an outage.** [Five limits](hot-shards.md) were found and changed.
-6. **Cross fewer links.** Other schedules of the bursts [gain at most 5% in a model](round-overhead.md#fewer-rounds-on-a-grid) without more frames, and `memmove` has no large caller.
-7. **Dial no failed zone.** In `query_leader` (`core/node/src/routing/mod.rs`), bypass the grid only if no replica has answered. Close the server's link (`service/server/src/network/links.rs`) when `Links::handle_timeouts` forgets it.
-8. **Bound the benchmark's set-up.** Done for `localize_vats_for`, and `--start-time` fixes the start of the load. The funding of purses still overflows the home shard's queue.
+1. **The busiest trader's shard saturates a slow machine.** It made 80% of the outage's sampled refusals, and all of them after the first 25 s. Its kernel thread ran for 0.47 of a core and waited for one for 0.40, while the hypervisor took 0.28.
+   So a thread that runs half of the time is not half idle. The shard stayed on that machine throughout, and still refused as its only leadership. Move it, or a replica of it, to one of the fastest machines before an outage
+   (`core/control/src/leader_balancing.rs`), and count the wait for a core as load.
+2. **A failover overloads some successors.** The shard with the stall of 3.2 s had a new leader within a second. That machine then led five shards, at about four batches per second each, and kept four for 40 s.
+   Bound the load that one worker inherits from a zone.
+3. **The slowest machines set the p99.** The slowest tenth commits in 45 ms at the p99, against 16, and all 25 marks of slow nodes are taken. A swap touches about a dozen machines.
+4. **A swap takes seven rounds at the median, and six at a tenth of the load.** The tunnel costs as much at either load, since it follows the frames. Other schedules [gain at most 5% in a model](round-overhead.md#fewer-rounds-on-a-grid),
+   so the targets of 250 and 130 ms probably need fewer hops. A network without a tunnel has not been measured.
+5. **A zone's return takes 30 s.** About 400 snapshots are downloaded within 20 s, and then the leaderships move back. The p99 stays above 500 ms until both have ended.
+6. **The set-up overflows the home shard's queue** while it funds the purses, with up to 50,000 dropped requests per second.
 
 ## Earlier findings
 
