@@ -246,6 +246,8 @@ A release build of 82793a30 ran for 400 s with `--programs 32 --rotate-admin-tok
 | Programs and reports | 4,107 programs with 646 deleted accounts, 8,068 settlements in the feed, and 670 usage reports |
 | Control | Without syncs, one power loss of all nodes lost committed state, and shards refused to serve for that reason. Its checker had already ended, so this shows only that the fault drops writes. |
 
+After the last fixes, a release build of 1d3385e8 passed the same 41 power losses and 7 partitions in its only run: 1,950,093 calls, the slowest after 20 s, no violation, no exit or logged error in 131 starts (102 buffered), and all 3,350 ledgers balanced.
+
 ### Local runs
 
 Release builds on a shared machine with a load average of 40 to 90, with all kinds of faults that the cluster permits.
