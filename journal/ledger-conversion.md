@@ -53,6 +53,8 @@ Charges are recomputed: a heap's growth was charged to whoever caused it, and ne
 
 A debug build with optimization converted three nodes of 0.3.0 with four workers each, which had been killed under `swap --scale 1`. Three
 more kills hit the conversion. It imported 29 million records in 33 s with at most 2.5 GB per node, and all 10,000 ledgers were balanced.
+The release build of `45a862f5` repeated that on six nodes, on a tmpfs (`KILL_COUNT=3 scripts/bench-conversion OLD_KENVAT NEW_KENVAT 1 66500`). The cluster was healthy after 15 s, with at most 2 GB per node and
+all ledgers balanced. It then settled 60,000 swaps/s between the converted purses at a p99 of 65 ms, without a rejection or a violation.
 
 `KILL_COUNT=3 scripts/bench-conversion` repeated that with a release build of `81381939`, on six nodes of an overloaded host. It took 55 s and at most 1.7 GB per
 node, the directories grew from 17 to 22 GB, and all 10,000 ledgers were balanced. A later run on the converted purses had no violation, but reached 4,600 of 20,000 swaps/s and had 78,000 rejected, at load averages near 200.
