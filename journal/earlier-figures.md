@@ -270,3 +270,68 @@ nothing. The p99 was normal after a second, but two to four times as high for up
 
 A saturated cluster had no timeout and no election in 15 s, also with each node pinned to two cores and three of them sharing those with busy loops.
 [The journal](failure-detection.md) has the figures for unhealthy nodes, distant zones and 200 machines.
+
+### Swaps before the release
+
+```sh
+kenvat bench swap --local-nodes 6 --scale 0.1 --warmup-s 12 --duration-s 6 --seed 701   # and 702, 703
+```
+
+Commit `558b7192` alternated with 0.3.0 (`068312f7`); rows marked † are one run of `7a6abc88` on another host. `--realistic` has a warm-up of 16 s, and the idle load is
+`--rate 50 --scale 0.01 --warmup-s 1 --duration-s 3`. Other tenants took about one core in the second round of 0.4.0, and five to eight in the third round of both. No run had a violation,
+and only the third realistic run of 0.3.0 rejected swaps.
+
+| Load | Version | Settled per second | Per CPU-second | p50, ms | p99, ms |
+|---|---|---|---|---|---|
+| `--rate 66500` | 0.4.0 | 60,100-60,500 | 6,253; 6,335; 7,916 | 16; 16; 204 | 34; 31; 492 |
+| | 0.3.0 | 58,100-60,200 | 5,404; 5,363; 5,247 | 35; 40; 92 | 53; 59; 721 |
+| The same with `--realistic` | 0.4.0 † | 60,400 | 4,460 | 19 | 38 |
+| | 0.3.0 | 59,300-64,700 | 4,080; 4,558; 4,447 | 105; 182; 418 | 532; 717; 942 |
+| `--rate 66500 --http` | 0.4.0 † | 60,600 | 3,529 | 31 | 53 |
+| Saturated | 0.4.0 | 184,000; 120,900; 106,000 | 11,380; 10,181; 9,276 | 84; 112; 129 | 172; 399; 408 |
+| | 0.3.0 | 128,500; 133,300; 37,800 | 8,881; 8,763; 5,077 | 118; 111; 442 | 264; 255; 729 |
+| Idle | 0.4.0 | | | 3.8; 9.9; 4.2 | |
+| | 0.3.0 | | | 5.3; 5.3; 13.6 | |
+
+The undisturbed runs miss all targets but one:
+
+| Figure, as a multiple of 0.3.0's | Measured | Target |
+|---|---|---|
+| `--rate 66500`: swaps per CPU-second; p99 | 1.17; 0.57 | 2.2; 0.5 |
+| `--realistic`: the same | 1.0; 0.07 | 2; 0.25 |
+| Saturated: swaps per CPU-second | 1.28 | 1.8 |
+| Idle p50 | 0.72 | 0.65 |
+| CPU time with `--http`, as a multiple of the Rust client's path | 1.8 | 1.5 |
+
+The set-up takes 12 s, against 7 s. With `--realistic` it took 45 s, against 9 s, because the limiter throttled it; all three such runs of `558b7192` exceeded a timeout of 80 s.
+
+At commit `0e5e11ab`, with the same nodes:
+
+| Load | 0.4.0, per second | 0.3.0 |
+|---|---|---|
+| `swap --hot-share 1`, saturated | 148,200 | |
+| [Converted purses](../docs/compatibility.md#converting-the-ledgers), saturated (`scripts/bench-conversion OLD_KENVAT NEW_KENVAT 0.1 66500`) | 104,700, and 6,231 rejected in 16 s | 142,400 |
+| `hot-mint --purses 4000000 --warmup-s 3 --duration-s 5` | 723,700 | 361,900 |
+| The same with `--remote-destinations` | 476,600 | |
+
+### Hostile contracts before the release
+
+`scripts/bench-isolation` runs the [hostile behaviors](../docs/internals/benchmark.md#overload-and-hostile-contracts), a burst and a sale. Each result is one run of commit `9c82dbab`, without link-time optimization or the
+execution profile. None had a violation.
+
+The attack got no swap rejected, but raised the p99 from 46 to 256 ms, which misses the target of twice the normal value. [On 48 machines](cost-limiter.md#48-machines), with eight colluding accounts for each
+behavior, three runs rejected nothing, and the p99 rose 2.4, 1.9 and 5.2 times.
+
+### Other disturbances before the release
+
+| Load | Commit | Result |
+|---|---|---|
+| Burst | `9c82dbab` | 146,000 to 166,000 swaps/s settled after its first second. Refusals lasted for 3 s after it. |
+| Sale | `9c82dbab` | No attempt was rejected, and 38,000 settled in its first second. The others' p99 rose from 22 to at most 45 ms, apart from one second with 132 ms. |
+| `swap --scale 0.1 --rate 66500 --mass-offers 1000000` | `69e364b`, before 0.4.0 | No swap was rejected, and the last refund took 7.3 s. The p99 rose from 58 to 2,114 ms. |
+| `backlog` | `69e364b` | It drained at 2.3 million messages per second. The p99 of unrelated calls was 31 ms, and no node grew by more than 177 MiB. |
+
+### Archive and backup before the release
+
+In three rounds of `swap --local-nodes 6 --scale 0.1 --rate 66500 --warmup-s 10 --duration-s 12` shortly after `eb58c221`, `--archive` settled 4,729 to 5,516 swaps per CPU-second, against 5,222 to 5,319 without it.
+It lagged by at most 1.41 s, and wrote 122 to 126 bytes per swap. The host was too noisy to resolve a cost of 10% in the p99.
