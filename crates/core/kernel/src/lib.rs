@@ -10,7 +10,6 @@
 mod built_in;
 mod delivery_queue;
 mod flow_receiver;
-mod format_version;
 mod home_record;
 mod input_queue;
 mod ledger_dispatcher;

@@ -10,7 +10,7 @@ use kenvat_ledger::store::{PageBudget, StoreOptions};
 use kenvat_protocol::cluster::AdminToken;
 use kenvat_protocol::message::ReplyTarget;
 use kenvat_protocol::state::StateReader;
-use kenvat_protocol::versions::{FormatVersion, RELEASE_VERSIONS};
+use kenvat_protocol::versions::FormatVersion;
 use kenvat_protocol::{AccountId, Clock, HashMap, TokenHash};
 use kenvat_sandbox::Engine;
 use kenvat_shard_state::CostLimiter;
@@ -83,8 +83,6 @@ const MAX_GRID_SPARE_BUSY_FRACTION: f64 = 0.9;
 pub struct Runtime {
     pub(crate) options: KernelOptions,
     pub(crate) admin_token: AdminToken,
-    /// The cluster's active one. Each shard adopts it at the end of its next batch.
-    pub format_version: FormatVersion,
     /// Whether messages between shards cross a grid.
     pub is_on_grid: bool,
     pub(crate) credit: CreditBudget,
@@ -118,12 +116,16 @@ impl Runtime {
             },
             options,
             admin_token,
-            format_version: RELEASE_VERSIONS.oldest,
             is_on_grid: false,
             rng,
             busy_fraction: 1.0,
             vats,
         }
+    }
+
+    /// Sets the cluster's active format version. A new runtime has the newest one of this release.
+    pub fn set_format_version(&mut self, version: FormatVersion) {
+        self.vats.format_version = version;
     }
 
     /// See [`VatRuntime::remove_legacy_ledger_module`].

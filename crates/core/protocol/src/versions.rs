@@ -15,8 +15,10 @@ pub type FormatVersion = u16;
 
 /// The version of 0.4.0. Earlier releases connect only to their own, and their data is raised to this one when it is opened.
 pub const FIRST_NEGOTIATED_VERSION: FormatVersion = 4;
+/// The version of 0.5.0. What 0.4.0 cannot read is written or sent only from this version on.
+pub const FORMAT_VERSION_5: FormatVersion = 5;
 /// What this release reads, writes and speaks.
-pub const RELEASE_VERSIONS: VersionRange = VersionRange { oldest: 4, newest: 4 };
+pub const RELEASE_VERSIONS: VersionRange = VersionRange { oldest: FIRST_NEGOTIATED_VERSION, newest: FORMAT_VERSION_5 };
 
 /// Holds the version of a shard's state, unless that is [`FIRST_NEGOTIATED_VERSION`]. Backups and archives carry it along.
 pub const SHARD_VERSION_KEY: StateKey = create_key(FORMAT_VERSION, 0);

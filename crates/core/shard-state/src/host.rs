@@ -7,6 +7,7 @@ use bytes::Bytes;
 use kenvat_protocol::message::{Expiry, Message, ShardTime};
 use kenvat_protocol::operator::OrphanedPayout;
 use kenvat_protocol::state::{StateError, StateKey, StateReader};
+use kenvat_protocol::versions::FormatVersion;
 use kenvat_protocol::{AccountId, VatId};
 
 use crate::{AccountQuotas, AccountStatus, Admission, Quotas, Usage};
@@ -37,6 +38,9 @@ pub trait Host {
 
     /// Returns a time in microseconds that neither a step of the clocks nor a reset changes.
     fn get_steady_time_us(&self) -> u64;
+
+    /// Returns the format version that the operation's writes and messages may use. It never decreases.
+    fn get_format_version(&self) -> FormatVersion;
 
     /// Returns the number of shards that this worker knows. Their ids are `1..=shard_count`, and the count never decreases
     /// under one leader.

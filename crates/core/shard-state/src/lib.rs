@@ -14,6 +14,7 @@ mod cost_limiter;
 mod disk_pool;
 mod failure;
 mod flow;
+mod format_version;
 mod gate;
 mod host;
 mod id_skip;
@@ -44,6 +45,7 @@ pub use self::failure::{Failure, check_size};
 pub use self::flow::{
     Charge, Class, Flow, MAX_SMALL_REPLY_BYTES, StopReason, WINDOW_OVERHEAD_BYTES, is_trusted, select_stop,
 };
+pub use self::format_version::ShardFormat;
 pub use self::gate::{GatedOutput, OutputGate};
 pub use self::host::{Host, VatStatus};
 pub use self::id_skip::{build_id_skip_batch, read_id_epoch};

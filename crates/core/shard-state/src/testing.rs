@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 use bytes::Bytes;
 use kenvat_protocol::message::{ExpiryOrigin, Message, ReplyTarget, ShardTime};
 use kenvat_protocol::state::{MemoryState, StateError, StateKey, StateReader, WriteBatch};
+use kenvat_protocol::versions::{FormatVersion, RELEASE_VERSIONS};
 use kenvat_protocol::{AccountId, BatchId, HashMap, OverloadCause, ShardId, Timestamp, VatId};
 
 pub use crate::usage_log::invariants::assert_bounded_usage_journal;
@@ -14,6 +15,7 @@ use crate::{AccountQuotas, Accounts, Admission, Flow, Host, Quotas, StateOverlay
 pub struct MemoryHost {
     pub time: ShardTime,
     pub steady_time_us: u64,
+    pub format_version: FormatVersion,
     pub shard_count: u32,
     pub id_epoch: u32,
     pub admin_token_generation: u64,
@@ -39,6 +41,7 @@ impl MemoryHost {
         Self {
             time: ShardTime { time_us: 1, origin: ExpiryOrigin { shard, generation: 0 }, resets: None },
             steady_time_us: 1,
+            format_version: RELEASE_VERSIONS.newest,
             shard_count,
             id_epoch: 0,
             admin_token_generation: 0,
@@ -96,6 +99,10 @@ impl Admission for MemoryHost {
 impl Host for MemoryHost {
     fn get_time(&self) -> &ShardTime {
         &self.time
+    }
+
+    fn get_format_version(&self) -> FormatVersion {
+        self.format_version
     }
 
     fn get_max_clock_lag_us(&self) -> u64 {

@@ -8,6 +8,7 @@ use kenvat_protocol::message::{Message, ShardTime};
 use kenvat_protocol::operator::OrphanedPayout;
 use kenvat_protocol::state::{StateError, StateKey, StateReader};
 use kenvat_protocol::usage::NO_VAT;
+use kenvat_protocol::versions::FormatVersion;
 use kenvat_protocol::{AccountId, Role, Timestamp, VatId, tables};
 use kenvat_shard_state::cost::Credit;
 use kenvat_shard_state::{
@@ -83,6 +84,10 @@ impl Host for ShardHost<'_, '_> {
 
     fn get_steady_time_us(&self) -> u64 {
         self.shared.clock.get_steady_time_us()
+    }
+
+    fn get_format_version(&self) -> FormatVersion {
+        self.shared.format.get_version(self.context.runtime.format_version)
     }
 
     fn get_shard_count(&self) -> u32 {

@@ -19,8 +19,10 @@ mod wasm_ledger;
 
 use std::collections::hash_map::Entry;
 
+use bytes::Bytes;
 use kenvat_protocol::message::{Message, MessageKind};
 use kenvat_protocol::state::{StateError, StateKey, WriteBatch};
+use kenvat_protocol::versions::FormatVersion;
 use kenvat_protocol::{BatchId, HashMap, ShardId, Status, Timestamp, VatId, tables};
 
 pub use self::code::module_loading::Validation;
@@ -60,6 +62,17 @@ impl Vats {
         vats.resume_export(context)?;
         vats.read_validations(*StateKey::get_prefix_range(tables::VALIDATIONS, &[]).start(), context)?;
         Ok(vats)
+    }
+
+    /// Returns the format version that the open batch and its messages may use.
+    #[inline]
+    pub fn get_format_version(&self, runtime: &VatRuntime) -> FormatVersion {
+        self.shared.format.get_version(runtime.format_version)
+    }
+
+    /// Encodes the shard's open `batch`, together with its format version.
+    pub fn finish_batch(&mut self, batch: WriteBatch, runtime: &VatRuntime) -> Bytes {
+        self.shared.format.finish_batch(batch, runtime.format_version)
     }
 
     /// Returns the entry of `id`, which is created if necessary. The caller must schedule the vat.

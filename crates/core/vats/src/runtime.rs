@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kenvat_protocol::state::StateReader;
+use kenvat_protocol::versions::{FormatVersion, RELEASE_VERSIONS};
 use kenvat_protocol::{Clock, CodeHash};
 use kenvat_sandbox::{Engine, Executor};
 use kenvat_shard_state::{ClockContinuity, CostLimiter, Quotas, SYSTEM_ACCOUNT};
@@ -103,6 +104,8 @@ pub struct VatRuntime {
     pub job_queues: JobQueues,
     pub clock_continuity: ClockContinuity,
     pub max_clock_lag_us: u64,
+    /// The active one of the cluster. A shard may have stored a newer one.
+    pub format_version: FormatVersion,
     pub admin_token_generation: u64,
     /// Empty between turns, and kept for its capacity.
     pub(super) effects: TurnEffects,
@@ -121,6 +124,7 @@ impl VatRuntime {
             job_queues: JobQueues::new(options.memory_budget_bytes),
             clock_continuity: ClockContinuity::default(),
             max_clock_lag_us: 0,
+            format_version: RELEASE_VERSIONS.newest,
             admin_token_generation: 0,
             effects: TurnEffects::default(),
             options,
@@ -169,6 +173,7 @@ impl VatRuntime {
             memory_budget: self.memory_budget.clone(),
             standby_budget: self.standby_budget.clone(),
             job_queues: self.job_queues.clone(),
+            format_version: self.format_version,
             ..Self::new(self.executor.engine().clone(), self.options.clone(), seed)
         }
     }

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::{Role, ShardId, VatId};
-use kenvat_shard_state::{Accounts, ShardClock, StateOverlay, UsageLog};
+use kenvat_shard_state::{Accounts, ShardClock, ShardFormat, StateOverlay, UsageLog};
 
 use super::VatContext;
 use super::code::module_loading::ModuleLoads;
@@ -27,6 +27,7 @@ use super::wasm_ledger::orphaned_payouts::OrphanedPayouts;
 
 pub struct Shared {
     pub shard: ShardId,
+    pub format: ShardFormat,
     pub clock: ShardClock,
     pub batches: BatchTracker,
     /// The tables that ordinary turns do not change.
@@ -61,6 +62,7 @@ impl Shared {
         let (state, options, overlay) = (&mut *context.state, &context.runtime.options, StateOverlay::default());
         Ok(Self {
             shard,
+            format: ShardFormat::open(state)?,
             clock,
             batches: BatchTracker::default(),
             open_batch: OpenBatch::default(),

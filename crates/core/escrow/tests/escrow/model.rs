@@ -13,6 +13,7 @@ use kenvat_interface::{
 use kenvat_protocol::abi::{PEER_OBJECT, ROOT_OBJECT};
 use kenvat_protocol::message::{Message, MessageKind, ObjectReference, Reference, ReplyTarget, ShardTime};
 use kenvat_protocol::state::{MemoryState, StateError, StateKey, StateReader, WriteBatch};
+use kenvat_protocol::versions::{FormatVersion, RELEASE_VERSIONS};
 use kenvat_protocol::{AccountId, BatchId, OverloadCause, Role, ShardId, VatId};
 use kenvat_shard_state::{AccountQuotas, Admission, Flow, Host, Quotas, Usage, VatStatus};
 
@@ -47,6 +48,10 @@ pub struct TestHost {
 impl Host for TestHost {
     fn get_time(&self) -> &ShardTime {
         &self.time
+    }
+
+    fn get_format_version(&self) -> FormatVersion {
+        RELEASE_VERSIONS.newest
     }
 
     fn get_max_clock_lag_us(&self) -> u64 {

@@ -16,7 +16,7 @@ impl Runtime {
     #[inline]
     pub fn follow_runtime(&mut self, parent: &Self) {
         self.set_admin_token(parent.admin_token);
-        self.format_version = parent.format_version;
+        self.vats.format_version = parent.vats.format_version;
         self.vats.max_clock_lag_us = parent.vats.max_clock_lag_us;
         self.vats.clock_continuity = parent.vats.clock_continuity;
     }

@@ -165,7 +165,7 @@ impl Worker {
             self.fence_node(node.id);
         }
         self.runtime.set_admin_token(map.admin_token);
-        self.runtime.format_version = map.formats.active;
+        self.runtime.set_format_version(map.formats.active);
         self.replicator
             .set_resume_permit(map.get_node(self.id.node()).map(|node| node.resume_permit).unwrap_or_default());
         self.replicator.set_topology(Topology::new(&map));

@@ -8,9 +8,9 @@ use kenvat_protocol::versions::{
     FIRST_NEGOTIATED_VERSION, FormatVersion, SHARD_VERSION_KEY, check_shard_version, get_supported_versions,
 };
 
-/// What the open batch and its messages may use. It is stored before that, so it never decreases, even under a new leader
+/// The stored version. A batch that may use a newer one also stores that, so the version never decreases, even under a new leader
 /// whose cluster map is outdated.
-pub struct ShardFormat(pub FormatVersion);
+pub struct ShardFormat(FormatVersion);
 
 impl ShardFormat {
     pub fn open(state: &mut dyn StateReader) -> Result<Self, StateError> {
@@ -19,7 +19,13 @@ impl ShardFormat {
         Ok(Self(decode_value(&encoded)?))
     }
 
-    /// Encodes `batch`, and lets the following ones use `active_version`.
+    /// Returns what the open batch and its messages may use, if the worker knows the cluster's `active_version`.
+    #[inline]
+    pub fn get_version(&self, active_version: FormatVersion) -> FormatVersion {
+        self.0.max(active_version)
+    }
+
+    /// Encodes `batch`, which may have used `active_version`.
     pub fn finish_batch(&mut self, mut batch: WriteBatch, active_version: FormatVersion) -> Bytes {
         let batch_version = self.0;
         if active_version > batch_version {
