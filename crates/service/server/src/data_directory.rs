@@ -300,16 +300,16 @@ mod tests {
     #[test]
     fn refuses_an_unknown_version() {
         let (root, directory, identity) = create_directory();
-        fs::write(root.path().join(IDENTITY_FILE), encode_identity(5, &identity)).unwrap();
-        assert!(directory.load_identity().unwrap_err().to_string().contains("has format version 5"));
+        fs::write(root.path().join(IDENTITY_FILE), encode_identity(6, &identity)).unwrap();
+        assert!(directory.load_identity().unwrap_err().to_string().contains("has format version 6"));
     }
 
     #[test]
     fn raised_version_outlasts_the_saving_of_an_earlier_map() {
         let (_root, directory, identity) = create_directory();
-        directory.raise_version(5).unwrap();
+        directory.raise_version(6).unwrap();
         directory.save_identity(&identity).unwrap();
-        assert!(directory.load_identity().unwrap_err().to_string().contains("has format version 5"));
+        assert!(directory.load_identity().unwrap_err().to_string().contains("has format version 6"));
     }
 
     #[test]

@@ -86,7 +86,7 @@ impl TestCluster {
         let poll = Poll::new().unwrap();
         let mailboxes: Arc<[Mailbox]> = Arc::new([Mailbox::new(&poll).unwrap()]);
         let acceptor_config = self.tls_material.build_acceptor_config().unwrap();
-        let versions = Arc::new(NodeVersions::new(ClusterVersions::default(), |_| Ok(()), drop));
+        let versions = Arc::new(NodeVersions::new(ClusterVersions::new(RELEASE_VERSIONS.newest), |_| Ok(()), drop));
         let acceptor =
             Acceptor::new(id.node(), listener, acceptor_config, versions.clone(), mailboxes.clone(), mailboxes.clone())
                 .unwrap();
