@@ -202,7 +202,7 @@ impl Profiler {
         let directory = std::env::args().nth(2).unwrap_or(concat!(env!("CARGO_MANIFEST_DIR"), "/wasm").into());
         let file_name = std::env::args().nth(4).filter(|_| name == "swap-agent").unwrap_or(name.into());
         let mut code = match role {
-            Role::Ledger => include_bytes!("../tests/released/ledger-0.3.0.wasm").to_vec(),
+            Role::Ledger => include_bytes!("../../core/vats/wasm/ledger-0.3.0.wasm").to_vec(),
             _ => std::fs::read(format!("{directory}/{file_name}.wasm")).expect("MODULE_DIRECTORY has the module"),
         };
         if name == "swap-agent" {

@@ -10,6 +10,7 @@ use std::process::Command;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
+use kenvat_backup::BackupStore;
 use kenvat_client::interface::{Amount, ItemRange, LedgerOptions, Outcome, Receipt, Supply, Terms};
 use kenvat_client::objects::{Home, Purse};
 use kenvat_client::{Profile, Reply};
@@ -175,6 +176,10 @@ async fn check_salvage(archive_path: &Path) -> Result<()> {
 }
 
 async fn check_backup(directory: &TempDir) -> Result<()> {
+    check_cluster(restore_cluster(directory).await?, false).await
+}
+
+async fn restore_cluster(directory: &TempDir) -> Result<Fixture> {
     let (location, profile_path) = (directory.path().join("backup"), directory.path().join("tester.toml"));
     let token = Profile::load(&profile_path)?.token.context("no token")?;
     build_command(directory.path(), "backup verify backup").capture_output(true)?;
@@ -186,7 +191,7 @@ async fn check_backup(directory: &TempDir) -> Result<()> {
     cluster.admin_profile().with_token(token).save(&cluster.directory().join("tester.toml"))?;
     let client = connect_client(&cluster)?;
     let home = Home(with_timeout(client.open_session(&token)).await??.root());
-    check_cluster(Fixture { cluster, client, home, token }, false).await
+    Ok(Fixture { cluster, client, home, token })
 }
 
 async fn check_cluster(fixture: Fixture, is_resumed: bool) -> Result<()> {
@@ -224,4 +229,22 @@ async fn salvages_the_data_directories_of_every_released_version() -> Result<()>
         check_salvage(&entry?.path()).await?;
     }
     Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn forced_salvage_without_the_root_converts_the_other_shards() -> Result<()> {
+    let _lock = lock_addresses().await?;
+    let directory = extract_archive(&Path::new(ARCHIVE_DIRECTORY).join("0.3.0.tar.xz"))?;
+    build_command(directory.path(), "backup collect collection node-0 node-1 node-2").capture_output(true)?;
+    let collection = BackupStore::open(&directory.path().join("collection").display().to_string())?;
+    for copy in collection.read_node_copies().await? {
+        let mut copy = serde_json::to_value(copy)?;
+        copy["replicas"].as_array_mut().context("no replicas")?.retain(|replica| replica["shard"] != 1);
+        collection.write_node_copy(&serde_json::from_value(copy)?).await?;
+    }
+    build_command(directory.path(), "backup salvage backup --from collection --force").capture_output(true)?;
+    let fixture = restore_cluster(&directory).await?;
+    let money = Purse(with_timeout(fixture.home.get_reference("money")).await??);
+    assert_eq!(with_timeout(money.get_balance()).await??, Amount::Units(SUPPLY - TRADER_UNITS));
+    fixture.cluster.check_processes()
 }

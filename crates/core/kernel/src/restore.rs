@@ -42,9 +42,9 @@ pub(crate) fn read_last_ended_session(state: &mut dyn StateReader) -> Result<u64
     read_counter(state, LAST_ENDED_SESSION_KEY)
 }
 
-/// Returns whether [`read_channel_positions`] or [`read_last_serial`] needs `key`.
+/// Returns whether [`read_channel_positions`], [`read_last_serial`] or [`LedgerFormat::read_from`] needs `key`.
 pub fn is_counter_key(key: StateKey) -> bool {
-    is_channel_key(key) || key.table == LAST_SERIAL
+    is_channel_key(key) || key.table == LAST_SERIAL || LedgerFormat::needs_key(key)
 }
 
 /// Makes the state of `shard` agree with the others again, after `damaged_shards` have lost committed turns.

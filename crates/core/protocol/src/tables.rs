@@ -151,8 +151,10 @@ define_tables! {
     STAGED_MESSAGES = 151;
     /// `[vat, call id]`: a deposit that a Wasm ledger had passed to another partition, once that has returned it.
     CONVERTED_DEPOSITS = 152;
-    /// `[vat, purse]`: when each epoch ended that a Wasm ledger has revoked.
+    /// `[vat, purse]`: when each epoch ended that a Wasm ledger has revoked. `[vat, purse, 1]`: its epoch at the conversion.
     CONVERTED_REVOCATIONS = 153;
+    /// `[vat, purse, position]`: the key of a converted offer. `[0, ledger]`: a release after 0.4.0 has converted the ledger.
+    CONVERTED_LISTS = 154;
 
     // The ledger service's calls and settings
     /// `[ledger]`: the settings of a ledger for which this shard is registered.

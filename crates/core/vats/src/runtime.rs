@@ -1,6 +1,6 @@
 //! What the vats of all shards of one worker share.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -92,11 +92,15 @@ impl HashedCode {
     }
 }
 
+/// The ledger of 0.3.0. It starts the ledgers whose creation is in flight at the conversion, so that they convert like all others.
+static LAST_WASM_LEDGER: LazyLock<HashedCode> =
+    LazyLock::new(|| HashedCode::new(Bytes::from_static(include_bytes!("../wasm/ledger-0.3.0.wasm"))));
+
 /// One worker's executor and budgets. None of it is durable.
 pub struct VatRuntime {
     pub(super) executor: Executor,
     pub(super) options: VatOptions,
-    pub(super) legacy_ledger_code: Option<HashedCode>,
+    legacy_ledger_code: Option<HashedCode>,
     pub(super) rng: ChaCha12Rng,
     pub(super) memory_budget: Arc<MemoryBudget>,
     pub(super) standby_budget: Arc<MemoryBudget>,
@@ -134,6 +138,11 @@ impl VatRuntime {
     /// Returns whether [`VatOptions::legacy_ledger_module`] is set.
     pub fn has_legacy_ledger_module(&self) -> bool {
         self.legacy_ledger_code.is_some()
+    }
+
+    /// Returns the module of a new Wasm ledger.
+    pub(super) fn get_wasm_ledger_code(&self) -> &HashedCode {
+        self.legacy_ledger_code.as_ref().unwrap_or_else(|| &LAST_WASM_LEDGER)
     }
 
     /// Makes the shards that open from now on convert their Wasm ledgers.

@@ -34,7 +34,7 @@ const RELEASES: RangeInclusive<usize> = 1..=3;
 pub const RELEASED_LEDGERS: [&[u8]; 3] = [
     include_bytes!("../released/ledger-0.1.0.wasm"),
     include_bytes!("../released/ledger-0.2.0.wasm"),
-    include_bytes!("../released/ledger-0.3.0.wasm"),
+    include_bytes!("../../../core/vats/wasm/ledger-0.3.0.wasm"),
 ];
 const DEFAULT_SEEDS: Range<u64> = 0..48;
 const NO_MEMO: Option<&str> = None;

@@ -2,6 +2,7 @@
 
 mod approval_charges;
 mod clock_steps;
+mod conversion_in_flight;
 mod disk_pool;
 mod disk_space;
 mod escrow;

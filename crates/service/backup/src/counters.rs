@@ -2,7 +2,7 @@
 
 use anyhow::{Result, bail, ensure};
 use bytes::Bytes;
-use kenvat_kernel::restore::{ChannelPosition, is_counter_key, read_channel_positions, read_last_serial};
+use kenvat_kernel::restore::{ChannelPosition, LedgerFormat, is_counter_key, read_channel_positions, read_last_serial};
 use kenvat_protocol::ShardId;
 use kenvat_protocol::codec::Reader;
 use kenvat_protocol::state::{MemoryState, StateKey, WriteBatch, read_operation};
@@ -44,6 +44,7 @@ pub(crate) struct ShardCounters {
     /// From shard 1 to the last peer that the shard knows.
     pub positions: Vec<ChannelPosition>,
     pub last_serial: u64,
+    pub ledger_format: LedgerFormat,
 }
 
 impl CounterTables {
@@ -53,8 +54,13 @@ impl CounterTables {
 
     pub fn into_counters(mut self, shard: ShardId) -> Result<ShardCounters> {
         let positions = read_channel_positions(shard, &mut self.0)?;
-        Ok(ShardCounters { positions, last_serial: read_last_serial(&mut self.0)? })
+        let (last_serial, ledger_format) = (read_last_serial(&mut self.0)?, LedgerFormat::read_from(&mut self.0)?);
+        Ok(ShardCounters { positions, last_serial, ledger_format })
     }
+}
+
+pub(crate) fn list_ledger_formats(counters: &[ShardCounters]) -> Vec<LedgerFormat> {
+    counters.iter().map(|shard| shard.ledger_format).collect()
 }
 
 /// One direction of a channel, as its two shards have stored it.
@@ -116,7 +122,7 @@ mod tests {
             let idle = ChannelPosition::default();
             let sent = ChannelPosition { discarded_sequence: 3, transmitted_sequence: 5, last_sequence: 7, ..idle };
             let counters = [vec![idle, sent], vec![ChannelPosition { accepted_sequence, ..idle }]]
-                .map(|positions| ShardCounters { positions, last_serial: 0 });
+                .map(|positions| ShardCounters { positions, ..ShardCounters::default() });
             assert_eq!(check_channels(&counters).is_ok(), is_consistent, "accepted_sequence {accepted_sequence}");
         }
     }

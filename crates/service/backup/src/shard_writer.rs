@@ -6,6 +6,7 @@ use anyhow::{Result, bail, ensure};
 use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesOrdered;
+use kenvat_kernel::restore::LedgerFormat;
 use kenvat_protocol::ShardId;
 use kenvat_protocol::backup::{
     BackupRequest, BackupResponse, MAX_FRAGMENT_BYTES, RestoreProgress, RestoreStep, TokenPolicy,
@@ -13,7 +14,7 @@ use kenvat_protocol::backup::{
 use tokio::sync::mpsc;
 
 use crate::Transport;
-use crate::counters::ShardCounters;
+use crate::counters::{ShardCounters, list_ledger_formats};
 use crate::parts::map_shards;
 use crate::transport::{REQUEST_TIMEOUT, RETRY_DELAY, Replica, get_cluster_map};
 use crate::window::RequestWindow;
@@ -37,6 +38,15 @@ impl<T: Transport> Restore<'_, T> {
 
     /// Starts the shards, which the caller has written and verified. Both slices begin with shard 1.
     pub async fn finish_shards(&self, chunk_counts: &[u64], counters: &[ShardCounters]) -> Result<()> {
+        let mut chunk_counts = chunk_counts.to_vec();
+        if let Some(batch) = LedgerFormat::build_root_batch(&list_ledger_formats(counters)) {
+            let (index, chunk) = (chunk_counts[0], batch.into_bytes());
+            let is_committed = |progress: RestoreProgress| progress.chunk_count > index || progress.is_finished;
+            self.create_writer(ShardId::ROOT)
+                .commit_step(|offset| create_write_step(index, &chunk, offset), |writer| is_committed(writer.progress))
+                .await?;
+            chunk_counts[0] += 1;
+        }
         let last_serials = Vec::from_iter(counters.iter().map(|shard| shard.last_serial));
         let revoked_serials = (self.token_policy == TokenPolicy::Revoke).then_some(last_serials);
         let finish_shard = async |shard: ShardId| {

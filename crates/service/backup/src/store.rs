@@ -380,14 +380,14 @@ impl BackupStore {
         }
     }
 
-    pub(crate) async fn write_node_copy(&self, copy: &NodeCopy) -> Result<()> {
+    pub async fn write_node_copy(&self, copy: &NodeCopy) -> Result<()> {
         let name = format!("{COPIES_NAME}/{}.json", copy.name);
         let result = self.write_object(&name, encode_file(copy)?.into(), PutMode::Overwrite).await;
         result.with_context(|| format!("cannot write {}", self.describe_object(&name)))
     }
 
     /// Returns the copies in the order of their names.
-    pub(crate) async fn read_node_copies(&self) -> Result<Vec<NodeCopy>> {
+    pub async fn read_node_copies(&self) -> Result<Vec<NodeCopy>> {
         let path = &self.get_path(COPIES_NAME);
         let objects = self.send_request(path, || self.objects.list(Some(path)).try_collect::<Vec<_>>()).await;
         let objects = objects.with_context(|| format!("cannot list {}", self.describe_object(COPIES_NAME)))?;

@@ -38,7 +38,7 @@ fn build_wide_blocks() -> Vec<u8> {
 
 #[test]
 fn largest_released_module_compiles_within_the_memory_limit() {
-    let (_, module, mut job) = queue_module(include_bytes!("../../../../modules/tests/released/ledger-0.3.0.wasm"));
+    let (_, module, mut job) = queue_module(include_bytes!("../../../../core/vats/wasm/ledger-0.3.0.wasm"));
     job.limits.max_cpu_time_s = 60;
     run_job(job).unwrap();
     assert!(module.is_compiled());

@@ -12,8 +12,9 @@ use kenvat_protocol::tables::{
 use kenvat_protocol::{AccountId, ShardId, VatId};
 
 use super::ExportedTotals;
-use super::messages::{ConversionMessage, EncodedMessage};
-use crate::ids::{Epoch, PurseKey};
+use super::cursors::{insert_offer_position, mark_converted_ledger};
+use super::messages::{ConversionMessage, EncodedMessage, UNKNOWN_KEY_EPOCH};
+use crate::ids::{Epoch, HoldKey, PurseKey};
 use crate::journal::{JournalPosition, JournalSize};
 use crate::messages::PeerMessage;
 use crate::operation::Operation;
@@ -49,6 +50,8 @@ pub enum Action {
     Settings(Box<Settings>),
     StagedMessage(ShardId, AccountId, Box<PeerMessage>),
     Totals(ExportedTotals),
+    /// An offer without a hold.
+    WaitingOffer(HoldKey),
 }
 
 pub fn get_deposit_key(vat: VatId, call_id: u64) -> StateKey {
@@ -65,6 +68,22 @@ pub fn read_revocation_time(purse: PurseKey, epoch: Epoch, host: &mut dyn Host) 
     Ok(times_us.and_then(|times_us| times_us.get(epoch as usize).copied()))
 }
 
+fn get_epoch_key(purse: PurseKey) -> StateKey {
+    StateKey::new(CONVERTED_REVOCATIONS, [purse.vat.0, purse.id, 1])
+}
+
+/// Returns the epoch of a key of `purse` that has `stored_epoch`. That of a converted key is the purse's at the conversion.
+pub fn resolve_key_epoch(stored_epoch: u64, purse: PurseKey, host: &mut dyn Host) -> Result<u64, StateError> {
+    if stored_epoch != UNKNOWN_KEY_EPOCH {
+        return Ok(stored_epoch);
+    }
+    Ok(match read_record::<Epoch>(get_epoch_key(purse), host)? {
+        Some(epoch) => epoch.into(),
+        // The conversion of 0.4.0 has stored only the times.
+        None => read_record::<Vec<u64>>(get_revocation_key(purse), host)?.map_or(0, |times_us| times_us.len() as u64),
+    })
+}
+
 impl Operation<'_> {
     /// Applies the action with `number` in the import of `vat`.
     pub(super) fn apply_action(&mut self, (vat, number): (VatId, u64), action: Action) -> Result<(), StateError> {
@@ -72,7 +91,11 @@ impl Operation<'_> {
         match action {
             Action::Purse(purse) => store.import_purse(purse, host)?,
             Action::Hold(_) if is_injected(Defect::DroppedImportedHold) => {}
-            Action::Hold(hold) => store.insert_hold(hold, host)?,
+            Action::Hold(hold) => {
+                insert_offer_position(hold.key, host);
+                store.insert_hold(hold, host)?
+            }
+            Action::WaitingOffer(key) => insert_offer_position(key, host),
             Action::OverflowPurse(id, account) => store.import_overflow_purse(get_key(id), account, host),
             Action::Items(id, ranges) => store.import_items(get_key(id), &ranges, host)?,
             Action::IssuedCount(count) => store.import_issued_count(vat, count, host)?,
@@ -83,7 +106,10 @@ impl Operation<'_> {
                     store.replace_listener(get_key(id), Some(&listener), purse.account.into(), host)?;
                 }
             }
-            Action::Epoch(id, epoch) => store.import_epoch(get_key(id), epoch, host)?,
+            Action::Epoch(id, epoch) => {
+                put_record(get_epoch_key(get_key(id)), &epoch, host);
+                store.import_epoch(get_key(id), epoch, host)?
+            }
             Action::RevocationTimes(id, times_us) => put_record(get_revocation_key(get_key(id)), &times_us, host),
             Action::Journal(issuer, size, position) => {
                 self.service.journals.import_journal(vat, issuer, size, position, host)?
@@ -121,6 +147,7 @@ impl Operation<'_> {
 
     /// Each shard keeps the settings of its own partition until the next change. On the home, those of the first one count.
     fn import_settings(&mut self, vat: VatId, settings: Settings) -> Result<(), StateError> {
+        mark_converted_ledger(settings.ledger, self.host);
         if vat == settings.ledger {
             settings.partitions.iter().for_each(|partition| self.list_shard(vat, partition.shard()));
         }

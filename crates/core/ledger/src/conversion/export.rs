@@ -205,6 +205,7 @@ pub struct ExportDecoder {
     revocation_times: BTreeMap<PurseId, Vec<u64>>,
     /// By escrow, the holds that are in no request for a check yet.
     unchecked_holds: BTreeMap<VatId, Vec<CheckedHold>>,
+    waiting_offers: Vec<HoldKey>,
     totals: ExportedTotals,
     issued_count: u32,
     purse_count: u32,
@@ -257,6 +258,7 @@ impl ExportDecoder {
             revocations: BTreeMap::new(),
             revocation_times: BTreeMap::new(),
             unchecked_holds: BTreeMap::new(),
+            waiting_offers: Vec::new(),
             totals: ExportedTotals::default(),
             issued_count: 0,
             purse_count: 0,
@@ -479,8 +481,12 @@ impl ExportDecoder {
     }
 
     fn decode_offer(&mut self, record: &mut Record<'_, '_>) -> Result<Option<Action>> {
-        let ((offer_key, OfferEntry::Held(hold)), Some((_, purse))) = (record.decode_element()?, self.last_purse)
-        else {
+        let ((offer_key, entry), Some((_, purse))) = (record.decode_element()?, self.last_purse) else {
+            return Ok(None);
+        };
+        let key = HoldKey { purse: PurseKey::new(self.vat, purse), offer_key };
+        let OfferEntry::Held(hold) = entry else {
+            self.waiting_offers.push(key);
             return Ok(None);
         };
         let ExportedHold { amount, escrow, offer_id, account, is_cancellable, is_cancel_sent, spending_facet, .. } =
@@ -493,7 +499,7 @@ impl ExportDecoder {
             self.stage_hold_check(VatId(escrow));
         }
         Ok(Some(Action::Hold(Hold {
-            key: HoldKey { purse: PurseKey::new(self.vat, purse), offer_key },
+            key,
             amount,
             escrow: VatId(escrow).shard(),
             offer_id,
@@ -648,6 +654,8 @@ impl ExportDecoder {
         }
         self.stage_waiting_calls();
         self.actions.push_back(Action::Totals(self.totals));
+        // An import that 0.4.0 has begun continues by the number of its actions, so new ones come last.
+        self.actions.extend(self.waiting_offers.drain(..).map(Action::WaitingOffer));
         Ok(())
     }
 

@@ -8,6 +8,7 @@
 
 mod actions;
 mod calls;
+mod cursors;
 mod export;
 mod messages;
 
@@ -24,10 +25,11 @@ use serde::{Deserialize, Serialize};
 
 #[cfg(doc)]
 use self::actions::Action;
-pub(crate) use self::actions::read_revocation_time;
+pub(crate) use self::actions::{read_revocation_time, resolve_key_epoch};
+pub(crate) use self::cursors::{OfferRange, has_wasm_cursors};
 use self::export::ExportDecoder;
+pub(crate) use self::messages::ConversionMessage;
 pub use self::messages::report_unknown_holds;
-pub(crate) use self::messages::{ConversionMessage, UNKNOWN_KEY_EPOCH};
 use crate::LedgerService;
 use crate::messages::PeerMessage;
 use crate::operation::Operation;

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Progress;
 use crate::call::{Call, Key, Method, Placement, TransferKind, Withdrawal};
-use crate::conversion::UNKNOWN_KEY_EPOCH;
+use crate::conversion::resolve_key_epoch;
 use crate::ids::{Facet, LedgerObject, PurseKey, PurseObject};
 use crate::messages::{PeerMessage, StepResult};
 use crate::operation::{Answer, Operation, create_first_reference, create_handle};
@@ -237,8 +237,8 @@ impl Operation<'_> {
         let awaits_receipt = matches!(call.method, Method::WaitForReceipt(_));
         match record.state {
             KeyState::Finished(result) => {
-                if let LedgerObject::Purse(PurseObject { epoch, facet: Facet::Full, .. }) = call.target
-                    && ![u64::from(epoch), UNKNOWN_KEY_EPOCH].contains(&record.epoch)
+                if let LedgerObject::Purse(PurseObject { key, epoch, facet: Facet::Full }) = call.target
+                    && u64::from(epoch) != resolve_key_epoch(record.epoch, key, self.host)?
                 {
                     check_foreign_result(&result)?;
                 }

@@ -3,6 +3,8 @@
 //! The service sends `add` once for each hold, and the escrow answers with exactly one release. The right to reply travels with
 //! those messages.
 
+use std::collections::BTreeMap;
+
 use kenvat_interface::limits::MAX_PAGE_ENTRY_COUNT;
 use kenvat_interface::{
     Amount, EntryKind, Handle, HoldInfo, OfferId, OfferInfo, OfferState, Outcome, Page, Receipt, SubmittedOffer,
@@ -17,6 +19,7 @@ use super::keys::NewKey;
 use super::waiters::create_key_reply;
 use super::{Clearance, Progress, return_if_waiting};
 use crate::call::{Call, Method, Offer, OfferName};
+use crate::conversion::OfferRange;
 use crate::escrow_messages::{EscrowMessage, FundedOffer};
 use crate::ids::{HoldKey, PurseKey, get_escrow_vat};
 use crate::journal::Details;
@@ -38,6 +41,10 @@ pub type OfferLocation = (ShardId, u64);
 /// Returns the offer key of a `submit_offer`, unless its purse has another offer with that key.
 fn get_keyed_offer_key(id: KeyId) -> u64 {
     id.checksum & OFFER_KEY_MASK
+}
+
+fn describe_hold(Hold { key, amount, escrow, .. }: Hold) -> HoldInfo {
+    HoldInfo { offer_key: key.offer_key, amount, escrow: Some(get_escrow_vat(escrow).0) }
 }
 
 impl Operation<'_> {
@@ -253,29 +260,38 @@ impl Operation<'_> {
         cursor: Option<u64>,
         viewer: Viewer,
     ) -> Result<Page<HoldInfo>, StateError> {
-        let (first_offer_key, limit) = (cursor.unwrap_or(0), MAX_PAGE_ENTRY_COUNT + 1);
-        let holds = self.service.store.list_holds(purse, first_offer_key, limit, self.host)?;
-        let mut entries =
-            std::collections::BTreeMap::from_iter(holds.into_iter().map(|Hold { key, amount, escrow, .. }| {
-                (key.offer_key, HoldInfo { offer_key: key.offer_key, amount, escrow: Some(get_escrow_vat(escrow).0) })
-            }));
+        let (start, limit) = (cursor.unwrap_or(0), MAX_PAGE_ENTRY_COUNT + 1);
+        let holds = self.service.store.list_holds(purse, start, limit, self.host)?;
+        let unread_key = holds.get(MAX_PAGE_ENTRY_COUNT).map(|hold| hold.key.offer_key);
+        let mut offers = BTreeMap::from_iter(
+            holds.into_iter().map(describe_hold).map(|info| ((info.offer_key, info.offer_key), info)),
+        );
         // The offers that `viewer` does not see must not make the page expensive, so it can end early.
         let steps = &self.service.steps;
         let find_next_key = |offer_key: &u64| steps.find_offer_key(purse, offer_key.checked_add(1)?);
-        let mut offer_keys = std::iter::successors(steps.find_offer_key(purse, first_offer_key), find_next_key);
+        let mut offer_keys = std::iter::successors(steps.find_offer_key(purse, start), find_next_key);
         for offer_key in offer_keys.by_ref().take(2 * limit) {
             if let Some(amount) = self.find_waiting_amount(HoldKey { purse, offer_key }, viewer) {
-                entries.entry(offer_key).or_insert(HoldInfo { offer_key, amount, escrow: None });
+                offers.entry((offer_key, offer_key)).or_insert(HoldInfo { offer_key, amount, escrow: None });
             }
         }
-        let unvisited_key = offer_keys.next();
-        entries.retain(|&offer_key, _| unvisited_key.is_none_or(|unvisited_key| offer_key < unvisited_key));
-        let weigh_entry = |(offer_key, info): (u64, HoldInfo)| {
+        let mut range = OfferRange { offers, end: offer_keys.next().into_iter().chain(unread_key).min() };
+        self.reorder_converted_offers(purse, start, &mut range, viewer)?;
+        let OfferRange { mut offers, end } = range;
+        offers.retain(|&(position, _), _| end.is_none_or(|end| position < end));
+        let weigh_entry = |((position, _), info): (_, HoldInfo)| {
             let weight = info.amount.items().len().max(1);
-            (offer_key, info, weight)
+            (position, info, weight)
         };
-        let page = Page::from_entries(entries.into_iter().map(weigh_entry));
-        Ok(Page { next: page.next.or(unvisited_key), ..page })
+        let page = Page::from_entries(offers.into_iter().map(weigh_entry));
+        Ok(Page { next: page.next.or(end), ..page })
+    }
+
+    /// Returns the entry of `key` in [`Self::create_hold_page`].
+    pub fn find_listed_offer(&mut self, key: HoldKey, viewer: Viewer) -> Result<Option<HoldInfo>, StateError> {
+        let create_info = |amount| HoldInfo { offer_key: key.offer_key, amount, escrow: None };
+        let hold = self.service.store.find_hold(key, self.host)?;
+        Ok(hold.map(describe_hold).or_else(|| self.find_waiting_amount(key, viewer).map(create_info)))
     }
 
     fn find_waiting_amount(&self, key: HoldKey, viewer: Viewer) -> Option<Amount> {

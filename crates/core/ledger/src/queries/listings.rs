@@ -8,6 +8,9 @@
 //! | `recover_purses` | The id of the next purse | The shard of a local purse, and otherwise the home |
 //! | | A local id with [`LIST_START_GENERATION`] | That shard, from its first purse |
 //! | | [`SHARD_END_FLAG`], and a shard above the position of a row | The home, from the next shard |
+//!
+//! A Wasm ledger's cursor of `list_purses` has no shard, and continues. One of `recover_purses` is a purse id too, but in an order
+//! that is lost. The service refuses it, and tells its own from it by [`CONVERTED_PURSE_FLAG`].
 
 use std::collections::VecDeque;
 
@@ -21,6 +24,7 @@ use serde::{Deserialize, Serialize};
 
 use super::QueryState;
 use super::requests::Request;
+use crate::conversion::has_wasm_cursors;
 use crate::ids::{Facet, PurseKey, PurseObject, ROW_BITS, create_local_id, is_local_purse, split_local_id};
 use crate::operation::{Answer, Operation};
 use crate::settings::Settings;
@@ -33,6 +37,10 @@ const POSITION_BITS: u32 = ROW_BITS + 1;
 const FIRST_LOCAL_POSITION: u64 = 1 << ROW_BITS;
 /// No fixed purse has reached this generation.
 const SHARD_END_FLAG: u64 = 1 << 52;
+/// Nor this one.
+const CONVERTED_PURSE_FLAG: u64 = 1 << 51;
+/// No local purse has this row. In a Wasm ledger's cursor it stands for the start of a partition.
+const WASM_PARTITION_START_ROW: u32 = (1 << ROW_BITS) - 1;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ListingScope {
@@ -61,6 +69,7 @@ pub struct Listing {
     purses: Vec<ListedPurse>,
     /// Whether the page is full, or the last shard that was read has further purses.
     is_complete: bool,
+    has_wasm_cursors: bool,
 }
 
 impl Listing {
@@ -77,6 +86,9 @@ impl Listing {
         let get_shard_cursor = |&shard: &ShardId| match self.scope {
             ListingScope::Partition(_) => u64::from(shard.0) << POSITION_BITS | self.position,
             ListingScope::Account if self.position == 0 => create_local_id(shard, LIST_START_GENERATION, 0),
+            ListingScope::Account if self.has_wasm_cursors && !is_local_purse(self.position) => {
+                self.position | CONVERTED_PURSE_FLAG
+            }
             ListingScope::Account => self.position,
         };
         self.shards.front().map(get_shard_cursor).or(self.end_cursor)
@@ -99,16 +111,33 @@ impl Listing {
 }
 
 /// Returns the first shard that a page may read, and the position there.
-fn parse_cursor(scope: ListingScope, cursor: u64, settings: &Settings) -> (ShardId, u64) {
+fn parse_cursor(
+    scope: ListingScope,
+    cursor: u64,
+    settings: &Settings,
+    has_wasm_cursors: bool,
+) -> Result<(ShardId, u64), Failure> {
     let shard = u32::try_from((cursor & !SHARD_END_FLAG) >> POSITION_BITS).unwrap_or(u32::MAX);
-    match (scope, split_local_id(cursor)) {
+    Ok(match (scope, split_local_id(cursor)) {
+        (ListingScope::Partition(partition), _) if shard == 0 && cursor > 0 => {
+            (settings.partitions[partition as usize].shard(), cursor)
+        }
         (ListingScope::Partition(_), _) => (ShardId(shard), cursor % (1 << POSITION_BITS)),
+        (_, (_, _, WASM_PARTITION_START_ROW)) if is_local_purse(cursor) => return Err(create_wasm_cursor_failure()),
         (_, (shard, generation, _)) if is_local_purse(cursor) => {
             (shard, if generation == LIST_START_GENERATION { 0 } else { cursor })
         }
         _ if cursor & SHARD_END_FLAG != 0 => (ShardId(shard.saturating_add(1)), 0),
-        _ => (settings.get_partition_vat(PurseKey::new(settings.ledger, cursor)).shard(), cursor),
-    }
+        _ if has_wasm_cursors && cursor & CONVERTED_PURSE_FLAG == 0 => return Err(create_wasm_cursor_failure()),
+        _ => {
+            let id = cursor & !CONVERTED_PURSE_FLAG;
+            (settings.get_partition_vat(PurseKey::new(settings.ledger, id)).shard(), id)
+        }
+    })
+}
+
+fn create_wasm_cursor_failure() -> Failure {
+    Failure::new_invalid_argument("`cursor` is from before the conversion of the ledger; start again without it")
 }
 
 impl Operation<'_> {
@@ -119,7 +148,9 @@ impl Operation<'_> {
         cursor: Option<u64>,
         settings: &Settings,
     ) -> Result<(), Failure> {
-        let (first_shard, position) = cursor.map_or((ShardId(0), 0), |cursor| parse_cursor(scope, cursor, settings));
+        let has_wasm_cursors = scope == ListingScope::Account && has_wasm_cursors(settings.ledger, self.host)?;
+        let (first_shard, position) =
+            cursor.map_or(Ok((ShardId(0), 0)), |cursor| parse_cursor(scope, cursor, settings, has_wasm_cursors))?;
         let (ledger, own_shard) = (settings.ledger, self.shard());
         let (shards, end_cursor) = if own_shard == ledger.shard() {
             // A payout can create an account's first purse on any shard with the settings, before the home learns of it.
@@ -137,6 +168,7 @@ impl Operation<'_> {
             end_cursor,
             purses: Vec::new(),
             is_complete: false,
+            has_wasm_cursors,
         };
         self.service.queries.set_state(number, QueryState::Listing(listing));
         self.service.queries.set_deadline(number, Some(self.host.get_steady_time_us() + PAGE_TIMEOUT_US));

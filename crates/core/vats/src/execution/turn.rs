@@ -101,8 +101,7 @@ impl Dispatcher<'_, '_> {
         let accounts = &self.shared.accounts;
         let quota = accounts.get_configured_quotas(input.account).max_shard_ledger_bytes;
         let has_margin = accounts.get_usage(input.account).ledger_bytes < quota.saturating_add(OVER_QUOTA_TOTAL_BYTES);
-        let is_current =
-            self.context.runtime.legacy_ledger_code.as_ref().is_some_and(|code| code.hash == self.vat.record.code_hash);
+        let is_current = self.context.runtime.get_wasm_ledger_code().hash == self.vat.record.code_hash;
         input.kind == InputKind::Call
             && !input.is_guaranteed
             && (input.id == LEDGER_RECOVERY_OBJECT || is_current && has_margin)

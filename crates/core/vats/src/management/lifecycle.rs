@@ -32,7 +32,7 @@ const STARTING_PARTITION_BYTES: u64 = 192 << 10;
 pub enum VatCode {
     /// A module that is stored on the shard.
     Contract(CodeHash),
-    /// [`VatOptions::legacy_ledger_module`](crate::VatOptions::legacy_ledger_module).
+    /// A Wasm ledger, which only a shard that has not converted its ledgers starts.
     Ledger,
     /// The partition of a ledger with this id. It cannot be refused, so [`Vats::check_ledger_quotas`] must precede it.
     Partition(VatId),
@@ -107,9 +107,7 @@ impl Vats {
         let shared = &mut self.shared;
         let code_hash = match code {
             VatCode::Ledger | VatCode::Partition(_) => {
-                let code =
-                    context.runtime.legacy_ledger_code.clone().expect("a Wasm ledger needs `legacy_ledger_module`");
-                shared.insert_module(code, context)?
+                shared.insert_module(context.runtime.get_wasm_ledger_code().clone(), context)?
             }
             VatCode::Contract(hash) => match shared.retain_module(hash, context)? {
                 Ok(()) => hash,

@@ -22,7 +22,7 @@ use self::collect::{MapKnowledge, ReplicaCopy};
 pub use self::collect::{NodeCopy, NodeDirectory, collect_node};
 pub use self::report::{SalvageReport, ShardLoss};
 use self::selection::{Candidate, Fork, select_replica};
-use crate::counters::{ChannelSides, ShardCounters, apply_operations, check_channels};
+use crate::counters::{ChannelSides, ShardCounters, apply_operations, check_channels, list_ledger_formats};
 use crate::manifest::{AcceptedLoss, Manifest, ShardManifest};
 use crate::parts::{PartWriter, map_shards, read_parts};
 use crate::{BackupStore, Progress};
@@ -52,10 +52,9 @@ impl<'a> Salvage<'a> {
         let (knowledge, mut report) = summarize_copies(&copies, options)?;
         let replicas = select_replicas(&copies, options, &mut report)?;
         progress.start_copy(sum_part_bytes(&replicas));
-        let read_shard = |shard| summarize_replica(collection, replicas.get(&shard), progress);
+        let read_shard = |shard| read_replica(collection, replicas.get(&shard), progress, async |_| Ok(()));
         let last_shard = replicas.keys().last().map_or(0, |shard| shard.0);
-        let (mut counters, ledger_formats): (Vec<_>, Vec<_>) =
-            map_shards(knowledge.shard_count.max(last_shard) as usize, read_shard).await?.into_iter().unzip();
+        let mut counters = map_shards(knowledge.shard_count.max(last_shard) as usize, read_shard).await?;
         // Every map that names a shard may be lost, together with its replicas.
         let is_used = |position: &ChannelPosition| *position != ChannelPosition::default();
         let last_peer_index = counters.iter().filter_map(|shard| shard.positions.iter().rposition(is_used)).max();
@@ -70,7 +69,7 @@ impl<'a> Salvage<'a> {
                 report.record_loss(shard).is_missing = true;
             }
         }
-        check_conversion(&ledger_formats, &report)?;
+        check_conversion(&list_ledger_formats(&counters), &report)?;
         Ok(Self { report, collection, replicas, counters, admin_token_generation: knowledge.admin_token_generation })
     }
 
@@ -142,17 +141,6 @@ fn check_conversion(formats: &[LedgerFormat], report: &SalvageReport) -> Result<
         format_ids(report.damaged_shards.keys().copied())
     );
     Ok(())
-}
-
-async fn summarize_replica(
-    collection: &BackupStore,
-    replica: Option<&ReplicaCopy>,
-    progress: &Progress,
-) -> Result<(ShardCounters, LedgerFormat)> {
-    let mut state = MemoryState::default();
-    let read_chunk = async |chunk: bytes::Bytes| apply_operations(&mut state, &chunk, LedgerFormat::needs_key);
-    let counters = read_replica(collection, replica, progress, read_chunk).await?;
-    Ok((counters, LedgerFormat::read_from(&mut state)?))
 }
 
 /// Fails unless every member of every map has a copy or is one of `options.lost_nodes`.

@@ -58,6 +58,12 @@ struct Record {
     failure: Option<String>,
 }
 
+impl Record {
+    fn new(stage: Stage) -> Self {
+        Self { stage, record_count: 0, failure: None }
+    }
+}
+
 /// The kind of ledger that a shard has, and its way from one to the other.
 pub struct LedgerKind {
     pub conversion: Option<Box<LedgerConversion>>,
@@ -95,11 +101,11 @@ impl LedgerKind {
                 overlay.put_record(NATIVE_LEDGER_KEY, &());
             } else {
                 let stage = if is_new { Stage::Undecided } else { Stage::Draining };
-                overlay.put_record(CONVERSION_KEY, record.insert(Record { stage, record_count: 0, failure: None }));
-                if shard == ShardId::ROOT {
-                    overlay.put_record(PROGRESS_KEY, progress.insert(Progress::new(context.clock.unix_time_us)));
-                }
+                overlay.put_record(CONVERSION_KEY, record.insert(Record::new(stage)));
             }
+        }
+        if shard == ShardId::ROOT && record.is_some() && progress.is_none() {
+            overlay.put_record(PROGRESS_KEY, progress.insert(Progress::new(context.clock.unix_time_us)));
         }
         let conversion = record.map(|record| Box::new(LedgerConversion::new(record, context.clock.now)));
         Ok(Self { conversion, coordinator: progress.map(|progress| Box::new(Coordinator::new(progress))), is_native })
