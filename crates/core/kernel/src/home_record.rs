@@ -3,6 +3,7 @@
 //! A reference can be stored anywhere, so a rotation cannot find the copies. It gives the home a new object id instead.
 
 use kenvat_protocol::abi::ROOT_OBJECT;
+use kenvat_protocol::codec::decode_trailer;
 use kenvat_protocol::message::ObjectReference;
 use kenvat_protocol::state::{StateError, StateKey, StateReader};
 use kenvat_protocol::tables::ACCOUNTS;
@@ -21,6 +22,9 @@ pub struct HomeRecord {
     pub object_id: u64,
     /// The serial number of the listed token that the operator has issued for the home.
     pub issued_token_serial: Option<u64>,
+    /// A reference to one of the account's wallets has the value at its issue. Each rotation raises it, from format version 5 on.
+    #[serde(deserialize_with = "decode_trailer")]
+    pub wallet_generation: u64,
 }
 
 fn create_home_key(account: AccountId) -> StateKey {

@@ -36,6 +36,7 @@ mod registration;
 mod repair;
 mod settings;
 pub mod settlement;
+mod spending_facets;
 mod steps;
 pub mod store;
 
@@ -62,6 +63,7 @@ use self::policy::Verdicts;
 use self::queries::Queries;
 use self::registration::KnownRegistrations;
 use self::settings::SettingsCache;
+pub use self::spending_facets::WalletFacetOrder;
 use self::steps::{StepId, Steps};
 use self::store::{Store, StoreOptions};
 

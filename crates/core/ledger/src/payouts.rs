@@ -5,6 +5,7 @@ use kenvat_protocol::message::ReplyTarget;
 use kenvat_protocol::operator::OrphanedPayout;
 use kenvat_protocol::state::{StateError, StateKey};
 use kenvat_protocol::tables::LEDGER_ORPHANED_PAYOUTS;
+use kenvat_protocol::versions::FORMAT_VERSION_5;
 use kenvat_protocol::{Role, ShardId, Status, VatId};
 use kenvat_shard_state::Refusal;
 use serde::Serialize;
@@ -13,7 +14,7 @@ use crate::conversion::read_revocation_time;
 use crate::ids::{Epoch, Facet, HoldKey, Owner, PurseKey, PurseObject};
 use crate::journal::Details;
 use crate::operation::{Operation, create_reply};
-use crate::receipts::{Notice, PaidOffer, PayoutResult};
+use crate::receipts::{Notice, PaidOffer, PayoutResult, is_receipt_limited};
 use crate::settlement::{Apply, Credit, CreditPurpose, Payout, ReceiptRoute, Release, ReleaseOutcome};
 use crate::store::records::put_record;
 use crate::store::{Hold, NewPurse};
@@ -27,6 +28,8 @@ enum Payee {
     /// The destination is unusable, and the amount is empty.
     Nobody,
     NewPurse(PurseKey),
+    /// A new purse that the receipt must not have, because it is an heir's, or because the offer's source permitted less.
+    Withheld(PurseKey),
     /// The account is at its quota. The purse is not put in a receipt, because it may hold the payouts of the account's other vats.
     Overflow(PurseKey),
 }
@@ -179,7 +182,9 @@ impl Operation<'_> {
         };
         let Credit { account, amount, purpose, .. } = credit;
         let purse = match payee {
-            Payee::Named(purse) | Payee::NewPurse(purse) | Payee::Overflow(purse) => Some(purse),
+            Payee::Named(purse) | Payee::NewPurse(purse) | Payee::Withheld(purse) | Payee::Overflow(purse) => {
+                Some(purse)
+            }
             Payee::Nobody => None,
         };
         let mut details = Details { settlement, ..Details::default() };
@@ -210,6 +215,15 @@ impl Operation<'_> {
                     return Ok(());
                 }
                 PayoutResult::NewPurse(purse)
+            }
+            Payee::Withheld(purse) => {
+                let (settings, account) = (self.get_settings(ledger)?, self.resolve_heir(account)?);
+                self.request_purse_approval(purse, account, None, &settings);
+                if self.host.get_format_version() >= FORMAT_VERSION_5 {
+                    PayoutResult::Withheld
+                } else {
+                    PayoutResult::Overflow
+                }
             }
             Payee::Named(_) | Payee::Nobody => PayoutResult::Named,
             Payee::Overflow(_) => PayoutResult::Overflow,
@@ -265,6 +279,9 @@ impl Operation<'_> {
         self.mark_registered(ledger, account)?;
         let owner = Owner { account, token: if credit.is_delegated { Owner::UNKNOWN_TOKEN } else { 0 } };
         match self.service.store.create_purse(new_purse, owner, self.host) {
+            Ok(purse) if account != credit.account || is_receipt_limited(&credit.destination) => {
+                Ok(Some(Payee::Withheld(purse)))
+            }
             Ok(purse) => Ok(Some(Payee::NewPurse(purse))),
             Err(failure) => {
                 failure.into_refusal()?;

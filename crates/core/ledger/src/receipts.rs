@@ -4,9 +4,11 @@
 //! that credits a part of it sends a [`Notice`] there. A notice can precede the release, so the hold counts both, and stays until
 //! nothing is missing. Every other receipt leaves from the shard of its payout.
 
+use std::sync::Arc;
+
 use kenvat_interface::{Amount, Outcome, PurseId, Receipt};
 use kenvat_protocol::codec::{decode_value, encode_value};
-use kenvat_protocol::message::ReplyTarget;
+use kenvat_protocol::message::{Message, MessageKind, ObjectReference, ReplyTarget};
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::{AccountId, Role, VatId};
 use serde::{Deserialize, Serialize};
@@ -24,6 +26,9 @@ const OVERFLOW_REASON: &str = "the destination is unusable and the account is at
 const UNAPPROVED_REASON: &str = "the destination is unusable and the issuer's policy has not approved a new purse; \
     recover_purses asks it again, and lists the purse once it has";
 
+const WITHHELD_REASON: &str =
+    "the destination is unusable, and only the account of the new purse can get it; use recover_purses";
+
 /// Which purse has got a payout.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum PayoutResult {
@@ -32,6 +37,8 @@ pub enum PayoutResult {
     NewPurse(PurseKey),
     Overflow,
     Unapproved,
+    /// A new purse that the receiver of the receipt is not entitled to. Format version 4 has [`Self::Overflow`] in its place.
+    Withheld,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -74,6 +81,28 @@ impl Settling {
     }
 }
 
+/// Among the methods that an offer's destination permits, says that its receipt must not have a new purse. A ledger removes this
+/// name from the destinations of its callers, and version 0.4.0 passes it on.
+const WITHHOLDING_MARKER: &str = "";
+
+/// Keeps a new purse out of the receipt of the offer in `message`, unless the reference that it calls also permits `withdraw`.
+/// `destination` must permit no other method than `deposit`, or all.
+#[inline]
+pub fn limit_receipt(message: &Message, destination: &mut ObjectReference) {
+    let MessageKind::Call { target: source, .. } = &message.kind else { return };
+    let methods = source.restriction.as_ref().and_then(|restriction| restriction.methods.as_ref());
+    if methods.is_some_and(|methods| !methods.iter().any(|method| method == "withdraw")) {
+        let restriction = Arc::make_mut(destination.restriction.get_or_insert_default());
+        restriction.methods.get_or_insert_with(|| vec!["deposit".into()]).insert(0, WITHHOLDING_MARKER.into());
+    }
+}
+
+/// Returns whether [`limit_receipt`] has marked `destination`.
+pub fn is_receipt_limited(destination: &ObjectReference) -> bool {
+    let methods = destination.restriction.as_ref().and_then(|restriction| restriction.methods.as_ref());
+    methods.and_then(|methods| methods.first()).is_some_and(|method| method == WITHHOLDING_MARKER)
+}
+
 #[inline]
 fn create_paid_receipt(
     amount: Amount,
@@ -86,6 +115,7 @@ fn create_paid_receipt(
         PayoutResult::NewPurse(purse) => (Some(purse), None),
         PayoutResult::Overflow => (None, Some(OVERFLOW_REASON.into())),
         PayoutResult::Unapproved => (None, Some(UNAPPROVED_REASON.into())),
+        PayoutResult::Withheld => (None, Some(WITHHELD_REASON.into())),
     };
     let settlement = settlement.map(|(shard, number)| kenvat_interface::SettlementId { shard: shard.0, number });
     Receipt { outcome: Outcome::Paid, amount, change, reason, purse, settlement }

@@ -130,6 +130,13 @@ impl ObjectReference {
         Ok(Self { vat: self.vat, object_id: self.object_id, restriction })
     }
 
+    /// Returns a reference that also ends at `expiry`.
+    pub fn limit_expiry(self, expiry: &Expiry) -> Self {
+        let add_limit =
+            |reference: Self, limit| reference.attenuate(None, Some(limit)).expect("only methods can exceed a limit");
+        expiry.iter_limits().fold(self, add_limit)
+    }
+
     #[inline]
     pub fn encode(&self, output: &mut Vec<u8>) {
         output.push(if self.restriction.is_some() { REFERENCE_IS_RESTRICTED } else { REFERENCE_IS_UNRESTRICTED });

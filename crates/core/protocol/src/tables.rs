@@ -117,6 +117,8 @@ define_tables! {
     FACET_ACCOUNTS = 135;
     /// `[vat, spending facet]`: its period and its subject, if it has either.
     FACET_TERMS = 200;
+    /// `[vat, purse, subject hash]`: the wallet's facet from format version 4 under whose id the subject's keys of that purse are.
+    ADOPTED_KEY_SCOPES = 186;
     /// `[vat, purse]`: its listener, and who is charged for that.
     PURSE_LISTENERS = 136;
     /// `[ledger, account]`: the account's last overflow purse.
@@ -264,6 +266,10 @@ define_tables! {
     WALLETS = 203;
     /// `[account, subject hash; 2]`: the subject and the serial of a wallet.
     WALLET_SUBJECTS = 204;
+    /// `[account, subject hash; 2]`: the unanswered changes of the subject's wallet.
+    WALLET_QUEUES = 184;
+    /// `[account]`: the size of the unanswered changes of its wallets.
+    WALLET_TASK_BYTES = 185;
     /// On the root shard, `[account]`: the heir of an account whose deletion has begun.
     ACCOUNT_HEIRS = 205;
     /// `[0, session]`: the idle timeout that its creator has chosen. `[1, steady time, session]`: it can expire then.

@@ -10,6 +10,7 @@ use kenvat_protocol::cluster::AdminToken;
 use kenvat_protocol::session::{SessionRequest, SessionResponse};
 use kenvat_protocol::state::MemoryState;
 use kenvat_protocol::status::ShardStatus;
+use kenvat_protocol::versions::FormatVersion;
 use kenvat_protocol::{Clock, ShardId, Timestamp, Token};
 use kenvat_sandbox::{Engine, EngineOptions, ExecutionMode};
 use rand::{Rng, SeedableRng};
@@ -42,7 +43,7 @@ pub struct Cluster {
 
 impl Cluster {
     pub fn new(options: HarnessOptions) -> Self {
-        let HarnessOptions { shard_count, seed, faults, is_compiled, mut kernel } = options;
+        let HarnessOptions { shard_count, seed, faults, is_compiled, mut kernel, format_version } = options;
         // A job would make the timing depend on what other tests have left in the engine's cache.
         kernel.vats.max_inline_module_bytes = usize::MAX;
         kernel.vats.report_failure.get_or_insert(print_failure);
@@ -50,12 +51,13 @@ impl Cluster {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let admin_token = Token { shard: ShardId::ROOT, secret: rng.random() };
         let create_host = |id| {
-            let runtime = Runtime::new(
+            let mut runtime = Runtime::new(
                 if is_compiled { COMPILING_ENGINE.clone() } else { ENGINE.clone() },
                 kernel.clone(),
                 admin_token.to_hash(),
                 rng.random(),
             );
+            runtime.set_format_version(format_version);
             let mut host = ShardHost::new(ShardId(id), shard_count, runtime);
             host.open_shard(Clock { now: Timestamp::ZERO, unix_time_us: START_UNIX_TIME_US });
             host
@@ -154,6 +156,11 @@ impl Cluster {
     /// Gives every worker a cluster map with `token`.
     pub fn set_admin_token(&mut self, token: AdminToken) {
         self.hosts.iter_mut().for_each(|host| host.runtime.set_admin_token(token));
+    }
+
+    /// Gives every worker a cluster map whose active format is `version`, as `finalize-upgrade` does.
+    pub fn set_format_version(&mut self, version: FormatVersion) {
+        self.hosts.iter_mut().for_each(|host| host.runtime.set_format_version(version));
     }
 
     /// Discards the memory of `shard` and some of its uncommitted batches. Input to it is lost until it starts again.

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use kenvat_kernel::KernelOptions;
+use kenvat_protocol::versions::{FormatVersion, RELEASE_VERSIONS};
 
 /// Random faults. The default injects none.
 #[derive(Clone, Copy, Debug, Default)]
@@ -76,6 +77,8 @@ pub struct HarnessOptions {
     /// adds about a second per module, and needs the feature `compiler`. See `journal/engine-tiers.md`.
     pub is_compiled: bool,
     pub kernel: KernelOptions,
+    /// An earlier one than the default stands for a cluster whose update is not finalized.
+    pub format_version: FormatVersion,
 }
 
 impl Default for HarnessOptions {
@@ -86,6 +89,7 @@ impl Default for HarnessOptions {
             faults: Faults::default(),
             is_compiled: false,
             kernel: KernelOptions::default(),
+            format_version: RELEASE_VERSIONS.newest,
         }
     }
 }

@@ -101,7 +101,8 @@ impl BuiltInObjects<'_, '_> {
                 let call_without_reply = Call { caller: Caller { reply: None, ..call.caller }, ..*call };
                 self.set_account_status(&call_without_reply, account, AccountStatus::Deleted { heir })?;
                 let object_id = self.services.allocate_home_object_id();
-                self.services.save_home_record(account, HomeRecord { object_id, issued_token_serial: None });
+                let record = HomeRecord { object_id, issued_token_serial: None, wallet_generation: u64::MAX };
+                self.services.save_home_record(account, record);
                 (home_shard, Stage::ClearHome(0, [account.0, 0, 0]))
             }
             Stage::ClearHome(index, parts) => (home_shard, self.clear_home_table(account, index, parts)?),

@@ -154,8 +154,8 @@ impl BuiltInObjects<'_, '_> {
         Ok(Outcome::Reply(NamedAccount { account, name }.into_value()))
     }
 
-    /// Revokes every token for the home and every reference to it or to a contract's control, and issues a token for a new
-    /// reference.
+    /// Revokes every token for the home and every reference to it, to a contract's control or to a wallet, and issues a token
+    /// for a new reference.
     pub(super) fn replace_home_tokens(
         &mut self,
         call: &Call<'_>,
@@ -197,7 +197,9 @@ impl BuiltInObjects<'_, '_> {
                 ISSUED_TOKEN_LABEL.into(),
             )?)
         };
-        self.services.save_home_record(account, HomeRecord { object_id, issued_token_serial });
+        let ends_wallets = object_id != ROOT_OBJECT && self.has_format_version_5();
+        let wallet_generation = if ends_wallets { self.services.allocate_serial() } else { 0 };
+        self.services.save_home_record(account, HomeRecord { object_id, issued_token_serial, wallet_generation });
         Ok(Outcome::Reply(NamedAccount { account, name: record.name }.into_value()))
     }
 }

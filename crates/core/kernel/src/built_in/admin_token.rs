@@ -40,7 +40,10 @@ impl BuiltInObjects<'_, '_> {
         let mut administration = ADMINISTRATION;
         if !is_first {
             let object_id = self.services.allocate_home_object_id();
-            self.services.save_home_record(OPERATOR_ACCOUNT, HomeRecord { object_id, issued_token_serial: None });
+            self.services.save_home_record(
+                OPERATOR_ACCOUNT,
+                HomeRecord { object_id, issued_token_serial: None, wallet_generation: 0 },
+            );
             administration = ObjectReference { object_id, ..administration };
             self.sessions.end_retired_home_sessions(&administration, self.services);
         }

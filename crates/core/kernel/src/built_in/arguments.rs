@@ -211,7 +211,8 @@ impl Name {
         if has_valid_characters && (1..=MAX_NAME_LENGTH).contains(&name.len()) {
             return Ok(());
         }
-        Err(format!("name {name:?} must have 1 to {MAX_NAME_LENGTH} characters from A-Z a-z 0-9 . _ -"))
+        let name = if name.len() > MAX_TEXT_BYTES { format!("of {} bytes", name.len()) } else { format!("{name:?}") };
+        Err(format!("name {name} must have 1 to {MAX_NAME_LENGTH} characters from A-Z a-z 0-9 . _ -"))
     }
 }
 

@@ -200,7 +200,7 @@ impl BuiltInObjects<'_, '_> {
         // Every token of the home is revoked when the operator issues one, so that one is the oldest.
         let token = self.read_home_tokens(account)?.into_iter().min_by_key(|token| token.serial);
         let issued_token_serial = token.filter(|token| token.label == ISSUED_TOKEN_LABEL).map(|token| token.serial);
-        let record = HomeRecord { object_id: ROOT_OBJECT, issued_token_serial };
+        let record = HomeRecord { object_id: ROOT_OBJECT, issued_token_serial, wallet_generation: 0 };
         self.services.save_home_record(account, record);
         Ok(record)
     }

@@ -3,7 +3,7 @@
 use super::holdings::{HoldingKind, list_holdings};
 use super::{
     Method, accounts, code, control, directory, exported_tokens, ledger_recovery, session_listing, spawn, usage,
-    vat_listing, wallets,
+    vat_listing, wallet_changes, wallets,
 };
 
 pub const METHODS: &[Method] = &[
@@ -26,9 +26,9 @@ pub const METHODS: &[Method] = &[
     ("revoke_purse", "purse", ledger_recovery::revoke_purse),
     ("list_purses", "cursor?", |objects, call| list_holdings(objects, call, HoldingKind::Purses)),
     ("list_offers", "cursor?", |objects, call| list_holdings(objects, call, HoldingKind::Offers)),
-    ("create_wallet", "{subject, purses, references?}, replace?", wallets::create_wallet),
-    ("get_wallet", "subject", wallets::get_wallet),
-    ("delete_wallet", "subject", wallets::delete_wallet),
+    ("create_wallet", "{subject, purses, references?}, replace?", wallet_changes::create_wallet),
+    ("get_wallet", "subject", wallet_changes::get_wallet),
+    ("delete_wallet", "subject", wallet_changes::delete_wallet),
     ("list_wallets", "cursor?", wallets::list_wallets),
     ("describe", "reference", control::describe_reference),
     ("export_token", "reference, token_hash, label?, expiry_us?", exported_tokens::export_token),

@@ -34,6 +34,8 @@ mod system_contracts;
 mod upgrade_requests;
 mod usage;
 mod vat_listing;
+mod wallet_changes;
+mod wallet_queue;
 mod wallets;
 
 use std::time::Duration;
@@ -42,6 +44,7 @@ use bytes::Bytes;
 use kenvat_protocol::abi::is_delegated_session_id;
 use kenvat_protocol::message::{Message, MessageKind, ObjectReference, Reference};
 use kenvat_protocol::state::{StateError, StateKey};
+use kenvat_protocol::versions::FORMAT_VERSION_5;
 use kenvat_protocol::{AccountId, Role, Status};
 use kenvat_shard_state::cost::Credit;
 use kenvat_shard_state::object_ids::{ADMINISTRATION, KERNEL_PEER_OBJECT};
@@ -72,6 +75,9 @@ macro_rules! data_map {
     };
 }
 use data_map;
+
+/// Bounds an error that quotes an argument.
+const MAX_REFUSAL_BYTES: usize = 4096;
 
 enum Outcome {
     Reply(Value),
@@ -187,7 +193,11 @@ impl BuiltInObjects<'_, '_> {
                     self.await_one_way_outcome(&call, &message, target);
                 }
             }
-            Err(failure) => self.services.router.refuse_message(message, &failure.into_refusal()?),
+            Err(failure) => {
+                let mut refusal = failure.into_refusal()?;
+                refusal.reason.truncate(refusal.reason.floor_char_boundary(MAX_REFUSAL_BYTES));
+                self.services.router.refuse_message(message, &refusal);
+            }
         }
         Ok(account)
     }
@@ -248,6 +258,10 @@ impl BuiltInObjects<'_, '_> {
         self.services.work_budget.charge_work(call.caller.account, cost, self.context.clock.now);
         let payer = Payer(call.caller.account, WorkKind::Requests);
         self.services.vats.charge_cost(payer, cost, Credit::NONE, &mut self.context.as_vat_context());
+    }
+
+    fn has_format_version_5(&self) -> bool {
+        self.services.vats.get_format_version(&self.context.runtime.vats) >= FORMAT_VERSION_5
     }
 
     fn read_record<T: DeserializeOwned>(&mut self, key: StateKey) -> Result<Option<T>, StateError> {

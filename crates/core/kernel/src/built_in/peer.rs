@@ -31,7 +31,9 @@ use super::restored_tokens::RequestedToken;
 use super::session_listing::SessionTask;
 use super::spawn::VatParameters;
 use super::usage::{QueryScope, UsageQuery};
-use super::wallets::{WalletRequest, WalletTask};
+use super::wallet_changes::WalletTask;
+use super::wallet_queue::FacetClosure;
+use super::wallets::WalletRequest;
 use super::{BuiltInObjects, Call, MethodResult, Outcome, REPLY_NULL};
 use crate::work_budget::WRITTEN_BYTE_COST;
 
@@ -142,6 +144,7 @@ pub enum Continuation {
     Holdings(HoldingPage),
     /// Like `UsageQueryWithScope`, but the caller gets null.
     StatusChange(UsageQuery, QueryScope),
+    FacetClosure(FacetClosure),
 }
 
 /// A built-in method that waits for replies.
@@ -402,6 +405,11 @@ impl BuiltInObjects<'_, '_> {
                 self.finish_ledger_recovery(home, pending_call.caller, status, reply)?
             }
             Continuation::Wallet(task) => self.continue_wallet_task(task, pending_call.caller, status, reply)?,
+            Continuation::FacetClosure(closure) => {
+                if !self.continue_facet_closure(closure, pending_call.caller, call_id)? {
+                    self.save_pending_call(call_id, &pending_call);
+                }
+            }
             Continuation::Holdings(page) => {
                 if !self.continue_holding_page(page, pending_call.caller, reply) {
                     self.save_pending_call(call_id, &pending_call);

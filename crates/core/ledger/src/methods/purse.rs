@@ -62,12 +62,8 @@ impl Operation<'_> {
                     Forbidden,
                     "a token for less than its whole account cannot name a `subject`"
                 );
-                let (account, count) = (call.owner.account, settings.partition_count());
-                self.register_account(call.ledger, account)?;
-                let partition = purse.get_partition(count);
                 let key =
-                    self.service.store.create_spending_facet(purse, limit, partition, count, call.owner, self.host)?;
-                self.service.store.set_facet_terms(key, period_us, subject.clone(), call.owner, self.host)?;
+                    self.create_spending_facet(purse, (limit, period_us), subject.clone(), call.owner, settings)?;
                 Answer::from_reference(PurseObject { key, epoch: 0, facet: Facet::Spending }.to_reference())
             }
             Method::GetSpendingLimit => {

@@ -2,15 +2,17 @@
 //!
 //! The facet's row has what remains of the limit in the stored period. The first debit of a later period renews it.
 
+use kenvat_interface::PurseId;
 use kenvat_protocol::AccountId;
+use kenvat_protocol::codec::decode_trailer;
 use kenvat_protocol::state::{StateError, StateKey};
-use kenvat_protocol::tables::FACET_TERMS;
+use kenvat_protocol::tables::{ADOPTED_KEY_SCOPES, FACET_TERMS};
 use kenvat_shard_state::Host;
 use serde::{Deserialize, Serialize};
 
-use super::Store;
 use super::records::{put_record, read_record};
 use super::rows::{HAS_FACET_TERMS, Row};
+use super::{MINT_SCOPE, Store};
 use crate::ids::PurseKey;
 
 /// What the record is charged, besides the facet's row.
@@ -21,6 +23,9 @@ struct FacetTerms {
     period: Option<Period>,
     /// With the account that has named the subject.
     subject: Option<(AccountId, String)>,
+    /// For a wallet's facet, what replaces its id in the hashes of its idempotency keys.
+    #[serde(deserialize_with = "decode_trailer")]
+    key_scope: Option<PurseId>,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -62,11 +67,11 @@ pub(super) fn read_allowance((facet, row): (PurseKey, &Row), host: &mut dyn Host
 /// Makes the row of a facet count its current period. It must accompany each debit.
 #[inline]
 pub(super) fn advance_period((facet, row): (PurseKey, &Row), host: &mut dyn Host) -> Result<(), StateError> {
-    if let Some(FacetTerms { period: Some(period), subject }) = read_terms((facet, row), host)?
+    if let Some(terms @ FacetTerms { period: Some(period), .. }) = read_terms((facet, row), host)?
         && period.get_current_index(host) != period.index
     {
         let period = Some(Period { index: period.get_current_index(host), ..period });
-        put_record(get_terms_key(facet), &FacetTerms { period, subject }, host);
+        put_record(get_terms_key(facet), &FacetTerms { period, ..terms }, host);
     }
     Ok(())
 }
@@ -87,9 +92,44 @@ impl Store {
         let origin_us = host.get_steady_time_us();
         let period = period_us.map(|length_us| Period { limit: row.value, length_us, origin_us, index: 0 });
         let subject = subject.map(|subject| (owner.account, subject));
-        put_record(get_terms_key(facet), &FacetTerms { period, subject }, host);
+        put_record(get_terms_key(facet), &FacetTerms { period, subject, key_scope: None }, host);
         owner.charge_bytes(FACET_TERMS_BYTES.cast_signed(), host)?;
         self.write_row(facet.into(), &Row { flags: row.flags | HAS_FACET_TERMS, ..row }, host)
+    }
+
+    /// Returns what stands for `scope`, which is a purse, a spending facet or a mint, in the hashes of its keys.
+    #[inline]
+    pub(super) fn find_key_scope(&mut self, scope: PurseKey, host: &mut dyn Host) -> Result<PurseId, StateError> {
+        let row = if scope.id == MINT_SCOPE { None } else { self.find_facet_row(scope, host)? };
+        let terms = row.map(|row| read_terms((scope, &row), host)).transpose()?.flatten();
+        Ok(terms.and_then(|terms| terms.key_scope).unwrap_or(scope.id))
+    }
+
+    /// Makes the keys of a wallet's open `facet` those of all wallets' facets with its purse, account and subject.
+    ///
+    /// Their scope is a hash of these three, which needs no record. A facet of format version 4 `has_own_keys`, so its id
+    /// becomes the scope for good.
+    pub fn share_subject_keys(
+        &mut self,
+        facet: PurseKey,
+        has_own_keys: bool,
+        host: &mut dyn Host,
+    ) -> Result<(), StateError> {
+        let Some(row) = self.find_facet_row(facet, host)? else { return Ok(()) };
+        let terms = read_terms((facet, &row), host)?.filter(|terms| terms.key_scope.is_none());
+        let Some(terms @ FacetTerms { subject: Some((account, subject)), .. }) = &terms else { return Ok(()) };
+        let purse = row.get_facet_purse();
+        // No purse, facet or mint has such an id.
+        let subject_hash = 1 << 63 | self.locate_key(purse, *account, subject, host)?.checksum >> 2;
+        let adoption_key = purse.get_record_key(ADOPTED_KEY_SCOPES, subject_hash);
+        let adopted_scope = read_record(adoption_key, host)?;
+        if !has_own_keys {
+            let (key_scope, subject) = (Some(adopted_scope.unwrap_or(subject_hash)), terms.subject.clone());
+            put_record(get_terms_key(facet), &FacetTerms { key_scope, subject, period: terms.period }, host);
+        } else if adopted_scope.is_none() {
+            put_record(adoption_key, &facet.id, host);
+        }
+        Ok(())
     }
 
     /// Returns the subject of a call of `account` through `facet`. A subject has a meaning only within the account that has

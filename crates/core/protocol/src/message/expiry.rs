@@ -77,7 +77,7 @@ impl ShardTime {
 }
 
 impl Expiry {
-    fn iter_limits(&self) -> impl Iterator<Item = ExpiryLimit> {
+    pub(super) fn iter_limits(&self) -> impl Iterator<Item = ExpiryLimit> {
         let (time_us, limits) = match self {
             Self::Never => (None, &[][..]),
             Self::WithoutOrigin(time_us) => (Some(*time_us), &[][..]),

@@ -12,17 +12,17 @@ use crate::policy::{answer_request, open_governed_ledger};
 
 const DISABLED: &str = "the operator has disabled account";
 
-fn set_disabled(market: &mut Market, name: &str, is_disabled: bool) -> Result {
+pub fn set_disabled(market: &mut Market, name: &str, is_disabled: bool) -> Result {
     let administration = market.administration();
     market.call(administration, "set_account_disabled", &(name, is_disabled))
 }
 
-fn delete_account(market: &mut Market, name: &str, heir: &str) -> Result {
+pub fn delete_account(market: &mut Market, name: &str, heir: &str) -> Result {
     let administration = market.administration();
     market.call(administration, "delete_account", &(name, heir))
 }
 
-fn sum_balances(market: &mut Market, home: Handle, ledger: Handle) -> u64 {
+pub fn sum_balances(market: &mut Market, home: Handle, ledger: Handle) -> u64 {
     let (ledger, purses) = (market.get_vat_id(ledger).0, list_items::<AccountPurse>(market, home, "list_purses"));
     purses.iter().filter(|purse| purse.ledger == ledger).filter_map(|purse| purse.balance).sum()
 }

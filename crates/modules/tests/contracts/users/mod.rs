@@ -2,6 +2,8 @@
 
 mod closure;
 mod holdings;
+mod returned_references;
+mod wallet_changes;
 mod wallets;
 
 use std::collections::BTreeMap;
@@ -56,4 +58,11 @@ fn log_in(market: &mut Market, wallet: Handle, seed: u8, lifetime_us: u64) -> Re
     let token = export_expiring_token(market, wallet, seed, lifetime_us)?;
     let wallet = market.open_session(token)?;
     Ok((wallet, market.query(wallet, "get_contents")))
+}
+
+/// Returns the account's new home.
+fn rotate_token(market: &mut Market, name: &str) -> Handle {
+    let administration = market.administration();
+    let token = market.request_token(administration, "rotate_token", &name).unwrap();
+    market.open_session(token).unwrap()
 }

@@ -182,7 +182,8 @@ impl Store {
         text: &str,
         host: &mut dyn Host,
     ) -> Result<KeyId, StateError> {
-        let [record_id, checksum] = self.keys.open_secret(scope.vat, host)?.hash_value(&(account.0, scope.id, text));
+        let scope_id = self.find_key_scope(scope, host)?;
+        let [record_id, checksum] = self.keys.open_secret(scope.vat, host)?.hash_value(&(account.0, scope_id, text));
         Ok(KeyId::new(scope.vat, record_id, checksum))
     }
 

@@ -1,0 +1,77 @@
+//! Creates spending facets. The kernel creates and closes those of wallets directly, so that no limit on calls can refuse a close.
+
+use kenvat_protocol::AccountId;
+use kenvat_protocol::message::ObjectReference;
+use kenvat_protocol::state::StateError;
+use kenvat_shard_state::{Failure, Host};
+use serde::{Deserialize, Serialize};
+
+use crate::LedgerService;
+use crate::ids::{Facet, Owner, PurseKey, PurseObject};
+use crate::operation::Operation;
+use crate::settings::Settings;
+
+/// What a home requests for one purse of a wallet.
+#[derive(Serialize, Deserialize)]
+pub struct WalletFacetOrder {
+    pub account: AccountId,
+    pub subject: String,
+    /// A full purse of this shard.
+    pub purse: PurseObject,
+    pub limit: u64,
+    pub period_us: Option<u64>,
+    /// The facet of `purse` in the wallet that is being replaced.
+    pub predecessor: Option<PurseKey>,
+}
+
+impl LedgerService {
+    /// The facet has the idempotency keys of the subject's earlier facets of that purse.
+    pub fn create_wallet_facet(
+        &mut self,
+        order: WalletFacetOrder,
+        host: &mut dyn Host,
+    ) -> Result<ObjectReference, Failure> {
+        let WalletFacetOrder { account, subject, purse, limit, period_us, predecessor } = order;
+        let mut operation = Operation::new(self, host);
+        let settings = operation.load_settings(purse.key.ledger())?;
+        operation.service.store.resolve_purse(purse.key, purse.epoch, operation.host)?;
+        let key =
+            operation.create_spending_facet(purse.key, (limit, period_us), Some(subject), account.into(), &settings)?;
+        if let Some(predecessor) = predecessor {
+            operation.service.store.share_subject_keys(predecessor, true, operation.host)?;
+        }
+        operation.service.store.share_subject_keys(key, false, operation.host)?;
+        operation.finish()?;
+        Ok(PurseObject { key, epoch: 0, facet: Facet::Spending }.to_reference())
+    }
+
+    /// Closes those of `facets` that are open.
+    pub fn close_wallet_facets(&mut self, facets: &[PurseKey], host: &mut dyn Host) -> Result<(), StateError> {
+        let operation = Operation::new(self, host);
+        for &facet in facets {
+            operation.service.store.share_subject_keys(facet, true, operation.host)?;
+            let result = operation.service.store.close_spending_facet(facet, operation.host);
+            result.or_else(|failure| failure.into_refusal().map(drop))?;
+            operation.service.steps.wake_source(facet);
+        }
+        operation.finish().map(drop)
+    }
+}
+
+impl Operation<'_> {
+    /// Returns the key of a new facet of the open `purse`.
+    pub fn create_spending_facet(
+        &mut self,
+        purse: PurseKey,
+        (limit, period_us): (u64, Option<u64>),
+        subject: Option<String>,
+        owner: Owner,
+        settings: &Settings,
+    ) -> Result<PurseKey, Failure> {
+        self.register_account(settings.ledger, owner.account)?;
+        let (store, count) = (&mut self.service.store, settings.partition_count());
+        let key = store.create_spending_facet(purse, limit, purse.get_partition(count), count, owner, self.host)?;
+        store.set_facet_terms(key, period_us, subject, owner, self.host)?;
+        Ok(key)
+    }
+}

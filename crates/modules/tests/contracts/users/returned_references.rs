@@ -1,0 +1,146 @@
+//! A reference that a call returns permits no more than the one that was called, and ends with it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use kenvat_interface::{
+    Data, Handle, NoArguments, Receipt, Result, Status, WalletContents, WalletOptions, WalletPurse, encode_payload,
+};
+use kenvat_modules::{COUNTER, SWAP_AGENT};
+use kenvat_protocol::session::{ClientHandle, Command};
+
+use super::closure::{delete_account, sum_balances};
+use super::{DAY_US, create_faulty_market, create_options, export_expiring_token, log_in, rotate_token};
+use crate::market::{Market, UNITS, assert_error, create_terms};
+use crate::relay::build_relay;
+
+#[test]
+fn receipt_has_a_new_purse_only_if_the_source_permits_withdraw() -> Result {
+    for seed in 0..3 {
+        let mut market = create_faulty_market(seed);
+        let (ledger, home, agent) = (market.open_ledger(UNITS), market.home, market.spawn_example(SWAP_AGENT).root);
+        let purse = market.call(ledger.treasury, "withdraw", &(100, BTreeMap::from([("spread", seed)])))?;
+        let wallet = market.call(home, "create_wallet", &(create_options("a", purse, None, None),))?;
+        let WalletPurse { spending, read_only, .. } =
+            market.query::<WalletContents>(wallet, "get_contents").purses["cash"];
+        let offer_methods = ["make_offer", "submit_offer", "wait_for_receipt"];
+        let sources = [
+            (spending, false),
+            (market.attenuate(purse, Some(&offer_methods), None)?, false),
+            (market.attenuate(purse, Some(&[&offer_methods[..], &["withdraw"]].concat()), None)?, true),
+            (market.call(purse, "create_spending_facet", &(50,))?, true),
+        ];
+        let destinations = [read_only, market.query(ledger.treasury, "get_read_only_facet")];
+        let mut key = 0_u64;
+        for (source, expects_purse) in sources {
+            for (destination, is_keyed) in destinations.into_iter().flat_map(|facet| [(facet, false), (facet, true)]) {
+                let terms = create_terms(2, 3).with_data(&1).with_timeout(Duration::from_secs(3600));
+                key += 1;
+                let call = if is_keyed {
+                    market.call::<Data>(source, "submit_offer", &(key.to_string(), agent, destination, terms))?;
+                    market.start_call(source, "wait_for_receipt", &(key.to_string(),))
+                } else {
+                    market.start_call(source, "make_offer", &(key, agent, destination, terms))
+                };
+                market.make_offer(ledger.treasury, agent, ledger.treasury, create_terms(3, 2).with_data(&1));
+                let receipt: Receipt = market.wait_for_reply(call)?;
+                assert_eq!(receipt.purse.is_some(), expects_purse);
+                assert_eq!(receipt.reason.is_some_and(|reason| reason.contains("recover_purses")), !expects_purse);
+            }
+        }
+        market.advance_time(Duration::from_secs(10));
+        assert_eq!(sum_balances(&mut market, home, ledger.mint), 1000);
+    }
+    Ok(())
+}
+
+#[test]
+fn receipt_has_no_purse_of_an_heir() -> Result {
+    let mut market = Market::default();
+    let (ledger, home, agent) = (market.open_ledger(UNITS), market.home, market.spawn_example(SWAP_AGENT).root);
+    let [shop, heir] = ["shop", "estate"].map(|name| market.create_account(name));
+    let [treasury, shop_agent] =
+        [ledger.treasury, agent].map(|reference| market.share_reference(reference, shop).unwrap());
+    let [source, destination] = [100, 0].map(|amount| market.call::<Handle>(treasury, "withdraw", &(amount,)).unwrap());
+    let relay = market.spawn(shop, &build_relay(Some(8)), &NoArguments)?.root;
+    let [relay, source, destination, agent] =
+        [relay, source, destination, shop_agent].map(|reference| market.share_reference(reference, home).unwrap());
+    let terms = create_terms(100, 70).with_data(&1).with_timeout(Duration::from_secs(3600));
+    // The relay makes the offer for the shop, with the right to reply of its caller.
+    let (method, payload) = ("make_offer".into(), encode_payload(&(1, agent, destination, terms)).0.into());
+    let handles = [agent, destination, source].map(|handle| ClientHandle::Slot(handle.value)).into_iter().collect();
+    let command = Command::Call { target_slot: relay.value, method, payload, handles, is_urgent: false };
+    let offer = market.submit_command(relay, command);
+    market.run_until_idle();
+
+    delete_account(&mut market, "shop", "estate")?;
+    market.make_offer(ledger.treasury, agent, ledger.treasury, create_terms(70, 100).with_data(&1));
+    assert_eq!(market.wait_for_reply::<Receipt>(offer)?.purse, None);
+    assert_eq!(sum_balances(&mut market, heir, ledger.mint), 70);
+    Ok(())
+}
+
+#[test]
+fn rotation_ends_every_reference_to_a_wallet_but_not_its_listed_tokens() -> Result {
+    for seed in 0..3 {
+        let mut market = create_faulty_market(seed);
+        let (ledger, thief) = (market.open_ledger(UNITS), market.create_account("mallory"));
+        let (home, purse) =
+            (market.home, market.call(ledger.treasury, "withdraw", &(100, BTreeMap::from([("spread", seed)])))?);
+        market.call::<Handle>(home, "create_wallet", &(create_options("a", purse, None, None),))?;
+        let mut tokens = Vec::new();
+        for round in 0..2 {
+            let home = market.home;
+            let wallet = market.call(home, "get_wallet", &("a",))?;
+            tokens.push(export_expiring_token(&mut market, wallet, round, DAY_US)?);
+            let stolen_wallet = market.share_reference(wallet, thief)?;
+            let stolen_token = market.export_token(thief, stolen_wallet)?;
+            let stolen_login = market.open_session(stolen_token)?;
+            market.query::<WalletContents>(stolen_login, "get_contents");
+            market.call::<()>(home, "set_reference", &("kept", wallet, true))?;
+
+            market.home = rotate_token(&mut market, "alice");
+            let home = market.home;
+            let kept_wallet = market.call(home, "get_reference", &("kept",))?;
+            for wallet in [stolen_wallet, stolen_login, kept_wallet] {
+                assert_error(
+                    market.call::<WalletContents>(wallet, "get_contents", &NoArguments),
+                    Status::Retired,
+                    "get_wallet",
+                );
+            }
+            for &token in &tokens {
+                let user = market.open_session(token)?;
+                market.query::<WalletContents>(user, "get_contents");
+            }
+        }
+        let home = market.home;
+        let wallet = market.call(home, "get_wallet", &("a",))?;
+        market.query::<WalletContents>(wallet, "get_contents");
+        let (user, _) = log_in(&mut market, wallet, 9, DAY_US)?;
+        market.call::<()>(home, "delete_wallet", &("a",))?;
+        assert_error(market.call::<Data>(user, "get_contents", &NoArguments), Status::Abandoned, "");
+    }
+    Ok(())
+}
+
+#[test]
+fn named_references_of_a_wallet_expire_with_it_unless_they_only_receive() -> Result {
+    let mut market = Market::default();
+    let (ledger, home, counter) = (market.open_ledger(UNITS), market.home, market.spawn_example(COUNTER).root);
+    let till = market.query(ledger.treasury, "get_deposit_facet");
+    let references = [("counter", counter), ("float", ledger.treasury), ("till", till)];
+    let references = Some(references.into_iter().map(|(name, reference)| (name.into(), reference)).collect());
+    let options = WalletOptions { references, ..create_options("a", ledger.treasury, None, None) };
+    let wallet = market.call(home, "create_wallet", &(options,))?;
+    let expiry_us = market.get_time_us() + DAY_US;
+    let wallet = market.attenuate(wallet, None, Some(expiry_us))?;
+    let references = market.query::<WalletContents>(wallet, "get_contents").references;
+    market.query::<u64>(references["float"], "get_id");
+
+    market.advance_time(Duration::from_micros(DAY_US));
+    for (name, method) in [("counter", "get_count"), ("float", "get_id")] {
+        assert_error(market.call::<Data>(references[name], method, &NoArguments), Status::Forbidden, "expired");
+    }
+    market.transfer(ledger.treasury, references["till"], 1)
+}

@@ -1,0 +1,252 @@
+//! Replacing and deleting a wallet: its keys, the order of the changes, and their failures.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use kenvat_harness::HarnessOptions;
+use kenvat_interface::{
+    Allowance, Data, Handle, NoArguments, Receipt, Result, Status, SubmittedOffer, WalletContents, WalletOptions,
+};
+use kenvat_modules::SWAP_AGENT;
+use kenvat_protocol::ShardId;
+use kenvat_protocol::versions::FORMAT_VERSION_5;
+
+use super::closure::set_disabled;
+use super::{DAY_US, create_faulty_market, create_options, log_in, rotate_token};
+use crate::market::{Ledger, Market, UNITS, assert_error, create_terms};
+
+/// Neither the root shard nor that of the market's home.
+const REMOTE_SHARD: ShardId = ShardId(3);
+
+fn open_purse_on(market: &mut Market, ledger: Ledger, shard: ShardId) -> Handle {
+    market.call(ledger.treasury, "withdraw", &(100, BTreeMap::from([("spread", shard.0 - 1)]))).unwrap()
+}
+
+fn replace_wallet(market: &mut Market, options: WalletOptions) -> Result<Handle> {
+    let home = market.home;
+    market.call(home, "create_wallet", &(options, true))
+}
+
+fn get_spending_facet(market: &mut Market, wallet: Handle) -> Handle {
+    market.query::<WalletContents>(wallet, "get_contents").purses["cash"].spending
+}
+
+fn pay_once(market: &mut Market, wallet: Handle, till: Handle, key: &str) -> Result {
+    let facet = get_spending_facet(market, wallet);
+    market.call(facet, "transfer", &(till, 20, (), key))
+}
+
+/// Returns the options of a wallet whose `cash` is on the root shard, and whose `bonus` is on [`REMOTE_SHARD`].
+fn create_split_options(market: &mut Market, ledger: Ledger) -> WalletOptions {
+    let [cash, bonus] = [ShardId::ROOT, REMOTE_SHARD].map(|shard| open_purse_on(market, ledger, shard));
+    let mut options = create_options("a", cash, None, None);
+    options.purses.insert("bonus".into(), Allowance { purse: bonus, limit: None, period_us: None });
+    options
+}
+
+#[test]
+fn keys_belong_to_the_subject_in_every_version_of_its_wallet() -> Result {
+    for seed in 0..4 {
+        let mut market = create_faulty_market(seed);
+        let (ledger, home) = (market.open_ledger(UNITS), market.home);
+        let (purse, till) = (open_purse_on(&mut market, ledger, REMOTE_SHARD), market.open_purse(ledger, 0));
+        let wallet = replace_wallet(&mut market, create_options("a", purse, Some(50), None))?;
+        pay_once(&mut market, wallet, till, "order")?;
+
+        replace_wallet(&mut market, create_options("a", purse, Some(60), None))?;
+        pay_once(&mut market, wallet, till, "order")?;
+        replace_wallet(&mut market, create_options("a", till, None, None))?;
+        let purse = market.call(home, "revoke_purse", &(purse,))?;
+        replace_wallet(&mut market, create_options("a", purse, None, None))?;
+        pay_once(&mut market, wallet, till, "order")?;
+        market.call::<()>(home, "delete_wallet", &("a",))?;
+        let wallet = replace_wallet(&mut market, create_options("a", purse, None, None))?;
+        pay_once(&mut market, wallet, till, "order")?;
+        market.assert_balance(till, 20);
+
+        let other_wallet = replace_wallet(&mut market, create_options("b", purse, None, None))?;
+        pay_once(&mut market, other_wallet, till, "order")?;
+        let plain_facet = market.call(purse, "create_spending_facet", &(20, (), "a"))?;
+        market.call::<()>(plain_facet, "transfer", &(till, 20, (), "order"))?;
+        market.assert_balance(till, 60);
+    }
+    Ok(())
+}
+
+#[test]
+fn keys_from_before_the_finalization_survive_a_replacement_and_a_deletion() -> Result {
+    for is_deleted_first in [false, true] {
+        let mut market =
+            Market::new(HarnessOptions { format_version: FORMAT_VERSION_5 - 1, ..HarnessOptions::default() });
+        let (ledger, home) = (market.open_ledger(UNITS), market.home);
+        let (purse, till) = (open_purse_on(&mut market, ledger, REMOTE_SHARD), market.open_purse(ledger, 0));
+        replace_wallet(&mut market, create_options("a", purse, Some(1), None))?;
+        let wallet = replace_wallet(&mut market, create_options("a", purse, None, None))?;
+        pay_once(&mut market, wallet, till, "order")?;
+
+        market.cluster().set_format_version(FORMAT_VERSION_5);
+        for is_deleted in [is_deleted_first, !is_deleted_first] {
+            if is_deleted {
+                market.call::<()>(home, "delete_wallet", &("a",))?;
+            }
+            let wallet = replace_wallet(&mut market, create_options("a", purse, None, None))?;
+            pay_once(&mut market, wallet, till, "order")?;
+            market.assert_balance(till, 20);
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn replaced_wallet_finds_the_receipt_of_an_earlier_offer() -> Result {
+    let mut market = Market::default();
+    let (ledger, agent) = (market.open_ledger(UNITS), market.spawn_example(SWAP_AGENT).root);
+    let purse = market.open_purse(ledger, 100);
+    let mut facet = purse;
+    for _ in 0..2 {
+        let wallet = replace_wallet(&mut market, create_options("a", purse, None, None))?;
+        facet = get_spending_facet(&mut market, wallet);
+        let terms = create_terms(10, 30).with_data(&1);
+        market.call::<SubmittedOffer>(facet, "submit_offer", &("bid", agent, purse, terms))?;
+    }
+    market.assert_balance(purse, 90);
+    market.make_offer(ledger.treasury, agent, ledger.treasury, create_terms(30, 10).with_data(&1));
+    assert_eq!(market.call::<Receipt>(facet, "wait_for_receipt", &("bid",))?.amount, 30.into());
+    Ok(())
+}
+
+#[test]
+fn pipelined_calls_of_one_subject_take_effect_in_their_order() -> Result {
+    for seed in 0..4 {
+        let mut market = create_faulty_market(seed);
+        let (ledger, home) = (market.open_ledger(UNITS), market.home);
+        let slow_options = create_split_options(&mut market, ledger);
+        let fast_options = create_options("a", slow_options.purses["cash"].purse, Some(0), None);
+        let calls = [
+            market.start_call(home, "create_wallet", &(&slow_options,)),
+            market.start_call(home, "get_wallet", &("a",)),
+            market.start_call(home, "create_wallet", &(&fast_options,)),
+            market.start_call(home, "create_wallet", &(&slow_options, true)),
+            market.start_call(home, "delete_wallet", &("a",)),
+            market.start_call(home, "get_wallet", &("a",)),
+            market.start_call(home, "create_wallet", &(&slow_options,)),
+            market.start_call(home, "create_wallet", &(&fast_options, true)),
+        ];
+        let results = calls.map(|call| market.wait_for_reply::<Option<Handle>>(call));
+        assert_eq!(results.each_ref().map(Result::is_ok), [true, true, false, true, true, false, true, true]);
+        let wallet = market.call(home, "get_wallet", &("a",))?;
+        let facet = get_spending_facet(&mut market, wallet);
+        assert_eq!(market.query::<u64>(facet, "get_spending_limit"), 0);
+        assert_eq!(market.recover_purses(home, ledger.mint).len(), 4, "three purses and one facet");
+    }
+    Ok(())
+}
+
+#[test]
+fn replacement_is_not_refused_once_it_has_taken_effect() -> Result {
+    let mut market = Market::default();
+    let (ledger, home, administration) = (market.open_ledger(UNITS), market.home, market.administration());
+    let options = create_split_options(&mut market, ledger);
+    let cash = options.purses["cash"].purse;
+    let wallet = replace_wallet(&mut market, create_options("a", cash, None, None))?;
+    replace_wallet(&mut market, options)?;
+
+    market.cluster().stop_shard(REMOTE_SHARD);
+    let replacement = market.start_call(home, "create_wallet", &(create_options("a", cash, None, None), true));
+    market.advance_time(Duration::from_secs(1));
+    pay_once(&mut market, wallet, cash, "during the outage")?;
+    let disabling = market.start_call(administration, "set_account_disabled", &("alice", true));
+    market.advance_time(Duration::from_secs(1));
+    market.cluster().start_shard(REMOTE_SHARD);
+    market.wait_for_reply::<()>(disabling)?;
+    set_disabled(&mut market, "alice", false)?;
+    market.wait_for_reply::<Handle>(replacement)?;
+    pay_once(&mut market, wallet, cash, "after the outage")
+}
+
+#[test]
+fn deletion_stops_the_available_purses_at_once_and_is_answered_when_all_have_stopped() -> Result {
+    for is_replaced_first in [false, true] {
+        let mut market = Market::default();
+        let (ledger, home) = (market.open_ledger(UNITS), market.home);
+        let options = create_split_options(&mut market, ledger);
+        let cash = options.purses["cash"].purse;
+        let wallet = replace_wallet(&mut market, create_options("a", cash, None, None))?;
+        replace_wallet(&mut market, options)?;
+        let (user, _) = log_in(&mut market, wallet, 1, DAY_US)?;
+
+        market.cluster().stop_shard(REMOTE_SHARD);
+        if is_replaced_first {
+            market.start_call(home, "create_wallet", &(create_options("a", cash, None, None), true));
+            market.advance_time(Duration::from_secs(1));
+        }
+        let facet = get_spending_facet(&mut market, wallet);
+        let deletion = market.start_call(home, "delete_wallet", &("a",));
+        market.advance_time(Duration::from_secs(1));
+        assert_error(market.transfer(facet, cash, 1), Status::Retired, "closed");
+        assert_error(market.call::<Data>(user, "get_contents", &NoArguments), Status::Abandoned, "");
+        assert!(market.poll_reply::<()>(deletion).is_none(), "the facet of `bonus` is still open");
+        market.cluster().start_shard(REMOTE_SHARD);
+        market.wait_for_reply::<()>(deletion)?;
+        assert_eq!(market.recover_purses(home, ledger.mint).len(), 3);
+    }
+    Ok(())
+}
+
+#[test]
+fn rotation_ends_the_changes_that_wait() -> Result {
+    let mut market = Market::default();
+    let (ledger, home, thief) = (market.open_ledger(UNITS), market.home, market.create_account("mallory"));
+    let thief = if market.get_vat_id(thief).shard() == REMOTE_SHARD { market.create_account("eve") } else { thief };
+    let options = create_split_options(&mut market, ledger);
+    let cash = options.purses["cash"].purse;
+    replace_wallet(&mut market, create_options("a", cash, Some(7), None))?;
+    let [stolen_home, stolen_purse] =
+        [home, options.purses["bonus"].purse].map(|reference| market.share_reference(reference, thief).unwrap());
+
+    market.cluster().stop_shard(REMOTE_SHARD);
+    let calls = [
+        market.start_call(stolen_home, "create_wallet", &(create_options("a", stolen_purse, None, None), true)),
+        market.start_call(stolen_home, "delete_wallet", &("a",)),
+    ];
+    market.advance_time(Duration::from_secs(1));
+    let administration = market.administration();
+    let rotation = market.start_call(administration, "rotate_token", &("alice", "00".repeat(32)));
+    market.advance_time(Duration::from_secs(1));
+    market.cluster().start_shard(REMOTE_SHARD);
+    market.wait_for_reply::<Data>(rotation)?;
+    for call in calls {
+        assert_error(market.wait_for_reply::<Option<Handle>>(call), Status::Retired, "rotation");
+    }
+    let home = rotate_token(&mut market, "alice");
+    let wallet = market.call(home, "get_wallet", &("a",))?;
+    let facet = get_spending_facet(&mut market, wallet);
+    assert_eq!(market.query::<u64>(facet, "get_spending_limit"), 7);
+    Ok(())
+}
+
+#[test]
+fn changes_that_wait_for_a_shard_are_bounded() -> Result {
+    let mut market = Market::default();
+    let (ledger, home) = (market.open_ledger(UNITS), market.home);
+    let options = create_split_options(&mut market, ledger);
+    market.cluster().stop_shard(REMOTE_SHARD);
+    let mut calls = Vec::new();
+    for _ in 0..257 {
+        calls.push(market.start_call(home, "create_wallet", &(&options, true)));
+        market.advance_time(Duration::from_millis(10));
+    }
+    assert_error(market.wait_for_reply::<Data>(calls.pop().unwrap()), Status::Overloaded, "");
+    market.cluster().start_shard(REMOTE_SHARD);
+    calls.into_iter().try_for_each(|call| market.wait_for_reply::<Handle>(call).map(drop))
+}
+
+#[test]
+fn error_does_not_quote_a_long_name() {
+    let mut market = Market::default();
+    let (ledger, long_name) = (market.open_ledger(UNITS), "\u{1}".repeat(200_000));
+    let mut options = create_options("a", ledger.treasury, None, None);
+    options.references = Some(BTreeMap::from([(long_name, ledger.treasury)]));
+    let error = replace_wallet(&mut market, options).unwrap_err();
+    assert!(error.message().len() < 1000 && error.message().contains("must have 1 to 128 characters"));
+}
