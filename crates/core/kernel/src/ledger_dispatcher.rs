@@ -26,7 +26,7 @@ pub struct LedgerDispatcher<'a, 'context> {
 impl LedgerDispatcher<'_, '_> {
     /// Runs or queues a message from shard `from` whose receiver has the role of a ledger.
     #[inline]
-    pub fn deliver_message(&mut self, from: ShardId, message: Message) -> Result<(), StateError> {
+    pub fn deliver_message(&mut self, from: ShardId, mut message: Message) -> Result<(), StateError> {
         let (flow, sender_role) =
             (Flow { target: get_service_vat(self.services.shard), account: message.account }, message.sender.role());
         let is_call = matches!(message.kind, MessageKind::Call { .. });
@@ -42,6 +42,7 @@ impl LedgerDispatcher<'_, '_> {
             self.charge_fuel(Payer(flow.account, WorkKind::Deliveries), fuel);
         } else if schedule.has_backlog || schedule.remaining_call_fuel == 0 {
             schedule.has_backlog = true;
+            self.services.stamp_ledger_call(&mut message, 0, self.context);
             self.services.vats.deliver_to_inbox(flow.target, message, &mut self.context.as_vat_context())?;
         } else {
             self.run_call(message)?;

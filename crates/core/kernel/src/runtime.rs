@@ -147,6 +147,11 @@ impl Runtime {
         self.vats.clock_continuity.observe_clock(clock);
     }
 
+    /// Records that the cluster's time of a peer is far behind this worker's.
+    pub fn record_lagging_peer(&mut self) {
+        self.vats.clock_continuity.end_period();
+    }
+
     /// Records that the worker ran for `busy_time` of the last `period`. Without that, only short slices show spare time.
     pub fn record_load(&mut self, busy_time: Duration, period: Duration) {
         self.busy_fraction += LOAD_SAMPLE_WEIGHT * (busy_time.div_duration_f64(period).min(1.0) - self.busy_fraction);

@@ -5,6 +5,7 @@ use kenvat_protocol::message::{ObjectReference, ReplyTarget};
 use kenvat_protocol::{ShardId, VatId};
 use serde::{Deserialize, Serialize};
 
+use crate::call_times::Origin;
 use crate::destination_check::DestinationCheck;
 use crate::encoding::{AmountEncoding, EncodedRefusal, terms_encoding};
 use crate::ids::{Facet, LedgerObject, Owner, PurseKey, PurseObject, locate_recovery_page};
@@ -92,10 +93,12 @@ pub enum Method {
 }
 
 /// An idempotency key.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Key {
     pub text: String,
     pub retention_us: u64,
+    /// Absent before format version 5.
+    pub origin: Option<Origin>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -324,6 +327,21 @@ impl Call {
             Method::Offer(Offer { name: OfferName::Key(key), .. }) => Some(key),
             _ => None,
         }
+    }
+
+    pub fn set_key_origin(&mut self, origin: Origin) {
+        if let Method::Transfer(Transfer { key: Some(key), .. })
+        | Method::Withdraw(Withdrawal { key: Some(key), .. })
+        | Method::Offer(Offer { name: OfferName::Key(key), .. }) = &mut self.method
+        {
+            key.origin = Some(origin);
+        }
+    }
+
+    /// Returns the shard of the purse, the spending facet or the mint that was called, which has its keys.
+    #[inline]
+    pub fn locate_key_shard(&self) -> ShardId {
+        if let LedgerObject::Purse(purse) = self.target { purse.key.shard() } else { self.ledger.shard() }
     }
 
     /// Returns whether the call is a keyed redemption from another shard than the mint's, where its key is.

@@ -85,7 +85,7 @@ pub struct CallDecoder<'a> {
 
 impl From<IdempotencyKey<'_>> for Key {
     fn from(key: IdempotencyKey<'_>) -> Self {
-        Self { text: key.text.into(), retention_us: key.retention_us }
+        Self { text: key.text.into(), retention_us: key.retention_us, origin: None }
     }
 }
 

@@ -13,6 +13,7 @@ mod accounts;
 mod audit;
 mod call;
 pub mod call_limits;
+pub mod call_times;
 pub mod conversion;
 mod decoding;
 pub mod destination_check;
@@ -53,6 +54,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::accounts::PursePosition;
 use self::audit::Audit;
+use self::call_times::ReportedTimes;
 use self::entry::Entry;
 use self::journal::{CongestedFlows, Journals};
 use self::messages::PeerMessage;
@@ -89,6 +91,7 @@ pub struct LedgerService {
     settings: SettingsCache,
     registrations: KnownRegistrations,
     answered_keys: AnsweredKeys,
+    reported_times: ReportedTimes,
     journals: Journals,
     congested_flows: CongestedFlows,
     queries: Queries,
@@ -127,6 +130,7 @@ impl LedgerService {
             settings: SettingsCache::default(),
             registrations: KnownRegistrations::default(),
             answered_keys: AnsweredKeys::open(state)?,
+            reported_times: ReportedTimes::default(),
             journals: Journals::open(state)?,
             congested_flows: CongestedFlows::default(),
             local_messages: VecDeque::new(),

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::audit::AuditMessage;
 use crate::call::Call;
+use crate::call_times::CallTime;
 use crate::conversion::ConversionMessage;
 use crate::destination_check::CheckRequest;
 use crate::encoding::{EncodedRefusal, build_payload};
@@ -77,6 +78,8 @@ pub enum PeerMessage {
     Conversion(ConversionMessage),
     /// From an escrow to an offer's entry, with the number of the check's record and the shard of the destination.
     RequestDeferredCheck(u64, ShardId, CheckRequest),
+    /// From the shard of a key to an entry whose call had a very different time.
+    ShardTime(CallTime),
 
     /// From an escrow. It has [its own encoding](crate::settlement::Apply::encode). `serde` can skip only the last variant.
     #[serde(skip)]

@@ -112,6 +112,7 @@ impl<'a> Operation<'a> {
         let mut operation = Self { service, host, fuel_used: 0 };
         if !std::mem::replace(&mut operation.service.has_id_epoch, true) {
             operation.adopt_id_epoch();
+            operation.service.store.postpone_key_expiry(operation.host);
         }
         operation
     }
@@ -176,6 +177,7 @@ impl<'a> Operation<'a> {
             PeerMessage::RequestDeferredCheck(number, shard, request) => {
                 self.handle_deferred_request(number, shard, request, account)
             }
+            PeerMessage::ShardTime(time) => self.record_shard_time(origin, time),
             PeerMessage::Audit(message) => self.handle_audit_message(origin, message)?,
             PeerMessage::Revoked(revocation) => self.handle_revoked_destination(revocation),
             PeerMessage::Registration(message) => self.handle_registration_message(origin, account, message)?,

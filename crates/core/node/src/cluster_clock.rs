@@ -168,6 +168,15 @@ impl ClusterClock {
         }
     }
 
+    /// Returns whether `response` proves that its sender's time is behind this worker's, by more than any slew explains.
+    pub fn is_peer_behind(&self, response: ClockResponse, own_clock: Clock) -> bool {
+        let requested_at = Timestamp(response.request.sent_at_us);
+        let max_offset_us = response.cluster_time_us.map(|time_us| get_offset_us(time_us, requested_at));
+        let offsets_us = self.get_slewed_offset_us(own_clock).zip(max_offset_us);
+        response.request.incarnation == self.incarnation
+            && offsets_us.is_some_and(|(own_us, peer_us)| own_us - peer_us > 2 * TOLERANCE_US)
+    }
+
     fn update_median(&mut self, own_clock: Clock) {
         let now = own_clock.now;
         self.readings.retain(|_, reading| now < reading.received_at + READING_LIFETIME);

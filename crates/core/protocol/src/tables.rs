@@ -139,6 +139,8 @@ define_tables! {
     KEY_RECORDS = 144;
     /// `[bucket, record id, checksum]` of the first one: keys that expire together.
     KEY_EXPIRIES = 145;
+    /// `[vat, account]`: a time by which the retention of all deleted keys had ended.
+    KEY_HORIZONS = 176;
     /// `[checksum, record id and queue, serial]`: a call that waits for the result of a key.
     KEY_WAITERS = 146;
     /// `[partition's vat]`: the size and the positions of its journal, whose ring is in [`LEDGER_RECORDS`].

@@ -29,6 +29,11 @@ pub trait Host {
         self.get_time().time_us
     }
 
+    /// Returns the cluster's time, which is behind the shard's after most clocks have stepped back.
+    fn get_cluster_time_us(&self) -> u64 {
+        self.get_time_us()
+    }
+
     fn has_expired(&self, expiry: &Expiry) -> bool {
         expiry.has_passed(self.get_time())
     }

@@ -1,7 +1,7 @@
 //! A shard's steady time, which no step of the wall clocks advances. Ledgers measure retention periods with it.
 //!
 //! A leader advances it by the monotonic clock. Between two leaders only the wall clocks can tell how much time has passed,
-//! so the new one believes them for as long as its own worker has seen them run without a step.
+//! so the new one believes them for as long as its own worker has seen them run without a step, and no peer that is behind it.
 
 use std::time::Duration;
 
@@ -26,6 +26,11 @@ pub struct ClockContinuity {
 }
 
 impl ClockContinuity {
+    /// Ends the period, because a peer's time is behind: a shard that moves here from that peer would see a step.
+    pub fn end_period(&mut self) {
+        self.period = None;
+    }
+
     /// Returns the length of the period.
     #[inline]
     pub fn observe_clock(&mut self, Clock { now, unix_time_us }: Clock) -> Duration {

@@ -14,6 +14,8 @@ use crate::{AccountQuotas, Accounts, Admission, Flow, Host, Quotas, StateOverlay
 /// One shard with a manual clock. It admits every call, and collects the messages that it is given.
 pub struct MemoryHost {
     pub time: ShardTime,
+    /// How far `time` is ahead of the cluster's time.
+    pub time_lead_us: u64,
     pub steady_time_us: u64,
     pub format_version: FormatVersion,
     pub shard_count: u32,
@@ -40,6 +42,7 @@ impl MemoryHost {
     pub fn new(shard: ShardId, shard_count: u32, quotas: Quotas) -> Self {
         Self {
             time: ShardTime { time_us: 1, origin: ExpiryOrigin { shard, generation: 0 }, resets: None },
+            time_lead_us: 0,
             steady_time_us: 1,
             format_version: RELEASE_VERSIONS.newest,
             shard_count,
@@ -103,6 +106,10 @@ impl Host for MemoryHost {
 
     fn get_format_version(&self) -> FormatVersion {
         self.format_version
+    }
+
+    fn get_cluster_time_us(&self) -> u64 {
+        self.time.time_us - self.time_lead_us
     }
 
     fn get_max_clock_lag_us(&self) -> u64 {

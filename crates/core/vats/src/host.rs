@@ -78,6 +78,10 @@ impl Host for ShardHost<'_, '_> {
         self.shared.clock.time()
     }
 
+    fn get_cluster_time_us(&self) -> u64 {
+        self.context.clock.unix_time_us
+    }
+
     fn get_max_clock_lag_us(&self) -> u64 {
         self.context.runtime.max_clock_lag_us
     }

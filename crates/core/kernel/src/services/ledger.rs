@@ -1,9 +1,12 @@
 //! Lends the shard's state to its [`LedgerService`], and budgets that service's work.
 
 use kenvat_ledger::LedgerService;
+use kenvat_ledger::call_times::stamp_call;
 use kenvat_ledger::ids::get_service_vat;
+use kenvat_protocol::message::Message;
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::status::{Metric, ShardStatus};
+use kenvat_protocol::versions::FORMAT_VERSION_5;
 use kenvat_protocol::{ShardId, Timestamp};
 use kenvat_shard_state::Host;
 use kenvat_vats::{VatContext, Vats};
@@ -71,6 +74,13 @@ impl Services {
         self.escrow.escrow.observe_cut(ledger.cut_number());
         self.router.ledger = Some(ledger);
         result
+    }
+
+    /// Records in `message`, if it may be a keyed call of a ledger, that it was made `age_us` ago. It is about to wait, or has.
+    pub fn stamp_ledger_call(&mut self, message: &mut Message, age_us: u64, context: &mut Context<'_>) {
+        if self.router.is_ledger_native && self.vats.get_format_version(context.runtime.vats()) >= FORMAT_VERSION_5 {
+            stamp_call(message, self.vats.get_time(context.clock).time_us.saturating_sub(age_us));
+        }
     }
 
     /// Makes the ledger service take the audit's cut that the escrow has learned of.

@@ -18,6 +18,7 @@ use kenvat_shard_state::{
 use super::{EntryCall, KeyCheck, Lane, Phase, get_caller_key, get_key_lane, is_barrier};
 use crate::call::{Call, Method, Order, Placement, Query, Route, Setting, Withdrawal};
 use crate::call_limits::{check_weight, get_weight};
+use crate::call_times::take_stamp_us;
 use crate::decoding::CallDecoder;
 use crate::ids::{HoldKey, LedgerObject, Owner, PurseKey, get_service_vat};
 use crate::lanes::Slot;
@@ -40,9 +41,13 @@ fn get_flow(call: &Call, route: &Route, own_shard: ShardId) -> Option<Flow> {
 impl Operation<'_> {
     /// Handles a call of a ledger's object from a vat, a session or a built-in object of this shard.
     #[inline]
-    pub fn handle_call(&mut self, message: Message, token: u64, is_converted: bool) -> Result<(), StateError> {
+    pub fn handle_call(&mut self, mut message: Message, token: u64, is_converted: bool) -> Result<(), StateError> {
+        let stamp_us = take_stamp_us(&mut message);
         match self.decode_call(&message, token) {
-            Ok(call) => self.enter_call(Call { is_converted, ..call }),
+            Ok(mut call) => {
+                self.date_key(&mut call, stamp_us)?;
+                self.enter_call(Call { is_converted, ..call })
+            }
             Err(failure) => {
                 refuse_message(message, &failure.into_refusal()?, |reply| self.host.send_message(reply));
                 Ok(())

@@ -277,12 +277,10 @@ impl EntryCall {
     }
 
     /// Returns the error of a keyed call that has waited away from its key for a whole retention period. Another call with that key
-    /// may have run and been forgotten meanwhile.
+    /// may have run and been forgotten meanwhile. A [dated](crate::call_times) key needs no such check.
     fn check_key_age(&self, steady_time_us: u64) -> Option<Refusal> {
-        let key = self
-            .call
-            .get_key()
-            .filter(|key| steady_time_us.saturating_sub(self.arrival_time_us) >= key.retention_us)?;
+        let age_us = steady_time_us.saturating_sub(self.arrival_time_us);
+        let key = self.call.get_key().filter(|key| key.origin.is_none() && age_us >= key.retention_us)?;
         let reason = format!(
             "{}: the call has waited for another shard for longer than the `retention_us` {} of its key",
             OverloadCause::OverRate,

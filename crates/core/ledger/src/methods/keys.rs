@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Progress;
 use crate::call::{Call, Key, Method, Placement, TransferKind, Withdrawal};
+use crate::call_times::{Origin, create_outdated_refusal};
 use crate::conversion::resolve_key_epoch;
 use crate::ids::{Facet, LedgerObject, PurseKey, PurseObject};
 use crate::messages::{PeerMessage, StepResult};
@@ -166,6 +167,9 @@ impl Operation<'_> {
             return Ok(KeyStatus::Reserved(id));
         }
         Ok(match self.service.store.look_up_key(id, &key.text, &keyed_call, self.host)? {
+            KeyLookup::Unused(_) if key.origin == Some(Origin::Outdated) => {
+                return Err(create_outdated_refusal().into());
+            }
             KeyLookup::Unused(fingerprint) => {
                 KeyStatus::Unused(NewKey { id, fingerprint, epoch, retention_us: key.retention_us })
             }
@@ -193,6 +197,7 @@ impl Operation<'_> {
         let Some(key) = call.get_key().filter(|_| call.has_remote_key()) else { return Ok(Ok(None)) };
         match self.read_key_status(call, key, settings)? {
             KeyStatus::Absent => Ok(Ok(None)),
+            KeyStatus::Unused(_) if self.is_outdated(call)? => Err(create_outdated_refusal().into()),
             KeyStatus::Unused(key) => {
                 self.service.store.check_key_quota(call.ledger, call.owner, self.host)?;
                 Ok(Ok(Some(key)))

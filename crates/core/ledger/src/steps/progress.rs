@@ -11,6 +11,7 @@ use kenvat_shard_state::{Failure, Refusal};
 use super::{Lane, Reservation, State, Step, StepId, Viewer, Wait};
 use crate::call::{Call, Order, Route};
 use crate::call_limits::{check_weight, get_weight};
+use crate::call_times::Origin;
 use crate::ids::{LedgerObject, PurseKey};
 use crate::lanes::Slot;
 use crate::messages::{Debit, Mode, PeerMessage, Revocation, StepRequest, StepResult};
@@ -78,10 +79,13 @@ impl Operation<'_> {
     fn submit_step(
         &mut self,
         id: StepId,
-        call: Arc<Call>,
+        mut call: Arc<Call>,
         mode: Mode,
         follows_approval: bool,
     ) -> Result<(), StateError> {
+        if !call.has_remote_key() && self.is_outdated(&call)? {
+            Arc::make_mut(&mut call).set_key_origin(Origin::Outdated);
+        }
         let mut route = call.get_route();
         if let Some(facet) = call.get_spending_facet() {
             route.source = Some(self.find_facet_purse(facet)?);

@@ -7,6 +7,7 @@ use kenvat_interface::{
     encode_payload,
 };
 use kenvat_ledger::LedgerService;
+use kenvat_ledger::call_times::stamp_call;
 use kenvat_ledger::destination_check::{CheckId, create_check_request, disable_destination};
 use kenvat_ledger::escrow_messages::{EscrowMessage, FundedOffer};
 use kenvat_ledger::ids::{HoldKey, LedgerObject, PurseKey};
@@ -122,6 +123,8 @@ pub struct Cluster {
     last_call_id: CallId,
     /// The serial number of the delegated token that makes the next calls, or 0.
     pub token: u64,
+    /// The time of its shard at which the next call was made, if it has waited before its entry.
+    pub stamp_us: Option<u64>,
     ledger_count: u64,
 }
 
@@ -200,13 +203,14 @@ impl Cluster {
             growth_bytes: 0,
         };
         let references = references.iter().map(|&reference| Reference::Object(reference.clone())).collect();
-        let message = Message {
+        let mut message = Message {
             sender: caller,
             account: self.account,
             kind,
             references,
             payload: encode_payload(arguments).0.into(),
         };
+        self.stamp_us.take().into_iter().for_each(|time_us| stamp_call(&mut message, time_us));
         self.handle_message(caller.shard(), caller.shard(), message);
         self.last_call_id
     }
@@ -423,7 +427,13 @@ impl Cluster {
 
     pub fn advance_time(&mut self, duration_us: u64) {
         self.run_until_idle();
-        self.shards.iter_mut().for_each(|shard| shard.host.steady_time_us += duration_us);
+        for Shard { host, .. } in &mut self.shards {
+            // A shard whose time is ahead runs at half speed.
+            let delay_us = host.time_lead_us.min(duration_us / 2);
+            host.time_lead_us -= delay_us;
+            host.time.time_us += duration_us - delay_us;
+            host.steady_time_us += duration_us;
+        }
         self.run_until_idle();
     }
 

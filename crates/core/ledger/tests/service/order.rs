@@ -192,7 +192,7 @@ fn check_call_order(seeds: Range<u64>, methods: &[&'static str]) {
     }
 }
 
-fn get_seeds(default_count: u64) -> Range<u64> {
+pub fn get_seeds(default_count: u64) -> Range<u64> {
     0..std::env::var("KENVAT_SEED_COUNT").map_or(default_count, |count| count.parse().unwrap())
 }
 

@@ -146,6 +146,13 @@ impl PeerRouter {
         }
     }
 
+    /// Iterates over workers of all other nodes, so that all workers get the same median of the clocks. On a grid they are those of
+    /// the column, which crosses all zones.
+    pub fn iterate_clock_voters(&self) -> impl Iterator<Item = WorkerId> {
+        let is_voter = |worker: &WorkerId| !self.uses_grid() || self.grid.column().contains(worker);
+        self.grid.neighbors().filter(is_voter).map(|worker| self.grid.get_next_hops(worker)[0])
+    }
+
     pub fn probe_all_neighbors(&mut self) {
         self.grid.neighbors().for_each(|neighbor| self.links.send_probe(neighbor));
     }

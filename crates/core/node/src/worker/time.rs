@@ -26,7 +26,9 @@ impl Worker {
         self.runtime.observe_clock(self.clock, self.cluster_clock.get_max_lag_us(own_clock));
     }
 
-    /// Asks one worker of each node with which this worker shares a shard. Those have open links already.
+    /// Asks one worker of each node with which this worker shares a shard, or that is among the router's [voters]. All have open links.
+    ///
+    /// [voters]: crate::routing::PeerRouter::iterate_clock_voters
     pub(super) fn request_clock_readings(&mut self) {
         let request = self.cluster_clock.poll_request(self.own_clock);
         // A corrected own clock can make the time known, and a kernel may then open in this iteration.
@@ -34,7 +36,8 @@ impl Worker {
         let Some(request) = request else { return };
         let placements = self.router.map().placements.iter();
         let own_placements = placements.filter(|placement| placement.members().any(|member| member == self.id));
-        let peers = own_placements.flat_map(|placement| placement.members()).map(|peer| (peer.node(), peer));
+        let peers = self.router.iterate_clock_voters().chain(own_placements.flat_map(|placement| placement.members()));
+        let peers = peers.map(|peer| (peer.node(), peer));
         for (node, peer) in BTreeMap::from_iter(self.choose_tie_breaker().into_iter().chain(peers)) {
             if node != self.id.node() && !self.fenced_nodes.contains(&node) {
                 self.router.links.send_link_message(peer, &LinkMessage::ClockRequest(request));
@@ -72,6 +75,9 @@ impl Worker {
     }
 
     pub(super) fn handle_clock_response(&mut self, from: WorkerId, response: ClockResponse) {
+        if self.cluster_clock.is_peer_behind(response, self.own_clock) {
+            self.runtime.record_lagging_peer();
+        }
         let map = self.router.map();
         let get_machine = |worker: WorkerId| Some(map.get_node(worker.node())?.descriptor.get_machine());
         let Some(machine) = get_machine(from) else { return };
@@ -157,14 +163,35 @@ mod tests {
         clock
     }
 
-    #[test]
-    fn stall_before_reading_a_request_does_not_set_back_its_sender() {
+    fn create_worker(options: WorkerOptions) -> Worker {
         let (id, settings, join_token_hashes, initial_map, seed, incarnation) = Default::default();
-        let options = WorkerOptions { read_time: Some(|| Timestamp(STALL_END_US)), ..WorkerOptions::default() };
         let config = WorkerConfig { id, settings, join_token_hashes, initial_map, seed, incarnation, options };
         let (disk, engine) = (Arc::new(SimulatedFileSystem::new(0)), Engine::new(EngineOptions::default()));
         let mut worker = Worker::new(config, disk, engine, get_clock(0)).unwrap();
         worker.cluster_clock = create_known_clock();
+        worker
+    }
+
+    #[test]
+    fn time_before_the_response_of_a_lagging_peer_counts_for_no_steady_time() {
+        for (lag_us, expected_s) in [(0, 2), (60_000_000, 0)] {
+            let (mut worker, now) = (create_worker(WorkerOptions::default()), get_clock(2_000_000));
+            [get_clock(0), now].into_iter().for_each(|clock| worker.set_clock(clock));
+            let peer_clock = Clock { now: Timestamp(now.now.0 - 2_000_000), unix_time_us: now.unix_time_us - lag_us };
+            let mut peer = ClusterClock::new(2);
+            let response = ClusterClock::new(0).create_response(peer.create_request(peer_clock.now), peer_clock);
+            peer.handle_response(NodeId(5), "5", response, peer_clock);
+            let response = peer.create_response(worker.cluster_clock.create_request(now.now), peer_clock);
+            worker.handle_clock_response(WorkerId::new(NodeId(2), 0), response);
+            let mut continuity = worker.runtime.vats().clock_continuity;
+            assert_eq!(continuity.observe_clock(now).as_secs(), expected_s);
+        }
+    }
+
+    #[test]
+    fn stall_before_reading_a_request_does_not_set_back_its_sender() {
+        let options = WorkerOptions { read_time: Some(|| Timestamp(STALL_END_US)), ..WorkerOptions::default() };
+        let mut worker = create_worker(options);
 
         let (mut sender_clock, end, mut sent_frame) = (create_known_clock(), get_clock(STALL_END_US), None);
         worker.handle_clock_request(WorkerId::new(NodeId(2), 0), sender_clock.create_request(end.now));

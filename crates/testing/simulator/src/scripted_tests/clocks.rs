@@ -66,6 +66,33 @@ fn one_wrong_clock_is_named_and_moves_no_shard() {
 }
 
 #[test]
+fn no_minority_of_wrong_clocks_misleads_a_worker() {
+    let minorities = Vec::from_iter((0..1_u32 << 8).filter(|nodes| nodes.count_ones() == 3));
+    // A script has a time limit.
+    for chunk in minorities.chunks(14) {
+        run_script_with_seed(8, 0, async |simulation| {
+            form_cluster(simulation).await;
+            simulation.wait_until(Cluster::is_ready).await;
+            for wrong_nodes in chunk {
+                // No more than three clocks are wrong in any worker's readings.
+                for offset_us in [YEAR_US, 0] {
+                    for (index, node) in simulation.cluster.borrow_mut().nodes.iter_mut().enumerate() {
+                        node.clock_offset_us = offset_us * i64::from(wrong_nodes >> index & 1);
+                    }
+                    simulation.sleep(Duration::from_millis(1500)).await;
+                    let cluster = simulation.cluster.borrow();
+                    for (_, worker) in cluster.iter_workers() {
+                        let error_us = worker.get_status().cluster_time_us.abs_diff(cluster.get_true_time_us());
+                        assert!(error_us < 1_000_000, "the wrong clocks {wrong_nodes:08b} mislead a worker");
+                    }
+                }
+            }
+            Ok(())
+        });
+    }
+}
+
+#[test]
 fn reset_of_shards_that_are_ahead_survives_a_power_loss() {
     run_script_with_seed(3, 0, async |simulation| {
         let workloads = set_up_workloads(simulation).await?;
