@@ -49,6 +49,7 @@ therefore stored once a second. No message waits for that write.
 
 Refusing only the other replica would let a majority continue. But that majority may be the rolled-back side, and each further turn may spend money twice. So both
 replicas stop. The state is soft: it is found again at every tick and expires after 2 s, so erasing one side needs no command, and a wrong verdict costs 2 s.
+A pause of one side then [ended the stop too](bugs/fork-stop-lapses.md). The state is now stored, and expires only while that side is reachable.
 
 ## The cluster map
 

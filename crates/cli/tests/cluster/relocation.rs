@@ -335,3 +335,50 @@ async fn cluster_that_is_left_with_one_machine_serves_and_is_degraded() -> Resul
     }
     Ok(())
 }
+
+/// Stops two of three nodes, and starts empty ones with `machine_flags` at their addresses. Then starts the two at new addresses, and
+/// returns whether they have kept their ids.
+async fn move_nodes_whose_addresses_are_reused(machine_flags: [&str; 2]) -> Result<bool> {
+    let fixture = Fixture::start(3).await?;
+    let (cluster, counter) = (&fixture.cluster, fixture.spawn_vat(COUNTER, None).await?);
+    assert_eq!(call_method(&counter, "add", json!([1])).await?, 1);
+    let (addresses, mut processes) = (cluster.addresses(), Vec::new());
+    let read_log = |name: &str| fs::read_to_string(cluster.directory().join(format!("{name}.log")));
+    cluster.stop_nodes(1..3)?;
+    for (index, flag) in (1..3).zip(machine_flags) {
+        let (name, seed, address) = (format!("new-{index}"), addresses[0], addresses[index]);
+        let arguments = format!("--seed {seed} --address {address} --data-directory {name} {flag}");
+        processes.push(start_node(&fixture, &name, &arguments)?);
+        wait_until(async || {
+            Ok(["still joining", "starting node="]
+                .map(|text| read_log(&name).is_ok_and(|log| log.contains(text)))
+                .contains(&true))
+        })
+        .await?;
+    }
+    for index in 1..3 {
+        let (address, directory) = (get_spare_address(&fixture, index, 2), cluster.get_data_directory(index));
+        let arguments = format!("--seed {} --address {address} --data-directory {}", addresses[0], directory.display());
+        processes.push(start_node(&fixture, &format!("moved-{index}"), &arguments)?);
+    }
+    let is_superseded = || (1..3).any(|index| cluster.get_data_directory(index).join("superseded").exists());
+    let have_joined = || (1..3).all(|index| cluster.directory().join(format!("new-{index}/identity")).exists());
+    wait_for_map(&fixture, 0, |map| is_superseded() || map.nodes.len() == 5 && have_joined()).await?;
+    if is_superseded() {
+        return Ok(false);
+    }
+    assert_eq!(call_method(&counter, "add", json!([1])).await?, 2);
+    fixture.wait_for_status_text("healthy; 5 of 5 nodes are reachable").await.map(|()| true)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn other_machines_at_the_addresses_of_moving_nodes_get_new_ids() -> Result<()> {
+    assert!(move_nodes_whose_addresses_are_reused(["--machine new-1", "--machine new-2"]).await?);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+#[should_panic(expected = "a moved node is superseded")]
+async fn known_issue_unnamed_machines_at_the_addresses_of_moving_nodes_get_new_ids() {
+    assert!(move_nodes_whose_addresses_are_reused(["", ""]).await.unwrap(), "a moved node is superseded");
+}

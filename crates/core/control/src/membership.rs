@@ -65,7 +65,11 @@ pub(crate) fn join_node(map: &mut ClusterMap, descriptor: &NodeDescriptor) -> Re
     if descriptor.worker_count == 0 {
         return Err("worker_count must be at least 1".to_owned());
     }
-    let member = map.members().find(|node| node.descriptor.address == descriptor.address);
+    // Another machine at a member's address is a new node: that member may be moving with its directory.
+    let is_same_node = |known: &NodeDescriptor| {
+        known.is_replaced_by(descriptor) || !map.is_formed() && known.address == descriptor.address
+    };
+    let member = map.members().find(|node| is_same_node(&node.descriptor));
     if let Some(node) = member {
         let (NodeDescriptor { address, worker_count, .. }, machine) = (&node.descriptor, node.descriptor.get_machine());
         if (machine, *worker_count) != (descriptor.get_machine(), descriptor.worker_count) {

@@ -55,6 +55,11 @@ impl NodeDescriptor {
     pub fn get_machine(&self) -> &str {
         if self.machine.is_empty() { self.get_host() } else { &self.machine }
     }
+
+    /// Returns whether a node that joins with an empty directory and the descriptor `joining` replaces the one with this.
+    pub fn is_replaced_by(&self, joining: &Self) -> bool {
+        self.address == joining.address && (joining.machine.is_empty() || joining.machine == self.get_machine())
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

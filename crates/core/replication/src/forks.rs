@@ -7,16 +7,16 @@ use kenvat_protocol::WorkerId;
 use kenvat_protocol::replica_storage::LogPosition;
 use rand::Rng;
 
-use crate::context::Context;
+use crate::context::{Context, WorkerState};
 use crate::lineage::Comparison;
 use crate::log::ReplicaLog;
 use crate::message::{GroupMessage, RaftEnvelope, RaftMessage};
 
-/// The rejoins of both sides find a fork again at every tick. It ends this long after one side is erased or unreachable.
+/// The rejoins of both sides find a fork again at every tick. It ends once its peer has been reachable for this long without that.
 const FORK_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The peers whose logs contradict this replica's. While there is one, the replica finishes no rejoin, and neither changes
-/// nor serves its log.
+/// nor serves its log. They are stored, so only an operator ends a fork: by replacing one side's directory, or declaring it lost.
 #[derive(Default)]
 pub struct Forks {
     /// The time until each is forgotten.
@@ -24,29 +24,41 @@ pub struct Forks {
 }
 
 impl Forks {
+    pub fn from_log(log: &ReplicaLog) -> Self {
+        Self { peers: log.forked_peers().iter().map(|&peer| (peer, FORK_TIMEOUT)).collect() }
+    }
+
     pub fn is_empty(&self) -> bool {
         self.peers.is_empty()
     }
 
     /// Records a fork that this replica has found, and tells `peer`, which may not find it by itself.
-    pub fn report_fork(&mut self, peer: WorkerId, peer_last: LogPosition, log: &ReplicaLog, context: &mut Context) {
+    pub fn report_fork(&mut self, peer: WorkerId, peer_last: LogPosition, log: &mut ReplicaLog, context: &mut Context) {
         self.record_fork(peer, peer_last, log, context);
         context.send_message(peer, GroupMessage::Fork { last: log.last() });
     }
 
-    pub fn record_fork(&mut self, peer: WorkerId, peer_last: LogPosition, log: &ReplicaLog, context: &mut Context) {
+    pub fn record_fork(&mut self, peer: WorkerId, peer_last: LogPosition, log: &mut ReplicaLog, context: &mut Context) {
         if self.peers.insert(peer, FORK_TIMEOUT).is_none() {
             let (shard, last) = (context.shard, log.last());
             tracing::error!(%shard, %peer, ?last, ?peer_last, "the replica stops, because a peer has another history");
             context.worker.counters.forks += 1;
+            log.save_forked_peers(self.list_peers(), context);
         }
     }
 
-    pub fn handle_tick(&mut self, tick_interval: Duration) {
-        self.peers.retain(|_, remaining_duration| {
-            *remaining_duration = remaining_duration.saturating_sub(tick_interval);
-            !remaining_duration.is_zero()
+    pub fn handle_tick(&mut self, log: &mut ReplicaLog, context: &mut Context) {
+        let WorkerState { peers, options, .. } = &*context.worker;
+        self.peers.retain(|&peer, remaining_duration| {
+            *remaining_duration = match peers.is_reachable(peer) {
+                true => remaining_duration.saturating_sub(options.tick_interval),
+                false => FORK_TIMEOUT,
+            };
+            !remaining_duration.is_zero() && !peers.is_lost(peer)
         });
+        if self.peers.len() < log.forked_peers().len() {
+            log.save_forked_peers(self.list_peers(), context);
+        }
     }
 
     pub fn list_peers(&self) -> Vec<WorkerId> {

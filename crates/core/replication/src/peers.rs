@@ -205,18 +205,27 @@ impl Peers {
         outbox: &mut Vec<(WorkerId, Message, Urgency)>,
     ) {
         self.is_heartbeat_due = false;
-        for (&id, peer) in self.peers.iter().filter(|(id, _)| !self.is_lost(**id)) {
-            let is_receiving = peer.silent_duration < self.timeout;
-            let peer_round = fencing.continuity.get_peer_round(id);
-            let heartbeat = Heartbeat {
-                is_receiving,
-                has_partial_message: is_receiving && peer.has_partial_message,
-                eligibility,
-                peer_round,
-                disk,
-            };
-            outbox.push((id, Message::Heartbeat(heartbeat), Urgency::Immediate));
+        for &id in self.peers.keys().filter(|&&id| !self.is_lost(id)) {
+            outbox.push((id, self.create_heartbeat(id, eligibility, fencing, disk), Urgency::Immediate));
         }
+    }
+
+    pub fn create_heartbeat(
+        &self,
+        to: WorkerId,
+        eligibility: LeaderEligibility,
+        fencing: &Fencing,
+        disk: DiskId,
+    ) -> Message {
+        let peer = self.get_peer(to);
+        let is_receiving = peer.silent_duration < self.timeout;
+        Message::Heartbeat(Heartbeat {
+            is_receiving,
+            has_partial_message: is_receiving && peer.has_partial_message,
+            eligibility,
+            peer_round: fencing.continuity.get_peer_round(to),
+            disk,
+        })
     }
 
     fn get_peer(&self, id: WorkerId) -> &Peer {

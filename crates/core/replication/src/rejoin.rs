@@ -290,7 +290,8 @@ impl Rejoin {
         forks: &mut Forks,
         context: &mut Context,
     ) -> Result<bool, StateError> {
-        placement.members().chain(log.membership().members()).for_each(|member| self.add_peer(member, context));
+        let members = placement.members().chain(log.membership().members());
+        members.chain(log.forked_peers().iter().copied()).for_each(|peer| self.add_peer(peer, context));
         if is_injected(Defect::VoteFromRolledBackDisk) && log.last().index > 0 {
             return Ok(log.is_durable(context));
         }
@@ -364,7 +365,7 @@ impl Rejoin {
     fn decide_step(
         &mut self,
         placement: &Placement,
-        log: &ReplicaLog,
+        log: &mut ReplicaLog,
         forks: &mut Forks,
         context: &mut Context,
     ) -> Result<RejoinStep, StateError> {

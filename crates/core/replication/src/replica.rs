@@ -74,6 +74,7 @@ impl Replica {
     pub fn load_log(&mut self, context: &mut Context) -> Result<(), StateError> {
         self.log = ReplicaLog::read(context)?;
         self.log.raise_term(context);
+        self.forks = Forks::from_log(&self.log);
         if let Phase::Rejoining(rejoin) = &mut self.phase {
             rejoin.set_initial_log(&self.log, context);
             rejoin.clean_stop_epoch = self.log.clean_stop_epoch();
@@ -152,7 +153,7 @@ impl Replica {
                 match participant.request_filter.handle_comparison(from, nonce, comparison) {
                     Some(Verdict::Admitted(envelope)) => self.handle_admitted_message(from, &envelope, context)?,
                     Some(Verdict::Forked) => {
-                        self.forks.report_fork(from, last, &self.log, context);
+                        self.forks.report_fork(from, last, &mut self.log, context);
                         self.stop_for_fork(from, context);
                     }
                     None => {}
@@ -160,7 +161,7 @@ impl Replica {
             }
             (GroupMessage::Compare { .. } | GroupMessage::Compared { .. }, _) => {}
             (GroupMessage::Fork { last }, _) => {
-                self.forks.record_fork(from, last, &self.log, context);
+                self.forks.record_fork(from, last, &mut self.log, context);
                 self.stop_for_fork(from, context);
             }
             (GroupMessage::Query { nonce, claim, disk, evidence }, _) => {
@@ -235,8 +236,8 @@ impl Replica {
     }
 
     pub fn handle_tick(&mut self, context: &mut Context) {
-        self.forks.handle_tick(context.worker.options.tick_interval);
         if !self.is_installing() {
+            self.forks.handle_tick(&mut self.log, context);
             self.log.handle_tick(context);
         }
         if let Some(download) = &mut self.download {
@@ -369,7 +370,8 @@ impl Replica {
 
     /// Returns the workers whose failure matters to this replica, possibly with repetitions.
     pub fn list_peers(&self) -> impl Iterator<Item = WorkerId> {
-        self.placement.members().chain(self.log.membership().members()).chain(self.get_leader_id())
+        let members = self.placement.members().chain(self.log.membership().members());
+        members.chain(self.get_leader_id()).chain(self.log.forked_peers().iter().copied())
     }
 
     /// Returns whether this replica leads, but cannot commit until a learner has replaced the other, lost voter.

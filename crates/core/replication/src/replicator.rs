@@ -186,7 +186,7 @@ impl Replicator {
     }
 
     /// Stops the replica of `shard` on `peer`, whose group lacks entries that this worker knows to be committed, although it may
-    /// have no replica. The effect ends unless the call is repeated at every tick.
+    /// have no replica. The effect ends if this worker runs on without repeating the call at every tick.
     pub fn report_fork(&mut self, shard: ShardId, peer: WorkerId) {
         let message = Message::Group(shard, GroupMessage::Fork { last: LogPosition::default() });
         self.worker.outbox.push((peer, message, Urgency::Immediate));
@@ -209,6 +209,14 @@ impl Replicator {
                 match message {
                     Message::Heartbeat(heartbeat) => {
                         self.worker.fencing.handle_heartbeat(from, heartbeat, storage);
+                    }
+                    // The rejoin may wait for the end of a fork with a replica that this worker no longer has.
+                    Message::Group(shard, GroupMessage::Query { .. })
+                        if !self.replicas.contains_key(&shard) && !self.worker.peers.contains(from) =>
+                    {
+                        let WorkerState { peers, eligibility, fencing, outbox, .. } = &mut self.worker;
+                        let heartbeat = peers.create_heartbeat(from, *eligibility, fencing, storage.get_disk_id());
+                        outbox.push((from, heartbeat, Urgency::Immediate));
                     }
                     Message::Group(shard, message) if !self.worker.fencing.is_fenced() => {
                         self.run_replica(shard, now, storage, |replica, context| {

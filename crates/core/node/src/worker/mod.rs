@@ -98,7 +98,7 @@ pub enum WorkerError {
     ConflictingNodeId(NodeId),
     #[error(
         "node {node} now runs at {address}, from a copy of this data directory or in a cluster that was formed a second time; \
-         leave this one stopped"
+         leave this one stopped, and keep its directory until `kenvat status` is healthy"
     )]
     Moved { node: NodeId, address: String },
     #[error(

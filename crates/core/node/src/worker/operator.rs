@@ -270,8 +270,8 @@ impl Worker {
         let ControlRequest::Join(descriptor) = request else { return None };
         // A node may have moved to the address of a stopped member.
         let members = self.cluster_map().list_started_members();
-        let members = members
-            .filter(|node| node.descriptor.address == descriptor.address && !self.fenced_nodes.contains(&node.id));
+        let members =
+            members.filter(|node| node.descriptor.is_replaced_by(descriptor) && !self.fenced_nodes.contains(&node.id));
         members.min_by_key(|node| node.descriptor.get_machine() != descriptor.get_machine()).map(|node| node.id)
     }
 }

@@ -39,7 +39,7 @@ pub struct HardState {
     pub vote: Option<WorkerId>,
 }
 
-/// The end of the replica's metadata.
+/// The end of the replica's metadata, apart from the forked peers, which 0.4.0 ignores.
 #[derive(Serialize, Deserialize)]
 enum MetadataEnd {
     /// Versions 0.2.0 and 0.3.0 wrote this one,
@@ -71,6 +71,7 @@ pub struct ReplicaLog {
     unsaved_commit_duration: Duration,
     last_write: WriteSequence,
     clean_stop_epoch: Option<Epoch>,
+    forked_peers: Vec<WorkerId>,
 }
 
 impl ReplicaLog {
@@ -85,7 +86,11 @@ impl ReplicaLog {
             log.is_complete = reader.is_empty() || reader.read_value()?;
             // Version 2 lacks these.
             log.led_term = if reader.is_empty() { 0 } else { reader.read_value()? };
-            match if reader.is_empty() { MetadataEnd::Empty } else { reader.read_value()? } {
+            let end = if reader.is_empty() { MetadataEnd::Empty } else { reader.read_value()? };
+            if !matches!(end, MetadataEnd::Acceptance) && !reader.is_empty() {
+                log.forked_peers = reader.read_value()?;
+            }
+            match end {
                 MetadataEnd::Empty | MetadataEnd::Acceptance => {}
                 MetadataEnd::Committed(prefix) => log.saved_commit = prefix,
                 MetadataEnd::CleanStop(prefix, epoch, last) => {
@@ -131,6 +136,15 @@ impl ReplicaLog {
 
     pub fn hard_state(&self) -> HardState {
         self.hard_state
+    }
+
+    pub fn forked_peers(&self) -> &[WorkerId] {
+        &self.forked_peers
+    }
+
+    pub fn save_forked_peers(&mut self, peers: Vec<WorkerId>, context: &mut Context) {
+        (self.forked_peers, context.worker.peers.is_stale) = (peers, true);
+        self.save_metadata(context);
     }
 
     pub fn is_complete(&self) -> bool {
@@ -385,7 +399,7 @@ impl ReplicaLog {
     }
 
     fn write_metadata_with_end(&self, end: MetadataEnd, context: &mut Context) -> WriteSequence {
-        let metadata = (self.hard_state, self.is_complete, self.led_term, end);
+        let metadata = (self.hard_state, self.is_complete, self.led_term, end, &self.forked_peers);
         context.storage.save_metadata(context.shard, encode_value(&metadata).into())
     }
 

@@ -113,6 +113,61 @@ fn directory_that_returns_after_a_rollback_stops_the_shard_until_it_is_erased() 
     }
 }
 
+/// Returns a cluster that has stopped at the fork of worker 2, which is no voter on the other side.
+fn stop_at_fork_of_demoted_worker() -> Cluster {
+    let mut cluster = Cluster::with_one_shard(3);
+    let image = roll_back_all_disks(&mut cluster, 2, [1, 0]);
+    cluster.kill_worker(2);
+    cluster.run_for(seconds(8));
+    assert_eq!(cluster.get_voters(0), [0, 1]);
+    restart_from_image(&mut cluster, 2, &image);
+    assert_fork(&mut cluster, 2);
+    cluster
+}
+
+#[test]
+fn fork_outlasts_the_outage_of_its_peer_and_restarts() {
+    let outages: [fn(&mut Cluster); 4] = [
+        |cluster| cluster.machines[2].is_paused = true,
+        |cluster| cluster.kill_worker(2),
+        |cluster| (0..2).for_each(|worker| cluster.block_link(2, worker)),
+        |cluster| (0..2).for_each(|worker| cluster.block_link(worker, 2)),
+    ];
+    for start_outage in outages {
+        let mut cluster = stop_at_fork_of_demoted_worker();
+        start_outage(&mut cluster);
+        cluster.assert_unavailable();
+        (0..2).for_each(|worker| cluster.cut_power(worker));
+        (0..2).for_each(|worker| cluster.start_worker(worker));
+        cluster.assert_unavailable();
+        assert_eq!(cluster.get_status(0).forked_peers, [get_worker_id(2)]);
+        end_faults(&mut cluster);
+        erase_side(&mut cluster, 2);
+        restart_all_workers(&mut cluster, 1);
+    }
+}
+
+#[test]
+fn fork_ends_when_its_peer_is_declared_lost() {
+    let mut cluster = stop_at_fork_of_demoted_worker();
+    cluster.kill_worker(2);
+    cluster.declare_lost(2);
+    let commit_count = cluster.history().commit_count();
+    cluster.wait_until(|cluster| cluster.history().commit_count() > commit_count);
+}
+
+#[test]
+fn fork_ends_when_its_peer_runs_without_a_replica() {
+    let mut cluster = Cluster::with_one_shard(4);
+    for worker in (0..3).map(get_worker_id) {
+        cluster.machines[3].process.as_mut().unwrap().replicator.report_fork(SHARD, worker);
+    }
+    cluster.wait_until(|cluster| (0..3).all(|worker| !cluster.get_status(worker).forked_peers.is_empty()));
+    cluster.kill_worker(3);
+    cluster.assert_unavailable();
+    erase_side(&mut cluster, 3);
+}
+
 #[test]
 fn fork_is_found_after_both_logs_have_compacted_it_and_held_many_elections() {
     for election_counts in [[40, 0], [0, 40], [20, 20]] {
