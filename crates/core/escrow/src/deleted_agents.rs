@@ -71,7 +71,7 @@ impl Operation<'_> {
                 Some(cursor) => self.escrow.deleted_agents.0.push_back((agent, cursor)),
                 None => self.host.delete_value(get_agent_key(agent)),
             }
-            if self.fuel_used >= max_fuel {
+            if self.must_yield(max_fuel) {
                 break;
             }
         }

@@ -87,7 +87,7 @@ impl Operation<'_> {
             } else {
                 self.escrow.expiries.accounts.remove(&account);
             }
-            if self.fuel_used >= max_fuel {
+            if self.must_yield(max_fuel) {
                 break;
             }
         }

@@ -88,6 +88,11 @@ impl Operation<'_> {
         function(&mut operation).map(|()| operation.fuel_used)
     }
 
+    /// Ends a step of a loop. Returns whether the loop must continue in a later slice, for lack of fuel, time or space.
+    pub fn must_yield(&mut self, max_fuel: u64) -> bool {
+        self.fuel_used >= max_fuel || !self.host.start_measurement(None, self.escrow.estimate_unwritten_bytes())
+    }
+
     #[inline]
     pub fn dispatch_message(&mut self, message: Message) -> Result<(), StateError> {
         self.fuel_used += MESSAGE_FUEL + message.payload.len() as u64 * BYTE_FUEL;

@@ -341,6 +341,9 @@ impl Operation<'_> {
                 && postponed.lanes.get_first(source) == Some(slot)
             {
                 self.resume_message(slot)?;
+                if self.must_yield(max_fuel) {
+                    break;
+                }
             }
         }
         Ok(())
@@ -359,6 +362,9 @@ impl Operation<'_> {
         {
             self.fuel_used += TIMER_FUEL;
             self.handle_timer(slot)?;
+            if self.must_yield(max_fuel) {
+                break;
+            }
         }
         Ok(())
     }

@@ -67,7 +67,7 @@ impl Operation<'_> {
                     self.escrow.offers.modify_offer(stored, |offer| offer.deadline_us = deadline_us, self.host);
                 }
             }
-            if self.fuel_used >= max_fuel {
+            if self.must_yield(max_fuel) {
                 break;
             }
         }

@@ -1,7 +1,7 @@
 //! Delivers messages to the shard's ledger service.
 //!
 //! A message from a service or an escrow runs when it is delivered. So does a call of this shard's contracts and sessions, until
-//! the calls have used the budget of a slice. They then wait in the service's inbox, which serves the accounts in rotation.
+//! the slice has no fuel or time left. They then wait in the service's inbox, which serves the accounts in rotation.
 
 use kenvat_ledger::ids::{Owner, get_service_vat};
 use kenvat_protocol::abi::{ATTEST_METHOD, is_delegated_session_id};
@@ -30,7 +30,7 @@ impl LedgerDispatcher<'_, '_> {
         let (flow, sender_role) =
             (Flow { target: get_service_vat(self.services.shard), account: message.account }, message.sender.role());
         let is_call = matches!(message.kind, MessageKind::Call { .. });
-        let schedule = &mut self.services.ledger_schedule;
+        let (has_time, schedule) = (self.services.has_time(), &mut self.services.ledger_schedule);
         if !is_call || message.receiver() == flow.target {
             let fuel = self.run_message(from, 0, message)?;
             let schedule = &mut self.services.ledger_schedule;
@@ -40,7 +40,7 @@ impl LedgerDispatcher<'_, '_> {
                 return Ok(());
             }
             self.charge_fuel(Payer(flow.account, WorkKind::Deliveries), fuel);
-        } else if schedule.has_backlog || schedule.remaining_call_fuel == 0 {
+        } else if schedule.has_backlog || schedule.remaining_call_fuel == 0 || !has_time {
             schedule.has_backlog = true;
             self.services.stamp_ledger_call(&mut message, 0, self.context);
             self.services.vats.deliver_to_inbox(flow.target, message, &mut self.context.as_vat_context())?;
@@ -111,11 +111,20 @@ impl LedgerDispatcher<'_, '_> {
     pub fn run_slice(&mut self) -> Result<(), StateError> {
         let (id, slice_fuel) = (get_service_vat(self.services.shard), self.context.runtime.options.vats.slice_fuel);
         self.services.ledger_schedule.renew_budgets(slice_fuel);
+        self.services.start_background_phase();
         self.services.call_ledger(self.context, |ledger, host| ledger.run_step(slice_fuel, host))?;
+        self.services.vats.finish_step(&mut self.context.runtime.vats);
+        self.services.vats.work_meter_mut().start_phase();
         while self.services.ledger_schedule.has_backlog && self.services.ledger_schedule.remaining_call_fuel > 0 {
-            match self.services.vats.pop_service_message(id, self.context.state)? {
-                Some(message) => self.run_call(message)?,
-                None => self.services.ledger_schedule.has_backlog = false,
+            let Some(message) = self.services.vats.pop_service_message(id, self.context.state)? else {
+                self.services.ledger_schedule.has_backlog = false;
+                break;
+            };
+            self.services.start_delivery(self.services.shard, &message);
+            self.run_call(message)?;
+            self.services.vats.finish_step(&mut self.context.runtime.vats);
+            if !self.services.can_drain_inbox() {
+                break;
             }
         }
         let timeout = self.services.find_ledger_timeout();

@@ -27,5 +27,5 @@ mod work_budget;
 
 pub use kenvat_shard_state::{DiskUse, MIN_SHARD_RESERVE_BYTES, Quotas, StorageAllowance};
 pub use kenvat_vats::{self as vats, JobLane, JobQueues};
-pub use runtime::{Context, KernelOptions, Runtime};
+pub use runtime::{Context, KernelOptions, Runtime, WorkClocks};
 pub use shard::{KernelInput, Output, Shard};

@@ -14,6 +14,7 @@ use kenvat_protocol::versions::FormatVersion;
 use kenvat_protocol::{AccountId, Clock, HashMap, TokenHash};
 use kenvat_sandbox::Engine;
 use kenvat_shard_state::CostLimiter;
+pub use kenvat_shard_state::work_meter::WorkClocks;
 use kenvat_vats::{JobQueues, VatContext, VatOptions, VatRuntime};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha12Rng;
@@ -41,6 +42,9 @@ pub struct KernelOptions {
     pub purse_cache_bytes: usize,
     /// The holds that each shard keeps in memory. The others are on disk only.
     pub max_resident_hold_count: usize,
+    /// With them, slices end by their measured time, and accounts pay for steps that take longer than their prices. They are unset
+    /// by default to keep simulations reproducible, and a server sets them. See `journal/measured-slices.md`.
+    pub work_clocks: Option<WorkClocks>,
     pub vats: VatOptions,
 }
 
@@ -58,6 +62,7 @@ impl Default for KernelOptions {
             max_resident_offer_count: kenvat_escrow::DEFAULT_RESIDENT_OFFER_COUNT,
             purse_cache_bytes: 256 << 20,
             max_resident_hold_count: StoreOptions::default().max_resident_hold_count,
+            work_clocks: None,
             vats: VatOptions::default(),
         }
     }

@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use kenvat_protocol::defect::{Defect, is_injected};
 use kenvat_protocol::{AccountId, HashMap, Timestamp};
 use kenvat_shard_state::object_ids::OPERATOR_ACCOUNT;
 
@@ -39,6 +40,7 @@ impl WorkBudget {
     }
 
     pub fn charge_work(&mut self, account: AccountId, cost: Duration, now: Timestamp) {
+        let cost = if is_injected(Defect::ZeroPrices) { Duration::ZERO } else { cost };
         self.total_cost += cost;
         let repaid_at = self.repaid_at.entry(account).or_default();
         *repaid_at = now.max(*repaid_at) + cost * TIME_SHARE_DIVISOR;

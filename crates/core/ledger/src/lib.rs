@@ -40,6 +40,7 @@ pub mod settlement;
 mod spending_facets;
 mod steps;
 pub mod store;
+mod woken_work;
 
 use std::collections::VecDeque;
 
@@ -68,6 +69,7 @@ use self::settings::SettingsCache;
 pub use self::spending_facets::WalletFacetOrder;
 use self::steps::{StepId, Steps};
 use self::store::{Store, StoreOptions};
+use self::woken_work::Backlog;
 
 const COUNTERS_KEY: StateKey = create_key(LEDGER_SERVICE_VALUES, 0);
 
@@ -86,6 +88,7 @@ pub struct LedgerService {
     store: Store,
     entry: Entry,
     steps: Steps,
+    backlog: Backlog,
     outbox: Outbox,
     verdicts: Verdicts,
     settings: SettingsCache,
@@ -125,6 +128,7 @@ impl LedgerService {
             entry,
             queries: Queries::open(&steps),
             steps,
+            backlog: Backlog::default(),
             outbox: Outbox::open(state)?,
             verdicts,
             settings: SettingsCache::default(),
@@ -189,7 +193,8 @@ impl LedgerService {
             self.entry.next_deadline_us(),
             self.outbox.next_deadline_us(),
             self.verdicts.next_deadline_us(),
-            self.store.next_expiry_steady_us(),
+            self.backlog.next_deadline_us(),
+            self.store.next_expiry_steady_us().filter(|&expiry_us| expiry_us <= self.backlog.get_expiry_limit_us()),
             self.journals.next_expiry_steady_us(),
             self.congested_flows.next_deadline_us(),
             self.queries.next_deadline_us(),

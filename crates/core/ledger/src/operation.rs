@@ -1,6 +1,7 @@
 //! One run of the service: dispatches a message, follows its consequences on this shard, and counts the work.
 
 use kenvat_interface::{Encode, Error, Handle};
+use kenvat_protocol::defect::{Defect, is_injected};
 use kenvat_protocol::message::{Message, MessageKind, ObjectReference, Payload, Reference, ReplyTarget};
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::{AccountId, OverloadCause, Role, ShardId, Status, VatId};
@@ -254,37 +255,34 @@ impl<'a> Operation<'a> {
     /// Returns the fuel that the operation has used.
     #[inline]
     pub fn finish(mut self) -> Result<u64, StateError> {
+        if is_injected(Defect::ZeroPrices) {
+            return self.run_ready_work(u64::MAX).map(|()| 0);
+        }
         self.run_ready_work(MAX_MESSAGE_FUEL).map(|()| self.fuel_used)
     }
 
-    /// Handles all local messages, and advances woken steps and calls until the operation has used `max_fuel`.
     #[inline]
-    fn run_ready_work(&mut self, max_fuel: u64) -> Result<(), StateError> {
-        loop {
-            if let Some((account, message)) = self.service.local_messages.pop_front() {
-                self.handle_peer_message(self.shard(), account, message)?;
-            } else if self.fuel_used >= max_fuel {
-                return Ok(());
-            } else if let Some(slot) = self.service.steps.pop_failing_slot() {
-                self.fail_destination(slot)?;
-            } else if let Some(slot) = self.service.steps.pop_ready_slot() {
-                self.advance_step(slot)?;
-            } else if let Some(slot) = self.service.entry.pop_ready_slot() {
-                self.advance_call(slot);
-            } else {
-                return Ok(());
-            }
+    pub fn handle_local_messages(&mut self) -> Result<(), StateError> {
+        while let Some((account, message)) = self.service.local_messages.pop_front() {
+            self.handle_peer_message(self.shard(), account, message)?;
             self.charge_transition();
         }
+        Ok(())
     }
 
-    /// Each kind of work gets a part of `max_fuel`, so that none starves another.
+    /// See [`Host::start_measurement`].
+    pub fn start_measurement(&mut self, account: Option<AccountId>) -> bool {
+        self.host.start_measurement(account, self.service.estimate_unwritten_bytes())
+    }
+
+    /// Each kind of work gets a part of `max_fuel`, and one step even if the slice has no time left, so that none starves another.
     pub fn run_background_work(mut self, max_fuel: u64) -> Result<(), StateError> {
         let share_fuel = max_fuel / 4 + 1;
         self.advance_audit()?;
         let expiry_us = self.service.store.next_expiry_steady_us().filter(|_| !self.service.steps.is_recovering());
-        if expiry_us.is_some_and(|expiry_us| expiry_us <= self.host.get_steady_time_us()) {
-            self.service.store.expire_keys(EXPIRED_KEY_COUNT, self.host)?;
+        let time_us = self.host.get_steady_time_us().min(self.service.backlog.get_expiry_limit_us());
+        if expiry_us.is_some_and(|expiry_us| expiry_us <= time_us) {
+            self.service.store.expire_keys(EXPIRED_KEY_COUNT, time_us, self.host)?;
         }
         self.continue_answering_waiters()?;
         self.run_journal_timers()?;
@@ -292,6 +290,7 @@ impl<'a> Operation<'a> {
         self.expire_verdicts(self.fuel_used + share_fuel)?;
         self.drain_outbox(self.fuel_used + share_fuel);
         self.run_entry_timers(self.fuel_used + share_fuel);
-        self.run_ready_work(max_fuel.max(self.fuel_used + share_fuel))
+        self.run_ready_work(max_fuel.max(self.fuel_used + share_fuel))?;
+        self.run_backlog(self.fuel_used + max_fuel)
     }
 }

@@ -222,6 +222,9 @@ impl Operation<'_> {
             {
                 sent_bytes += get_content_bytes(&message) + WINDOW_OVERHEAD_BYTES;
                 self.send_message(message);
+                if !self.start_measurement(None) {
+                    break;
+                }
             }
             // Any `max_fuel` lets the first flow send one message.
             self.fuel_used += VISIT_FUEL;
@@ -233,6 +236,9 @@ impl Operation<'_> {
             });
             outbox.flows.extend(backlog_bytes.map(|_| flow));
             self.host.get_admission().record_backlog(flow, backlog_bytes.unwrap_or(0));
+            if sent_bytes > 0 && !self.start_measurement(None) {
+                break;
+            }
         }
     }
 }

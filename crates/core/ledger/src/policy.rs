@@ -296,6 +296,9 @@ impl Operation<'_> {
                 .transpose()?
                 .map_or(0, |settings| settings.policy_timeout_us);
             self.handle_response(requester, &Response::Timeout { timeout_us })?;
+            if !self.start_measurement(None) {
+                break;
+            }
         }
         Ok(())
     }

@@ -19,6 +19,8 @@ pub enum Defect {
     DroppedImportedHold,
     /// A contract gets every answer of its shard's ledger service in the same batch.
     ImmediateBalance,
+    /// No work of a kernel has a price.
+    ZeroPrices,
     /// Both defects. Storage notices most skipped syncs, and the wait for two lost disks then turns the loss into a stall.
     SkippedSyncAndRejoinOfTwoEmptyDisks,
 }

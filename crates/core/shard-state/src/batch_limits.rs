@@ -15,7 +15,8 @@ pub const MAX_UNCOMMITTED_BYTES: usize = 16 << 20;
 pub const DELIVERY_LIMIT_FACTOR: usize = 2;
 /// No slice of turns starts once the vats' changes have this multiple of `max_batch_bytes`.
 pub const TURN_LIMIT_FACTOR: usize = 4;
-/// A slice starts no further turn once it has added this much to the batch.
+/// A slice starts no further turn once it has added this much to the batch, and a native service no further step once the
+/// unwritten changes and its messages have this size.
 pub const SLICE_OUTPUT_BYTES: usize = 4 << 20;
 
 /// The heap blocks that one turn can write.
@@ -31,8 +32,8 @@ pub const MESSAGE_OVERHEAD_BYTES: u64 = 192;
 const MAX_DELIVERY_BYTES: usize = 3 * MAX_BUILT_IN_PAYLOAD_BYTES;
 /// The bounded steps that follow the turns of a slice, together. One of them can release a waiting upload.
 const MAX_MAINTENANCE_BYTES: usize = (8 << 20) + MAX_BUILT_IN_PAYLOAD_BYTES;
-/// The escrow adds at most a byte per unit of fuel in its slice.
-const MAX_ESCROW_SLICE_BYTES: usize = 20 << 20;
+/// The background work of the ledger service and of the escrow, each with one step beyond [`SLICE_OUTPUT_BYTES`].
+const MAX_SERVICE_SLICE_BYTES: usize = 2 * (SLICE_OUTPUT_BYTES + (6 << 20));
 /// A patch has at most one header of 4 bytes per block of 64, and a key per page.
 const MAX_TURN_BYTES: usize = (MAX_TURN_WRITTEN_BYTES * 9 / 8 + MAX_TURN_EFFECT_BYTES) as usize;
 /// Unacknowledged messages that leave the channels' log: those of this batch and of the uncommitted ones.
@@ -43,7 +44,7 @@ const _: () = assert!(
         + SLICE_OUTPUT_BYTES
         + MAX_DELIVERY_BYTES
         + MAX_TURN_BYTES
-        + MAX_ESCROW_SLICE_BYTES
+        + MAX_SERVICE_SLICE_BYTES
         + MAX_MAINTENANCE_BYTES
         + MAX_SPILLED_BYTES
         <= MAX_BATCH_BYTES

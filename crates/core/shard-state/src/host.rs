@@ -118,6 +118,13 @@ pub trait Host {
         self.send_message(message);
     }
 
+    /// Ends the running step of a loop, and starts one whose measured time `account` pays for. Returns false if the slice has no
+    /// time or its batch no space left, in which case the loop must continue in a later slice. `unwritten_bytes` is what the
+    /// service will add to the batch itself.
+    fn start_measurement(&mut self, _account: Option<AccountId>, _unwritten_bytes: usize) -> bool {
+        true
+    }
+
     /// Returns whether the work that `account` has not requested, such as the expiry of its offers, must wait for the cost limiter.
     fn must_defer_background_work(&self, _account: AccountId) -> bool {
         false

@@ -31,6 +31,7 @@ mod storage_allowance;
 pub mod testing;
 mod usage_log;
 mod value;
+pub mod work_meter;
 
 pub use self::account_status::AccountStatus;
 pub use self::accounts::{

@@ -30,6 +30,8 @@ pub struct MemoryHost {
     pub congested_flows: Vec<Flow>,
     /// Whether large replies can be saved, for all receivers.
     pub has_reply_space: bool,
+    /// How many more times [`Host::start_measurement`] finds time.
+    pub remaining_step_count: u64,
     quotas: Quotas,
     accounts: Accounts,
     overlay: StateOverlay,
@@ -53,6 +55,7 @@ impl MemoryHost {
             vat_statuses: HashMap::default(),
             congested_flows: Vec::new(),
             has_reply_space: true,
+            remaining_step_count: u64::MAX,
             quotas,
             accounts: Accounts::new(quotas),
             overlay: StateOverlay::default(),
@@ -181,6 +184,10 @@ impl Host for MemoryHost {
 
     fn get_vat_status(&mut self, vat: VatId) -> Result<VatStatus, StateError> {
         Ok(self.vat_statuses.get(&vat).copied().unwrap_or(VatStatus::Running))
+    }
+
+    fn start_measurement(&mut self, _: Option<AccountId>, _: usize) -> bool {
+        self.remaining_step_count.checked_sub(1).inspect(|&count| self.remaining_step_count = count).is_some()
     }
 
     fn get_admission(&mut self) -> &mut dyn Admission {

@@ -10,6 +10,7 @@ use kenvat_protocol::state::{StateError, StateKey, StateReader};
 use kenvat_protocol::usage::NO_VAT;
 use kenvat_protocol::versions::FormatVersion;
 use kenvat_protocol::{AccountId, Role, Timestamp, VatId, tables};
+use kenvat_shard_state::batch_limits::{MESSAGE_OVERHEAD_BYTES, SLICE_OUTPUT_BYTES};
 use kenvat_shard_state::cost::Credit;
 use kenvat_shard_state::{
     AccountQuotas, AccountStatus, Admission, Host, MessageSink, Payer, Quotas, Usage, VatStatus, WorkKind,
@@ -24,6 +25,8 @@ pub struct ShardHost<'a, 'context> {
     shared: &'a mut Shared,
     context: &'a mut VatContext<'context>,
     sink: &'a mut dyn MessageSink,
+    /// The size of the operation's messages.
+    sent_bytes: usize,
 }
 
 impl Shared {
@@ -34,7 +37,7 @@ impl Shared {
         sink: &'a mut dyn MessageSink,
     ) -> ShardHost<'a, 'context> {
         self.clock.update_time(context.clock);
-        ShardHost { shared: self, context, sink }
+        ShardHost { shared: self, context, sink, sent_bytes: 0 }
     }
 }
 
@@ -190,11 +193,20 @@ impl Host for ShardHost<'_, '_> {
     }
 
     fn send_message(&mut self, message: Message) {
+        self.sent_bytes += MESSAGE_OVERHEAD_BYTES as usize + message.payload.len();
         self.sink.send(message);
     }
 
     fn send_receipt(&mut self, message: Message) {
+        self.sent_bytes += MESSAGE_OVERHEAD_BYTES as usize + message.payload.len();
         self.sink.send_receipt(message);
+    }
+
+    fn start_measurement(&mut self, account: Option<AccountId>, unwritten_bytes: usize) -> bool {
+        self.shared.finish_step(self.context.runtime);
+        self.shared.work_meter.start_step(account.map(|account| Payer(account, WorkKind::Background)));
+        self.shared.work_meter.has_time()
+            && self.shared.overlay.dirty_bytes() + self.sent_bytes + unwritten_bytes < SLICE_OUTPUT_BYTES
     }
 
     fn must_defer_background_work(&self, account: AccountId) -> bool {

@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::{Role, ShardId, VatId};
+use kenvat_shard_state::work_meter::WorkMeter;
 use kenvat_shard_state::{Accounts, ShardClock, ShardFormat, StateOverlay, UsageLog};
 
 use super::VatContext;
@@ -39,6 +40,7 @@ pub struct Shared {
     pub id_epoch: u32,
     pub delivery: Delivery,
     pub scheduling: Scheduling,
+    pub work_meter: WorkMeter,
     pub jobs: Jobs,
     pub module_loads: ModuleLoads,
     pub resident_set: ResidentSet,
@@ -73,6 +75,7 @@ impl Shared {
             overlay,
             delivery: Delivery::open(options.inbox_memory_bytes, state)?,
             scheduling: Scheduling::open(shard, state)?,
+            work_meter: WorkMeter::default(),
             jobs: Jobs::new(context.runtime.job_queues.clone()),
             module_loads: ModuleLoads::default(),
             resident_set: ResidentSet::new(context.runtime.memory_budget.clone()),

@@ -28,6 +28,7 @@ mod one_way_built_in_calls;
 mod one_way_calls;
 mod partitions;
 mod policy;
+mod progress;
 mod properties;
 mod random_calls;
 mod relay;

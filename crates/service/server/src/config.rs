@@ -12,6 +12,7 @@ use serde::Deserialize;
 use crate::Address;
 use crate::memory_limit::MemoryLimit;
 use crate::process::{count_cores, read_monotonic_time, read_thread_cpu_time, start_thread_timer};
+use kenvat_kernel::WorkClocks;
 
 /// The most kernel threads that one worker's own thread keeps busy with swaps. See `journal/kernel-threads.md`.
 const DEFAULT_THREADS_PER_WORKER: usize = 4;
@@ -166,6 +167,8 @@ impl NodeConfig {
         let thread_count = usize::from(self.get_threads_per_worker(worker_count));
         options.kernel_thread_count = thread_count;
         options.read_time = Some(read_monotonic_time);
+        options.kernel.work_clocks =
+            Some(WorkClocks { read_time: read_monotonic_time, read_cpu_time: read_thread_cpu_time });
         options.kernel.vats.read_cpu_time = Some(read_thread_cpu_time);
         options.kernel.vats.start_thread_timer = Some(start_thread_timer);
         options.kernel.vats.memory_budget_bytes = match self.vat_memory_mib {

@@ -11,7 +11,7 @@ use tracing::{error_span, warn};
 
 use crate::mailbox::Mailbox;
 use crate::monitor::{MonitorInput, WatchedThread};
-use crate::process::read_monotonic_time;
+use crate::process::{read_monotonic_time, start_thread_timer};
 use crate::scheduling::{CorePinning, avoid_disk_interrupt_core};
 use crate::threads::Supervisor;
 
@@ -108,11 +108,13 @@ fn take_long_jobs<Job>(jobs: &mut Vec<Job>, estimate_time: fn(&Job) -> Duration)
 /// Returns when the worker has ended.
 fn run_assignments(assignments: &mpsc::Receiver<Assignment>, is_busy: &AtomicBool, mailbox: &Mailbox, may_pin: bool) {
     let (mut pinning, mut is_pinned) = (CorePinning::default(), false);
+    let thread_timer = Arc::new(start_thread_timer());
     loop {
         let received = if is_pinned { pinning.wait_on_core(|| assignments.recv()) } else { assignments.recv() };
         let Ok(Assignment { jobs, sent_at }) = received else { return };
         let (start, mut remaining_count) = (read_monotonic_time(), jobs.len());
         pinning.record_wakeup_delay(start - sent_at);
+        jobs.iter().for_each(|job| job.set_thread_timer(thread_timer.clone()));
         for job in jobs {
             let completion = job.run();
             remaining_count -= 1;

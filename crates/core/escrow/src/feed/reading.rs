@@ -129,6 +129,9 @@ impl Operation<'_> {
             } else {
                 self.send_page(&call, cursor)?;
             }
+            if self.must_yield(max_fuel) {
+                break;
+            }
         }
         Ok(())
     }

@@ -123,7 +123,7 @@ impl Services {
             self.escrow.remaining_ledger_fuel = std::mem::replace(&mut self.escrow.remaining_fuel, saved_fuel);
             return result;
         }
-        self.escrow.has_backlog |= self.escrow.remaining_fuel == 0;
+        self.escrow.has_backlog |= self.escrow.remaining_fuel == 0 || !self.has_time();
         if self.escrow.has_backlog {
             self.escrow.has_ledger_backlog |= is_from_ledger;
             self.vats.deliver(message, &mut context.as_vat_context())
@@ -193,15 +193,23 @@ impl Services {
         let slice_fuel = context.runtime.options.vats.slice_fuel;
         self.escrow.remaining_fuel = slice_fuel.saturating_mul(2).max(1);
         self.escrow.remaining_ledger_fuel = slice_fuel.max(1);
+        self.vats.work_meter_mut().start_phase();
         while self.escrow.has_backlog && self.escrow.remaining_fuel > 0 {
-            match self.vats.pop_service_message(self.escrow.escrow.id(), context.state)? {
-                Some(message) => self.run_escrow_message(message, context)?,
-                None => (self.escrow.has_backlog, self.escrow.has_ledger_backlog) = (false, false),
+            let Some(message) = self.vats.pop_service_message(self.escrow.escrow.id(), context.state)? else {
+                (self.escrow.has_backlog, self.escrow.has_ledger_backlog) = (false, false);
+                break;
+            };
+            self.start_delivery(message.sender.shard(), &message);
+            self.run_escrow_message(message, context)?;
+            self.vats.finish_step(&mut context.runtime.vats);
+            if !self.can_drain_inbox() {
+                break;
             }
         }
         if self.vats.is_paused() {
             return Ok(());
         }
+        self.start_background_phase();
         self.call_escrow(context, |escrow, host| escrow.run_step(slice_fuel, host))
     }
 

@@ -18,8 +18,10 @@ use kenvat_protocol::events::AdministrativeEvent;
 use kenvat_protocol::message::{Message, ObjectReference};
 use kenvat_protocol::state::{StateError, StateKey, WriteBatch};
 use kenvat_protocol::tables::{KNOWN_SHARD_COUNT, LAST_SERIAL, create_key};
-use kenvat_protocol::{AccountId, Clock, HashMap, ShardId, Status, Timestamp};
-use kenvat_shard_state::{Failure, OutputGate, Refusal, StateOverlay};
+use kenvat_protocol::{AccountId, Clock, HashMap, Role, ShardId, Status, Timestamp};
+use kenvat_shard_state::batch_limits::{DELIVERY_LIMIT_FACTOR, MAX_INPUT_BYTES, TURN_LIMIT_FACTOR};
+use kenvat_shard_state::work_meter::WorkMeter;
+use kenvat_shard_state::{Failure, OutputGate, Payer, Refusal, StateOverlay, WorkKind};
 use kenvat_vats::{Standby, Vats};
 use rand::Rng;
 
@@ -53,6 +55,8 @@ pub struct Services {
     pub work_budget: WorkBudget,
     /// The requests of the running built-in method to this shard's kernel. Its delivery ends only once they have run.
     pub own_requests: VecDeque<Message>,
+    /// The sequence number and the remaining slots of a `Drop` command that the running request has begun.
+    pub unfinished_drop: Option<(u64, Vec<u64>)>,
     /// That of the operator's last request to this leader.
     pub last_request_event: Option<AdministrativeEvent>,
     /// It can exceed the count in the worker's cluster map.
@@ -85,6 +89,7 @@ impl Services {
         flow_control.set_shard_count(context.shard_count, context.runtime.options.get_flow_options());
         let quota_copy = QuotaCopy::open(shard, &overlay, context.state)?;
         let mut vats = Vats::open(shard, standby, &mut context.as_vat_context())?;
+        *vats.work_meter_mut() = WorkMeter::new(context.runtime.options.work_clocks);
         vats.set_starts_held(quota_copy.is_in_progress());
         Ok(Self {
             shard,
@@ -98,6 +103,7 @@ impl Services {
             open_events: OpenEvents::default(),
             retained_bytes: 0,
             work_budget: WorkBudget::default(),
+            unfinished_drop: None,
             last_request_event: None,
             own_requests: VecDeque::new(),
             known_shard_count: overlay.read_record(context.state, KNOWN_SHARD_COUNT_KEY)?.unwrap_or(0),
@@ -135,6 +141,35 @@ impl Services {
     #[inline]
     pub fn check_account_enabled(&mut self, account: AccountId, context: &mut Context<'_>) -> Result<(), Failure> {
         Ok(self.vats.get_account_status(account, &mut context.as_vat_context())?.check_enabled(account)?)
+    }
+
+    /// Returns whether the current phase of the slice may start another step.
+    #[inline]
+    pub fn has_time(&self) -> bool {
+        self.vats.work_meter().has_time()
+    }
+
+    /// Returns whether a native service may take another message from its inbox.
+    pub fn can_drain_inbox(&self) -> bool {
+        self.has_time() && self.estimate_batch_bytes() < (DELIVERY_LIMIT_FACTOR + TURN_LIMIT_FACTOR) * MAX_INPUT_BYTES
+    }
+
+    /// Starts the measurement of the step that handles `message` from shard `from`.
+    #[inline]
+    pub fn start_delivery(&mut self, from: ShardId, message: &Message) {
+        let kind = match message.sender.role().filter(|_| from == self.shard) {
+            _ if matches!(message.receiver().role(), Some(Role::Kernel | Role::Account)) => WorkKind::Requests,
+            Some(Role::Session) => WorkKind::Requests,
+            Some(Role::Contract) => WorkKind::Turns,
+            _ => WorkKind::Deliveries,
+        };
+        self.vats.work_meter_mut().start_step(Some(Payer(message.account, kind)));
+    }
+
+    /// Gives the background work of a native service its own time.
+    pub fn start_background_phase(&mut self) {
+        self.vats.work_meter_mut().start_phase();
+        self.vats.work_meter_mut().start_step(None);
     }
 
     /// Estimates all writes of the open batch.

@@ -33,6 +33,9 @@ const EMPTY_SLOT: u64 = (1 << 53) - 1;
 /// The slots of an ordinary call, which is charged as a turn instead.
 const FREE_LOOKUP_COUNT: usize = 8;
 
+/// The slots that one step drops.
+pub const STEP_SLOT_COUNT: usize = 1024;
+
 /// Both are needed: events are late when an overload begins, and calls are few while it lasts.
 #[derive(Clone, Copy)]
 enum AdviceCause {
@@ -222,6 +225,22 @@ impl ActiveSession<'_, '_> {
     fn drop_slots(&mut self, slots: &[u64]) -> Result<(), Failure> {
         check_size("dropped slot count", slots.len(), MAX_DROPPED_SLOT_COUNT)?;
         self.charge_work(LOOKUP_COST * slots.len() as u32);
+        Ok(self.remove_references(slots)?)
+    }
+
+    /// Runs one step of a long `Drop`. Only its last step admits it, so after a failover the client repeats it, which is harmless.
+    ///
+    /// The limiter paces these steps. The work budget does not, because it would discard the rest of the command.
+    pub fn drop_first_slots(&mut self, sequence: u64, mut slots: Vec<u64>) -> Result<(), StateError> {
+        self.mark_dirty();
+        self.charge_cost(LOOKUP_COST * STEP_SLOT_COUNT as u32, Credit::NONE);
+        self.remove_references(&slots[..STEP_SLOT_COUNT])?;
+        slots.drain(..STEP_SLOT_COUNT);
+        self.services.unfinished_drop = Some((sequence, slots));
+        self.charge_usage()
+    }
+
+    fn remove_references(&mut self, slots: &[u64]) -> Result<(), StateError> {
         for &slot in slots {
             self.slots.remove_reference(self.session, slot, &mut self.services.overlay, self.context.state)?;
         }

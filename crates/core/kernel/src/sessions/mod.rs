@@ -23,7 +23,7 @@ use kenvat_protocol::client::{ClientAddress, Party};
 use kenvat_protocol::codec::encode_value;
 use kenvat_protocol::message::{Message, MessageKind};
 use kenvat_protocol::prefetch::{Lookahead, prefetch_value};
-use kenvat_protocol::session::{SessionCredential, SessionKey, SessionRequest, SessionResponse};
+use kenvat_protocol::session::{Command, SessionCredential, SessionKey, SessionRequest, SessionResponse};
 use kenvat_protocol::state::{StateError, StateKey, WriteBatch};
 use kenvat_protocol::tables::{REVOKED_TOKENS, SESSION_NUMBERING, SESSION_PROGRESS, SESSIONS, create_key};
 use kenvat_protocol::{AccountId, BatchId, HashMap, Role, ShardId, Status, TokenHash, VatId};
@@ -198,13 +198,14 @@ impl Sessions {
         self.slots.prefetch_references(requests)
     }
 
+    /// Returns the request that continues a long command. It must be the session's next.
     pub fn handle_request(
         &mut self,
         from: ClientAddress,
         request: SessionRequest,
         services: &mut Services,
         context: &mut Context<'_>,
-    ) -> Result<(), StateError> {
+    ) -> Result<Option<SessionRequest>, StateError> {
         services.retained_bytes += size_of::<GatedOutput>() + get_request_bytes(&request);
         if let Some((credential, epoch)) = request.get_sender() {
             let (is_close, mut early_commands) =
@@ -216,6 +217,10 @@ impl Sessions {
             if is_close && is_served == Some(true) {
                 self.end_session(credential.session.index(), "the session was closed", services, context)?;
             }
+            if let Some((sequence, slots)) = services.unfinished_drop.take() {
+                let command = Command::Drop { slots };
+                return Ok(Some(SessionRequest::Submit { credential, epoch, sequence, confirmed_event: 0, command }));
+            }
         } else if let SessionRequest::Open { request_id, token_secret, key, idle_timeout_ms } = request {
             let response = match self.open_session(from, &token_secret, (key, idle_timeout_ms), services, context) {
                 Ok((session, root_vat, party)) => SessionResponse::Opened { request_id, session, root_vat, party },
@@ -226,7 +231,7 @@ impl Sessions {
             };
             services.gate.push_response(from, response);
         }
-        Ok(())
+        Ok(None)
     }
 
     /// Returns the session, the vat of its root reference, and its party. A repeat that arrives after the session has

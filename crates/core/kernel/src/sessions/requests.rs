@@ -9,9 +9,9 @@ use kenvat_protocol::session::{
     ReplyReport, SessionRequest, SessionResponse,
 };
 use kenvat_protocol::state::StateError;
-use kenvat_shard_state::GatedOutput;
+use kenvat_shard_state::{GatedOutput, Payer, WorkKind};
 
-use super::commands::ActiveSession;
+use super::commands::{ActiveSession, STEP_SLOT_COUNT};
 use super::early_commands::EarlyCommands;
 use super::session::MAX_CONFIRMED_READ_BYTES;
 use crate::work_budget::{LOOKUP_COST, PAYLOAD_BYTE_COST};
@@ -32,7 +32,8 @@ impl ActiveSession<'_, '_> {
         request: SessionRequest,
         early_commands: &mut EarlyCommands,
     ) -> Result<bool, StateError> {
-        let from = sender.address;
+        let (from, payer) = (sender.address, Payer(self.session.record.token.account, WorkKind::Requests));
+        self.services.vats.work_meter_mut().set_payer(payer);
         if let Some(epoch) = sender.epoch.filter(|&epoch| !self.session.ownership.is_owner(epoch)) {
             return self.refuse_request(from, epoch, request).map(|()| false);
         }
@@ -190,7 +191,12 @@ impl ActiveSession<'_, '_> {
                 self.end_epoch();
             }
             self.session.next_gap_report = Timestamp::ZERO;
-            self.execute_command(sequence, command, is_admitted)?;
+            match command {
+                Command::Drop { slots } if is_valid_drop && slots.len() > STEP_SLOT_COUNT => {
+                    self.drop_first_slots(sequence, slots)?;
+                }
+                command => self.execute_command(sequence, command, is_admitted)?,
+            }
         } else if self.session.next_gap_report <= now {
             self.session.next_gap_report = now + GAP_REPORT_INTERVAL;
             self.services.gate.push_response(sender.address, self.session.report_position(0));

@@ -355,6 +355,9 @@ impl Operation<'_> {
         {
             self.charge_transition();
             self.handle_deadline(slot, now_us);
+            if !self.start_measurement(None) {
+                break;
+            }
         }
     }
 

@@ -412,6 +412,14 @@ impl Entry {
         self.slots_by_number.contains_key(&number)
     }
 
+    pub fn has_ready_slot(&self) -> bool {
+        !self.ready_slots.is_empty()
+    }
+
+    pub fn find_account(&self, slot: Slot) -> Option<AccountId> {
+        self.calls.get(slot).map(|record| record.call.owner.account)
+    }
+
     pub fn pop_ready_slot(&mut self) -> Option<Slot> {
         self.ready_slots.pop_front()
     }

@@ -367,6 +367,9 @@ impl Operation<'_> {
                 QueryState::Inherited(shard, ref request) => self.send_query_request(number, shard, request.clone()),
                 _ => self.interrupt_listing(number).map(drop)?,
             }
+            if !self.start_measurement(None) {
+                break;
+            }
         }
         Ok(())
     }

@@ -255,6 +255,10 @@ impl Steps {
         self.lanes.push(Lane::Failing, slot);
     }
 
+    pub fn find_account(&self, slot: Slot) -> Option<AccountId> {
+        self.records.get(slot).map(|step| step.call.owner.account)
+    }
+
     pub fn pop_ready_slot(&mut self) -> Option<Slot> {
         self.unchecked_count = self.unchecked_count.saturating_sub(1);
         self.ready_slots.pop_front()

@@ -412,6 +412,9 @@ impl Cluster {
         let Some(index) = (0..channels.len() + due_shards.len() + self.requests.len().min(1)).choose(random) else {
             return false;
         };
+        // Slices end at any point, which moves woken work to the backlog.
+        let step_count = [0, 1, u64::MAX][random.random_range(0..3)];
+        self.shards.iter_mut().for_each(|shard| shard.host.remaining_step_count = step_count);
         if random.random_ratio(1, 30) {
             self.fail_over(random.random_range(1..=SHARD_COUNT));
         } else if let Some(&channel) = channels.get(index) {
@@ -422,6 +425,7 @@ impl Cluster {
             let index = random.random_range(0..self.requests.len());
             self.answer_request(index, is_approved(&self.requests[index].1));
         }
+        self.shards.iter_mut().for_each(|shard| shard.host.remaining_step_count = u64::MAX);
         true
     }
 

@@ -40,7 +40,7 @@ fn create_receipt(amount: Amount) -> KeyedResult {
 
 fn expire_due_keys(fixture: &mut Fixture, max_count: usize) {
     while fixture.store.next_expiry_steady_us().is_some_and(|time_us| time_us <= fixture.host.steady_time_us) {
-        fixture.store.expire_keys(max_count, &mut fixture.host).unwrap();
+        fixture.store.expire_keys(max_count, fixture.host.steady_time_us, &mut fixture.host).unwrap();
     }
 }
 

@@ -7,10 +7,13 @@ use kenvat_protocol::{NodeId, WorkerId};
 
 use super::Worker;
 use super::disk_space::ALARM_SPARE_BYTES;
+use super::kernel_groups::KernelGroup;
 use crate::frame::LinkMessage;
 
 /// A shard that waits for longer needs an operator, or a node that is down.
 const WAIT_ALARM_DELAY: Duration = Duration::from_secs(10);
+/// A shard is reopened every second, so its alarm lasts this long after each stop.
+const STOP_ALARM_DURATION: Duration = Duration::from_secs(10);
 
 impl Worker {
     /// Reports `alarm` for `duration`. Peers report it too, because this process may not live that long.
@@ -47,6 +50,24 @@ impl Worker {
         alarms.extend(self.stopped_shards.iter().map(|(shard, error)| {
             let summary = format!("Shard {shard} is stopped and its data is kept");
             Alarm::new(ProblemKind::StoppedShard, summary, error, "run the release that wrote it")
+        }));
+        let recent_stops = self
+            .recent_stops
+            .iter()
+            .filter(|(shard, (time, _))| now - *time < STOP_ALARM_DURATION && !self.stopped_shards.contains_key(shard));
+        alarms.extend(recent_stops.map(|(shard, (_, error))| {
+            let summary = format!("Shard {shard} has just stopped, and is being retried");
+            Alarm::new(ProblemKind::StoppedShard, summary, error, format!("check the log of node {own_node}"))
+        }));
+        alarms.extend(self.kernel_groups.iter().filter_map(KernelGroup::find_stalled_shard).map(|shard| {
+            Alarm::new(
+                ProblemKind::StoppedShard,
+                format!("Shard {shard} is stalled, and so are the other shards of its thread"),
+                format!("one of its slices has been running on worker {worker} for over 2 s"),
+                format!(
+                    "check the disk and the load of node {own_node}, and disable the account that overloads the shard"
+                ),
+            )
         }));
         alarms.extend(self.stopped_channels.iter().map(|(shard, peers)| {
             Alarm::new(

@@ -3,24 +3,33 @@
 //! A [`KernelJob`] owns its group's [`Runtime`] and kernels, and reads a fixed view of their states, so it takes no lock. Meanwhile the
 //! group is *busy*: its input is queued, and whatever else needs one of its kernels is deferred. See `journal/kernel-threads.md`.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use kenvat_kernel::Runtime;
 use kenvat_protocol::{Clock, ShardId, Timestamp};
 
 use super::Worker;
-use super::kernel_job::{KernelCompletion, KernelJob, Slice};
+use super::kernel_job::{JobProgress, KernelCompletion, KernelJob, Slice};
 
 /// Bounds the bit set of [`DeferredAction`].
 pub const MAX_KERNEL_THREAD_COUNT: usize = u64::BITS as usize;
-/// A worker hands over its leaderships while one job lasts this many ticks, which is when followers would suspect the worker
-/// itself. A pause of the whole process is one tick.
+/// A worker hands over its leaderships while one job has been blocked for this many ticks, which is when followers would suspect
+/// the worker itself. A pause of the whole process is one tick.
 const STALLED_TICK_COUNT: u32 = 5;
 /// Replaces [`STALLED_TICK_COUNT`] as the timeout for the hand-over in a group that has recently completed a stalled job. Its
 /// thread is slow and not stuck, and two slow replicas would otherwise exchange their leaderships at each such job.
 const EXTENDED_TIMEOUT_TICK_COUNT: u32 = 20;
 /// For how many ticks after the end of a stalled job [`EXTENDED_TIMEOUT_TICK_COUNT`] applies.
 const TIMEOUT_EXTENSION_TICK_COUNT: u32 = 300;
+/// The timeout of a job whose thread is not blocked. Its time depends on its input, so a successor would only repeat it.
+const RUNNING_TIMEOUT_TICK_COUNT: u32 = 300;
+/// From this many ticks on, an alarm names the shard of a job.
+const ALARM_TICK_COUNT: u32 = 20;
+/// For this many ticks after a group has opened a kernel, its jobs count as long. The previous leader may have lost the shard
+/// because it ran an unexpectedly long step on the worker's own thread.
+const NEW_KERNEL_TICK_COUNT: u32 = 50;
+const NEW_KERNEL_JOB_TIME: Duration = Duration::from_micros(500);
 /// A slice without input takes about as long as this much input.
 const SLICE_OVERHEAD_BYTES: usize = 256;
 /// The weight of the earlier jobs in [`KernelJob::estimated_time`], at each new one.
@@ -39,6 +48,15 @@ pub(super) struct KernelGroup {
     unfinished_job_time: Duration,
     /// The ticks since the job in progress began.
     busy_tick_count: u32,
+    /// The part of `busy_tick_count` since the job's thread was last seen to run.
+    blocked_tick_count: u32,
+    /// That thread's CPU time at the last tick.
+    last_cpu_time: Option<Duration>,
+    progress: Arc<JobProgress>,
+    /// What remains of [`NEW_KERNEL_TICK_COUNT`].
+    remaining_new_kernel_tick_count: u32,
+    /// The first shard that the last job has skipped.
+    skipped_shard: Option<ShardId>,
     /// What remains of [`TIMEOUT_EXTENSION_TICK_COUNT`].
     remaining_extension_tick_count: u32,
     /// Whether the job in progress has exceeded the timeout for the hand-over.
@@ -54,6 +72,15 @@ impl KernelGroup {
         Self { runtime: Some(Box::new(runtime)), ..Self::default() }
     }
 
+    pub fn record_new_kernel(&mut self) {
+        self.remaining_new_kernel_tick_count = NEW_KERNEL_TICK_COUNT;
+    }
+
+    /// Returns the shard whose slice has kept the group busy for so long that an operator should know.
+    pub fn find_stalled_shard(&self) -> Option<ShardId> {
+        (self.busy_tick_count >= ALARM_TICK_COUNT).then(|| self.progress.get_shard())
+    }
+
     fn is_stalled(&self) -> bool {
         self.busy_tick_count >= STALLED_TICK_COUNT
     }
@@ -61,14 +88,24 @@ impl KernelGroup {
     /// Returns whether the job in progress has timed out at this tick.
     fn handle_tick(&mut self) -> bool {
         self.busy_tick_count = self.busy_tick_count.saturating_add(self.runtime.is_none().into());
+        self.blocked_tick_count = self.blocked_tick_count.saturating_add(self.runtime.is_none().into());
+        if self.busy_tick_count > 1 {
+            let cpu_time = self.progress.read_cpu_time();
+            if std::mem::replace(&mut self.last_cpu_time, cpu_time).is_some_and(|previous| Some(previous) < cpu_time) {
+                self.blocked_tick_count = 0;
+            }
+        }
+        self.remaining_new_kernel_tick_count = self.remaining_new_kernel_tick_count.saturating_sub(1);
         self.remaining_extension_tick_count = self.remaining_extension_tick_count.saturating_sub(1);
         let timeout_tick_count =
             if self.remaining_extension_tick_count > 0 { EXTENDED_TIMEOUT_TICK_COUNT } else { STALLED_TICK_COUNT };
-        self.busy_tick_count >= timeout_tick_count && !std::mem::replace(&mut self.has_timed_out, true)
+        (self.blocked_tick_count >= timeout_tick_count || self.busy_tick_count >= RUNNING_TIMEOUT_TICK_COUNT)
+            && !std::mem::replace(&mut self.has_timed_out, true)
     }
 
     fn estimate_job_time(&self, input_bytes: usize) -> Duration {
-        self.recent_time.mul_f64(input_bytes as f64 / self.recent_input_bytes.max(1.0)).max(self.unfinished_job_time)
+        let min_time = self.unfinished_job_time.max(NEW_KERNEL_JOB_TIME * self.remaining_new_kernel_tick_count.min(1));
+        self.recent_time.mul_f64(input_bytes as f64 / self.recent_input_bytes.max(1.0)).max(min_time)
     }
 
     fn record_job(&mut self, job: &KernelJob) {
@@ -77,6 +114,8 @@ impl KernelGroup {
         self.recent_input_bytes = self.recent_input_bytes * JOB_HISTORY_WEIGHT + job.input_bytes as f64;
         self.unfinished_job_time = if job.has_leftover_work { job_time } else { Duration::ZERO };
         self.is_due |= job.has_leftover_work;
+        self.skipped_shard = job.slices.iter().find(|slice| slice.is_skipped).map(|slice| slice.shard);
+        (self.blocked_tick_count, self.last_cpu_time) = (0, None);
         if self.is_stalled() {
             self.remaining_extension_tick_count = TIMEOUT_EXTENSION_TICK_COUNT;
         }
@@ -215,8 +254,8 @@ impl Worker {
         for group_index in 0..self.kernel_groups.len() {
             let group = &mut self.kernel_groups[group_index];
             if group.handle_tick() {
-                let tick_count = group.busy_tick_count;
-                tracing::warn!(group_index, tick_count, "a slice of turns has timed out; handing over all leaderships");
+                let (tick_count, shard) = (group.busy_tick_count, group.progress.get_shard());
+                tracing::warn!(group_index, tick_count, %shard, "a slice of turns has timed out; handing over all leaderships");
             }
             if group.busy_tick_count == STALLED_TICK_COUNT {
                 self.resume_actions(group_index);
@@ -261,7 +300,7 @@ impl Worker {
             kernel.shard.set_storage_allowance(led_shard.storage_allowance);
             kernel.shard.set_exhausted_accounts(&led_shard.exhausted_accounts);
             std::mem::swap(&mut kernel.inputs, &mut led_shard.inputs);
-            input_bytes += SLICE_OVERHEAD_BYTES + std::mem::take(&mut led_shard.input_bytes);
+            input_bytes += SLICE_OVERHEAD_BYTES + led_shard.input_bytes;
             (led_shard.needs_slice, led_shard.may_have_batch) = (false, !can_propose);
             let (is_first_after_tick, proposal) = (std::mem::take(&mut led_shard.has_unseen_tick), Ok(None));
             let (output, busy_time) = Default::default();
@@ -273,6 +312,8 @@ impl Worker {
                 can_propose_full_batch: is_on_grid && !led_shard.is_restarting,
                 stamp,
                 is_first_after_tick,
+                input_bytes: std::mem::take(&mut led_shard.input_bytes),
+                is_skipped: false,
                 output,
                 proposal,
                 busy_time,
@@ -280,6 +321,8 @@ impl Worker {
         }
         let group = &mut self.kernel_groups[group_index];
         let mut runtime = group.runtime.take_if(|_| !slices.is_empty())?;
+        let first_index = slices.iter().position(|slice| Some(slice.shard) == group.skipped_shard);
+        slices.rotate_left(first_index.unwrap_or(0));
         runtime.follow_runtime(&self.runtime);
         runtime.is_on_grid = is_on_grid;
         if let Some((busy_time, period)) = group.unrecorded_load.take() {
@@ -295,6 +338,7 @@ impl Worker {
             input_bytes,
             estimated_time: group.estimate_job_time(input_bytes),
             has_leftover_work: false,
+            progress: group.progress.clone(),
         })
     }
 
@@ -304,7 +348,13 @@ impl Worker {
         let Some(led_shard) = self.led_shards.get_mut(&shard).filter(|shard| shard.serial == serial) else {
             return self.runtime.vats().drop_in_job(kernel);
         };
-        if is_first_after_tick {
+        if slice.is_skipped {
+            kernel.inputs.append(&mut led_shard.inputs);
+            std::mem::swap(&mut kernel.inputs, &mut led_shard.inputs);
+            led_shard.input_bytes += slice.input_bytes;
+            led_shard.has_unseen_tick |= is_first_after_tick;
+            led_shard.needs_slice = true;
+        } else if is_first_after_tick {
             led_shard.disk_use = kernel.shard.get_disk_use();
         }
         led_shard.busy_time += busy_time;

@@ -1,8 +1,11 @@
 //! One slice of the kernels of a [group](super::kernel_groups), which can run on any thread.
 
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
 use bytes::Bytes;
+use kenvat_kernel::vats::ThreadTimer;
 use kenvat_kernel::{Context, KernelInput, Output, Runtime, Shard};
 use kenvat_protocol::archive::CutStamp;
 use kenvat_protocol::client::ClientAddress;
@@ -11,6 +14,29 @@ use kenvat_protocol::state::{MAX_BATCH_BYTES, StateError};
 use kenvat_protocol::status::{Metric, ShardStatus};
 use kenvat_protocol::{BatchId, Clock, ShardId, Timestamp};
 use kenvat_storage::ReplicaView;
+
+/// A job starts no further slice after this time. The next job begins with the slices that it has skipped.
+const MAX_JOB_TIME: Duration = Duration::from_millis(100);
+
+/// What the worker can see of a group's job while it runs.
+#[derive(Default)]
+pub(super) struct JobProgress {
+    shard: AtomicU32,
+    thread_timer: Mutex<Option<Arc<ThreadTimer>>>,
+}
+
+impl JobProgress {
+    /// Returns the shard of the last slice that has started.
+    pub fn get_shard(&self) -> ShardId {
+        ShardId(self.shard.load(Ordering::Relaxed))
+    }
+
+    /// Returns the CPU time of the job's thread, if that has a timer.
+    pub fn read_cpu_time(&self) -> Option<Duration> {
+        let timer = self.thread_timer.lock().unwrap_or_else(PoisonError::into_inner).clone();
+        timer.map(|timer| (timer.read_cpu_time)())
+    }
+}
 
 /// A shard's state machine, with all that it reads and writes during a slice.
 pub(super) struct Kernel {
@@ -74,6 +100,9 @@ pub(super) struct Slice {
     /// Set if the shard's cut has ended.
     pub stamp: Option<CutStamp>,
     pub is_first_after_tick: bool,
+    pub input_bytes: usize,
+    /// Whether the job has ended before this slice.
+    pub is_skipped: bool,
     pub output: BufferedOutput,
     pub proposal: Result<Option<(BatchId, Bytes)>, StateError>,
     pub busy_time: Duration,
@@ -123,6 +152,7 @@ pub struct KernelJob {
     pub(super) input_bytes: usize,
     pub(super) estimated_time: Duration,
     pub(super) has_leftover_work: bool,
+    pub(super) progress: Arc<JobProgress>,
 }
 
 pub struct KernelCompletion(pub(super) KernelJob);
@@ -138,10 +168,21 @@ impl KernelJob {
         self.estimated_time
     }
 
+    /// Names the timer of the thread that will run the job. The worker keeps its leaderships while that advances.
+    pub fn set_thread_timer(&self, timer: Arc<ThreadTimer>) {
+        *self.progress.thread_timer.lock().unwrap_or_else(PoisonError::into_inner) = Some(timer);
+    }
+
     /// Needs a stack on which contracts can run.
     pub fn run(mut self) -> KernelCompletion {
         let mut start = (self.read_time)();
+        let deadline = start + MAX_JOB_TIME;
         for slice in &mut self.slices {
+            if start >= deadline {
+                (slice.is_skipped, self.has_leftover_work) = (true, true);
+                continue;
+            }
+            self.progress.shard.store(slice.shard.0, Ordering::Relaxed);
             slice.proposal = slice.run(&mut self.runtime, self.clock, self.shard_count);
             self.has_leftover_work |= slice.proposal.is_ok() && slice.kernel.shard.next_deadline() == Timestamp::ZERO;
             let end = (self.read_time)();

@@ -311,6 +311,7 @@ impl Worker {
             self.runtime.vats().drop_in_job(led_shard);
         }
         self.stopped_shards.remove(&shard);
+        self.recent_stops.remove(&shard);
         self.stopped_channels.remove(&shard);
         self.restoring_shards.remove(&shard);
         self.fail_unconfirmed_attempts(shard);
@@ -375,6 +376,7 @@ impl Worker {
             kernel.verify_channels(shard_count);
         }
         self.opened_kernel_count += 1;
+        self.kernel_groups[group_index].record_new_kernel();
         self.led_shards.insert(
             shard,
             LedShard {
@@ -410,7 +412,11 @@ impl Worker {
     /// its checksums is the same on every replica, so erasing it would make each successive leader erase its copy.
     pub(super) fn handle_state_error(&mut self, shard: ShardId, error: StateError) {
         tracing::error!(worker = %self.id, %shard, %error, "stopping the shard");
+        let was_running = self.led_shards.contains_key(&shard);
         self.stop_leading(shard);
+        if was_running {
+            self.recent_stops.insert(shard, (self.clock.now, error.clone()));
+        }
         self.stopped_shards.insert(shard, error);
     }
 

@@ -138,6 +138,8 @@ pub struct Worker {
     led_shards: BTreeMap<ShardId, LedShard>,
     /// Shards that this worker leads, but whose state the kernel could not read.
     stopped_shards: BTreeMap<ShardId, StateError>,
+    /// The time and the cause of the last stop of a running kernel, which its reopening has not cured if it recurs.
+    recent_stops: BTreeMap<ShardId, (Timestamp, StateError)>,
     /// The terms of the leaderships whose kernels wait until the cluster's time is known, the map shows their shards
     /// as initialized, and their group is not busy.
     deferred_leaderships: BTreeMap<ShardId, u64>,
@@ -217,6 +219,7 @@ impl Worker {
             opened_kernel_count: 0,
             led_shards: BTreeMap::new(),
             stopped_shards: BTreeMap::new(),
+            recent_stops: BTreeMap::new(),
             deferred_leaderships: BTreeMap::new(),
             restoring_shards: BTreeMap::new(),
             stopped_channels: BTreeMap::new(),

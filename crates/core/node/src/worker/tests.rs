@@ -1,10 +1,12 @@
 //! Three workers with state that the kernel cannot decode, or with a nearly full disk. All durations are virtual time.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
 use kenvat_kernel::DiskUse;
+use kenvat_kernel::vats::ThreadTimer;
 use kenvat_protocol::client::{ClientAddress, ClientResponse};
 use kenvat_protocol::cluster::{ClusterMap, NodeDescriptor, NodeRecord, Placement};
 use kenvat_protocol::codec::Reader;
@@ -483,6 +485,41 @@ fn stalled_kernel_job_ends_the_leadership_and_its_late_batch_is_dropped() {
     assert_eq!(count_batches(&cluster), expected_count);
     cluster.run_for_ms(10_000);
     assert!(cluster.workers[0].led_shards.contains_key(&SHARD), "the preferred leader returns");
+}
+
+fn list_alarm_texts(worker: &Worker) -> Vec<String> {
+    worker.list_alarms().iter().map(|alarm| format!("{alarm:?}")).collect()
+}
+
+#[test]
+fn long_kernel_job_whose_thread_runs_keeps_its_leadership_and_its_work() {
+    let mut cluster = Cluster::start_workers();
+    let (job, cpu_time_ms) = (cluster.start_kernel_job(), AtomicU64::new(0));
+    let read_cpu_time = Box::new(move || Duration::from_millis(cpu_time_ms.fetch_add(10, Ordering::Relaxed)));
+    job.set_thread_timer(Arc::new(ThreadTimer { started_at: Timestamp::ZERO, read_cpu_time }));
+    cluster.run_for_ms(5_000);
+    assert!(cluster.workers[0].led_shards.contains_key(&SHARD));
+    assert!(list_alarm_texts(&cluster.workers[0]).iter().any(|text| text.contains("is stalled")));
+
+    let count_batches =
+        |cluster: &Cluster| cluster.workers[0].get_status().metrics["replication_proposed_batches_total"];
+    let initial_count = count_batches(&cluster);
+    cluster.workers[0].handle_kernel_completion(job.run(), cluster.clock);
+    cluster.run_for_ms(1);
+    assert!(count_batches(&cluster) > initial_count);
+    assert_eq!(list_alarm_texts(&cluster.workers[0]), [""; 0]);
+}
+
+#[test]
+fn shard_that_stops_after_each_reopening_keeps_its_alarm() {
+    let mut cluster = Cluster::start_workers();
+    cluster.workers[0].call_kernel(SHARD, |_, _, _| Err(StateError("injected".into())));
+    cluster.run_for_ms(2_000);
+    assert!(cluster.workers[0].led_shards.contains_key(&SHARD));
+    let texts = list_alarm_texts(&cluster.workers[0]);
+    assert!(matches!(&texts[..], [text] if text.contains("Shard 1") && text.contains("injected")), "{texts:?}");
+    cluster.run_for_ms(10_000);
+    assert_eq!(list_alarm_texts(&cluster.workers[0]), [""; 0]);
 }
 
 #[test]

@@ -4,12 +4,14 @@ use std::time::Duration;
 
 use kenvat_protocol::Role;
 use kenvat_protocol::abi::InputKind;
+use kenvat_protocol::defect::{Defect, is_injected};
 use kenvat_protocol::message::MessageKind;
 use kenvat_protocol::usage::{NO_VAT, UsageCounters};
 use kenvat_shard_state::cost::{
     CLIENT_CALL_CREDIT, Credit, EFFECT_COST, FAILURE_COST, FREE_OUTPUT_BYTES, INPUT_COST, MAX_SERVICE_CALL_CREDIT,
     PREPAID_COST, PREPAID_TURN_COST, get_fuel_cost, get_output_cost,
 };
+use kenvat_shard_state::work_meter::WorkMeter;
 use kenvat_shard_state::{Payer, SYSTEM_ACCOUNT, WorkKind, is_system_contract};
 
 use super::dispatch::Dispatcher;
@@ -28,6 +30,7 @@ impl Shared {
     /// Charges `payer` for work of the contract `vat`, or of [`NO_VAT`].
     #[inline]
     pub fn charge_cost(&mut self, payer: Payer, vat: u64, cost: Duration, credit: Credit, runtime: &mut VatRuntime) {
+        let cost = if is_injected(Defect::ZeroPrices) { Duration::ZERO } else { cost };
         if payer.0 != SYSTEM_ACCOUNT {
             self.usage_log.add_usage(
                 payer.0,
@@ -35,11 +38,37 @@ impl Shared {
                 UsageCounters { cost_ns: cost.as_nanos() as u64, ..Default::default() },
             );
         }
+        self.work_meter.record_price(cost);
         runtime.cost_limiter.charge_cost(payer, cost, credit, || self.accounts.get_reserved_rate(payer.0));
+    }
+
+    /// Ends a step of the work meter, and returns what its payer is charged beyond its prices. That is not billed, because it
+    /// depends on the machine.
+    #[inline]
+    pub fn finish_step(&mut self, runtime: &mut VatRuntime) -> Duration {
+        let Some((payer, cost)) = self.work_meter.finish_step() else { return Duration::ZERO };
+        runtime.cost_limiter.charge_cost(payer, cost, Credit::NONE, || self.accounts.get_reserved_rate(payer.0));
+        cost
     }
 }
 
 impl Vats {
+    #[inline]
+    pub fn work_meter(&self) -> &WorkMeter {
+        &self.shared.work_meter
+    }
+
+    #[inline]
+    pub fn work_meter_mut(&mut self) -> &mut WorkMeter {
+        &mut self.shared.work_meter
+    }
+
+    /// Ends a step of [`Self::work_meter`], and returns what its payer is charged beyond its prices.
+    #[inline]
+    pub fn finish_step(&mut self, runtime: &mut VatRuntime) -> Duration {
+        self.shared.finish_step(runtime)
+    }
+
     /// Charges `payer` for work outside of contracts, after adding the `credit` that came with it.
     #[inline]
     pub fn charge_cost(&mut self, payer: Payer, cost: Duration, credit: Credit, context: &mut VatContext) {

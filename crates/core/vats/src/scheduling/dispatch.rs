@@ -8,6 +8,7 @@ use kenvat_protocol::state::StateError;
 use kenvat_protocol::{Role, VatId};
 use kenvat_sandbox::TurnFailure;
 use kenvat_shard_state::batch_limits::{INPUT_OVERHEAD_BYTES, MESSAGE_OVERHEAD_BYTES, SLICE_OUTPUT_BYTES};
+use kenvat_shard_state::work_meter::TURN_PHASE_TIME;
 use kenvat_shard_state::{
     Flow, MessageSink, Refusal, check_restriction, create_overload_refusal, get_content_bytes, is_system_contract,
     refuse_message, send_attestation,
@@ -33,6 +34,8 @@ const MAX_SLICE_FACTOR: u64 = 8;
 /// An account whose unreserved work no client has requested gets one part in this many of `slice_fuel`. The next slice follows at once if nothing else is due.
 const GROUP_SLICE_DIVISOR: u64 = 5;
 
+/// The clock is read after this many quanta.
+const MEASURED_QUANTUM_COUNT: u32 = 4;
 /// The most vats that one slice wakes for their timers.
 const SLICE_WAKEUP_COUNT: usize = 1024;
 
@@ -77,9 +80,11 @@ impl Vats {
         let base_fuel = context.runtime.options.slice_fuel;
         let delivered_fuel = std::mem::take(&mut self.shared.delivery.delivered_count) * DELIVERY_FUEL;
         let mut remaining_fuel = delivered_fuel.clamp(base_fuel, base_fuel.saturating_mul(MAX_SLICE_FACTOR));
-        let mut prefetched_id = None;
+        let (mut prefetched_id, mut quantum_count) = (None, 0);
+        self.shared.work_meter.start_phase();
 
         while remaining_fuel > 0
+            && self.shared.work_meter.get_phase_time() < TURN_PHASE_TIME
             && self.estimate_unwritten_bytes() < max_unwritten_bytes
             && let Some((group, id)) = self.shared.scheduling.scheduler.pop_vat(&context.runtime.cost_limiter)
         {
@@ -107,12 +112,18 @@ impl Vats {
             if vat.is_removable() {
                 self.table.remove(&id);
             }
+            quantum_count += 1;
+            if quantum_count % MEASURED_QUANTUM_COUNT == 0 {
+                self.shared.work_meter.finish_step();
+                self.shared.work_meter.start_step(None);
+            }
         }
         let Shared { reclamation, batches, overlay, shard, pause, .. } = &mut self.shared;
         if reclamation.next_deadline(batches) <= now && pause.is_none() {
             reclamation.run_step(*shard, &mut context.runtime.cost_limiter, context.state, overlay, sink)?;
         }
         self.evict_vats(now, self.shared.counters.load_count - initial_load_count);
+        self.shared.work_meter.start_phase();
         Ok(())
     }
 

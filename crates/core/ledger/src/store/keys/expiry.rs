@@ -111,9 +111,9 @@ impl Store {
         read_record(get_horizon_key(vat, account), host)
     }
 
-    /// Deletes about `max_count` of the keys whose retention has ended.
-    pub fn expire_keys(&mut self, max_count: usize, host: &mut dyn Host) -> Result<(), StateError> {
-        let (queue, time_us) = (&mut self.keys.expiries, host.get_steady_time_us());
+    /// Deletes about `max_count` of the keys whose retention had ended at the steady time `time_us`.
+    pub fn expire_keys(&mut self, max_count: usize, time_us: u64, host: &mut dyn Host) -> Result<(), StateError> {
+        let queue = &mut self.keys.expiries;
         let Some(first_key) = queue.first_key.filter(|&key| get_expiry_us(key) <= time_us) else { return Ok(()) };
         // An open group may be deleted here, and must then not be written again.
         queue.close_groups();

@@ -1,0 +1,128 @@
+//! A shard makes progress, and serves other accounts, when no work has a price.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use kenvat_harness::{HarnessOptions, PendingCall};
+use kenvat_interface::{Amount, Handle, NoArguments, Result};
+use kenvat_kernel::vats::VatOptions;
+use kenvat_kernel::{KernelOptions, WorkClocks};
+use kenvat_modules::COUNTER;
+use kenvat_protocol::Timestamp;
+use kenvat_protocol::defect::{Defect, inject_defect};
+use kenvat_protocol::session::Command;
+
+use crate::market::{ITEMS, Market, UNITS};
+use crate::policy::answer_request;
+
+const CALL_COUNT: usize = 500;
+
+thread_local! {
+    static TIME_US: Cell<u64> = const { Cell::new(0) };
+    /// What each step takes.
+    static STEP_TIME_US: Cell<u64> = const { Cell::new(0) };
+}
+
+/// Returns a market of one shard, on which no fuel limits a slice.
+fn create_unpriced_market() -> Market {
+    inject_defect(Some(Defect::ZeroPrices));
+    let read_time = || {
+        TIME_US.set(TIME_US.get() + STEP_TIME_US.get());
+        Timestamp(TIME_US.get())
+    };
+    let work_clocks = Some(WorkClocks { read_time, read_cpu_time: || Duration::from_micros(TIME_US.get()) });
+    let vats = VatOptions { slice_fuel: u64::MAX >> 8, ..VatOptions::default() };
+    let kernel = KernelOptions { work_clocks, vats, ..KernelOptions::default() };
+    Market::new(HarnessOptions { shard_count: 1, kernel, ..HarnessOptions::default() })
+}
+
+/// Returns a counter of another account.
+fn spawn_bystander(market: &mut Market) -> Handle {
+    let home = market.create_account("bob");
+    market.spawn(home, COUNTER, &NoArguments).unwrap().root
+}
+
+/// Makes each step take 2 ms, and requires that `counter` answers before a tenth of `calls`, which all succeed.
+#[track_caller]
+fn assert_interleaved(market: &mut Market, counter: Handle, start_calls: impl FnOnce(&mut Market) -> Vec<PendingCall>) {
+    STEP_TIME_US.set(2_000);
+    let initial_batch_count = market.cluster().sum_metric("batches_total");
+    let mut calls = start_calls(market).into_iter();
+    market.wait_until("the first reply", |market| market.poll_payload(calls.as_slice()[0])).unwrap();
+    calls.next();
+    market.call::<u64>(counter, "get_count", &NoArguments).unwrap();
+    let waiting_calls = Vec::from_iter(calls.filter(|&call| market.poll_payload(call).map(Result::unwrap).is_none()));
+    assert!(
+        waiting_calls.len() > CALL_COUNT * 9 / 10,
+        "only {} calls end after the other account's",
+        waiting_calls.len()
+    );
+    for call in waiting_calls {
+        market.wait_until("a reply", |market| market.poll_payload(call)).unwrap();
+    }
+    let batch_count = market.cluster().sum_metric("batches_total") - initial_batch_count;
+    assert!(batch_count > CALL_COUNT as u64 / 10, "the calls took {batch_count} batches");
+}
+
+/// Returns transfers of `amount` to its own purse, of which the policy has approved all but the first.
+fn start_waiting_transfers(market: &mut Market, policy: Handle, purse: Handle, amount: &Amount) -> Vec<PendingCall> {
+    let calls = Vec::from_iter((0..CALL_COUNT).map(|_| market.start_call(purse, "transfer", &(purse, amount))));
+    (1..CALL_COUNT).for_each(|index| answer_request(market, policy, index, None));
+    calls
+}
+
+#[test]
+fn slow_requests_end_their_slices() {
+    let mut market = create_unpriced_market();
+    let (counter, home) = (spawn_bystander(&mut market), market.home);
+    assert_interleaved(&mut market, counter, |market| {
+        (0..CALL_COUNT).map(|_| market.start_call(home, "list_references", &NoArguments)).collect()
+    });
+}
+
+#[test]
+fn slow_woken_steps_end_their_slices() {
+    let mut market = create_unpriced_market();
+    let (counter, policy) = (spawn_bystander(&mut market), market.spawn_fixture().root);
+    let purse = market.open_ledger_with_policy(UNITS, Some(policy)).treasury;
+    let calls = start_waiting_transfers(&mut market, policy, purse, &Amount::Units(1));
+    assert_interleaved(&mut market, counter, |market| {
+        market.start_call(policy, "answer_policy_request", &(0, ()));
+        calls
+    });
+}
+
+#[test]
+fn large_woken_steps_end_their_batches() -> Result {
+    let mut market = create_unpriced_market();
+    let policy = market.spawn_fixture().root;
+    let ledger = market.open_ledger_with_policy(ITEMS, Some(policy));
+    market.call::<()>(ledger.mint, "enable_journal", &(1_000_000,))?;
+    let amount = Amount::Items((1 << 63..(1 << 63) + 4096).collect());
+    let calls = start_waiting_transfers(&mut market, policy, ledger.treasury, &amount);
+    answer_request(&mut market, policy, 0, None);
+    calls.into_iter().try_for_each(|call| market.wait_for_reply::<()>(call))?;
+    let largest_bytes = market.cluster().sum_metric("largest_batch_bytes");
+    assert!(largest_bytes < 10 << 20, "a batch has {largest_bytes} bytes");
+    Ok(())
+}
+
+#[test]
+fn large_drop_runs_in_steps_and_precedes_the_next_command() {
+    let mut market = create_unpriced_market();
+    let home = market.home;
+    let references = [(); 3].map(|()| market.attenuate(home, None, None).unwrap());
+    let mut slots = Vec::from_iter((1 << 20..).take(65_536));
+    for (index, reference) in [0, 30_000, 65_535].into_iter().zip(references) {
+        slots[index] = reference.value;
+    }
+    STEP_TIME_US.set(10_000);
+    let initial_batch_count = market.cluster().sum_metric("batches_total");
+    market.submit_command(home, Command::Drop { slots });
+    for call in references.map(|reference| market.start_call(reference, "get_usage", &NoArguments)) {
+        let error = market.wait_until("a reply", |market| market.poll_payload(call)).err().unwrap();
+        assert!(error.message().contains("no reference in slot"), "{error}");
+    }
+    let batch_count = market.cluster().sum_metric("batches_total") - initial_batch_count;
+    assert!(batch_count >= 30, "the command took {batch_count} batches");
+}
