@@ -214,6 +214,7 @@ define_metrics! {
     StorageRecycledTablesTotal = "storage_recycled_tables_total", "Tables that overwrote a spare file";
     StorageInstallsTotal = "storage_installs_total", "Snapshots that were installed";
     StorageReadsTotal = "storage_reads_total", "Reads of the page store";
+    StoragePassedDeletionsTotal = "storage_passed_deletions_total", "Deleted keys that reads have passed";
     StorageBackpressureTicksTotal = "storage_backpressure_ticks_total", "Ticks of 100 ms in which commits waited for background work";
     StorageScrubPassesTotal = "storage_scrub_passes_total", "Complete verifications of the stored files";
     StorageDamageReportsTotal = "storage_damage_reports_total", "Damage found since the start";

@@ -111,6 +111,7 @@ struct Counters {
     merged_bytes: u64,
     install_count: u64,
     read_count: u64,
+    passed_deletion_count: u64,
     backpressure_tick_count: u64,
 }
 
@@ -209,6 +210,7 @@ impl Storage {
             (Metric::StorageRecycledTablesTotal, self.counters.recycled_table_count),
             (Metric::StorageInstallsTotal, self.counters.install_count),
             (Metric::StorageReadsTotal, self.counters.read_count),
+            (Metric::StoragePassedDeletionsTotal, self.counters.passed_deletion_count),
             (Metric::StorageBackpressureTicksTotal, self.counters.backpressure_tick_count),
             (Metric::StorageScrubPassesTotal, self.scrubber.pass_count),
             (Metric::StorageDamageReportsTotal, self.health.borrow().damage_count),
@@ -264,7 +266,8 @@ impl StateReader for ReplicaReader<'_> {
         let Storage { replicas, files, health, counters, .. } = &mut *self.storage;
         let Some(replica) = replicas.get_mut(&self.shard) else { return Ok(()) };
         counters.read_count += 1;
-        let result = replica.store.scan_range(files, range, visit);
+        let result = replica.store.scan_range(files, &mut Default::default(), range, visit);
+        let result = result.map(|deleted_count| counters.passed_deletion_count += deleted_count);
         result.map_err(|error| health.get_mut().handle_read_error(Some(self.shard), error))
     }
 }

@@ -9,8 +9,7 @@ use kenvat_protocol::prefetch::{prefetch_line, prefetch_value};
 use kenvat_protocol::state::{Operation, StateKey, WriteBatch, read_operation};
 
 use super::combiner::{Combiner, wrap_value};
-use super::filter::Probe;
-use super::table::Table;
+use super::table::{Table, may_be_stored};
 use super::table_writer::TableWriter;
 use crate::StorageError;
 use crate::disk::Disk;
@@ -48,17 +47,12 @@ impl Flush {
     /// Returns `None` if the batches change nothing.
     pub fn run(&self, disk: &Disk) -> Result<Option<Arc<Table>>, StorageError> {
         let batch_bytes: usize = self.batches.iter().map(Bytes::len).sum();
-        let grouped = GroupedOperations::new(&self.batches, |key| self.may_be_stored(key));
+        let grouped = GroupedOperations::new(&self.batches, |key| may_be_stored(&self.older_tables, key));
         let mut writer = TableWriter::new(self.table_number, batch_bytes / 2);
         grouped
             .map_err(super::describe_malformed_batch)?
             .visit_operations(|key, operation| writer.add_operation(key, operation));
         writer.finish_table(disk)
-    }
-
-    fn may_be_stored(&self, key: &StateKey) -> bool {
-        let probe = Probe::for_key(key);
-        self.older_tables.iter().any(|table| table.may_contain(key, probe))
     }
 }
 

@@ -6,13 +6,15 @@ use kenvat_protocol::state::Operation;
 
 use super::combiner::Combiner;
 use super::run_merger::RunMerger;
-use super::table::{Table, TableRun};
+use super::table::{Table, TableRun, may_be_stored};
 use super::table_writer::TableWriter;
 use crate::disk::Disk;
 use crate::{Caching, StorageError, StorageOptions};
 
 /// The work that a step counts for each version besides its value.
 const VERSION_COST_BYTES: usize = 16;
+/// This many deletions slow a scan by milliseconds, so they justify a full merge even if it frees little space.
+const MANY_DELETION_COUNT: u64 = 1 << 16;
 
 /// Returns the index from which `tables`, ordered from oldest to newest, should be merged into one.
 ///
@@ -43,15 +45,17 @@ fn is_full_merge_due(tables: &[Arc<Table>], options: &StorageOptions) -> bool {
     let newer_bytes: u64 = newer_tables.iter().map(get_weight).sum();
     // From 50% to 150%. Replicas with equal load would otherwise all reach their largest size together.
     let threshold_percent = 50 + u64::from(base.descriptor.index_checksum % 101);
-    newer_bytes >= (base.size_bytes() * threshold_percent / 100).max(options.replica_memtable_bytes as u64)
+    let deletion_count: u64 = newer_tables.iter().map(|table| table.index.deletion_count).sum();
+    newer_bytes >= base.size_bytes() * threshold_percent / 100
+        && (newer_bytes >= options.replica_memtable_bytes as u64 || deletion_count >= MANY_DELETION_COUNT)
 }
 
 pub struct Merge {
     pub table_number: u64,
     /// From oldest to newest.
     pub inputs: Vec<Arc<Table>>,
-    /// Whether the inputs start with the replica's oldest table, so that deletions can be dropped.
-    is_full: bool,
+    /// The tables before the inputs. A deletion is dropped unless one of them may have its key.
+    older_tables: Vec<Arc<Table>>,
     step_bytes: usize,
     merger: Option<RunMerger<'static>>,
     writer: TableWriter,
@@ -60,7 +64,8 @@ pub struct Merge {
 impl Merge {
     pub fn new(table_number: u64, tables: &[Arc<Table>], start: usize, step_bytes: usize) -> Self {
         let writer = TableWriter::new(table_number, step_bytes + step_bytes / 8);
-        Self { table_number, inputs: tables[start..].to_vec(), is_full: start == 0, step_bytes, merger: None, writer }
+        let (older_tables, inputs) = (tables[..start].to_vec(), tables[start..].to_vec());
+        Self { table_number, inputs, older_tables, step_bytes, merger: None, writer }
     }
 
     /// Merges about `step_bytes` of input. The last step returns the zero or one tables that replace the inputs.
@@ -75,7 +80,7 @@ impl Merge {
             let visited = merger.visit_next_key(|key, versions| {
                 input_bytes += versions.iter().map(|version| version.value().len() + VERSION_COST_BYTES).sum::<usize>();
                 match combiner.combine_versions(versions) {
-                    Operation::Delete if self.is_full => {}
+                    Operation::Delete if !may_be_stored(&self.older_tables, &key) => {}
                     operation => self.writer.add_operation(key, operation),
                 }
             })?;

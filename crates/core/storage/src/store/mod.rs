@@ -1,6 +1,7 @@
 //! A replica's page store: a memtable of applied batches over immutable sorted tables.
 
 mod combiner;
+mod empty_ranges;
 mod filter;
 mod flush;
 mod install;
@@ -15,6 +16,8 @@ mod table_writer;
 use std::ops::{ControlFlow, RangeInclusive};
 use std::sync::Arc;
 
+use empty_ranges::DeletedRun;
+pub use empty_ranges::EmptyRanges;
 pub use flush::{Flush, compact_batches};
 pub use install::{Install, Installer};
 use kenvat_protocol::state::{Operation, ScanVisitor, StateKey};
@@ -51,15 +54,52 @@ pub struct MergeRequest {
 }
 
 impl PageStore {
+    /// Returns the number of deleted keys that it has passed. `empty_ranges` must have got every batch of this store.
     pub fn scan_range(
         &mut self,
         files: &FileCache,
+        empty_ranges: &mut EmptyRanges,
         range: RangeInclusive<StateKey>,
         visit: &mut ScanVisitor<'_>,
-    ) -> Result<(), StorageError> {
-        if range.is_empty() {
-            return Ok(());
+    ) -> Result<u64, StorageError> {
+        let ((mut start, end), mut buffer) = (range.into_inner(), Vec::new());
+        let (mut run, mut deleted_count) = (DeletedRun::default(), 0);
+        while start <= end {
+            let mut merger = self.open_runs(files, start..=end)?;
+            let mut visit_key = |key, versions: &[Operation<'_>]| {
+                if key > end {
+                    return ControlFlow::Break(Ok(None));
+                }
+                match combiner::concatenate_versions(versions, &mut buffer) {
+                    Operation::Put(value) | Operation::Patch(value) => {
+                        run.finish(empty_ranges);
+                        visit(key, value).map_break(|()| Ok(None))
+                    }
+                    Operation::Delete => {
+                        deleted_count += 1;
+                        match run.push_key(key, empty_ranges) {
+                            Ok(None) => ControlFlow::Continue(()),
+                            result => ControlFlow::Break(result),
+                        }
+                    }
+                }
+            };
+            let next_start = loop {
+                match merger.visit_next_key(&mut visit_key)? {
+                    Some(ControlFlow::Continue(())) => {}
+                    Some(ControlFlow::Break(result)) => break result.map_err(describe_malformed_batch)?,
+                    None => break None,
+                }
+            };
+            let Some(next_start) = next_start else { break };
+            start = next_start;
         }
+        run.finish(empty_ranges);
+        Ok(deleted_count)
+    }
+
+    #[inline]
+    fn open_runs(&mut self, files: &FileCache, range: RangeInclusive<StateKey>) -> Result<RunMerger<'_>, StorageError> {
         let mut merger = RunMerger::default();
         let probe = filter::Probe::for_range(&range);
         for table in
@@ -72,19 +112,7 @@ impl PageStore {
         }
         merger.push_newer_run(self.memtable.open_run(range.clone())?)?;
         merger.skip_to(*range.start())?;
-
-        let mut buffer = Vec::new();
-        let mut visit_key = |key, versions: &[Operation<'_>]| {
-            if key > *range.end() {
-                return ControlFlow::Break(());
-            }
-            match combiner::concatenate_versions(versions, &mut buffer) {
-                Operation::Put(value) | Operation::Patch(value) => visit(key, value),
-                Operation::Delete => ControlFlow::Continue(()),
-            }
-        };
-        while merger.visit_next_key(&mut visit_key)?.is_some_and(|flow| flow.is_continue()) {}
-        Ok(())
+        Ok(merger)
     }
 }
 

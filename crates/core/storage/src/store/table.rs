@@ -129,6 +129,12 @@ impl Table {
     }
 }
 
+#[inline]
+pub(super) fn may_be_stored(tables: &[Arc<Table>], key: &StateKey) -> bool {
+    let probe = Probe::for_key(key);
+    tables.iter().any(|table| table.may_contain(key, probe))
+}
+
 /// Consecutive blocks of a table.
 pub struct TableRun {
     table: Arc<Table>,

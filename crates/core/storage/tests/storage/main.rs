@@ -1,6 +1,7 @@
 mod compatibility;
 mod damage;
 mod damaged_metadata;
+mod deleted_keys;
 mod disk_ids;
 mod harness;
 mod kept_files;

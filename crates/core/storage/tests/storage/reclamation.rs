@@ -6,7 +6,7 @@ use kenvat_storage::DiskSpace;
 
 use crate::harness::{Harness, OTHER_SHARD, SHARD, append_batch, apply_log, apply_put, create_key, get_metric};
 
-fn commit_operations(harness: &mut Harness, key_indexes: impl IntoIterator<Item = u64>, operation: Operation<'_>) {
+pub fn commit_operations(harness: &mut Harness, key_indexes: impl IntoIterator<Item = u64>, operation: Operation<'_>) {
     let mut batch = WriteBatch::default();
     key_indexes.into_iter().for_each(|key_index| batch.push(create_key(key_index), operation));
     let entry = append_batch(&mut harness.storage, SHARD, batch.into_bytes());
