@@ -21,7 +21,7 @@ export async function declareRecordsComplete(scope: RequestScope): Promise<void>
 }
 
 /** Probes `key` with an invalid destination, which moves nothing and leaves an unused key unused. */
-async function isKeyUsed(
+export async function isKeyUsed(
   payer: Reference,
   method: string,
   key: string,

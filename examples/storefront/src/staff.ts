@@ -5,7 +5,7 @@ import { readFile, rename, writeFile } from "node:fs/promises";
 import { type Auditor, type Home, KenvatError, Mint, Purse, type Reference, VatControl } from "kenvat-client";
 
 import { CREDIT_MINT, type RequestScope, SALE, SALE_CONTROL, TICKET_MINT, TILL, getWalletName } from "./names.js";
-import { declareRecordsComplete } from "./repeats.js";
+import { declareRecordsComplete, isKeyUsed } from "./repeats.js";
 import { PARTITION_COUNT } from "./shop.js";
 
 /** A supply never changes, so it is chosen far larger than the shop will ever issue. The treasury holds the rest. */
@@ -16,6 +16,7 @@ const SEAT_PRICE = 25n;
 const JOURNAL_ENTRY_COUNT = 100_000;
 const JOURNAL_MAX_AGE_US = 90 * 86_400_000_000;
 const CHARGEBACK_RETENTION_US = 31 * 86_400_000_000;
+const MAX_CHARGEBACK_ATTEMPT_COUNT = 8;
 const MAX_REPLACEMENT_ATTEMPT_COUNT = 8;
 const SALE_MODULE_URL = new URL("../../../../crates/modules/wasm/ticket-issuer.wasm", import.meta.url);
 
@@ -57,11 +58,31 @@ export async function closeSale(scope: RequestScope): Promise<void> {
   await (await getSaleControl(scope)).delete();
 }
 
-/** Takes back the credits of a top-up that the payment provider has reversed. A repeat within 31 days has no effect. */
+/**
+ * Takes back the credits of a top-up that the payment provider has reversed. A repeat within 31 days has no effect.
+ *
+ * A key keeps a failure for lack of funds, so the balance is checked first. If the user spends in between, the next attempt gets
+ * the next key. Only the last used key can have succeeded.
+ */
 export async function chargeBack(scope: RequestScope, user: string, paymentId: string, amount: bigint): Promise<void> {
-  const key = { key: `chargeback/${user}/${paymentId}`, retention_us: CHARGEBACK_RETENTION_US };
-  const purseId = await (await scope.getPurse(getWalletName(user))).getId();
-  await (await scope.getMint(CREDIT_MINT)).seize(key, purseId, amount, `chargeback of ${paymentId}`);
+  const [mint, purse] = [await scope.getMint(CREDIT_MINT), await scope.getPurse(getWalletName(user))];
+  const [purseId, balance] = await Promise.all([purse.getId(), purse.getBalance()]);
+  const keys = Array.from(
+    { length: MAX_CHARGEBACK_ATTEMPT_COUNT },
+    (_, index) => `chargeback${index || ""}/${user}/${paymentId}`,
+  );
+  const { reference } = scope.addObject({ reference: await mint.reference.attenuate({ methods: [] }) });
+  const usedFlags = await Promise.all(keys.map((key) => isKeyUsed(mint.reference, "issue", key, reference)));
+  for (let index = Math.max(usedFlags.lastIndexOf(true), 0); index < keys.length; index++) {
+    if (!usedFlags[index] && amount > balance) throw new Error(`amount ${amount} exceeds the balance ${balance}`);
+    const key = { key: keys[index]!, retention_us: CHARGEBACK_RETENTION_US };
+    try {
+      return void (await mint.seize(key, purseId, amount, `chargeback of ${paymentId}`));
+    } catch (error) {
+      const isEarlierFailure = usedFlags[index] && (error as KenvatError).message.includes("exceeds the balance");
+      if (!isEarlierFailure || index === keys.length - 1) throw error;
+    }
+  }
 }
 
 /**

@@ -159,6 +159,21 @@ test("a chargeback takes its credits once", TEST_OPTIONS, async (context) => {
   assert.deepEqual(await readTotals(deployment), [issuedCredits - 40, 0]);
 });
 
+test("a chargeback that has found too few credits can take the rest, once", TEST_OPTIONS, async (context) => {
+  const { deployment, backend } = await startShop(context);
+  const [issuedCredits] = await readTotals(deployment);
+  await assert.rejects(
+    deployment.runCommand("charge-back", "alice", "p2", String(issuedCredits + 1)),
+    /exceeds the balance/,
+  );
+  for (let count = 0; count < 2; count++)
+    await deployment.runCommand("charge-back", "alice", "p2", String(issuedCredits));
+  await assertHoldings(backend, "alice", 0);
+  await backend.sendRequest("PUT /alice/top-ups/p3", { amount: 40 });
+  await assert.rejects(deployment.runCommand("charge-back", "alice", "p2", "40"), /key/);
+  await assertHoldings(backend, "alice", 40);
+});
+
 test("a device buys with a login, which replace-wallet ends", TEST_OPTIONS, async (context) => {
   const { deployment, backend, token } = await startShop(context);
   const logIn = async () => {
