@@ -8,7 +8,7 @@ from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
 import psycopg
-from kenvat_client import Administration, Auditor, Client
+from kenvat_client import Administration, Auditor, Client, KenvatError
 from kenvat_client.records import Amount, SettlementBatch, ShardSettlement
 
 EPOCH = datetime.fromtimestamp(0, UTC)
@@ -108,4 +108,7 @@ def main() -> None:
 
 
 if __name__ == "__main__":
-    main()
+    try:
+        main()
+    except KenvatError as error:
+        sys.exit(f"error: {error}")

@@ -98,6 +98,11 @@ impl ByteProgress {
     }
 }
 
+/// Writes to standard output. A slow consumer stalls neither the connections to the cluster nor Ctrl-C.
+pub async fn write_output(bytes: Vec<u8>) -> Result<()> {
+    Ok(tokio::task::spawn_blocking(move || io::stdout().write_all(&bytes)).await??)
+}
+
 /// A reader such as `head` closes the pipe once it has enough.
 pub fn ignore_closed_output<T: Default>(result: Result<T>) -> Result<T> {
     let is_closed =

@@ -1,6 +1,5 @@
 //! `kenvat statement` and `kenvat journal`: print the journal entries of a purse, or of a whole ledger.
 
-use std::io::{self, Write};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Result, ensure};
@@ -14,6 +13,7 @@ use crate::connection::{Authority, ConnectionArguments};
 use crate::objects::{VatSelector, resolve_ledger_object, select_ledgers};
 use crate::output::{
     Output, RecordFormat, escape_cell, escape_invisible_characters, format_amount, format_time, ignore_closed_output,
+    write_output,
 };
 
 const COLUMNS: [&str; 9] =
@@ -67,11 +67,12 @@ impl EntryPrinter {
         Self { format: output.select_format(format), needs_header: true }
     }
 
-    fn print_entries(&mut self, entries: &[JournalEntry]) -> Result<()> {
-        Ok(io::stdout().write_all(&match self.format {
+    async fn print_entries(&mut self, entries: &[JournalEntry]) -> Result<()> {
+        write_output(match self.format {
             RecordFormat::Csv => format_csv(entries, std::mem::take(&mut self.needs_header))?,
             RecordFormat::Jsonl => format_json_lines(entries)?,
-        })?)
+        })
+        .await
     }
 }
 
@@ -93,12 +94,12 @@ pub async fn print_statement(arguments: StatementArguments, output: Output) -> R
                 &page.entries[..count_recent_entries(page.entries.iter().map(|entry| entry.time_us), start_us)];
             let is_period_complete = entries.len() < page.entries.len();
             if is_period_complete || page.next.is_none() {
-                printer.print_entries(entries)?;
+                printer.print_entries(entries).await?;
                 return Ok(page.is_truncated && !is_period_complete);
             }
             // The ledger reads that page while this one is formatted.
             next_page = fetch_page(page.next);
-            printer.print_entries(entries)?;
+            printer.print_entries(entries).await?;
         }
     };
     if ignore_closed_output(connection.run_in_session(Authority::Account, print_pages).await)? {
@@ -159,15 +160,16 @@ pub async fn print_journal(arguments: JournalArguments, output: Output) -> Resul
                     eprintln!("warning: shards {shards:?} are unavailable, so their newest entries may be missing");
                 }
                 return printer
-                    .print_entries(&page.entries[..page.entries.partition_point(|entry| entry.number < end)]);
+                    .print_entries(&page.entries[..page.entries.partition_point(|entry| entry.number < end)])
+                    .await;
             }
             if page.entries.is_empty() {
-                printer.print_entries(&[])?;
+                printer.print_entries(&[]).await?;
                 tokio::time::sleep(POLL_INTERVAL).await;
             }
             cursor = Some(page.next);
             next_page = fetch_page(cursor);
-            printer.print_entries(&page.entries)?;
+            printer.print_entries(&page.entries).await?;
         }
     };
     ignore_closed_output(connection.run_in_session(auditor.authority(), print_pages).await)

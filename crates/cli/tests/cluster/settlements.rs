@@ -2,10 +2,14 @@
 //! webhooks, kills and a restore.
 
 use std::fs;
+use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures_util::future::try_join_all;
-use kenvat_client::settlements::{FeedGap, SettlementError, SettlementOptions, SettlementReader, SettlementStart};
+use kenvat_client::settlements::{
+    FeedGap, SettlementError, SettlementOptions, SettlementReader, SettlementStart, ShardMonitor,
+};
 use kenvat_modules::SWAP_AGENT;
 use kenvat_protocol::ShardId;
 use serde_json::{Value, json};
@@ -108,4 +112,50 @@ async fn every_interface_merges_the_shards_by_time_and_reports_what_has_expired(
         fixture.build_admin_command(&format!("settlements {options}")).assert_fails_with(expected_text);
     }
     Ok(())
+}
+
+#[tokio::test]
+async fn short_lived_readers_wait_for_a_slow_shard_and_not_for_an_unavailable_one() -> Result<()> {
+    let fixture = Fixture::start(3).await?;
+    let (market, monitor) = (Market::create(&fixture).await?, Arc::<ShardMonitor>::default());
+    let (operator, options) =
+        (create_operator(&fixture)?, SettlementOptions { follow: true, ..SettlementOptions::default() });
+    let open_reader = || SettlementReader::open_with_monitor(operator.clone(), options.clone(), monitor.clone());
+    let read_first_batch = async || {
+        let mut reader = open_reader().await?;
+        let batch = reader.read_batch(10).await?.context("no batch");
+        reader.probe_silent_shards();
+        batch
+    };
+    settle_swaps(&market, 1).await?;
+    (0..3).try_for_each(|index| fixture.cluster.set_sync_delay(index, Duration::from_millis(700)))?;
+    // A read waits only for the commits that are in progress.
+    let settle_continuously = try_join_all((0..8).map(async |index| -> Result<()> {
+        tokio::time::sleep(Duration::from_millis(200) * index).await;
+        loop {
+            settle_swaps(&market, 1).await?;
+        }
+    }));
+    let read_slow_shard = async {
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        for _ in 0..3 {
+            wait_until(async || Ok(!read_first_batch().await?.settlements.is_empty())).await?;
+        }
+        anyhow::Ok(())
+    };
+    tokio::select! {
+        result = settle_continuously => drop(result?),
+        result = read_slow_shard => result?,
+    }
+
+    (0..2).try_for_each(|index| fixture.cluster.kill_node(index))?;
+    wait_until(async || {
+        let mut reader = open_reader().await?;
+        let shard_count = reader.shard_count();
+        // No attempt has ended by then.
+        let batch = tokio::time::timeout(Duration::from_millis(500), reader.read_batch(10)).await;
+        read_first_batch().await?;
+        Ok(matches!(batch, Ok(Ok(Some(batch))) if batch.unavailable_shards.len() == shard_count))
+    })
+    .await
 }

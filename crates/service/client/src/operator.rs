@@ -9,6 +9,7 @@ use kenvat_protocol::operator::{
 };
 use kenvat_protocol::status::WorkerStatus;
 use kenvat_protocol::{NodeId, ShardId, Token, WorkerId};
+use tokio::time::Instant;
 
 use crate::{Client, ClientError};
 
@@ -46,36 +47,49 @@ impl Operator {
         answers.await.into_iter().map(Result::ok).collect()
     }
 
-    /// Asks the leader of `shard` until `timeout`. Returns its answer, and the number of shards that it knows of.
+    /// Asks the leader of `shard` until `timeout`, and for as long as its answer may be crossing a slow link. Returns that answer,
+    /// and the number of shards that the leader knows of.
     pub async fn query_shard(
         &self,
         shard: ShardId,
         query: ShardQuery,
         timeout: Duration,
     ) -> Result<(ShardAnswer, u32), ClientError> {
-        let (mut is_retry, mut cause) = (false, String::from("no node has answered"));
-        let repeat_query = async {
-            loop {
-                let request = self.send_request(OperatorRequest::QueryShard { shard, query: query.clone(), is_retry });
-                // A request that is lost with a failed leader is repeated unchanged, and so would start no search for its successor.
-                let attempt_timeout = if is_retry { timeout } else { timeout.min(WORKER_TIMEOUT) / 2 };
-                match tokio::time::timeout(attempt_timeout, request).await {
-                    Ok(Ok(OperatorResponse::Shard { answer, shard_count })) => return Ok((answer, shard_count)),
-                    Ok(Ok(_)) => return Err(ClientError::from_unexpected_reply("the response is not a shard's")),
-                    Ok(Err(
-                        ClientError::Operator(OperatorError::Refused(reason)) | ClientError::Unavailable { reason },
-                    )) => cause = reason,
-                    Ok(Err(error)) => return Err(error),
-                    Err(_) => {}
-                }
-                is_retry = true;
-                tokio::time::sleep(SHARD_RETRY_INTERVAL).await;
+        self.query_shard_with_retry_delay(shard, query, timeout, get_retry_delay(timeout)).await
+    }
+
+    /// A request that is lost with a failed leader is repeated unchanged, and so would start no search for its successor. After
+    /// `retry_delay`, one that does replaces it.
+    pub(crate) async fn query_shard_with_retry_delay(
+        &self,
+        shard: ShardId,
+        query: ShardQuery,
+        timeout: Duration,
+        retry_delay: Duration,
+    ) -> Result<(ShardAnswer, u32), ClientError> {
+        let (start_time, mut cause) = (Instant::now(), None);
+        loop {
+            let is_retry = cause.is_some();
+            let remaining_time = timeout.saturating_sub(start_time.elapsed()).max(SHARD_RETRY_INTERVAL);
+            let request = OperatorRequest::QueryShard { shard, query: query.clone(), is_retry };
+            let attempt_timeout = if is_retry { remaining_time } else { retry_delay };
+            let reason =
+                match self.client.send_operator_request_with_timeout(self.token.secret, request, attempt_timeout).await
+                {
+                    Ok(OperatorResponse::Shard { answer, shard_count }) => return Ok((answer, shard_count)),
+                    Ok(_) => return Err(ClientError::from_unexpected_reply("the response is not a shard's")),
+                    Err(ClientError::Operator(OperatorError::Refused(reason))) => reason,
+                    Err(ClientError::Unavailable { reason }) => cause.unwrap_or(reason),
+                    Err(error) => return Err(error),
+                };
+            if start_time.elapsed() >= timeout {
+                return Err(ClientError::Unavailable {
+                    reason: format!("shard {shard} has no leader that answers: {reason}"),
+                });
             }
-        };
-        let result = tokio::time::timeout(timeout, repeat_query).await;
-        result.unwrap_or_else(|_| {
-            Err(ClientError::Unavailable { reason: format!("shard {shard} has no leader that answers: {cause}") })
-        })
+            cause = Some(reason);
+            tokio::time::sleep(SHARD_RETRY_INTERVAL).await;
+        }
     }
 
     pub async fn get_cluster_map(&self) -> Result<(ClusterSettings, ClusterMap), ClientError> {
@@ -148,6 +162,11 @@ impl Operator {
         let workers: Vec<WorkerId> = map.list_started_members().flat_map(NodeRecord::workers).collect();
         Ok((settings, map, self.get_worker_statuses(workers.into_iter()).await))
     }
+}
+
+/// Returns how long a query with `timeout` waits for the presumed leader.
+pub(crate) fn get_retry_delay(timeout: Duration) -> Duration {
+    timeout.min(WORKER_TIMEOUT) / 2
 }
 
 async fn await_answer<T>(request: impl Future<Output = Result<T, ClientError>>) -> Option<T> {

@@ -25,6 +25,7 @@ mod sessions;
 use std::sync::Arc;
 
 use anyhow::Result;
+use kenvat_client::settlements::ShardMonitor;
 use kenvat_server::{HttpConfig, NodeHandle};
 use rustix::process::{Resource, getrlimit};
 use tokio::runtime::{Builder, Runtime};
@@ -52,6 +53,7 @@ struct GatewayState {
     body_bytes: Arc<Pool>,
     conversions: ConversionQueue,
     backups: Backups,
+    shard_monitor: Arc<ShardMonitor>,
 }
 
 type SharedState = Arc<GatewayState>;
@@ -67,6 +69,7 @@ impl GatewayState {
             body_bytes: Pool::new(MAX_TOTAL_BODY_BYTES),
             conversions,
             backups,
+            shard_monitor: Arc::default(),
         })
     }
 }

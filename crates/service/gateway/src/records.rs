@@ -24,6 +24,8 @@ use crate::requester::Requester;
 const DEFAULT_SETTLEMENT_COUNT: usize = 1_000;
 const MAX_SETTLEMENT_COUNT: usize = 10_000;
 const MAX_WAIT_MS: u64 = 60_000;
+/// How long a request without settlements waits for unavailable shards, so that its repeats have a limited rate.
+const OUTAGE_WAIT: Duration = Duration::from_secs(1);
 /// The JSON of an ordinary swap.
 const SETTLEMENT_BYTES: usize = 512;
 /// That of an event, or of a row of usage.
@@ -76,14 +78,18 @@ pub async fn read_settlements(
         (None, Some(count)) => SettlementStart::Recent(count),
         (None, None) => SettlementStart::Oldest,
     };
-    let deadline = Instant::now() + Duration::from_millis(wait_ms);
-    let mut reader = SettlementReader::open(operator, SettlementOptions { start, follow: true, accept_gaps }).await?;
+    let (start_time, wait) = (Instant::now(), Duration::from_millis(wait_ms));
+    let options = SettlementOptions { start, follow: true, accept_gaps };
+    let reader = SettlementReader::open_with_monitor(operator, options, state.shard_monitor.clone()).await?;
+    let mut reader = scopeguard::guard(reader, |reader| reader.probe_silent_shards());
     let mut batch = reader.read_batch(max_count).await?.unwrap_or_default();
-    while batch.settlements.is_empty()
-        && batch.gaps.is_empty()
-        && batch.unavailable_shards.len() < reader.shard_count()
-        && let Ok(next_batch) = timeout_at(deadline, reader.read_batch(max_count)).await
-    {
+    while batch.settlements.is_empty() && batch.gaps.is_empty() {
+        let wait = match batch.unavailable_shards.len() {
+            0 => wait,
+            count if count < reader.shard_count() => wait.max(OUTAGE_WAIT),
+            _ => OUTAGE_WAIT,
+        };
+        let Ok(next_batch) = timeout_at(start_time + wait, reader.read_batch(max_count)).await else { break };
         batch = next_batch?.unwrap_or_default();
     }
     if batch.unavailable_shards.len() == reader.shard_count() {

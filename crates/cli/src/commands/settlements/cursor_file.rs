@@ -46,9 +46,9 @@ impl CursorFile {
         (!self.is_saved).then(|| self.next_save_time.saturating_duration_since(Instant::now()))
     }
 
-    pub fn save_cursor(&mut self, sync_output: impl FnOnce() -> io::Result<()>) -> Result<()> {
+    pub async fn save_cursor(&mut self, sync_output: impl Future<Output = io::Result<()>>) -> Result<()> {
         if let (false, Some(path), Some(cursor)) = (self.is_saved, &self.path, &self.cursor) {
-            sync_output().context("cannot sync the output")?;
+            sync_output.await.context("cannot sync the output")?;
             write_private_file(path, format!("{cursor}\n").as_bytes())
                 .with_context(|| format!("cannot save the cursor file {}", path.display()))?;
             (self.is_saved, self.next_save_time) = (true, Instant::now() + SAVE_INTERVAL);

@@ -2,25 +2,28 @@
 
 mod cursor_file;
 mod rows;
+mod stdout;
 mod webhook;
 
-use std::fs::File;
-use std::io::{self, Write};
-use std::os::fd::AsFd;
+use std::io;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
 use kenvat_client::settlements::{
-    SettlementBatch, SettlementError, SettlementOptions, SettlementReader, SettlementStart,
+    SettlementBatch, SettlementCursor, SettlementError, SettlementOptions, SettlementReader, SettlementStart,
 };
+use tokio::time::timeout;
 
 use self::cursor_file::CursorFile;
+use self::stdout::RecordWriter;
 use self::webhook::Webhook;
 use crate::connection::ConnectionArguments;
 use crate::output::{Output, RecordFormat, ignore_closed_output, join_ids};
 
 const PRINTED_BATCH_SIZE: usize = 10_000;
+/// How long a command that has failed or was interrupted waits for the reader of its pipe.
+const LAST_SAVE_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -53,36 +56,36 @@ pub struct Arguments {
 }
 
 enum Destination {
-    Stdout { format: RecordFormat, needs_header: bool },
+    Stdout(RecordWriter),
     Webhook(Box<Webhook>),
 }
 
 impl Destination {
-    async fn deliver_batch(&mut self, batch: &SettlementBatch) -> Result<()> {
-        let bytes = match self {
-            Self::Webhook(webhook) => return webhook.post_batch(batch).await,
-            Self::Stdout { format: RecordFormat::Jsonl, .. } => rows::format_json_lines(&batch.settlements)?,
-            Self::Stdout { needs_header, .. } => rows::format_csv(&batch.settlements, std::mem::take(needs_header))?,
-        };
-        // A slow consumer must not stall the connections to the cluster.
-        Ok(tokio::task::spawn_blocking(move || io::stdout().write_all(&bytes)).await??)
+    /// `start` is the cursor before `batch`.
+    async fn deliver_batch(&mut self, start: &SettlementCursor, batch: &SettlementBatch) -> Result<()> {
+        match self {
+            Self::Stdout(writer) => writer.write_settlements(&batch.settlements).await,
+            Self::Webhook(webhook) => webhook.post_batch(start, batch).await,
+        }
     }
 
-    /// After a power loss, the cursor must not be ahead of the output.
-    fn sync_output(&self) -> io::Result<()> {
-        let output = File::from(io::stdout().as_fd().try_clone_to_owned()?);
-        if matches!(self, Self::Stdout { .. }) && output.metadata()?.is_file() { output.sync_data() } else { Ok(()) }
+    /// After a power loss, or the exit of a pipe's reader, the cursor must not be ahead of the output.
+    async fn sync_output(&self) -> io::Result<()> {
+        if let Self::Stdout(writer) = self { writer.sync_output().await } else { Ok(()) }
     }
 }
 
 pub async fn run(arguments: Arguments, output: Output) -> Result<()> {
     let Arguments { follow, cursor, tail, accept_gaps, format, webhook, webhook_secret_file, batch_size, connection } =
         arguments;
+    let mut cursor_file = CursorFile::open(cursor)?;
     let (mut destination, batch_size) = match webhook.zip(webhook_secret_file) {
         Some((url, secret_path)) => (Destination::Webhook(Webhook::new(&url, &secret_path)?.into()), batch_size.into()),
-        None => (Destination::Stdout { format: output.select_format(format), needs_header: true }, PRINTED_BATCH_SIZE),
+        None => {
+            let writer = RecordWriter::open(output.select_format(format), cursor_file.get_cursor().is_some())?;
+            (Destination::Stdout(writer), PRINTED_BATCH_SIZE)
+        }
     };
-    let mut cursor_file = CursorFile::open(cursor)?;
     let start = match cursor_file.get_cursor() {
         Some(cursor) => SettlementStart::After(cursor.clone()),
         None => tail.map_or(SettlementStart::Oldest, SettlementStart::Recent),
@@ -94,23 +97,36 @@ pub async fn run(arguments: Arguments, output: Output) -> Result<()> {
         let mut unavailable_shards = Vec::new();
         loop {
             let save_delay = cursor_file.get_save_delay().unwrap_or(Duration::MAX);
-            if let Ok(result) = tokio::time::timeout(save_delay, reader.read_batch(batch_size)).await {
-                let Some(batch) = result.or_else(explain_error)? else { return Ok(()) };
+            if let Ok(result) = timeout(save_delay, reader.read_batch(batch_size)).await {
+                let Some(batch) = result.or_else(explain_error)? else {
+                    return cursor_file.save_cursor(destination.sync_output()).await;
+                };
                 batch.gaps.iter().for_each(|gap| eprintln!("warning: {gap}"));
                 if batch.unavailable_shards.iter().any(|shard| !unavailable_shards.contains(shard)) {
                     eprintln!("warning: waiting for the unavailable shards {}", join_ids(&batch.unavailable_shards));
                 }
-                destination.deliver_batch(&batch).await?;
+                if cursor_file.get_cursor().is_none() {
+                    // A restart would choose a later start.
+                    cursor_file.set_cursor(reader.get_start_cursor().clone());
+                    cursor_file.save_cursor(async { Ok(()) }).await?;
+                }
+                destination.deliver_batch(cursor_file.get_cursor().expect("the start is set"), &batch).await?;
                 unavailable_shards = batch.unavailable_shards;
                 cursor_file.set_cursor(batch.cursor);
             }
             if cursor_file.get_save_delay() == Some(Duration::ZERO) {
-                cursor_file.save_cursor(|| destination.sync_output())?;
+                cursor_file.save_cursor(destination.sync_output()).await?;
             }
         }
     };
     let result = connection.limit_duration(copy_batches, "later settlements were not delivered").await;
-    cursor_file.save_cursor(|| destination.sync_output())?;
+    // A failed sync can have discarded the output, and the next one then succeeds. A failed write can have reported such a loss.
+    let is_output_intact = result.as_ref().is_err_and(|error| !error.is::<io::Error>());
+    if is_output_intact
+        && let Ok(saved) = timeout(LAST_SAVE_TIMEOUT, cursor_file.save_cursor(destination.sync_output())).await
+    {
+        ignore_closed_output(saved)?;
+    }
     ignore_closed_output(result)
 }
 

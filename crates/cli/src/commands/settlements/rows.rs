@@ -3,9 +3,10 @@
 use anyhow::Result;
 use kenvat_client::interface::{Amount, SettledFee, SettledOffer};
 use kenvat_client::settlements::Settlement;
+use serde::de::IgnoredAny;
 use serde::{Serialize, Serializer};
 
-use crate::output::{escape_cell, format_amount, format_time};
+use crate::output::{RecordFormat, escape_cell, escape_invisible_characters, format_amount, format_time};
 
 const COLUMNS: [&str; 17] = [
     "settlement",
@@ -44,7 +45,18 @@ pub fn format_json_lines(settlements: &[Settlement]) -> Result<Vec<u8>> {
         serde_json::to_writer(&mut output, settlement)?;
         output.push(b'\n');
     }
-    Ok(output)
+    Ok(escape_invisible_characters(&String::from_utf8(output)?).into_bytes())
+}
+
+/// Returns whether `line` is the beginning of a record or of the header, and lacks the rest.
+pub fn is_partial_record(line: &[u8], format: RecordFormat) -> bool {
+    if format == RecordFormat::Jsonl {
+        return line.starts_with(b"{") && serde_json::from_slice::<IgnoredAny>(line).is_err_and(|error| error.is_eof());
+    }
+    let mut records = csv::ReaderBuilder::new().has_headers(false).from_reader(line).into_byte_records();
+    let is_id = |cell: &[u8]| cell.iter().all(|&byte| byte.is_ascii_digit() || byte == b'-');
+    COLUMNS.join(",").as_bytes().starts_with(line)
+        || records.next().and_then(Result::ok).is_some_and(|cells| cells.len() < COLUMNS.len() && is_id(&cells[0]))
 }
 
 pub fn format_csv(settlements: &[Settlement], has_header: bool) -> Result<Vec<u8>> {
@@ -129,5 +141,17 @@ mod tests {
             serde_json::from_slice::<serde_json::Value>(&format_json_lines(&settlements).unwrap()).unwrap(),
             expected_value
         );
+
+        let json_text = String::from_utf8(format_json_lines(&settlements).unwrap()).unwrap();
+        for (text, format) in [(json_text.as_str(), RecordFormat::Jsonl), (expected_text, RecordFormat::Csv)] {
+            let line = text.lines().next().unwrap().trim_end_matches("16").as_bytes();
+            assert!((1..line.len()).all(|length| is_partial_record(&line[..length], format)));
+            assert!(!is_partial_record(line, format) && !is_partial_record(b"a note", format));
+        }
+
+        let [mut settlement] = settlements;
+        settlement.entry.offers[0].subject = Some("\u{9b}\u{202e}\u{2028}\u{85}".into());
+        let text = String::from_utf8(format_json_lines(&[settlement]).unwrap()).unwrap();
+        assert!(text.contains(r#""subject":"\u009b\u202e\u2028\u0085""#), "{text}");
     }
 }

@@ -5,9 +5,9 @@ use std::path::Path;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use base64::prelude::{BASE64_STANDARD, BASE64_URL_SAFE_NO_PAD, Engine};
+use base64::prelude::{BASE64_STANDARD, BASE64_STANDARD_NO_PAD, BASE64_URL_SAFE_NO_PAD, Engine};
 use bytes::Bytes;
-use kenvat_client::settlements::{FeedGap, Settlement, SettlementBatch};
+use kenvat_client::settlements::{FeedGap, Settlement, SettlementBatch, SettlementCursor};
 use reqwest::{StatusCode, Url, header, redirect};
 use ring::{digest, hmac};
 use serde::Serialize;
@@ -48,13 +48,13 @@ impl Webhook {
         Ok(Self { client, url, key, max_settlement_count: usize::MAX })
     }
 
-    /// Returns once the receiver has accepted all of `batch`.
-    pub async fn post_batch(&mut self, batch: &SettlementBatch) -> Result<()> {
+    /// Returns once the receiver has accepted all of `batch`, which follows the cursor `start`.
+    pub async fn post_batch(&mut self, start: &SettlementCursor, batch: &SettlementBatch) -> Result<()> {
         let (mut gaps, mut settlements) = (&batch.gaps[..], &batch.settlements[..]);
         while !gaps.is_empty() || !settlements.is_empty() {
             let count = settlements.len().min(self.max_settlement_count);
             let body = serde_json::to_vec(&Payload { gaps, settlements: &settlements[..count] })?;
-            if self.post_until_answered(body.into(), count > 1).await? {
+            if self.post_until_answered(&derive_message_id(start, &body), body.into(), count > 1).await? {
                 (gaps, settlements) = (&[], &settlements[count..]);
             } else {
                 self.max_settlement_count = count / 2;
@@ -68,16 +68,14 @@ impl Webhook {
     }
 
     /// Returns false if `body` is too large and `can_split` is true.
-    async fn post_until_answered(&self, body: Bytes, can_split: bool) -> Result<bool> {
-        let id =
-            format!("msg_{}", BASE64_URL_SAFE_NO_PAD.encode(&digest::digest(&digest::SHA256, &body).as_ref()[..18]));
+    async fn post_until_answered(&self, id: &str, body: Bytes, can_split: bool) -> Result<bool> {
         let mut delay = MIN_RETRY_DELAY;
         loop {
             let timestamp_s = UNIX_EPOCH.elapsed()?.as_secs();
             let request = (self.client.post(self.url.clone()).header(header::CONTENT_TYPE, "application/json"))
-                .header("webhook-id", &id)
+                .header("webhook-id", id)
                 .header("webhook-timestamp", timestamp_s)
-                .header("webhook-signature", sign_message(&self.key, &id, timestamp_s, &body));
+                .header("webhook-signature", sign_message(&self.key, id, timestamp_s, &body));
             let error = match request.body(body.clone()).send().await.map(|response| response.status()) {
                 Ok(status) if status.is_success() => return Ok(true),
                 Ok(StatusCode::PAYLOAD_TOO_LARGE) if can_split => return Ok(false),
@@ -91,8 +89,19 @@ impl Webhook {
     }
 }
 
+/// The body alone does not identify an event: two restores of one backup report equal gaps, after different cursors.
+fn derive_message_id(start: &SettlementCursor, body: &[u8]) -> String {
+    let mut context = digest::Context::new(&digest::SHA256);
+    context.update(start.to_string().as_bytes());
+    context.update(body);
+    format!("msg_{}", BASE64_URL_SAFE_NO_PAD.encode(&context.finish().as_ref()[..18]))
+}
+
+/// `base64` wraps a long key, and some providers omit the padding.
 fn parse_key(text: &str) -> Result<hmac::Key> {
-    let bytes = text.trim().strip_prefix("whsec_").and_then(|encoded| BASE64_STANDARD.decode(encoded).ok());
+    let text = String::from_iter(text.trim_start_matches('\u{feff}').split_whitespace());
+    let encoded = text.trim_end_matches('=').strip_prefix("whsec_");
+    let bytes = encoded.and_then(|encoded| BASE64_STANDARD_NO_PAD.decode(encoded).ok());
     let bytes = bytes.filter(|bytes| KEY_LENGTHS.contains(&bytes.len())).context(
         "expected `whsec_` and 24 to 64 bytes in base64, as `echo whsec_$(head -c 32 /dev/urandom | base64)` prints",
     )?;
@@ -104,4 +113,24 @@ fn sign_message(key: &hmac::Key, id: &str, timestamp_s: u64, body: &[u8]) -> Str
     context.update(format!("{id}.{timestamp_s}.").as_bytes());
     context.update(body);
     format!("v1,{}", BASE64_STANDARD.encode(context.sign()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn equal_bodies_after_different_cursors_have_different_ids() {
+        let ids = ["kvc1_1.5.7_end", "kvc1_1.9.7_end", "kvc1_1.5.7_end"]
+            .map(|text| derive_message_id(&text.parse().unwrap(), b"{}"));
+        assert!(ids[0] != ids[1] && ids[0] == ids[2]);
+    }
+
+    #[test]
+    fn secret_may_be_wrapped_or_unpadded() {
+        let encoded = BASE64_STANDARD.encode([7; 64]);
+        let sign_with = |text: String| sign_message(&parse_key(&text).unwrap(), "id", 1, b"{}");
+        let variant = format!("\u{feff}whsec_{}\r\n{}\r\n", &encoded[..76], encoded[76..].trim_end_matches('='));
+        assert_eq!(sign_with(variant), sign_with(format!("whsec_{encoded}")));
+    }
 }

@@ -198,7 +198,17 @@ impl Client {
         secret: [u8; 32],
         request: OperatorRequest,
     ) -> Result<OperatorResponse, ClientError> {
-        let (sender, receiver) = tokio::sync::oneshot::channel();
+        self.send_operator_request_with_timeout(secret, request, self.shared.options.request_timeout).await
+    }
+
+    /// `timeout` starts again while the response may be waiting behind others on a slow link.
+    pub(crate) async fn send_operator_request_with_timeout(
+        &self,
+        secret: [u8; 32],
+        request: OperatorRequest,
+        timeout: Duration,
+    ) -> Result<OperatorResponse, ClientError> {
+        let (sender, mut receiver) = tokio::sync::oneshot::channel();
         let request_id = self.shared.update_state(|state, now| {
             let request_id = state.endpoint.send_operator_request(secret, request, now);
             state.operator_waiters.insert(request_id, sender);
@@ -210,7 +220,11 @@ impl Client {
             state.endpoint.cancel_operator_request(request_id);
         }
         let describe_receiver = || "the receiver of an operator request".to_owned();
-        let answer = self.shared.wait_for_answer(self.shared.options.request_timeout, describe_receiver, receiver);
-        Ok(*answer.await?.expect("an operator waiter is removed only by its own guard")?)
+        loop {
+            let answer = self.shared.wait_for_answer(timeout, describe_receiver, &mut receiver).await;
+            if answer.is_ok() || self.shared.update_state(|state, now| state.endpoint.can_time_out(request_id, now)) {
+                return Ok(*answer?.expect("an operator waiter is removed only by its own guard")?);
+            }
+        }
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use kenvat_protocol::client::{ClientRequest, ClientResponse, GRID_CLIENT_FRAME_INTERVAL};
+use kenvat_protocol::client::{ClientRequest, ClientResponse, GRID_CLIENT_FRAME_INTERVAL, PROGRESS_REPORT_INTERVAL};
 use kenvat_protocol::codec::Reader;
 use kenvat_protocol::operator::{OperatorRequest, OperatorResult};
 use kenvat_protocol::{Timestamp, WorkerId};
@@ -35,9 +35,19 @@ struct PendingOperatorRequest {
     request: ClientRequest,
     target: Option<WorkerId>,
     link: Option<LinkId>,
+    start_time: Timestamp,
     retry_time: Timestamp,
+    /// Until this time, the response may be waiting behind others on a slow link.
+    transfer_end_time: Timestamp,
     /// Selects the gateway, so that each attempt takes another.
     attempt: u64,
+}
+
+impl PendingOperatorRequest {
+    fn extend_transfer(&mut self, end_time: Timestamp) {
+        self.transfer_end_time = self.transfer_end_time.max(end_time);
+        self.retry_time = self.retry_time.max(end_time);
+    }
 }
 
 /// After any call, drain [`Self::poll_event`] and note [`Self::next_deadline`].
@@ -90,10 +100,23 @@ impl<T> Endpoint<T> {
         let target = request.target_worker();
         let request = ClientRequest::Operator { request_id, secret, request };
         let attempt = target.and_then(|worker| self.answered_attempts.get(&worker).copied()).unwrap_or(request_id);
-        let mut pending = PendingOperatorRequest { request, target, link: None, retry_time: now, attempt };
+        let mut pending = PendingOperatorRequest {
+            request,
+            target,
+            link: None,
+            start_time: now,
+            retry_time: now,
+            transfer_end_time: now,
+            attempt,
+        };
         send_attempt(&mut pending, &mut self.router, now);
         self.operator_requests.insert(request_id, pending);
         request_id
+    }
+
+    /// Returns whether the operator request is unanswered, and no slow transfer explains that.
+    pub fn can_time_out(&self, request_id: u64, now: Timestamp) -> bool {
+        self.operator_requests.get(&request_id).is_some_and(|pending| pending.transfer_end_time <= now)
     }
 
     pub fn cancel_operator_request(&mut self, request_id: u64) {
@@ -117,7 +140,7 @@ impl<T> Endpoint<T> {
             self.sessions.handle_slow_transfer(shard, now);
         }
         for pending in self.operator_requests.values_mut().filter(|pending| pending.link == Some(link)) {
-            pending.retry_time = now + SLOW_TRANSFER_TIMEOUT;
+            pending.extend_transfer(now + SLOW_TRANSFER_TIMEOUT);
         }
     }
 
@@ -194,6 +217,9 @@ impl<T> Endpoint<T> {
                     let target = pending.target.filter(|_| pending.link == Some(link));
                     self.answered_attempts.extend(target.map(|worker| (worker, pending.attempt - 1)));
                     self.events.push_back(EndpointEvent::Operator { request_id, result });
+                    if now - pending.start_time >= PROGRESS_REPORT_INTERVAL {
+                        self.handle_late_response(pending.start_time, now);
+                    }
                 }
             }
             ClientResponse::Nodes(nodes) => self.router.handle_node_list(nodes, now),
@@ -202,6 +228,15 @@ impl<T> Endpoint<T> {
             }
             ClientResponse::Pong => {}
             ClientResponse::ProtocolError { reason } => self.handle_protocol_error(link, reason, now),
+        }
+    }
+
+    /// Small frames can fill a slow link too. The responses to the requests from about `start_time` on may be next, and a repeat
+    /// would add a copy behind them.
+    fn handle_late_response(&mut self, start_time: Timestamp, now: Timestamp) {
+        let requests = self.operator_requests.values_mut().rev();
+        for pending in requests.take_while(|pending| start_time <= pending.start_time + OPERATOR_RETRY_INTERVAL) {
+            pending.extend_transfer(now + OPERATOR_RETRY_INTERVAL);
         }
     }
 
@@ -242,6 +277,34 @@ mod tests {
         for _ in 0..2 {
             let request_id = endpoint.send_operator_request([0; 32], request.clone(), now);
             assert_eq!(endpoint.operator_requests[&request_id].link, Some(expected_link));
+        }
+    }
+
+    #[test]
+    fn operator_request_waits_behind_earlier_responses_but_not_behind_later_ones() {
+        let (mut now, period) = (Timestamp::ZERO, Duration::from_millis(200));
+        let mut endpoint =
+            Endpoint::<()>::new(vec!["1".to_owned()], SessionOptions::default(), RoutingOptions::default(), 0, now);
+        let Some(EndpointEvent::Link(LinkAction::Connect { link, .. })) = endpoint.poll_event(now) else { panic!() };
+        endpoint.handle_link_opened(link, WorkerId::new(NodeId(1), 0), now);
+        let send_request = |endpoint: &mut Endpoint<()>, now| {
+            endpoint.send_operator_request([0; 32], OperatorRequest::GetClusterMap, now)
+        };
+        let mut queued_ids = VecDeque::from_iter((0..20).map(|_| send_request(&mut endpoint, now)));
+        let lost_id = send_request(&mut endpoint, now);
+        for index in 0..40 {
+            now = now + period;
+            endpoint.handle_timeout(now);
+            let request_id = queued_ids.pop_front().unwrap();
+            assert_eq!(
+                endpoint.operator_requests[&request_id].attempt,
+                request_id + 1,
+                "request {request_id} was repeated"
+            );
+            let response = ClientResponse::Operator { request_id, result: Ok(Box::new(OperatorResponse::Done)) };
+            endpoint.handle_frame(link, &encode_value(&response), now);
+            queued_ids.push_back(send_request(&mut endpoint, now));
+            assert_eq!(endpoint.can_time_out(lost_id, now), index >= 23, "after response {index}");
         }
     }
 }

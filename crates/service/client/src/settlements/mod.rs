@@ -2,8 +2,10 @@
 
 mod cursor;
 mod encoding;
+mod fetcher;
 mod page;
 mod reader;
+mod start;
 
 use std::fmt;
 
@@ -11,6 +13,7 @@ use kenvat_interface::{SettlementEntry, SettlementId};
 use serde::Serialize;
 
 pub use self::cursor::SettlementCursor;
+pub use self::fetcher::ShardMonitor;
 pub use self::reader::SettlementReader;
 use crate::ClientError;
 
@@ -28,7 +31,7 @@ pub enum SettlementStart {
     /// The oldest retained settlements. Those that have expired before are reported as gaps, and are no error.
     #[default]
     Oldest,
-    /// This many settlements before the end of each shard's feed.
+    /// This many settlements before the end that each shard's feed has when the reader starts, also if it answers only later.
     Recent(u64),
     After(SettlementCursor),
 }

@@ -5,22 +5,21 @@ use std::collections::{BTreeSet, BinaryHeap};
 use std::sync::Arc;
 use std::time::Duration;
 
-use kenvat_protocol::ShardId;
-use kenvat_protocol::operator::{ShardAnswer, ShardQuery};
+use futures_util::TryFutureExt;
 use kenvat_protocol::settlement_feed::{FeedPage, FeedPosition, FeedQuery, FeedStart, MAX_PAGE_BYTES};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout_at};
 
+use super::cursor::ShardStart;
+use super::fetcher::{ATTEMPT_TIMEOUTS_S, FetchResult, PageFetcher, ShardMonitor};
 use super::page::{FetchedEntry, PageDecoder};
+use super::start::{fetch_cluster_time_us, find_position};
 use super::{
     FeedGap, Settlement, SettlementBatch, SettlementCursor, SettlementError, SettlementOptions, SettlementStart,
 };
 use crate::{ClientError, Operator};
 
-/// The timeouts of a shard's consecutive attempts. It delays the other shards only during the first. After the last, a reader
-/// that does not follow fails.
-const ATTEMPT_TIMEOUTS_S: [u64; 6] = [1, 2, 4, 8, 8, 8];
 /// The delay before the next read of a shard that has been read to its end, and the least period of batches that are not full.
 const BUSY_POLL_INTERVAL: Duration = Duration::from_millis(40);
 /// Each read of an idle shard costs it one empty commit.
@@ -33,12 +32,11 @@ const MIN_PAGE_BYTES: u32 = 1 << 10;
 /// A batch with room for `n` settlements also ends at `n` times this stored size, which is that of two ordinary swaps.
 const STORED_BYTES_PER_SETTLEMENT: usize = 128;
 
-/// A shard's page, and the number of shards that its leader knows of.
-type ReadResult = Result<(FeedPage, u32), ClientError>;
-
 struct ShardFeed {
-    /// The next read, or the one in progress.
-    query: FeedQuery,
+    /// The start and the size of the next read, or of the one in progress.
+    start: ShardStart,
+    max_bytes: u32,
+    has_answered: bool,
     accepts_gap: bool,
     /// Without `follow`, the end of the feed at the first answer.
     end_number: Option<u64>,
@@ -52,12 +50,16 @@ struct ShardFeed {
 
 /// An iterator over batches of settlements. It needs the administrator token, and no session.
 pub struct SettlementReader {
-    operator: Arc<Operator>,
+    fetcher: PageFetcher,
+    open_time: Instant,
+    start_cursor: SettlementCursor,
+    /// Whether the reader has chosen the time of its [`ShardStart::Recent`], and did not get it from a cursor.
+    has_chosen_time: bool,
     follow: bool,
     accept_gaps: bool,
     /// Indexed by shard id minus 1.
     feeds: Vec<ShardFeed>,
-    reads: JoinSet<(u32, ReadResult)>,
+    reads: JoinSet<(u32, FetchResult)>,
     requestable_bytes: Arc<Semaphore>,
     /// The time of each shard's next entry.
     next_entries: BinaryHeap<Reverse<(u64, u32)>>,
@@ -76,10 +78,26 @@ pub struct SettlementReader {
 
 impl SettlementReader {
     pub async fn open(operator: Operator, options: SettlementOptions) -> Result<Self, SettlementError> {
+        Self::open_with_monitor(operator, options, Arc::default()).await
+    }
+
+    /// As [`Self::open`], for one of many short-lived readers. Each should end with [`Self::probe_silent_shards`].
+    pub async fn open_with_monitor(
+        operator: Operator,
+        options: SettlementOptions,
+        monitor: Arc<ShardMonitor>,
+    ) -> Result<Self, SettlementError> {
         let SettlementOptions { start, follow, accept_gaps } = options;
-        let mut cursor =
-            if let SettlementStart::After(cursor) = &start { cursor.clone() } else { SettlementCursor::default() };
-        let mut shard_count = operator.get_cluster_map().await?.1.shard_count();
+        let map = operator.get_cluster_map().await?.1;
+        let (mut shard_count, has_chosen_time) = (map.shard_count(), matches!(start, SettlementStart::Recent(_)));
+        let mut cursor = match start {
+            SettlementStart::After(cursor) => cursor,
+            SettlementStart::Oldest => SettlementCursor::from_start(ShardStart::Oldest, shard_count),
+            SettlementStart::Recent(count) => {
+                let time_us = fetch_cluster_time_us(&operator, &map).await?;
+                SettlementCursor::from_start(ShardStart::Recent { time_us, count }, shard_count)
+            }
+        };
         if cursor.shards.keys().next_back().is_some_and(|&shard| shard > shard_count) {
             shard_count = operator.get_current_map().await?.shard_count();
         }
@@ -89,7 +107,10 @@ impl SettlementReader {
             return Err(SettlementError::Gap(gap));
         }
         let mut reader = Self {
-            operator: Arc::new(operator),
+            fetcher: PageFetcher { operator: Arc::new(operator), monitor },
+            open_time: Instant::now(),
+            start_cursor: cursor.clone(),
+            has_chosen_time,
             follow,
             accept_gaps,
             feeds: Vec::new(),
@@ -104,7 +125,7 @@ impl SettlementReader {
             next_batch_time: Instant::now(),
             error: None,
         };
-        reader.add_shards(shard_count, &start);
+        reader.add_shards(shard_count);
         Ok(reader)
     }
 
@@ -139,6 +160,22 @@ impl SettlementReader {
 
     pub fn shard_count(&self) -> usize {
         self.feeds.len()
+    }
+
+    /// Returns the cursor from which another reader gets the same settlements as this one. A reader that starts without a cursor
+    /// should save it before it acts on its first batch.
+    pub fn get_start_cursor(&self) -> &SettlementCursor {
+        &self.start_cursor
+    }
+
+    /// Lets the monitor find out in the background whether the shards that have not answered are slow or unavailable.
+    pub fn probe_silent_shards(&self) {
+        let is_late = self.open_time.elapsed() >= Duration::from_secs(ATTEMPT_TIMEOUTS_S[0]);
+        for (feed, shard) in self.feeds.iter().zip(1..) {
+            if feed.failure_count > 0 || (is_late && !feed.has_answered) {
+                self.fetcher.start_probe(shard);
+            }
+        }
     }
 
     fn take_batch(&mut self) -> SettlementBatch {
@@ -210,19 +247,22 @@ impl SettlementReader {
         if let Some(number) = fork_number {
             let position = FeedPosition { number, ..page.start };
             self.batch.cursor.set_position(shard, position);
-            (feed.query.start, feed.is_behind) = (FeedStart::At(position), true);
+            (feed.start, feed.is_behind) = (ShardStart::At(position), true);
             self.start_read(shard, Duration::ZERO);
             return None;
         }
         self.batch.cursor.set_position(shard, page.start);
+        if !matches!(feed.start, ShardStart::At(_)) {
+            self.start_cursor.set_position(shard, page.start);
+        }
         if !self.follow {
             feed.end_number.get_or_insert(page.end_number);
         }
         feed.accepts_gap = self.accept_gaps;
         feed.is_behind = page.next_number < page.end_number.min(feed.end_number.unwrap_or(u64::MAX));
-        feed.query.start = FeedStart::At(FeedPosition { number: page.next_number, ..page.start });
+        feed.start = ShardStart::At(FeedPosition { number: page.next_number, ..page.start });
         if feed.is_behind {
-            feed.query.max_bytes = max_page_bytes.min(4 * feed.query.max_bytes);
+            feed.max_bytes = max_page_bytes.min(4 * feed.max_bytes);
             self.start_read(shard, Duration::ZERO);
         } else if self.follow {
             self.start_read(shard, if page.records.is_empty() { IDLE_POLL_INTERVAL } else { BUSY_POLL_INTERVAL });
@@ -230,17 +270,17 @@ impl SettlementReader {
         Some(PageDecoder::new(page))
     }
 
-    fn handle_read(&mut self, (shard, result): (u32, ReadResult)) {
+    fn handle_read(&mut self, (shard, result): (u32, FetchResult)) {
         let feed = &mut self.feeds[shard as usize - 1];
         self.awaited_shards.remove(&shard);
         match result {
             Ok((page, shard_count)) => {
-                (feed.next_page, feed.failure_count) = (Some(page), 0);
+                (feed.next_page, feed.failure_count, feed.has_answered) = (Some(page), 0, true);
                 self.has_news |= self.unavailable_shards.remove(&shard);
                 if feed.current.is_none() {
                     self.advance_feed(shard, None);
                 }
-                self.add_shards(shard_count, &SettlementStart::After(SettlementCursor::default()));
+                self.add_shards(shard_count);
             }
             Err(ClientError::Unavailable { .. })
                 if self.follow || feed.failure_count + 1 < ATTEMPT_TIMEOUTS_S.len() =>
@@ -253,44 +293,49 @@ impl SettlementReader {
         }
     }
 
-    fn add_shards(&mut self, shard_count: u32, start: &SettlementStart) {
+    fn add_shards(&mut self, shard_count: u32) {
         for shard in self.feeds.len() as u32 + 1..=shard_count {
-            let feed_start = match *start {
-                SettlementStart::Recent(count) => FeedStart::Recent(count),
-                _ => FeedStart::At(self.batch.cursor.get_position(shard)),
-            };
+            let start = self.batch.cursor.get_start(shard);
+            let is_unavailable = self.fetcher.is_probing(shard);
             self.feeds.push(ShardFeed {
-                query: FeedQuery {
-                    start: feed_start,
-                    max_bytes: MIN_PAGE_BYTES.max(INITIAL_TOTAL_BYTES / shard_count),
-                },
-                accepts_gap: self.accept_gaps || matches!(start, SettlementStart::Oldest),
+                start,
+                max_bytes: MIN_PAGE_BYTES.max(INITIAL_TOTAL_BYTES / shard_count),
+                has_answered: false,
+                accepts_gap: self.accept_gaps || start == ShardStart::Oldest,
                 end_number: None,
                 current: None,
                 next_page: None,
-                is_behind: true,
-                failure_count: 0,
+                is_behind: !is_unavailable,
+                failure_count: is_unavailable.into(),
             });
-            self.awaited_shards.insert(shard);
+            if is_unavailable { &mut self.unavailable_shards } else { &mut self.awaited_shards }.insert(shard);
             self.start_read(shard, Duration::ZERO);
         }
     }
 
     fn start_read(&mut self, shard: u32, delay: Duration) {
-        let ShardFeed { query, failure_count, .. } = self.feeds[shard as usize - 1];
-        let timeout = Duration::from_secs(ATTEMPT_TIMEOUTS_S[failure_count.min(ATTEMPT_TIMEOUTS_S.len() - 1)]);
-        let (operator, requestable_bytes) = (self.operator.clone(), self.requestable_bytes.clone());
-        self.reads.spawn(async move {
+        let ShardFeed { start, max_bytes, failure_count, .. } = self.feeds[shard as usize - 1];
+        // No batch precedes the answer to a first attempt, so the end of the feed at that answer needs no search.
+        let is_starting = self.has_chosen_time && failure_count == 0;
+        let (fetcher, requestable_bytes) = (self.fetcher.clone(), self.requestable_bytes.clone());
+        let read_page = async move {
             if !delay.is_zero() {
                 sleep(delay).await;
             }
-            let _permit = requestable_bytes.acquire_many(query.max_bytes).await;
-            let result = operator.query_shard(ShardId(shard), ShardQuery::Settlements(query), timeout).await;
-            let select_page = |(answer, shard_count)| match answer {
-                ShardAnswer::Settlements(page) => Ok((page, shard_count)),
-                _ => Err(ClientError::from_unexpected_reply("the response is not a page of settlements")),
+            let _permit = requestable_bytes.acquire_many(max_bytes).await;
+            let fetch_page =
+                |start, max_bytes| fetcher.fetch_page(shard, FeedQuery { start, max_bytes }, failure_count);
+            let start = match start {
+                ShardStart::At(position) => FeedStart::At(position),
+                ShardStart::Oldest => FeedStart::At(FeedPosition::FIRST),
+                ShardStart::Recent { count, .. } if is_starting => FeedStart::Recent(count),
+                ShardStart::Recent { time_us, count } => {
+                    let fetch_small_page = |start| fetch_page(start, MIN_PAGE_BYTES).map_ok(|(page, _)| page);
+                    FeedStart::At(find_position(time_us, count, fetch_small_page).await?)
+                }
             };
-            (shard, result.and_then(select_page))
-        });
+            fetch_page(start, max_bytes).await
+        };
+        self.reads.spawn(async move { (shard, read_page.await) });
     }
 }
