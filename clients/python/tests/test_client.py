@@ -1,13 +1,18 @@
 """What is particular to the Python client. `protocol` has the tests that all clients share."""
 
 import asyncio
+import contextlib
+import gc
 import itertools
 import json
 import math
 import os
 import pickle
 import ssl
+import sys
+import threading
 import time
+import weakref
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -21,9 +26,11 @@ from kenvat_client import (
     Ledger,
     MapEntries,
     OwnObject,
+    Stream,
     Tagged,
     retry_while_overloaded,
 )
+from kenvat_client.reference import RemoteObject
 from kenvat_client.values import decode_value, encode_command
 
 
@@ -272,3 +279,88 @@ def test_operator_reads_usage_and_events(cluster, client, administration, accoun
     )
     with pytest.raises(KenvatError, match="7 is not an account id"):
         next(client.read_usage(cluster.admin_token, account=7))
+
+
+def test_forked_child_never_finalizes_the_connections_of_its_parent(cluster, token):
+    client = Client(cluster.plain_urls)
+    client.open_session(token).result()
+    http = weakref.ref(client._nodes._http)
+    if (process_id := os.fork()) == 0:
+        client._nodes._http = None
+        gc.collect()
+        os._exit(http() is None)
+    assert os.waitpid(process_id, 0)[1] == 0
+    client.close().result()
+
+
+def test_session_answers_after_an_exception_at_any_step_of_a_blocking_call(counter):
+    """Like a signal's handler, the profiler raises at the start of a function, or after a built-in one has returned."""
+    for step_index in itertools.count():
+        steps = itertools.count()
+
+        def interrupt(frame, event, argument, steps=steps, step_index=step_index):
+            if event in ("call", "c_return") and next(steps) == step_index:
+                raise KeyboardInterrupt
+
+        with contextlib.suppress(KeyboardInterrupt):
+            try:
+                sys.setprofile(interrupt)
+                counter.call("get_count").result()
+            finally:
+                sys.setprofile(None)
+        assert counter.call("get_count").result(60) == 0
+        if next(steps) < step_index:
+            break
+
+
+async def test_asyncio_wait_takes_the_futures_of_calls(counter):
+    first, second = counter.call("add_later", 1, 100), counter.call("add_later", 1, 3_600_000)
+    assert await asyncio.wait([first, second], return_when=asyncio.FIRST_COMPLETED) == ({first}, {second})
+    assert await asyncio.wait([first]) == ({first}, set())
+
+
+async def test_each_item_of_a_shared_stream_goes_to_one_reader():
+    async def read_pages():
+        for start in range(0, 100, 10):
+            await asyncio.sleep(0.01)
+            yield range(start, start + 10)
+
+    async def read_items():
+        return [item async for item in stream]
+
+    stream = Stream(read_pages())
+    lists = await asyncio.gather(read_items(), read_items(), *(asyncio.to_thread(list, stream) for _ in range(2)))
+    assert sorted(itertools.chain(*lists)) == list(range(100))
+
+
+def test_searches_and_audits_take_their_numbers_at_once(home):
+    mint = home.create_ledger("coin", units=10).result()
+    mint.enable_journal(10).result()
+    purse, ledger, session = mint.get_treasury().result(), mint.get_ledger().result(), home.reference.session
+    can_continue = threading.Event()
+    session._thread.queue.enqueue_callback(can_continue.wait)
+    first_sequence, futures = session.next_sequence, [purse.find_outcome(1), ledger.audit(), purse.get_balance()]
+    can_continue.set()
+    assert futures[2].sequence == first_sequence + 2
+    assert [future.exception() for future in futures] == [None] * 3
+
+
+def test_any_error_of_a_conversion_answers_its_call(counter):
+    with pytest.raises(KenvatError, match="UnexpectedReply"):
+        RemoteObject(counter)._call_method("get_count", convert=lambda count: count.items()).result(60)
+
+
+def test_repeats_after_overload_confirm_the_rejections_and_report_the_last_number():
+    confirmed_sequences, sequences = [], itertools.count(1)
+
+    def call():
+        future = Future()
+        future.sequence, future._confirm_reply = next(sequences), confirmed_sequences.append
+        if future.sequence < 3:
+            future.set_exception(KenvatError("rejected", "Overloaded", "retry"))
+        else:
+            future.set_result(7)
+        return future
+
+    result = retry_while_overloaded(call)
+    assert (result.result(), result.sequence, confirmed_sequences) == (7, 3, [1, 2])

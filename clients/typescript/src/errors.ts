@@ -61,14 +61,27 @@ export function withTimeout<T>(reply: Promise<T>, timeoutMs: number): Promise<T>
 
 const [MIN_RETRY_DELAY_MS, MAX_RETRY_DELAY_MS] = [10, 1000];
 
-/** Repeats `call` with backoff while it is rejected with `Overloaded`. After `timeoutMs`, it throws the last such error. */
+/**
+ * Confirms the reply that an `Overloaded` error came from.
+ * @internal
+ */
+export const rejectionConfirmations = new WeakMap<KenvatError, () => void>();
+
+/**
+ * Repeats `call` with backoff while it is rejected with `Overloaded`. After `timeoutMs`, it throws the last such error. With
+ * `retainsReplies`, each repeat confirms the rejection before it.
+ */
 export async function retryWhileOverloaded<T>(call: () => Promise<T>, timeoutMs = 30_000): Promise<T> {
   const deadlineMs = performance.now() + timeoutMs;
+  let confirmRejection: (() => void) | undefined;
   for (let delayMs = MIN_RETRY_DELAY_MS; ; delayMs = Math.min(2 * delayMs, MAX_RETRY_DELAY_MS)) {
     try {
-      return await call();
+      const attempt = call();
+      confirmRejection?.();
+      return await attempt;
     } catch (error) {
       if (!(error instanceof KenvatError && error.code === "Overloaded") || performance.now() > deadlineMs) throw error;
+      confirmRejection = rejectionConfirmations.get(error);
     }
     await new Promise((resolve) => setTimeout(resolve, delayMs * (0.5 + Math.random())));
   }

@@ -49,7 +49,7 @@ export class Escrow extends SystemObject {
   async *listOffers(filter: OfferFilter = {}): AsyncGenerator<OpenOffer, void> {
     let cursor: bigint | undefined;
     do {
-      const page = await this.call<{ entries: OpenOffer[]; next?: bigint }>("list_offers", cursor, filter);
+      const page = await this.runStep<{ entries: OpenOffer[]; next?: bigint }>("list_offers", cursor, filter);
       yield* page.entries;
       cursor = page.next;
     } while (cursor !== undefined);

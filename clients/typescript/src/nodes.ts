@@ -42,6 +42,8 @@ export interface ApiRequest<Body> {
   isAnswer: AnswerCheck<Body>;
   idempotencyKey?: string;
   body?: string;
+  /** Whether the caller can make the body smaller after a proxy's 413. Any other request is repeated. */
+  isReducible?: boolean;
   /** How long the node may hold the request. */
   waitMs?: number;
   onProgress?: () => void;
@@ -217,7 +219,7 @@ export class NodePool {
     }
   }
 
-  /** Throws a `KenvatError` only for an answer that a repeat cannot change: an error of the API, or a proxy's 413 for a body. */
+  /** Throws a `KenvatError` only for an answer that a repeat cannot change: an error of the API, or a proxy's 413 for a reducible body. */
   async #exchange<Body>(url: string, request: ApiRequest<Body>, signal: AbortSignal): Promise<Body> {
     const { method, path, secret, idempotencyKey, body, onProgress } = request;
     const headers: HttpRequest["headers"] = { authorization: `Bearer ${secret}`, "content-type": "application/json" };
@@ -233,7 +235,7 @@ export class NodePool {
     if (status < 300 && request.isAnswer(answer, status)) return answer as Body;
     const { error } = answer as { error?: ErrorBody };
     if (error?.outcome && status >= 400 && status < 500) throw new KenvatError(error);
-    if (status !== 413 || body === undefined) throw new StatusError(status, error?.message);
+    if (status !== 413 || !request.isReducible) throw new StatusError(status, error?.message);
     const message = `${url} refused a body of ${new TextEncoder().encode(body).length} bytes with HTTP status 413`;
     throw new KenvatError({ outcome: "not_submitted", code: "LimitExceeded", message });
   }

@@ -98,6 +98,7 @@ export class Pipeline {
   #positionCheckTimeMs = 0;
   #advice?: { window: AdmissionWindow; expiryMs: number };
   #receivedIndex = 0;
+  #requestCount = 0;
   /** No batch carries `confirm_replies` before this time. */
   #confirmationTimeMs = 0;
   #isScheduled = false;
@@ -114,6 +115,11 @@ export class Pipeline {
 
   get nextSequence(): number {
     return this.#nextSequence;
+  }
+
+  /** The number of requests so far. Each has confirmed the `confirmableIndex` of its time. */
+  get requestCount(): number {
+    return this.#requestCount;
   }
 
   get confirmableIndex(): number {
@@ -223,6 +229,7 @@ export class Pipeline {
 
   async #runRequest(): Promise<void> {
     const batch = this.#takeBatch();
+    this.#requestCount++;
     // On a slow link, a second download of the same events would delay both.
     const isReceiving = [...this.#requests].some((request) => request.isReceiving);
     const [waitMs, afterIndex] =
@@ -250,8 +257,10 @@ export class Pipeline {
     const isSlow = () => performance.now() - startMs > SLOW_REQUEST_MS;
     try {
       const [secret, onProgress] = [this.#owner.exposeSecret(), () => (request.isReceiving = true)];
+      const isReducible =
+        batch.commandCount > 1 || batch.commands.some((json) => json !== this.#owner.placeholderCommand);
       const page = await this.#nodes.sendRequest(
-        { method: "POST", path, secret, isAnswer: isEventPage, body: batch.body, waitMs, onProgress },
+        { method: "POST", path, secret, isAnswer: isEventPage, body: batch.body, isReducible, waitMs, onProgress },
         request.controller,
       );
       confirmation?.handleResult();

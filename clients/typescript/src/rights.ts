@@ -169,12 +169,19 @@ export class SystemObject extends RemoteObject {
     return widenIntegers(await this.reference.call(method, ...callArguments));
   }
 
+  /** Makes one read of an operation that may take several. Its reply is never retained. */
+  protected async runStep<Result>(method: string, ...callArguments: Value[]): Promise<Result> {
+    const { session, slot } = this.reference;
+    const command = { target: slot, method, arguments: callArguments };
+    return widenIntegers(await retryWhileOverloaded(() => session.submitCommand(command, undefined, true)));
+  }
+
   /** Reads all pages of a list. Ledgers call a page's content `entries`, and built-in objects `items`. */
   protected async *listPages<Item>(method: string, ...callArguments: Value[]): AsyncGenerator<Item, void> {
     let cursor: Value;
     do {
       type Page = { entries?: Item[]; items?: Item[]; next: Value };
-      const page = await retryWhileOverloaded(() => this.call<Page>(method, ...callArguments, cursor));
+      const page = await this.runStep<Page>(method, ...callArguments, cursor);
       yield* page.entries ?? page.items ?? [];
       cursor = page.next ?? undefined;
     } while (cursor !== undefined);
@@ -261,7 +268,7 @@ export class Auditor<A extends Amount = bigint> extends SystemObject {
   /** Returns the number that the next entry gets. An export that stops there ends although the ledger is in use. */
   async getJournalEnd(partition: number): Promise<bigint> {
     // The ledger refuses a cursor beyond the end with a message that ends with that number.
-    const error = await this.readJournal(partition, 2n ** 63n - 1n).then(
+    const error = await this.runStep("read_journal", partition, 2n ** 63n - 1n).then(
       () => new Error("read_journal accepted a cursor beyond its end"),
       (error: Error) => error,
     );
@@ -289,7 +296,7 @@ export class Ledger<A extends Amount = bigint> extends SystemObject {
   /** Sums the actual purses and holds, in as many calls as that takes. */
   async audit(): Promise<AuditReport> {
     let progress: { run?: bigint; report?: AuditReport } = {};
-    while (!progress.report) progress = await this.call("audit", progress.run);
+    while (!progress.report) progress = await this.runStep("audit", progress.run);
     return progress.report;
   }
 }
@@ -363,6 +370,8 @@ export class Purse<A extends Amount = bigint> extends SystemObject {
     const { session } = this.reference;
     const sequence = session.nextSequence;
     const receipt = this.call<Receipt<A, Want>>("make_offer", key, agent, destination, terms);
+    // The caller may leave the receipt to a later process, and `detach` then rejects this promise.
+    receipt.catch(() => undefined);
     return {
       key,
       sequence: session.nextSequence > sequence ? sequence : 0,
@@ -391,7 +400,7 @@ export class Purse<A extends Amount = bigint> extends SystemObject {
   async *listEntries(): AsyncGenerator<JournalEntry<A>, { is_truncated: boolean }> {
     let page: Statement<A> | undefined;
     do {
-      page = await retryWhileOverloaded(() => this.getStatement(page?.next));
+      page = await this.runStep<Statement<A>>("get_statement", page?.next);
       yield* page.entries;
     } while (page.next !== undefined);
     return { is_truncated: page.is_truncated };
@@ -401,9 +410,7 @@ export class Purse<A extends Amount = bigint> extends SystemObject {
   async findOutcome(key: bigint): Promise<OutcomeSearch<A>> {
     let search: (OutcomeSearch<A> & { next?: bigint }) | undefined;
     do {
-      search = await retryWhileOverloaded(() =>
-        this.call<NonNullable<typeof search>>("find_outcome", key, search?.next),
-      );
+      search = await this.runStep<NonNullable<typeof search>>("find_outcome", key, search?.next);
     } while (search.next !== undefined);
     return search;
   }

@@ -1,7 +1,8 @@
 import { type AnswerCheck, type EventBody, isEmptyAnswer, isPosition } from "./answers.js";
-import { KenvatError, type Outcome, ignoreErrorCode } from "./errors.js";
+import { KenvatError, type Outcome, ignoreErrorCode, rejectionConfirmations } from "./errors.js";
 import { type NodePool, isPossibleProxyRefusal } from "./nodes.js";
 import { MAX_BATCH_LENGTH, Pipeline, type ReplyConfirmation } from "./pipeline.js";
+import { Queue } from "./queue.js";
 import { Reference, type SavedReference } from "./reference.js";
 import { Recovery, type RecoveryOwner, claimSession, createNeverArrivedError } from "./takeover.js";
 import { type Value, decodeValue, encodeValue, refuseArgument } from "./values.js";
@@ -25,6 +26,8 @@ interface PendingReply {
   reject(error: KenvatError): void;
   /** Why a placeholder has replaced the command. */
   refusal?: KenvatError;
+  /** Whether the caller never learns the call's number, and so cannot confirm its reply. */
+  isInternal?: boolean;
 }
 
 const SECRET_PATTERN = /^kvs1_(\d+)_(\d+)_([0-9a-f]{8})[0-9a-f]{24}$/i;
@@ -77,7 +80,9 @@ export class Session {
     /** When `indexes` get a request of their own. */
     deadlineMs: 0,
   };
-  readonly #inbox = new Map<number, SessionEvent>();
+  readonly #inbox = new Queue<SessionEvent>();
+  /** When the handled events get a request of their own, and the pipeline's `requestCount` when the last was handled. */
+  #eventConfirmation?: { deadlineMs: number; requestCount?: number };
   /** A session that this client has opened has epoch 0. */
   #epoch = 0;
   #recovery?: Recovery;
@@ -203,16 +208,37 @@ export class Session {
     replies.isConfirming = false;
   }
 
+  /** The pipeline makes no request while the loop has a backlog, so the session would count as idle and confirm nothing. */
+  async #confirmHandledEvents(): Promise<void> {
+    const isConfirming = this.#eventConfirmation !== undefined;
+    const confirmation = (this.#eventConfirmation ??= { deadlineMs: 0 });
+    confirmation.requestCount = this.#pipeline.requestCount;
+    if (isConfirming) return;
+    while (confirmation.requestCount !== undefined) {
+      confirmation.deadlineMs = performance.now() + REPLY_CONFIRMATION_DELAY_MS;
+      await new Promise((resolve) => setTimeout(resolve, REPLY_CONFIRMATION_DELAY_MS));
+      const needsRequest = confirmation.requestCount === this.#pipeline.requestCount && !this.#endError;
+      confirmation.requestCount = undefined;
+      // A later request repeats the confirmation, and the pipeline's report the end of the session.
+      if (needsRequest) await this.#sendRequest("GET", isPosition, 0).catch(() => undefined);
+    }
+    this.#eventConfirmation = undefined;
+  }
+
   /**
    * Yields events in order until `close` or `detach`. An event counts as handled when the loop asks for the next one, so
    * after a crash, an exception or a `break` it is delivered again. Run one such loop at a time.
    */
   async *receiveEvents(): AsyncGenerator<SessionEvent, void> {
     while (!this.#endError) {
-      const [event] = this.#inbox.values();
+      const event = this.#inbox.first;
       if (event) {
         yield event;
-        this.#inbox.delete(event.index);
+        if (this.#inbox.first === event) this.#inbox.removeFirst();
+        void this.#confirmHandledEvents();
+        // A loop that never awaits input would keep that request from being sent.
+        if (performance.now() > this.#eventConfirmation!.deadlineMs)
+          await new Promise((resolve) => setTimeout(resolve));
       } else {
         this.#pipeline.scheduleRequests();
         await new Promise<void>((resolve) => this.#inboxWaiters.push(resolve));
@@ -274,10 +300,11 @@ export class Session {
   }
 
   /**
-   * A call with `lateArguments` takes its number at once, and is sent when they are known.
+   * A call with `lateArguments` takes its number at once, and is sent when they are known. The reply of one that `isInternal`
+   * is never retained.
    * @internal
    */
-  submitCommand(command: Record<string, Value>, lateArguments?: Promise<Value[]>): Promise<Value> {
+  submitCommand(command: Record<string, Value>, lateArguments?: Promise<Value[]>, isInternal = false): Promise<Value> {
     return new Promise((resolve, reject) => {
       if (this.#endError) throw changeOutcome(this.#endError, "not_submitted");
       // With `retainsReplies`, the caller has recorded the call's number, which no other call may take.
@@ -286,7 +313,7 @@ export class Session {
         const message = "overloaded (load_shedding): the client follows the cluster's advice; retry later";
         throw new KenvatError({ outcome: "rejected", code: "Overloaded", cause: "load_shedding", message });
       }
-      const [sequence, pendingReply]: [number, PendingReply] = [this.nextSequence, { resolve, reject }];
+      const [sequence, pendingReply]: [number, PendingReply] = [this.nextSequence, { resolve, reject, isInternal }];
       const replaceCommand = (error: unknown) => {
         pendingReply.refusal = error as KenvatError;
         return this.#placeholderCommand;
@@ -365,8 +392,8 @@ export class Session {
       exposeSecret: () => this.#secret,
       expectsEvents: () => this.#pendingReplies.size > 0 || this.#inboxWaiters.length > 0,
       getFirstRetainedIndex: () => {
-        const [[inboxIndex = Infinity], [replyIndex = Infinity]] = [this.#inbox.keys(), this.#retainedIndexes.values()];
-        return Math.min(inboxIndex, replyIndex);
+        const [replyIndex = Infinity] = this.#retainedIndexes.values();
+        return Math.min(this.#inbox.first?.index ?? Infinity, replyIndex);
       },
       takeReplyConfirmation: (hasCommands: boolean) => this.#takeReplyConfirmation(hasCommands),
       handleEvent: (event: EventBody) => this.#handleEvent(event),
@@ -410,14 +437,15 @@ export class Session {
     }
     const result = decodeValue(json, this);
     if (!pendingReply) return this.#deliverEvent({ kind: "reply", index, sequence, result, error });
-    if (this.#options.retainsReplies) this.#retainedIndexes.set(sequence, index);
+    if (this.#options.retainsReplies && !pendingReply.isInternal) this.#retainedIndexes.set(sequence, index);
     else this.#consumeReply(index);
+    if (error?.code === "Overloaded") rejectionConfirmations.set(error, () => this.confirmReply(sequence));
     if (error) pendingReply.reject(error);
     else pendingReply.resolve(result);
   }
 
   #deliverEvent(event: SessionEvent): void {
-    this.#inbox.set(event.index, event);
+    this.#inbox.append(event);
     this.#wakeInboxWaiters();
   }
 

@@ -2,7 +2,16 @@
 
 import { createInterface } from "node:readline";
 
-import { Client, type KenvatError, OwnObject, type Session, type SessionEvent, type Value } from "../src/node.js";
+import {
+  Client,
+  Home,
+  Purse,
+  type KenvatError,
+  OwnObject,
+  type Session,
+  type SessionEvent,
+  type Value,
+} from "../src/node.js";
 import { decodeValue, encodeValue } from "../src/values.js";
 
 interface Operation {
@@ -50,6 +59,21 @@ const handlers: Record<string, (operation: Operation) => Value | Promise<Value |
   get_next_sequence: () => session.nextSequence,
   get_reply: ({ sequence }) => session.getReply(sequence),
   confirm_reply: ({ sequence }) => void session.confirmReply(sequence),
+  count_references: async () => {
+    const names = [];
+    for await (const { name } of new Home(session.root).listReferences()) names.push(name);
+    return names.length;
+  },
+  abandon_offer: ({ target }) => {
+    const purse = new Purse(bindSlot(target));
+    purse.makeOffer(new OwnObject(1n) as never, purse, { give: 1n, want: 1n, timeout_us: 1e9 });
+    return session.detach();
+  },
+  read_feed: async ({ token }) => {
+    const ids = [];
+    for await (const batch of client.readSettlements(token)) ids.push(...batch.settlements.map(({ id }) => id));
+    return ids;
+  },
   detach: () => session.detach(),
   close: () => session.close(),
 };

@@ -154,6 +154,7 @@ class Client:
         await self.close()
 
     def _create_requester(self, token: str) -> Requester:
+        self._thread.check_process()
         if not TOKEN_PATTERN.fullmatch(token.strip()):
             refuse_argument("a token has the form kv1_<shard>_<64 hexadecimal digits>")
         return Requester(self._nodes, token.strip(), self._timeout_s)

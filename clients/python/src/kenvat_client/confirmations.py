@@ -34,6 +34,9 @@ class Confirmations:
         #: The highest `confirm` of any request, and of a request that has made it durable.
         self._sent_index = 0
         self._saved_index = 0
+        #: Whether an event was handled after the last request. A retained reply can keep it from being confirmed, but the
+        #: session must not count as idle.
+        self._has_unreported_use = False
         self._task: asyncio.Task[None] | None = None
         self._is_stopped = False
 
@@ -46,11 +49,12 @@ class Confirmations:
         self._retained_indexes.pop(index, None)
         if is_reply and index > self._get_confirmable_index():
             self._reply_indexes[index] = None
+        self._has_unreported_use |= not is_reply
         self._start_background_task()
 
     def take_confirmable_index(self) -> int:
         """Returns the `confirm` of a request."""
-        self._sent_index = self._get_confirmable_index()
+        self._sent_index, self._has_unreported_use = self._get_confirmable_index(), False
         return self._sent_index
 
     def take_reply_indexes(self) -> list[int]:
@@ -111,12 +115,13 @@ class Confirmations:
         """Without this, a session that is full would wait for its next batch, which it cannot admit."""
         # The session's own requests report its end.
         with contextlib.suppress(KenvatError):
-            while self._reply_indexes or self._sent_index < self._get_confirmable_index():
+            while self._reply_indexes or self._has_unreported_use or self._sent_index < self._get_confirmable_index():
                 due_index = self._get_confirmable_index()
                 if len(self._reply_indexes) < self._max_reply_count:
                     await asyncio.sleep(CONFIRMATION_DELAY_S)
                 self._discard_covered_replies()
-                if self._reply_indexes or self._sent_index < due_index:
+                if self._reply_indexes or self._has_unreported_use or self._sent_index < due_index:
+                    self._has_unreported_use = False
                     with contextlib.suppress(AttemptError):
                         await self._send_confirmation()
             self._task = None

@@ -2,13 +2,16 @@
 
 import asyncio
 import contextlib
+import ctypes
 import enum
 import json
 import logging
+import os
 import random
 import re
 import ssl
 import time
+import weakref
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from urllib.parse import urlsplit
@@ -76,6 +79,21 @@ class Request:
     on_progress: Callable[[], None] | None = None
     #: Whether the parser converts `$int`, for an answer without other encoded values.
     decodes_integers: bool = False
+    #: Whether the caller can make the body smaller after a proxy's 413. Any other request is repeated.
+    is_reducible: bool = False
+
+
+_http_sessions: weakref.WeakSet[aiohttp.ClientSession] = weakref.WeakSet()
+
+
+def _leak_inherited_connections() -> None:
+    """A child that finalized them, even at its exit, would remove their sockets from the epoll instance of its parent."""
+    for http in _http_sessions:
+        ctypes.pythonapi.Py_IncRef(ctypes.py_object(http))
+
+
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_child=_leak_inherited_connections)
 
 
 class NodePool:
@@ -127,7 +145,7 @@ class NodePool:
                 return answer
             if 400 <= status < 500 and is_error(answer):
                 raise decode_error(answer["error"])
-            if status == 413 and request.body:
+            if status == 413 and request.is_reducible:
                 message = f"{url} refused a body of {len(request.body)} bytes with HTTP status 413"
                 raise KenvatError("not_submitted", "LimitExceeded", message)
             failure = Failure.TRANSIENT_STATUS if status in TRANSIENT_STATUSES else Failure.PROXY_REFUSAL
@@ -186,6 +204,7 @@ class NodePool:
         if self._http is None:
             connector = aiohttp.TCPConnector(ssl=self._tls_context or True, limit=0, keepalive_timeout=IDLE_TIMEOUT_S)
             self._http = aiohttp.ClientSession(connector=connector, timeout=aiohttp.ClientTimeout())
+            _http_sessions.add(self._http)
         return self._http
 
 

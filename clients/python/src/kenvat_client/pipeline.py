@@ -159,7 +159,9 @@ class Pipeline:
             if batch.commands and (indexes := self._confirmations.take_reply_indexes()):
                 batch.reply_indexes = indexes
                 path += f"&confirm_replies={','.join(map(str, indexes))}"
-            self._tasks[batch] = self._thread.create_task(self._send_batch(batch, batch.create_request(path)))
+            request = batch.create_request(path)
+            request.is_reducible = batch.commands not in ([], [self._owner._placeholder_command])
+            self._tasks[batch] = self._thread.create_task(self._send_batch(batch, request))
 
     def _is_window_full(self) -> bool:
         sent_count = self._sent_sequence - self.admitted_sequence

@@ -60,13 +60,18 @@ class RemoteObject:
     def _call_method(self, method: str, *arguments: object, convert: Conversion | None = None) -> Future[Any]:
         return self.reference.session._submit_call(self.reference.slot, method, arguments, convert=convert)
 
+    def _start_step(self, method: str, *arguments: object) -> Future[Any]:
+        """Makes one read of an operation that may take several. Its reply is never retained."""
+        session, slot = self.reference.session, self.reference.slot
+        return retry_while_overloaded(partial(session._submit_call, slot, method, arguments, is_internal=True))
+
     async def _read_pages(
         self, method: str, list_arguments: Callable[[object], Sequence[object]]
     ) -> AsyncIterator[Any]:
         """Calls `method` with the arguments for each cursor, until a page has no `next`."""
         cursor = None
         while True:
-            page = await retry_while_overloaded(partial(self._call_method, method, *list_arguments(cursor)))
+            page = await self._start_step(method, *list_arguments(cursor))
             yield page
             if (cursor := page.get("next")) is None:
                 return

@@ -6,11 +6,10 @@ import re
 import secrets
 from collections.abc import AsyncIterator
 from dataclasses import dataclass
-from functools import partial
 from typing import Any, Generic, cast
 
 from .errors import KenvatError
-from .futures import Future, Stream, get_io_thread, retry_while_overloaded
+from .futures import Future, Stream, get_io_thread
 from .records import (
     AmountT,
     AuditReport,
@@ -50,11 +49,12 @@ class _LedgerFacet(RemoteObject):
 
     def audit(self) -> Future[AuditReport]:
         """Sums the actual purses and holds, in as many calls as that takes."""
+        first_step = self._start_step("audit", None)
 
         async def run_audit() -> AuditReport:
-            progress: dict[str, Any] = {}
+            progress = await first_step
             while progress.get("report") is None:
-                progress = await retry_while_overloaded(partial(self._call_method, "audit", progress.get("run")))
+                progress = await self._start_step("audit", progress.get("run"))
             # A total of 2**64 is a CBOR bignum.
             totals = progress["report"].items()
             report = {
@@ -88,7 +88,7 @@ class Auditor(_LedgerFacet, Generic[AmountT]):
 
     def get_journal_end(self, partition: int) -> Future[int]:
         """Returns the number that the next entry gets. An export that stops there ends although the ledger is in use."""
-        reply = self.read_journal(partition, 2**63 - 1)
+        reply = self._start_step("read_journal", partition, 2**63 - 1)
 
         async def parse_refusal() -> int:
             try:
@@ -269,9 +269,13 @@ class Purse(RemoteObject, Generic[AmountT]):
 
     def find_outcome(self, offer_key: int) -> Future[OutcomeSearch[AmountT]]:
         """Searches the statement for the end of the newest offer with `offer_key`, in as many calls as that takes."""
+        first_step = self._start_step("find_outcome", offer_key, None)
 
         async def read_last_page() -> Any:
-            return [page async for page in self._read_pages("find_outcome", lambda cursor: [offer_key, cursor])][-1]
+            page = await first_step
+            while page.get("next") is not None:
+                page = await self._start_step("find_outcome", offer_key, page["next"])
+            return page
 
         return get_io_thread().start_operation(read_last_page)
 

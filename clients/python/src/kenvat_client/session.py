@@ -57,6 +57,8 @@ class _PendingReply:
     convert: Conversion | None = None
     #: Why a placeholder has replaced the command.
     refusal: KenvatError | None = None
+    #: Whether the caller never learns the call's number, and so cannot confirm its reply.
+    is_internal: bool = False
 
 
 class Session:
@@ -81,8 +83,8 @@ class Session:
         #: The results of `detach` and `close`, for which `Client.close` waits.
         self._endings: list[Future[None]] = []
 
-        # `_lock` guards the changes of these fields.
-        self._lock = threading.Lock()
+        # `_lock` guards the changes of these fields. A signal's handler or a finalizer can make a call while its thread has it.
+        self._lock = threading.RLock()
         self._next_sequence = 1
         self._new_commands: list[tuple[int, bytes, _PendingReply | None]] = []
         self._end_error: KenvatError | None = None
@@ -162,14 +164,21 @@ class Session:
         *,
         is_urgent: bool = False,
         convert: Conversion | None = None,
+        is_internal: bool = False,
     ) -> Future[Any]:
         command = {"target": slot, "method": method, "arguments": arguments}
-        return self._submit_command(command | {"urgent": True} if is_urgent else command, convert, not is_urgent)
+        return self._submit_command(
+            command | {"urgent": True} if is_urgent else command, convert, not is_urgent, is_internal
+        )
 
     def _submit_command(
-        self, command: Mapping[str, object], convert: Conversion | None = None, can_shed: bool = False
+        self,
+        command: Mapping[str, object],
+        convert: Conversion | None = None,
+        can_shed: bool = False,
+        is_internal: bool = False,
     ) -> Future[Any]:
-        pending = _PendingReply(Future(), convert)
+        pending = _PendingReply(Future(), convert, is_internal=is_internal)
         try:
             # With `retains_replies`, the caller has recorded the call's number, which no other call may take.
             if can_shed and not (self._retains_replies or self._end_error or self._pipeline.is_admission_open()):
@@ -195,11 +204,11 @@ class Session:
         with self._lock:
             if self._end_error:
                 raise change_outcome(self._end_error, "not_submitted")
-            sequence, is_first = self._next_sequence, not self._new_commands
+            sequence = self._next_sequence
             self._next_sequence += 1
             self._new_commands.append((sequence, encoded, pending))
-        if is_first:
-            self._thread.queue.enqueue_callback(self._send_new_commands)
+        # An earlier caller may have been interrupted before this step.
+        self._thread.queue.enqueue_callback(self._send_new_commands)
         return sequence
 
     def _refuse_commands(self, error: KenvatError) -> None:
@@ -217,8 +226,9 @@ class Session:
                 self._pending_replies[sequence] = pending
 
     def _send_new_commands(self) -> None:
-        self._accept_new_commands()
-        self._pipeline.send_requests()
+        if self._new_commands:
+            self._accept_new_commands()
+            self._pipeline.send_requests()
 
     async def _take_over(self, listed_sequences: Sequence[int]) -> None:
         """The claim ends the epoch of the earlier process, so each of its calls has then been admitted or never will be."""
@@ -305,14 +315,15 @@ class Session:
             error = pending.refusal or create_never_arrived_error(sequence)
         if not pending:
             return self._deliver_event(ReplyEvent(index, sequence, result, error))
-        if self._retains_replies:
+        if self._retains_replies and not pending.is_internal:
             self._retained_indexes[sequence] = index
+            pending.future._confirm_reply = self.confirm_reply
         else:
             self._confirmations.release_event(index, is_reply=True)
         if pending.convert and not error:
             try:
                 result = pending.convert(result)
-            except (LookupError, TypeError) as cause:
+            except Exception as cause:  # noqa: BLE001 (the caller gets it)
                 error = KenvatError("failed", "UnexpectedReply", f"call {sequence} returned {result!r:.200}: {cause!r}")
         if error:
             pending.future.set_exception(error)

@@ -4,7 +4,7 @@ import json
 import sys
 from functools import partial
 
-from kenvat_client import Client, Future, KenvatError, OwnObject, Reference, ReplyEvent
+from kenvat_client import Client, Future, Home, KenvatError, OwnObject, Purse, Reference, ReplyEvent
 from kenvat_client.futures import get_io_thread
 from kenvat_client.values import decode_value, encode_command
 
@@ -43,6 +43,17 @@ class Operations:
 
     def get_next_sequence(self):
         return self.session.next_sequence
+
+    def count_references(self):
+        return len(list(Home(self.session.root).list_references()))
+
+    def abandon_offer(self, target):
+        purse = Purse(Reference(self.session, target, 0))
+        purse.make_offer(OwnObject(1), purse, give=1, want=1, timeout_us=10**9)
+        return self.session.detach()
+
+    def read_feed(self, token):
+        return [entry["id"] for batch in self.client.read_settlements(token) for entry in batch["settlements"]]
 
     def start_operation(self, operation, **arguments):
         if operation == "receive_event":

@@ -205,3 +205,82 @@ async def test_calls_outside_the_advised_window_are_refused_without_a_number(
     error = await get_error(driver.call_method("add", 1))
     assert (error.outcome, error.code) == ("rejected", "Overloaded")
     assert await driver.send_operation("get_next_sequence") == 2
+
+
+async def test_poll_is_repeated_after_a_413(name, counter_token, start_behind_http_proxy):
+    poll_numbers = itertools.count()
+    rule = refuse_matches(lambda exchange: b'"commands":[]' in exchange.body and next(poll_numbers) == 0, (413, b""))
+    driver = await start_behind_http_proxy(name, rule)
+    await driver.send_operation("open", token=counter_token)
+    assert await driver.call_method("add_later", 7, 3000) == 7
+    assert next(poll_numbers) > 1
+
+
+async def test_backlog_behind_a_retained_reply_still_causes_requests(name, home, token, start_behind_http_proxy):
+    has_request = asyncio.Event()
+
+    async def report_request(exchange):
+        if exchange.method == "GET":
+            has_request.set()
+        return await exchange.forward()
+
+    driver = await start_behind_http_proxy(name, report_request)
+    await driver.send_operation("open", token=token, retains_replies=True)
+    await driver.call_method("set_reference", "listener", {"$own": 1})
+    listener = await home.get_reference("listener")
+    for index in range(3):
+        await listener.call("notify", index)
+    await driver.call_method("get_account")
+    for _ in range(2):
+        await driver.send_operation("receive_event")
+    await has_request.wait()
+
+
+async def test_pages_of_a_list_are_not_retained(name, home, token, start_driver):
+    driver = await start_driver(name)
+    secret = await driver.send_operation("open", token=token, retains_replies=True)
+    assert await driver.send_operation("count_references") == 0
+    await driver.send_operation("detach")
+    [entry] = [entry async for entry in home.list_sessions() if entry["session"] == int(secret.split("_")[1])]
+    assert entry["event_bytes"] == 0
+
+
+async def test_offer_stays_open_after_a_detachment_that_ignores_its_receipt(name, home, token, start_driver):
+    purse = await (await home.create_ledger("coin", units=10)).get_treasury()
+    await home.set_reference("purse", purse)
+    driver = await start_driver(name)
+    await driver.send_operation("open", token=token)
+    await driver.send_operation("abandon_offer", target=(await driver.call_method("get_reference", "purse"))["$ref"])
+    while await purse.get_balance() != 9:  # noqa: ASYNC110
+        await asyncio.sleep(0.1)
+
+
+@pytest.mark.parametrize("outage_request_count", [0, 4, None])
+async def test_feed_iterator_stops_at_the_end_that_a_busy_feed_had_at_its_start(
+    name, outage_request_count, cluster, start_behind_http_proxy
+):
+    """Shard 1 ends at number 3, and has another settlement for each request. Shard 2 has one, and may be unavailable."""
+    request_numbers = itertools.count()
+
+    async def serve_feed(exchange):
+        query = json.loads(exchange.body)
+        is_available = outage_request_count is not None and next(request_numbers) >= outage_request_count
+        numbers = [int(part.split(".")[1]) for part in (query.get("cursor") or "_1.1_2.0").split("_")[1:3]]
+        ids = [f"1-{numbers[0]}", *(["2-1"] if is_available and numbers[1] < 2 else [])]
+        if query.get("recent_count") == 0:
+            ids, numbers = [], [3, 0]
+        batch = {
+            "settlements": [{"id": settlement_id} for settlement_id in ids],
+            "cursor": f"kvc1_1.{numbers[0] + 1}.7_2.{'2.7' if is_available else '0.0'}_end",
+            "unavailable_shards": [] if is_available else [2],
+        }
+        return 200, json.dumps(batch | {"gaps": [], "is_caught_up": False}).encode()
+
+    driver = await start_behind_http_proxy(
+        name, serve_feed, timeout_ms=2000 if outage_request_count is None else 60_000
+    )
+    ids = driver.send_operation("read_feed", token=cluster.admin_token)
+    if outage_request_count is None:
+        assert "shards" in str(await get_error(ids))
+    else:
+        assert {"1-1", "1-2", "1-3", "2-1"} <= set(await ids) <= {"2-1", *(f"1-{number}" for number in range(1, 6))}

@@ -6,6 +6,8 @@ from base64 import b64decode
 import pytest
 from cluster import read_module
 
+from kenvat_client import Home, OwnObject
+
 from .drivers import CLIENTS, HTTP_CLIENTS, get_error
 from .faults import kill_node, pause_node
 
@@ -189,3 +191,23 @@ async def test_call_never_overtakes_the_confirmation_of_a_handled_reply(
     for _ in range(30):
         data, _ = await driver.call_method("get", "large", target=slot)
         assert b64decode(data["$bytes"]) == bytes(40_000)
+
+
+async def test_handled_events_are_confirmed_while_a_backlog_remains(name, client, home, token, start_driver):
+    session = await client.open_session(token)
+    await Home(session.root).set_reference("listener", OwnObject(1))
+    await session.detach()
+    listener = await home.get_reference("listener")
+    for index in range(5):
+        await listener.call("notify", index)
+
+    async def get_event_bytes():
+        return {entry["session"]: entry["event_bytes"] async for entry in home.list_sessions()}[session.id]
+
+    driver = await start_driver(name)
+    await driver.send_operation("resume", secret=session.expose_secret())
+    initial_bytes = await get_event_bytes()
+    for index in range(3):
+        assert await driver.send_operation("receive_event") == {"arguments": [index]}
+    while await get_event_bytes() >= initial_bytes:  # noqa: ASYNC110
+        await asyncio.sleep(0.1)

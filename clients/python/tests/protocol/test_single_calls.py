@@ -88,3 +88,17 @@ async def test_invalid_call_has_no_effect_and_names_its_cause(home, purses, coun
     assert await post_call("treasury", "get_balance") == (200, {"result": 995})
     while (await home.get_usage())["usage"]["session_count"] > 1:  # noqa: ASYNC110
         await asyncio.sleep(0.05)
+
+
+async def test_save_stores_the_first_reference_of_the_answer(purses, post_call):
+    options = {"subject": "ann", "purses": {"coin": {"purse": {"$ref": "wallet"}, "limit": 5}}}
+    assert (await post_call(".", "create_wallet", options, save="ann"))[0] == 200
+    _, body = await post_call("ann", "get_contents", save="facet")
+    assert next(iter(body["result"]["purses"]["coin"])) == "deposit"
+    assert (await post_call("facet", "get_spending_limit"))[0] == 422
+
+
+async def test_call_runs_although_its_request_does_not_wait(purses, post_call):
+    await post_call("treasury", "transfer", {"$ref": "wallet"}, 1, None, "order", query="?wait_ms=0")
+    while await post_call("wallet", "get_balance") != (200, {"result": 6}):  # noqa: ASYNC110
+        await asyncio.sleep(0.1)

@@ -1,10 +1,8 @@
 //! `kenvat call`: calls one method, exactly once.
 
 use anyhow::{Context, Result, ensure};
-use kenvat_client::json::parse_integer;
 use kenvat_client::objects::Home;
-use kenvat_client::{Reference, Reply, Status, retry_while_overloaded};
-use serde_json::Value;
+use kenvat_client::{Reference, Status, retry_while_overloaded};
 
 use crate::call_arguments::CallArguments;
 use crate::connection::{Authority, ConnectionArguments};
@@ -39,7 +37,7 @@ pub async fn run(Arguments { target, method, arguments, save, connection }: Argu
         let reply = target.call_json(&method, &arguments).await?;
         drop(progress);
         let result = reply.to_json();
-        let references = order_references(&reply, result.as_ref().unwrap_or(&Value::Null));
+        let references = reply.order_references();
         let print_result =
             result.map_err(Into::into).and_then(|result| output.print_result(&result, format_args!("{result:#}")));
         let mut save_result = Ok(());
@@ -62,25 +60,6 @@ pub async fn run(Arguments { target, method, arguments, save, connection }: Argu
         Ok(())
     };
     connection.run_in_session(Authority::Account, call).await
-}
-
-/// Returns the references of `reply` in the order of their first appearance in `result`, and then those that it omits.
-fn order_references(reply: &Reply, result: &Value) -> Vec<Reference> {
-    let (mut slots, mut pending) = (Vec::<u64>::new(), vec![result]);
-    while let Some(value) = pending.pop() {
-        match value {
-            Value::Array(elements) => pending.extend(elements.iter().rev()),
-            Value::Object(fields) => match fields.get("$ref") {
-                Some(slot) => slots.extend(parse_integer::<u64>(slot)),
-                None => pending.extend(fields.values().rev()),
-            },
-            _ => {}
-        }
-    }
-    let mut references = reply.references.to_vec();
-    references
-        .sort_by_cached_key(|received| slots.iter().position(|&slot| slot == received.slot).unwrap_or(usize::MAX));
-    references.into_iter().map(|received| reply.session.bind_reference(received)).collect()
 }
 
 /// If another command has taken `name` since it was checked, saves `reference` under a unique name and fails.

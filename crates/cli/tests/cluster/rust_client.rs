@@ -418,3 +418,25 @@ async fn replies_to_the_calls_of_an_event_handler_do_not_fill_its_session() -> R
     assert_eq!(events.iter().filter(|event| matches!(event.kind, EventKind::Message { .. })).count(), 2);
     Ok(())
 }
+
+#[tokio::test]
+async fn flush_covers_numbered_commands_and_a_wait_for_events_makes_requests() -> Result<()> {
+    let fixture = Fixture::start(3).await?;
+    let token = fixture.home.create_token(&fixture.spawn_vat(COUNTER, None).await?, None).await?;
+    let session = fixture.client.open_session(&token).await?;
+    for sequence in 1..=10 {
+        session.submit_numbered_command(sequence, create_call(0, "add", json!([1]))?)?;
+    }
+    session.flush().await?;
+    assert_eq!(session.position().admitted_sequence, 10);
+
+    // Only a request of the waiting client directs the event back to it.
+    let listener = fixture.client.open_session(&token).await?;
+    let other_session = connect_client(&fixture.cluster)?.attach_session(&listener.save(), None).await?;
+    other_session.submit_numbered_command(1, create_call(0, "add", json!([1]))?)?;
+    other_session.wait_for_reply(1).await?;
+    drop(other_session);
+    let event = with_timeout(listener.wait_for_events(0, 1)).await?;
+    assert!(matches!(event.as_deref(), Ok([_]) | Err(ClientError::SessionTakenOver)), "{event:?}");
+    Ok(())
+}

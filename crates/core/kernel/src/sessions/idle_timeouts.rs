@@ -21,6 +21,8 @@ use crate::services::Services;
 const REQUEST_PERIOD_US: u64 = 10_000_000;
 /// After a failover, no session expires for this long, since its client may have been unable to reach the shard.
 const FAILOVER_GRACE: Duration = Duration::from_secs(30);
+/// A client that waits for a reply or an event makes a request every 20 s, so a shorter time does not show that a session is idle.
+const MIN_IDLE_MS: u64 = 30_000;
 const STEP_SESSION_COUNT: usize = 256;
 /// The records that one page covers, whichever account they belong to.
 const SCANNED_RECORD_COUNT: usize = 1024;
@@ -43,7 +45,7 @@ pub struct SessionDescription {
     pub session: VatId,
     /// The vat of the token's target.
     pub vat: VatId,
-    /// It is up to one period less than the time since the last request.
+    /// It is up to one period less than the time since the last request, and 0 below [`MIN_IDLE_MS`].
     pub idle_ms: u64,
     pub idle_timeout_ms: u64,
     pub pending_call_count: u64,
@@ -178,6 +180,7 @@ impl Sessions {
                 0 => day.saturating_sub(session.progress.last_request_day + 1) * SECONDS_PER_DAY * 1000,
                 period => time_us.saturating_sub(period * REQUEST_PERIOD_US) / 1000,
             };
+            let idle_ms = if idle_ms < MIN_IDLE_MS { 0 } else { idle_ms };
             let is_open = !self.revoked_tokens.contains(&token.serial) && !self.is_ended_by_restore(index);
             (is_open && token.account == account && idle_ms >= min_idle_ms).then(|| SessionDescription {
                 session: session.id,

@@ -211,3 +211,18 @@ fn only_the_account_and_the_operator_close_a_session_and_only_if_it_is_still_idl
     );
     assert_eq!(fixture.count_timeout_records(), 0);
 }
+
+#[test]
+fn session_is_not_idle_between_the_requests_of_a_waiting_client() {
+    let mut fixture = Fixture::new();
+    let credential = fixture.open_session(1, None);
+    let close_if_idle =
+        |fixture: &mut Fixture| fixture.harness.call(fixture.home, "close_session", &(credential.session.0, 1));
+    for _ in 0..3 {
+        fixture.advance_time(21);
+        assert_eq!(close_if_idle(&mut fixture), Ok(false));
+        fixture.send_request(credential);
+    }
+    fixture.advance_time(41);
+    assert_eq!(close_if_idle(&mut fixture), Ok(true));
+}

@@ -1,5 +1,6 @@
 //! References, the arguments of a call, and its reply.
 
+use std::collections::BTreeMap;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
@@ -125,6 +126,22 @@ impl Reply {
             ))
         })?;
         Ok(self.session.bind_reference(*received))
+    }
+
+    /// Returns the references in the order of their first appearance in the result's JSON, and then those that it omits.
+    pub fn order_references(&self) -> Vec<Reference> {
+        let mut references = self.references.to_vec();
+        if references.len() > 1
+            && let Ok(text) = json::decode_json_text(&self.payload, &self.references)
+        {
+            // A quotation mark in a string is escaped, and a map with this key is written as `$map`.
+            let parse_slot = |text: &str| text.split(',').next()?.parse::<u64>().ok();
+            let slots = Vec::from_iter(text.get().split(r#"{"$ref":"#).skip(1).filter_map(parse_slot));
+            let first_indexes =
+                BTreeMap::from_iter(slots.into_iter().enumerate().rev().map(|(index, slot)| (slot, index)));
+            references.sort_by_key(|received| first_indexes.get(&received.slot).copied().unwrap_or(usize::MAX));
+        }
+        references.into_iter().map(|received| self.session.bind_reference(received)).collect()
     }
 
     pub fn to_json(&self) -> Result<Value, ClientError> {

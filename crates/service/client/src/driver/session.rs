@@ -161,7 +161,11 @@ impl Session {
     /// and the shard has answered the request that carried their confirmations.
     async fn deliver_commands(mut self) {
         let has_delivered = |state: &SessionState<ReplySender>| (!state.has_unadmitted_commands()).then_some(());
-        _ = self.wait_until(has_delivered).await;
+        while timeout(self.0.shared.options.request_timeout, self.wait_until(has_delivered)).await.is_err() {
+            if self.refresh_position().await.is_ok() {
+                self.update_table(|table, now| table.abandon_commands_after_gap(self.id(), now));
+            }
+        }
         let has_timed_out = self.wait_for_probe().await.is_err();
         // The event of an early reply needs a second attempt. A delayed one would take the events from the session's next user.
         if self.0.attempt_count > 1 && self.read_state(SessionState::has_pending_confirmations) {
@@ -330,8 +334,11 @@ impl Session {
         self.read_state(|state| list_events(state, after_index, max_count))
     }
 
-    /// As [`Self::list_events`], but waits until there is an event.
+    /// As [`Self::list_events`], but waits until there is an event. From then on, the session keeps asking for events.
     pub async fn wait_for_events(&self, after_index: u64, max_count: usize) -> Result<Vec<Event>, ClientError> {
+        if self.read_state(SessionState::can_start_listening) {
+            self.set_listening(true);
+        }
         let find_events = |state: &SessionState<ReplySender>| {
             let events = Some(list_events(state, after_index, max_count)).filter(|events| !events.is_empty());
             if state.is_superseded() { Some(Err(ClientError::SessionTakenOver)) } else { events.map(Ok) }
@@ -435,19 +442,24 @@ impl Session {
         self.read_state(SessionState::epoch)
     }
 
-    /// Waits until every call that has been made so far is admitted, and will therefore run. The replies of dropped futures
+    /// Waits until every command that has been submitted so far is admitted, and will therefore run. The replies of dropped futures
     /// are discarded meanwhile, so they cannot fill the session. It fails after `request_timeout` without progress.
     pub async fn flush(&self) -> Result<(), ClientError> {
-        let (epoch, last_sequence) = self.read_state(|state| (state.epoch(), state.last_assigned_sequence()));
+        let (epoch, last_assigned_sequence, last_sequence) =
+            self.read_state(|state| (state.epoch(), state.last_assigned_sequence(), state.last_submitted_sequence()));
         let mut progress = (self.position().admitted_sequence, Instant::now());
         let mut delay = Duration::ZERO;
         while progress.0 < last_sequence {
             let options = &self.0.shared.options;
             if progress.1.elapsed() >= options.request_timeout {
+                let cause = if self.is_submitted(progress.0 + 1) {
+                    format!("unconfirmed events fill session {}", self.id())
+                } else {
+                    format!("command {} has not been submitted", progress.0 + 1)
+                };
                 let reason = format!(
-                    "command {last_sequence} is not admitted after {:?} without progress: unconfirmed events fill session {}",
-                    options.request_timeout,
-                    self.id()
+                    "command {last_sequence} is not admitted after {:?} without progress: {cause}",
+                    options.request_timeout
                 );
                 return Err(ClientError::Unavailable { reason });
             }
@@ -455,7 +467,8 @@ impl Session {
             delay = (2 * delay).max(options.session.reorder_delay).min(options.session.probe_delay);
             self.refresh_position().await?;
             // In another epoch, the position has passed numbers that were skipped.
-            let position = self.read_state(|state| state.position().filter(|_| state.epoch() == epoch));
+            let needs_epoch = progress.0 < last_assigned_sequence;
+            let position = self.read_state(|state| state.position().filter(|_| !needs_epoch || state.epoch() == epoch));
             let admitted_sequence = position.ok_or(ClientError::SessionTakenOver)?.admitted_sequence;
             if admitted_sequence > progress.0 {
                 progress = (admitted_sequence, Instant::now());
@@ -468,7 +481,7 @@ impl Session {
     /// can resume the session. The replies of dropped futures stay saved as events. If those exceed what a nearly full disk permits,
     /// it fails as [`Self::flush`] does, and the remaining calls wait in the background.
     pub async fn detach(self) -> Result<(), ClientError> {
-        if self.read_state(|state| state.last_assigned_sequence() > 0) {
+        if self.read_state(|state| state.last_assigned_sequence() > 0 || state.has_unadmitted_commands()) {
             self.update_table(|table, now| table.release_replies(self.id(), ReplySender::is_closed, now));
         }
         self.flush().await?;

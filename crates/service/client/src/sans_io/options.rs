@@ -12,6 +12,7 @@ pub struct SessionOptions {
     pub retry_interval: Duration,
     /// How long a waiting session may make no progress before it resumes. It doubles while the session waits.
     pub resume_delay: Duration,
+    /// The longest time between the requests of a waiting session. A shard reports a session as idle from 30 s on.
     pub max_resume_delay: Duration,
     /// How long a missing event may still arrive by itself.
     pub reorder_delay: Duration,
@@ -22,7 +23,7 @@ pub struct SessionOptions {
     /// While the inbox takes this much memory, later events stay at the shard until some are confirmed. It is unlimited by
     /// default, because an awaited reply may be behind unread events. A cache of many sessions sets it. See `journal/audit-of-tests-and-switches.md`.
     pub max_inbox_bytes: usize,
-    /// Whether a session that is no longer used still delivers its confirmations. A cache turns it off to free the inbox at once.
+    /// Whether a session that is no longer used still delivers its confirmations and its numbered commands. A cache turns it off to free the inbox at once.
     pub confirms_after_release: bool,
 }
 

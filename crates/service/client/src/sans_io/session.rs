@@ -100,6 +100,10 @@ pub struct SessionState<T> {
     is_listening: bool,
     /// The last command whose admission no confirmation will precede.
     released_sequence: u64,
+    /// The highest number that the application has given to a command in this client.
+    pub(super) last_numbered_sequence: u64,
+    /// When the next request is due, however many events arrive. The shard counts only requests as use.
+    request_deadline: Timestamp,
     resume_delay: Duration,
     /// Until this time, calls outside the admission window are refused.
     pub(super) advice: SessionAdvice,
@@ -127,6 +131,8 @@ impl<T> SessionState<T> {
             // A restored session may have calls in progress that this process did not make.
             is_listening: position.is_none(),
             released_sequence: 0,
+            last_numbered_sequence: 0,
+            request_deadline: Timestamp::MAX,
             resume_delay: context.options.resume_delay,
             advice: SessionAdvice::default(),
             timer: Timer::default(),
@@ -194,7 +200,19 @@ impl<T> SessionState<T> {
         self.commands.last_assigned_sequence
     }
 
-    fn admitted_sequence(&self) -> u64 {
+    /// Returns the highest number of a command that was submitted through this client, or 0.
+    pub fn last_submitted_sequence(&self) -> u64 {
+        self.commands.last_assigned_sequence.max(self.last_numbered_sequence)
+    }
+
+    /// Stops awaiting the admission of numbered commands that follow a number which this client has not submitted.
+    pub(super) fn abandon_commands_after_gap(&mut self) {
+        if !self.commands.contains(self.admitted_sequence() + 1) {
+            self.last_numbered_sequence = 0;
+        }
+    }
+
+    pub(super) fn admitted_sequence(&self) -> u64 {
         self.position.unwrap_or_default().admitted_sequence
     }
 
@@ -207,9 +225,9 @@ impl<T> SessionState<T> {
         self.commands.len()
     }
 
-    /// Returns whether a command that this client has numbered is not known to be admitted, and still can be.
+    /// Returns whether a command that was submitted through this client is not known to be admitted, and still can be.
     pub fn has_unadmitted_commands(&self) -> bool {
-        self.end_error().is_none() && self.commands.last_assigned_sequence > self.admitted_sequence()
+        self.end_error().is_none() && self.last_submitted_sequence() > self.admitted_sequence()
     }
 
     /// Returns whether the shard may still keep an event that a caller has consumed, or has got as an early reply.
@@ -294,6 +312,12 @@ impl<T> SessionState<T> {
         if !self.is_waiting() {
             self.timer.deadline = Timestamp::MAX;
         }
+    }
+
+    /// Returns whether a wait for events needs [`super::SessionTable::set_listening`] to make requests. A superseded client must not
+    /// take the events from its successor.
+    pub fn can_start_listening(&self) -> bool {
+        !self.is_listening && !self.is_superseded()
     }
 
     pub(super) fn is_waiting(&self) -> bool {
@@ -416,7 +440,7 @@ impl<T> SessionState<T> {
         if let Command::Call { handles, .. } = &command {
             self.is_listening |= handles.iter().any(|handle| matches!(handle, ClientHandle::Own(_)));
         }
-        self.resume_delay = context.options.resume_delay;
+        (self.resume_delay, self.request_deadline) = (context.options.resume_delay, Timestamp::MAX);
         let send = create_sender(self.credential, self.epoch(), &mut self.inbox, &mut context.requests);
         self.commands.insert_command(sequence, command, tag, send);
     }
@@ -425,7 +449,7 @@ impl<T> SessionState<T> {
     /// are then admitted even if that fills the session.
     pub(super) fn release_commands(&mut self, is_unused: impl Fn(&T) -> bool, context: &mut SessionContext<T>) {
         self.is_listening |= self.commands.release_tags(self.admitted_sequence(), is_unused);
-        self.released_sequence = self.commands.last_assigned_sequence;
+        self.released_sequence = self.last_submitted_sequence();
         self.send_release(context);
         self.send_resume(context);
         self.await_sent_probe();
@@ -499,7 +523,7 @@ impl<T> SessionState<T> {
     /// missing. The answer reveals those that were lost.
     pub(super) fn send_probe(&mut self, needs_events: bool, context: &mut SessionContext<T>) {
         let (credential, id) = (self.credential, context.allocate_request_id());
-        self.probes.sent_id = id;
+        (self.probes.sent_id, self.request_deadline) = (id, Timestamp::MAX);
         if let Access::Claiming { expected_epoch } = self.access {
             let request =
                 SessionRequest::Claim { credential, request_id: id, expected_epoch, mode: ClaimMode::Reserve };
@@ -644,17 +668,22 @@ impl<T> SessionState<T> {
         }
         let has_confirmation = self.inbox.get_confirmable_event() > self.inbox.sent_confirmation;
         let is_probing = self.probes.oldest_unanswered.is_some() || matches!(self.access, Access::Claiming { .. });
-        let mut delay = if self.is_waiting() { self.resume_delay } else { options.keepalive_interval };
-        if has_confirmation || !self.inbox.consumed_replies.is_empty() {
-            delay = delay.min(options.confirmation_delay);
-        }
+        let is_waiting = self.is_waiting();
+        let mut delay = if is_waiting { self.resume_delay } else { options.keepalive_interval };
+        self.request_deadline = if has_confirmation || !self.inbox.consumed_replies.is_empty() {
+            self.request_deadline.min(now + options.confirmation_delay)
+        } else if is_waiting {
+            self.request_deadline.min(now + options.max_resume_delay.max(delay))
+        } else {
+            Timestamp::MAX
+        };
         if (!self.is_synchronized() && !is_probing) || (has_confirmation && self.inbox.is_confirmation_urgent()) {
             delay = options.reorder_delay;
         }
         if self.commands.has_partial_resend() && !is_probing {
             delay = delay.min((self.commands.next_resend_time - now).max(options.reorder_delay));
         }
-        self.timer.limit_deadline(now + delay);
+        self.timer.limit_deadline(self.request_deadline.min(now + delay));
     }
 
     /// Records that commands through `sequence` are committed.

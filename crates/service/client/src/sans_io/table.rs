@@ -302,6 +302,7 @@ impl<T> SessionTable<T> {
         }
         self.update_session(session, now, |state, context| {
             state.allows_sharing = true;
+            state.last_numbered_sequence = state.last_numbered_sequence.max(sequence);
             state.submit_command(sequence, command, None, context);
         });
         self.expect_response(session.shard(), now);
@@ -366,11 +367,20 @@ impl<T> SessionTable<T> {
     /// Call it when no caller awaits the session's replies any more. Returns whether the session
     /// [has commands to deliver](SessionState::has_unadmitted_commands) before [`Self::remove_session`].
     pub fn release_session(&mut self, session: VatId, now: Timestamp) -> bool {
-        let has_commands = self.get_session(session).is_some_and(SessionState::has_unadmitted_commands);
+        let is_cached = !self.context.options.confirms_after_release;
+        let has_commands = self.get_session(session).is_some_and(|state| {
+            state.has_unadmitted_commands()
+                && (!is_cached || state.last_assigned_sequence() > state.admitted_sequence())
+        });
         if has_commands {
             self.release_replies(session, |_| true, now);
         }
         has_commands
+    }
+
+    /// Stops the delivery of a released session's numbered commands if they wait for a number that another client must submit.
+    pub fn abandon_commands_after_gap(&mut self, session: VatId, now: Timestamp) {
+        self.update_session(session, now, |state, _| state.abandon_commands_after_gap());
     }
 
     /// Call it if [`Self::release_session`] returns false. Sends the session's

@@ -686,3 +686,39 @@ fn reply_beyond_a_full_inbox_can_be_confirmed() {
     assert_eq!([103, 104].map(|index| model.get_state(session).is_confirming_reply(index)), [true, false]);
     model.run_until(|model| !model.get_state(session).is_confirming_reply(103));
 }
+
+#[test]
+fn session_makes_requests_while_events_keep_arriving() {
+    for confirms_events in [true, false] {
+        let (mut model, session) = start_model(RoutingOptions::default());
+        add_listener(&mut model, session);
+        let options = SessionOptions::default();
+        let max_interval = if confirms_events { options.confirmation_delay } else { options.max_resume_delay };
+        for _ in 0..3 {
+            model.request_nodes.clear();
+            for _ in 0..max_interval.as_millis() / 100 + 2 {
+                model.shard.send_messages(1, 0);
+                model.run_for_ms(100);
+                let index = if confirms_events { model.get_state(session).received_event() } else { 0 };
+                model.client.sessions_mut().confirm_events(session, index, model.now);
+            }
+            assert!((1..=2).contains(&model.request_nodes.len()), "{confirms_events}: {:?}", model.request_nodes);
+        }
+    }
+}
+
+#[test]
+fn released_session_delivers_its_numbered_commands_up_to_a_gap() {
+    let (mut model, session) = start_model(RoutingOptions::default());
+    model.fault_probability = 0.5;
+    let table = model.client.sessions_mut();
+    for number in [1, 2, 3, 5] {
+        table.submit_numbered_command(session, number + 1, create_call(number), model.now).unwrap();
+    }
+    assert!(table.release_session(session, model.now));
+    model.run_until(|model| {
+        model.client.sessions_mut().abandon_commands_after_gap(session, model.now);
+        !model.get_state(session).has_unadmitted_commands()
+    });
+    assert_eq!(model.shard.list_executed_calls(), [0, 1, 2, 3]);
+}

@@ -21,6 +21,7 @@ use super::commands::check_tree_size;
 use super::{check_token_shard, check_wait_ms};
 use crate::SharedState;
 use crate::body::{RequestBody, build_json_response, parse_body};
+use crate::cluster::CLUSTER_TIMEOUT;
 use crate::error::{ApiError, ApiResult, Outcome};
 use crate::extract::{Bearer, Checked};
 use crate::requester::Requester;
@@ -87,20 +88,26 @@ pub async fn run_single_call(
     };
     let CallBody { target, method, arguments, save } =
         state.conversions.run_conversion(party, size_bytes, parse_call).await?;
-    let run_call = async {
-        let mut arguments = Value::from_iter(arguments.into_iter().map(|argument| argument.0));
-        let target = resolve_names(&root, target.as_deref().unwrap_or(TOKEN_TARGET_NAME), &mut arguments).await?;
-        check_key(&target, &method, &arguments)?;
-        let encode_arguments = move || encode_json(&arguments).map_err(ApiError::new_invalid_request);
-        let arguments = state.conversions.run_conversion(party, size_bytes, encode_arguments).await?;
-        let reply = target.call(&method, arguments).await?;
-        if let Some(name) = &save {
-            save_reference(&root, name, &reply).await?;
-        }
-        ApiResult::Ok(reply)
+    let mut arguments = Value::from_iter(arguments.into_iter().map(|argument| argument.0));
+    let lookup = resolve_names(&root, target.as_deref().unwrap_or(TOKEN_TARGET_NAME), &mut arguments);
+    let target = limit_wait(wait_duration.max(CLUSTER_TIMEOUT), lookup).await?;
+    check_key(&target, &method, &arguments)?;
+    let encode_arguments = move || encode_json(&arguments).map_err(ApiError::new_invalid_request);
+    let arguments = state.conversions.run_conversion(party, size_bytes, encode_arguments).await?;
+    let reply = target.call(&method, arguments);
+    // The closing of the session would discard a call that is not admitted, however often it is repeated.
+    let Ok(reply) = timeout(wait_duration, reply).await else {
+        _ = timeout(CLUSTER_TIMEOUT.saturating_sub(wait_duration), session.flush()).await;
+        return Err(create_timeout_error(wait_duration));
     };
-    let create_error = |_| ApiError::new_unavailable(format!("the call has no reply after {wait_duration:?}"));
-    let Reply { payload, references, .. } = timeout(wait_duration, run_call).await.map_err(create_error)??;
+    let reply = reply?;
+    if let Some(name) = &save {
+        let (size_bytes, reply) = (reply.payload.len(), reply.clone());
+        let find_reference = move || ApiResult::Ok(reply.order_references().into_iter().next());
+        let reference = state.conversions.run_conversion(party, size_bytes, find_reference).await?;
+        limit_wait(wait_duration.max(CLUSTER_TIMEOUT), save_reference(&root, name, reference)).await?;
+    }
+    let Reply { payload, references, .. } = reply;
     let size_bytes = payload.len();
     let build_response = move || {
         let result = decode_json_text(&payload, &references).map_err(|error| {
@@ -110,6 +117,14 @@ pub async fn run_single_call(
         build_json_response(StatusCode::OK, &ResultBody { result })
     };
     state.conversions.run_conversion(party, size_bytes, build_response).await
+}
+
+fn create_timeout_error(wait_duration: Duration) -> ApiError {
+    ApiError::new_unavailable(format!("the call has no reply after {wait_duration:?}"))
+}
+
+async fn limit_wait<T>(wait_duration: Duration, future: impl Future<Output = ApiResult<T>>) -> ApiResult<T> {
+    timeout(wait_duration, future).await.map_err(|_| create_timeout_error(wait_duration))?
 }
 
 /// Replaces each name in `arguments` by its slot, and returns the reference that `target` names.
@@ -156,9 +171,10 @@ fn check_key(target: &Reference, method: &str, arguments: &Value) -> ApiResult<(
     )))
 }
 
-async fn save_reference(root: &Reference, name: &str, reply: &Reply) -> ApiResult<()> {
+async fn save_reference(root: &Reference, name: &str, reference: Option<Reference>) -> ApiResult<()> {
     let save = async {
-        let arguments = json!([name, { "$ref": reply.get_reference(0)?.slot() }, true]);
+        let create_error = || ClientError::UnexpectedReply { reason: "the result has no reference".to_owned() };
+        let arguments = json!([name, { "$ref": reference.ok_or_else(create_error)?.slot() }, true]);
         root.call_json("set_reference", &arguments).await
     };
     save.await.map(drop).map_err(|error| match error {
