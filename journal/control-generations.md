@@ -10,7 +10,7 @@ from a partner's, so a rotation must end all of them.
 | Option | Result |
 |---|---|
 | One generation for each account, checked on every reference | Rejected. It would end every deposit facet, and add a lookup to each message. |
-| Ask the home at each use of a control | Rejected. A contract could not be managed while its home's shard is unavailable. |
+| Ask the home at each use of a control | Rejected at first, because a contract could not be managed while its home's shard is unavailable. It was [added later](bugs/control-call-precedes-rotation.md). |
 | **A generation for each account on each contract's shard** | Chosen. A control's object id repeats its shard in 20 bits, into which the generation is XORed. Stored references are generation 0. |
 
 ## What is in progress

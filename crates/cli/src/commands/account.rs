@@ -211,7 +211,7 @@ async fn deliver_token(
     ensure!(
         unavailable_shards.is_empty(),
         "the token was replaced, but shards {} gave no answer. The old control references to the account's contracts there end \
-         when they return; check those contracts then",
+         when they return",
         format_ids(&unavailable_shards)
     );
     Ok(())

@@ -74,3 +74,14 @@ async fn freeze_and_seizure_of_a_purse_survive_a_failover() -> Result<()> {
     run_command(&format!("ledger unfreeze coin --purse {id}"))?;
     Ok(purse.withdraw(&Amount::Units(70)).await.map(drop)?)
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn name_that_is_the_id_of_another_account_selects_neither() -> Result<()> {
+    let fixture = Fixture::start(3).await?;
+    let (client, id) = (connect_client(&fixture.cluster)?, fixture.home.get_account().await?.account);
+    let (other_home, _) = create_account(&fixture.cluster, &client, &id.to_string()).await?;
+    fixture.build_admin_command(&format!("account disable {id}")).assert_fails_with("is both the name of account");
+    fixture.home.get_account().await?;
+    other_home.get_account().await?;
+    Ok(())
+}

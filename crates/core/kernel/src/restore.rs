@@ -24,13 +24,14 @@ const LAST_ENDED_SESSION_KEY: StateKey = create_key(LAST_SERIAL, 1);
 ///
 /// All sessions end, because a client may hold sequence numbers and slots that the backup lacks.
 pub fn build_final_batch(
+    shard: ShardId,
     revoked_serials: Option<&[u64]>,
     state: &mut dyn StateReader,
     rng: &mut impl Rng,
 ) -> Result<WriteBatch, StateError> {
     let mut batch = build_id_skip_batch(state, rng)?;
     batch.put(LAST_ENDED_SESSION_KEY, &encode_value(&read_last_serial(state)?));
-    write_token_revocations(revoked_serials, state, &mut batch)?;
+    write_token_revocations(shard, revoked_serials, state, &mut batch)?;
     Ok(batch)
 }
 

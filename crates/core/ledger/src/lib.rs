@@ -65,6 +65,7 @@ use self::outbox::Outbox;
 use self::policy::Verdicts;
 use self::queries::Queries;
 use self::registration::KnownRegistrations;
+pub use self::registration::is_registration_request;
 use self::settings::SettingsCache;
 pub use self::spending_facets::WalletFacetOrder;
 use self::steps::{StepId, Steps};

@@ -7,15 +7,16 @@
 use std::hash::Hash;
 use std::sync::Arc;
 
+use kenvat_protocol::message::{Message, MessageKind};
 use kenvat_protocol::state::{StateError, StateKey};
 use kenvat_protocol::tables::{LEDGER_ACCOUNTS, LEDGER_SHARDS};
 use kenvat_protocol::{AccountId, HashSet, ShardId, VatId};
-use kenvat_shard_state::Failure;
+use kenvat_shard_state::{Failure, is_service_vat};
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::EncodedRefusal;
 use crate::ids::Owner;
-use crate::messages::PeerMessage;
+use crate::messages::{Envelope, PeerMessage};
 use crate::operation::Operation;
 use crate::settings::Settings;
 use crate::steps::Wait;
@@ -50,6 +51,17 @@ pub enum RegistrationMessage {
     Registered { settings: Result<Arc<Settings>, (VatId, EncodedRefusal)>, requester: Option<ShardId> },
     /// The answer to [`Self::Request`].
     Result { ledger: VatId, failure: Option<EncodedRefusal> },
+}
+
+/// Returns whether `message` asks its receiver's service to register, which precedes that shard's first purse of a ledger.
+pub fn is_registration_request(message: &Message) -> bool {
+    let receiver = message.receiver();
+    is_service_vat(message.sender)
+        && is_service_vat(receiver)
+        && matches!(message.kind, MessageKind::Call { .. })
+        && Envelope::decode(message, receiver.shard()).is_ok_and(|envelope| {
+            matches!(envelope.message, PeerMessage::Registration(RegistrationMessage::Request { .. }))
+        })
 }
 
 fn get_account_key(ledger: VatId, account: AccountId) -> StateKey {

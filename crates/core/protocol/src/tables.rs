@@ -252,7 +252,7 @@ define_tables! {
     /// `[0, 3]`: the forced salvages that have ended all control references of this shard.
     CONTROL_GENERATIONS = 79;
     /// `[account]`: the account's quotas that differ from the defaults. `[0, 1]`: the number of shards that have been sent
-    /// those of this shard's homes.
+    /// those of this shard's homes. `[0, 3 or 4, serial]`: a message that waits until this shard has a copy of all.
     QUOTA_OVERRIDES = 51;
     /// `[account, name hash; 2]`: a named reference.
     NAMED_REFERENCES = 52;

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::cost::FUEL_PER_NANOSECOND;
 use crate::keys::GRANTED_BYTES_KEY;
+use crate::object_ids::OPERATOR_ACCOUNT;
 use crate::usage_log::StoredSize;
 use crate::{
     AccountQuotas, AccountStatus, DiskPool, DiskUsage, NamedValues, QuotaOverrides, Quotas, StateOverlay,
@@ -112,6 +113,12 @@ pub struct Accounts {
     granted_bytes: u64,
 }
 
+/// Returns whether the operator's changes of the default quotas apply to `account`. The operator's own quotas bound the feed of
+/// settlements, and the sessions that can undo such a change.
+fn is_tenant(account: AccountId) -> bool {
+    account != OPERATOR_ACCOUNT && account != SYSTEM_ACCOUNT
+}
+
 pub fn get_account_key(account: AccountId) -> StateKey {
     StateKey::new(tables::ACCOUNT_USAGE, [account.0, 0, 0])
 }
@@ -185,7 +192,7 @@ impl Accounts {
         (account.usage.queued_message_count, account.usage.queued_reply_bytes) = (0, 0);
         account.stored_size = StoredSize::read_current(id, state)?;
         account.usage.disk = account.disk_usage;
-        if account.override_marker.is_some() {
+        if account.override_marker.is_some() || !is_tenant(id) {
             self.read_overrides(id, &mut account, state)?;
         }
         self.accounts.insert(id, account);
@@ -246,14 +253,15 @@ impl Accounts {
         if account == DEFAULTS_ACCOUNT {
             self.set_defaults(overrides);
         }
-        let quotas = self.derive_quotas(overrides.clone());
+        let quotas = self.derive_quotas(account, overrides.clone());
         let record = self.modify_account(account);
         (record.quotas, record.override_marker) = (Some(quotas), Some(Box::default()));
     }
 
     fn set_defaults(&mut self, overrides: &QuotaOverrides) {
         self.default_quotas = self.built_in_quotas.apply_overrides(overrides);
-        for custom in self.accounts.values_mut().filter_map(|account| account.quotas.as_mut()) {
+        let tenants = self.accounts.iter_mut().filter(|&(&id, _)| is_tenant(id));
+        for custom in tenants.filter_map(|(_, account)| account.quotas.as_mut()) {
             *custom = Arc::new((custom.0.clone(), self.default_quotas.apply_overrides(&custom.0)));
         }
     }
@@ -270,13 +278,15 @@ impl Accounts {
         state: &mut dyn StateReader,
     ) -> Result<(), StateError> {
         let overrides = state.read_value(get_overrides_key(id))?.map(|value| decode_value(&value)).transpose()?;
-        account.quotas = overrides.map(|overrides| self.derive_quotas(overrides));
+        let overrides = overrides.or_else(|| (!is_tenant(id)).then(QuotaOverrides::default));
+        account.quotas = overrides.map(|overrides| self.derive_quotas(id, overrides));
         account.has_read_overrides = true;
         Ok(())
     }
 
-    fn derive_quotas(&self, overrides: QuotaOverrides) -> Arc<(QuotaOverrides, Quotas)> {
-        let quotas = self.default_quotas.apply_overrides(&overrides);
+    fn derive_quotas(&self, id: AccountId, overrides: QuotaOverrides) -> Arc<(QuotaOverrides, Quotas)> {
+        let quotas =
+            if is_tenant(id) { &self.default_quotas } else { &self.built_in_quotas }.apply_overrides(&overrides);
         Arc::new((overrides, quotas))
     }
 

@@ -111,7 +111,7 @@ impl Market {
         let serials = Vec::from_iter(shards.iter().map(|&shard| read_last_serial(cluster.get_state(shard)).unwrap()));
         for shard in shards {
             let mut rng = ChaCha8Rng::seed_from_u64(shard.0.into());
-            let batch = build_final_batch(Some(&serials), cluster.get_state(shard), &mut rng).unwrap();
+            let batch = build_final_batch(shard, Some(&serials), cluster.get_state(shard), &mut rng).unwrap();
             cluster.get_state(shard).apply_batch(&batch.into_bytes()).unwrap();
             cluster.start_shard(shard);
         }

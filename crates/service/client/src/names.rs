@@ -45,13 +45,25 @@ pub fn list_named_references(arguments: &mut Value) -> Vec<&mut Value> {
     references
 }
 
-/// Returns the account with the name `text`, or else with that id.
+/// Returns the account with the name or the id `text`. Fails if those are two accounts.
 pub async fn find_account(administration: &Administration, text: &str) -> Result<Option<AccountInfo>, ClientError> {
     let named_account = administration.find_account(text).await?;
-    let (None, Ok(id)) = (&named_account, text.parse()) else { return Ok(named_account) };
-    match administration.find_account_by_id(id).await {
-        Err(error) if error.status() == Some(Status::InvalidArgument) => Ok(None),
-        result => result,
+    let Some(id) = text.parse().ok().filter(|&id| VatId(id).role() == Some(Role::Account)) else {
+        return Ok(named_account);
+    };
+    let identified_account = match administration.find_account_by_id(id).await {
+        Err(error) if error.status() == Some(Status::InvalidArgument) => None,
+        result => result?,
+    };
+    match (named_account, identified_account) {
+        (Some(named), Some(identified)) if named.account != id => Err(ClientError::Rejected {
+            status: Status::InvalidArgument,
+            message: format!(
+                "{text} is both the name of account {} and the id of account {:?}; use that id or that name",
+                named.account, identified.name
+            ),
+        }),
+        (named_account, identified_account) => Ok(named_account.or(identified_account)),
     }
 }
 

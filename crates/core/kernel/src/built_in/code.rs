@@ -89,6 +89,13 @@ pub enum CodeTransfer {
     Inline(Bytes),
 }
 
+impl CodeTransfer {
+    pub(super) fn from_inline_code(code: Bytes) -> Result<Self, Failure> {
+        check_size("size of the module", code.len(), MAX_MODULE_BYTES)?;
+        Ok(Self::Inline(code))
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 pub enum CodeUse {
     Spawn(VatParameters),
@@ -150,10 +157,7 @@ impl BuiltInObjects<'_, '_> {
     ) -> MethodResult {
         self.admit_request(call, shard)?;
         let transfer = match source {
-            CodeSource::Inline(code) => {
-                check_size("size of the module", code.len(), MAX_MODULE_BYTES)?;
-                CodeTransfer::Inline(code)
-            }
+            CodeSource::Inline(code) => CodeTransfer::from_inline_code(code)?,
             CodeSource::Uploaded(hash) => self.prepare_transfer(account, hash, shard)?,
         };
         self.forward_call(call, shard, &PeerRequest::UseCode(transfer, code_use))
@@ -305,7 +309,7 @@ impl BuiltInObjects<'_, '_> {
     }
 
     /// Answers an upload whose validation has ended with `status`, and removes it if the module is invalid.
-    /// A refusal means that the account has removed it already.
+    /// A refusal means that the account has removed it already, or is deleted.
     pub(super) fn finish_upload(
         &mut self,
         PendingUpload { account, hash, unvalidated_bytes }: PendingUpload,
@@ -313,15 +317,15 @@ impl BuiltInObjects<'_, '_> {
         status: Status,
         outcome: &Message,
     ) -> Result<(), Failure> {
+        if status == Status::Ok {
+            self.answer_caller(caller, &Value::from_data(hash.to_string()));
+        } else {
+            self.forward_error(caller, status, outcome);
+        }
         let mut record = self.read_account(account)?;
         record.unvalidated_bytes -= unvalidated_bytes;
         self.save_account(account, &record);
-        if status == Status::Ok {
-            self.answer_caller(caller, &Value::from_data(hash.to_string()));
-            return Ok(());
-        }
-        self.forward_error(caller, status, outcome);
-        self.delete_upload(account, hash)
+        if status == Status::Ok { Ok(()) } else { self.delete_upload(account, hash) }
     }
 
     pub(super) fn delete_upload(&mut self, account: AccountId, hash: CodeHash) -> Result<(), Failure> {

@@ -7,7 +7,7 @@ use kenvat_shard_state::{Failure, Value};
 use kenvat_vats::VatDescription;
 use serde::{Deserialize, Serialize};
 
-use super::code::{CodeSource, CodeUse, UpgradeOptions};
+use super::code::{CodeSource, CodeTransfer, CodeUse, UpgradeOptions};
 use super::ledger_interface::list_ledger_methods;
 use super::{BuiltInObjects, Call, Method, MethodResult, Outcome, PeerRequest, REPLY_NULL};
 use crate::work_budget::SCAN_COST;
@@ -16,19 +16,16 @@ use crate::work_budget::SCAN_COST;
 pub const METHODS: &[Method] = &[
     ("describe", "", |objects, call| {
         let () = call.decode_arguments()?;
-        let vat = objects.resolve_control(call.target)?;
-        objects.request_operation(call, vat, VatOperation::DescribeInDetail)
+        objects.request_controlled_operation(call, VatOperation::DescribeInDetail)
     }),
     ("get_logs", "after_index?", |objects, call| {
         let (after_index,) = call.decode_arguments()?;
-        let vat = objects.resolve_control(call.target)?;
-        objects.request_operation(call, vat, VatOperation::GetLogs { after_index })
+        objects.request_controlled_operation(call, VatOperation::GetLogs { after_index })
     }),
     ("upgrade", "{code, drain_timeout_ms?, drop_tasks?, dry_run?}", upgrade_vat),
     ("delete", "", |objects, call| {
         let () = call.decode_arguments()?;
-        let vat = objects.resolve_control(call.target)?;
-        objects.request_operation(call, vat, VatOperation::Delete)
+        objects.request_controlled_operation(call, VatOperation::Delete)
     }),
 ];
 
@@ -71,6 +68,19 @@ impl BuiltInObjects<'_, '_> {
             self.charge_work(call, SCAN_COST);
         }
         self.forward_call(call, vat.shard(), &PeerRequest::OperateOnVat(vat, operation))
+    }
+
+    fn request_controlled_operation(&mut self, call: &Call<'_>, operation: VatOperation) -> MethodResult {
+        let vat = self.resolve_control(call.target)?;
+        let Some(home_shard) = self.find_confirming_shard(vat)? else {
+            return self.request_operation(call, vat, operation);
+        };
+        self.admit_request(call, home_shard)?;
+        if !matches!(operation, VatOperation::Delete) {
+            self.charge_work(call, SCAN_COST);
+        }
+        let request = Box::new(PeerRequest::OperateThroughControl(call.target.clone(), operation));
+        self.forward_call(call, home_shard, &PeerRequest::Echo(vat.shard(), request))
     }
 
     pub(super) fn run_operation(&mut self, vat: VatId, operation: VatOperation) -> MethodResult {
@@ -137,13 +147,21 @@ fn upgrade_vat(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> MethodR
     let account = objects.get_vat_description(vat)?.account;
     let home_shard = account.home_vat().shard();
     objects.admit_upgrade(vat)?;
-    match code {
+    let code_use = CodeUse::UpgradeWithPolicy(vat, policy);
+    let request = match code {
         CodeSource::Uploaded(hash) if home_shard != vat.shard() => {
-            let request = PeerRequest::SendUpgradeWithPolicy { account, hash, vat, policy };
-            objects.request_upgrade(call, vat, home_shard, &request)
+            PeerRequest::SendUpgradeWithPolicy { account, hash, vat, policy }
         }
-        _ => objects.send_code(call, account, code, vat.shard(), CodeUse::UpgradeWithPolicy(vat, policy)),
-    }
+        CodeSource::Inline(code) if objects.find_confirming_shard(vat)?.is_some() => {
+            objects.admit_request(call, home_shard)?;
+            PeerRequest::Echo(
+                vat.shard(),
+                Box::new(PeerRequest::UseCode(CodeTransfer::from_inline_code(code)?, code_use)),
+            )
+        }
+        _ => return objects.send_code(call, account, code, vat.shard(), code_use),
+    };
+    objects.request_upgrade(call, vat, home_shard, &request)
 }
 
 pub fn describe_reference(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> MethodResult {

@@ -4,6 +4,8 @@
 //! count one follows its earlier spawns and `GrantControl` requests, so whatever the old token has asked for ends too.
 //!
 //! The home lists the shards that it has asked for a control facet, so that the outage of any other delays no rotation.
+//!
+//! A shard that has been unavailable can get a control's call before that request. So each call goes to the home and back before it runs.
 
 use std::collections::BTreeSet;
 
@@ -102,6 +104,12 @@ impl BuiltInObjects<'_, '_> {
             return Err(Failure::new_refusal(Status::Retired, reason));
         }
         Ok(vat)
+    }
+
+    /// Returns the shard of the home of `vat`, if a call of its control must pass through that.
+    pub(super) fn find_confirming_shard(&mut self, vat: VatId) -> Result<Option<ShardId>, Failure> {
+        let home_shard = self.get_vat_description(vat)?.account.home_vat().shard();
+        Ok((home_shard != vat.shard() && self.has_format_version_5()).then_some(home_shard))
     }
 
     /// No other shard has counted more rotations than this one, which is the home's.

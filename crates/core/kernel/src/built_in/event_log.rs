@@ -8,21 +8,30 @@ use kenvat_shard_state::object_ids::OPERATOR_ACCOUNT;
 use super::{BuiltInObjects, PeerRequest};
 
 impl BuiltInObjects<'_, '_> {
-    /// Completes the event's actor with what this shard knows.
-    pub fn record_event(&mut self, mut event: AdministrativeEvent) -> Result<(), StateError> {
-        let Actor { token_label, token_hash, caller } = &mut event.actor;
+    /// Adds what this shard knows to `actor`.
+    pub(super) fn complete_actor(
+        &mut self,
+        Actor { token_label, token_hash, caller }: &mut Actor,
+    ) -> Result<(), StateError> {
         if let Some((session, _)) = caller.filter(|(vat, _)| vat.role() == Some(Role::Session) && token_hash.is_none())
         {
             *token_hash = self.sessions.find_token_hash(session, self.services, self.context)?;
         }
-        if self.services.shard != ShardId::ROOT {
-            self.send_request(OPERATOR_ACCOUNT, ShardId::ROOT, &PeerRequest::RecordEvent(event), None);
-            return Ok(());
-        }
-        if let (None, Some(hash), Some((_, account))) = (&token_label, *token_hash, *caller) {
+        if let (ShardId::ROOT, None, Some(hash), Some((_, account))) =
+            (self.services.shard, &token_label, *token_hash, *caller)
+        {
             let is_admin_token = self.read_admin_token()?.is_some_and(|token| token.hash == hash);
             *token_label =
                 if is_admin_token { Some(ADMIN_TOKEN_LABEL.into()) } else { self.find_token_label(account, hash)? };
+        }
+        Ok(())
+    }
+
+    pub fn record_event(&mut self, mut event: AdministrativeEvent) -> Result<(), StateError> {
+        self.complete_actor(&mut event.actor)?;
+        if self.services.shard != ShardId::ROOT {
+            self.send_request(OPERATOR_ACCOUNT, ShardId::ROOT, &PeerRequest::RecordEvent(event), None);
+            return Ok(());
         }
         let key = (self.services.vats.get_time_us(self.context.clock), self.services.allocate_serial());
         self.services.overlay.put_record(create_event_key(key), &event);

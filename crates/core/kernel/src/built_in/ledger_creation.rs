@@ -3,7 +3,7 @@
 use kenvat_interface::{Handle, LedgerOptions, decode_payload};
 use kenvat_protocol::message::{ObjectReference, Reference};
 use kenvat_protocol::{AccountId, ShardId, VatId};
-use kenvat_shard_state::{Failure, References};
+use kenvat_shard_state::{AccountStatus, Failure, References};
 
 use super::{BuiltInObjects, Call, MethodResult, Outcome, PeerRequest};
 
@@ -47,6 +47,10 @@ impl BuiltInObjects<'_, '_> {
         options: &[u8],
         partitions: Vec<VatId>,
     ) -> Result<(), Failure> {
+        // A deletion visits this shard once, and can do so while the other partitions start.
+        if let status @ AccountStatus::Deleted { .. } = self.get_overrides(account)?.get_status() {
+            status.check_enabled(account)?;
+        }
         let (vat, options) = (partitions[0], decode_options(options, call.references)?);
         self.services
             .call_ledger(self.context, |ledger, host| ledger.create_ledger(vat, account, options, partitions, host))?;

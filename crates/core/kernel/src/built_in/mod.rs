@@ -48,7 +48,7 @@ use kenvat_protocol::versions::FORMAT_VERSION_5;
 use kenvat_protocol::{AccountId, Role, Status};
 use kenvat_shard_state::cost::Credit;
 use kenvat_shard_state::object_ids::{ADMINISTRATION, KERNEL_PEER_OBJECT};
-use kenvat_shard_state::{Failure, Payer, References, RefusalRule, Value, WorkKind, get_content_bytes};
+use kenvat_shard_state::{AccountStatus, Failure, Payer, References, RefusalRule, Value, WorkKind, get_content_bytes};
 use serde::de::DeserializeOwned;
 
 use self::arguments::{Argument, ArgumentReader};
@@ -222,13 +222,12 @@ impl BuiltInObjects<'_, '_> {
         }
         self.check_budget(&call)?;
         self.check_reply_space(&call)?;
+        let is_administration = is_home(call.target) && call.target.vat == ADMINISTRATION.vat;
+        let mut event = if is_administration { describe_call(message, name, parameters) } else { None };
+        // The method can revoke its caller's token.
+        event.iter_mut().try_for_each(|event| self.complete_actor(&mut event.actor))?;
         let outcome = handler(self, &Call { signature: (name, parameters), ..call })?;
-        if is_home(call.target)
-            && call.target.vat == ADMINISTRATION.vat
-            && let Some(event) = describe_call(message, name, parameters)
-        {
-            self.record_event(event)?;
-        }
+        event.map_or(Ok(()), |event| self.record_event(event))?;
         Ok(outcome)
     }
 
@@ -238,10 +237,14 @@ impl BuiltInObjects<'_, '_> {
         if is_administration {
             self.adopt_admin_token()?;
         }
+        let account = AccountId(home.vat.0);
         if self.services.is_retired_home(home, self.context.state)? {
-            return Err(create_retired_home_refusal().into());
+            let status = self.get_overrides(account)?.get_status();
+            let deletion = status.check_enabled(account).err().filter(|_| status != AccountStatus::Disabled);
+            let refusal = deletion.unwrap_or_else(create_retired_home_refusal);
+            return Err(Failure::new_refusal(Status::Retired, refusal.reason));
         }
-        self.services.check_account_enabled(AccountId(home.vat.0), self.context)?;
+        self.services.check_account_enabled(account, self.context)?;
         Ok(if is_administration { administration::METHODS } else { home::METHODS })
     }
 

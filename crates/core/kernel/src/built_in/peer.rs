@@ -41,45 +41,118 @@ use crate::work_budget::WRITTEN_BYTE_COST;
 /// format version 1 holds it.
 #[derive(Serialize, Deserialize)]
 pub enum PeerRequest {
-    CreateHome { account: AccountId, name: String, token: RequestedToken },
-    RotateToken { account: AccountId, token: RequestedToken },
-    StoreToken { account: AccountId, hash: TokenHash, target: ObjectReference, serial: u64 },
-    UnlistRefusedToken { account: AccountId, hash: TokenHash, serial: u64 },
-    RevokeToken { account: AccountId, hash: TokenHash },
+    CreateHome {
+        account: AccountId,
+        name: String,
+        token: RequestedToken,
+    },
+    RotateToken {
+        account: AccountId,
+        token: RequestedToken,
+    },
+    StoreToken {
+        account: AccountId,
+        hash: TokenHash,
+        target: ObjectReference,
+        serial: u64,
+    },
+    UnlistRefusedToken {
+        account: AccountId,
+        hash: TokenHash,
+        serial: u64,
+    },
+    RevokeToken {
+        account: AccountId,
+        hash: TokenHash,
+    },
     CollectUsage(AccountId),
-    ChangeQuotas { account: AccountId, changes: NamedValues },
-    ExchangeQuotas { account: AccountId, quotas: QuotaOverrides },
+    ChangeQuotas {
+        account: AccountId,
+        changes: NamedValues,
+    },
+    ExchangeQuotas {
+        account: AccountId,
+        quotas: QuotaOverrides,
+    },
     Publish(NamedReference),
-    Unpublish { path: String },
-    LookUp { path: String },
+    Unpublish {
+        path: String,
+    },
+    LookUp {
+        path: String,
+    },
     ListDirectory(Cursor),
     UseCode(CodeTransfer, CodeUse),
-    SendUpgrade { account: AccountId, hash: CodeHash, vat: VatId },
+    SendUpgrade {
+        account: AccountId,
+        hash: CodeHash,
+        vat: VatId,
+    },
     ReleaseUpload(AccountId, CodeHash),
     StartLedger(VatParameters),
-    RegisterLedger { vat: VatId, account: AccountId },
+    RegisterLedger {
+        vat: VatId,
+        account: AccountId,
+    },
     ReleaseVat(AccountId),
     OperateOnVat(VatId, VatOperation),
-    CancelAccount { name: String, token_hash: TokenHash },
-    ListVats { account: AccountId, start: VatId },
-    GrantControl { account: AccountId, vat: VatId },
+    CancelAccount {
+        name: String,
+        token_hash: TokenHash,
+    },
+    ListVats {
+        account: AccountId,
+        start: VatId,
+    },
+    GrantControl {
+        account: AccountId,
+        vat: VatId,
+    },
     ReleaseReply([u64; 4]),
-    UnlistRefusedUpload { account: AccountId, hash: CodeHash, shard: ShardId },
-    SendUpgradeWithPolicy { account: AccountId, hash: CodeHash, vat: VatId, policy: DrainPolicy },
+    UnlistRefusedUpload {
+        account: AccountId,
+        hash: CodeHash,
+        shard: ShardId,
+    },
+    SendUpgradeWithPolicy {
+        account: AccountId,
+        hash: CodeHash,
+        vat: VatId,
+        policy: DrainPolicy,
+    },
     Partition(PartitionRequest),
-    RenewToken { account: AccountId, token_hash: TokenHash },
+    RenewToken {
+        account: AccountId,
+        token_hash: TokenHash,
+    },
     FindAccount(AccountId),
-    ListVatsWithShardCount { account: AccountId, start: VatId, shard_count: u32 },
-    RetryAccount { existing_account: AccountId, existing_name: String, name: String, token_hash: TokenHash },
+    ListVatsWithShardCount {
+        account: AccountId,
+        start: VatId,
+        shard_count: u32,
+    },
+    RetryAccount {
+        existing_account: AccountId,
+        existing_name: String,
+        name: String,
+        token_hash: TokenHash,
+    },
     Registry(RegistryRequest),
     QuotaCopy(QuotaCopyRequest),
     RetireControls(AccountId),
     Wallet(WalletRequest),
     Holdings(HoldingRequest),
-    SetAccountDisabled { account: AccountId, is_disabled: bool },
+    SetAccountDisabled {
+        account: AccountId,
+        is_disabled: bool,
+    },
     DeleteAccount(Deletion),
     Sessions(SessionTask),
     RecordEvent(AdministrativeEvent),
+    /// Has a home send the request back to this shard, behind the rotations that it has begun.
+    Echo(ShardId, Box<PeerRequest>),
+    /// Like `OperateOnVat`, unless a rotation has ended this control facet.
+    OperateThroughControl(ObjectReference, VatOperation),
 }
 
 /// Returns whether no shard has changed anything for `request` yet. The homes of all shards can send an account's requests
@@ -93,6 +166,7 @@ fn is_refusable(request: &PeerRequest) -> bool {
             | PeerRequest::ListVats { .. }
             | PeerRequest::ListVatsWithShardCount { .. }
             | PeerRequest::GrantControl { .. }
+            | PeerRequest::OperateThroughControl(_, VatOperation::DescribeInDetail | VatOperation::GetLogs { .. })
             | PeerRequest::SendUpgrade { .. }
             | PeerRequest::SendUpgradeWithPolicy { .. }
             | PeerRequest::OperateOnVat(
@@ -336,6 +410,10 @@ impl BuiltInObjects<'_, '_> {
             PeerRequest::RetireControls(account) => self.retire_controls(account),
             PeerRequest::ReleaseVat(account) => self.release_vat(account),
             PeerRequest::OperateOnVat(vat, operation) => self.run_operation(vat, operation),
+            PeerRequest::Echo(shard, request) => self.forward_call(call, shard, &request),
+            PeerRequest::OperateThroughControl(control, operation) => {
+                self.resolve_control(&control).and_then(|vat| self.run_operation(vat, operation))
+            }
             PeerRequest::RetryAccount { existing_account, existing_name, name, token_hash } => {
                 retry_account(self, call, (existing_account, existing_name), name, token_hash)
             }

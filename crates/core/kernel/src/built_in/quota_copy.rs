@@ -2,8 +2,9 @@
 //!
 //! The homes [send theirs](super::quota_distribution) only once they know of the shard. So a shard that creates a vat or an
 //! account on another first sends the overrides that it has itself. It knows of that shard from then on, and tells each
-//! home that changes a quota.
+//! home that changes a quota. A shard that is asked for its first purse requests them from the shard that asks.
 
+use kenvat_ledger::is_registration_request;
 use kenvat_protocol::message::Message;
 use kenvat_protocol::state::{StateError, StateKey};
 use kenvat_protocol::tables::{ACCOUNTS, QUOTA_OVERRIDES};
@@ -18,6 +19,8 @@ use crate::services::quota_progress::{PROGRESS_KEY, Progress};
 
 /// The first two parts of the keys of the replies that wait for the last page.
 const HELD_REPLY_PREFIX: [u64; 2] = [0, 3];
+/// The same for a ledger's requests to register this shard.
+const HELD_REGISTRATION_PREFIX: [u64; 2] = [0, 4];
 const PAGE_ACCOUNT_COUNT: usize = 256;
 
 #[derive(Serialize, Deserialize)]
@@ -68,12 +71,14 @@ impl BuiltInObjects<'_, '_> {
             QuotaCopyRequest::StorePage { source, overrides, next_account } => {
                 for (account, quotas) in overrides {
                     // Overrides are never removed, and those that the home has sent are at least as new.
-                    if self.get_overrides(account)?.0.is_empty() {
+                    let context = &mut self.context.as_vat_context();
+                    let own_overrides = self.services.vats.list_quota_overrides(account, 1, context)?;
+                    if own_overrides.first().is_none_or(|&(own_account, _)| own_account != account) {
                         self.set_overrides(account, &quotas)?;
                     }
                 }
                 if let Some(first_account) = next_account {
-                    if !self.has_vat_or_home()? {
+                    if !self.is_in_use()? {
                         self.save_copy_progress(Progress::Running);
                     }
                     let receiver = self.services.shard;
@@ -93,15 +98,54 @@ impl BuiltInObjects<'_, '_> {
         else {
             return outcome;
         };
-        let mut encoded = Vec::new();
-        value.to_reply(get_kernel_vat(self.services.shard), call.caller.account, target).encode(&mut encoded);
-        let parts = [HELD_REPLY_PREFIX[0], HELD_REPLY_PREFIX[1], self.services.allocate_serial()];
-        self.services.overlay.put_bytes(StateKey::new(QUOTA_OVERRIDES, parts), encoded.into());
+        self.hold_message(
+            HELD_REPLY_PREFIX,
+            &value.to_reply(get_kernel_vat(self.services.shard), call.caller.account, target),
+        );
         Outcome::Deferred
     }
 
+    /// Returns whether `message`, which is for the ledger service, would give this shard its first purses before it has all
+    /// overrides. The service then gets it after the copy.
+    #[cold]
+    pub fn hold_registration(&mut self, message: &Message) -> Result<bool, StateError> {
+        if !self.services.quota_copy.is_in_progress() && self.is_in_use()? {
+            self.services.quota_copy.may_lack_overrides = false;
+            return Ok(false);
+        }
+        if !is_registration_request(message) {
+            return Ok(false);
+        }
+        if !self.has_format_version_5() {
+            self.services.quota_copy.may_lack_overrides = false;
+            return Ok(false);
+        }
+        self.hold_message(HELD_REGISTRATION_PREFIX, message);
+        // Each sender is asked, so that none waits for the outage of another.
+        let source = message.sender.shard();
+        if self.services.quota_copy.asked_shards.insert(source) {
+            let request = QuotaCopyRequest::SendPage { receiver: self.services.shard, first_account: FIRST_ACCOUNT };
+            self.send_copy_request(source, request);
+        }
+        Ok(true)
+    }
+
+    fn hold_message(&mut self, [first_part, second_part]: [u64; 2], message: &Message) {
+        let mut encoded = Vec::new();
+        message.encode(&mut encoded);
+        let parts = [first_part, second_part, self.services.allocate_serial()];
+        self.services.overlay.put_bytes(StateKey::new(QUOTA_OVERRIDES, parts), encoded.into());
+    }
+
+    fn take_held_messages(&mut self, prefix: [u64; 2]) -> Result<Vec<Message>, StateError> {
+        let range = StateKey::get_prefix_range(QUOTA_OVERRIDES, &prefix);
+        let entries = self.services.overlay.scan_bytes(self.context.state, range, usize::MAX)?;
+        entries.iter().for_each(|&(key, _)| self.services.overlay.delete(key));
+        entries.iter().map(|(_, encoded)| Ok(Message::decode(encoded)?)).collect()
+    }
+
     /// A shard that had a vat or a home before its first page has been sent every change since, so it need not wait for the copy.
-    fn has_vat_or_home(&mut self) -> Result<bool, StateError> {
+    fn is_in_use(&mut self) -> Result<bool, StateError> {
         let range = StateKey::get_prefix_range(ACCOUNTS, &[]);
         Ok(!self.services.vats.is_empty()
             || !self.services.overlay.scan_bytes(self.context.state, range, 1)?.is_empty())
@@ -136,10 +180,11 @@ impl BuiltInObjects<'_, '_> {
 
     fn finish_quota_copy(&mut self) -> Result<(), StateError> {
         self.save_copy_progress(Progress::Complete);
-        let range = StateKey::get_prefix_range(QUOTA_OVERRIDES, &HELD_REPLY_PREFIX);
-        for (key, encoded) in self.services.overlay.scan_bytes(self.context.state, range, usize::MAX)? {
-            self.services.overlay.delete(key);
-            self.services.router.send(Message::decode(&encoded)?);
+        self.services.quota_copy.may_lack_overrides = false;
+        self.take_held_messages(HELD_REPLY_PREFIX)?.into_iter().for_each(|reply| self.services.router.send(reply));
+        for message in self.take_held_messages(HELD_REGISTRATION_PREFIX)? {
+            let origin = message.sender.shard();
+            self.services.call_ledger(self.context, |ledger, host| ledger.handle_message(origin, 0, message, host))?;
         }
         Ok(())
     }

@@ -3,9 +3,10 @@
 use kenvat_protocol::codec::{decode_value, encode_value};
 use kenvat_protocol::state::{StateError, StateKey, StateReader, WriteBatch};
 use kenvat_protocol::tables::{
-    ACCOUNTS, EXPORTED_TOKENS, HOME_TOKENS, REVOKED_SERIALS, TOKEN_EXPIRIES, TOKENS, WALLET_TOKENS, create_key,
+    ACCEPTED_LOSSES, ACCOUNTS, EXPORTED_TOKENS, HOME_TOKENS, REVOKED_SERIALS, TOKEN_EXPIRIES, TOKENS, WALLET_TOKENS,
+    create_key,
 };
-use kenvat_protocol::{AccountId, Status, TokenHash};
+use kenvat_protocol::{AccountId, ShardId, Status, TokenHash};
 use kenvat_shard_state::Failure;
 use kenvat_shard_state::keys::scan_keys;
 use kenvat_shard_state::object_ids::OPERATOR_ACCOUNT;
@@ -31,15 +32,12 @@ fn decode_trailing_serial<'de, D: Deserializer<'de>>(deserializer: D) -> Result<
 
 /// Appends the writes that delete every token and every list of tokens, or none if `revoked_serials` is `None`.
 pub fn write_token_revocations(
+    shard: ShardId,
     revoked_serials: Option<&[u64]>,
     state: &mut dyn StateReader,
     batch: &mut WriteBatch,
 ) -> Result<(), StateError> {
-    let Some(revoked_serials) = revoked_serials else {
-        // A salvaged shard may number its tokens from below the serials of an earlier restore.
-        batch.delete(REVOKED_SERIALS_KEY);
-        return Ok(());
-    };
+    let Some(revoked_serials) = revoked_serials else { return forget_salvaged_serials(shard, state, batch) };
     batch.put(REVOKED_SERIALS_KEY, &encode_value(&revoked_serials));
     for table in [TOKENS, TOKEN_EXPIRIES, EXPORTED_TOKENS, HOME_TOKENS, WALLET_TOKENS] {
         scan_keys(state, StateKey::get_prefix_range(table, &[]), usize::MAX, |key, _| {
@@ -53,6 +51,24 @@ pub fn write_token_revocations(
         }
         Ok(())
     })
+}
+
+/// Keeps what an earlier restore has revoked, except for the peers of a forced salvage, which may number their tokens from below
+/// those serials. The serials of `shard` itself are in the same state as the record, and so are above it.
+fn forget_salvaged_serials(
+    shard: ShardId,
+    state: &mut dyn StateReader,
+    batch: &mut WriteBatch,
+) -> Result<(), StateError> {
+    let Some(encoded) = state.read_value(REVOKED_SERIALS_KEY)? else { return Ok(()) };
+    let mut revoked_serials: Vec<u64> = decode_value(&encoded)?;
+    for (peer, serial) in (1..).zip(&mut revoked_serials).filter(|&(peer, _)| peer != shard.0) {
+        if state.read_value(create_key(ACCEPTED_LOSSES, peer.into()))?.is_some() {
+            *serial = 0;
+        }
+    }
+    batch.put(REVOKED_SERIALS_KEY, &encode_value(&revoked_serials));
+    Ok(())
 }
 
 impl BuiltInObjects<'_, '_> {

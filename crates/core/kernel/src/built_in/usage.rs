@@ -124,7 +124,8 @@ impl BuiltInObjects<'_, '_> {
         is_status_change: bool,
     ) -> MethodResult {
         self.charge_work(call, MESSAGE_COST * call.shard_count);
-        let (quotas, target) = (self.get_overrides(account)?, self.allocate_reply_target());
+        let quotas = QuotaOverrides(self.get_quotas(account)?.configured.list_limits());
+        let target = self.allocate_reply_target();
         let mut query = UsageQuery { missing_reply_count: 0, usage, quotas };
         let mut scope = QueryScope { account, shard_count: 0 };
         self.query_further_shards(&mut query, &mut scope, call.caller, target)?;

@@ -7,22 +7,19 @@ use kenvat_protocol::message::Message;
 use minicbor::Decoder;
 use minicbor::data::Type;
 
-/// Every other method of those two objects leaves an event, so a new one does unless it is added here.
+/// Every other method of the administration object leaves an event, so a new one does unless it is added here.
 const READ_ONLY_METHODS: &[&str] = &[
     "describe_vat",
     "find_account",
     "get_escrow",
     "get_usage",
     "get_vat_logs",
-    "inspect_offer",
     "list_accounts",
     "list_ledgers",
-    "list_offers",
     "list_sessions",
     "list_stale_shards",
     "list_tokens",
     "list_vats",
-    "read_settlements",
 ];
 /// Only an argument that the method refuses is larger.
 const MAX_ARGUMENT_BYTES: usize = 64 << 10;

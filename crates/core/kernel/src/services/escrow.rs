@@ -99,7 +99,7 @@ impl EscrowRunner {
 fn describe_operator_call(message: &Message) -> Option<AdministrativeEvent> {
     let MessageKind::Call { method, .. } = &message.kind else { return None };
     let is_from_kernel = matches!(message.sender.role(), Some(Role::Kernel | Role::Account));
-    describe_call(message, &String::from_utf8_lossy(method), "offer_id").filter(|_| !is_from_kernel)
+    describe_call(message, "refund_offer", "offer_id").filter(|_| method == "refund_offer" && !is_from_kernel)
 }
 
 impl Services {

@@ -1,7 +1,7 @@
 //! How far the quota overrides have been copied to this shard, and from it to the added ones.
 
 use kenvat_protocol::state::{StateError, StateKey, StateReader};
-use kenvat_protocol::tables::QUOTA_OVERRIDES;
+use kenvat_protocol::tables::{LEDGER_SETTINGS, QUOTA_OVERRIDES};
 use kenvat_protocol::{AccountId, HashSet, ShardId};
 use kenvat_shard_state::StateOverlay;
 use serde::{Deserialize, Serialize};
@@ -21,6 +21,10 @@ pub struct QuotaCopy {
     pub progress: Progress,
     /// The shards to which this leader has sent the first page, or for which it had none.
     pub offered_shards: HashSet<ShardId>,
+    /// The shards that this leader has asked for their first page.
+    pub asked_shards: HashSet<ShardId>,
+    /// False once this leader knows that the shard has all overrides, or gets them from their homes.
+    pub may_lack_overrides: bool,
 }
 
 impl QuotaCopy {
@@ -28,7 +32,11 @@ impl QuotaCopy {
         // Every change reaches the root shard.
         let initial_progress = if shard == ShardId::ROOT { Progress::Complete } else { Progress::NotStarted };
         let progress = overlay.read_record(state, PROGRESS_KEY)?.unwrap_or(initial_progress);
-        Ok(Self { progress, offered_shards: HashSet::default() })
+        let (offered_shards, asked_shards) = Default::default();
+        let may_lack_overrides = progress == Progress::Running
+            || progress == Progress::NotStarted
+                && overlay.scan_bytes(state, StateKey::get_prefix_range(LEDGER_SETTINGS, &[]), 1)?.is_empty();
+        Ok(Self { progress, offered_shards, asked_shards, may_lack_overrides })
     }
 
     pub fn is_in_progress(&self) -> bool {

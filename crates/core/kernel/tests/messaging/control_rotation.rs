@@ -173,3 +173,36 @@ fn rotation_ends_the_controls_of_an_account_from_before_the_list_of_shards() -> 
     assert_retired(&mut harness, control);
     Ok(())
 }
+
+#[test]
+fn returning_shard_runs_no_control_call_before_it_has_heard_of_a_rotation() -> Result {
+    for is_upgrade in [false, true] {
+        let Setup { mut harness, home, thief, vat, shard } = create_setup()?;
+        let (home_shard, vat_id) = (harness.get_vat_id(home).shard(), harness.get_vat_id(vat.root).0);
+        let control = harness.share_reference(vat.control, thief)?;
+        let old_hash = harness.call::<Description>(control, "describe", &NoArguments)?.code_hash;
+        harness.cluster().stop_shard(shard);
+        let (rotation, token) = start_rotation(&mut harness, home);
+        harness.advance_time(Duration::from_secs(1));
+        let call = match is_upgrade {
+            true => {
+                let code = ByteString([SDK_FIXTURE, b"\x00\x02\x01x"].concat());
+                harness.start_call(control, "upgrade", &(BTreeMap::from([("code", code)]),))
+            }
+            false => harness.start_call(control, "delete", &NoArguments),
+        };
+        harness.advance_time(Duration::from_secs(1));
+        // The thief's call thus arrives long before the home's request.
+        harness.cluster().stop_shard(home_shard);
+        harness.cluster().start_shard(shard);
+        harness.advance_time(Duration::from_secs(5));
+        harness.cluster().start_shard(home_shard);
+        harness.wait_for_reply::<Data>(rotation)?;
+
+        assert!(harness.wait_for_reply::<Data>(call).unwrap_err().message().contains("rotat"));
+        let home = harness.open_session(token)?;
+        let control = harness.call(home, "recover_control", &(vat_id,))?;
+        assert_eq!(harness.call::<Description>(control, "describe", &NoArguments)?.code_hash, old_hash);
+    }
+    Ok(())
+}

@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use kenvat_harness::interface::ByteString;
-use kenvat_harness::{Handle, Harness, NoArguments, PendingCall, ShardId, SpawnOptions, Status};
+use kenvat_harness::{Handle, Harness, HarnessOptions, NoArguments, PendingCall, ShardId, SpawnOptions, Status};
 use kenvat_modules::REGISTRY;
+use kenvat_protocol::versions::{FORMAT_VERSION_5, FormatVersion};
 
 use crate::support::{append_custom_section, assert_error, create_map};
 
@@ -49,7 +50,11 @@ fn calls_wait_for_the_new_code_while_its_module_is_fetched() {
 
 #[test]
 fn upgrade_by_hash_is_refused_while_an_inline_one_runs() {
-    let mut harness = Harness::default();
+    [FORMAT_VERSION_5 - 1, FORMAT_VERSION_5].into_iter().for_each(check_exclusion_by_inline_upgrade);
+}
+
+fn check_exclusion_by_inline_upgrade(format_version: FormatVersion) {
+    let mut harness = Harness::new(HarnessOptions { format_version, ..HarnessOptions::default() });
     let home = harness.create_account("alice");
     let home_shard = harness.get_vat_id(home).shard();
     let options = SpawnOptions { shard: Some(ShardId(home_shard.0 % 3 + 1)), is_upgradable: true };
@@ -61,6 +66,9 @@ fn upgrade_by_hash_is_refused_while_an_inline_one_runs() {
     let module = ByteString(append_custom_section(REGISTRY, "new", &[]));
     let first_upgrade = harness.start_call(control, "upgrade", &(create_map([("code", &module)]),));
     let second_upgrade = harness.start_call(control, "upgrade", &(create_map([("code", &hash)]),));
+    // From version 5 on, the first passes through the home too.
+    harness.advance_time(Duration::from_millis(100));
+    harness.cluster().set_commits_paused(home_shard, format_version < FORMAT_VERSION_5);
     harness.wait_for_reply::<()>(first_upgrade).unwrap();
     harness.cluster().set_commits_paused(home_shard, false);
     assert_error(harness.wait_for_reply::<()>(second_upgrade), Status::Overloaded, "already being upgraded");

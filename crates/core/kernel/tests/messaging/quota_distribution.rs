@@ -212,3 +212,50 @@ fn default_quotas_apply_on_all_shards_to_accounts_without_their_own() {
         harness.crash_all_shards();
     }
 }
+
+#[test]
+fn default_quotas_do_not_apply_to_the_operator() {
+    let mut harness = Harness::default();
+    let (administration, token) = (harness.administration(), harness.cluster().admin_token());
+    let quotas: NamedValues = harness.call(administration, "set_default_quotas", &(NamedValues::new(),)).unwrap();
+    let zeros = NamedValues::from_iter(quotas.into_keys().map(|name| (name, 0)));
+    harness.call::<NamedValues>(administration, "set_default_quotas", &(zeros,)).unwrap();
+    for has_own_override in [false, true] {
+        if has_own_override {
+            let quotas: NamedValues = harness.call(administration, "set_settlement_retention", &(1 << 24,)).unwrap();
+            assert!(quotas["max_sessions"] > 0);
+        }
+        for _ in 0..2 {
+            let administration = harness.open_session(token).unwrap();
+            harness.request_token(administration, "export_token", &administration).unwrap();
+            harness.crash_all_shards();
+        }
+    }
+    assert_error(harness.try_create_account("alice"), Status::QuotaExceeded, "max_sessions");
+}
+
+#[test]
+fn added_shard_takes_no_purse_before_it_knows_the_disabled_accounts() {
+    for other_account_count in [0, 600] {
+        let mut harness = Harness::default();
+        let home = add_shard_unknown_to_home(&mut harness, other_account_count);
+        set_shard_count(&mut harness, 2);
+        let bank = harness.create_account("bank");
+        assert_eq!(harness.get_vat_id(bank).shard(), ShardId::ROOT);
+        let mint = harness.create_ledger(bank, &LedgerOptions::<Handle>::new("coin", Supply::Units(1))).unwrap();
+        assert_eq!(harness.get_vat_id(mint).shard(), ShardId::ROOT);
+        let ledger = harness.call(mint, "get_ledger", &NoArguments).unwrap();
+        let key = tables::create_key(tables::QUOTA_OVERRIDES, harness.get_vat_id(home).0);
+        harness.call::<()>(harness.administration(), "set_account_disabled", &("alice", true)).unwrap();
+        harness.run_until_idle();
+
+        let home_shard = harness.get_vat_id(home).shard();
+        harness.cluster().stop_shard(home_shard);
+        set_shard_count(&mut harness, 3);
+        assert!(!harness.cluster().get_state(ADDED_SHARD).values.contains_key(&key));
+        harness.cluster().set_faults(Faults::FREQUENT);
+        let purse: Handle = harness.call(ledger, "create_purse", &(create_map([("spread", &2)]),)).unwrap();
+        assert_eq!(harness.call::<u64>(purse, "get_id", &NoArguments).unwrap() >> 39, 2);
+        assert!(harness.cluster().get_state(ADDED_SHARD).values.contains_key(&key));
+    }
+}

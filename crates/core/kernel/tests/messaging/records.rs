@@ -1,8 +1,9 @@
 //! The log of administrative actions, and the counters of usage, across failovers.
 
-use kenvat_harness::interface::{Decode, decode_payload};
+use kenvat_harness::interface::{ByteString, Decode, decode_payload};
 use kenvat_harness::{Faults, Handle, Harness, NoArguments, ShardId};
 use kenvat_modules::COUNTER;
+use kenvat_protocol::Token;
 use kenvat_protocol::events::{AdministrativeEvent, read_events};
 
 use crate::support::{NamedValues, get_usage};
@@ -58,4 +59,24 @@ fn each_accepted_action_leaves_one_event_and_no_read_does() {
     assert!(events.iter().all(|event| event.actor.token_label.as_deref() == Some("administrator")), "{events:?}");
     let [(name, value)] = &events[40].arguments[..] else { panic!("{events:?}") };
     assert_eq!((&**name, decode_payload(value, &mut [])), ("offer_id", Ok(19)));
+}
+
+#[test]
+fn unknown_method_of_an_escrow_leaves_no_event() {
+    let mut harness = Harness::default();
+    let EscrowEntry { inspection } = harness.call(harness.administration(), "get_escrow", &(2,)).unwrap();
+    harness.call::<()>(inspection, "refund_all", &NoArguments).unwrap_err();
+    assert_eq!(list_events(&mut harness), []);
+}
+
+#[test]
+fn event_of_a_token_that_revokes_itself_has_its_label() {
+    let mut harness = Harness::default();
+    let (administration, token) = (harness.administration(), Token { shard: ShardId::ROOT, secret: [7; 32] });
+    let hash = ByteString(token.to_hash().0.into());
+    harness.call::<NamedValues>(administration, "export_token", &(administration, &hash, "support")).unwrap();
+    let support = harness.open_session(token).unwrap();
+    harness.start_call(support, "revoke_token", &(hash,));
+    let event = list_events(&mut harness).pop().unwrap();
+    assert_eq!((&*event.action, event.actor.token_label.as_deref()), ("revoke_token", Some("support")));
 }

@@ -6,6 +6,7 @@ use kenvat_harness::interface::{ByteString, Data, Decode, Encode, encode_payload
 use kenvat_harness::{Handle, Harness, HarnessOptions, NoArguments, ShardId, SpawnOptions, SpawnedVat, Status};
 use kenvat_kernel::KernelOptions;
 use kenvat_modules::{COUNTER, REGISTRY};
+use kenvat_protocol::versions::{FORMAT_VERSION_5, FormatVersion};
 use kenvat_protocol::{CodeHash, Token, tables};
 
 use crate::support::{append_custom_section, assert_error, create_map, get_usage, list_items};
@@ -165,7 +166,11 @@ fn upgrade_by_hash_is_not_overtaken_while_it_waits_for_its_module() {
 
 #[test]
 fn upgrade_by_hash_excludes_others_across_leaders_and_fails_once_another_has_replaced_it() {
-    let mut harness = Harness::default();
+    [FORMAT_VERSION_5 - 1, FORMAT_VERSION_5].into_iter().for_each(check_replacement_of_waiting_upgrade);
+}
+
+fn check_replacement_of_waiting_upgrade(format_version: FormatVersion) {
+    let mut harness = Harness::new(HarnessOptions { format_version, ..HarnessOptions::default() });
     let home = harness.create_account("alice");
     let control = spawn_remote_registry(&mut harness, home);
     let control = harness.export_token(home, control).and_then(|token| harness.open_session(token)).unwrap();
@@ -179,8 +184,13 @@ fn upgrade_by_hash_excludes_others_across_leaders_and_fails_once_another_has_rep
     assert_error(harness.upgrade_vat(control, &code), Status::Overloaded, "already being upgraded");
 
     harness.advance_time(Duration::from_secs(3600));
-    harness.upgrade_vat(control, &code).unwrap();
+    let second_upgrade = harness.start_call(control, "upgrade", &(create_map([("code", &ByteString(code.clone()))]),));
+    harness.advance_time(Duration::from_secs(1));
+    // From version 5 on, it passes through the home too.
+    let early_result = harness.poll_reply::<()>(second_upgrade);
+    assert_eq!(early_result.is_some(), format_version < FORMAT_VERSION_5);
     harness.cluster().start_shard(home_shard);
+    early_result.unwrap_or_else(|| harness.wait_for_reply(second_upgrade)).unwrap();
     assert_error(harness.wait_for_reply::<()>(first_upgrade), Status::LimitExceeded, "later upgrade");
     let description: Description = harness.call(control, "describe", &NoArguments).unwrap();
     assert_eq!(description.code_hash, Some(CodeHash::from_code(&code).to_string()));

@@ -119,7 +119,7 @@ impl Worker {
                 if chunk_count == progress.chunk_count && requesters.is_empty() =>
             {
                 let mut batch =
-                    build_final_batch(revoked_serials.as_deref(), &mut self.storage.state_reader(shard), rng);
+                    build_final_batch(shard, revoked_serials.as_deref(), &mut self.storage.state_reader(shard), rng);
                 let token_policy = revoked_serials.map_or(TokenPolicy::Keep, |_| TokenPolicy::Revoke);
                 batch.iter_mut().for_each(|batch| batch.put(TOKEN_POLICY_KEY, &encode_value(&token_policy)));
                 if let (Ok(batch), ShardId::ROOT) = (&mut batch, shard) {

@@ -1,16 +1,26 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use kenvat_harness::SpawnOptions;
-use kenvat_interface::{AccountPurse, ByteString, Data, Handle, LedgerOptions, NoArguments, Result, Status};
+use kenvat_harness::{HarnessOptions, SpawnOptions};
+use kenvat_interface::{AccountPurse, ByteString, Data, Decode, Handle, LedgerOptions, NoArguments, Result, Status};
+use kenvat_kernel::restore::build_final_batch;
 use kenvat_modules::{COUNTER, SWAP_AGENT};
 use kenvat_protocol::ShardId;
+use kenvat_protocol::tables::{ACCEPTED_LOSSES, create_key};
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
 
 use super::{create_faulty_market, create_options, list_items};
 use crate::market::{ITEMS, Market, UNITS, assert_error, create_payout_receipt, create_terms};
 use crate::policy::{answer_request, open_governed_ledger};
 
 const DISABLED: &str = "the operator has disabled account";
+
+#[derive(Decode)]
+#[value(crate = kenvat_interface, extensible)]
+struct ListedLedger {
+    vat: u64,
+}
 
 pub fn set_disabled(market: &mut Market, name: &str, is_disabled: bool) -> Result {
     let administration = market.administration();
@@ -225,4 +235,68 @@ fn bad_deletion_has_no_effect() -> Result {
         "unknown quota",
     );
     market.call::<Data>(home, "get_account", &NoArguments).map(drop)
+}
+
+#[test]
+fn ledger_that_is_being_created_passes_to_the_heir_or_fails() -> Result {
+    for stopped_shard in [2, 4].map(ShardId) {
+        let mut market = Market::new(HarnessOptions { shard_count: 4, ..HarnessOptions::default() });
+        // Both homes avoid the shards that stop.
+        let [issuer, _, heir] = ["issuer", "unused", "estate"].map(|name| market.create_account(name));
+        let options = LedgerOptions::<Handle> { partition_count: Some(4), ..LedgerOptions::new("coin", UNITS) };
+        market.cluster().stop_shard(stopped_shard);
+        (0..4).for_each(|_| _ = market.start_call(issuer, "create_ledger", &(&options,)));
+        market.advance_time(Duration::from_secs(1));
+        let administration = market.administration();
+        let deletion = market.start_call(administration, "delete_account", &("issuer", "estate"));
+        market.advance_time(Duration::from_secs(1));
+        market.cluster().start_shard(stopped_shard);
+        market.wait_for_reply::<()>(deletion)?;
+        market.run_until_idle();
+        for ListedLedger { vat } in list_items(&mut market, administration, "list_ledgers") {
+            market.call::<Handle>(heir, "recover_mint", &(vat,))?;
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn home_of_a_deleted_account_names_the_deletion() -> Result {
+    let mut market = Market::default();
+    let (home, bob) = (market.home, market.create_account("bob"));
+    let passed_home = market.share_reference(bob, home)?;
+    delete_account(&mut market, "bob", "alice")?;
+    assert_error(market.call::<Data>(passed_home, "get_account", &NoArguments), Status::Retired, "has deleted account");
+    Ok(())
+}
+
+#[test]
+fn restore_that_keeps_the_tokens_keeps_the_block_of_one_that_has_revoked_them() -> Result {
+    let mut market = Market::default();
+    let (home, dormant_home) = (market.home, market.create_account("dormant"));
+    let passed_home = market.share_reference(dormant_home, home)?;
+    market.call::<()>(home, "set_reference", &("dormant", passed_home))?;
+    market.restore_all_shards();
+    for is_salvage in [false, true] {
+        market.run_until_idle();
+        let cluster = market.cluster();
+        for shard in cluster.shard_ids() {
+            cluster.stop_shard(shard);
+            let (state, mut rng) = (cluster.get_state(shard), ChaCha8Rng::seed_from_u64(1));
+            for peer in (1..=3).filter(|_| is_salvage) {
+                state.values.insert(create_key(ACCEPTED_LOSSES, peer), Default::default());
+            }
+            let batch = build_final_batch(shard, None, state, &mut rng).unwrap();
+            state.apply_batch(&batch.into_bytes()).unwrap();
+            cluster.start_shard(shard);
+        }
+        let token = market.cluster().admin_token();
+        let administration = market.open_session(token)?;
+        let token = market.request_token(administration, "rotate_token", &"alice")?;
+        let home = market.open_session(token)?;
+        let passed_home = market.call(home, "get_reference", &("dormant",))?;
+        assert_error(market.export_token(passed_home, passed_home), Status::Forbidden, "exports none");
+        market.export_token(home, home)?;
+    }
+    Ok(())
 }
