@@ -12,6 +12,7 @@ use kenvat_shard_state::cost::{Credit, FUEL_PER_NANOSECOND, get_fuel_cost};
 use kenvat_shard_state::{Admission, Flow, Payer, WorkKind, create_overload_refusal, send_attestation};
 
 use crate::Context;
+use crate::built_in::BuiltInObjects;
 use crate::flow_receiver::FlowReceiver;
 use crate::metered_state::MeteredState;
 use crate::services::Services;
@@ -57,7 +58,7 @@ impl LedgerDispatcher<'_, '_> {
 
     /// Passes a call of a ledger's object to the entry.
     #[inline]
-    fn run_call(&mut self, message: Message) -> Result<(), StateError> {
+    fn run_call(&mut self, mut message: Message) -> Result<(), StateError> {
         let (sender, account, router) = (message.sender, message.account, &mut self.services.router);
         if let MessageKind::Call { method, reply, .. } = &message.kind {
             if method == ATTEST_METHOD {
@@ -70,6 +71,10 @@ impl LedgerDispatcher<'_, '_> {
                 router.refuse_message(message, &create_overload_refusal(cause));
                 return Ok(());
             }
+        }
+        if matches!(&message.kind, MessageKind::Call { target, .. } if target.restriction.is_some()) {
+            BuiltInObjects { services: self.services, sessions: self.sessions, context: self.context }
+                .intercept_facet_reply(&mut message);
         }
         let token = if is_delegated_session_id(sender.0) {
             self.sessions.find_token_id(sender, self.services, self.context)?.unwrap_or(Owner::UNKNOWN_TOKEN)

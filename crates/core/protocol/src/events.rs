@@ -126,7 +126,8 @@ impl AdministrativeEvent {
             OperatorRequest::Control(_) | OperatorRequest::DeclareLost { .. } => None,
             // The worker reports it to the control group, which may be unavailable until then.
             OperatorRequest::VouchForDisk { .. } => None,
-            OperatorRequest::ResetTime { shard, generation, .. } => {
+            OperatorRequest::ResetTime { shard, generation, .. }
+            | OperatorRequest::ResetTimeFrom { shard, generation, .. } => {
                 create_event(*shard, "reset_time", &[("generation", generation)])
             }
             OperatorRequest::Payouts { shard, request, .. } => {

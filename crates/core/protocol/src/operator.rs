@@ -45,6 +45,8 @@ pub enum OperatorRequest {
     QueryShard { shard: ShardId, query: ShardQuery, is_retry: bool },
     /// Is sent with the join token before a join, and is refused if a node with these versions cannot be a member.
     CheckVersions(VersionRange),
+    /// Like `ResetTime`, from format version 5 on. The references that have expired by `highest_time_us` stay expired.
+    ResetTimeFrom { worker: WorkerId, shard: ShardId, generation: u32, highest_time_us: u64 },
 }
 
 /// A read of a shard's records whose answer is not written to its log. The answer reflects every change that was confirmed before the request.
@@ -69,9 +71,10 @@ impl OperatorRequest {
             Self::GetWorkerStatus { worker } | Self::DeclareLost { worker, .. } | Self::Payouts { worker, .. } => {
                 Some(worker)
             }
-            Self::ResetTime { worker, .. } | Self::VouchForDisk { worker, .. } | Self::Backup { worker, .. } => {
-                Some(worker)
-            }
+            Self::ResetTime { worker, .. }
+            | Self::ResetTimeFrom { worker, .. }
+            | Self::VouchForDisk { worker, .. }
+            | Self::Backup { worker, .. } => Some(worker),
             Self::GetClusterMap
             | Self::CheckVersions(_)
             | Self::Control(_)

@@ -122,10 +122,14 @@ impl ShardClock {
     }
 
     /// Starts `generation`, and sets the shard's time to the cluster's if it is more than `max_lead` ahead.
+    ///
+    /// What has expired by `highest_time_us`, the time of any shard, stays expired here too. An idle shard has not stored that time,
+    /// although a token on another shard may have ended with it.
     pub fn reset_time(
         &mut self,
         max_lead: Duration,
-        (generation, shard_count): (u32, u32),
+        (generation, highest_time_us): (u32, u64),
+        shard_count: u32,
         clock: Clock,
         overlay: &mut StateOverlay,
         state: &mut dyn StateReader,
@@ -134,22 +138,24 @@ impl ShardClock {
         let is_ahead = |time_us: u64| Duration::from_micros(time_us.saturating_sub(unix_time_us)) > max_lead;
         let is_committed = !is_ahead(read_limit_us(state)?) && read_history(state)?.generation >= generation;
         let previous_time_us = self.update_time(clock).max(self.stored_limit_us);
-        let history = &mut self.history;
-        let outcome = if is_ahead(previous_time_us) {
-            history.generation = generation.max(history.generation + 1);
+        let (history, must_decrease) = (&mut self.history, is_ahead(previous_time_us));
+        if !must_decrease && history.generation >= generation {
+            return Ok(if is_committed { ResetOutcome::Committed } else { ResetOutcome::Uncommitted });
+        }
+        history.generation = generation.max(history.generation + 1);
+        let previous_time_us = previous_time_us.max(highest_time_us);
+        if is_ahead(previous_time_us) {
             history.resets.retain(|reset| reset.previous_time_us > previous_time_us);
             history.resets.push(TimeReset { generation: history.generation, shard_count, previous_time_us });
+        }
+        let mut outcome = ResetOutcome::Uncommitted;
+        if must_decrease {
             let decrease_us = self.time.time_us.saturating_sub(unix_time_us);
             history.total_decrease_us += decrease_us;
             (self.time.time_us, self.stored_limit_us) = (unix_time_us, 0);
             self.steady.request_checkpoint(clock.now);
-            ResetOutcome::Decreased { decrease_us }
-        } else if history.generation < generation {
-            history.generation = generation;
-            ResetOutcome::Uncommitted
-        } else {
-            return Ok(if is_committed { ResetOutcome::Committed } else { ResetOutcome::Uncommitted });
-        };
+            outcome = ResetOutcome::Decreased { decrease_us };
+        }
         overlay.put_record(TIME_RESETS_KEY, history);
         self.time = history.create_time(self.time.origin.shard, self.time.time_us);
         Ok(outcome)

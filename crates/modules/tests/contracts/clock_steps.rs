@@ -170,3 +170,33 @@ fn offers_end_on_time_after_a_reset() -> Result {
     }
     Ok(())
 }
+
+#[test]
+fn reference_that_has_expired_on_one_shard_stays_expired_on_an_idle_one() -> Result {
+    for offset_us in [0, TWO_DAYS_US] {
+        let mut market = Market::default();
+        let (purse, idle_home) = (market.open_ledger(UNITS).treasury, market.create_account("bob"));
+        // The shard of a purse's caller checks the expiry.
+        let idle_shard = market.get_vat_id(idle_home).shard();
+        market.cluster().set_clock_offset(offset_us);
+        let expiry_us = market.get_time_us() + 3_600_000_000;
+        let expiring_purse = market.attenuate(purse, None, Some(expiry_us))?;
+        let [passed_purse, lasting_purse] =
+            [expiring_purse, purse].map(|reference| market.share_reference(reference, idle_home).unwrap());
+        market.assert_balance(passed_purse, 1000);
+        market.cluster().stop_shard(idle_shard);
+        market.cluster().set_clock_offset(TWO_DAYS_US);
+        market.advance_time(61 * MINUTE * u32::from(offset_us > 0) + MINUTE);
+        assert_error(market.call::<u64>(expiring_purse, "get_balance", &NoArguments), Status::Forbidden, "expired");
+
+        market.cluster().set_clock_offset(0);
+        market.cluster().start_shard(idle_shard);
+        reset_time(&mut market);
+        market.crash_all_shards();
+        assert_error(market.call::<u64>(passed_purse, "get_balance", &NoArguments), Status::Forbidden, "expired");
+        let expiry_us = market.get_time_us() + 60_000_000;
+        let new_purse = market.attenuate(lasting_purse, None, Some(expiry_us))?;
+        market.assert_balance(new_purse, 1000);
+    }
+    Ok(())
+}

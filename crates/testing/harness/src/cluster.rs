@@ -89,8 +89,9 @@ impl Cluster {
     pub fn reset_time(&mut self) {
         let (clock, max_lead) = (self.clock(), Duration::from_secs(2));
         let generation = 1 + self.get_statuses().map(|status| status.time_generation).max().unwrap_or(0);
+        let highest_time_us = self.get_statuses().map(|status| status.time_us).max().unwrap_or(0);
         for host in &mut self.hosts {
-            host.call_shard(clock, |shard, context| shard.reset_time(max_lead, generation, context));
+            host.call_shard(clock, |shard, context| shard.reset_time(max_lead, (generation, highest_time_us), context));
         }
     }
 

@@ -8,6 +8,7 @@ use kenvat_protocol::ShardId;
 use kenvat_protocol::operator::{OperatorRequest, OperatorResponse};
 use kenvat_protocol::problem::{ProblemKind, format_duration, format_ids};
 use kenvat_protocol::status::{ShardStatus, WorkerStatus};
+use kenvat_protocol::versions::{FORMAT_VERSION_5, FormatVersion};
 use kenvat_server::health::{ClusterHealth, Condition};
 use serde::Serialize;
 use serde_json::json;
@@ -46,7 +47,7 @@ pub async fn reset_time(arguments: &Arguments, output: Output) -> Result<()> {
     if arguments.yes {
         arguments
             .connection
-            .limit_duration(reset_shards(&operator, &statuses), "some shards may still be ahead")
+            .limit_duration(reset_shards(&operator, &statuses, map.formats.active), "some shards may still be ahead")
             .await?;
     }
 
@@ -66,11 +67,18 @@ fn list_leads(status: &WorkerStatus) -> impl Iterator<Item = ShardLead> {
 }
 
 /// A shard that is not ahead needs the next generation too, for the expiries that it gives to references to the others.
-async fn reset_shards(operator: &Operator, statuses: &[WorkerStatus]) -> Result<()> {
+/// The highest time is reset last, so that a repeat of an interrupted command finds it again.
+async fn reset_shards(operator: &Operator, statuses: &[WorkerStatus], format_version: FormatVersion) -> Result<()> {
     let shards = statuses.iter().flat_map(|status| status.shards.iter().map(|shard| (status.worker, shard)));
     let generation = 1 + shards.clone().map(|(_, shard)| shard.time_generation).max().unwrap_or(0);
+    let mut shards = Vec::from_iter(shards);
+    shards.sort_by_key(|(_, shard)| shard.time_us);
+    let highest_time_us = shards.last().map_or(0, |(_, shard)| shard.time_us);
     for (worker, &ShardStatus { shard, .. }) in shards {
-        let request = OperatorRequest::ResetTime { worker, shard, generation };
+        let request = match format_version >= FORMAT_VERSION_5 {
+            true => OperatorRequest::ResetTimeFrom { worker, shard, generation, highest_time_us },
+            false => OperatorRequest::ResetTime { worker, shard, generation },
+        };
         while operator.send_request(request.clone()).await.context("repeat the command")? == OperatorResponse::Pending {
             tokio::time::sleep(POLL_INTERVAL).await;
         }
@@ -84,7 +92,8 @@ fn format_leads(leads: &[ShardLead]) -> String {
     }
     let rows = leads.iter().map(|lead| [lead.shard.to_string(), format_duration(Duration::from_micros(lead.lead_us))]);
     format!(
-        "{}\n\nAfter a reset, a contract's timer that was set while its shard was ahead fires late by that much.",
+        "{}\n\nAfter a reset, a contract's timer that was set while its shard was ahead fires late by that much. On every \
+         shard, the tokens and references that expire before the highest of these times end.",
         format_table(["SHARD", "AHEAD BY"], rows)
     )
 }

@@ -13,6 +13,7 @@ mod control;
 mod control_rotation;
 mod directory;
 mod event_log;
+mod expiring_facets;
 mod exported_tokens;
 mod holdings;
 mod home;

@@ -4,7 +4,7 @@
 use bytes::Bytes;
 use kenvat_protocol::codec::{decode_value, encode_value};
 use kenvat_protocol::events::AdministrativeEvent;
-use kenvat_protocol::message::{Message, MessageKind, ObjectReference, ReplyTarget};
+use kenvat_protocol::message::{Expiry, Message, MessageKind, ObjectReference, ReplyTarget};
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::tables::{PENDING_CALLS, create_key};
 use kenvat_protocol::{AccountId, CodeHash, ShardId, Status, TokenHash, VatId};
@@ -219,6 +219,8 @@ pub enum Continuation {
     /// Like `UsageQueryWithScope`, but the caller gets null.
     StatusChange(UsageQuery, QueryScope),
     FacetClosure(FacetClosure),
+    /// Waits for a ledger's facet, which gets this expiry.
+    ExpiringFacet(Expiry),
 }
 
 /// A built-in method that waits for replies.
@@ -487,6 +489,9 @@ impl BuiltInObjects<'_, '_> {
                 if !self.continue_facet_closure(closure, pending_call.caller, call_id)? {
                     self.save_pending_call(call_id, &pending_call);
                 }
+            }
+            Continuation::ExpiringFacet(expiry) => {
+                self.forward_expiring_facet(expiry, pending_call.caller, status, reply)
             }
             Continuation::Holdings(page) => {
                 if !self.continue_holding_page(page, pending_call.caller, reply) {

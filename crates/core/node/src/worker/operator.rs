@@ -123,6 +123,7 @@ impl Worker {
         }
         if let OperatorRequest::Payouts { shard, .. }
         | OperatorRequest::ResetTime { shard, .. }
+        | OperatorRequest::ResetTimeFrom { shard, .. }
         | OperatorRequest::QueryShard { shard, .. }
         | OperatorRequest::Backup { shard, .. } = request
             && let Some(group_index) = self.find_busy_group(shard)
@@ -142,6 +143,7 @@ impl Worker {
         let queried_shard = match request {
             OperatorRequest::Payouts { shard, .. }
             | OperatorRequest::ResetTime { shard, .. }
+            | OperatorRequest::ResetTimeFrom { shard, .. }
             | OperatorRequest::QueryShard { shard, .. } => Some(shard),
             _ => None,
         };
@@ -190,7 +192,10 @@ impl Worker {
             OperatorRequest::Backup { shard, request, .. } => {
                 return self.handle_backup_request(Requester { client, request_id }, shard, request);
             }
-            OperatorRequest::ResetTime { shard, generation, .. } => self.reset_shard_time(shard, generation),
+            OperatorRequest::ResetTime { shard, generation, .. } => self.reset_shard_time(shard, generation, 0),
+            OperatorRequest::ResetTimeFrom { shard, generation, highest_time_us, .. } => {
+                self.reset_shard_time(shard, generation, highest_time_us)
+            }
             OperatorRequest::ConfirmJoin { node, address, map_version } => {
                 let has_moved = map.version > map_version
                     && map.get_node(node).is_some_and(|record| record.descriptor.address != address);

@@ -94,9 +94,10 @@ impl Worker {
         &mut self,
         shard: ShardId,
         generation: u32,
+        highest_time_us: u64,
     ) -> Result<OperatorResponse, OperatorError> {
         self.query_kernel(shard, |kernel, context| {
-            let is_committed = kernel.reset_time(MAX_SHARD_LEAD, generation, context)?;
+            let is_committed = kernel.reset_time(MAX_SHARD_LEAD, (generation, highest_time_us), context)?;
             Ok(if is_committed { OperatorResponse::Done } else { OperatorResponse::Pending })
         })
     }

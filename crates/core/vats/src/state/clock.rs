@@ -31,12 +31,18 @@ impl Vats {
     pub fn reset_time(
         &mut self,
         max_lead: Duration,
-        generation: u32,
+        (generation, highest_time_us): (u32, u64),
         context: &mut VatContext,
     ) -> Result<ResetOutcome, StateError> {
         let Shared { clock, overlay, scheduling, .. } = &mut self.shared;
-        let outcome =
-            clock.reset_time(max_lead, (generation, context.shard_count), context.clock, overlay, context.state)?;
+        let outcome = clock.reset_time(
+            max_lead,
+            (generation, highest_time_us),
+            context.shard_count,
+            context.clock,
+            overlay,
+            context.state,
+        )?;
         if let ResetOutcome::Decreased { decrease_us } = outcome {
             scheduling.wakeups.advance_ledger_deadlines(decrease_us, overlay);
         }

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use kenvat_interface::{
-    Data, Handle, NoArguments, Receipt, Result, Status, WalletContents, WalletOptions, WalletPurse, encode_payload,
+    Data, Encode, Handle, NoArguments, Receipt, Result, Status, WalletContents, WalletOptions, WalletPurse,
+    encode_payload,
 };
 use kenvat_modules::{COUNTER, SWAP_AGENT};
 use kenvat_protocol::session::{ClientHandle, Command};
@@ -143,4 +144,45 @@ fn named_references_of_a_wallet_expire_with_it_unless_they_only_receive() -> Res
         assert_error(market.call::<Data>(references[name], method, &NoArguments), Status::Forbidden, "expired");
     }
     market.transfer(ledger.treasury, references["till"], 1)
+}
+
+#[test]
+fn facet_expires_with_the_reference_that_has_returned_it() -> Result {
+    for seed in 0..3 {
+        let mut market = create_faulty_market(seed);
+        let ledger = market.open_ledger(UNITS);
+        let purse = market.call(ledger.treasury, "withdraw", &(100, BTreeMap::from([("spread", seed)])))?;
+        let [deposit, read_only] =
+            ["get_deposit_facet", "get_read_only_facet"].map(|method| market.query(purse, method));
+        let expiry_us = market.get_time_us() + DAY_US;
+        // Each row has the target, the method, its arguments, a method of the result, and whether that expires.
+        let cases: [(Handle, &str, &dyn Encode, &str, bool); 10] = [
+            (purse, "get_deposit_facet", &NoArguments, "get_id", true),
+            (deposit, "get_deposit_facet", &NoArguments, "get_id", true),
+            (purse, "get_read_only_facet", &NoArguments, "get_balance", true),
+            (read_only, "get_read_only_facet", &NoArguments, "get_balance", true),
+            (purse, "create_spending_facet", &(5,), "get_spending_limit", true),
+            (ledger.mint, "get_treasury", &NoArguments, "get_balance", true),
+            (ledger.mint, "get_auditor", &NoArguments, "get_info", true),
+            (purse, "get_ledger", &NoArguments, "get_info", false),
+            (purse, "withdraw", &(5,), "get_balance", false),
+            (ledger.public_facet, "create_purse", &NoArguments, "get_balance", false),
+        ];
+        let results = cases.map(|(target, method, arguments, probe, _)| {
+            let target = market.attenuate(target, None, Some(expiry_us)).unwrap();
+            let result = market.call(target, method, arguments).unwrap();
+            market.query::<Data>(result, probe);
+            result
+        });
+        let expiring_deposit = market.attenuate(deposit, None, Some(expiry_us))?;
+        let refusal = market.call::<Handle>(expiring_deposit, "get_read_only_facet", &NoArguments);
+        assert_error(refusal, Status::Forbidden, "needs a full purse");
+
+        market.advance_time(Duration::from_micros(DAY_US));
+        for ((_, method, _, probe, expires), result) in cases.into_iter().zip(results) {
+            let status = market.call::<Data>(result, probe, &NoArguments).err().map(|error| error.status());
+            assert_eq!(status, expires.then_some(Status::Forbidden), "the result of {method}");
+        }
+    }
+    Ok(())
 }

@@ -1,0 +1,14 @@
+# `reset-time` revives an expired facet on an idle shard
+
+**Found by** an independent test of clocks (case `reset_time_revives_wallet_facet`).
+
+**Symptom.** A token expires while the clocks are ahead. After a restart with correct clocks and `reset-time`, a spending facet that it had passed on pays again, for the whole lead.
+
+**Cause.** A shard stores its time only with a batch, and a reset kept expired only what that stored time had passed.
+
+**Fix.** The command gives every shard the highest time of any. Whichever shard has refused a reference, or ended its token, has stored a time at least as high.
+
+**Cost.** If only some shards were ahead, the others' references that expire within that lead end too. It takes effect at `finalize-upgrade`. Between the restart and the command, an idle
+shard still has only its own time, and so has one that is unavailable during the command.
+
+**Test.** `reference_that_has_expired_on_one_shard_stays_expired_on_an_idle_one`.

@@ -1,0 +1,20 @@
+# A returned facet outlives the expiry of its source
+
+**Found by** reading the manual, which listed it as a risk.
+
+**Symptom.** The borrower of a purse that expires in an hour calls `create_spending_facet`, and spends for ever. `get_treasury` of an expiring mint does the same.
+
+**Cause.** A ledger returned every reference without a restriction.
+
+**Fix.** If an expiring reference is asked for a facet, a treasury or an auditor facet, the answer passes through the kernel of the caller's shard, which adds the expiry. It takes effect at
+`finalize-upgrade`. A call through a reference without a restriction pays one test.
+
+**What cannot be inherited.**
+
+| Result | Why not |
+|---|---|
+| The list of methods | A lender that permits only `get_deposit_facet` wants the facet to permit `deposit`. The permission to call a method is the permission to have its result. |
+| The purse from `withdraw` | It is the caller's own, like a purse to which it could have transferred the amount. |
+| A contract's or a home's results, and those through a forwarder | The kernel cannot tell a right that derives from the target from one that the caller has stored there, such as its own purse in a registry. |
+
+**Test.** `facet_expires_with_the_reference_that_has_returned_it` has a row for each method of a ledger that returns a reference.
