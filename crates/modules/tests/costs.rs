@@ -1,5 +1,6 @@
 //! Every built-in method and system method, with its largest arguments and with malformed ones, allocates and writes no
 //! more than a multiple of what it is charged. The methods come from the objects' own descriptions, so a new one is covered.
+//! A ledger's methods also run after they have waited, and on a large purse.
 //! For the times, run `cargo test --release -p kenvat-modules --test costs -- --ignored --nocapture`.
 
 #[allow(dead_code, reason = "the other tests use the rest")]
@@ -68,6 +69,8 @@ impl Decode<'_> for AnyValue {
 struct Meter {
     market: Market,
     costs: Vec<Cost>,
+    /// The source and the destination of a transfer between shards, which precedes each call so that the call waits.
+    preceding_transfer: Option<(Handle, Handle)>,
 }
 
 /// Returns the largest amount, in which no two items form a range.
@@ -124,6 +127,9 @@ impl Meter {
         self.market.advance_time(Duration::from_secs(3));
         let (initial_totals, start, mut status) = (self.read_totals(method), Instant::now(), None);
         let allocations = allocation_counter::measure(|| {
+            if let Some((source, destination)) = self.preceding_transfer {
+                self.market.start_call(source, "transfer", &(destination, Amount::from_items([])));
+            }
             let call = self.market.start_call(target, method, arguments);
             self.market.advance_time(Duration::from_millis(30));
             status = self.market.poll_reply::<AnyValue>(call).and_then(Result::err).map(|error| error.status());
@@ -262,13 +268,14 @@ impl Meter {
         }
     }
 
-    fn measure_ledger(&mut self, has_journal: bool) {
+    fn measure_ledger(&mut self, has_journal: bool, is_waiting: bool) {
         let ledger = self.market.open_ledger(ITEMS);
         if has_journal {
             self.market.call::<()>(ledger.mint, "enable_journal", &(10_000,)).unwrap();
         }
         let purse = self.market.open_purse(ledger, create_items(0, MAX_ITEM_COUNT));
         let auditor = self.market.query(ledger.mint, "get_auditor");
+        self.preceding_transfer = is_waiting.then(|| (self.open_remote_purse(ledger.treasury), ledger.treasury));
         let mut serial = 0;
         for target in [ledger.treasury, ledger.mint, ledger.public_facet, auditor] {
             let methods = self.list_ledger_methods(target);
@@ -289,6 +296,35 @@ impl Meter {
                     _ => return None,
                 })
             });
+        }
+    }
+
+    fn open_remote_purse(&mut self, purse: Handle) -> Handle {
+        let location = BTreeMap::from([("spread", self.market.get_vat_id(purse).shard().0)]);
+        self.market.call(purse, "withdraw", &(Amount::from_items([]), location)).unwrap()
+    }
+
+    /// Each item of an amount is in another chunk of the purse, and the purse has a page of the largest offers.
+    fn measure_large_purse(&mut self) {
+        const AMOUNT_COUNT: u64 = 32;
+        let ledger = self.market.open_ledger(ITEMS);
+        let [purse, destination] = [(); 2].map(|()| self.market.open_purse(ledger, Amount::from_items([])));
+        let create_amount =
+            |index| Amount::from_items((0..MAX_ITEM_COUNT as u64).map(|item| 2 * (item * AMOUNT_COUNT + index)));
+        for index in 0..AMOUNT_COUNT {
+            self.market.transfer(ledger.treasury, purse, create_amount(index)).unwrap();
+        }
+        for index in 1..=64 {
+            let terms = create_terms(create_items(index, MAX_ITEM_COUNT), []).with_timeout(Duration::from_secs(3600));
+            self.market.open_offer(ledger.treasury, purse, terms);
+        }
+        let remote_purse = self.open_remote_purse(purse);
+        for (index, is_waiting) in [(0, false), (1, true)] {
+            self.preceding_transfer = is_waiting.then_some((remote_purse, purse));
+            self.measure_call(purse, "transfer", &(destination, create_amount(index)));
+            self.measure_call(purse, "list_items", &NoArguments);
+            self.preceding_transfer = is_waiting.then_some((remote_purse, ledger.treasury));
+            self.measure_call(ledger.treasury, "list_holds", &NoArguments);
         }
     }
 
@@ -348,14 +384,16 @@ impl Meter {
 }
 
 fn measure_all_methods() -> Vec<Cost> {
-    let groups: [fn(&mut Meter); 4] = [
+    let groups: [fn(&mut Meter); 6] = [
         Meter::measure_built_in_objects,
-        |meter| meter.measure_ledger(false),
-        |meter| meter.measure_ledger(true),
+        |meter| meter.measure_ledger(false, false),
+        |meter| meter.measure_ledger(true, false),
+        |meter| meter.measure_ledger(true, true),
+        Meter::measure_large_purse,
         Meter::measure_escrow,
     ];
     let measure_group = |measure: fn(&mut Meter)| {
-        let mut meter = Meter { market: Market::default(), costs: Vec::new() };
+        let mut meter = Meter { market: Market::default(), costs: Vec::new(), preceding_transfer: None };
         measure(&mut meter);
         meter.costs
     };

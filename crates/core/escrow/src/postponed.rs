@@ -279,7 +279,8 @@ impl Operation<'_> {
     /// The messages are in memory, so they have the limit of the calls that wait in a ledger.
     fn has_space_to_postpone(&mut self, message: &Message) -> Result<bool, StateError> {
         let postponed = &self.escrow.postponed;
-        let limit = get_weight_limit(self.host.get_quotas(message.account)?.max_pending_calls, postponed.records.len());
+        let limit =
+            get_weight_limit(self.host.get_quotas(message.account)?.max_pending_calls, postponed.records.get_load());
         Ok(postponed.account_weights.get(&message.account).unwrap_or(&0) + get_weight(&message.payload) <= limit)
     }
 

@@ -22,6 +22,18 @@ impl<'a> MeteredState<'a> {
     pub fn get_cost(&self) -> Duration {
         LOOKUP_COST * self.key_count + PAYLOAD_BYTE_COST * self.size_bytes
     }
+
+    fn run_scan<T>(
+        &mut self,
+        visit: &mut ScanVisitor<'_>,
+        scan: impl FnOnce(&mut dyn StateReader, &mut ScanVisitor<'_>) -> T,
+    ) -> T {
+        scan(self.state, &mut |key, value| {
+            self.key_count += 1;
+            self.size_bytes = self.size_bytes.saturating_add(value.len() as u32);
+            visit(key, value)
+        })
+    }
 }
 
 impl StateReader for MeteredState<'_> {
@@ -33,10 +45,14 @@ impl StateReader for MeteredState<'_> {
     }
 
     fn scan_range(&mut self, range: RangeInclusive<StateKey>, visit: &mut ScanVisitor<'_>) -> Result<(), StateError> {
-        self.state.scan_range(range, &mut |key, value| {
-            self.key_count += 1;
-            self.size_bytes = self.size_bytes.saturating_add(value.len() as u32);
-            visit(key, value)
-        })
+        self.run_scan(visit, |state, visit| state.scan_range(range, visit))
+    }
+
+    fn scan_part(
+        &mut self,
+        range: RangeInclusive<StateKey>,
+        visit: &mut ScanVisitor<'_>,
+    ) -> Result<Option<StateKey>, StateError> {
+        self.run_scan(visit, |state, visit| state.scan_part(range, visit))
     }
 }

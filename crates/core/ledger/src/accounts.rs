@@ -19,10 +19,6 @@ use crate::store::OwnedPurse;
 /// A ledger and a purse id, by which the purses of an account are ordered.
 pub type PursePosition = (VatId, PurseId);
 
-fn get_position(purse: &OwnedPurse) -> PursePosition {
-    (purse.key.ledger(), purse.key.id)
-}
-
 impl LedgerService {
     /// Describes the purses among the next `limit` purses and spending facets of `account`, and returns the position of the next.
     pub fn list_account_purses(
@@ -32,15 +28,15 @@ impl LedgerService {
         host: &mut dyn Host,
     ) -> Result<(Vec<AccountPurse>, Option<PursePosition>), StateError> {
         let (mut operation, mut entries) = (Operation::new(self, host), Vec::new());
-        let purses = operation.service.store.list_all_account_purses(account, first, limit + 1, operation.host)?;
-        for &OwnedPurse { key, .. } in purses.iter().take(limit) {
+        let (purses, next) = operation.service.store.list_all_account_purses(account, first, limit, operation.host)?;
+        for &OwnedPurse { key, .. } in &purses {
             if let Some(purse) = operation.service.store.find_purse(key, operation.host)? {
                 let (ledger, ledger_name) = (key.ledger().0, operation.get_settings(key.ledger())?.name.clone());
                 let (balance, is_frozen) = (purse.unit_balance, purse.is_frozen.then_some(true));
                 entries.push(AccountPurse { ledger, ledger_name, purse: key.id, balance, is_frozen });
             }
         }
-        Ok((entries, purses.get(limit).map(get_position)))
+        Ok((entries, next))
     }
 
     /// Closes the spending facets and the unused purses among the next `limit` of the deleted `account`, and gives the others to
@@ -53,10 +49,10 @@ impl LedgerService {
     ) -> Result<Option<PursePosition>, Failure> {
         let mut operation = Operation::new(self, host);
         let heir = operation.resolve_heir(account)?;
-        let purses = operation.service.store.list_all_account_purses(account, first, limit + 1, operation.host)?;
-        let result = purses.iter().take(limit).try_for_each(|purse| operation.sweep_purse(purse, heir));
+        let (purses, next) = operation.service.store.list_all_account_purses(account, first, limit, operation.host)?;
+        let result = purses.iter().try_for_each(|purse| operation.sweep_purse(purse, heir));
         operation.finish()?;
-        result.map(|()| purses.get(limit).map(get_position))
+        result.map(|()| next)
     }
 }
 

@@ -30,7 +30,8 @@ pub(crate) fn get_weight(call: &Call) -> u64 {
     call.estimate_bytes().div_ceil(BYTES_PER_WEIGHT) as u64
 }
 
-/// Returns the limit of an account's weight while `call_count` calls of all accounts wait.
+/// Returns the limit of an account's weight while `call_count` calls of all accounts wait. Large ones
+/// [count as several](crate::store::slots::SlotTable::get_load).
 pub fn get_weight_limit(max_pending_calls: u64, call_count: usize) -> u64 {
     let limit = (max_pending_calls / PENDING_CALLS_PER_WEIGHT).max(RESERVE_WEIGHT);
     if (call_count as u64) < limit.max(CONGESTED_CALL_COUNT) { limit } else { get_reserve_weight(call_count) }

@@ -5,6 +5,7 @@ use kenvat_protocol::defect::{Defect, is_injected};
 use kenvat_protocol::message::{Message, MessageKind, ObjectReference, Payload, Reference, ReplyTarget};
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::{AccountId, OverloadCause, Role, ShardId, Status, VatId};
+use kenvat_shard_state::cost::FREE_OUTPUT_BYTES;
 use kenvat_shard_state::outgoing::{NEXT_REFERENCE, encode_payload};
 use kenvat_shard_state::{
     Host, MAX_SMALL_REPLY_BYTES, Refusal, RefusalRule, create_overload_refusal, create_report_target, format_report,
@@ -21,11 +22,15 @@ use crate::steps::StepId;
 // A unit of fuel is about a fifth of a nanosecond, as in a contract.
 const MESSAGE_FUEL: u64 = 1_500;
 const BYTE_FUEL: u64 = 10;
+/// Beyond [`FREE_OUTPUT_BYTES`]. Most such writes are chunks of items and records of journals, which are read and encoded first.
+const WRITTEN_BYTE_FUEL: u64 = 30;
 const TRANSITION_FUEL: u64 = 1_000;
-/// Once a message has cost this much, the calls and steps that it has woken wait for [`LedgerService::run_step`].
+/// Once a message has cost this much, the calls and steps that it has woken enter the backlog.
 const MAX_MESSAGE_FUEL: u64 = 500_000;
 /// The keys that one step of the background work expires.
 const EXPIRED_KEY_COUNT: usize = 256;
+/// An expiry that is later than this takes all the time of the background work.
+const MAX_EXPIRY_DELAY_US: u64 = 10_000_000;
 
 /// In a right to reply that a Wasm ledger has passed on, stands for the account of the message.
 const IMPLIED_ACCOUNT: AccountId = AccountId(0);
@@ -261,12 +266,14 @@ impl<'a> Operation<'a> {
         self.run_ready_work(MAX_MESSAGE_FUEL).map(|()| self.fuel_used)
     }
 
+    /// Ends a message or a woken step, and charges its writes.
     #[inline]
     pub fn handle_local_messages(&mut self) -> Result<(), StateError> {
         while let Some((account, message)) = self.service.local_messages.pop_front() {
             self.handle_peer_message(self.shard(), account, message)?;
             self.charge_transition();
         }
+        self.fuel_used += self.host.take_written_bytes().saturating_sub(FREE_OUTPUT_BYTES) * WRITTEN_BYTE_FUEL;
         Ok(())
     }
 
@@ -275,15 +282,30 @@ impl<'a> Operation<'a> {
         self.host.start_measurement(account, self.service.estimate_unwritten_bytes())
     }
 
+    /// Returns whether an expiry whose next work is due at `due_time_us` should run another step in this slice. One step for each
+    /// slice keeps the latency low, but is too little while the slices are full of calls.
+    pub fn must_catch_up(&mut self, due_time_us: Option<u64>) -> bool {
+        let late_time_us = self.host.get_steady_time_us().saturating_sub(MAX_EXPIRY_DELAY_US);
+        due_time_us.is_some_and(|time_us| time_us < late_time_us) && self.start_measurement(None)
+    }
+
     /// Each kind of work gets a part of `max_fuel`, and one step even if the slice has no time left, so that none starves another.
     pub fn run_background_work(mut self, max_fuel: u64) -> Result<(), StateError> {
         let share_fuel = max_fuel / 4 + 1;
         self.advance_audit()?;
-        let expiry_us = self.service.store.next_expiry_steady_us().filter(|_| !self.service.steps.is_recovering());
         let time_us = self.host.get_steady_time_us().min(self.service.backlog.get_expiry_limit_us());
-        if expiry_us.is_some_and(|expiry_us| expiry_us <= time_us) {
+        while !self.service.steps.is_recovering()
+            && self.service.store.next_expiry_steady_us().is_some_and(|expiry_us| expiry_us <= time_us)
+        {
             self.service.store.expire_keys(EXPIRED_KEY_COUNT, time_us, self.host)?;
+            if !self.must_catch_up(self.service.store.next_expiry_steady_us()) {
+                break;
+            }
         }
+        while let Some(account) = self.host.poll_disabled_account() {
+            self.service.steps.wake_account(account);
+        }
+        self.end_unread_approvals()?;
         self.continue_answering_waiters()?;
         self.run_journal_timers()?;
         self.expire_queries(self.fuel_used + share_fuel)?;

@@ -182,7 +182,7 @@ impl Operation<'_> {
         if oldest.is_none() && !self.host.get_admission().exceeds_window(flow) {
             return Ok(false);
         }
-        let limit = get_weight_limit(self.host.get_quotas(account)?.max_pending_calls, outbox.messages.len());
+        let limit = get_weight_limit(self.host.get_quotas(account)?.max_pending_calls, outbox.messages.get_load());
         let is_late =
             oldest.is_some_and(|oldest| oldest.arrival_time_us + MAX_WAIT_US < self.host.get_steady_time_us());
         let rule =

@@ -211,14 +211,13 @@ impl Operation<'_> {
             Payee::NewPurse(purse) => {
                 let settings = self.get_settings(ledger)?;
                 if settings.policy.is_some() {
-                    self.request_purse_approval(purse, account, offer, &settings);
-                    return Ok(());
+                    return self.request_purse_approval(purse, account, offer, &settings);
                 }
                 PayoutResult::NewPurse(purse)
             }
             Payee::Withheld(purse) => {
                 let (settings, account) = (self.get_settings(ledger)?, self.resolve_heir(account)?);
-                self.request_purse_approval(purse, account, None, &settings);
+                self.request_purse_approval(purse, account, None, &settings)?;
                 if self.host.get_format_version() >= FORMAT_VERSION_5 {
                     PayoutResult::Withheld
                 } else {

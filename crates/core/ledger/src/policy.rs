@@ -3,27 +3,27 @@
 //! The shard of a call's source asks as soon as the call has arrived there, so the verdicts of a pipeline are concurrent. A call
 //! without a verdict has taken nothing, not even its key. It delays only its own caller, and the policy is an ordinary caller.
 
+mod purse_approvals;
+
 use std::collections::BTreeSet;
 
-use kenvat_interface::{Amount, NoArguments, Operation as PolicyOperation, PolicyRequest};
+use kenvat_interface::{Amount, NoArguments};
 use kenvat_protocol::abi::ATTEST_METHOD;
 use kenvat_protocol::message::{Message, ObjectReference, ReplyTarget};
 use kenvat_protocol::state::{StateError, StateReader, WriteBatch};
-use kenvat_protocol::{AccountId, HashMap, HashSet, Status, VatId, tables};
+use kenvat_protocol::{AccountId, HashMap, Status, VatId};
 use kenvat_shard_state::{Failure, Flow, Refusal, check_restriction, outgoing, truncate_reason};
 use serde::{Deserialize, Serialize};
 
+use self::purse_approvals::PurseApprovals;
 use crate::call::{Call, Method};
 use crate::encoding::EncodedRefusal;
-use crate::encoding::implement_slot_record;
 use crate::ids::{Owner, PurseKey, get_service_vat};
 use crate::lanes::Slot;
 use crate::operation::Operation;
-use crate::receipts::PaidOffer;
 use crate::settings::Settings;
 use crate::steps::StepId;
 use crate::store::FinalFailure;
-use crate::store::slots::SlotTable;
 
 const APPROVE_METHOD: &str = "approve";
 
@@ -41,19 +41,6 @@ pub enum Verdict {
     Refused(EncodedRefusal),
 }
 
-/// A payout's new purse, to which no reference resolves until the policy has approved it.
-#[derive(Serialize, Deserialize)]
-struct PurseApproval {
-    call_id: u64,
-    deadline_us: u64,
-    purse: PurseKey,
-    /// The offer whose receipt waits for the verdict.
-    offer: Option<PaidOffer>,
-}
-
-implement_slot_record!(PurseApproval, |approval| 128
-    + approval.offer.as_ref().map_or(0, |offer| size_of_val(offer.amount.items())));
-
 #[derive(Clone, Copy)]
 pub enum Requester {
     Step { id: StepId, ledger: VatId, owner: Owner, weight: u64 },
@@ -66,8 +53,7 @@ pub struct Verdicts {
     deadlines: BTreeSet<(u64, u64)>,
     /// The weight of the steps that await a verdict, by ledger, for each account and each delegated token.
     weights: HashMap<(VatId, Owner), u64>,
-    purse_approvals: SlotTable<PurseApproval>,
-    awaited_purses: HashSet<PurseKey>,
+    purse_approvals: PurseApprovals,
 }
 
 impl Requester {
@@ -91,17 +77,13 @@ impl Requester {
 impl Verdicts {
     /// The steps add their own requests.
     pub fn open(state: &mut dyn StateReader) -> Result<Self, StateError> {
-        let purse_approvals = SlotTable::<PurseApproval>::open(tables::LEDGER_PURSE_APPROVALS, state)?;
-        let requests = Vec::from_iter(
-            purse_approvals.iter().map(|(slot, approval)| (slot, approval.call_id, approval.deadline_us)),
-        );
-        let awaited_purses = purse_approvals.iter().map(|(_, approval)| approval.purse).collect();
+        let purse_approvals = PurseApprovals::open(state)?;
+        let requests = Vec::from_iter(purse_approvals.iterate_requests());
         let mut verdicts = Self {
             requests: HashMap::default(),
             deadlines: BTreeSet::new(),
             weights: HashMap::default(),
             purse_approvals,
-            awaited_purses,
         };
         for (slot, call_id, deadline_us) in requests {
             verdicts.insert_request(call_id, deadline_us, Requester::PurseApproval(slot));
@@ -110,7 +92,10 @@ impl Verdicts {
     }
 
     pub fn next_deadline_us(&self) -> Option<u64> {
-        self.deadlines.first().map(|&(deadline_us, _)| deadline_us)
+        self.purse_approvals
+            .has_unread_records()
+            .then_some(0)
+            .or(self.deadlines.first().map(|&(deadline_us, _)| deadline_us))
     }
 
     /// Returns the weight of the calls of `scope`, an account or a token, that await a verdict on this shard.
@@ -240,38 +225,6 @@ impl Operation<'_> {
         deadline_us
     }
 
-    /// Asks the policy to approve the unapproved `purse` of `account`, unless it has been asked. The receipt of `offer` follows the
-    /// verdict.
-    pub fn request_purse_approval(
-        &mut self,
-        purse: PurseKey,
-        account: AccountId,
-        offer: Option<PaidOffer>,
-        settings: &Settings,
-    ) {
-        let Some(policy) = &settings.policy else { return };
-        if !self.service.verdicts.awaited_purses.insert(purse) && offer.is_none() {
-            return;
-        }
-        let operation = PolicyOperation::CreatePurse;
-        let request = PolicyRequest {
-            operation,
-            account: account.0,
-            source: None,
-            amount: None,
-            agent: None,
-            destination: None,
-            subject: None,
-        };
-        let (call_id, request) =
-            (self.service.allocate_number(), outgoing::Call::new(policy.clone(), APPROVE_METHOD, &(request,)));
-        let slot =
-            self.service.verdicts.purse_approvals.insert(PurseApproval { call_id, deadline_us: 0, purse, offer });
-        let deadline_us = self.send_request(request, (call_id, account), Requester::PurseApproval(slot), settings);
-        self.service.verdicts.purse_approvals.get_mut(slot).expect("the approval was just inserted").deadline_us =
-            deadline_us;
-    }
-
     /// A reply to a request that has timed out, or whose step has ended, is ignored.
     pub fn handle_policy_reply(&mut self, call_id: u64, status: Status, reply: &Message) -> Result<(), StateError> {
         let requester = self.service.verdicts.remove_request(call_id);
@@ -287,9 +240,7 @@ impl Operation<'_> {
             self.charge_transition();
             let ledger = match requester {
                 Requester::Step { ledger, .. } => Some(ledger),
-                Requester::PurseApproval(slot) => {
-                    self.service.verdicts.purse_approvals.get(slot).map(|approval| approval.purse.ledger())
-                }
+                Requester::PurseApproval(slot) => self.service.verdicts.purse_approvals.find_ledger(slot),
             };
             let timeout_us = ledger
                 .map(|ledger| self.get_settings(ledger))
@@ -316,14 +267,6 @@ impl Operation<'_> {
                 return Ok(());
             }
         };
-        let Some(PurseApproval { purse, offer, .. }) = self.service.verdicts.purse_approvals.remove(slot) else {
-            return Ok(());
-        };
-        self.service.verdicts.awaited_purses.remove(&purse);
-        let is_approved = response.to_result(false).is_ok();
-        if is_approved {
-            self.service.store.approve_purse(purse, self.host)?;
-        }
-        offer.map_or(Ok(()), |offer| self.report_approval(offer, purse, is_approved))
+        self.finish_purse_approval(slot, response.to_result(false).is_ok())
     }
 }

@@ -1,6 +1,6 @@
 //! Runs the steps and calls that a message or a timer has woken.
 //!
-//! They normally run at once. When the slice has no time or its batch no space left, they enter the [`Backlog`], and so does
+//! They normally run at once. When the operation has no fuel, the slice no time or its batch no space left, they enter the [`Backlog`], and so does
 //! whatever their accounts wake later. Other accounts' messages then neither run that work nor wait behind it.
 
 use std::collections::VecDeque;
@@ -96,10 +96,10 @@ impl Operation<'_> {
                 self.advance_record(record)?;
             } else {
                 self.service.backlog.push_record(account, expiry_limit_us, record);
-                self.defer_woken_records();
                 break;
             }
         }
+        self.defer_woken_records();
         Ok(())
     }
 
@@ -125,7 +125,7 @@ impl Operation<'_> {
 
     fn advance_record(&mut self, record: WokenRecord) -> Result<(), StateError> {
         match record {
-            WokenRecord::Step(slot) => self.advance_step(slot)?,
+            WokenRecord::Step(slot) => self.advance_woken_step(slot)?,
             WokenRecord::Call(slot) => self.advance_call(slot),
         }
         self.charge_transition();
@@ -137,7 +137,6 @@ impl Operation<'_> {
         if self.service.backlog.queues.is_empty() {
             return Ok(());
         }
-        self.defer_woken_records();
         let backlog = &mut self.service.backlog;
         backlog.recheck_time_us = self.host.get_steady_time_us() + RECHECK_INTERVAL_US;
         backlog.rotation.extend(backlog.postponed_accounts.drain(..));

@@ -174,6 +174,16 @@ pub trait StateReader {
 
     /// Visits the keys in `range` in ascending order.
     fn scan_range(&mut self, range: RangeInclusive<StateKey>, visit: &mut ScanVisitor<'_>) -> Result<(), StateError>;
+
+    /// Like [`Self::scan_range`], but takes a bounded time for deleted keys. If it stops for them, it returns a later key of `range`
+    /// at which to continue.
+    fn scan_part(
+        &mut self,
+        range: RangeInclusive<StateKey>,
+        visit: &mut ScanVisitor<'_>,
+    ) -> Result<Option<StateKey>, StateError> {
+        self.scan_range(range, visit).map(|()| None)
+    }
 }
 
 /// Shard state in memory, for harnesses that run a kernel without a disk.

@@ -10,7 +10,7 @@ use kenvat_protocol::state::{StateError, StateKey, StateReader};
 use kenvat_protocol::versions::FormatVersion;
 use kenvat_protocol::{AccountId, VatId};
 
-use crate::{AccountQuotas, AccountStatus, Admission, Quotas, Usage};
+use crate::{AccountQuotas, AccountStatus, Admission, Quotas, ScanPage, Usage};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum VatStatus {
@@ -70,9 +70,17 @@ pub trait Host {
         limit: usize,
     ) -> Result<Vec<(StateKey, Bytes)>, StateError>;
 
+    /// See [`StateOverlay::scan_page`](crate::StateOverlay::scan_page).
+    fn scan_page(&mut self, range: RangeInclusive<StateKey>, limit: usize) -> Result<ScanPage, StateError>;
+
     fn put_value(&mut self, key: StateKey, value: Bytes);
 
     fn delete_value(&mut self, key: StateKey);
+
+    /// Returns the size of the operation's writes since the last call.
+    fn take_written_bytes(&mut self) -> u64 {
+        0
+    }
 
     /// Returns the committed state, for the tables that the service writes into each batch itself.
     fn get_committed_state(&mut self) -> &mut dyn StateReader;
@@ -85,6 +93,11 @@ pub trait Host {
 
     fn get_account_status(&mut self, _account: AccountId) -> Result<AccountStatus, StateError> {
         Ok(AccountStatus::Enabled)
+    }
+
+    /// Returns an account that the operator has disabled or deleted under this leader, and that no earlier call has returned.
+    fn poll_disabled_account(&mut self) -> Option<AccountId> {
+        None
     }
 
     /// Returns whether the ledger data of `account` has reached its storage allowance.

@@ -52,7 +52,7 @@ pub use self::host::{Host, VatStatus};
 pub use self::id_skip::{build_id_skip_batch, read_id_epoch};
 pub use self::message_size::{BYTES_PER_WEIGHT, get_body_bytes, get_content_bytes, get_weight};
 pub use self::object_ids::{is_service_vat, is_system_contract};
-pub use self::overlay::StateOverlay;
+pub use self::overlay::{ScanPage, StateOverlay};
 pub use self::quotas::{AccountQuotas, DEFAULT_TURN_FUEL, NamedValues, QuotaOverrides, Quotas, check_lowered_limit};
 pub use self::refusal::{
     GROUP_OFFER_METHOD, OFFER_METHOD, Refusal, create_overload_refusal, create_report_target, format_report,

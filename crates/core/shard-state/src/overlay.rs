@@ -10,6 +10,17 @@ use kenvat_protocol::state::{StateError, StateKey, StateReader, WriteBatch};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+/// A page takes no further entry once its values have this size.
+const MAX_PAGE_BYTES: usize = 128 << 10;
+
+/// The start of a range, which took a bounded time to read. It can be short or empty although the range has more entries.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct ScanPage {
+    pub entries: Vec<(StateKey, Bytes)>,
+    /// Where the rest of the range starts, unless that is known to be empty.
+    pub next_key: Option<StateKey>,
+}
+
 struct PendingWrite {
     /// `None` is a deletion.
     value: Option<Bytes>,
@@ -97,6 +108,41 @@ impl StateOverlay {
         Ok(entries)
     }
 
+    /// Returns at most the first `limit` entries of `range`. A scan that an account can direct at large or deleted entries uses it.
+    pub fn scan_page(
+        &self,
+        state: &mut dyn StateReader,
+        range: RangeInclusive<StateKey>,
+        limit: usize,
+    ) -> Result<ScanPage, StateError> {
+        let mut page = ScanPage::default();
+        if range.is_empty() {
+            return Ok(page);
+        }
+        let mut pending_entries =
+            self.writes.range(range.clone()).filter_map(|(key, write)| Some((*key, write.value.as_ref()?))).peekable();
+        let mut size_bytes = 0;
+        let mut push_entry = |key, value: &[u8]| {
+            if page.entries.len() == limit || size_bytes >= MAX_PAGE_BYTES {
+                page.next_key.get_or_insert(key);
+                return ControlFlow::Break(());
+            }
+            size_bytes += value.len();
+            page.entries.push((key, Bytes::copy_from_slice(value)));
+            ControlFlow::Continue(())
+        };
+        let stop_key = state.scan_part(range, &mut |key, value| {
+            while let Some((pending_key, value)) = pending_entries.next_if(|&(pending_key, _)| pending_key <= key) {
+                push_entry(pending_key, value)?;
+            }
+            if self.writes.contains_key(&key) { ControlFlow::Continue(()) } else { push_entry(key, value) }
+        })?;
+        _ = pending_entries
+            .take_while(|&(key, _)| stop_key.is_none_or(|stop_key| key < stop_key))
+            .try_for_each(|(key, value)| push_entry(key, value));
+        Ok(ScanPage { next_key: page.next_key.or(stop_key), ..page })
+    }
+
     /// Decodes the entries that [`Self::scan_bytes`] returns.
     pub fn scan_records<T: DeserializeOwned>(
         &self,
@@ -127,6 +173,60 @@ impl StateOverlay {
             if self.writes.get(&key).is_some_and(|write| write.batch == Some(batch_id)) {
                 self.writes.remove(&key);
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kenvat_protocol::state::{MemoryState, ScanVisitor};
+
+    use super::*;
+
+    fn create_key(index: u64) -> StateKey {
+        StateKey::new(1, [index, 0, 0])
+    }
+
+    /// Each part ends after seven keys, as if those that do not exist were deleted.
+    struct ShortParts(MemoryState);
+
+    impl StateReader for ShortParts {
+        fn read_value(&mut self, key: StateKey) -> Result<Option<Bytes>, StateError> {
+            self.0.read_value(key)
+        }
+
+        fn scan_range(&mut self, range: RangeInclusive<StateKey>, visit: &mut ScanVisitor) -> Result<(), StateError> {
+            self.0.scan_range(range, visit)
+        }
+
+        fn scan_part(
+            &mut self,
+            range: RangeInclusive<StateKey>,
+            visit: &mut ScanVisitor,
+        ) -> Result<Option<StateKey>, StateError> {
+            let [last_key, stop_key] = [6, 7].map(|offset| create_key(range.start().parts[0] + offset));
+            let mut entries = self.0.values.range(*range.start()..=last_key.min(*range.end()));
+            let is_stopped = entries.try_for_each(|(key, value)| visit(*key, value)).is_continue();
+            Ok((is_stopped && range.contains(&stop_key)).then_some(stop_key))
+        }
+    }
+
+    #[test]
+    fn pages_of_any_size_have_each_entry_once() {
+        let (mut state, mut overlay) = (ShortParts(MemoryState::default()), StateOverlay::default());
+        state.0.values.extend((0..60).step_by(3).map(|index| (create_key(index), vec![1; 50_000])));
+        (0..90).step_by(5).for_each(|index| overlay.put_bytes(create_key(index), vec![2; 50_000].into()));
+        (0..90).step_by(4).for_each(|index| overlay.delete(create_key(index)));
+        let expected_entries = overlay.scan_bytes(&mut state, create_key(0)..=create_key(99), usize::MAX).unwrap();
+        for limit in [1, 2, 100] {
+            let (mut entries, mut next_key) = (Vec::new(), Some(create_key(0)));
+            while let Some(key) = next_key {
+                let page = overlay.scan_page(&mut state, key..=create_key(99), limit).unwrap();
+                assert!(page.entries.len() <= limit.min(3));
+                entries.extend(page.entries);
+                next_key = page.next_key;
+            }
+            assert!(entries == expected_entries, "limit {limit}");
         }
     }
 }

@@ -152,6 +152,10 @@ impl Host for MemoryHost {
         self.overlay.scan_bytes(&mut self.state, range, limit)
     }
 
+    fn scan_page(&mut self, range: RangeInclusive<StateKey>, limit: usize) -> Result<crate::ScanPage, StateError> {
+        self.overlay.scan_page(&mut self.state, range, limit)
+    }
+
     fn put_value(&mut self, key: StateKey, value: Bytes) {
         self.overlay.put_bytes(key, value);
     }

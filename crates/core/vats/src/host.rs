@@ -13,7 +13,7 @@ use kenvat_protocol::{AccountId, Role, Timestamp, VatId, tables};
 use kenvat_shard_state::batch_limits::{MESSAGE_OVERHEAD_BYTES, SLICE_OUTPUT_BYTES};
 use kenvat_shard_state::cost::Credit;
 use kenvat_shard_state::{
-    AccountQuotas, AccountStatus, Admission, Host, MessageSink, Payer, Quotas, Usage, VatStatus, WorkKind,
+    AccountQuotas, AccountStatus, Admission, Host, MessageSink, Payer, Quotas, ScanPage, Usage, VatStatus, WorkKind,
 };
 use rand::Rng;
 
@@ -27,6 +27,7 @@ pub struct ShardHost<'a, 'context> {
     sink: &'a mut dyn MessageSink,
     /// The size of the operation's messages.
     sent_bytes: usize,
+    written_bytes: usize,
 }
 
 impl Shared {
@@ -37,7 +38,7 @@ impl Shared {
         sink: &'a mut dyn MessageSink,
     ) -> ShardHost<'a, 'context> {
         self.clock.update_time(context.clock);
-        ShardHost { shared: self, context, sink, sent_bytes: 0 }
+        ShardHost { shared: self, context, sink, sent_bytes: 0, written_bytes: 0 }
     }
 }
 
@@ -125,12 +126,22 @@ impl Host for ShardHost<'_, '_> {
         self.shared.overlay.scan_bytes(self.context.state, range, limit)
     }
 
+    fn scan_page(&mut self, range: RangeInclusive<StateKey>, limit: usize) -> Result<ScanPage, StateError> {
+        self.shared.overlay.scan_page(self.context.state, range, limit)
+    }
+
     fn put_value(&mut self, key: StateKey, value: Bytes) {
+        self.written_bytes += size_of::<StateKey>() + value.len();
         self.shared.overlay.put_bytes(key, value);
     }
 
     fn delete_value(&mut self, key: StateKey) {
+        self.written_bytes += size_of::<StateKey>();
         self.shared.overlay.delete(key);
+    }
+
+    fn take_written_bytes(&mut self) -> u64 {
+        std::mem::take(&mut self.written_bytes) as u64
     }
 
     fn get_committed_state(&mut self) -> &mut dyn StateReader {
@@ -148,6 +159,10 @@ impl Host for ShardHost<'_, '_> {
 
     fn get_account_status(&mut self, account: AccountId) -> Result<AccountStatus, StateError> {
         self.shared.accounts.read_status(account, self.context.state)
+    }
+
+    fn poll_disabled_account(&mut self) -> Option<AccountId> {
+        self.shared.disabled_accounts.pop_first()
     }
 
     #[inline]

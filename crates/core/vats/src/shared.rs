@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 
 use kenvat_protocol::state::StateError;
-use kenvat_protocol::{Role, ShardId, VatId};
+use kenvat_protocol::{AccountId, Role, ShardId, VatId};
 use kenvat_shard_state::work_meter::WorkMeter;
 use kenvat_shard_state::{Accounts, ShardClock, ShardFormat, StateOverlay, UsageLog};
 
@@ -35,6 +35,8 @@ pub struct Shared {
     pub overlay: StateOverlay,
     pub open_batch: OpenBatch,
     pub accounts: Accounts,
+    /// The accounts that have been disabled, until the ledger service has heard of it.
+    pub disabled_accounts: BTreeSet<AccountId>,
     pub usage_log: UsageLog,
     pub vat_counter: VatCounter,
     pub id_epoch: u32,
@@ -69,6 +71,7 @@ impl Shared {
             batches: BatchTracker::default(),
             open_batch: OpenBatch::default(),
             accounts: Accounts::open(options.default_quotas, state)?,
+            disabled_accounts: BTreeSet::new(),
             usage_log: UsageLog::open(state)?,
             vat_counter: VatCounter::open(&overlay, state)?,
             id_epoch: kenvat_shard_state::read_id_epoch(state)?,

@@ -126,3 +126,34 @@ fn large_drop_runs_in_steps_and_precedes_the_next_command() {
     let batch_count = market.cluster().sum_metric("batches_total") - initial_batch_count;
     assert!(batch_count >= 30, "the command took {batch_count} batches");
 }
+
+#[test]
+fn disabling_an_account_ends_its_calls_that_wait_for_a_silent_policy() -> Result {
+    let mut market = Market::default();
+    let policy = market.spawn_fixture().root;
+    let purse = market.open_ledger_with_policy(UNITS, Some(policy)).treasury;
+    (0..20).for_each(|_| _ = market.start_call(purse, "transfer", &(purse, 1)));
+    market.start_call(purse, "get_balance", &NoArguments);
+    market.run_until_idle();
+    assert_eq!(market.cluster().sum_metric("ledger_steps"), 21);
+    let administration = market.administration();
+    market.call::<()>(administration, "set_account_disabled", &("alice", true))?;
+    market.run_until_idle();
+    assert_eq!(["ledger_steps", "ledger_calls"].map(|name| market.cluster().sum_metric(name)), [0, 0]);
+    Ok(())
+}
+
+#[test]
+fn deletion_of_an_account_deletes_slow_contracts_in_several_slices() -> Result {
+    let mut market = create_unpriced_market();
+    let counter = spawn_bystander(&mut market);
+    (0..200).for_each(|_| _ = market.spawn_example(COUNTER));
+    let (administration, initial_batch_count) = (market.administration(), market.cluster().sum_metric("batches_total"));
+    STEP_TIME_US.set(10_000);
+    market.call::<()>(administration, "delete_account", &("alice", "bob"))?;
+    let batch_count = market.cluster().sum_metric("batches_total") - initial_batch_count;
+    assert!(batch_count >= 200, "the deletion took {batch_count} batches");
+    market.run_until_idle();
+    assert_eq!(market.cluster().sum_metric("vats"), 1);
+    market.call::<u64>(counter, "get_count", &NoArguments).map(drop)
+}

@@ -15,7 +15,7 @@ use kenvat_protocol::message::{Message, MessageKind, ObjectReference, Reference,
 use kenvat_protocol::state::{MemoryState, StateError, StateKey, StateReader, WriteBatch};
 use kenvat_protocol::versions::{FormatVersion, RELEASE_VERSIONS};
 use kenvat_protocol::{AccountId, BatchId, OverloadCause, Role, ShardId, VatId};
-use kenvat_shard_state::{AccountQuotas, Admission, Flow, Host, Quotas, Usage, VatStatus};
+use kenvat_shard_state::{AccountQuotas, Admission, Flow, Host, Quotas, ScanPage, Usage, VatStatus};
 
 const SHARD: ShardId = ShardId(1);
 const SESSION: VatId = VatId::new(ShardId(2), Role::Session, 1);
@@ -77,6 +77,13 @@ impl Host for TestHost {
         let last_key = entries.get(limit - 1).map_or(*range.end(), |(key, _)| *key);
         self.passed_deletion_count += self.deleted_keys.range(*range.start()..=last_key).count();
         Ok(entries)
+    }
+
+    fn scan_page(&mut self, range: RangeInclusive<StateKey>, limit: usize) -> Result<ScanPage, StateError> {
+        let mut entries = self.scan_values(range, limit + 1)?;
+        let next_key = entries.get(limit).map(|(key, _)| *key);
+        entries.truncate(limit);
+        Ok(ScanPage { entries, next_key })
     }
 
     fn put_value(&mut self, key: StateKey, value: Bytes) {

@@ -192,6 +192,9 @@ impl BuiltInObjects<'_, '_> {
                 self.run_operation(*vat, VatOperation::Delete)
                     .map(drop)
                     .or_else(|failure| failure.into_refusal().map(drop))?;
+                if !self.services.start_next_step(self.context) {
+                    return Ok(Stage::DeleteContracts(VatId::new(vat.shard(), Role::Contract, vat.index() + 1)));
+                }
             }
         }
         Ok(vats.get(STEP_VAT_COUNT).map_or(Stage::SweepPurses(VatId(0), 0), |&(vat, _)| Stage::DeleteContracts(vat)))

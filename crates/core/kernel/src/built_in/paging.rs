@@ -1,6 +1,7 @@
 //! Lists a table in pages of bounded size.
 
-use kenvat_protocol::state::StateKey;
+use kenvat_protocol::codec::decode_value;
+use kenvat_protocol::state::{StateError, StateKey};
 use kenvat_shard_state::{Failure, Value};
 use minicbor::decode::Error;
 use serde::de::DeserializeOwned;
@@ -53,10 +54,10 @@ impl BuiltInObjects<'_, '_> {
     ) -> Result<(Vec<T>, Option<String>), Failure> {
         let start = StateKey::new(table, [scope, (position >> 64) as u64, position as u64]);
         let range = start..=StateKey::new(table, [scope, u64::MAX, u64::MAX]);
-        let mut entries =
-            self.services.overlay.scan_records(self.context.state, range, PAGE_ITEM_COUNT + 1)?.into_iter();
-        let records = entries.by_ref().take(PAGE_ITEM_COUNT).map(|(_, record)| record).collect();
-        Ok((records, entries.next().map(|(key, _)| format!("{:016x}{:016x}", key.parts[1], key.parts[2]))))
+        let page = self.services.overlay.scan_page(self.context.state, range, PAGE_ITEM_COUNT)?;
+        let records = page.entries.iter().map(|(_, value)| decode_value(value)).collect::<Result<_, _>>();
+        let next = page.next_key.map(|key| format!("{:016x}{:016x}", key.parts[1], key.parts[2]));
+        Ok((records.map_err(StateError::from)?, next))
     }
 }
 

@@ -166,6 +166,13 @@ impl Services {
         self.vats.work_meter_mut().start_step(Some(Payer(message.account, kind)));
     }
 
+    /// Ends the measured step within a loop of the kernel's own work. Returns whether the phase has time for another.
+    pub fn start_next_step(&mut self, context: &mut Context<'_>) -> bool {
+        self.vats.finish_step(&mut context.runtime.vats);
+        self.vats.work_meter_mut().start_step(None);
+        self.has_time()
+    }
+
     /// Gives the background work of a native service its own time.
     pub fn start_background_phase(&mut self) {
         self.vats.work_meter_mut().start_phase();

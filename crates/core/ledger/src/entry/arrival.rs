@@ -220,7 +220,7 @@ impl Operation<'_> {
         let get_usage = |owner| entry.usages.get(&owner).map_or(0, |usage| usage.weight) + get_weight(call);
         let token_usage = if call.owner.is_delegated() { get_usage(call.owner) } else { 0 };
         let account_usage = get_usage(Owner::from_account(account));
-        check_weight(call, account_usage + token_usage, entry.calls.len(), self.host)
+        check_weight(call, account_usage + token_usage, entry.calls.get_load(), self.host)
     }
 
     /// Returns whether a call must wait for its flow, or for earlier calls that do.

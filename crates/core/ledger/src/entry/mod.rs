@@ -359,7 +359,7 @@ impl Entry {
     #[inline]
     pub fn admit_call(&self, sender: VatId, account: AccountId) -> Result<(), RefusalRule> {
         let Some(usage) = self.usages.get(&Owner::from_account(account)) else { return Ok(()) };
-        let is_near_limit = |quota| usage.weight > get_weight_limit(quota, self.calls.len() / 3 * 4) / 4 * 3;
+        let is_near_limit = |quota| usage.weight > get_weight_limit(quota, self.calls.get_load() / 3 * 4) / 4 * 3;
         match sender.role() {
             Some(Role::Contract) if usage.max_pending_calls.is_some_and(is_near_limit) => {
                 Err(RefusalRule::LedgerCallCount)

@@ -33,7 +33,7 @@ impl Ring {
 
 impl ExpiryQueue {
     pub fn open(state: &mut dyn StateReader) -> Result<Self, StateError> {
-        Ok(Self { first_key: find_first_key(JOURNAL_EXPIRIES, state)? })
+        Ok(Self { first_key: find_first_key(StateKey::get_prefix_range(JOURNAL_EXPIRIES, &[]), state)? })
     }
 
     /// Replaces the expiry of `ring`, which the caller must then save.
@@ -51,8 +51,10 @@ impl ExpiryQueue {
     fn find_due_journal(&mut self, host: &mut dyn Host) -> Result<Option<VatId>, StateError> {
         let time_us = host.get_steady_time_us();
         let Some(first_key) = self.first_key.filter(|key| key.parts[0] <= time_us) else { return Ok(None) };
-        self.first_key = host.scan_values(get_range_from(first_key, 0), 1)?.first().map(|(key, _)| *key);
-        Ok(self.first_key.filter(|key| key.parts[0] <= time_us).map(|key| VatId(key.parts[1])))
+        let page = host.scan_page(get_range_from(first_key, 0), 1)?;
+        let stored_key = page.entries.first().map(|(key, _)| *key);
+        self.first_key = stored_key.or(page.next_key);
+        Ok(stored_key.filter(|key| key.parts[0] <= time_us).map(|key| VatId(key.parts[1])))
     }
 }
 

@@ -67,9 +67,9 @@ impl Heads {
         }
         let checked_count = 2 * CHECK_INTERVAL as usize;
         let range = get_range_from(get_head_key(ring.vat, ring.next_checked_purse), 1);
-        let heads = host.scan_values(range, checked_count + 1)?;
-        ring.next_checked_purse = heads.get(checked_count).map_or(0, |(key, _)| key.parts[1]);
-        for (key, value) in heads {
+        let heads = host.scan_page(range, checked_count)?;
+        ring.next_checked_purse = heads.next_key.map_or(0, |key| key.parts[1]);
+        for (key, value) in heads.entries {
             if decode_value::<u64>(&value)? < first_number {
                 host.delete_value(key);
                 self.cache.remove(&(ring.vat, key.parts[1]));

@@ -129,7 +129,12 @@ impl Operation<'_> {
             let open_flows = service.congested_flows.flows.extract_if(.., is_open);
             open_flows.for_each(|flow| service.steps.end_wait(Wait::Window(flow)));
         }
-        service.journals.erase_expired_entries(self.host)
+        loop {
+            self.service.journals.erase_expired_entries(self.host)?;
+            if !self.must_catch_up(self.service.journals.next_expiry_steady_us()) {
+                return Ok(());
+            }
+        }
     }
 
     /// On the home, enables the journal of the first partition, and puts `size` into the next version of the settings.

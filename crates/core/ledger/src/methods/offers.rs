@@ -261,8 +261,7 @@ impl Operation<'_> {
         viewer: Viewer,
     ) -> Result<Page<HoldInfo>, StateError> {
         let (start, limit) = (cursor.unwrap_or(0), MAX_PAGE_ENTRY_COUNT + 1);
-        let holds = self.service.store.list_holds(purse, start, limit, self.host)?;
-        let unread_key = holds.get(MAX_PAGE_ENTRY_COUNT).map(|hold| hold.key.offer_key);
+        let (holds, unread_key) = self.service.store.list_holds(purse, start, MAX_PAGE_ENTRY_COUNT, self.host)?;
         let mut offers = BTreeMap::from_iter(
             holds.into_iter().map(describe_hold).map(|info| ((info.offer_key, info.offer_key), info)),
         );

@@ -226,10 +226,10 @@ impl Operation<'_> {
         first_id: u64,
         limit: usize,
     ) -> Result<(Vec<ListedPurse>, Option<u64>), StateError> {
-        let owned_purses =
-            self.service.store.list_account_purses(settings.ledger, account, first_id, limit + 1, self.host)?;
+        let (owned_purses, next) =
+            self.service.store.list_account_purses(settings.ledger, account, first_id, limit, self.host)?;
         let mut purses = Vec::new();
-        for &OwnedPurse { key, epoch, facet_of, is_approved } in owned_purses.iter().take(limit) {
+        for &OwnedPurse { key, epoch, facet_of, is_approved } in &owned_purses {
             let (epoch, facet) = if facet_of.is_some() { (0, Facet::Spending) } else { (epoch, Facet::Full) };
             match is_approved {
                 true => purses.push(ListedPurse {
@@ -238,10 +238,10 @@ impl Operation<'_> {
                     balance: None,
                     is_frozen: None,
                 }),
-                false => self.request_purse_approval(key, account, None, settings),
+                false => self.request_purse_approval(key, account, None, settings)?,
             }
         }
-        Ok((purses, owned_purses.get(limit).map(|purse| purse.key.id)))
+        Ok((purses, next.map(|(_, id)| id)))
     }
 
     fn list_partition_purses(

@@ -321,6 +321,15 @@ impl Steps {
         self.ready_slots.extend(self.lanes.iterate(Lane::Source(source)));
     }
 
+    /// Lets the waiting steps of `account` find that it is disabled, in the order of their arrival.
+    pub fn wake_account(&mut self, account: AccountId) {
+        if self.weights.contains_key(&account) {
+            let steps = self.records.iter().filter(|(_, step)| step.call.owner.account == account && step.is_waiting());
+            let slots = BTreeMap::from_iter(steps.map(|(slot, step)| (step.sequence, slot)));
+            self.ready_slots.extend(slots.into_values());
+        }
+    }
+
     /// Lets the waiting steps with `key` find its new record.
     #[inline]
     pub fn wake_key(&mut self, key: KeyId) {

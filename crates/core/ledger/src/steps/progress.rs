@@ -140,7 +140,7 @@ impl Operation<'_> {
         }
         let steps = &self.service.steps;
         let weight = steps.weights.get(&call.owner.account).unwrap_or(&0) + get_weight(call);
-        check_weight(call, weight, steps.step_count(), self.host).err().map(Failure::into_refusal).transpose()
+        check_weight(call, weight, steps.records.get_load(), self.host).err().map(Failure::into_refusal).transpose()
     }
 
     fn start_step_in_mode(&mut self, slot: Slot, mode: Mode) -> Result<(), StateError> {
@@ -384,13 +384,28 @@ impl Operation<'_> {
     /// The outcome of the step's key precedes that error, also one that a transfer in flight has yet to store.
     pub fn fail_destination(&mut self, slot: Slot) -> Result<(), StateError> {
         self.advance_step(slot)?;
+        let refusal = create_revoked_refusal();
+        self.fail_waiting_step(slot, Refusal::new(refusal.status, format!("`destination`: {}", refusal.reason)))
+    }
+
+    /// Like [`Self::advance_step`]. A debit or a keyed call of a disabled account then waits no longer, nor do the calls behind it.
+    pub fn advance_woken_step(&mut self, slot: Slot) -> Result<(), StateError> {
+        self.advance_step(slot)?;
+        let Some(Step { call, key, .. }) = self.service.steps.records.get(slot) else { return Ok(()) };
+        let (account, can_debit) = (call.owner.account, key.is_some() || call.get_debit_amount().is_some());
+        match self.host.get_account_status(account)?.check_enabled(account) {
+            Err(refusal) if can_debit => self.fail_waiting_step(slot, refusal),
+            _ => Ok(()),
+        }
+    }
+
+    fn fail_waiting_step(&mut self, slot: Slot, refusal: Refusal) -> Result<(), StateError> {
         let steps = &self.service.steps;
         let Some(step) = steps.records.get(slot).filter(|step| step.is_waiting()) else { return Ok(()) };
         if step.key.is_some_and(|key| steps.find_key_reservation(key).is_some()) {
             return Ok(());
         }
-        let refusal = create_revoked_refusal();
-        self.end_step(slot, Some(Err(Refusal::new(refusal.status, format!("`destination`: {}", refusal.reason)))))
+        self.end_step(slot, Some(Err(refusal)))
     }
 
     /// Fails the steps that wait for `wait`.

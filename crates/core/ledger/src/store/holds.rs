@@ -331,25 +331,37 @@ impl Store {
         Ok(Some(result))
     }
 
-    /// Returns the first `limit` holds of `purse`, by offer key from `first_offer_key` on.
+    /// Returns at most `limit` holds of `purse`, by offer key from `first_offer_key` on, and the key at which to continue. The result
+    /// can be short, or empty.
     pub fn list_holds(
         &mut self,
         purse: PurseKey,
         first_offer_key: u64,
         limit: usize,
         host: &mut dyn Host,
-    ) -> Result<Vec<Hold>, StateError> {
+    ) -> Result<(Vec<Hold>, Option<u64>), StateError> {
         let first_key = HoldKey { purse, offer_key: first_offer_key };
-        let indexes = self.holds.slot_indexes.iterate_from(first_key).take(limit);
-        let mut holds = Vec::from_iter(indexes.map(|index| self.holds.get_slot(index).clone()));
+        let indexes = self.holds.slot_indexes.iterate_from(first_key).take(limit + 1);
+        let (mut holds, mut next_key) = (Vec::from_iter(indexes.map(|index| self.holds.get_slot(index).clone())), None);
         if self.may_have_archived_holds(purse, host)? {
-            for (_, value) in host.scan_values(get_range_from(first_key.get_archive_key(), 2), limit)? {
+            let page = host.scan_page(get_range_from(first_key.get_archive_key(), 2), limit)?;
+            for (_, value) in page.entries {
                 holds.push(Hold::decode(&value)?);
             }
+            next_key = page.next_key.map(|key| key.parts[2]);
+            holds.retain(|hold| next_key.is_none_or(|next_key| hold.key.offer_key < next_key));
             holds.sort_unstable_by_key(|hold| hold.key.offer_key);
-            holds.truncate(limit);
         }
-        Ok(holds)
+        let next_key = holds.get(limit).map(|hold| hold.key.offer_key).or(next_key);
+        holds.truncate(limit);
+        Ok((holds, next_key))
+    }
+
+    pub(super) fn has_holds(&mut self, purse: PurseKey, host: &mut dyn Host) -> Result<bool, StateError> {
+        let first_key = HoldKey { purse, offer_key: 0 };
+        Ok(self.holds.slot_indexes.iterate_from(first_key).next().is_some()
+            || self.may_have_archived_holds(purse, host)?
+                && !host.scan_values(get_range_from(first_key.get_archive_key(), 2), 1)?.is_empty())
     }
 
     #[inline]

@@ -16,6 +16,7 @@ use super::pages::{ROWS_PER_PAGE, RowAddress};
 use super::purses::Purse;
 use super::records::get_range_from;
 use super::rows::{IS_UNAPPROVED, Row, RowKind};
+use crate::PursePosition;
 use crate::ids::Owner;
 use crate::ids::{Epoch, PurseKey};
 
@@ -97,7 +98,8 @@ impl Store {
         Ok(Owner { account, token })
     }
 
-    /// Returns the first `limit` purses and spending facets that `account` has in `ledger` on this shard, by id from `first_id` on.
+    /// Returns at most `limit` purses and spending facets that `account` has in `ledger` on this shard, by id from `first_id` on,
+    /// and the position at which to continue. The result can be short, or empty.
     pub fn list_account_purses(
         &mut self,
         ledger: VatId,
@@ -105,7 +107,7 @@ impl Store {
         first_id: PurseId,
         limit: usize,
         host: &mut dyn Host,
-    ) -> Result<Vec<OwnedPurse>, StateError> {
+    ) -> Result<(Vec<OwnedPurse>, Option<PursePosition>), StateError> {
         self.read_owner_entries(get_range_from(get_owner_key(ledger, account, first_id), 2), limit, host)
     }
 
@@ -116,7 +118,7 @@ impl Store {
         first: (VatId, PurseId),
         limit: usize,
         host: &mut dyn Host,
-    ) -> Result<Vec<OwnedPurse>, StateError> {
+    ) -> Result<(Vec<OwnedPurse>, Option<PursePosition>), StateError> {
         self.read_owner_entries(get_range_from(get_owner_key(first.0, account, first.1), 1), limit, host)
     }
 
@@ -125,8 +127,8 @@ impl Store {
         range: RangeInclusive<StateKey>,
         limit: usize,
         host: &mut dyn Host,
-    ) -> Result<Vec<OwnedPurse>, StateError> {
-        let entries = host.scan_values(range, limit)?;
+    ) -> Result<(Vec<OwnedPurse>, Option<PursePosition>), StateError> {
+        let page = host.scan_page(range, limit)?;
         let describe_entry = |(owner_key, value): (StateKey, Bytes)| {
             let ledger = VatId(owner_key.parts[1]);
             let key = PurseKey::new(decode_owner_entry(ledger, &value)?.0, owner_key.parts[2]);
@@ -135,7 +137,8 @@ impl Store {
             let facet_of = (row.kind == RowKind::SpendingFacet).then(|| row.get_facet_purse());
             Ok(OwnedPurse { key, epoch: row.epoch, facet_of, is_approved: !row.has_flag(IS_UNAPPROVED) })
         };
-        entries.into_iter().map(describe_entry).collect()
+        let purses = page.entries.into_iter().map(describe_entry).collect::<Result<_, StateError>>()?;
+        Ok((purses, page.next_key.map(|key| (VatId(key.parts[1]), key.parts[2]))))
     }
 
     /// Returns at most `limit` purses with `start.vat` on this shard, from the row of `start.id` on, and the next such id.

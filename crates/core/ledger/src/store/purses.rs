@@ -204,7 +204,7 @@ impl Store {
         let row = self.find_purse_row(purse, host)?.ok_or_else(create_closed_refusal)?;
         require!(purse.id != TREASURY, Forbidden, "the treasury cannot be closed");
         require!(row.value == 0, Forbidden, "the purse is not empty");
-        let has_holds = !self.list_holds(purse, 0, 1, host)?.is_empty();
+        let has_holds = self.has_holds(purse, host)?;
         require!(!has_holds, Forbidden, "the purse has open offers or pending operations");
 
         self.keep_final_epoch(purse, row.epoch, row.account(), host)?;

@@ -54,13 +54,17 @@ pub fn scan_committed(
     result
 }
 
-pub fn find_first_key(table: u8, state: &mut dyn StateReader) -> Result<Option<StateKey>, StateError> {
+/// Returns a key before which `range` has none, unless it is known to be empty.
+pub fn find_first_key(
+    range: RangeInclusive<StateKey>,
+    state: &mut dyn StateReader,
+) -> Result<Option<StateKey>, StateError> {
     let mut first_key = None;
-    state.scan_range(StateKey::get_prefix_range(table, &[]), &mut |key, _| {
+    let stop_key = state.scan_part(range, &mut |key, _| {
         first_key = Some(key);
         ControlFlow::Break(())
     })?;
-    Ok(first_key)
+    Ok(first_key.or(stop_key))
 }
 
 /// Writes 0 and the units, or the number of items plus 1 and the difference of each item from the previous one.

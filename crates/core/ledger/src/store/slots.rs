@@ -12,6 +12,8 @@ use super::records::scan_committed;
 
 /// An upper bound of what a slot's key and length add to a batch.
 const KEY_BYTES: usize = 10;
+/// See [`SlotTable::get_load`].
+const BYTES_PER_LOAD: usize = 512;
 
 pub trait SlotRecord: Sized {
     fn encode(&self, output: &mut Vec<u8>);
@@ -32,6 +34,8 @@ struct Slot<T> {
     /// Whether the written batches have a record under this index.
     is_stored: bool,
     is_dirty: bool,
+    /// The record's part of [`SlotTable::total_bytes`].
+    size_bytes: u32,
 }
 
 pub struct SlotTable<T> {
@@ -41,40 +45,57 @@ pub struct SlotTable<T> {
     free_indexes: Vec<u32>,
     dirty_indexes: Vec<u32>,
     unwritten_bytes: usize,
+    /// The sizes that the records had when they were inserted or read.
+    total_bytes: usize,
     encoded_record: Vec<u8>,
+}
+
+pub fn create_slot_key(table: u8, index: u32) -> StateKey {
+    StateKey::new(table, [0, index.into(), 0])
 }
 
 impl<T> Default for Slot<T> {
     fn default() -> Self {
-        Self { record: None, is_stored: false, is_dirty: false }
+        Self { record: None, is_stored: false, is_dirty: false, size_bytes: 0 }
     }
 }
 
 impl<T: SlotRecord> SlotTable<T> {
     /// Reads the records of `table`, whose keys are `[0, slot index]`.
     pub fn open(table: u8, state: &mut dyn StateReader) -> Result<Self, StateError> {
-        let mut slots = Vec::new();
-        scan_committed(
-            state,
-            StateKey::get_prefix_range(table, &[0]),
-            |StateKey { parts: [_, index, _], .. }, value| {
-                let index =
-                    u32::try_from(index).map_err(|_| StateError(format!("table {table} has slot index {index}")))?;
-                slots.resize_with(index as usize, Slot::default);
-                slots.push(Slot { record: Some(T::decode(value)?), is_stored: true, is_dirty: false });
-                Ok(ControlFlow::Continue(()))
-            },
-        )?;
+        Ok(Self::open_first(table, u32::MAX, state)?.0)
+    }
+
+    /// Reads the records whose indexes are below `max_load`, until their [load](Self::get_load) reaches it. Also returns the first
+    /// index that it has not read. The caller must delete the stored records from there on before their slots are used.
+    pub fn open_first(table: u8, max_load: u32, state: &mut dyn StateReader) -> Result<(Self, u32), StateError> {
+        let (mut slots, mut total_bytes, mut unread_index) = (Vec::new(), 0, max_load);
+        let range = create_slot_key(table, 0)..=create_slot_key(table, max_load - 1);
+        scan_committed(state, range, |StateKey { parts: [_, index, _], .. }, value| {
+            if total_bytes / BYTES_PER_LOAD >= max_load as usize {
+                unread_index = index as u32;
+                return Ok(ControlFlow::Break(()));
+            }
+            let record = T::decode(value)?;
+            let size_bytes = record.estimate_bytes() as u32;
+            total_bytes += size_bytes as usize;
+            slots.resize_with(index as usize, Slot::default);
+            slots.push(Slot { record: Some(record), is_stored: true, is_dirty: false, size_bytes });
+            Ok(ControlFlow::Continue(()))
+        })?;
         let free_indexes =
             (0..slots.len() as u32).rev().filter(|&index| slots[index as usize].record.is_none()).collect();
-        Ok(Self {
-            table,
-            slots,
-            free_indexes,
-            dirty_indexes: Vec::new(),
-            unwritten_bytes: 0,
-            encoded_record: Vec::new(),
-        })
+        let (dirty_indexes, unwritten_bytes, encoded_record) = Default::default();
+        Ok((
+            Self { table, slots, free_indexes, dirty_indexes, unwritten_bytes, total_bytes, encoded_record },
+            unread_index,
+        ))
+    }
+
+    /// Returns the number of records, or that of ordinary ones which would take as much memory and time to read.
+    #[inline]
+    pub fn get_load(&self) -> usize {
+        self.len().max(self.total_bytes / BYTES_PER_LOAD)
     }
 
     pub fn len(&self) -> usize {
@@ -122,14 +143,18 @@ impl<T: SlotRecord> SlotTable<T> {
             self.slots.push(Slot::default());
             self.slots.len() as u32 - 1
         });
-        self.mark_dirty(index, record.estimate_bytes());
-        self.slots[index as usize].record = Some(record);
+        let size_bytes = record.estimate_bytes();
+        self.mark_dirty(index, size_bytes);
+        self.total_bytes += size_bytes;
+        let slot = &mut self.slots[index as usize];
+        (slot.record, slot.size_bytes) = (Some(record), size_bytes as u32);
         index
     }
 
     #[inline]
     pub fn remove(&mut self, index: u32) -> Option<T> {
         let record = self.slots.get_mut(index as usize)?.record.take()?;
+        self.total_bytes -= self.slots[index as usize].size_bytes as usize;
         self.free_indexes.push(index);
         self.mark_dirty(index, 0);
         Some(record)
@@ -152,7 +177,7 @@ impl<T: SlotRecord> SlotTable<T> {
         self.unwritten_bytes = 0;
         self.dirty_indexes.iter().for_each(|&index| self.prefetch_slot(index));
         for index in self.dirty_indexes.drain(..) {
-            let (slot, key) = (&mut self.slots[index as usize], StateKey::new(self.table, [0, index.into(), 0]));
+            let (slot, key) = (&mut self.slots[index as usize], create_slot_key(self.table, index));
             let record = slot.record.as_ref().filter(|record| record.needs_storage());
             if let Some(record) = record {
                 self.encoded_record.clear();

@@ -386,7 +386,7 @@ impl Cluster {
     }
 
     /// Delivers the messages that are in the channels now, and returns whether there was any work.
-    pub fn run_round(&mut self) -> bool {
+    fn deliver_messages(&mut self) -> bool {
         let mut has_worked = false;
         let counts = Vec::from_iter(
             self.list_open_channels().into_iter().map(|channel| (channel, self.channels[&channel].len())),
@@ -395,6 +395,18 @@ impl Cluster {
             (0..message_count).for_each(|_| self.deliver_message(channel));
             has_worked = true;
         }
+        has_worked
+    }
+
+    /// Like [`Self::run_round`], with at most one background step for each shard.
+    pub fn run_slices(&mut self) {
+        self.deliver_messages();
+        self.list_due_shards().into_iter().for_each(|shard| self.run_step(shard, 1_000_000));
+    }
+
+    /// Delivers the messages that are in the channels now, and does all due work. Returns whether there was any.
+    pub fn run_round(&mut self) -> bool {
+        let mut has_worked = self.deliver_messages();
         while let Some(&shard) = self.list_due_shards().first() {
             self.run_step(shard, 1_000_000);
             has_worked = true;

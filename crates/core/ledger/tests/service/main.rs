@@ -5,5 +5,6 @@ mod key_expiry;
 mod limits;
 mod order;
 mod payouts;
+mod progress;
 mod repair;
 mod waits;

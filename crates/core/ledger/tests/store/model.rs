@@ -382,7 +382,10 @@ impl Run {
             self.model.holds.values().filter(|hold| hold.key.purse == key && hold.key.offer_key >= first_offer_key);
         assert_eq!(
             store.list_holds(key, first_offer_key, limit, host).unwrap(),
-            Vec::from_iter(holds.take(limit).cloned())
+            (
+                Vec::from_iter(holds.clone().take(limit).cloned()),
+                holds.clone().nth(limit).map(|hold| hold.key.offer_key)
+            )
         );
     }
 
@@ -399,7 +402,10 @@ impl Run {
         });
         let mut expected_purses = Vec::from_iter(purses.chain(facets).filter(|purse| purse.key.ledger() == ledger));
         expected_purses.sort_by_key(|purse| purse.key.id);
-        assert_eq!(store.list_account_purses(ledger, account, 0, usize::MAX, host).unwrap(), expected_purses);
+        assert_eq!(
+            store.list_account_purses(ledger, account, 0, usize::MAX, host).unwrap(),
+            (expected_purses.clone(), None)
+        );
 
         let holds =
             model.holds.values().filter(|hold| (hold.key.purse.ledger(), hold.owner.account) == (ledger, account));

@@ -266,8 +266,8 @@ impl StateReader for ReplicaReader<'_> {
         let Storage { replicas, files, health, counters, .. } = &mut *self.storage;
         let Some(replica) = replicas.get_mut(&self.shard) else { return Ok(()) };
         counters.read_count += 1;
-        let result = replica.store.scan_range(files, &mut Default::default(), range, visit);
-        let result = result.map(|deleted_count| counters.passed_deletion_count += deleted_count);
+        let result = replica.store.scan_range(files, &mut Default::default(), range, u64::MAX, visit);
+        let result = result.map(|(deleted_count, _)| counters.passed_deletion_count += deleted_count);
         result.map_err(|error| health.get_mut().handle_read_error(Some(self.shard), error))
     }
 }

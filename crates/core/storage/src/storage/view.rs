@@ -13,6 +13,9 @@ use crate::disk::FileCache;
 use crate::job::Owner;
 use crate::store::{EmptyRanges, PageStore};
 
+/// The deleted keys that [`StateReader::scan_part`] passes, in about 10 ms.
+const MAX_PART_DELETION_COUNT: u64 = 1 << 17;
+
 /// The state of one replica as of the last [`Storage::refresh_view`]. It shares the batches and the tables, and keeps them
 /// from being freed, so refresh it regularly.
 pub struct ReplicaView {
@@ -39,6 +42,24 @@ impl ReplicaView {
         // The memtable has reported a malformed batch.
         _ = self.empty_ranges.check_batches();
     }
+
+    #[inline]
+    fn scan_store(
+        &mut self,
+        range: RangeInclusive<StateKey>,
+        max_deleted_count: u64,
+        visit: &mut ScanVisitor<'_>,
+    ) -> Result<Option<StateKey>, StateError> {
+        self.read_count += 1;
+        let result = self.store.scan_range(&self.files, &mut self.empty_ranges, range, max_deleted_count, visit);
+        let (deleted_count, stop_key) = result.map_err(|error| {
+            let state_error = StateError(error.to_string());
+            self.failure.get_or_insert(error);
+            state_error
+        })?;
+        self.passed_deletion_count += deleted_count;
+        Ok(stop_key)
+    }
 }
 
 impl StateReader for ReplicaView {
@@ -47,13 +68,15 @@ impl StateReader for ReplicaView {
     }
 
     fn scan_range(&mut self, range: RangeInclusive<StateKey>, visit: &mut ScanVisitor<'_>) -> Result<(), StateError> {
-        self.read_count += 1;
-        let result = self.store.scan_range(&self.files, &mut self.empty_ranges, range, visit);
-        result.map(|deleted_count| self.passed_deletion_count += deleted_count).map_err(|error| {
-            let state_error = StateError(error.to_string());
-            self.failure.get_or_insert(error);
-            state_error
-        })
+        self.scan_store(range, u64::MAX, visit).map(drop)
+    }
+
+    fn scan_part(
+        &mut self,
+        range: RangeInclusive<StateKey>,
+        visit: &mut ScanVisitor<'_>,
+    ) -> Result<Option<StateKey>, StateError> {
+        self.scan_store(range, MAX_PART_DELETION_COUNT, visit)
     }
 }
 

@@ -54,16 +54,18 @@ pub struct MergeRequest {
 }
 
 impl PageStore {
-    /// Returns the number of deleted keys that it has passed. `empty_ranges` must have got every batch of this store.
+    /// Returns the number of deleted keys that it has passed, and the last of them if that is `max_deleted_count`, at which it
+    /// stops. `empty_ranges` must have got every batch of this store.
     pub fn scan_range(
         &mut self,
         files: &FileCache,
         empty_ranges: &mut EmptyRanges,
         range: RangeInclusive<StateKey>,
+        max_deleted_count: u64,
         visit: &mut ScanVisitor<'_>,
-    ) -> Result<u64, StorageError> {
+    ) -> Result<(u64, Option<StateKey>), StorageError> {
         let ((mut start, end), mut buffer) = (range.into_inner(), Vec::new());
-        let (mut run, mut deleted_count) = (DeletedRun::default(), 0);
+        let (mut run, mut deleted_count, mut stop_key) = (DeletedRun::default(), 0, None);
         while start <= end {
             let mut merger = self.open_runs(files, start..=end)?;
             let mut visit_key = |key, versions: &[Operation<'_>]| {
@@ -78,6 +80,10 @@ impl PageStore {
                     Operation::Delete => {
                         deleted_count += 1;
                         match run.push_key(key, empty_ranges) {
+                            Ok(_) if deleted_count == max_deleted_count => {
+                                stop_key = Some(key);
+                                ControlFlow::Break(Ok(None))
+                            }
                             Ok(None) => ControlFlow::Continue(()),
                             result => ControlFlow::Break(result),
                         }
@@ -95,7 +101,7 @@ impl PageStore {
             start = next_start;
         }
         run.finish(empty_ranges);
-        Ok(deleted_count)
+        Ok((deleted_count, stop_key))
     }
 
     #[inline]

@@ -1,11 +1,14 @@
 //! Deleted keys do not slow down the scans that follow.
 
-use kenvat_protocol::state::Operation;
+use std::ops::ControlFlow;
+
+use kenvat_protocol::replica_storage::ReplicaStorage;
+use kenvat_protocol::state::{Operation, StateReader, WriteBatch};
 use kenvat_storage::ReplicaView;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::harness::{ALL_KEYS, Harness, SHARD, apply_put, create_key, get_metric, read_range};
+use crate::harness::{ALL_KEYS, Harness, SHARD, append_batch, apply_put, create_key, get_metric, read_range};
 use crate::reclamation::commit_operations;
 
 const KEY_COUNT: u64 = 20_000;
@@ -77,4 +80,23 @@ fn merge_of_newer_tables_drops_the_deletions_of_their_own_keys() {
     let mut view = harness.storage.open_view(SHARD);
     let (key_count, passed_count) = scan_deleted_range(&mut harness, &mut view);
     assert!(key_count == 0 && passed_count < KEY_COUNT / 10, "{passed_count} deletions remain");
+}
+
+#[test]
+fn partial_scan_stops_within_a_long_run_of_deleted_keys_and_its_successor_continues() {
+    let mut harness = Harness::new(0);
+    commit_operations(&mut harness, 300_000..300_001, Operation::Put(&[7]));
+    let mut batch = WriteBatch::default();
+    (0..300_000).for_each(|index| batch.delete(create_key(index)));
+    let entry = append_batch(&mut harness.storage, SHARD, batch.into_bytes());
+    harness.storage.apply_entry(SHARD, entry.position, entry.data);
+    let (mut view, mut keys) = (harness.storage.open_view(SHARD), Vec::new());
+    let stop_keys = [(); 3].map(|()| {
+        let visit = &mut |key, _: &[u8]| {
+            keys.push(key);
+            ControlFlow::Continue(())
+        };
+        view.scan_part(ALL_KEYS, visit).unwrap().map(|key| key.parts[0] / 10_000)
+    });
+    assert_eq!((stop_keys, keys), ([Some(13), Some(26), None], vec![create_key(300_000)]));
 }

@@ -22,6 +22,7 @@ impl Vats {
         if accounts.get_overrides(account, context.state)? != *overrides {
             accounts.set_overrides(account, overrides, overlay);
             context.runtime.cost_limiter.set_configured_rate(account, accounts.get_reserved_rate(account));
+            self.shared.disabled_accounts.extend(overrides.get_status().check_enabled(account).err().map(|_| account));
         }
         Ok(())
     }

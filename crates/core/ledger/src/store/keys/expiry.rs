@@ -59,7 +59,11 @@ fn get_horizon_key(vat: VatId, account: AccountId) -> StateKey {
 
 impl ExpiryQueue {
     pub fn open(state: &mut dyn StateReader) -> Result<Self, StateError> {
-        Ok(Self { first_key: find_first_key(KEY_EXPIRIES, state)?, start_time_us: 0, open_groups: HashMap::default() })
+        Ok(Self {
+            first_key: find_first_key(StateKey::get_prefix_range(KEY_EXPIRIES, &[]), state)?,
+            start_time_us: 0,
+            open_groups: HashMap::default(),
+        })
     }
 
     pub fn close_groups(&mut self) {
@@ -118,11 +122,11 @@ impl Store {
         // An open group may be deleted here, and must then not be written again.
         queue.close_groups();
         let max_group_count = max_count.div_ceil(MAX_GROUP_KEY_COUNT / 4).max(1);
-        let groups = host.scan_values(get_range_from(first_key, 0), max_group_count + 1)?;
+        let groups = host.scan_page(get_range_from(first_key, 0), max_group_count)?;
         let mut expired_count = 0;
-        queue.first_key = None;
-        for (index, (group_key, value)) in groups.into_iter().enumerate() {
-            if index == max_group_count || expired_count > max_count || get_expiry_us(group_key) > time_us {
+        queue.first_key = groups.next_key;
+        for (group_key, value) in groups.entries {
+            if expired_count > max_count || get_expiry_us(group_key) > time_us {
                 queue.first_key = Some(group_key);
                 break;
             }
