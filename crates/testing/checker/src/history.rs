@@ -233,6 +233,8 @@ pub struct ProgramCall {
     pub is_fungible: bool,
     /// Whether the ledger's policy refuses this call.
     pub is_vetoed: bool,
+    /// Whether the program's spending facet is a wallet's. An earlier history does not say.
+    pub has_wallet: Option<bool>,
     pub action: Action,
 }
 

@@ -276,7 +276,14 @@ impl<'a> Program<'a> {
             matches!(action, Action::Offer { .. } | Action::Move { method: Transfer | Spend | Deposit | Withdraw, .. });
         let is_blocked = self.has_policy && caller == FOREIGN_CALLER && self.deployment.is_foreign_caller_blocked;
         let (program, is_fungible, is_vetoed) = (self.id, self.is_fungible, needs_approval && is_blocked);
-        Operation::Program(ProgramCall { program, caller, is_fungible, is_vetoed, action })
+        Operation::Program(ProgramCall {
+            program,
+            caller,
+            is_fungible,
+            is_vetoed,
+            has_wallet: Some(self.has_wallet),
+            action,
+        })
     }
 
     /// The check judges the response.

@@ -11,7 +11,14 @@ const RESTORED_TIME_US: u64 = 60_000_000;
 
 fn describe_action(caller: usize, action: Action) -> Operation {
     let is_vetoed = caller == FOREIGN_CALLER && matches!(action, Action::Move { .. });
-    Operation::Program(ProgramCall { program: 1, caller, is_fungible: true, is_vetoed, action })
+    Operation::Program(ProgramCall {
+        program: 1,
+        caller,
+        is_fungible: true,
+        is_vetoed,
+        has_wallet: Some(false),
+        action,
+    })
 }
 
 /// Moves with ids from 10 have keys.
@@ -138,6 +145,20 @@ fn detects_a_call_that_outlasts_a_revocation_or_a_veto() {
     assert_detected("closed facet", create_result(0), Guarantee::Authority, "had been revoked");
     assert_detected("diverted offer", create_receipt(1, false), Guarantee::Authority, "had been revoked");
     assert_detected("vetoed transfer", create_result(()), Guarantee::Authority, "vetoes");
+}
+
+#[test]
+fn receipt_of_a_diverted_payout_has_its_purse_unless_a_wallet_made_the_offer() {
+    let reason = "the destination is unusable, and only the account of the new purse can get it";
+    let withheld = || create_result(json!({"outcome": "paid", "amount": 1, "reason": reason, "settlement": [1, 2]}));
+    assert_detected("diverted offer", withheld(), Guarantee::Atomicity, "lacks its new purse");
+    for (response, expected_count) in [(withheld(), 0), (create_receipt(1, true), 1)] {
+        let mut script = create_script();
+        let (_, operation, old_response) = script.iter_mut().find(|(name, ..)| *name == "diverted offer").unwrap();
+        let Operation::Program(request) = operation else { unreachable!() };
+        (request.has_wallet, *old_response) = (Some(true), response);
+        assert_eq!(check_history(&convert_script(script)).violations.len(), expected_count);
+    }
 }
 
 #[test]

@@ -144,7 +144,18 @@ impl Step<'_> {
 
     /// Returns whether the payout went to a new purse instead of the destination.
     fn is_diverted(&self) -> bool {
+        let has_reason = |reason: &str| reason.starts_with("the destination is unusable");
+        self.has_new_purse()
+            || self.call.get_result().and_then(|receipt| receipt["reason"].as_str()).is_some_and(has_reason)
+    }
+
+    fn has_new_purse(&self) -> bool {
         self.call.get_result().is_some_and(|receipt| !receipt["purse"].is_null())
+    }
+
+    /// Returns whether the receipt of a diverted payout must not have its purse, if that is known.
+    fn must_withhold_purse(&self) -> Option<bool> {
+        if self.uses_facet() { self.request.has_wallet } else { Some(false) }
     }
 }
 
@@ -267,6 +278,10 @@ impl<'a> Program<'a> {
         let has_cause =
             revocation.iter().chain(&closure).any(|cause| cause.call.request_line < offer.call.response_line);
         match offer.is_diverted() {
+            true if offer.must_withhold_purse() == Some(offer.has_new_purse()) => Err(match offer.has_new_purse() {
+                true => (Guarantee::Authority, "a wallet's facet got a full purse"),
+                false => (Guarantee::Atomicity, "the receipt lacks its new purse"),
+            }),
             true => has_cause.then_some("payouts diverted").ok_or((Guarantee::Atomicity, "the destination was usable")),
             false if revocation.is_some_and(|revocation| self.is_ordered(revocation, offer)) => {
                 Err((Guarantee::Authority, "the destination had been revoked"))
