@@ -113,6 +113,17 @@ fn results_do_not_depend_on_the_engine_or_on_where_a_turn_runs() {
 }
 
 #[test]
+fn long_turn_that_drops_a_reply_without_space_runs_once() {
+    let mut harness = Harness::new();
+    let vat = harness.spawn_contract(&[]);
+    harness.sink.is_reply_space_full = true;
+    let program = create_long_program().drop_handle(load_handle(REPLY_ADDRESS));
+    harness.deliver(create_object_call(ObjectReference::new(vat, SILENT_OBJECT), &program));
+    (0..20).for_each(|_| _ = harness.run_iteration());
+    assert_eq!(get_replies(&harness.output), [(1, Status::Abandoned)]);
+}
+
+#[test]
 fn random_bytes_do_not_depend_on_the_cost_of_their_turn() {
     let append_draw = |program: Program| {
         program.call_kernel(Syscall::GetRandom, &[&[Literal(HEAP_ADDRESS), Literal(8)]]).report_word(Load(HEAP_ADDRESS))

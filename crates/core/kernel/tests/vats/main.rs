@@ -17,6 +17,7 @@ mod lifecycle;
 mod measurements;
 mod memory_use;
 mod program;
+mod random_draws;
 mod references;
 mod scheduling;
 mod standby;

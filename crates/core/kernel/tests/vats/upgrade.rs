@@ -189,3 +189,50 @@ fn cancelled_upgrade_fails_after_a_failover_and_during_its_last_import() {
         assert_eq!(get_replies(&harness.run_until_idle()), [(2, Status::Retired)], "has_failover {has_failover}");
     }
 }
+
+/// Returns a vat with a counter of 1,000, whose state is that counter and the right to reply to an unanswered call.
+fn create_vat_with_pending_reply(harness: &mut Harness) -> VatId {
+    let export = Program::new().call_kernel(Syscall::WriteState, &[&[Literal(HEAP_ADDRESS), Literal(40), Literal(1)]]);
+    // An import into the old heap would change the counter.
+    let import = create_dropping_import().add_to_counter(Literal(1));
+    let vat = harness.spawn_contract(&[(InputKind::Export, export), (InputKind::Import, import)]);
+    let program = Program::new().add_to_counter(Literal(1000)).copy_bytes(PENDING_REPLY_ADDRESS, REPLY_ADDRESS, 16);
+    harness.run_message(create_object_call(ObjectReference::new(vat, SILENT_OBJECT), &program));
+    vat
+}
+
+/// Runs as a job, and drops the right to reply in its chunk.
+fn create_dropping_import() -> Program {
+    Program::new().spin_loop(100_000).drop_handle(load_handle(CONTENT_ADDRESS + PENDING_REPLY_ADDRESS - HEAP_ADDRESS))
+}
+
+#[test]
+fn long_import_that_drops_a_reply_without_space_runs_once_on_the_new_heap() {
+    for is_dry_run in [true, false] {
+        let mut harness = Harness::new();
+        let vat = create_vat_with_pending_reply(&mut harness);
+        harness.sink.is_reply_space_full = true;
+        let policy = DrainPolicy { is_dry_run, ..DrainPolicy::DROP_AT_ONCE };
+        request_upgrade_with_policy(&mut harness, vat, build_new_module(create_dropping_import()), policy).unwrap();
+        (0..50).for_each(|_| _ = harness.run_iteration());
+        harness.sink.is_reply_space_full = false;
+
+        let replies = get_replies(&harness.run_until_idle());
+        assert_eq!(replies, [(1, Status::Abandoned), (2, Status::Ok)][usize::from(is_dry_run)..]);
+        assert_eq!(harness.read_counter(vat), 1000);
+    }
+}
+
+#[test]
+fn import_drops_more_rights_to_reply_than_its_syscall_fuel_covers() {
+    const REPLY_COUNT: usize = 3000;
+    let module = wat::parse_str(include_str!("reply_dropper.wat")).unwrap();
+    let mut harness = Harness::new();
+    let (vat, _) = harness.spawn_with(module.clone().into(), |_| {});
+    (0..REPLY_COUNT).for_each(|_| harness.deliver(create_call(vat, &Program::new())));
+    assert_eq!(harness.run_until_idle(), []);
+
+    request_upgrade(&mut harness, vat, module.into()).unwrap();
+    let replies = get_replies(&harness.run_until_idle());
+    assert_eq!((replies.len(), replies.last()), (REPLY_COUNT + 1, Some(&(2, Status::Ok))));
+}

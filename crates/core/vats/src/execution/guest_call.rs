@@ -8,11 +8,10 @@ use kenvat_protocol::{AccountId, VatId};
 use kenvat_sandbox::{Executor, Host, TurnFailure, TurnLimits, TurnOutcome};
 use kenvat_shard_state::cost::FUEL_PER_NANOSECOND;
 use kenvat_shard_state::{Accounts, MessageSink, StateOverlay};
-use rand_chacha::ChaCha12Rng;
 
 use super::crash_defense::{Activity, ActivityRecorder};
 use super::input::Input;
-use super::syscalls::{MESSAGE_FUEL, TurnEffects, TurnHost, create_disk_failure};
+use super::syscalls::{MESSAGE_FUEL, RandomSource, TurnEffects, TurnHost, create_disk_failure};
 use super::turn::TURN_OVERHEAD_FUEL;
 use super::turn_budget::SyscallMeter;
 use crate::residency::instance::Instance;
@@ -42,7 +41,7 @@ pub struct GuestEnvironment<'a> {
     pub accounts: &'a mut Accounts,
     pub state: &'a mut dyn StateReader,
     pub overlay: Option<&'a StateOverlay>,
-    pub rng: &'a mut ChaCha12Rng,
+    pub random_source: RandomSource<'a>,
     pub sink: &'a mut dyn MessageSink,
 }
 
@@ -61,7 +60,7 @@ impl GuestCall {
         &self,
         instance: &mut Instance,
         input: &Input,
-        GuestEnvironment { executor, effects, accounts, state, overlay, rng, sink }: GuestEnvironment,
+        GuestEnvironment { executor, effects, accounts, state, overlay, random_source, sink }: GuestEnvironment,
     ) -> Result<TimedOutcome, StateError> {
         effects.begin_turn();
         let (heap, clist, timers) = instance.get_turn_state(input.kind);
@@ -96,7 +95,7 @@ impl GuestCall {
             state,
             overlay,
             state_error: None,
-            rng,
+            random_source,
             sink,
         };
         let get_cpu_time_ns = || self.read_cpu_time.map_or(0, |read_cpu_time| read_cpu_time().as_nanos() as u64);

@@ -23,15 +23,16 @@ use kenvat_protocol::{AccountId, OverloadCause, VatId};
 use kenvat_sandbox::{Executor, TurnFailure, TurnLimits};
 use kenvat_shard_state::Admission;
 use kenvat_shard_state::{Accounts, Flow, MessageSink};
-use rand_chacha::ChaCha12Rng;
 
 use super::crash_defense::Activity;
 use super::guest_call::{GuestCall, GuestEnvironment, TimedOutcome};
 use super::large_checkpoint::{LargeCheckpoint, MAX_SINGLE_BATCH_BYTES};
-use super::syscalls::TurnEffects;
+use super::random_draws::Draw;
 use super::syscalls::messages::has_result_space;
+use super::syscalls::{RandomSource, TurnEffects};
 use super::trigger::{Trigger, Turn};
 use super::turn_budget::TurnBudget;
+use crate::VatContext;
 use crate::residency::instance::Instance;
 use crate::scheduling::dispatch::Dispatcher;
 use crate::scheduling::extended_queue::Reservation;
@@ -57,7 +58,7 @@ const EFFECT_FUEL: u64 = 2_000;
 pub struct LongTurn {
     turn: Turn,
     /// Each run starts with a copy. New bytes for each would replace the draws whose consequences are expensive.
-    rng: ChaCha12Rng,
+    draw: Box<Draw>,
     admission: PresumedAdmission,
     is_extended: bool,
     /// The heap size that an earlier run has asked for, or zero.
@@ -136,13 +137,16 @@ impl MessageSink for PresumedAdmission {
 }
 
 impl PresumedAdmission {
-    /// Returns whether `sink` admits all messages of `effects`, and records those that it does not.
+    /// Returns whether `sink` admits all messages of `effects`, and records those that it does not. It checks only what the syscalls
+    /// check, because the next run would repeat any other message.
     fn verify_messages(&mut self, effects: &TurnEffects, accounts: &Accounts, sink: &mut dyn MessageSink) -> bool {
         let mut is_admitted = true;
         for (index, message) in effects.messages.iter().enumerate() {
             let flow = Flow { target: message.receiver(), account: message.account };
             if let MessageKind::Reply { target, .. } = message.kind {
-                if !has_result_space((message.sender, message.account), target, accounts, sink) {
+                if !has_result_space((message.sender, message.account), target, accounts, sink)
+                    && effects.abandoned_reply_indexes.binary_search(&index).is_err()
+                {
                     self.full_accounts.insert(target.account);
                     is_admitted = false;
                 }
@@ -162,24 +166,26 @@ impl PresumedAdmission {
 }
 
 impl Dispatcher<'_, '_> {
-    /// Puts the input of `turn` back, so that batches keep it, and makes the turn the vat's next step. `rng_position` is that of
-    /// the worker's generator before the turn's attempt.
+    /// Puts the input of `turn` back, so that batches keep it, and makes the turn the vat's next step.
     #[cold]
-    pub fn defer_turn(&mut self, mut turn: Turn, rng_position: u128) {
+    pub fn defer_turn(&mut self, mut turn: Turn) -> Result<(), StateError> {
+        let VatContext { state, runtime, .. } = &mut *self.context;
+        let input = turn.to_input(self.vat.id, self.vat.record.account);
+        let mut draw = match runtime.effects.draw.take() {
+            Some(draw) => draw,
+            None => Draw::open(self.vat.id, &input, &self.shared.overlay, *state, &mut runtime.rng)?,
+        };
+        draw.rewind_stream();
         match &mut turn.trigger {
             Trigger::Message(message, source) | Trigger::Start(message, source) => {
                 *source = Some(self.shared.retain_message(self.vat, *source, message));
             }
             trigger => self.restore_timer(trigger),
         }
-        // The turn keeps the stream, and the worker continues with the next.
-        let mut rng = self.context.runtime.rng.clone();
-        rng.set_word_pos(rng_position);
-        self.context.runtime.rng.set_stream(rng.get_stream() + 1);
         let admission = PresumedAdmission::default();
         self.vat.long_turn = Some(Box::new(LongTurn {
             turn,
-            rng,
+            draw,
             admission,
             is_extended: false,
             requested_heap_bytes: 0,
@@ -187,6 +193,14 @@ impl Dispatcher<'_, '_> {
         }));
         self.shared.counters.long_turn_count += 1;
         self.prepay_job(false);
+        Ok(())
+    }
+
+    /// Forgets the vat's long turn. If that is a step of an upgrade's transfer, the next step starts again from chunk 0.
+    #[cold]
+    pub fn cancel_long_turn(&mut self) {
+        self.vat.long_turn = None;
+        self.discard_transfer();
     }
 
     fn restore_timer(&mut self, trigger: &Trigger) {
@@ -248,14 +262,13 @@ impl Dispatcher<'_, '_> {
             record_activity: self.find_recorder(|| Activity::from_turn(vat, &long_turn.turn.to_input(vat, account))),
         };
         let mut accounts = self.shared.accounts.copy_account(account);
-        let mut rng = long_turn.rng.clone();
         let (estimated_fuel, held_bytes) = (call.limits.max_fuel, instance.charged_bytes);
         let cost = JobCost { lane: JobLane::Long, account, estimated_fuel, held_bytes };
         let progress =
             is_extended.then(|| self.shared.counters.extended_turns.register_turn(vat, account, limits.max_fuel));
         let start_thread_timer = self.context.runtime.options.start_thread_timer;
         let run_job = move |executor: &mut Executor, reservation: Option<Reservation>| {
-            let (mut effects, LongTurn { turn, admission, .. }) = (TurnEffects::default(), &mut *long_turn);
+            let (mut effects, LongTurn { turn, admission, draw, .. }) = (TurnEffects::default(), &mut *long_turn);
             let environment = GuestEnvironment {
                 overlay: None,
                 executor,
@@ -263,7 +276,7 @@ impl Dispatcher<'_, '_> {
                 accounts: &mut accounts,
                 // Only the syscalls of system contracts read the state.
                 state: &mut MemoryState::default(),
-                rng: &mut rng,
+                random_source: RandomSource::Job(draw),
                 sink: admission,
             };
             let input = turn.to_input(vat, account);
@@ -379,9 +392,11 @@ impl Dispatcher<'_, '_> {
         }
         self.context.runtime.effects = TurnEffects::default();
         self.charge_load();
+        // A step of a transfer needs the earlier ones, which are lost with the instance.
+        let can_repeat = !self.is_stopped() && self.vat.get_instance().transfer.is_none();
         self.shared.unload_instance(self.vat);
         self.shared.wait_for_commit(self.vat);
-        self.vat.long_turn = (!self.is_stopped()).then_some(long_turn);
+        self.vat.long_turn = can_repeat.then_some(long_turn);
         Ok(())
     }
 }

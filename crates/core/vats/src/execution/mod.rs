@@ -6,6 +6,7 @@ pub mod guest_call;
 pub mod input;
 pub mod large_checkpoint;
 pub mod long_turn;
+pub mod random_draws;
 pub mod syscalls;
 pub mod trigger;
 pub mod turn;

@@ -16,7 +16,7 @@ use super::crash_defense::Activity;
 use super::guest_call::{GuestCall, GuestEnvironment, TimedOutcome};
 use super::input::Input;
 use super::long_turn::MAX_LONG_LANE_FUEL;
-use super::syscalls::create_disk_failure;
+use super::syscalls::{RandomSource, create_disk_failure};
 use super::trigger::Turn;
 use crate::runtime::VatRuntime;
 use crate::scheduling::dispatch::Dispatcher;
@@ -49,16 +49,12 @@ impl Dispatcher<'_, '_> {
     #[inline]
     pub fn run_turn(&mut self, turn: &Turn) -> Result<(), StateError> {
         let input = turn.to_input(self.vat.id, self.vat.get_charged_account());
-        let rng_position = self.context.runtime.rng.get_word_pos();
         let (account, outcome) = if is_system_contract(self.vat.id) {
             (input.account, Some(self.run_system_turn(&input)?))
         } else {
             (self.vat.record.account, self.attempt_contract_turn(&input)?)
         };
-        let Some(outcome) = outcome else {
-            self.defer_turn(turn.clone(), rng_position);
-            return Ok(());
-        };
+        let Some(outcome) = outcome else { return self.defer_turn(turn.clone()) };
         let result = self.apply_outcome(account, outcome, Duration::ZERO);
         self.finish_turn(turn, result)
     }
@@ -185,7 +181,8 @@ impl Dispatcher<'_, '_> {
         };
         let (accounts, state, sink) = (&mut self.shared.accounts, &mut *self.context.state, &mut *self.sink);
         let overlay = Some(&self.shared.overlay);
-        let environment = GuestEnvironment { executor, effects, accounts, state, overlay, rng, sink };
+        let random_source = RandomSource::Worker(rng);
+        let environment = GuestEnvironment { executor, effects, accounts, state, overlay, random_source, sink };
         let outcome = call.run(self.vat.get_instance(), input, environment)?;
         self.fuel_used += outcome.scheduling_fuel;
         Ok(outcome)
@@ -207,6 +204,9 @@ impl Dispatcher<'_, '_> {
             self.vat.id,
             UsageCounters { turn_count: 1, fuel_used, written_bytes, cost_ns: 0 },
         );
+        if let Some(draw) = self.context.runtime.effects.draw.take() {
+            draw.finish_turn(outcome.result.is_ok(), &mut self.shared.overlay);
+        }
         self.vat.turn_count += 1;
         self.vat.mean_turn_fuel = (self.vat.mean_turn_fuel * 15 + outcome.fuel_used) / 16;
         self.shared.counters.record_turn(self.vat, account, outcome.fuel_used, duration, self.context.clock.now);

@@ -10,6 +10,8 @@ use crate::scheduling::dispatch::Dispatcher;
 
 /// A turn gets no more than this per MiB of its heap, so that an endless loop in a small vat ends within seconds.
 const FUEL_PER_HEAP_MIB: u64 = 250_000_000;
+/// One turn of an upgrade's transfer may have to convert every object of the heap, and no other code can replace a failing export.
+const TRANSFER_FUEL_PER_HEAP_MIB: u64 = 16 * FUEL_PER_HEAP_MIB;
 /// What the smallest heap gets.
 const MIN_HEAP_FUEL: u64 = 1_000_000_000;
 /// Fuel is what bounds a turn's messages, timers, log entries and references, which must fit into one batch.
@@ -33,15 +35,16 @@ impl Dispatcher<'_, '_> {
         let instance = self.vat.get_instance();
         let heap_bytes = instance.transfer.as_ref().map_or(0, |transfer| transfer.heap.size_bytes());
         let heap_mib = heap_bytes.max(instance.heap.size_bytes()) >> 20;
-        limits.max_fuel = limits.max_fuel.min(MIN_HEAP_FUEL.max(heap_mib * FUEL_PER_HEAP_MIB));
+        let fuel_per_mib = if instance.transfer.is_some() { TRANSFER_FUEL_PER_HEAP_MIB } else { FUEL_PER_HEAP_MIB };
+        limits.max_fuel = limits.max_fuel.min(MIN_HEAP_FUEL.max(heap_mib * fuel_per_mib));
         TurnBudget { limits, max_syscall_fuel }
     }
 }
 
 /// Fails a turn whose syscalls use more than `max_fuel` in all.
 ///
-/// `Cleanup` and `Export` turns drop tasks, which hold what many turns have acquired. Their syscalls that free a slot or a timer are
-/// therefore exempt. What the vat holds and `MAX_TURN_EFFECT_BYTES` bound those.
+/// `Cleanup`, `Export` and `Import` turns drop tasks or state, which hold what many turns have acquired. Their syscalls that free a slot
+/// or a timer are therefore exempt. What the vat holds and `MAX_TURN_EFFECT_BYTES` bound those.
 pub struct SyscallMeter<'a, 'b> {
     pub host: &'a mut TurnHost<'b>,
     pub max_fuel: u64,
@@ -58,7 +61,7 @@ impl Host for SyscallMeter<'_, '_> {
     fn handle_syscall(&mut self, operation: u32, arguments: u32, guest: &mut Guest<'_>) -> Result<i64, TurnFailure> {
         let (initial_fuel, initial_count) = (guest.get_remaining_fuel(), self.count_held_resources());
         let result = self.host.handle_syscall(operation, arguments, guest)?;
-        if matches!(self.host.input.kind, InputKind::Cleanup | InputKind::Export)
+        if matches!(self.host.input.kind, InputKind::Cleanup | InputKind::Export | InputKind::Import)
             && matches!(Syscall::from_code(operation), Some(Syscall::Drop | Syscall::Reply | Syscall::CancelTimer))
             && self.count_held_resources() < initial_count
         {

@@ -301,10 +301,15 @@ impl Dispatcher<'_, '_> {
         self.keep_old_code(refusal.status, refusal.reason.into())
     }
 
-    fn keep_old_code(&mut self, status: Status, payload: Bytes) -> Result<(), StateError> {
+    /// Undoes all that the turns of a transfer have done, if there is one.
+    pub fn discard_transfer(&mut self) {
         if self.vat.instance.as_ref().is_some_and(|instance| instance.transfer.is_some()) {
             self.shared.unload_instance(self.vat);
         }
+    }
+
+    fn keep_old_code(&mut self, status: Status, payload: Bytes) -> Result<(), StateError> {
+        self.discard_transfer();
         let PendingUpgrade { code_hash, heap_section, .. } = *self.get_upgrade();
         self.reclaim_heap(heap_section);
         self.finish_upgrade(code_hash, status, payload)

@@ -221,7 +221,7 @@ impl Dispatcher<'_, '_> {
             if !self.is_stopped() {
                 return self.start_long_turn().map(|()| false);
             }
-            self.vat.long_turn = None;
+            self.cancel_long_turn();
         }
         if self.vat.record.state == VatState::Starting {
             return self.start_vat();

@@ -128,6 +128,7 @@ impl TurnHost<'_> {
             return Ok(0);
         }
         if let Reference::Reply(target) = reference {
+            self.effects.abandoned_reply_indexes.push(self.effects.messages.len());
             self.effects.messages.push(create_abandoned_reply(self.vat, self.account, target));
         }
         self.free_slot(handle);

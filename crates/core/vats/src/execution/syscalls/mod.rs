@@ -17,11 +17,11 @@ use kenvat_shard_state::batch_limits::{MAX_TURN_EFFECT_BYTES, MESSAGE_OVERHEAD_B
 use kenvat_shard_state::{
     Accounts, BYTES_PER_WEIGHT, MessageSink, Refusal, StateOverlay, get_weight, is_system_contract,
 };
-use rand::RngCore;
 use rand_chacha::ChaCha12Rng;
 
 pub use self::handles::create_abandoned_reply;
 use super::input::Input;
+use super::random_draws::Draw;
 use crate::management::drain::TrialOutcome;
 use crate::state::clist::{CList, UndoLog};
 use crate::state::logs::{LEVEL_DEBUG, LEVEL_ERROR};
@@ -82,6 +82,10 @@ pub struct TurnEffects {
     pub forwarded_call_index: Option<usize>,
     /// The account of the call that it passes on.
     pub forwarded_account: AccountId,
+    /// The elements of `messages` that answer dropped rights to reply, in ascending order. They need no space.
+    pub abandoned_reply_indexes: Vec<usize>,
+    /// `Some` once the turn has drawn random bytes. It outlasts a failure.
+    pub draw: Option<Box<Draw>>,
     pub undo_log: UndoLog,
     /// The input's right to reply, followed by its references.
     input_handles: Vec<Handle>,
@@ -123,6 +127,8 @@ impl TurnEffects {
         self.discard_requests();
         self.undo_log.clear();
         self.input_handles.clear();
+        self.abandoned_reply_indexes.clear();
+        self.draw = None;
         (self.forwarded_call_index, self.reported_error) = (None, None);
         (self.spare_call_count, self.is_repeat_requested) = (None, false);
         (self.trial_outcome, self.rejection_status) = (None, None);
@@ -198,8 +204,16 @@ pub struct TurnHost<'a> {
     pub overlay: Option<&'a StateOverlay>,
     /// Set if the turn was ended because the replica is unreadable.
     pub state_error: Option<StateError>,
-    pub rng: &'a mut ChaCha12Rng,
+    pub random_source: RandomSource<'a>,
     pub sink: &'a mut dyn MessageSink,
+}
+
+/// Where a turn's first draw gets its stream.
+pub enum RandomSource<'a> {
+    /// The worker's generator of seeds.
+    Worker(&'a mut ChaCha12Rng),
+    /// A job cannot read the state, so the worker has opened its stream.
+    Job(&'a Draw),
 }
 
 impl Host for TurnHost<'_> {
@@ -344,8 +358,22 @@ impl TurnHost<'_> {
 
     fn write_random_bytes(&mut self, [pointer, length]: [u64; 2], guest: &mut Guest) -> SyscallResult {
         guest.charge_fuel(length.saturating_mul(RANDOM_BYTE_FUEL))?;
-        self.rng.fill_bytes(guest.prepare_write(pointer, length)?);
+        let draw = match self.effects.draw.take() {
+            Some(draw) => draw,
+            None => self.open_draw().map_err(|error| self.save_state_error(error))?,
+        };
+        self.effects.draw.insert(draw).fill_bytes(guest.prepare_write(pointer, length)?);
         Ok(0)
+    }
+
+    fn open_draw(&mut self) -> Result<Box<Draw>, StateError> {
+        match &mut self.random_source {
+            RandomSource::Worker(seed_source) => {
+                let overlay = self.overlay.expect("the worker has an overlay");
+                Draw::open(self.vat, self.input, overlay, self.state, seed_source)
+            }
+            RandomSource::Job(draw) => Ok(Box::new((*draw).clone())),
+        }
     }
 
     fn write_state(&mut self, [pointer, length, is_last]: [u64; 3], guest: &mut Guest) -> SyscallResult {
