@@ -3,8 +3,11 @@
 //! Each function has a static base depth, and the real stack depth at its entry never exceeds that base plus what has
 //! been charged. A call charges the amount by which the caller's frame ends above the callee's base. This holds for any
 //! choice of bases. With the depth of the deepest caller as the base, only recursive and indirect calls charge.
+//!
+//! An indirect call takes the lowest base of the table's functions. That is zero, unless an indirect caller is too deep for any base.
+//! Each level of a recursion through it would then be charged [`MAX_BASE_DEPTH_BYTES`], so the table gets that base too.
 
-use super::decode::Opcode;
+use super::decode::{Function, Opcode};
 use super::insertions::narrow_fuel;
 use super::metering::{FuelPlan, plan_fuel};
 use super::parse::ParsedModule;
@@ -20,6 +23,8 @@ pub struct FunctionCosts {
     /// Whether every caller pays `fuel.entry_fuel`, instead of the function itself.
     pub is_prepaid: bool,
     pub base_depth_bytes: u32,
+    /// The least base of any function that this one can call indirectly.
+    pub table_base_bytes: u32,
 }
 
 impl FunctionCosts {
@@ -49,6 +54,23 @@ pub fn analyze_calls(module: &ParsedModule<'_>) -> Vec<FunctionCosts> {
         costs[index].is_prepaid = !has_unpaid_caller[index] && costs[index].fuel.entry_fuel <= MAX_PREPAID_FUEL;
     }
 
+    assign_bases(module, &callees, &postorder, &mut costs);
+    let is_deep_indirect_caller = |(function, costs): (&Function, &FunctionCosts)| {
+        costs.base_depth_bytes == MAX_BASE_DEPTH_BYTES
+            && function.instructions.iter().any(|instruction| matches!(instruction.opcode, Opcode::CallIndirect))
+    };
+    if module.functions.iter().zip(&costs).any(is_deep_indirect_caller) {
+        costs.iter_mut().for_each(|costs| costs.table_base_bytes = MAX_BASE_DEPTH_BYTES);
+        for index in module.table.iter().flatten().filter_map(|&index| module.get_defined_index(index)) {
+            costs[index].base_depth_bytes = MAX_BASE_DEPTH_BYTES;
+        }
+        assign_bases(module, &callees, &postorder, &mut costs);
+    }
+    costs
+}
+
+/// Raises the base of each function to the depth of its deepest caller outside cycles.
+fn assign_bases(module: &ParsedModule<'_>, callees: &[Vec<usize>], postorder: &[usize], costs: &mut [FunctionCosts]) {
     let mut is_final = vec![false; callees.len()];
     for &index in postorder.iter().rev() {
         is_final[index] = true;
@@ -57,7 +79,6 @@ pub fn analyze_calls(module: &ParsedModule<'_>) -> Vec<FunctionCosts> {
             costs[callee].base_depth_bytes = depth_bytes.clamp(costs[callee].base_depth_bytes, MAX_BASE_DEPTH_BYTES);
         }
     }
-    costs
 }
 
 fn collect_callees(module: &ParsedModule<'_>, index: usize) -> Vec<usize> {

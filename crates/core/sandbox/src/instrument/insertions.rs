@@ -65,7 +65,7 @@ fn insert_stack_charges(
             Opcode::Call(callee) => {
                 module.get_defined_index(callee).map_or(depth_bytes, |callee| costs[callee].base_depth_bytes)
             }
-            Opcode::CallIndirect => 0,
+            Opcode::CallIndirect => costs[index].table_base_bytes,
             _ => continue,
         };
         if depth_bytes > callee_base_bytes {

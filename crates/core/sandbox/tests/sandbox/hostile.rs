@@ -137,6 +137,20 @@ fn long_call_chain_without_recursion_overflows() {
 }
 
 #[test]
+fn indirect_recursion_through_a_deeply_called_function_counts_only_its_frames() {
+    let locals = " i64".repeat(200);
+    let callers =
+        String::from_iter((1..=8).map(|index| format!("(func $f{index} (local{locals}) (call $f{}))", index - 1)));
+    let definitions = format!(
+        "(table funcref (elem $recurse)) (func $f0 (call $dispatch (i32.const 0))) {callers}
+         (func $dispatch (param i32) (call_indirect (param i32) (local.get 0) (i32.const 0)))
+         (func $recurse (param i32) (if (local.get 0) (then (call $dispatch (i32.sub (local.get 0) (i32.const 1))))))"
+    );
+    assert_eq!(run_on_all_engines(&definitions, "(call $f8) (call $dispatch (i32.const 1000))").result, Ok(()));
+    assert_fails(&definitions, "(call $f8) (call $dispatch (i32.const 2000))", Trap::StackOverflow);
+}
+
+#[test]
 fn repeated_recursion_within_the_stack_limit_succeeds() {
     let function = "(func $f (param i32) (if (local.get 0) (then (call $f (i32.sub (local.get 0) (i32.const 1))))))";
     assert_eq!(run_on_all_engines(function, &"(call $f (i32.const 2500))".repeat(3)).result, Ok(()));
