@@ -1,5 +1,6 @@
 //! Decodes the arguments of a call, whose references are in the message's table.
 
+use kenvat_interface::limits::MAX_SETTLEMENT_ENTRY_COUNT;
 use kenvat_interface::{Decoder, Handle, OfferId, Result, format_error};
 use kenvat_ledger::escrow_messages::EscrowMessage;
 use kenvat_protocol::message::{Message, MessageKind, ObjectReference, Reference};
@@ -35,6 +36,37 @@ pub fn peek_offer_ids(message: &Message) -> Option<[Option<OfferId>; 2]> {
         }
         _ => None,
     }
+}
+
+/// Returns the offers that the arguments of a `settle` name, as far as those can be read. Any other field may be invalid.
+#[cold]
+pub fn list_proposed_offer_ids(payload: &[u8]) -> Vec<OfferId> {
+    // The second argument has the fees.
+    let lists = split_elements(payload).into_iter().take(3).step_by(2);
+    lists.flat_map(split_elements).filter_map(find_offer_id).collect()
+}
+
+/// Returns the rest of `array` from the start of each of its elements.
+fn split_elements(array: &[u8]) -> Vec<&[u8]> {
+    let mut decoder = Decoder::new(array, &mut []);
+    let element_count = decoder.begin_array().unwrap_or(0).min(MAX_SETTLEMENT_ENTRY_COUNT);
+    let read_element = |_| Some(decoder.remaining_bytes()).filter(|_| decoder.skip_value().is_ok());
+    (0..element_count).map_while(read_element).collect()
+}
+
+/// `entry` starts with an allocation or a fill, as an array or as a map.
+fn find_offer_id(entry: &[u8]) -> Option<OfferId> {
+    let mut decoder = Decoder::new(entry, &mut []);
+    if !decoder.is_at_map() {
+        return decoder.begin_array().and_then(|_| decoder.read_u64()).ok();
+    }
+    for _ in 0..decoder.begin_map().ok()? {
+        if decoder.read_name().ok()? == b"offer_id" {
+            return decoder.read_u64().ok();
+        }
+        decoder.skip_value().ok()?;
+    }
+    None
 }
 
 /// Returns a handle for each reference of `message`. Its value is the reference's index.

@@ -12,7 +12,7 @@ use kenvat_protocol::message::{Message, ObjectReference};
 use kenvat_protocol::state::StateError;
 use kenvat_shard_state::outgoing::Call;
 
-use crate::arguments::{decode_arguments, resolve_object};
+use crate::arguments::{decode_arguments, list_proposed_offer_ids, peek_offer_ids, resolve_object};
 use crate::fills::{FillEffect, PartialFill, check_fill, resolve_fill};
 use crate::groups::check_groups;
 use crate::offer::Offer;
@@ -73,6 +73,18 @@ pub fn create_offer_error(offer_id: OfferId, cause: &str) -> Failure {
     format_error!(InvalidArgument, "offer {offer_id} {cause}").into()
 }
 
+#[inline]
+fn decode_swap(message: &Message) -> MethodResult<(OfferId, OfferId)> {
+    decode_arguments!(message, "swap", left_id: OfferId, right_id: OfferId);
+    Ok((left_id, right_id))
+}
+
+#[inline]
+fn decode_proposal(message: &Message) -> MethodResult<(Vec<Allocation>, Vec<Fee>, Vec<Fill>)> {
+    decode_arguments!(message, "settle", allocations: Vec<Allocation>, fees: Vec<Fee>, fills: Option<Vec<Fill>>);
+    Ok((allocations, fees, fills.unwrap_or_default()))
+}
+
 /// Succeeds if `offer` may end with `payout` from `ledger`, and pay `spent_count` for it.
 #[inline]
 fn check_payout(offer: &Offer, (ledger, payout): (VatId, &Amount), spent_count: u64) -> MethodResult {
@@ -99,7 +111,16 @@ impl Operation<'_> {
 
     #[inline]
     pub fn swap_offers(&mut self, message: &Message) -> MethodResult {
-        decode_arguments!(message, "swap", left_id: OfferId, right_id: OfferId);
+        let (left_id, right_id) = match decode_swap(message) {
+            Ok(offer_ids) => offer_ids,
+            Err(failure) => {
+                return self.refuse_settlement(
+                    message,
+                    peek_offer_ids(message).into_iter().flatten().flatten(),
+                    failure,
+                );
+            }
+        };
         let (left, right) = match self.check_swap(left_id, right_id, message.sender) {
             Ok(offers) => offers,
             Err(failure) => return self.refuse_settlement(message, [left_id, right_id], failure),
@@ -153,8 +174,10 @@ impl Operation<'_> {
     }
 
     pub fn settle_offers(&mut self, message: &Message) -> MethodResult {
-        decode_arguments!(message, "settle", allocations: Vec<Allocation>, fees: Vec<Fee>, fills: Option<Vec<Fill>>);
-        let (mut allocations, fills) = (allocations, fills.unwrap_or_default());
+        let (mut allocations, fees, fills) = match decode_proposal(message) {
+            Ok(proposal) => proposal,
+            Err(failure) => return self.refuse_settlement(message, list_proposed_offer_ids(&message.payload), failure),
+        };
         let allocation_count = allocations.len();
         let settlement = match self.check_settlement(message, &mut allocations, &fills, &fees) {
             Ok(settlement) => settlement,
@@ -261,22 +284,31 @@ impl Operation<'_> {
         failure: Failure,
     ) -> MethodResult {
         let (Failure::Refused(error), None) = (&failure, get_reply_target(message)) else { return Err(failure) };
-        let (mut open_offer_ids, mut first_offer) = (Vec::new(), None);
+        // For each agent object, its first offer and the ids that it gets. The first object gets all, but it may be retired.
+        let mut refusals = Vec::<(StoredOffer, Vec<OfferId>)>::new();
         for id in offer_ids.into_iter().take(4 * MAX_SETTLEMENT_ENTRY_COUNT) {
-            if let Some(stored) = self.find_decidable_offer(id, message.sender)? {
-                open_offer_ids.push(id);
-                first_offer.get_or_insert(stored);
+            let Some(stored) = self.find_decidable_offer(id, message.sender)? else { continue };
+            let index =
+                refusals.iter().position(|(first, _)| first.offer.agent.object_id == stored.offer.agent.object_id);
+            if let Some((_, all_offer_ids)) = refusals.first_mut().filter(|_| index != Some(0)) {
+                all_offer_ids.push(id);
+            }
+            match index {
+                Some(index) => refusals[index].1.push(id),
+                None => refusals.push((stored, vec![id])),
             }
         }
-        let Some(stored) = first_offer else { return Ok(()) };
-        // Otherwise an agent could fill its own inbox without bound, by repeating a bad proposal.
-        let is_pre_admitted = !stored.offer.is_refusal_sent;
-        if is_pre_admitted || self.can_call_agent(message.account, message.sender) {
-            let call = Call::new(stored.offer.get_agent_target(), REFUSAL_METHOD, &(open_offer_ids, error.message()));
-            self.send_call(message.account, Call { is_pre_admitted, ..call });
-        }
-        if is_pre_admitted {
-            self.escrow.offers.modify_offer(stored, |offer| offer.is_refusal_sent = true, self.host);
+        for (stored, open_offer_ids) in refusals {
+            // Otherwise an agent could fill its own inbox without bound, by repeating a bad proposal.
+            let is_pre_admitted = !stored.offer.is_refusal_sent;
+            if is_pre_admitted || self.can_call_agent(message.account, message.sender) {
+                let call =
+                    Call::new(stored.offer.get_agent_target(), REFUSAL_METHOD, &(open_offer_ids, error.message()));
+                self.send_call(message.account, Call { is_pre_admitted, ..call });
+            }
+            if is_pre_admitted {
+                self.escrow.offers.modify_offer(stored, |offer| offer.is_refusal_sent = true, self.host);
+            }
         }
         Ok(())
     }
