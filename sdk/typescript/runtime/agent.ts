@@ -3,7 +3,8 @@
 import type { Agent, CloseReason, Offer } from "../src/rights.js";
 import type { Reference } from "../src/types.js";
 import { callMethod, sendCall } from "./calls.js";
-import { describeError, ensure, KenvatError, logError } from "./errors.js";
+import { describeError, ensure, KenvatError, limitText, logError } from "./errors.js";
+import { host } from "./host.js";
 import { sleep } from "./tasks.js";
 
 const [MIN_RETRY_DELAY_MS, MAX_RETRY_DELAY_MS] = [10, 500];
@@ -31,6 +32,13 @@ function trySendDecision(method: string, values: unknown[]): boolean {
   }
 }
 
+/** Copies the arrays and objects of a decision, which its caller may change before the next attempt. */
+function copyData(value: unknown): unknown {
+  if (typeof value !== "object" || value === null || host.isReference(value)) return value;
+  if (Symbol.iterator in value) return Array.from(value as Iterable<unknown>, copyData);
+  return Object.fromEntries(Object.entries(value).map(([name, field]) => [name, copyData(field)]));
+}
+
 async function retryDecision(method: string, values: unknown[]): Promise<void> {
   let delayMs = MIN_RETRY_DELAY_MS / 2;
   do await sleep((delayMs = Math.min(2 * delayMs, MAX_RETRY_DELAY_MS)));
@@ -40,7 +48,7 @@ async function retryDecision(method: string, values: unknown[]): Promise<void> {
 /** Sends a one-way call to the escrow, and repeats it under overload. A lost decision would leave its offers open. */
 export function sendDecision(method: string, values: unknown[]): void {
   if (trySendDecision(method, values)) return;
-  retryDecision(method, values).catch((error) => logError("a decision did not reach the escrow", error));
+  retryDecision(method, values.map(copyData)).catch((error) => logError("a decision did not reach the escrow", error));
 }
 
 /** Calls the escrow, and returns its answer. The caller handles `Overloaded`. */
@@ -50,7 +58,7 @@ export function callEscrow(method: string, values: unknown[]): Promise<unknown> 
 
 /** Has the offer refunded, if it is still open. Its receipt has `reason`. */
 export function rejectOffer(offerId: bigint, reason: string): void {
-  sendDecision("reject", [offerId, reason]);
+  sendDecision("reject", [offerId, limitText(reason)]);
 }
 
 /** Proposes that each offer receives all that the other gives. */

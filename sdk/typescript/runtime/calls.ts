@@ -3,6 +3,7 @@
 import type { Attestation, OneWay, Reference, Reply } from "../src/types.js";
 import { checkSyscall, KenvatError, logError, sendErrorReply } from "./errors.js";
 import { ANY_TYPE, host, type RemoteMethod, Syscall, type Word } from "./host.js";
+import { convertKeyedCall } from "./names.js";
 import { encodeRelayId, getOwnReply, sendReply, toReference } from "./replies.js";
 import { encodeExplicitId, waitForReply } from "./tasks.js";
 
@@ -10,6 +11,8 @@ type Method = (...methodArguments: unknown[]) => unknown;
 type Submit = (target: Reference, method: RemoteMethod, values: unknown[]) => unknown;
 
 const FORWARDED_FLAG = 8;
+/** In the schema, it marks a method that takes its idempotency key first. */
+const KEYED_FLAG = 256;
 /** Code that inspects an object reads these. `await reference` must not call a remote `then`. */
 const INSPECTED_NAMES = ["then", "toJSON"];
 
@@ -38,9 +41,17 @@ function passReply(action: "forward" | "relay", reply: Reply<never> | undefined)
   };
 }
 
+function submitCall(submit: Submit, target: Reference, method: RemoteMethod, values: unknown[]): unknown {
+  // Null would not select a parameter's default.
+  while (values.length && values[values.length - 1] === undefined) values.pop();
+  if (!(method[2] & KEYED_FLAG)) return submit(target, method, values);
+  const [wireName, ledgerValues] = convertKeyedCall(method[0], values);
+  return submit(target, [wireName, method[1], method[2] ^ KEYED_FLAG], ledgerValues);
+}
+
 function bindMethod(target: Reference, name: string | symbol, submit: Submit): Method | undefined {
   const method = typeof name === "string" && host.isReference(target) ? host.findMethod(target, name) : undefined;
-  if (method) return (...values) => submit(target, method, values);
+  if (method) return (...values) => submitCall(submit, target, method, values);
   if (typeof name !== "string" || INSPECTED_NAMES.includes(name)) return undefined;
   if (name in Object.prototype) return Reflect.get(Object.prototype, name) as Method;
   return () => {
@@ -91,10 +102,10 @@ export function attestCode(target: Reference): Promise<Attestation> {
   return callMethod(target, "$attest") as Promise<Attestation>;
 }
 
-export function replyWhenSettled(promise: Promise<unknown>, reply: Reference, method: string): void {
+/** An `async` hook has no caller, and no `method`. */
+export function replyWhenSettled(promise: Promise<unknown>, reply: Reference, method = "unhandled rejection"): void {
   const handleError = (error: unknown) => {
     if (!sendErrorReply(reply, error) || !(error instanceof KenvatError)) logError(method, error);
-    host.clearReference(reply);
   };
   const handleResult = (result: unknown) => {
     try {

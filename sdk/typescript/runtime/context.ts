@@ -44,7 +44,7 @@ export function isSentBy(role: "ledger" | "escrow"): boolean {
   return isRoleOf(getSenderVat(), role);
 }
 
-/** Returns unpredictable bytes. A turn that is undone discards its draw, so store a draw in one turn, and act on it later. */
+/** Returns unpredictable bytes. After a turn that is undone, the next draw of the same account gets its bytes again. */
 export function getRandomBytes(length: number): Uint8Array {
   const bytes = new Uint8Array(length);
   checkSyscall(host.invokeSyscall(Syscall.GetRandom, bytes), "getRandomBytes");

@@ -4,10 +4,11 @@ export function createSet(items: unknown[]): Set<unknown> {
   return new Set(items);
 }
 
-/** `parts` alternates keys and values. */
-export function createMap(parts: unknown[], isObject: boolean): unknown {
+/** `parts` alternates keys and values. Returns `undefined` for a repeated key, unless it `permitsRepeats`. */
+export function createMap(parts: unknown[], isObject: boolean, permitsRepeats: boolean): unknown {
   const map = new Map<unknown, unknown>();
   for (let index = 0; index < parts.length; index += 2) map.set(parts[index], parts[index + 1]);
+  if (2 * map.size < parts.length && !permitsRepeats) return undefined;
   return isObject ? Object.fromEntries(map) : map;
 }
 
@@ -33,6 +34,19 @@ export function listItems(value: unknown): unknown[] {
   }
   const parts: unknown[] = [];
   value.forEach((item, key) => parts.push(key, item));
+  return parts;
+}
+
+/** Appends the name and the value of each getter and other field that `object` inherits to `parts`, which has its own. */
+export function listInheritedFields(object: Record<string, unknown>, parts: unknown[]): unknown[] {
+  const names = new Set(Object.getOwnPropertyNames(object));
+  for (let source: unknown = object; (source = Object.getPrototypeOf(source)) && source !== Object.prototype;) {
+    for (const name of Object.getOwnPropertyNames(source)) {
+      const value = names.has(name) ? undefined : object[name];
+      if (value !== undefined && typeof value !== "function") parts.push(name, value);
+      names.add(name);
+    }
+  }
   return parts;
 }
 

@@ -1,5 +1,6 @@
 // The errors of calls, and how a thrown value becomes a failed turn or a log line.
 
+import type { Reference } from "../src/types.js";
 import { HeaderField, host, InputKind, LogLevel, Syscall, type Word } from "./host.js";
 import { describeLocation } from "./locations.js";
 
@@ -21,6 +22,8 @@ const STATUS_NAMES = [
   "Conflict",
 ] as const;
 const APPLICATION_STATUS = 1;
+/** Keeps an error's text, in UTF-8, well below the limit of a payload. */
+const MAX_ERROR_LENGTH = 64 << 10;
 const FAILURE_CODES: readonly string[] = ["Application", "TurnFailed", "Abandoned", "VatDeleted"];
 
 /** The status of a reply. */
@@ -87,10 +90,17 @@ export function checkSyscall(result: Word, action: string): Word {
   return result < 0 ? throwRefusal(result, action) : result;
 }
 
+/** Returns as much of `text` as can always be sent. */
+export function limitText(text: unknown): string {
+  return String(text).slice(0, MAX_ERROR_LENGTH).toWellFormed();
+}
+
 /** Returns what a caller learns of `error`. */
 export function describeError(error: unknown): string {
-  if (error instanceof KenvatError) return error.message;
-  return error instanceof Error ? `${String(error)}${describeLocation(error)}` : `uncaught value: ${String(error)}`;
+  if (error instanceof KenvatError) return limitText(error.message);
+  return error instanceof Error
+    ? `${limitText(error)}${describeLocation(error)}`
+    : `uncaught value: ${limitText(error)}`;
 }
 
 export function logError(context: string, error: unknown): void {
@@ -99,9 +109,13 @@ export function logError(context: string, error: unknown): void {
   host.invokeSyscall(Syscall.Log, isExpected ? LogLevel.Warning : LogLevel.Error, text);
 }
 
-export function sendErrorReply(reply: Parameters<typeof host.clearReference>[0], error: unknown): boolean {
+/** Uses up `reply`, and returns whether its caller gets `error`. If that is refused, the caller gets `Abandoned`. */
+export function sendErrorReply(reply: Reference, error: unknown): boolean {
   // Earlier turns of the call have committed, so no status may say that it had no effect.
-  return host.invokeSyscall(Syscall.Reply, reply, APPLICATION_STATUS, describeError(error), 0, 0) === 0;
+  const isSent = host.invokeSyscall(Syscall.Reply, reply, APPLICATION_STATUS, describeError(error), 0, 0) === 0;
+  if (!isSent) host.invokeSyscall(Syscall.Drop, reply);
+  host.clearReference(reply);
+  return isSent;
 }
 
 /** Undoes the turn. Its call has no effect then, so a `KenvatError` keeps its status. */

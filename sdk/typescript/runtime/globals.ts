@@ -3,6 +3,7 @@
 import { getRandomBytes } from "./context.js";
 import { describeError } from "./errors.js";
 import { host, LogLevel, Syscall } from "./host.js";
+import { TextDecoder, TextEncoder, viewBytes } from "./text.js";
 
 const MAX_FORMATTED_DEPTH = 4;
 /** The kernel truncates a log line to 1,024 bytes. */
@@ -14,7 +15,9 @@ function formatValue(value: unknown, depth: number): string {
   if (value instanceof Error) return describeError(value);
   if (host.isReference(value)) return "[reference]";
   if (depth === MAX_FORMATTED_DEPTH) return "...";
-  const isList = Symbol.iterator in value;
+  const isList = Array.isArray(value) || value instanceof Set || value instanceof Map || ArrayBuffer.isView(value);
+  // Listing the items of any other iterable could use them up.
+  if (Symbol.iterator in value !== isList) return Object.prototype.toString.call(value);
   const items = isList ? [...(value as Iterable<unknown>)] : Object.entries(value);
   const formatItem = (item: unknown) => formatValue(item, depth + 1);
   const formatField = (field: unknown) => `${(field as string[])[0]}: ${formatItem((field as unknown[])[1])}`;
@@ -28,10 +31,6 @@ function formatValue(value: unknown, depth: number): string {
 function createLogFunction(level: LogLevel): (...values: unknown[]) => void {
   return (...values) =>
     void host.invokeSyscall(Syscall.Log, level, values.map((value) => formatValue(value, 0)).join(" "));
-}
-
-function viewBytes(view: ArrayBufferView): Uint8Array {
-  return new Uint8Array(view.buffer, view.byteOffset, view.byteLength);
 }
 
 export function installGlobals(): void {
@@ -51,15 +50,7 @@ export function installGlobals(): void {
         return view;
       },
     },
-    TextEncoder: class {
-      encode(text = "") {
-        return host.encodeText(text.toWellFormed());
-      }
-    },
-    TextDecoder: class {
-      decode(bytes: ArrayBufferView | ArrayBuffer = new Uint8Array()) {
-        return host.decodeText(ArrayBuffer.isView(bytes) ? viewBytes(bytes) : new Uint8Array(bytes));
-      }
-    },
+    TextEncoder,
+    TextDecoder,
   });
 }

@@ -25,7 +25,10 @@ interface Host {
   /** Returns the call's right to reply, until its method returns or awaits. */
   getReply(): [kind: HandleKind, value: Word] | undefined;
   consumeReply(): void;
-  countOpenReplies(): number;
+  /** Returns whether any code that can still continue waits for a promise. The time is proportional to the heap. */
+  hasAwaitedPromise(): boolean;
+  /** Follows a failed `Continue` turn. Its `await` throws `error`, or without one, its job is dropped. */
+  failWokenMethod(error?: Error): void;
   getRoot(index: number): Schema;
   /** The object takes over the slot. */
   createReference(kind: HandleKind, value: Word, methods: Schema): Reference;
@@ -46,7 +49,8 @@ interface Host {
   readChunk(types: Schema): unknown[] | undefined;
   collectGarbage(): void;
   encodeText(text: string): Uint8Array;
-  decodeText(bytes: Uint8Array): string;
+  /** In a stream, it leaves out an incomplete character at the end. */
+  decodeText(bytes: Uint8Array, isStream: boolean): [text: string, decodedCount: number, hasError: boolean];
 }
 
 export type RemoteMethod = [wireName: string, result: Schema, flags: number];
@@ -82,6 +86,7 @@ export const enum InputKind {
   Cleanup,
   Export,
   Import,
+  Continue,
 }
 
 export const enum HeaderField {

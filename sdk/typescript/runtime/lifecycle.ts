@@ -2,12 +2,13 @@
 
 import type { Reference } from "../src/types.js";
 import { agentState } from "./agent.js";
+import { COLLECTION_TIMER_ID, handleCollectionTimer } from "./collection.js";
 import { idCounter } from "./context.js";
 import { host, InputKind, Syscall, type Word } from "./host.js";
 import { addForwarder, forwarders, ROOT_OBJECT_ID } from "./objects.js";
 import { deliverResponse, failRelayedCall, type ReplyHooks } from "./replies.js";
 import { Root } from "./roots.js";
-import { cleanUpTask, handleTimer, hasWaiters, settleCall } from "./tasks.js";
+import { cleanUpTask, countWaiters, handleTimer, settleCall } from "./tasks.js";
 
 interface Contract extends ReplyHooks {
   handleTimer?(timerId: bigint): unknown;
@@ -53,25 +54,33 @@ function importState([runtimeState, state]: unknown[]): void {
   setRoot(contractClass.importState(state));
 }
 
-export function handleInput(kind: InputKind, id: Word, status: number): void {
-  if (kind === InputKind.Reply) {
-    if (!settleCall(id, status)) deliverResponse(contract, BigInt(id), status);
+/** Returns the promise of an `async` hook, or true if the input belongs to the task that it has woken. */
+export function handleInput(kind: InputKind, id: Word, status: number): unknown {
+  const isCleanup = kind === InputKind.Cleanup;
+  if (id === COLLECTION_TIMER_ID && (isCleanup ? status : Number(kind)) === Number(InputKind.Timer)) {
+    handleCollectionTimer(isCleanup);
+  } else if (kind === InputKind.Reply) {
+    return settleCall(id, status) || deliverResponse(contract, BigInt(id), status);
   } else if (kind === InputKind.Timer) {
     const timerId = handleTimer(id);
-    if (timerId !== undefined) contract.handleTimer?.(timerId);
-  } else if (kind === InputKind.Cleanup) {
+    if (timerId === undefined) return true;
+    const result = contract.handleTimer?.(timerId);
+    return result instanceof Promise && result;
+  } else if (isCleanup) {
     failRelayedCall(BigInt(id));
     cleanUpTask(id, status);
+    return true;
   } else if (kind === InputKind.Start) {
     host.evaluateContract();
     setRoot(new contractClass(...host.readArguments(host.getRoot(Root.StartParameters))));
   } else if (kind === InputKind.Export) {
     // A trial turn ends in the syscall.
-    if (status) host.invokeSyscall(Syscall.ReportTasks, Number(hasWaiters() || host.countOpenReplies() > 0));
+    if (status) host.invokeSyscall(Syscall.ReportTasks, Number(countWaiters() > 0 || host.hasAwaitedPromise()));
     if (id === 0) exportState();
     host.writeChunk();
   } else if (kind === InputKind.Import) {
     const states = host.readChunk(host.getRoot(Root.States));
     if (states) importState(states);
   }
+  return false;
 }

@@ -14,6 +14,13 @@ export interface LocationTable {
 export const LOCATION_SECTION = "kenvat.locations";
 const MAX_FRAME_COUNT = 5;
 
+/** Reading the table costs fuel for syscalls, so all errors of a turn share it. */
+let turnTable: LocationTable | undefined;
+
+export function forgetLocations(): void {
+  turnTable = undefined;
+}
+
 function findPosition(entry: number | number[] | undefined, column: number): number {
   if (!Array.isArray(entry)) return entry ?? 0;
   let index = 0;
@@ -23,9 +30,8 @@ function findPosition(entry: number | number[] | undefined, column: number): num
 
 /** Returns text such as ` at src/stock.ts:12, from src/contract.ts:40`, or nothing. */
 export function describeLocation(error: Error): string {
-  const section = host.readSection(LOCATION_SECTION);
-  if (section === undefined) return "";
-  const { files, lines } = JSON.parse(section) as LocationTable;
+  turnTable ??= JSON.parse(host.readSection(LOCATION_SECTION) ?? '{"files":[],"lines":[]}') as LocationTable;
+  const { files, lines } = turnTable;
   const locations: string[] = [];
   for (const [, line, column] of String(error.stack).matchAll(/contract\.js:(\d+):(\d+)/g)) {
     const position = findPosition(lines[Number(line) - 1], Number(column) - 1);

@@ -3,11 +3,21 @@
 import { ADAPTERS, Mismatch } from "./agent.js";
 import * as api from "./api.js";
 import { referencePrototype, replyWhenSettled } from "./calls.js";
-import { addItem, createMap, createSet, decodeBignum, encodeBignum, listItems } from "./conversions.js";
+import { scheduleCollection } from "./collection.js";
+import {
+  addItem,
+  createMap,
+  createSet,
+  decodeBignum,
+  encodeBignum,
+  listInheritedFields,
+  listItems,
+} from "./conversions.js";
 import { failTurn, reportRejections, throwRefusal, trackRejection } from "./errors.js";
 import { installGlobals } from "./globals.js";
 import { host } from "./host.js";
 import { handleInput } from "./lifecycle.js";
+import { forgetLocations } from "./locations.js";
 
 /** QuickJS creates each built-in function on its first use, which would put it into every vat that uses it. */
 function instantiateBuiltIns(): void {
@@ -29,12 +39,15 @@ const hooks = [
   replyWhenSettled,
   throwRefusal,
   trackRejection,
-  reportRejections,
+  () => (reportRejections(), forgetLocations()),
+  scheduleCollection,
+  (thenable: PromiseLike<unknown>) => Promise.resolve(thenable),
   (message: string) => new Mismatch(message),
   createSet,
   createMap,
   addItem,
   listItems,
+  listInheritedFields,
   decodeBignum,
   encodeBignum,
 ];

@@ -12,9 +12,12 @@ export const ROOT_OBJECT_ID = 0;
 /** The target of each forwarder, by its object id. They pass to the new code in an upgrade. */
 export const forwarders = new Map<Word, Reference>();
 
-export function getSchema(root: number | undefined): Schema {
-  if (root === undefined) throw new TypeError("call this function directly, so that `kenvat build` sees its types");
-  return host.getRoot(root);
+/** `negatedRoot` is negative, so that the index that `map` passes to a callback is never taken for one. */
+export function getSchema(negatedRoot: number | undefined): Schema {
+  if (typeof negatedRoot !== "number" || negatedRoot >= 0) {
+    throw new TypeError("call this function directly, so that `kenvat build` sees its types");
+  }
+  return host.getRoot(-negatedRoot);
 }
 
 function getOwnId(reference: Reference): Word {

@@ -63,22 +63,22 @@ export function decodeResponse(response: Response, ...types: number[]): unknown 
   return readResult("the call", current.status, getSchema(types[0]));
 }
 
-/** Handles an error as that of a method after an `await`: what the hook has done stays. */
-function runHook(hooks: ReplyHooks, name: keyof ReplyHooks, status: number, callId?: bigint, reply?: Reply): void {
+/** Handles an error as that of a method after an `await`: what the hook has done stays. Returns the promise of an `async` hook. */
+function runHook(hooks: ReplyHooks, name: keyof ReplyHooks, status: number, callId?: bigint, reply?: Reply): unknown {
   const handleError = (error: unknown) => {
     const isSent = reply && sendErrorReply(toReference(reply), error);
     if (!isSent || !(error instanceof KenvatError)) logError(name, error);
-    if (reply) host.clearReference(toReference(reply));
   };
   const response = (openResponse = { status }) as unknown as Response;
   try {
     if (!hooks[name]) throw new TypeError(`the contract has no method ${name}`);
     const result = reply ? hooks.handleRelayedReply!(response, reply) : hooks.handleReply!(callId!, response);
-    if (result instanceof Promise) result.catch(handleError);
+    return result instanceof Promise && result.catch(handleError);
   } catch (error) {
-    handleError(error);
+    return handleError(error);
+  } finally {
+    openResponse = undefined;
   }
-  openResponse = undefined;
 }
 
 // The low bits of a call id say where its result goes, as in the Rust SDK: `00` to a promise, `10` to `handleReply`, and `1`
@@ -92,10 +92,10 @@ function decodeRelayId(id: bigint): Reply {
   return host.createReply(id >> 1n ? HandleKind.Slot : HandleKind.None, id >> 1n);
 }
 
-/** Passes the reply to the call `id`, for which no promise waits, to its hook. */
-export function deliverResponse(hooks: ReplyHooks, id: bigint, status: number): void {
-  if (id & 1n) runHook(hooks, "handleRelayedReply", status, undefined, decodeRelayId(id));
-  else if (id & 2n) runHook(hooks, "handleReply", status, id >> 2n);
+/** Passes the reply to the call `id`, for which no promise waits, to its hook. Returns the promise of an `async` one. */
+export function deliverResponse(hooks: ReplyHooks, id: bigint, status: number): unknown {
+  if (id & 1n) return runHook(hooks, "handleRelayedReply", status, undefined, decodeRelayId(id));
+  return !!(id & 2n) && runHook(hooks, "handleReply", status, id >> 2n);
 }
 
 /** Follows a failed turn of the reply `id`. If that was relayed, the caller gets the failure. */

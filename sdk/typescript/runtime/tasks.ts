@@ -2,7 +2,7 @@
 
 import { createId, getTimeUs } from "./context.js";
 import { checkSyscall, getStatusName, KenvatError } from "./errors.js";
-import { host, type Schema, Syscall, type Word } from "./host.js";
+import { host, InputKind, type Schema, Syscall, type Word } from "./host.js";
 
 interface Waiter {
   resolve(value: unknown): void;
@@ -23,8 +23,8 @@ const CALL_ID = Symbol();
 
 const waiters = new Map<Word, Waiter>();
 
-export function hasWaiters(): boolean {
-  return waiters.size > 0;
+export function countWaiters(): number {
+  return waiters.size;
 }
 
 /** `sendCall` gets the call id, and throws if the call is refused. */
@@ -71,11 +71,14 @@ export function handleTimer(id: Word): bigint | undefined {
   return (BigInt(id) & 3n) === EXPLICIT_ID_TAG ? BigInt(id) >> 2n : undefined;
 }
 
-/** Follows a failed turn of the reply or timer `id`. Its `await` throws, and if that fails too, its task is dropped. */
+/** Follows a failed turn of the reply or timer `id`, or of a woken method. Its `await` throws, and if that fails too, its task is dropped. */
 export function cleanUpTask(id: Word, status: number): void {
-  if (status >= CLEANUP_REPEAT) return void (waiters.delete(id) && host.collectGarbage());
-  host.invokeSyscall(Syscall.RepeatCleanup);
-  takeWaiter(id)?.reject(new KenvatError(host.readText(), "ReplyLost"));
+  const error = status < CLEANUP_REPEAT ? new KenvatError(host.readText(), "ReplyLost") : undefined;
+  if (error) host.invokeSyscall(Syscall.RepeatCleanup);
+  if (status % CLEANUP_REPEAT === Number(InputKind.Continue)) host.failWokenMethod(error);
+  else if (error) takeWaiter(id)?.reject(error);
+  else if (!waiters.delete(id)) return;
+  if (!error) host.collectGarbage();
 }
 
 export function clampTime(timeUs: bigint): bigint {
@@ -105,7 +108,8 @@ export function sleep(delayMs: number): Promise<void> {
 
 /** Throws `Timeout`, whose outcome is `unknown`, if `promise` takes longer than `timeoutMs`. It cannot cancel a call. */
 export function withTimeout<T>(promise: Promise<T>, timeoutMs: number): Promise<T> {
-  return new Promise((resolve, reject) => {
+  let cancelTimeout = () => {};
+  const result = new Promise<T>((resolve, reject) => {
     const stopWaiting = (message: string) => {
       const error = new KenvatError(message, "Timeout");
       // A call that is never answered would otherwise count as a task for ever.
@@ -113,8 +117,8 @@ export function withTimeout<T>(promise: Promise<T>, timeoutMs: number): Promise<
       reject(error);
     };
     const handleError = (error: unknown) => stopWaiting(`the timeout has failed: ${(error as Error).message}`);
-    let cancelTimeout = () => {};
-    void promise.then(resolve, reject).then(() => cancelTimeout());
+    // After a timeout, an upgrade does not count these handlers as a task.
+    promise.then(resolve, reject);
     try {
       const handleDeadline = () => stopWaiting(`no result within ${timeoutMs} ms`);
       cancelTimeout = startTimer(getDeadlineUs(timeoutMs), { resolve: handleDeadline, reject: handleError });
@@ -122,6 +126,7 @@ export function withTimeout<T>(promise: Promise<T>, timeoutMs: number): Promise<
       handleError(error);
     }
   });
+  return result.finally(cancelTimeout);
 }
 
 /** Returns the kernel's id for one that the contract has chosen. `name` is its parameter. */

@@ -8,9 +8,11 @@ declare function queueMicrotask(callback: () => void): void;
 /** Only UTF-8. */
 declare class TextEncoder {
   encode(text?: string): Uint8Array<ArrayBuffer>;
+  encodeInto(text: string, output: Uint8Array): { read: number; written: number };
 }
 
 /** Only UTF-8. */
 declare class TextDecoder {
-  decode(bytes?: ArrayBufferView | ArrayBuffer): string;
+  constructor(label?: string, options?: { fatal?: boolean; ignoreBOM?: boolean });
+  decode(bytes?: ArrayBufferView | ArrayBuffer, options?: { stream?: boolean }): string;
 }

@@ -259,10 +259,20 @@ export interface Purse<A extends Amount = bigint> extends Reference {
   /** Tells what an offer is waiting for, unless it has ended. */
   inspectOffer(offerKey: bigint): Promise<OfferInfo | null>;
   transfer(destination: Purse<A>, amount: A, memo?: string, key?: IdempotencyKey): Promise<void>;
+  /**
+   * As `transfer`, with the key first.
+   * @keyed
+   */
+  transferOnce(key: IdempotencyKey, destination: Purse<A>, amount: A, memo?: string): Promise<void>;
   /** Moves `amount` from `source` into this purse. */
   deposit(source: Purse<A>, amount: A, memo?: string): Promise<void>;
   /** Moves `amount` into a new purse of the caller's account. */
   withdraw(amount: A, placement?: Placement, key?: IdempotencyKey): Promise<Purse<A>>;
+  /**
+   * As `withdraw`, with the key first. A repeat gets the same purse.
+   * @keyed
+   */
+  withdrawOnce(key: IdempotencyKey, amount: A, placement?: Placement): Promise<Purse<A>>;
   /** Escrows `terms.give` for `agent`, and returns the receipt when the offer ends. The payout goes to `destination`. */
   makeOffer(offerKey: bigint, agent: Reference, destination: Purse<Amount>, terms: Terms): Promise<Receipt>;
   /**
@@ -281,8 +291,8 @@ export interface Purse<A extends Amount = bigint> extends Reference {
   /** Returns a facet that can only receive. */
   getDepositFacet(): Promise<Purse<A>>;
   getReadOnlyFacet(): Promise<Purse<A>>;
-  /** Creates a facet that can spend `limit` units or items in all. Closing that facet revokes it. */
-  createSpendingFacet(limit: bigint): Promise<Purse<A>>;
+  /** Creates a facet that can spend `limit` units or items, in all or in each `periodUs`. Closing that facet revokes it. */
+  createSpendingFacet(limit: bigint, periodUs?: bigint, subject?: string): Promise<Purse<A>>;
   getSpendingLimit(): Promise<bigint>;
   /** Sets or removes the `DepositListener`. */
   setListener(listener: Reference | null): Promise<void>;
@@ -301,7 +311,15 @@ export interface Ledger<A extends Amount = bigint> extends Reference {
   createPurse(placement?: Placement): Promise<Purse<A>>;
   getItemMetadata(item: bigint): Promise<string | null>;
   /** Advances an audit. Repeat the call with the returned `run` until the result has a report. */
-  audit(run?: bigint): Promise<{ run: bigint; report?: AuditReport }>;
+  audit(
+    run?: bigint,
+    allowsPartial?: boolean,
+  ): Promise<{
+    run: bigint;
+    report?: AuditReport;
+    missing_shards?: bigint[];
+    partial_report?: Omit<AuditReport, "is_balanced">;
+  }>;
 }
 
 /** The issuer's facet of a ledger. */
@@ -312,8 +330,18 @@ export interface Mint<A extends Amount = bigint> extends Reference {
   getAuditor(): Promise<Auditor>;
   /** Moves `amount` out of the treasury, and attaches `metadata` to each of its items for good. */
   issue(destination: Purse<A>, amount: A, metadata?: string, key?: IdempotencyKey, memo?: string): Promise<void>;
+  /**
+   * As `issue`, with the key first.
+   * @keyed
+   */
+  issueOnce(key: IdempotencyKey, destination: Purse<A>, amount: A, metadata?: string, memo?: string): Promise<void>;
   /** Moves `amount` back into the treasury. */
   redeem(source: Purse<A>, amount: A, key?: IdempotencyKey, memo?: string): Promise<void>;
+  /**
+   * As `redeem`, with the key first.
+   * @keyed
+   */
+  redeemOnce(key: IdempotencyKey, source: Purse<A>, amount: A, memo?: string): Promise<void>;
   /** Fails unless the ledger has a policy whose vat is deleted. */
   replacePolicy(policy: Reference): Promise<void>;
   /** Sets whether the calls of the ledger's policy skip their approval. */

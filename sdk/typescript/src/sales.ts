@@ -64,7 +64,7 @@ export async function fillOffer(
 
 /**
  * Escrows `terms.give` from `stock`. The terms have the lowest price, and a `min_fill` of 1 by default.
- * `stock.waitForReceipt(key)` returns when the offer has been sold out, cancelled or has expired.
+ * After an error, nothing stays in escrow. `stock.waitForReceipt(key)` returns when the offer has been sold out, cancelled or has expired.
  */
 export async function openStandingOffer(
   key: IdempotencyKey,
@@ -72,20 +72,26 @@ export async function openStandingOffer(
   proceeds: Purse,
   terms: Terms,
 ): Promise<StandingOffer> {
+  let id: bigint | undefined;
   // The escrow lets any object of the same vat decide the offer.
-  const agent: Reference = exportObject({ handleOffer: (): void => retireObject(agent) });
+  const agent = exportObject({ handleOffer: (offer: Offer): void => void (id = offer.id) });
   try {
     const { offer_key, receipt } = await stock.submitOffer(key, agent, proceeds, {
       ...terms,
       min_fill: terms.min_fill ?? 1n,
     });
     ensure(!receipt, `the standing offer was ${receipt?.reason}`);
-    const id = (await stock.inspectOffer(offer_key))?.id;
-    ensure(id !== undefined, "the standing offer has ended");
-    return { id, offer_key, stock_ledger: getVat(stock), price_ledger: getVat(proceeds) };
+    // The offer may still wait in the inbox of a busy vat. A spending facet cannot inspect it.
+    const useReceivedId = (error: unknown) => (id === undefined ? Promise.reject(error as Error) : { id });
+    const offerId = id ?? (await stock.inspectOffer(offer_key).catch(useReceivedId))?.id;
+    ensure(offerId !== undefined, "the standing offer has ended");
+    return { id: offerId, offer_key, stock_ledger: getVat(stock), price_ledger: getVat(proceeds) };
   } catch (error) {
-    retireObject(agent);
+    if (id !== undefined) rejectOffer(id, (error as Error).message);
     throw error;
+  } finally {
+    // An offer that arrives later is refunded.
+    retireObject(agent);
   }
 }
 

@@ -1,22 +1,9 @@
 import assert from "node:assert/strict";
-import { mkdirSync, mkdtempSync, rmSync, writeFileSync } from "node:fs";
-import { tmpdir } from "node:os";
-import { dirname, join } from "node:path";
-import { after, test } from "node:test";
+import { test } from "node:test";
 
-import { buildContract, TestCluster } from "kenvat/testing";
+import { TestCluster } from "kenvat/testing";
 
-const directory = mkdtempSync(join(tmpdir(), "kenvat-build-"));
-after(() => rmSync(directory, { recursive: true }));
-
-function buildProject(files: Record<string, string>): Uint8Array {
-  const projectDirectory = mkdtempSync(join(directory, "project-"));
-  for (const [path, text] of Object.entries({ "tsconfig.json": "{}", ...files })) {
-    mkdirSync(dirname(join(projectDirectory, path)), { recursive: true });
-    writeFileSync(join(projectDirectory, path), text);
-  }
-  return buildContract(projectDirectory);
-}
+import { buildProject } from "./projects.js";
 
 test("a mistake is reported with its file and line", () => {
   const cases: [string, RegExp][] = [
@@ -25,6 +12,8 @@ test("a mistake is reported with its file and line", () => {
     ["export default class A {\n f(date: Date) {} }", /contract.ts:2: error: the type Date has methods/],
     ["export default class A {\n\n f() { return { close() {} }; } }", /contract.ts:3: error: .*from exportObject/],
     ["export default class A {\n f<T>(value: T) {} }", /contract.ts:2: error: the type T cannot be checked/],
+    ["export default class A {\n f(sums: Record<`user-${string}`, bigint>) {} }", /contract.ts:2: .*Record<string, T>/],
+    ["class B { get total() { return 1; } }\nexport default class A { f(bill: B) {} }", /:2: .*has the getter total/],
     ["// @ts-nocheck\nimport 'node:fs';\nexport default class A {}", /Could not resolve "node:fs"/],
   ];
   for (const [source, message] of cases) assert.throws(() => buildProject({ "src/contract.ts": source }), message);

@@ -4,7 +4,7 @@ import { spawn } from "node:child_process";
 import type { Socket } from "node:net";
 import { createInterface } from "node:readline";
 
-import { convertToWireName } from "../runtime/names.js";
+import { convertKeyedCall, convertToWireName } from "../runtime/names.js";
 import { decodeValue, encodeValue, referenceFields } from "./values.js";
 
 interface Answer {
@@ -18,6 +18,8 @@ interface Resolvers {
 }
 
 export const KENVAT_BINARY = process.env.KENVAT_BINARY ?? "kenvat";
+/** The low four bits of a ledger's vat id. */
+const LEDGER_ROLE = 5n;
 
 /** The error of a call. `code` is its status, such as `Application` or `InvalidArgument`. */
 export class CallError extends Error {
@@ -40,6 +42,12 @@ class PendingReply extends Promise<unknown> {
     this.handleWait();
     return super.then(...handlers) as Promise<Result | Fallback>;
   }
+}
+
+/** Converts a call of a method of the SDK's types as a contract's runtime does. */
+function convertCall(vat: bigint, wireName: string, values: unknown[]): [wireName: string, values: unknown[]] {
+  const presentValues = values.slice(0, values.findLastIndex((value) => value !== undefined) + 1);
+  return (vat & 15n) === LEDGER_ROLE ? convertKeyedCall(wireName, presentValues) : [wireName, presentValues];
 }
 
 export class Kernel {
@@ -83,7 +91,7 @@ export class Kernel {
       const getMethod = (_: object, name: string | symbol) =>
         typeof name !== "string" || name === "then"
           ? undefined
-          : (...values: unknown[]) => this.startCall(reference, convertToWireName(name), values);
+          : (...values: unknown[]) => this.startCall(reference, ...convertCall(vat, convertToWireName(name), values));
       const reference: object = new Proxy({ vat }, { get: getMethod });
       referenceFields.set(reference, { $ref, vat });
       return reference;

@@ -22,7 +22,7 @@ const enum Kind {
   Text,
   Bytes,
   BooleanLiteral,
-  IntegerLiteral,
+  NumberLiteral,
   TextLiteral,
   Array,
   Set,
@@ -34,6 +34,7 @@ const enum Kind {
   Reference,
   Fallible,
   Reply,
+  BigIntLiteral,
 }
 
 /** A function stands for a word that can be known only once its record has an offset, as in a recursive type. */
@@ -41,7 +42,7 @@ type Operand = number | (() => number);
 type Field = [name: string, writeType: () => number];
 
 export const ANY_TYPE = 0;
-const [POSITIONAL_FLAG, EXTENSIBLE_FLAG, URGENT_FLAG] = [1, 2, 4];
+const [POSITIONAL_FLAG, EXTENSIBLE_FLAG, URGENT_FLAG, KEYED_FLAG] = [1, 2, 4, 256];
 /** Stops a generic type that expands for ever. */
 const MAX_TYPE_DEPTH = 200;
 /** In the order of `ADAPTERS` in runtime/agent.ts. */
@@ -51,6 +52,12 @@ const AGENT_METHODS = [
   "handle_settlement_refused",
   "handle_group_offer",
 ] as const;
+
+/** Returns whether `type` is `string`, with or without a brand. */
+function isAnyString(type: ts.Type): boolean {
+  const members = type.isIntersection() ? type.types.filter(({ flags }) => !(flags & ts.TypeFlags.Object)) : [type];
+  return members.every(({ flags }) => flags & ts.TypeFlags.String);
+}
 
 export class SchemaWriter {
   private readonly words: number[];
@@ -63,11 +70,15 @@ export class SchemaWriter {
   /** The declarations whose types are being written, the innermost last. */
   private readonly nodes: (ts.Node | undefined)[] = [];
 
-  /** A reference gets only the methods for which `isCalled` holds, because the schema is part of each vat's heap. */
+  /**
+   * A reference gets only the methods for which `isCalled` holds, because the schema is part of each vat's heap.
+   * With `isParameterCheck`, it also refuses the types that only a result may have.
+   */
   constructor(
     private readonly program: ts.Program,
     rootCount: number,
     private readonly isCalled: (name: string) => boolean,
+    private readonly isParameterCheck = false,
   ) {
     this.checker = program.getTypeChecker();
     this.words = new Array<number>(1 + rootCount).fill(0);
@@ -138,7 +149,9 @@ export class SchemaWriter {
     return this.writeRecord([Kind.Tuple, ...this.listFieldOperands(fields)]);
   }
 
-  writeParameter({ type, isOptional, node }: Parameter): number {
+  writeParameter(parameter: Parameter): number {
+    const { type, isOptional, node } = parameter;
+    if (!this.isParameterCheck) new SchemaWriter(this.program, 0, () => false, true).writeParameter(parameter);
     const fullType = isOptional ? this.checker.getNullableType(type, ts.TypeFlags.Undefined) : type;
     return this.writeAt(node, () => this.writeType(fullType));
   }
@@ -166,7 +179,7 @@ export class SchemaWriter {
     const { checker } = this;
     if (type.flags & ts.TypeFlags.Boolean) return [Kind.Boolean];
     if (type.isUnion()) {
-      // If both may stand for CBOR's null, the first wins.
+      // Null precedes an empty `Reply`.
       const members = type.types.toSorted(
         (left, right) => (right.flags & ts.TypeFlags.Null) - (left.flags & ts.TypeFlags.Null),
       );
@@ -183,7 +196,12 @@ export class SchemaWriter {
     if (brandedType) return this.listOperands(brandedType);
     if (type.flags & ts.TypeFlags.Object || type.isIntersection()) return this.listObjectOperands(type);
     if (type.isStringLiteral()) return [Kind.TextLiteral, () => this.writeName(type.value)];
-    if (type.isNumberLiteral() && type.value === (type.value | 0)) return [Kind.IntegerLiteral, type.value];
+    if (type.isNumberLiteral()) return [Kind.NumberLiteral, ...new Uint32Array(Float64Array.of(type.value).buffer)];
+    if (type.flags & ts.TypeFlags.BigIntLiteral) {
+      const { negative, base10Value } = (type as ts.BigIntLiteralType).value;
+      const digits = `${negative ? "-" : ""}${base10Value}`;
+      if (BigInt(base10Value) < 2n ** 64n) return [Kind.BigIntLiteral, () => this.writeName(digits)];
+    }
     if (type.flags & ts.TypeFlags.BooleanLiteral)
       return [Kind.BooleanLiteral, Number(checker.typeToString(type) === "true")];
     const kinds = [
@@ -229,13 +247,29 @@ export class SchemaWriter {
           "Send plain data, or a reference from exportObject, whose type is Remote<Class>",
       );
     }
-    const indexType = type.getStringIndexType() ?? type.getNumberIndexType();
-    if (indexType && (properties.length || !type.getStringIndexType())) {
+    const accessor = properties.find(
+      ({ flags, valueDeclaration }) =>
+        flags & ts.SymbolFlags.Accessor && valueDeclaration && ts.isClassLike(valueDeclaration.parent),
+    );
+    if (accessor && this.isParameterCheck) {
       this.throwError(
-        `the type ${checker.typeToString(type)} must be a Record<string, T>, a Map, or have no index signature`,
+        `the type ${checker.typeToString(type)} has the getter ${accessor.name}, so it cannot be a parameter. ` +
+          "Values arrive as plain data; declare an interface",
       );
     }
-    if (indexType) return [Kind.Record, () => this.writeType(indexType)];
+    const [index, ...otherIndexes] = checker.getIndexInfosOfType(type);
+    if (index) {
+      // The keys of a result may have a pattern, which is not checked.
+      const isKeyValid = this.isParameterCheck
+        ? isAnyString(index.keyType)
+        : !(index.keyType.flags & ts.TypeFlags.Number);
+      if (properties.length || otherIndexes.length || !isKeyValid) {
+        this.throwError(
+          `the type ${checker.typeToString(type)} must be a Record<string, T>, a Map, or have no index signature`,
+        );
+      }
+      return [Kind.Record, () => this.writeType(index.type)];
+    }
     const isTagged = (name: string) => hasTag(symbol, name) || hasTag(type.aliasSymbol, name);
     const flags = (isTagged("positional") ? POSITIONAL_FLAG : 0) | (isTagged("extensible") ? EXTENSIBLE_FLAG : 0);
     const writeProperty = (property: ts.Symbol) => () =>
@@ -255,7 +289,8 @@ export class SchemaWriter {
     const methods = listMethods(this.checker, type).filter(({ symbol }) => this.isCalled(symbol.name));
     const records = methods.map(({ symbol, wireName, resultType }) => {
       const writeResult = () => this.writeAt(symbol.declarations?.[0], () => this.writeResult(resultType));
-      return this.listMethodOperands(symbol.name, wireName, writeResult, hasTag(symbol, "urgent") ? URGENT_FLAG : 0);
+      const flags = (hasTag(symbol, "urgent") ? URGENT_FLAG : 0) | (hasTag(symbol, "keyed") ? KEYED_FLAG : 0);
+      return this.listMethodOperands(symbol.name, wireName, writeResult, flags);
     });
     return this.writeRecord([records.length, ...records.flat()], (offset) => this.remoteOffsets.set(type, offset));
   }
@@ -274,12 +309,17 @@ export class SchemaWriter {
     const records = listMethods(this.checker, type).map(({ symbol, wireName, signature }) =>
       this.listMethodOperands(symbol.name, wireName, () => this.writeParameters(signature), 0),
     );
-    const offerMethod = findMethod(this.checker, type, "handleOffer");
-    if (offerMethod) records.push(...this.listAgentMethods(listParameters(this.checker, offerMethod.signature)[1]));
+    if (findMethod(this.checker, type, "handleOffer")) records.push(...this.listAgentMethods(type));
     return this.writeRecord([records.length, ...records.flat()]);
   }
 
-  private listAgentMethods(dataParameter: Parameter | undefined): Operand[][] {
+  private listAgentMethods(type: ts.Type): Operand[][] {
+    const findData = (name: string, index: number) => {
+      const method = findMethod(this.checker, type, name);
+      return method && listParameters(this.checker, method.signature)[index];
+    };
+    const [offerData, groupData] = [findData("handleOffer", 1), findData("handleGroupOffer", 1)];
+    const closureData = findData("handleOfferClosed", 2);
     const sdkTypes = listExports(this.program, join(SDK_DIRECTORY, "src/rights.ts"));
     const writeSdkType = (name: string) => () =>
       this.writeType(this.checker.getDeclaredTypeOfSymbol(sdkTypes.get(name)!));
@@ -287,14 +327,19 @@ export class SchemaWriter {
       (kind: Kind, ...operands: Operand[]) =>
       () =>
         this.writeRecord([kind, ...operands]);
-    const writeData = dataParameter
-      ? writeKind(Kind.Fallible, () => this.writeParameter(dataParameter))
-      : writeKind(Kind.Ignored);
-    const offerParameters = { escrow: writeKind(Kind.Reference, 0), offer: writeSdkType("Offer"), data: writeData };
+    const writeData = (data: Parameter | undefined) =>
+      data ? writeKind(Kind.Fallible, () => this.writeParameter(data)) : writeKind(Kind.Ignored);
+    const offerParameters = { escrow: writeKind(Kind.Reference, 0), offer: writeSdkType("Offer") };
+    // Each hook gets the data that it declares. One without that parameter checks it for the others.
+    const sharedData = groupData && groupData.type !== offerData?.type ? undefined : offerData;
     const parameters: Record<(typeof AGENT_METHODS)[number], Record<string, () => number>> = {
-      handle_offer: offerParameters,
-      handle_group_offer: offerParameters,
-      handle_offer_closed: { id: writeKind(Kind.Unsigned), reason: writeSdkType("CloseReason"), data: writeData },
+      handle_offer: { ...offerParameters, data: writeData(offerData ?? closureData) },
+      handle_group_offer: { ...offerParameters, data: writeData(groupData ?? offerData ?? closureData) },
+      handle_offer_closed: {
+        id: writeKind(Kind.Unsigned),
+        reason: writeSdkType("CloseReason"),
+        data: writeData(closureData ?? sharedData),
+      },
       handle_settlement_refused: { id: writeSdkType("Items"), reason: writeKind(Kind.Text) },
     };
     return AGENT_METHODS.map((name, index) =>

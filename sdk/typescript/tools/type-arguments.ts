@@ -1,4 +1,4 @@
-// Finds the calls of the SDK's functions that need types at run time, and appends the roots of those types as arguments.
+// Finds the calls of the SDK's functions that need types at run time, and appends the negated roots of those types as arguments.
 
 import { join, resolve } from "node:path";
 
@@ -46,7 +46,7 @@ export function appendTypeArguments(program: ts.Program, firstRoot: number): Typ
     const indexes = usages.map((usage) => {
       const type =
         usage === "served" ? checker.getTypeOfSymbol(signature.parameters.at(-1)!) : signature.getReturnType();
-      return addRoot({ usage, type, node });
+      return -addRoot({ usage, type, node });
     });
     const needsComma = node.arguments.length > 0 && !node.arguments.hasTrailingComma;
     insertions.push([node.end - 1, `${needsComma ? ", " : ""}${indexes.join(", ")}`]);

@@ -3,13 +3,13 @@
 use alloc::vec::Vec;
 use core::time::Duration;
 
+use kenvat_interface::Data;
+
 use crate::rights::{
     Agent, Allocation, Amount, CloseReason, Fill, IdempotencyKey, Offer, OfferId, Outcome, PurseRef, Terms,
-    propose_settlement, settle_fills,
+    propose_settlement, reject_offer, settle_fills,
 };
-use crate::{
-    Call, Decode, Encode, Exported, Object, Result, Shared, ensure, format_error, get_target_object, retire_object,
-};
+use crate::{Call, Decode, Encode, Exported, Object, Result, Shared, ensure, format_error};
 
 /// Bounds the time for which an overloaded escrow holds the seller's goods.
 const COUNTEROFFER_TIMEOUT: Duration = Duration::from_secs(60);
@@ -74,18 +74,30 @@ pub struct StandingOffer {
 impl StandingOffer {
     /// Escrows `terms.give` from `stock`. The terms have the lowest price, and a `min_fill` of 1 by default.
     ///
-    /// `stock.wait_for_receipt(key)` returns when the offer has been sold out, cancelled or has expired.
+    /// After an error, nothing stays in escrow. `stock.wait_for_receipt(key)` returns when the offer has been sold out, cancelled or has expired.
     pub async fn open(key: IdempotencyKey<'_>, stock: &PurseRef, proceeds: &PurseRef, terms: Terms) -> Result<Self> {
-        let (agent, terms) = (Exported::new(StandingAgent), Terms { min_fill: terms.min_fill.or(Some(1)), ..terms });
-        let submitted = stock.submit_offer(key, &agent, proceeds, &terms).await.inspect_err(|_| agent.retire())?;
-        if let Some(receipt) = submitted.receipt {
-            agent.retire();
-            return Err(format_error!("the standing offer was {}", receipt.reason.unwrap_or_default()));
-        }
-        let (offer_key, stock_ledger, price_ledger) = (submitted.offer_key, stock.get_vat(), proceeds.get_vat());
-        let id =
-            stock.inspect_offer(offer_key).await?.and_then(|info| info.id).ok_or("the standing offer has ended")?;
-        Ok(Self { id, offer_key, stock_ledger, price_ledger })
+        let (agent, terms) =
+            (Exported::new(StandingAgent(None)), Terms { min_fill: terms.min_fill.or(Some(1)), ..terms });
+        let result = async {
+            let submitted = stock.submit_offer(key, &agent, proceeds, &terms).await?;
+            if let Some(receipt) = submitted.receipt {
+                return Err(format_error!("the standing offer was {}", receipt.reason.unwrap_or_default()));
+            }
+            let (offer_key, get_received_id) = (submitted.offer_key, || agent.borrow().0);
+            // The offer may still wait in the inbox of a busy vat. A spending facet cannot inspect it.
+            let id = match get_received_id() {
+                Some(id) => id,
+                None => match stock.inspect_offer(offer_key).await {
+                    Ok(info) => info.and_then(|info| info.id).ok_or("the standing offer has ended")?,
+                    Err(error) => get_received_id().ok_or(error)?,
+                },
+            };
+            Ok(Self { id, offer_key, stock_ledger: stock.get_vat(), price_ledger: proceeds.get_vat() })
+        };
+        let result = result.await;
+        // An offer that arrives later is refunded.
+        agent.retire();
+        result.inspect_err(|error| agent.borrow().0.iter().for_each(|&id| reject_offer(id, error.message())))
     }
 
     /// As [`fill_offer_with_payout`], from this offer. Many sales can be in progress at once.
@@ -99,15 +111,24 @@ impl StandingOffer {
     }
 }
 
-/// Accepts a standing offer. The escrow lets any object of the same vat decide it.
-struct StandingAgent;
+/// Accepts a standing offer, and keeps its id. The escrow lets any object of the same vat decide it.
+struct StandingAgent(Option<OfferId>);
+
+impl Agent for StandingAgent {
+    type Data = Data;
+
+    fn handle_offer(&mut self, offer: Offer, _: Data) {
+        self.0 = Some(offer.id);
+    }
+
+    fn handle_offer_closed(&mut self, _: OfferId, _: CloseReason, _: Data) {}
+}
 
 impl Object for StandingAgent {
-    const METHOD_LISTS: &'static [&'static str] = &[];
+    const METHOD_LISTS: &'static [&'static str] = &[<Self as Agent>::METHOD_NAMES];
 
-    fn dispatch_call(_: &Shared<Self>, _: &mut Call<'_>) -> Result<bool> {
-        retire_object(get_target_object());
-        Ok(true)
+    fn dispatch_call(this: &Shared<Self>, call: &mut Call<'_>) -> Result<bool> {
+        <Self as Agent>::dispatch_method(this, call)
     }
 }
 

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use kenvat_protocol::CodeHash;
+use kenvat_protocol::versions::FormatVersion;
 
 use crate::heap::HeapHeader;
 use crate::instrument::{Image, ParsedModule, find_custom_section};
@@ -86,6 +87,17 @@ impl Module {
 
     pub fn is_script(&self) -> bool {
         self.script.is_some()
+    }
+
+    /// Fails if a node of a cluster with the format `version` may lack the engine of this script.
+    pub fn check_format_version(&self, version: FormatVersion) -> Result<(), ModuleError> {
+        match self.script.as_ref().and_then(|_| kenvat_script_engines::find_format_version(self.data.hash)) {
+            Some(required_version) if required_version > version => Err(ModuleError::Abi(format!(
+                "its script engine needs format version {required_version}, but the cluster has version {version}; run \
+                 `kenvat cluster finalize-upgrade`, or build it with the cluster's previous release"
+            ))),
+            _ => Ok(()),
+        }
     }
 
     pub fn hash(&self) -> CodeHash {

@@ -5,14 +5,26 @@
 use std::sync::LazyLock;
 
 use kenvat_protocol::CodeHash;
+use kenvat_protocol::versions::{FIRST_NEGOTIATED_VERSION, FORMAT_VERSION_5, FormatVersion};
 
 /// The oldest first.
-const ENGINES: [&[u8]; 1] = [include_bytes!("../wasm/engine-1.wasm")];
+const ENGINES: [&[u8]; 2] = [include_bytes!("../wasm/engine-1.wasm"), include_bytes!("../wasm/engine-2.wasm")];
+/// For each engine, the first format version whose nodes all have it.
+const FORMAT_VERSIONS: [FormatVersion; ENGINES.len()] = [FIRST_NEGOTIATED_VERSION, FORMAT_VERSION_5];
 
 static HASHES: LazyLock<[CodeHash; ENGINES.len()]> = LazyLock::new(|| ENGINES.map(CodeHash::from_code));
 
+fn find_index(hash: CodeHash) -> Option<usize> {
+    HASHES.iter().position(|&engine_hash| engine_hash == hash)
+}
+
 pub fn find_engine(hash: CodeHash) -> Option<&'static [u8]> {
-    Some(ENGINES[HASHES.iter().position(|&engine_hash| engine_hash == hash)?])
+    Some(ENGINES[find_index(hash)?])
+}
+
+/// Returns the format version that a cluster needs to run the engine `hash`.
+pub fn find_format_version(hash: CodeHash) -> Option<FormatVersion> {
+    Some(FORMAT_VERSIONS[find_index(hash)?])
 }
 
 pub fn is_engine(code: &[u8]) -> bool {

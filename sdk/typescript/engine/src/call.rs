@@ -7,14 +7,14 @@ use core::cell::RefCell;
 
 use kenvat_abi::{Handle, Role, SEND_FORWARDED, Status, Syscall};
 
-use crate::VatLocal;
 use crate::decoder::Decoder;
-use crate::encoder::Encoder;
+use crate::encoder::{Encoder, Purpose};
 use crate::host::{self, Hook, call_hook};
 use crate::kernel::{self, Input, get_slice_words, invoke_syscall, reject_call};
 use crate::reference::Reference;
 use crate::schema::{Interface, Method};
 use crate::value::{JsResult, Value};
+use crate::{VatLocal, tasks};
 
 #[derive(Clone)]
 pub struct ExportedObject {
@@ -35,29 +35,31 @@ pub fn handle_call(input: &Input<'_>) -> JsResult<()> {
     let method = interface.list_methods().find(|method| method.wire_name.bytes() == input.method);
     let method = method.unwrap_or_else(|| reject_unknown_method(input.method, interface));
     input.forwardable_reply.set(Some(input.header.reply));
+    let task = tasks::begin_task();
     let mut result = call_method(input, &target, &method)?;
     let reply = input.forwardable_reply.take().unwrap_or(Handle::NONE);
-    host::run_jobs()?;
+    if result.is_plain_object() && result.has_method(tasks::THEN_ATOM.get())? {
+        result = call_hook(Hook::CreatePromise, &[result])?;
+    }
+    tasks::run_jobs(task)?;
     if result.is_promise() {
         match result.poll_promise() {
             Some(Ok(value)) => result = value,
             Some(Err(error)) => host::fail_turn(error),
-            None => {
-                let (reply, name) = (Reference::create_reply(reply), Value::from_text(input.method));
-                return call_hook(Hook::ReplyWhenSettled, &[result, reply, name]).map(drop);
-            }
+            None => return tasks::suspend_method(task, result, reply, Value::from_text(input.method)),
         }
     }
     if reply != Handle::NONE {
-        let mut encoder = Encoder::new();
+        let mut encoder = Encoder::new(Purpose::Result);
         encoder.write_value(&result, 0)?;
         let code = kernel::send_reply(reply, Status::Ok, encoder.bytes(), &encoder.handles);
         if code < 0 {
             return call_hook(Hook::ThrowRefusal, &[Value::from_float(code as f64), Value::from_text(b"the result")])
                 .map(drop);
         }
+        encoder.clear_sent_replies();
         // A getter of the result may have queued a job.
-        host::run_jobs()?;
+        tasks::run_jobs(task)?;
     }
     Ok(())
 }

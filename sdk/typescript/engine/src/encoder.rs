@@ -7,15 +7,23 @@ use core::ops::Range;
 use kenvat_abi::{Handle, REFERENCE_TAG};
 use minicbor::data::Tag;
 
-use crate::decoder::{Collection, MAX_NESTING_DEPTH, NEGATIVE_BIGNUM_TAG, POSITIVE_BIGNUM_TAG};
+use crate::decoder::{MAX_NESTING_DEPTH, NEGATIVE_BIGNUM_TAG, POSITIVE_BIGNUM_TAG};
 use crate::host::{Hook, call_hook};
 use crate::quickjs::{TAG_BOOL, TAG_INT, TAG_NULL, TAG_SHORT_BIG_INT, TAG_UNDEFINED};
 use crate::reference::Reference;
+use crate::state::format::{Collection, Hint, MAX_STATE_DEPTH, MAX_UNDEFERRED_ITEM_COUNT, SURROGATE_TEXT_TAG};
 use crate::value::{JsResult, MAX_SAFE_INTEGER, Value, throw_type_error};
 
 const INITIAL_CAPACITY: usize = 64;
-/// In a state, a longer collection is written item by item. No tuple or declared object may be longer.
-const MAX_UNDEFERRED_ITEM_COUNT: u32 = 128;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Purpose {
+    /// The array of a call's arguments.
+    Arguments,
+    Result,
+    /// The array of the runtime's state and the contract's.
+    State,
+}
 
 pub struct Encoder {
     /// Writing to a `Vec` cannot fail, so its results are ignored.
@@ -24,6 +32,7 @@ pub struct Encoder {
     /// Keeps the handles valid, even those that a getter has created.
     references: Vec<Value>,
     tables: Option<ExportTables>,
+    purpose: Purpose,
 }
 
 /// What only the state of an upgrade needs.
@@ -33,6 +42,8 @@ struct ExportTables {
     handle_indexes: BTreeMap<Handle, usize>,
     deferred_collections: VecDeque<DeferredCollection>,
     deferred_count: u32,
+    /// Those of the bytes that have not been taken.
+    hints: Vec<u32>,
 }
 
 struct DeferredCollection {
@@ -45,21 +56,41 @@ struct DeferredCollection {
 }
 
 impl Encoder {
-    pub fn new() -> Self {
+    pub fn new(purpose: Purpose) -> Self {
         let cbor = minicbor::Encoder::new(Vec::with_capacity(INITIAL_CAPACITY));
-        Self { cbor, handles: Vec::new(), references: Vec::new(), tables: None }
+        let tables = (purpose == Purpose::State).then(ExportTables::default);
+        Self { cbor, handles: Vec::new(), references: Vec::new(), tables, purpose }
     }
 
-    pub fn for_state() -> Self {
-        Self { tables: Some(ExportTables::default()), ..Self::new() }
+    /// Records that a message has moved its rights to reply to the receiver.
+    pub fn clear_sent_replies(&self) {
+        let replies = self.references.iter().filter_map(Reference::find_in).filter(|reference| reference.is_reply());
+        replies.for_each(|reply| _ = reply.take_handle());
     }
 
     pub fn bytes(&self) -> &[u8] {
         self.cbor.writer()
     }
 
-    pub fn take_bytes(&mut self) -> Vec<u8> {
-        core::mem::take(self.cbor.writer_mut())
+    /// Returns the bytes of a state since the last call, and their hints.
+    pub fn take_bytes(&mut self) -> (Vec<u8>, Vec<u32>) {
+        let tables = self.tables.as_mut().expect("only a state has segments");
+        (core::mem::take(self.cbor.writer_mut()), core::mem::take(&mut tables.hints))
+    }
+
+    /// In a state, gives the next item `hint`.
+    fn record_hint(&mut self, hint: Hint) {
+        if let Some(tables) = &mut self.tables {
+            tables.hints.push(hint.encode(self.cbor.writer().len()));
+        }
+    }
+
+    fn get_max_depth(&self) -> u32 {
+        match self.purpose {
+            Purpose::Arguments => 1 + MAX_NESTING_DEPTH,
+            Purpose::Result => MAX_NESTING_DEPTH,
+            Purpose::State => 1 + MAX_STATE_DEPTH,
+        }
     }
 
     pub fn has_handle(&self, handle: Handle) -> bool {
@@ -86,18 +117,31 @@ impl Encoder {
 
     pub fn write_value(&mut self, value: &Value, depth: u32) -> JsResult<()> {
         match value.tag() {
-            TAG_INT | TAG_SHORT_BIG_INT => _ = self.cbor.i32(value.get_bits() as i32),
+            TAG_INT => _ = self.cbor.i32(value.get_bits() as i32),
+            TAG_SHORT_BIG_INT => {
+                self.record_hint(Hint::BigInt);
+                _ = self.cbor.i32(value.get_bits() as i32);
+            }
             TAG_BOOL => _ = self.cbor.bool(value.get_bits() != 0),
+            TAG_UNDEFINED if self.purpose == Purpose::State => _ = self.cbor.undefined(),
             TAG_NULL | TAG_UNDEFINED => _ = self.cbor.null(),
             _ if value.is_bigint() => self.write_bigint(value)?,
             _ if value.is_number() => self.write_float(value.to_float()?)?,
-            _ if value.is_string() => match str::from_utf8(value.to_text()?.bytes()) {
-                Ok(text) => _ = self.cbor.str(text),
-                Err(_) => return Err(throw_type_error("a string with an unpaired surrogate cannot be sent")),
-            },
-            _ if depth == MAX_NESTING_DEPTH => return Err(throw_type_error("a value is cyclic, or nested too deeply")),
+            _ if value.is_string() => self.write_text(value.to_text()?.bytes())?,
             _ if value.is_array() => self.write_collection(value, Collection::Array, depth)?,
             _ => self.write_object(value, depth)?,
+        }
+        Ok(())
+    }
+
+    fn write_text(&mut self, bytes: &[u8]) -> JsResult<()> {
+        match str::from_utf8(bytes) {
+            Ok(text) => _ = self.cbor.str(text),
+            Err(_) if self.purpose == Purpose::State => {
+                _ = self.cbor.tag(Tag::new(SURROGATE_TEXT_TAG));
+                _ = self.cbor.bytes(bytes);
+            }
+            Err(_) => return Err(throw_type_error("a string with an unpaired surrogate cannot be sent")),
         }
         Ok(())
     }
@@ -107,6 +151,9 @@ impl Encoder {
     }
 
     fn write_collection(&mut self, parts: &Value, collection: Collection, depth: u32) -> JsResult<()> {
+        if depth == self.get_max_depth() {
+            return Err(throw_type_error("a value is cyclic, or nested too deeply"));
+        }
         let (length, parts_per_item) = (parts.get_length()?, if collection == Collection::Array { 1 } else { 2 });
         let item_count = length / parts_per_item;
         let Some(tables) = self.tables.as_mut().filter(|_| item_count > MAX_UNDEFERRED_ITEM_COUNT) else {
@@ -130,8 +177,12 @@ impl Encoder {
     fn write_float(&mut self, number: f64) -> JsResult<()> {
         let (integer, magnitude) = (number as i64, number.abs());
         if magnitude <= MAX_SAFE_INTEGER as f64 && integer as f64 == number {
+            if integer == 0 && number.is_sign_negative() {
+                self.record_hint(Hint::NegativeZero);
+            }
             _ = self.cbor.i64(integer);
-        } else if magnitude > MAX_SAFE_INTEGER as f64 && magnitude <= u64::MAX as f64 {
+        } else if magnitude > MAX_SAFE_INTEGER as f64 && magnitude <= u64::MAX as f64 && self.purpose != Purpose::State
+        {
             return Err(throw_type_error("a number above 2^53 - 1 may have been rounded; use a bigint"));
         } else {
             _ = self.cbor.f64(number);
@@ -141,6 +192,7 @@ impl Encoder {
 
     fn write_bigint(&mut self, value: &Value) -> JsResult<()> {
         let bits = value.to_word()?;
+        self.record_hint(Hint::BigInt);
         if Value::from_unsigned_bigint(bits).is_strictly_equal(value) {
             _ = self.cbor.u64(bits);
         } else if Value::from_signed_bigint(bits as i64).is_strictly_equal(value) {
@@ -163,7 +215,11 @@ impl Encoder {
             };
         }
         if value.is_plain_object() {
-            let parts = Value::from_items(value.list_fields()?.into_flattened());
+            let mut parts = Value::from_items(value.list_fields()?.into_flattened());
+            // The receiver of arguments or of a state would refuse a getter that its type lacks.
+            if self.purpose == Purpose::Result && value.is_class_instance() {
+                parts = call_hook(Hook::ListInheritedFields, &[value.clone(), parts])?;
+            }
             return self.write_collection(&parts, Collection::Object, depth);
         }
         if let Some(bytes) = value.get_bytes()? {
@@ -172,7 +228,10 @@ impl Encoder {
         }
         // The hook throws for anything but a `Map` or a `Set`.
         let parts = call_hook(Hook::ListItems, core::slice::from_ref(value))?;
-        self.write_collection(&parts, if value.is_map() { Collection::Map } else { Collection::Array }, depth)
+        let (collection, hint) =
+            if value.is_map() { (Collection::Map, Hint::Map) } else { (Collection::Array, Hint::Set) };
+        self.record_hint(hint);
+        self.write_collection(&parts, collection, depth)
     }
 
     fn write_reference(&mut self, object: &Value, handle: Handle) -> JsResult<()> {

@@ -6,17 +6,17 @@ use core::cell::{Cell, OnceCell};
 use core::ffi::{CStr, c_void};
 use core::{ptr, slice};
 
-use kenvat_abi::{Handle, OverloadCause, Syscall};
+use kenvat_abi::{Handle, InputHeader, InputKind, OverloadCause, Syscall};
 
 use crate::call::{ExportedObject, OBJECTS};
 use crate::decoder::Decoder;
-use crate::encoder::Encoder;
+use crate::encoder::{Encoder, Purpose};
 use crate::kernel::{self, get_input, get_slice_words};
 use crate::quickjs::*;
-use crate::reference::{self, OPEN_REPLY_COUNT, Reference};
+use crate::reference::{self, Reference, STORED_REPLY_COUNT};
 use crate::schema::{Interface, Type, get_root};
-use crate::value::{Exception, JsResult, RUNTIME, Text, Value, call_quickjs, throw_type_error};
-use crate::{VatLocal, script, state};
+use crate::value::{JsResult, RUNTIME, Text, Value, call_quickjs, throw_type_error};
+use crate::{VatLocal, allocator, script, state, tasks, text};
 
 /// The runtime's functions, in the order in which it installs them. The adapters follow.
 #[derive(Clone, Copy)]
@@ -26,21 +26,27 @@ pub enum Hook {
     ReplyWhenSettled,
     ThrowRefusal,
     TrackRejection,
-    ReportRejections,
+    FinishTurn,
+    ScheduleCollection,
+    CreatePromise,
     CreateMismatch,
     CreateSet,
     CreateMap,
     AddItem,
     ListItems,
+    ListInheritedFields,
     DecodeBignum,
     EncodeBignum,
 }
 
 const MAX_PARAMETER_COUNT: i32 = 3;
 const MAX_SYSCALL_WORDS: usize = 12;
+/// That of `../runtime/collection.ts`.
+const COLLECTION_TIMER_ID: u64 = 1;
 
 static HOOKS: VatLocal<OnceCell<Vec<Value>>> = VatLocal(OnceCell::new());
-static HAS_TRACKED_REJECTION: VatLocal<Cell<bool>> = VatLocal(Cell::new(false));
+/// Whether the turn has left something for [`Hook::FinishTurn`].
+static HAS_TURN_STATE: VatLocal<Cell<bool>> = VatLocal(Cell::new(false));
 
 fn get_hook(index: usize) -> &'static Value {
     &HOOKS.get().expect("the runtime is installed")[index]
@@ -61,29 +67,29 @@ pub fn fail_turn(error: Value) -> ! {
     kernel::abort_turn("the contract has thrown a value that cannot be described")
 }
 
-/// Runs the promise jobs, so that none is left between turns.
-pub fn run_jobs() -> JsResult<()> {
-    let mut context = ptr::null_mut();
-    // SAFETY: the runtime exists.
-    while unsafe { JS_IsJobPending(RUNTIME.get()) } {
-        // SAFETY: as above.
-        if unsafe { JS_ExecutePendingJob(RUNTIME.get(), &mut context) } < 0 {
-            return Err(Exception);
-        }
-    }
-    Ok(())
+/// Returns whether the input is a timer, or follows the failure of one.
+fn is_timer_input(header: &InputHeader) -> bool {
+    let kind = if header.kind == InputKind::Cleanup as u32 { header.status } else { header.kind };
+    kind == InputKind::Timer as u32
 }
 
-pub fn report_rejections() -> JsResult<()> {
-    if HAS_TRACKED_REJECTION.get() {
-        HAS_TRACKED_REJECTION.set(false);
-        call_hook(Hook::ReportRejections, &[])?;
+pub fn finish_turn() -> JsResult<()> {
+    if HAS_TURN_STATE.get() {
+        call_hook(Hook::FinishTurn, &[])?;
+        HAS_TURN_STATE.set(false);
     }
+    let (reply_count, method_count) = (STORED_REPLY_COUNT.get() as usize, tasks::SUSPENDED_METHODS.borrow().len());
+    let header = get_input().header;
+    if (reply_count > 0 || method_count > 0) && !(header.id == COLLECTION_TIMER_ID && is_timer_input(header)) {
+        let counts = [reply_count, method_count, allocator::get_used_bytes()];
+        call_hook(Hook::ScheduleCollection, &counts.map(|count| Value::from_word(count as u64)))?;
+    }
+    tasks::end_turn();
     Ok(())
 }
 
 extern "C" fn track_rejection(_: Context, promise: RawValue, error: RawValue, is_handled: bool, _: *mut c_void) {
-    HAS_TRACKED_REJECTION.set(true);
+    HAS_TURN_STATE.set(true);
     let arguments = [Value::from_borrowed(promise), Value::from_borrowed(error), Value::from_bool(is_handled)];
     // It fails only if the stack is full, and then loses a log line.
     if call_hook(Hook::TrackRejection, &arguments).is_err() {
@@ -108,7 +114,11 @@ const NATIVES: &[(&CStr, Native)] = &[
         Ok(get_input().forwardable_reply.get().map(split_handle).map_or(Value::UNDEFINED, Value::from_items))
     }),
     (c"consumeReply", |_| Ok(Value::from_bool(get_input().forwardable_reply.take().is_some()))),
-    (c"countOpenReplies", |_| Ok(Value::from_word(OPEN_REPLY_COUNT.get().into()))),
+    (c"hasAwaitedPromise", |_| Ok(Value::from_bool(tasks::has_awaited_promise()))),
+    (c"failWokenMethod", |arguments| {
+        tasks::fail_woken_method(&arguments[0]);
+        Ok(Value::UNDEFINED)
+    }),
     (c"getRoot", |arguments| Ok(Value::from_word(get_root(arguments[0].get_bits()).into()))),
     (c"createReference", create_reference),
     (c"createReply", |arguments| read_handle(arguments).map(Reference::create_stored_reply)),
@@ -128,7 +138,9 @@ const NATIVES: &[(&CStr, Native)] = &[
     }),
     (c"collectGarbage", collect_garbage),
     (c"encodeText", |arguments| Ok(Value::from_bytes(arguments[0].to_text()?.bytes()))),
-    (c"decodeText", |arguments| Ok(Value::from_text(arguments[0].get_bytes()?.unwrap_or_default()))),
+    (c"decodeText", |arguments| {
+        Ok(text::decode_text(arguments[0].get_bytes()?.unwrap_or_default(), arguments[1].get_bits() != 0))
+    }),
 ];
 
 extern "C" fn call_native(_: Context, _: RawValue, count: i32, arguments: *const RawValue, index: i32) -> RawValue {
@@ -162,7 +174,8 @@ fn invoke_syscall(operation: &Value, payload: &Value, arguments: &[Value]) -> Js
     // The encoder can run getters, so it runs before the address of any buffer is taken.
     let mut encoder = None;
     if arguments.iter().any(|argument| argument.tag() == TAG_NULL) {
-        encoder.insert(Encoder::new()).write_value(payload, 0)?;
+        let purpose = if operation.get_bits() == Syscall::Send as u32 { Purpose::Arguments } else { Purpose::Result };
+        encoder.insert(Encoder::new(purpose)).write_value(payload, 0)?;
     }
     let (mut words, mut word_count, mut text) = ([0; MAX_SYSCALL_WORDS + 2], 0, None::<Text>);
     let mut push_words = |new_words: &[u64]| {
@@ -189,7 +202,10 @@ fn invoke_syscall(operation: &Value, payload: &Value, arguments: &[Value]) -> Js
         }
     }
     Ok(match kernel::invoke_operation(operation.get_bits(), &words) {
-        result @ 0.. => Value::from_word(result as u64),
+        result @ 0.. => {
+            encoder.iter().for_each(Encoder::clear_sent_replies);
+            Value::from_word(result as u64)
+        }
         code => Value::from_float(code as f64),
     })
 }
@@ -220,6 +236,7 @@ fn read_result(arguments: &[Value]) -> JsResult {
 }
 
 fn read_section(arguments: &[Value]) -> JsResult {
+    HAS_TURN_STATE.set(true);
     let section = script::read_section::<u8>(arguments[0].to_text()?.bytes());
     Ok(section.map_or(Value::UNDEFINED, |bytes| Value::from_text(&bytes[..bytes.len() - 1])))
 }

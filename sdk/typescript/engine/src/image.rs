@@ -6,7 +6,7 @@ use core::ptr;
 
 use crate::quickjs::*;
 use crate::value::{CONTEXT, RUNTIME, Value, call_quickjs, intern_name};
-use crate::{allocator, host, kernel, script};
+use crate::{allocator, host, kernel, script, tasks};
 
 /// A script with fewer names than this does not make its vat store a larger table of atoms.
 const RESERVED_ATOM_COUNT: usize = 600;
@@ -46,6 +46,7 @@ unsafe extern "C" fn build_image(source: *mut u8, length: usize) -> usize {
         Vec::from_raw_parts(source, length + 1, length + 1)
     };
     intrinsics.into_iter().for_each(|add_intrinsic| assert!(call_quickjs!(add_intrinsic) == 0));
+    tasks::THEN_ATOM.set(intern_name(b"then"));
     host::install_natives();
     if script::evaluate_source(source, c"kenvat.js").is_err() {
         let text = Value::take_exception().to_text().ok().expect("the error has a text");

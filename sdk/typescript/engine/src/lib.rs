@@ -18,11 +18,13 @@ mod reference;
 mod schema;
 mod script;
 mod state;
+mod tasks;
+mod text;
 mod value;
 
 use core::ops::Deref;
 
-use kenvat_abi::InputKind;
+use kenvat_abi::{Handle, InputKind};
 
 use crate::host::{Hook, call_hook};
 use crate::kernel::Input;
@@ -55,15 +57,25 @@ fn handle_input(input: &Input<'_>) -> JsResult<()> {
     if kind == InputKind::Start as u32 || kind == InputKind::Import as u32 && input.header.id == 0 {
         script::initialize_vat();
     }
+    if kind == InputKind::Continue as u32 {
+        return tasks::continue_method();
+    }
+    let task = tasks::begin_task();
     let [kind, id, status] = [kind.into(), input.header.id, input.header.status.into()].map(Value::from_word);
-    call_hook(Hook::HandleInput, &[kind, id, status])?;
-    host::run_jobs()
+    // The result is the promise of an `async` hook, or true if the input belongs to the task that it has woken.
+    let result = call_hook(Hook::HandleInput, &[kind, id, status])?;
+    if result.is_promise() {
+        tasks::suspend_method(task, result, Handle::NONE, Value::UNDEFINED)?;
+    } else if result.is_strictly_equal(&Value::from_bool(true)) {
+        return tasks::run_woken_task();
+    }
+    tasks::run_jobs(task)
 }
 
 #[unsafe(no_mangle)]
 extern "C" fn kenvat_turn(input_length: usize) {
     kernel::run_with_input(input_length, |input| {
-        if handle_input(input).and_then(|()| host::report_rejections()).is_err() {
+        if handle_input(input).and_then(|()| host::finish_turn()).is_err() {
             host::fail_turn(Value::take_exception());
         }
     });

@@ -75,7 +75,6 @@ unsafe extern "C" {
         opaque: *mut c_void,
     );
     pub fn JS_RunGC(runtime: Runtime);
-    pub fn JS_IsJobPending(runtime: Runtime) -> bool;
     pub fn JS_ExecutePendingJob(runtime: Runtime, context: *mut Context) -> i32;
 
     pub fn JS_Eval(context: Context, source: *const u8, length: usize, name: *const u8, flags: i32) -> RawValue;
@@ -122,6 +121,10 @@ unsafe extern "C" {
     pub fn JS_NewObject(context: Context) -> RawValue;
     pub fn JS_NewObjectClass(context: Context, class_id: u32) -> RawValue;
     pub fn JS_GetClassID(value: RawValue) -> u32;
+    pub fn JS_GetClassProto(context: Context, class_id: u32) -> RawValue;
+    pub fn JS_GetPrototype(context: Context, object: RawValue) -> RawValue;
+    pub fn JS_IsFunction(context: Context, value: RawValue) -> bool;
+    pub fn JS_GetOwnProperty(context: Context, descriptor: *mut c_void, object: RawValue, name: Atom) -> i32;
     pub fn JS_SetOpaque(value: RawValue, opaque: *mut c_void) -> i32;
     pub fn JS_GetOpaque(value: RawValue, class_id: u32) -> *mut c_void;
     pub fn JS_GetProperty(context: Context, object: RawValue, name: Atom) -> RawValue;
@@ -150,6 +153,13 @@ unsafe extern "C" {
     pub fn JS_SealImage(runtime: Runtime, shape_hash_bits: i32, stack_limit: usize);
     pub fn JS_SetHashSeeds(runtime: Runtime, random: *const [u64; 8]);
     pub fn JS_NewObjectLike(context: Context, model: RawValue, values: *const RawValue) -> RawValue;
+    pub fn JS_GetUnusedTask(runtime: Runtime) -> u32;
+    pub fn JS_SetCurrentTask(runtime: Runtime, task: u32);
+    pub fn JS_GetFirstJobTask(runtime: Runtime, is_postponed: bool, task: *mut u32) -> bool;
+    pub fn JS_MoveFirstJob(runtime: Runtime, is_postponed: bool);
+    pub fn JS_DropPostponedJob(context: Context);
+    pub fn JS_FailPostponedJob(context: Context, error: RawValue);
+    pub fn JS_HasAwaitedPromise(runtime: Runtime) -> bool;
     pub fn JS_VisitOpaques(
         runtime: Runtime,
         class_id: u32,

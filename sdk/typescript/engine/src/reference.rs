@@ -9,25 +9,25 @@ use kenvat_abi::{Handle, InputKind, Status};
 use crate::quickjs::*;
 use crate::schema::Interface;
 use crate::value::{JsResult, RUNTIME, Value, call_quickjs, throw_type_error};
-use crate::{VatLocal, kernel};
+use crate::{VatLocal, kernel, tasks};
 
 static CLASS_ID: VatLocal<Cell<u32>> = VatLocal(Cell::new(0));
-/// The calls that are still being served after their first turn.
-pub static OPEN_REPLY_COUNT: VatLocal<Cell<u32>> = VatLocal(Cell::new(0));
+/// The unused rights to reply that the script holds.
+pub static STORED_REPLY_COUNT: VatLocal<Cell<u32>> = VatLocal(Cell::new(0));
 
 pub struct Reference {
     /// [`Handle::NONE`] once it is released or used.
     pub handle: Cell<Handle>,
     /// The methods that a script can call.
     pub interface: Interface,
-    usage: Usage,
+    usage: Cell<Usage>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Usage {
     Object,
-    /// The right to reply of a suspended method, which counts as a task.
-    MethodReply,
+    /// The right to reply of the suspended method or hook with this task.
+    MethodReply(u32),
     /// A right to reply that the script holds.
     StoredReply,
 }
@@ -54,21 +54,23 @@ extern "C" fn finalize_reference(_: Runtime, object: RawValue) {
 
 impl Reference {
     pub fn create_object(handle: Handle, interface: Interface) -> Value {
-        Self { handle: Cell::new(handle), interface, usage: Usage::Object }.into_object()
+        Self { handle: Cell::new(handle), interface, usage: Usage::Object.into() }.into_object()
     }
 
-    /// `handle` is [`Handle::NONE`] for a one-way call.
-    pub fn create_reply(handle: Handle) -> Value {
-        OPEN_REPLY_COUNT.update(|count| count + u32::from(handle != Handle::NONE));
-        Self { handle: Cell::new(handle), interface: Interface::EMPTY, usage: Usage::MethodReply }.into_object()
+    /// The method of `task` counts as suspended until the result is used or freed. `handle` is [`Handle::NONE`] for a one-way call.
+    pub fn create_reply(handle: Handle, task: u32) -> Value {
+        tasks::SUSPENDED_METHODS.borrow_mut().insert(task);
+        let usage = Usage::MethodReply(task).into();
+        Self { handle: Cell::new(handle), interface: Interface::EMPTY, usage }.into_object()
     }
 
     pub fn create_stored_reply(handle: Handle) -> Value {
-        Self { handle: Cell::new(handle), interface: Interface::EMPTY, usage: Usage::StoredReply }.into_object()
+        STORED_REPLY_COUNT.update(|count| count + u32::from(handle != Handle::NONE));
+        Self { handle: Cell::new(handle), interface: Interface::EMPTY, usage: Usage::StoredReply.into() }.into_object()
     }
 
     pub fn is_reply(&self) -> bool {
-        self.usage != Usage::Object
+        self.usage.get() != Usage::Object
     }
 
     fn into_object(self) -> Value {
@@ -89,7 +91,14 @@ impl Reference {
 
     pub fn take_handle(&self) -> Handle {
         let handle = self.handle.take();
-        OPEN_REPLY_COUNT.update(|count| count - u32::from(self.usage == Usage::MethodReply && handle != Handle::NONE));
+        match self.usage.get() {
+            Usage::Object => {}
+            Usage::MethodReply(task) => {
+                tasks::SUSPENDED_METHODS.borrow_mut().remove(&task);
+                self.usage.set(Usage::StoredReply);
+            }
+            Usage::StoredReply => STORED_REPLY_COUNT.update(|count| count - u32::from(handle != Handle::NONE)),
+        }
         handle
     }
 

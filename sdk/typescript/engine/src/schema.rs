@@ -69,7 +69,9 @@ pub enum Kind {
     Text,
     Bytes,
     BooleanLiteral(bool),
-    IntegerLiteral(i32),
+    NumberLiteral(f64),
+    /// In decimal digits.
+    BigIntLiteral(Name),
     TextLiteral(Name),
     Array(Type),
     Set(Type),
@@ -105,7 +107,7 @@ impl Type {
             9 => Kind::Text,
             10 => Kind::Bytes,
             11 => Kind::BooleanLiteral(read_operand(0) != 0),
-            12 => Kind::IntegerLiteral(read_operand(0) as i32),
+            12 => Kind::NumberLiteral(f64::from_bits(u64::from(read_operand(1)) << 32 | u64::from(read_operand(0)))),
             13 => Kind::TextLiteral(Name(read_operand(0))),
             14 => Kind::Array(Self(read_operand(0))),
             15 => Kind::Set(Self(read_operand(0))),
@@ -117,6 +119,7 @@ impl Type {
             21 => Kind::Reference(Interface(read_operand(0))),
             22 => Kind::Fallible(Self(read_operand(0))),
             23 => Kind::Reply,
+            24 => Kind::BigIntLiteral(Name(read_operand(0))),
             _ => Kind::Any,
         }
     }
@@ -171,7 +174,7 @@ pub struct Method {
     pub wire_name: Name,
     /// The parameters of a served method, or the result of a remote one.
     pub value_type: Type,
-    /// The index of a served method's adapter in the runtime, or the `Send` flags of a remote one.
+    /// The index of a served method's adapter in the runtime, or the flags of a remote one.
     pub option: u32,
 }
 

@@ -27,6 +27,15 @@ macro_rules! call_quickjs {
 }
 pub(crate) use call_quickjs;
 
+/// Like [`call_quickjs`], for a function of the one runtime.
+macro_rules! call_runtime {
+    ($function:ident $(, $argument:expr)*) => {
+        // SAFETY: the runtime exists before any value does, and is never freed.
+        unsafe { $function($crate::value::RUNTIME.get() $(, $argument)*) }
+    };
+}
+pub(crate) use call_runtime;
+
 /// Holds one reference count.
 #[repr(transparent)]
 pub struct Value(RawValue);
@@ -98,7 +107,7 @@ impl Value {
         Self::from_owned(call_quickjs!(JS_NewBigInt64, integer))
     }
 
-    /// Invalid UTF-8 becomes replacement characters.
+    /// Invalid UTF-8 becomes replacement characters, except for an encoded surrogate.
     pub fn from_text(bytes: &[u8]) -> Self {
         Self::from_owned(call_quickjs!(JS_NewStringLen, bytes.as_ptr(), bytes.len()))
     }
@@ -184,6 +193,18 @@ impl Value {
         unsafe { JS_GetClassID(self.0) == CLASS_OBJECT }
     }
 
+    /// Returns whether a plain object has another prototype than that of an object literal.
+    pub fn is_class_instance(&self) -> bool {
+        let prototype = Self(call_quickjs!(JS_GetPrototype, self.0));
+        prototype.0 != Self(call_quickjs!(JS_GetClassProto, CLASS_OBJECT)).0
+    }
+
+    /// Returns whether a plain object has a method `name`.
+    pub fn has_method(&self, name: Atom) -> JsResult<bool> {
+        let property = Self::from_result(call_quickjs!(JS_GetProperty, self.0, name))?;
+        Ok(call_quickjs!(JS_IsFunction, property.0))
+    }
+
     pub fn is_strictly_equal(&self, other: &Self) -> bool {
         call_quickjs!(JS_IsStrictEqual, self.0, other.0)
     }
@@ -264,10 +285,13 @@ impl Value {
         call_quickjs!(JS_DefinePropertyValue, self.0, name, value.into_raw(), ORDINARY_PROPERTY);
     }
 
-    pub fn define_named_field(&self, name: &[u8], value: Self) {
+    /// Returns false if the object already had that field.
+    pub fn define_named_field(&self, name: &[u8], value: Self) -> bool {
         let atom = intern_name(name);
+        let is_new = call_quickjs!(JS_GetOwnProperty, ptr::null_mut(), self.0, atom) == 0;
         self.define_field(atom, value);
         call_quickjs!(JS_FreeAtom, atom);
+        is_new
     }
 
     pub fn call_function(&self, this: &Self, arguments: &[Self]) -> JsResult {

@@ -20,6 +20,7 @@ mod program;
 mod random_draws;
 mod references;
 mod scheduling;
+mod script_engines;
 mod standby;
 mod system_contracts;
 mod timers;

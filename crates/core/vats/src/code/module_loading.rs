@@ -132,6 +132,7 @@ impl Vats {
         context: &mut VatContext,
         sink: &mut dyn MessageSink,
     ) -> Result<(), StateError> {
+        let result = self.shared.check_format_version(result, context);
         let error = result.as_ref().err();
         for waiter in self.shared.module_loads.waiters.remove(&hash).expect("a job has loaded the module") {
             match waiter {
@@ -147,6 +148,16 @@ impl Vats {
 }
 
 impl Shared {
+    /// Refuses a module that a node could not run after going back to the previous release.
+    fn check_format_version(
+        &self,
+        result: Result<Module, ModuleError>,
+        context: &VatContext,
+    ) -> Result<Module, ModuleError> {
+        let version = self.format.get_version(context.runtime.format_version);
+        result.and_then(|module| module.check_format_version(version).map(|()| module))
+    }
+
     /// Returns a stored module, or `None` if `waiter` is resumed when it may ask again.
     fn request_module(
         &mut self,
@@ -157,7 +168,7 @@ impl Shared {
         context: &mut VatContext,
     ) -> Result<Option<Result<Module, ModuleError>>, StateError> {
         if let Some(module) = context.runtime.executor.engine().find_module(hash) {
-            return Ok(Some(Ok(module)));
+            return Ok(Some(self.check_format_version(Ok(module), context)));
         }
         if context.runtime.options.crash_suspects.contains_module(hash, context.clock) {
             return Ok(Some(Err(ModuleError::Invalid(CRASH_CAUSE.into()))));
@@ -186,7 +197,7 @@ impl Shared {
         };
         if load_bytes <= context.runtime.options.max_inline_module_bytes {
             *fuel_used += estimated_fuel;
-            return Ok(Some(load_module(context.runtime.executor.engine())));
+            return Ok(Some(self.check_format_version(load_module(context.runtime.executor.engine()), context)));
         }
         *fuel_used += held_bytes as u64 * READ_BYTE_FUEL;
         self.module_loads.waiters.insert(hash, vec![waiter]);

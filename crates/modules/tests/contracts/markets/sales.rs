@@ -64,6 +64,19 @@ fn standing_offer_serves_concurrent_buyers_across_faults_and_an_upgrade() -> Res
 }
 
 #[test]
+fn standing_offer_opens_through_a_spending_facet() -> Result {
+    let mut market = Market::default();
+    let [goods, coins] = [(); 2].map(|()| market.open_ledger(UNITS));
+    let (stock, proceeds, fixture) =
+        (market.open_purse(goods, 100), market.open_purse(coins, 0), market.spawn_fixture());
+    let facet: Handle = market.call(stock, "create_spending_facet", &(100_u64,))?;
+    let pool: Handle = market.call(fixture.root, "create_pool", &(facet, proceeds, create_terms(100, 100)))?;
+    let offer = market.make_offer(coins.treasury, pool, goods.treasury, create_purchase(30, 10, 30, 10));
+    assert_eq!(market.wait_for_receipt(offer)?, create_payout_receipt(10));
+    Ok(())
+}
+
+#[test]
 fn standing_offer_reports_why_it_has_not_opened() {
     let mut market = Market::default();
     let (purse, fixture) = (market.open_ledger(UNITS).treasury, market.spawn_fixture().root);

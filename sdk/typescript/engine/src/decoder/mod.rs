@@ -1,19 +1,23 @@
 //! Converts CBOR to JavaScript values, and checks it against their declared types.
 
-use alloc::collections::BTreeMap;
+mod deferred;
+mod unions;
+
 use alloc::format;
 use alloc::string::{String, ToString};
 use alloc::vec::Vec;
 use core::cell::Cell;
-use core::mem;
 
 use kenvat_abi::{Handle, REFERENCE_TAG, Syscall};
 use minicbor::data::Type as Head;
 
+pub use self::deferred::ImportTables;
+use self::unions::{Loss, TrialCache};
 use crate::host::{Hook, call_hook, fail_turn};
 use crate::kernel::invoke_syscall;
 use crate::reference::Reference;
-use crate::schema::{Fields, Interface, Kind, Name, Struct, Type};
+use crate::schema::{Fields, Interface, Kind, Struct, Type};
+use crate::state::format::{Collection, Hint, MAX_STATE_DEPTH, SURROGATE_TEXT_TAG};
 use crate::value::{MAX_SAFE_INTEGER, Value};
 
 pub const MAX_NESTING_DEPTH: u32 = 64;
@@ -23,23 +27,6 @@ pub const NEGATIVE_BIGNUM_TAG: u64 = 3;
 const NULL_PAYLOAD: &[u8] = &[0xf6];
 /// Bounds the part of a caller's text that an error repeats.
 const MAX_QUOTED_CHARACTERS: usize = 40;
-
-/// The tags that stand for a deferred collection in the state of an upgrade.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Collection {
-    Array = 60_000,
-    Map,
-    Object,
-}
-
-/// What lasts from one segment of a state to the next.
-#[derive(Default)]
-pub struct ImportTables {
-    /// By index, because a state may use one more than once.
-    references: BTreeMap<usize, Value>,
-    /// Each deferred collection with the types of its keys and items, by its number.
-    collections: BTreeMap<u32, (Value, Type, Type)>,
-}
 
 /// The path of a value, and what is wrong with it.
 pub struct Mismatch(pub String);
@@ -56,6 +43,11 @@ impl Mismatch {
     #[cold]
     fn add_context(self, context: impl core::fmt::Display) -> Self {
         Self(format!("{context}: {}", self.0))
+    }
+
+    #[cold]
+    fn add_index(self, noun: &str, index: usize) -> Self {
+        self.add_context(format_args!("{noun} {index}"))
     }
 }
 
@@ -97,8 +89,8 @@ impl Item {
             Kind::Any | Kind::Ignored | Kind::Fallible(_) => true,
             Kind::Null | Kind::Undefined => self == Self::Null,
             Kind::Boolean | Kind::BooleanLiteral(_) => self == Self::Boolean,
-            Kind::Number => matches!(self, Self::Unsigned | Self::Negative | Self::Float),
-            Kind::Integer | Kind::IntegerLiteral(_) => matches!(self, Self::Unsigned | Self::Negative),
+            Kind::Number | Kind::NumberLiteral(_) => matches!(self, Self::Unsigned | Self::Negative | Self::Float),
+            Kind::Integer | Kind::BigIntLiteral(_) => matches!(self, Self::Unsigned | Self::Negative),
             Kind::BigInt => matches!(self, Self::Unsigned | Self::Negative | Self::Bignum),
             Kind::Unsigned => self == Self::Unsigned,
             Kind::Text | Kind::TextLiteral(_) => self == Self::Text,
@@ -129,7 +121,8 @@ fn describe_kind(kind: Kind) -> String {
         Kind::Text => "a string",
         Kind::Bytes => "bytes",
         Kind::BooleanLiteral(value) => return value.to_string(),
-        Kind::IntegerLiteral(value) => return value.to_string(),
+        Kind::NumberLiteral(value) => return format_number(value),
+        Kind::BigIntLiteral(digits) => digits.text(),
         Kind::TextLiteral(name) => return format!("\"{}\"", name.text()),
         Kind::Array(_) | Kind::Set(_) | Kind::Tuple(_) => "an array",
         Kind::Map(..) | Kind::Record(_) => "a map",
@@ -144,17 +137,49 @@ fn describe_kind(kind: Kind) -> String {
 }
 
 #[cold]
+fn create_depth_mismatch(max_depth: u32) -> Mismatch {
+    Mismatch(format!("a value is nested more than {max_depth} levels"))
+}
+
+#[cold]
 fn create_mismatch(kind: Kind, found: &str) -> Mismatch {
     Mismatch(format!("expected {}, found {found}", describe_kind(kind)))
 }
 
-fn quote_text(text: &str) -> String {
-    format!("\"{}\"", String::from_iter(text.chars().take(MAX_QUOTED_CHARACTERS)))
+#[cold]
+fn create_length_mismatch(fields: Fields, length: usize) -> Mismatch {
+    Mismatch(format!("expected the {} values ({}), found {length}", fields.iter().len(), join_names(fields)))
+}
+
+#[cold]
+fn create_repeat_mismatch(name: &str) -> Mismatch {
+    Mismatch(format!("field {name} is repeated"))
+}
+
+#[cold]
+fn create_unknown_field_mismatch(key: &[u8], fields: Fields) -> Mismatch {
+    Mismatch(format!("unknown field {}; expected {}", quote_text(key), join_names(fields)))
+}
+
+/// Uses QuickJS, because Rust's formatting of floats would enlarge the engine.
+fn format_number(number: f64) -> String {
+    Value::from_float(number).to_text().map_or(String::new(), |text| String::from_utf8_lossy(text.bytes()).into())
+}
+
+fn quote_text(text: &[u8]) -> String {
+    format!("\"{}\"", String::from_iter(String::from_utf8_lossy(text).chars().take(MAX_QUOTED_CHARACTERS)))
 }
 
 /// Runs a hook that only fails with the turn.
 fn convert_with_hook(hook: Hook, arguments: &[Value]) -> Value {
     call_hook(hook, arguments).unwrap_or_else(|_| fail_turn(Value::take_exception()))
+}
+
+/// The entries of the array or map that is being read.
+struct Entries {
+    count: usize,
+    /// The end of the tag of a deferred collection, whose entries are elsewhere.
+    return_position: Option<usize>,
 }
 
 pub struct Decoder<'a> {
@@ -165,69 +190,36 @@ pub struct Decoder<'a> {
     is_lenient: bool,
     /// Takes no handle, because the value is only tried against a member of a union.
     is_trial: bool,
-    /// By position and type, the end of each item that has been tried inside another trial, or `None` if it has failed.
-    nested_trials: BTreeMap<(usize, u32), Option<usize>>,
+    /// What the current trial has lost so far.
+    loss: Loss,
+    nested_trials: TrialCache,
     tables: Option<&'a mut ImportTables>,
 }
 
 impl<'a> Decoder<'a> {
     pub fn new(payload: &'a [u8], handles: &'a [Cell<Handle>], is_lenient: bool) -> Self {
         let cbor = minicbor::Decoder::new(payload);
-        Self { cbor, handles, depth: 0, is_lenient, is_trial: false, nested_trials: BTreeMap::new(), tables: None }
+        let (loss, nested_trials) = Default::default();
+        Self { cbor, handles, depth: 0, is_lenient, is_trial: false, loss, nested_trials, tables: None }
     }
 
-    pub fn for_state(payload: &'a [u8], handles: &'a [Cell<Handle>], tables: &'a mut ImportTables) -> Self {
-        Self { tables: Some(tables), ..Self::new(payload, handles, false) }
-    }
-
-    /// Adds the items of a state's segment to their collections.
-    pub fn read_deferred_items(mut self) -> Result<()> {
-        while self.check_end().is_err() {
-            let (length, number) = (self.begin_array()?, self.cbor.u32()?);
-            let entry = self.tables.as_ref().and_then(|tables| tables.collections.get(&number).cloned());
-            // The new code may ignore the field that has the collection.
-            let Some((collection, key_type, item_type)) = entry else {
-                (1..length).try_for_each(|_| self.cbor.skip())?;
-                continue;
-            };
-            let add_context = |mismatch: Mismatch| mismatch.add_context("in a long collection");
-            let key = if length > 2 { self.read_value(key_type).map_err(add_context)? } else { Value::UNDEFINED };
-            convert_with_hook(Hook::AddItem, &[collection, key, self.read_value(item_type).map_err(add_context)?]);
-        }
-        Ok(())
-    }
-
-    /// Returns the empty collection that [`Self::read_deferred_items`] fills.
-    #[inline(never)]
-    fn read_deferred_collection(&mut self, kind: Kind) -> Result {
-        let (tag, number) = (self.cbor.tag()?.as_u64(), self.cbor.u32()?);
-        let create_array = || Value::from_items(Vec::new());
-        let create_map = || convert_with_hook(Hook::CreateMap, &[create_array()]);
-        let entry = match kind {
-            Kind::Array(item_type) => (create_array(), Type::ANY, item_type),
-            Kind::Set(item_type) => (convert_with_hook(Hook::CreateSet, &[create_array()]), Type::ANY, item_type),
-            Kind::Map(key_type, item_type) => (create_map(), key_type, item_type),
-            Kind::Record(item_type) => (Value::create_object(), Type::ANY, item_type),
-            Kind::Any if tag == Collection::Array as u64 => (create_array(), Type::ANY, Type::ANY),
-            Kind::Any if tag == Collection::Map as u64 => (create_map(), Type::ANY, Type::ANY),
-            Kind::Any => (Value::create_object(), Type::ANY, Type::ANY),
-            _ => return Err(create_mismatch(kind, "a long collection")),
-        };
-        let collection = entry.0.clone();
-        if let Some(tables) = self.tables.as_mut().filter(|_| !self.is_trial) {
-            tables.collections.insert(number, entry);
-        }
-        Ok(collection)
+    pub fn get_position(&self) -> usize {
+        self.cbor.position()
     }
 
     /// Reads the whole payload as the tuple `parameters`.
     pub fn read_arguments(mut self, parameters: Type) -> Result<Vec<Value>> {
+        let arguments = self.read_states(parameters)?;
+        self.check_end().map(|()| arguments)
+    }
+
+    /// Reads the next item as the tuple `parameters`, which does not count as a level.
+    pub fn read_states(&mut self, parameters: Type) -> Result<Vec<Value>> {
         let (kind, item) = (parameters.get_kind(), self.peek_item()?);
         let (Kind::Tuple(fields), Item::Array) = (kind, item) else {
             return Err(create_mismatch(kind, item.describe()));
         };
-        let arguments = self.read_positional_fields(fields, false)?;
-        self.check_end().map(|()| arguments)
+        self.read_positional_fields(fields, false)
     }
 
     pub fn read_payload(mut self, value_type: Type) -> Result {
@@ -256,6 +248,7 @@ impl<'a> Decoder<'a> {
             Head::Tag => match self.cbor.probe().tag()?.as_u64() {
                 REFERENCE_TAG => Item::Reference,
                 POSITIVE_BIGNUM_TAG | NEGATIVE_BIGNUM_TAG => Item::Bignum,
+                SURROGATE_TEXT_TAG if self.tables.is_some() => Item::Text,
                 tag if self.tables.is_some() && tag == Collection::Array as u64 => Item::Array,
                 tag if self.tables.is_some() && [Collection::Map as u64, Collection::Object as u64].contains(&tag) => {
                     Item::Map
@@ -267,10 +260,11 @@ impl<'a> Decoder<'a> {
     }
 
     fn read_value(&mut self, value_type: Type) -> Result {
-        if self.depth == MAX_NESTING_DEPTH {
-            return Err(Mismatch(format!("a value is nested more than {MAX_NESTING_DEPTH} levels")));
+        let (item, max_depth) =
+            (self.peek_item()?, if self.tables.is_some() { MAX_STATE_DEPTH } else { MAX_NESTING_DEPTH });
+        if self.depth == max_depth && matches!(item, Item::Array | Item::Map) {
+            return Err(create_depth_mismatch(max_depth));
         }
-        let item = self.peek_item()?;
         self.depth += 1;
         let result = self.read_item(item, value_type.get_kind());
         self.depth -= 1;
@@ -278,20 +272,17 @@ impl<'a> Decoder<'a> {
     }
 
     fn read_item(&mut self, item: Item, kind: Kind) -> Result {
+        if self.is_trial {
+            self.count_conversion(item, kind)?;
+        }
         match (item, kind) {
             (_, Kind::Union(members)) => self.read_union(item, members),
             (_, Kind::Ignored) => Ok(self.cbor.skip().map(|()| Value::UNDEFINED)?),
             (_, Kind::Fallible(value_type)) => self.read_fallible(value_type),
             _ if !item.may_be(kind) => Err(create_mismatch(kind, item.describe())),
             (Item::Unsigned, Kind::Unsigned | Kind::BigInt) => Ok(Value::from_unsigned_bigint(self.cbor.u64()?)),
-            (Item::Array | Item::Map, _) if self.tables.is_some() && self.cbor.datatype()? == Head::Tag => {
-                self.read_deferred_collection(kind)
-            }
-            (Item::Array, Kind::Struct(layout)) => {
-                let values = self.read_positional_fields(layout.fields(), true)?;
-                // SAFETY: there is one value for each field of the model.
-                Ok(unsafe { layout.get_model().create_similar_object(values) })
-            }
+            (Item::Array | Item::Map, _) if self.awaits_items()? => self.read_deferred_collection(kind),
+            (Item::Array, Kind::Struct(layout)) => self.read_positional_struct(layout),
             (Item::Map, Kind::Struct(layout)) => self.read_named_fields(layout),
             (Item::Array, _) => self.read_array(kind),
             (Item::Map, _) => self.read_map(kind),
@@ -310,7 +301,12 @@ impl<'a> Decoder<'a> {
                 Ok(convert_with_hook(Hook::DecodeBignum, &[Value::from_bytes(self.cbor.bytes()?), is_negative]))
             }
             Item::Float => match (self.cbor.f64()?, kind) {
-                (number, Kind::Number) if !number.is_finite() => Err(create_mismatch(kind, "NaN or an infinity")),
+                (number, Kind::Number) if !number.is_finite() && self.tables.is_none() => {
+                    Err(create_mismatch(kind, "NaN or an infinity"))
+                }
+                (number, Kind::NumberLiteral(expected)) if number != expected => {
+                    Err(create_mismatch(kind, "another number"))
+                }
                 (number, _) => Ok(Value::from_float(number)),
             },
             Item::Boolean => match (self.cbor.bool()?, kind) {
@@ -319,32 +315,50 @@ impl<'a> Decoder<'a> {
                 }
                 (value, _) => Ok(Value::from_bool(value)),
             },
-            Item::Text => match (self.cbor.str()?, kind) {
-                (text, Kind::TextLiteral(name)) if text.as_bytes() != name.bytes() => {
+            Item::Text => match (self.read_text()?, kind) {
+                (text, Kind::TextLiteral(name)) if text != name.bytes() => {
                     Err(create_mismatch(kind, &quote_text(text)))
                 }
-                (text, _) => Ok(Value::from_text(text.as_bytes())),
+                (text, _) => Ok(Value::from_text(text)),
             },
             Item::Bytes => Ok(Value::from_bytes(self.cbor.bytes()?)),
-            _ => Ok(self
-                .cbor
-                .skip()
-                .map(|()| if matches!(kind, Kind::Undefined) { Value::UNDEFINED } else { Value::NULL })?),
+            _ => {
+                let is_undefined = match kind {
+                    Kind::Any => self.cbor.datatype()? == Head::Undefined,
+                    kind => matches!(kind, Kind::Undefined),
+                };
+                Ok(self.cbor.skip().map(|()| if is_undefined { Value::UNDEFINED } else { Value::NULL })?)
+            }
         }
     }
 
+    /// Reads an [`Item::Text`].
+    fn read_text(&mut self) -> Result<&'a [u8]> {
+        if self.tables.is_some() && self.cbor.datatype()? == Head::Tag {
+            self.cbor.tag()?;
+            return Ok(self.cbor.bytes()?);
+        }
+        Ok(self.cbor.str()?.as_bytes())
+    }
+
     fn read_integer(&mut self, kind: Kind) -> Result {
+        let (is_bigint, is_negative_zero) = (self.has_hint(Hint::BigInt), self.has_hint(Hint::NegativeZero));
         let integer = i128::from(self.cbor.int()?);
         let is_safe = integer.unsigned_abs() <= MAX_SAFE_INTEGER.into();
         match kind {
-            Kind::IntegerLiteral(expected) if integer != expected.into() => {
+            Kind::NumberLiteral(expected) if !is_safe || integer as i64 as f64 != expected => {
+                Err(create_mismatch(kind, "another integer"))
+            }
+            Kind::BigIntLiteral(digits) if integer.to_string() != digits.text() => {
                 Err(create_mismatch(kind, "another integer"))
             }
             Kind::Number | Kind::Integer if !is_safe => {
                 Err(Mismatch("the integer exceeds 2^53 - 1, which a number holds".into()))
             }
-            Kind::Any | Kind::Number | Kind::Integer | Kind::IntegerLiteral(_) if is_safe => {
-                Ok(Value::from_float(integer as i64 as f64))
+            Kind::Any | Kind::Number | Kind::Integer | Kind::NumberLiteral(_)
+                if is_safe && !(is_bigint && matches!(kind, Kind::Any)) =>
+            {
+                Ok(Value::from_float(if is_negative_zero { -0.0 } else { integer as i64 as f64 }))
             }
             _ if integer >= 0 => Ok(Value::from_unsigned_bigint(integer as u64)),
             _ if integer >= i64::MIN.into() => Ok(Value::from_signed_bigint(integer as i64)),
@@ -353,55 +367,6 @@ impl<'a> Decoder<'a> {
                 Ok(convert_with_hook(Hook::DecodeBignum, &[magnitude, Value::from_bool(true)]))
             }
         }
-    }
-
-    /// Returns the end of the next item if it has the type `member`, and leaves it unread.
-    fn try_item(&mut self, item: Item, member: Type) -> Result<usize> {
-        let start = self.cbor.position();
-        // Each alternative of an enclosing union tries the same item again, which would take exponential time.
-        if let Some(end) = self.nested_trials.get(&(start, member.0)) {
-            return end.ok_or_else(|| Mismatch("as before".into()));
-        }
-        let was_trial = mem::replace(&mut self.is_trial, true);
-        let result = self.read_item(item, member.get_kind()).map(|_| self.cbor.position());
-        self.is_trial = was_trial;
-        self.cbor.set_position(start);
-        if was_trial && matches!(item, Item::Array | Item::Map) {
-            self.nested_trials.insert((start, member.0), result.as_ref().ok().copied());
-        }
-        result
-    }
-
-    /// Reads an item that has passed its trial. Inside another trial that would repeat the work at each level.
-    fn accept_item(&mut self, item: Item, kind: Kind, end: usize) -> Result {
-        if !self.is_trial {
-            return self.read_item(item, kind);
-        }
-        self.cbor.set_position(end);
-        Ok(Value::NULL)
-    }
-
-    fn read_union(&mut self, item: Item, members: &'static [[Cell<u32>; 1]]) -> Result {
-        let mut candidates =
-            members.iter().map(|[member]| Type(member.get())).filter(|member| item.may_be(member.get_kind()));
-        let Some(first) = candidates.next() else { return Err(create_mismatch(Kind::Union(members), item.describe())) };
-        let Some(second) = candidates.next() else { return self.read_item(item, first.get_kind()) };
-        let mut causes = Vec::new();
-        for member in [first, second].into_iter().chain(candidates) {
-            let kind = member.get_kind();
-            // Formatting a mismatch for each other literal would be slow.
-            if matches!(kind, Kind::TextLiteral(name) if name.bytes() != self.cbor.probe().str()?.as_bytes()) {
-                continue;
-            }
-            match self.try_item(item, member) {
-                Ok(end) => return self.accept_item(item, kind, end),
-                Err(mismatch) => causes.push(mismatch.0),
-            }
-        }
-        Err(match item {
-            Item::Text => create_mismatch(Kind::Union(members), &quote_text(self.cbor.str()?)),
-            _ => Mismatch(format!("no alternative matches ({})", causes.join("; "))),
-        })
     }
 
     fn read_fallible(&mut self, value_type: Type) -> Result {
@@ -414,13 +379,15 @@ impl<'a> Decoder<'a> {
     }
 
     fn read_absent(&mut self, value_type: Type) -> Result {
-        let first_kind = match value_type.get_kind() {
-            Kind::Union([[first], ..]) => Type(first.get()).get_kind(),
-            kind => kind,
+        let is_undefined = |value_type: Type| matches!(value_type.get_kind(), Kind::Any | Kind::Undefined);
+        let is_optional = match value_type.get_kind() {
+            Kind::Union(members) => members.iter().any(|[member]| is_undefined(Type(member.get()))),
+            _ => is_undefined(value_type),
         };
-        if matches!(first_kind, Kind::Any | Kind::Undefined) {
+        if is_optional {
             return Ok(Value::UNDEFINED);
         }
+        self.loss.conversion_count += 1;
         let missing = |_| create_mismatch(value_type.get_kind(), "nothing");
         Decoder::new(NULL_PAYLOAD, &[], false).read_value(value_type).map_err(missing)
     }
@@ -431,57 +398,81 @@ impl<'a> Decoder<'a> {
         Ok(length.ok_or_else(minicbor::decode::Error::end_of_input)? as usize)
     }
 
-    fn begin_array(&mut self) -> Result<usize> {
-        let length = self.cbor.array()?;
-        self.check_length(length)
+    /// Starts to read an array or a map. [`Self::begin_entry`] precedes each of its entries, and [`Self::end_collection`] follows.
+    fn begin_collection(&mut self, item: Item) -> Result<Entries> {
+        if self.tables.is_some() && self.cbor.datatype()? == Head::Tag {
+            return self.seek_deferred_items();
+        }
+        let length = if item == Item::Map { self.cbor.map()? } else { self.cbor.array()? };
+        Ok(Entries { count: self.check_length(length)?, return_position: None })
     }
 
-    fn begin_map(&mut self) -> Result<usize> {
-        let length = self.cbor.map()?;
-        self.check_length(length)
+    fn begin_entry(&mut self, entries: &Entries) -> Result<()> {
+        if entries.return_position.is_some() {
+            self.read_item_header()?;
+        }
+        Ok(())
     }
 
+    fn end_collection(&mut self, entries: Entries) {
+        entries.return_position.inspect(|&position| self.cbor.set_position(position));
+    }
+
+    /// The result lacks the optional values at the end that are absent.
     fn read_positional_fields(&mut self, fields: Fields, is_extensible: bool) -> Result<Vec<Value>> {
-        let (length, field_count) = (self.begin_array()?, fields.iter().len());
+        let (entries, field_count) = (self.begin_collection(Item::Array)?, fields.iter().len());
+        let length = entries.count;
         if length > field_count && !is_extensible {
-            return Err(Mismatch(format!(
-                "expected the {field_count} values ({}), found {length}",
-                join_names(fields)
-            )));
+            return Err(create_length_mismatch(fields, length));
         }
         let mut values = Vec::with_capacity(field_count);
         for (index, (name, field_type)) in fields.iter().enumerate() {
-            let result = if index < length { self.read_value(field_type) } else { self.read_absent(field_type) };
+            let result = if index < length {
+                self.begin_entry(&entries).and_then(|()| self.read_value(field_type))
+            } else {
+                self.read_absent(field_type)
+            };
             values.push(result.map_err(|mismatch| mismatch.add_context(name.text()))?);
         }
-        (field_count..length).try_for_each(|_| self.cbor.skip())?;
+        for _ in field_count..length {
+            self.begin_entry(&entries)?;
+            self.skip_unknown_field()?;
+        }
+        self.end_collection(entries);
+        while values.len() > length && values.pop_if(|value| value.is_undefined()).is_some() {}
         Ok(values)
+    }
+
+    fn read_positional_struct(&mut self, layout: Struct) -> Result {
+        let mut values = self.read_positional_fields(layout.fields(), true)?;
+        values.resize(layout.fields().iter().len(), Value::UNDEFINED);
+        // SAFETY: there is one value for each field of the model.
+        Ok(unsafe { layout.get_model().create_similar_object(values) })
     }
 
     #[inline(never)]
     fn read_named_fields(&mut self, layout: Struct) -> Result {
-        let fields = layout.fields();
+        let (fields, entries) = (layout.fields(), self.begin_collection(Item::Map)?);
         let mut values = Vec::from_iter(fields.iter().map(|_| None));
-        for _ in 0..self.begin_map()? {
+        for _ in 0..entries.count {
+            self.begin_entry(&entries)?;
             let key = self.read_field_name()?;
-            let is_key = |(_, (name, _)): &(usize, (Name, Type))| name.bytes() == key.as_bytes();
-            match fields.iter().enumerate().find(is_key) {
-                Some((index, _)) if values[index].is_some() => {
-                    return Err(Mismatch(format!("field {key} is repeated")));
+            match fields.iter().enumerate().find(|(_, (name, _))| name.bytes() == key) {
+                Some((index, (name, _))) if values[index].is_some() => return Err(create_repeat_mismatch(name.text())),
+                Some((index, (name, field_type))) => {
+                    let result = self.read_value(field_type);
+                    values[index] = Some(result.map_err(|mismatch| mismatch.add_context(name.text()))?);
                 }
-                Some((index, (_, field_type))) => {
-                    values[index] = Some(self.read_value(field_type).map_err(|mismatch| mismatch.add_context(key))?);
-                }
-                None if self.is_lenient || layout.is_extensible() => self.cbor.skip()?,
-                None => {
-                    return Err(Mismatch(format!(
-                        "unknown field {}; expected {}",
-                        quote_text(key),
-                        join_names(fields)
-                    )));
-                }
+                None if self.is_lenient || layout.is_extensible() => self.skip_unknown_field()?,
+                None => return Err(create_unknown_field_mismatch(key, fields)),
             }
         }
+        self.end_collection(entries);
+        self.create_struct(fields, values)
+    }
+
+    #[inline(never)]
+    fn create_struct(&mut self, fields: Fields, values: Vec<Option<Value>>) -> Result {
         let object = Value::create_object();
         for ((name, field_type), value) in fields.iter().zip(values) {
             let value = value.map_or_else(|| self.read_absent(field_type), Ok);
@@ -493,56 +484,68 @@ impl<'a> Decoder<'a> {
         Ok(object)
     }
 
-    fn read_field_name(&mut self) -> Result<&'a str> {
+    fn read_field_name(&mut self) -> Result<&'a [u8]> {
         match self.peek_item()? {
-            Item::Text => Ok(self.cbor.str()?),
+            Item::Text => self.read_text(),
             item => Err(create_mismatch(Kind::Text, item.describe()).add_context("key")),
         }
     }
 
     #[inline(never)]
     fn read_array(&mut self, kind: Kind) -> Result {
-        let item_type = match kind {
+        let (item_type, is_set) = match kind {
             Kind::Tuple(fields) => return self.read_positional_fields(fields, false).map(Value::from_items),
-            Kind::Array(item_type) | Kind::Set(item_type) => item_type,
-            _ => Type::ANY,
+            Kind::Array(item_type) => (item_type, false),
+            Kind::Set(item_type) => (item_type, true),
+            _ => (Type::ANY, self.has_hint(Hint::Set)),
         };
-        let mut items = Vec::new();
-        for index in 0..self.begin_array()? {
-            items.push(
-                self.read_value(item_type).map_err(|mismatch| mismatch.add_context(format_args!("item {index}")))?,
-            );
+        let (entries, mut items) = (self.begin_collection(Item::Array)?, Vec::new());
+        for index in 0..entries.count {
+            self.begin_entry(&entries)?;
+            items.push(self.read_value(item_type).map_err(|mismatch| mismatch.add_index("item", index))?);
         }
+        self.end_collection(entries);
         let array = Value::from_items(items);
-        Ok(if matches!(kind, Kind::Set(_)) { convert_with_hook(Hook::CreateSet, &[array]) } else { array })
+        Ok(if is_set { convert_with_hook(Hook::CreateSet, &[array]) } else { array })
     }
 
     #[inline(never)]
     fn read_map(&mut self, kind: Kind) -> Result {
-        let (key_type, value_type) = match kind {
-            Kind::Map(key_type, value_type) => (key_type, value_type),
+        let (key_type, value_type, mut is_object) = match kind {
+            Kind::Map(key_type, value_type) => (key_type, value_type, false),
             Kind::Record(value_type) => return self.read_record(value_type),
-            _ => (Type::ANY, Type::ANY),
+            _ => (Type::ANY, Type::ANY, !self.is_marked_as_map()),
         };
-        let (mut entries, mut is_object) = (Vec::new(), matches!(kind, Kind::Any));
-        for index in 0..self.begin_map()? {
-            let key =
-                self.read_value(key_type).map_err(|mismatch| mismatch.add_context(format_args!("key {index}")))?;
-            let value =
-                self.read_value(value_type).map_err(|mismatch| mismatch.add_context(format_args!("value {index}")))?;
+        let (entries, mut parts) = (self.begin_collection(Item::Map)?, Vec::new());
+        for index in 0..entries.count {
+            self.begin_entry(&entries)?;
+            let key = self.read_value(key_type).map_err(|mismatch| mismatch.add_index("key", index))?;
+            let value = self.read_value(value_type).map_err(|mismatch| mismatch.add_index("value", index))?;
             is_object &= key.is_string();
-            entries.extend([key, value]);
+            parts.extend([key, value]);
         }
-        Ok(convert_with_hook(Hook::CreateMap, &[Value::from_items(entries), Value::from_bool(is_object)]))
+        self.end_collection(entries);
+        // The keys of a trial can be placeholders, and engine 1 has written `1` and `1n` alike.
+        let permits_repeats = Value::from_bool(self.is_trial || self.tables.is_some());
+        let map = convert_with_hook(
+            Hook::CreateMap,
+            &[Value::from_items(parts), Value::from_bool(is_object), permits_repeats],
+        );
+        if map.is_undefined() { Err(Mismatch("a key is repeated".into())) } else { Ok(map) }
     }
 
+    #[inline(never)]
     fn read_record(&mut self, value_type: Type) -> Result {
-        let object = Value::create_object();
-        for _ in 0..self.begin_map()? {
+        let (entries, object) = (self.begin_collection(Item::Map)?, Value::create_object());
+        for _ in 0..entries.count {
+            self.begin_entry(&entries)?;
             let key = self.read_field_name()?;
             let value = self.read_value(value_type).map_err(|mismatch| mismatch.add_context(quote_text(key)))?;
-            object.define_named_field(key.as_bytes(), value);
+            if !object.define_named_field(key, value) {
+                return Err(create_repeat_mismatch(&quote_text(key)));
+            }
         }
+        self.end_collection(entries);
         Ok(object)
     }
 

@@ -1,0 +1,23 @@
+# Values changed on their way into or out of a TypeScript contract
+
+**Found by** independent tests of contracts. All fixes are in engine 2 or in `kenvat build`, so a contract must be rebuilt and upgraded.
+
+| Case | Symptom | Cause | Fix |
+|---|---|---|---|
+| `script_record_key_replaced` | A credit to `José` went to `JosÃ©`. | QuickJS looked up UTF-8 among its Latin-1 names, also for `JSON.parse`. | The patch skips that lookup unless the name is ASCII. A repeated key is refused. |
+| `negative_bigint_comparison` | `-5000n < -100.5` was false. | QuickJS ignored the sign if the exponents differed. | Patched. |
+| `script_union_result_drops_fields` | `{price, fee}` arrived as `{price}`. | The first member that passed won, and results ignore unknown fields. | Each trial measures what it loses, and the least wins. If each member drops a field that another keeps, the value is refused. |
+| `script_branded_record_is_empty` | A `Record<UserId, T>` arrived empty. | The build knew only the key types `string` and `number`. | It reads every index signature. A parameter whose keys have a pattern is refused. |
+| `script_omitted_value_is_null` | An omitted field became `null`. | Only a union's first member was compared with `undefined`. | All are. A call also omits `undefined` after its last argument, and a tuple keeps its length (case `script_optional_tuple_item_appears`). |
+| `script_group_data_is_dropped` | Two hooks got `undefined`. | All used the type of `handleOffer`. | Each hook has its own. |
+| `script_getter_field_is_missing` | A result lacked a getter. | Only own properties were sent. | A result has its getters, and a parameter's type may have none. |
+| `script_text_decoder_differs`, `text_decoder_differs` | A byte order mark stayed, and options were ignored. | `TextDecoder` was QuickJS's conversion of strings. | It follows the standard for UTF-8, and refuses other encodings. |
+
+Found by reading, and fixed with them: a thenable was sent as data, an argument had one level less than a result, `107n` and `0.5` were refused as literal types,
+`console.log` used up an iterator, `references.map(castReference<Purse>)` took the index for a type, a sent `Reply` was not used up (case `script_sent_reply_fails_turn`), and each logged error read
+the whole table of lines.
+
+**Tests.** `random-values.test.ts` and `edge-cases.test.ts` in `sdk/typescript/test` failed before.
+
+**Not changed.** A message has one kind of integer, list, map and null, because Rust contracts and the clients share its format. Arguments and states omit getters,
+since their receivers refuse unknown fields.

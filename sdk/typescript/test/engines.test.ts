@@ -1,0 +1,80 @@
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { test } from "node:test";
+
+import { buildContract, TestCluster } from "kenvat/testing";
+
+import type Vault from "./contracts/vault.js";
+
+const [releasedModule, module] = [
+  readFileSync("test/released/vault-0.4.0.wasm"),
+  buildContract("test/contracts/vault.ts"),
+];
+
+async function deployVault(code: Uint8Array) {
+  const cluster = new TestCluster();
+  const vat = await (await cluster.createAccount("alice")).deploy<Vault>(code, [], { isUpgradable: true });
+  return { cluster, vat, vault: vat.root };
+}
+
+test("a contract of engine 1 runs, and moves to the new engine with a long list of a union type", async () => {
+  const { vat, vault } = await deployVault(releasedModule);
+  await vault.addEntries(3000);
+  const ticket = await vault.addTickets(200);
+  assert.equal(await vault.isWithinLimit(-5000n, -100.5), true, "the released module has engine 1");
+  await vat.upgrade(module);
+  assert.equal(await vault.isWithinLimit(-5000n, -100.5), false);
+  assert.deepEqual([await vault.describe(), await ticket.getSeat()], [[3000n, "bigint", 2999n, 3000n, null], 199n]);
+});
+
+test("a contract can return to a module of engine 1", async () => {
+  const { vat, vault } = await deployVault(module);
+  await vault.addEntries(100);
+  const ticket = await vault.addTickets(200);
+  await vat.upgrade(releasedModule);
+  assert.deepEqual([await vault.describe(), await ticket.getSeat()], [[100n, "bigint", 99n, 100n, null], 199n]);
+});
+
+test("the deepest argument passes through a state", async () => {
+  const { vat, vault } = await deployVault(module);
+  let deepValue: unknown = 1n;
+  for (let depth = 0; depth < 64; depth++) deepValue = [deepValue];
+  await vault.setExtra(deepValue);
+  await vat.upgrade(module);
+  await assert.rejects(vault.setExtra([deepValue]), /nested more than 64 levels/);
+});
+
+test("one turn of an upgrade restores tens of thousands of objects", async () => {
+  const { vat, vault } = await deployVault(module);
+  for (let batch = 0; batch < 5; batch++) await vault.addTickets(5000);
+  const ticket = await vault.addTickets(5000);
+  await vat.upgrade(module);
+  assert.equal(await ticket.getSeat(), 29_999n);
+});
+
+async function upgradeDuringOneWayMethod(code: Uint8Array): Promise<void> {
+  const { cluster, vat, vault } = await deployVault(code);
+  await vault.startBatch(vault, (await cluster.getTimeUs()) + 3_000_000n);
+  await cluster.advanceTime(100);
+  await vat.upgrade(module);
+  assert.equal((await vault.describe()).at(-1), "finished", "the method was dropped");
+}
+
+async function upgradeWithLargeFloat(code: Uint8Array): Promise<void> {
+  const { vat, vault } = await deployVault(code);
+  await vault.setPowerOfTen(16);
+  await vat.upgrade(module);
+}
+
+test("an upgrade waits for a one-way method, and carries a large float", async () => {
+  await upgradeDuringOneWayMethod(module);
+  await upgradeWithLargeFloat(module);
+});
+
+test("known_issue_upgrade_from_engine_1_waits_for_a_one_way_method", async () => {
+  await assert.rejects(upgradeDuringOneWayMethod(releasedModule), /the method was dropped/);
+});
+
+test("known_issue_engine_1_exports_a_large_float", async () => {
+  await assert.rejects(upgradeWithLargeFloat(releasedModule), /may have been rounded/);
+});
