@@ -167,6 +167,6 @@ test("a standing offer opens through a spending facet, and neither a repeat nor 
   await assert.rejects(contract.openSale(stock, proceeds), /idempotency key/);
   const terms = { give: 5n, want: 400n, timeout_us: 30_000_000n };
   const receipt = await proceeds.makeOffer(1n, await contract.createCheapSeller(id), purse, terms);
-  assert.match(receipt.reason!, /^rejected: .*would not receive what it wants/);
+  assert.match(receipt.reason!, /^rejected: .*does not give 400 for 5/);
   assert.deepEqual([(await purse.inspectOffer(offer_key))?.id, await purse.getBalance()], [id, 600n]);
 });
