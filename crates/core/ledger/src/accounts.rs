@@ -10,7 +10,7 @@ use kenvat_shard_state::{AccountStatus, Failure, Host};
 
 use crate::LedgerService;
 use crate::call::Call;
-use crate::ids::{PurseKey, TREASURY};
+use crate::ids::{Owner, PurseKey, TREASURY};
 use crate::messages::Revocation;
 use crate::operation::Operation;
 use crate::settings::Settings;
@@ -50,9 +50,23 @@ impl LedgerService {
         let mut operation = Operation::new(self, host);
         let heir = operation.resolve_heir(account)?;
         let (purses, next) = operation.service.store.list_all_account_purses(account, first, limit, operation.host)?;
-        let result = purses.iter().try_for_each(|purse| operation.sweep_purse(purse, heir));
+        let result = operation.sweep_purses((account, heir), &purses, limit);
         operation.finish()?;
-        result.map(|()| next)
+        result.map(|unfinished| unfinished.or(next))
+    }
+
+    /// Gives the journal of the partition `vat` to the heir of its `issuer`, if that is deleted. Returns the issuer or the heir.
+    pub fn inherit_journal(
+        &mut self,
+        vat: VatId,
+        issuer: AccountId,
+        host: &mut dyn Host,
+    ) -> Result<AccountId, StateError> {
+        let heir = Operation::new(self, host).resolve_heir(issuer)?;
+        if heir != issuer {
+            self.journals.reassign_journal(vat, heir, host)?;
+        }
+        Ok(heir)
     }
 }
 
@@ -74,6 +88,32 @@ impl Operation<'_> {
             self.host.get_account_status(purse_account)?.check_enabled(purse_account)?;
         }
         Ok(())
+    }
+
+    /// Returns the position at which the sweep must continue, if it has stopped at a treasury to measure `limit` records of metadata.
+    fn sweep_purses(
+        &mut self,
+        (account, heir): (AccountId, AccountId),
+        purses: &[OwnedPurse],
+        limit: usize,
+    ) -> Result<Option<PursePosition>, Failure> {
+        for purse in purses {
+            let ledger = purse.key.ledger();
+            if purse.key.id != TREASURY || self.get_settings(ledger)?.is_fungible() {
+                self.sweep_purse(purse, heir)?;
+                continue;
+            }
+            let Some(size_bytes) = self.service.store.measure_metadata((ledger, account), limit, self.host)? else {
+                return Ok(Some((ledger, TREASURY)));
+            };
+            self.sweep_purse(purse, heir)?;
+            Owner::from(account).charge_bytes(-size_bytes.cast_signed(), self.host)?;
+            Owner::from(heir).charge_bytes(size_bytes.cast_signed(), self.host)?;
+            if size_bytes > 0 {
+                return Ok(Some((ledger, TREASURY + 1)));
+            }
+        }
+        Ok(None)
     }
 
     fn sweep_purse(&mut self, &OwnedPurse { key, facet_of, .. }: &OwnedPurse, heir: AccountId) -> Result<(), Failure> {
@@ -100,6 +140,11 @@ impl Operation<'_> {
             TREASURY => self.revoke_mint(Settings { issuer: heir, ..(*settings).clone() })?,
             _ => settings.mint_epoch,
         };
+        // The other shards refuse debits when the issuer has no space for the journal.
+        if purse.id == TREASURY && settings.has_journal() {
+            let settings = (*self.get_settings(purse.ledger())?).clone();
+            self.publish_settings(settings, heir)?;
+        }
         let revocation = Revocation { purse, epoch, mint_epoch };
         Ok(self.end_revoked_calls(revocation, (heir, self.shard()))?)
     }

@@ -133,6 +133,8 @@ define_tables! {
     ITEM_METADATA_IDS = 141;
     /// `[ledger, id]`: a text of metadata.
     METADATA_TEXTS = 142;
+    /// `[ledger, account]`: how far the deletion of its issuer has added up the ledger's metadata.
+    METADATA_MEASUREMENTS = 187;
     /// `[vat]`: the secret with which its idempotency keys are hashed.
     KEY_SECRETS = 143;
     /// `[vat, record id, checksum]`: an idempotency key.

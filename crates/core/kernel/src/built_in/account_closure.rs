@@ -5,7 +5,7 @@
 
 use kenvat_protocol::codec::decode_value;
 use kenvat_protocol::message::Message;
-use kenvat_protocol::state::StateKey;
+use kenvat_protocol::state::{StateError, StateKey};
 use kenvat_protocol::tables::{
     ACCOUNT_HEIRS, ACCOUNT_NAMES, ACCOUNTS, EXPORTED_TOKENS, NAMED_REFERENCES, PUBLISHED_REFERENCES, UPLOADS,
     WALLET_SUBJECTS, WALLETS, create_key, create_name_key,
@@ -19,6 +19,7 @@ use super::control::VatOperation;
 use super::directory::NamedReference;
 use super::exported_tokens::ExportedToken;
 use super::peer::{Caller, create_request_message};
+use super::registry::register_converted_ledger;
 use super::wallets::SubjectEntry;
 use super::{BuiltInObjects, Call, MethodResult, Outcome, PeerRequest, REPLY_NULL};
 use crate::home_record::HomeRecord;
@@ -183,11 +184,27 @@ impl BuiltInObjects<'_, '_> {
         })
     }
 
-    /// Deletes the account's contracts among some vats of this shard, and returns the next stage.
+    /// Gives a ledger or a partition to the heir of `account`, if that is deleted. It may be an earlier deletion's, since version 0.4.0
+    /// left these behind.
+    fn inherit_ledger_vat(&mut self, vat: VatId, account: AccountId) -> Result<(), StateError> {
+        let heir =
+            self.services.call_ledger(self.context, |service, host| service.inherit_journal(vat, account, host))?;
+        if heir != account {
+            self.services.vats.reassign_ledger_record(vat, heir, &mut self.context.as_vat_context())?;
+            if vat == vat.get_ledger_vat() {
+                register_converted_ledger(self.services, vat, heir);
+            }
+        }
+        Ok(())
+    }
+
+    /// Deletes the account's contracts among some vats of this shard, gives its ledgers to its heir, and returns the next stage.
     fn delete_contracts(&mut self, account: AccountId, first_vat: VatId) -> Result<Stage, Failure> {
         let vats = self.services.vats.list_vats(first_vat, STEP_VAT_COUNT + 1, &mut self.context.as_vat_context())?;
         for (vat, description) in vats.iter().take(STEP_VAT_COUNT) {
-            if description.account == account && vat.role() == Some(Role::Contract) {
+            if vat.role() == Some(Role::Ledger) {
+                self.inherit_ledger_vat(*vat, description.account)?;
+            } else if description.account == account && vat.role() == Some(Role::Contract) {
                 // It is refused only if the vat has just been deleted.
                 self.run_operation(*vat, VatOperation::Delete)
                     .map(drop)

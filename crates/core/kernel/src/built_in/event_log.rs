@@ -1,5 +1,6 @@
 //! Records administrative actions on shard 1. An action on another shard sends its event there, in the batch of its effects.
 
+use kenvat_interface::encode_payload;
 use kenvat_protocol::events::{ADMIN_TOKEN_LABEL, Actor, AdministrativeEvent, create_event_key};
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::{Role, ShardId};
@@ -23,6 +24,17 @@ impl BuiltInObjects<'_, '_> {
             let is_admin_token = self.read_admin_token()?.is_some_and(|token| token.hash == hash);
             *token_label =
                 if is_admin_token { Some(ADMIN_TOKEN_LABEL.into()) } else { self.find_token_label(account, hash)? };
+        }
+        Ok(())
+    }
+
+    /// Adds the new id to an event of `create_account`, because the usage of a deleted account has no name.
+    pub(super) fn add_created_account(&mut self, event: &mut AdministrativeEvent) -> Result<(), StateError> {
+        let name = event.arguments.first().filter(|_| event.action == "create_account");
+        if let Some(name) = name.and_then(|(_, name)| minicbor::decode::<&str>(name).ok())
+            && let Some(owner) = self.find_named_account(name)?
+        {
+            event.arguments.push(("account".into(), encode_payload(&owner.account.0).0.into()));
         }
         Ok(())
     }

@@ -228,7 +228,10 @@ impl BuiltInObjects<'_, '_> {
         // The method can revoke its caller's token.
         event.iter_mut().try_for_each(|event| self.complete_actor(&mut event.actor))?;
         let outcome = handler(self, &Call { signature: (name, parameters), ..call })?;
-        event.map_or(Ok(()), |event| self.record_event(event))?;
+        if let Some(mut event) = event {
+            self.add_created_account(&mut event)?;
+            self.record_event(event)?;
+        }
         Ok(outcome)
     }
 

@@ -276,7 +276,7 @@ impl BuiltInObjects<'_, '_> {
     }
 }
 
-/// Makes the root shard list `vat`, which version 0.2.0 may have started without doing so.
+/// Makes the root shard list `vat`, which version 0.2.0 may have started without doing so, with `account`.
 pub fn register_converted_ledger(services: &mut Services, vat: VatId, account: AccountId) {
     let (shard, next) = (services.shard, Some(Position::from_stage(Stage::Vats)));
     let request = PeerRequest::Registry(RegistryRequest::Insert(shard, vec![Entry::Ledger(vat, account)], next));

@@ -80,3 +80,13 @@ fn event_of_a_token_that_revokes_itself_has_its_label() {
     let event = list_events(&mut harness).pop().unwrap();
     assert_eq!((&*event.action, event.actor.token_label.as_deref()), ("revoke_token", Some("support")));
 }
+
+#[test]
+fn event_of_a_new_account_has_its_name_and_its_id() {
+    let mut harness = Harness::default();
+    let home = harness.create_account("alice");
+    let (event, id) = (list_events(&mut harness).remove(0), harness.get_vat_id(home).0);
+    let find_argument = |name: &str| &event.arguments.iter().find(|(other, _)| other == name).expect(name).1;
+    assert_eq!(decode_payload(find_argument("name"), &mut []), Ok("alice"));
+    assert_eq!(decode_payload(find_argument("account"), &mut []), Ok(id));
+}

@@ -65,6 +65,10 @@ pub struct Journals {
 }
 
 impl JournalSize {
+    fn get_charged_bytes(self) -> i64 {
+        i64::try_from(self.entry_count.saturating_mul(ENTRY_BYTES)).unwrap_or(i64::MAX)
+    }
+
     pub fn check_values(self) -> Result<(), Failure> {
         require!(self.entry_count > 0, InvalidArgument, "`entry_count` must be at least 1");
         require!(
@@ -96,6 +100,11 @@ impl Ring {
     fn take_disk_space(&mut self, host: &mut dyn Host) -> Result<(), StateError> {
         let unstored_count =
             self.size.entry_count.saturating_sub(self.position.last_number.next_multiple_of(STEP_ENTRY_COUNT));
+        self.set_unstored_count(unstored_count, host)
+    }
+
+    #[inline]
+    fn set_unstored_count(&mut self, unstored_count: u64, host: &mut dyn Host) -> Result<(), StateError> {
         if unstored_count != self.unstored_count {
             let unstored_bytes = &mut host.modify_usage(self.issuer)?.disk.unstored_journal_bytes;
             let other_bytes = unstored_bytes.saturating_sub(self.unstored_count.saturating_mul(ENTRY_BYTES));
@@ -174,8 +183,17 @@ impl Journals {
         self.expiries.schedule_expiry(&mut ring, expiry_us, host);
         ring.save(host);
         self.rings.0.insert(vat, ring);
-        let charged_bytes = i64::try_from(size.entry_count.saturating_mul(ENTRY_BYTES)).unwrap_or(i64::MAX);
-        Owner::from(issuer).charge_bytes(charged_bytes, host)
+        Owner::from(issuer).charge_bytes(size.get_charged_bytes(), host)
+    }
+
+    /// Moves all charges for the journal of `vat`, if it has one, to `heir`. It checks no quota.
+    pub fn reassign_journal(&mut self, vat: VatId, heir: AccountId, host: &mut dyn Host) -> Result<(), StateError> {
+        let Some(ring) = self.rings.find_ring(vat, host)? else { return Ok(()) };
+        ring.set_unstored_count(0, host)?;
+        Owner::from(std::mem::replace(&mut ring.issuer, heir)).charge_bytes(-ring.size.get_charged_bytes(), host)?;
+        ring.take_disk_space(host)?;
+        ring.save(host);
+        Owner::from(heir).charge_bytes(ring.size.get_charged_bytes(), host)
     }
 
     /// Notes the newest entry of a converted purse, which also needs [`Store::mark_journal_entry`](crate::store::Store).

@@ -4,14 +4,14 @@
 
 use bytes::Bytes;
 use kenvat_interface::limits::MAX_METADATA_BYTES;
-use kenvat_protocol::VatId;
 use kenvat_protocol::state::{StateError, StateKey};
-use kenvat_protocol::tables::{ITEM_METADATA_IDS, METADATA_TEXTS};
+use kenvat_protocol::tables::{ITEM_METADATA_IDS, METADATA_MEASUREMENTS, METADATA_TEXTS};
+use kenvat_protocol::{AccountId, VatId};
 use kenvat_shard_state::{Failure, Host};
 
 use super::Store;
 use super::failures::require;
-use super::records::{put_record, read_record};
+use super::records::{get_range_from, put_record, read_record};
 use crate::ids::Owner;
 use crate::ids::{PurseKey, TREASURY};
 
@@ -83,6 +83,34 @@ impl Store {
         let Some(text_id) = text_id else { return Ok(()) };
         host.put_value(get_text_key(ledger, text_id), Bytes::copy_from_slice(text.as_bytes()));
         self.get_issuer(ledger, host)?.charge_bytes(get_charged_bytes(new_count, text) as i64, host)
+    }
+
+    /// Adds up to `limit` records to the size of the metadata of `ledger`, whose issuer `account` is deleted. Returns the size once it is
+    /// complete, and then forgets it.
+    pub fn measure_metadata(
+        &mut self,
+        (ledger, account): (VatId, AccountId),
+        limit: usize,
+        host: &mut dyn Host,
+    ) -> Result<Option<u64>, StateError> {
+        let progress_key = StateKey::new(METADATA_MEASUREMENTS, [ledger.0, account.0, 0]);
+        let (mut table, mut first_id, mut size_bytes) =
+            read_record(progress_key, host)?.unwrap_or((ITEM_METADATA_IDS, 0_u64, 0_u64));
+        loop {
+            let page = host.scan_page(get_range_from(StateKey::new(table, [ledger.0, first_id, 0]), 1), limit)?;
+            let get_text_bytes = |value: &Bytes| if table == METADATA_TEXTS { value.len() } else { 0 };
+            size_bytes +=
+                page.entries.iter().map(|(_, value)| (RECORD_BYTES + get_text_bytes(value)) as u64).sum::<u64>();
+            if let Some(next_key) = page.next_key {
+                put_record(progress_key, &(table, next_key.parts[1], size_bytes), host);
+                return Ok(None);
+            }
+            if table == METADATA_TEXTS {
+                host.delete_value(progress_key);
+                return Ok(Some(size_bytes));
+            }
+            (table, first_id) = (METADATA_TEXTS, 0);
+        }
     }
 
     pub fn read_metadata(&self, ledger: VatId, item: u64, host: &mut dyn Host) -> Result<Option<String>, StateError> {

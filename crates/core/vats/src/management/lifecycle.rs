@@ -160,6 +160,19 @@ impl Vats {
         self.table.get_mut(&id).map_or(Ok(()), |vat| shared.replace_missing_record(vat, context))
     }
 
+    /// Makes `heir` the account of the existing ledger or partition `id`.
+    pub fn reassign_ledger_record(
+        &mut self,
+        id: VatId,
+        heir: AccountId,
+        context: &mut VatContext,
+    ) -> Result<(), StateError> {
+        let account = self.shared.read_record(id, context)?.account;
+        self.shared.accounts.load_account(account, context.state)?;
+        self.shared.update_vat_count(account, -1);
+        self.insert_ledger_record(id, heir, context)
+    }
+
     /// Stops or resumes the `Start` turns of all vats. Each leader must set it.
     pub fn set_starts_held(&mut self, is_held: bool) {
         if is_held {

@@ -2,7 +2,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use kenvat_harness::{HarnessOptions, SpawnOptions};
-use kenvat_interface::{AccountPurse, ByteString, Data, Decode, Handle, LedgerOptions, NoArguments, Result, Status};
+use kenvat_interface::{
+    AccountPurse, ByteString, Data, Decode, Handle, ItemRange, LedgerOptions, NoArguments, Result, Status, Supply,
+};
 use kenvat_kernel::restore::build_final_batch;
 use kenvat_modules::{COUNTER, SWAP_AGENT};
 use kenvat_protocol::ShardId;
@@ -20,6 +22,13 @@ const DISABLED: &str = "the operator has disabled account";
 #[value(crate = kenvat_interface, extensible)]
 struct ListedLedger {
     vat: u64,
+    account: u64,
+}
+
+#[derive(Decode)]
+#[value(crate = kenvat_interface, extensible)]
+struct UsageReport {
+    usage: BTreeMap<String, u64>,
 }
 
 pub fn set_disabled(market: &mut Market, name: &str, is_disabled: bool) -> Result {
@@ -253,7 +262,7 @@ fn ledger_that_is_being_created_passes_to_the_heir_or_fails() -> Result {
         market.cluster().start_shard(stopped_shard);
         market.wait_for_reply::<()>(deletion)?;
         market.run_until_idle();
-        for ListedLedger { vat } in list_items(&mut market, administration, "list_ledgers") {
+        for ListedLedger { vat, .. } in list_items(&mut market, administration, "list_ledgers") {
             market.call::<Handle>(heir, "recover_mint", &(vat,))?;
         }
     }
@@ -297,6 +306,47 @@ fn restore_that_keeps_the_tokens_keeps_the_block_of_one_that_has_revoked_them() 
         let passed_home = market.call(home, "get_reference", &("dormant",))?;
         assert_error(market.export_token(passed_home, passed_home), Status::Forbidden, "exports none");
         market.export_token(home, home)?;
+    }
+    Ok(())
+}
+
+/// Returns the stored bytes and the vats for which the shards charge `name`.
+fn read_charges(market: &mut Market, name: &str) -> [u64; 2] {
+    let administration = market.administration();
+    let UsageReport { usage } = market.call(administration, "get_usage", &(name,)).unwrap();
+    [usage["ledger_bytes"], usage["vat_count"]]
+}
+
+#[test]
+fn heir_of_a_ledger_pays_for_its_journals_and_its_metadata() -> Result {
+    for seed in 0..3 {
+        let mut market = create_faulty_market(seed);
+        let ([issuer, _, last_heir], administration) =
+            (["issuer", "estate", "court"].map(|name| market.create_account(name)), market.administration());
+        let options = LedgerOptions::<Handle> { partition_count: Some(3), ..LedgerOptions::new("coin", UNITS) };
+        let seats = LedgerOptions::<Handle>::new("seats", Supply::Items(ItemRange { first: 0, last: 9999 }));
+        let [coin_mint, seat_mint] = [options, seats].map(|options| market.create_ledger(issuer, &options).unwrap());
+        let treasury: Handle = market.query(seat_mint, "get_treasury");
+        for first_item in [0, 1500] {
+            let items = Vec::from_iter(first_item..first_item + 1500_u64);
+            market.call::<()>(seat_mint, "issue", &(treasury, items, "row 1"))?;
+        }
+        for mint in [coin_mint, seat_mint] {
+            market.call::<()>(mint, "enable_journal", &(10_000,))?;
+        }
+        let [expected_bytes, expected_vat_count] = read_charges(&mut market, "issuer");
+
+        for (name, heir) in [("issuer", "estate"), ("estate", "court")] {
+            delete_account(&mut market, name, heir)?;
+            let [bytes, vat_count] = read_charges(&mut market, heir);
+            // Each account pays for its own registrations.
+            assert!(bytes.abs_diff(expected_bytes) <= 2048, "{heir} pays for {bytes} of {expected_bytes} bytes");
+            assert_eq!(vat_count, expected_vat_count);
+        }
+        market.run_until_idle();
+        let ledgers = list_items::<ListedLedger>(&mut market, administration, "list_ledgers");
+        let heir_id = market.get_vat_id(last_heir).0;
+        assert_eq!(Vec::from_iter(ledgers.iter().map(|ledger| ledger.account)), [heir_id; 2]);
     }
     Ok(())
 }
