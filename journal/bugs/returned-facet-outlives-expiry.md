@@ -17,4 +17,4 @@
 | The purse from `withdraw` | It is the caller's own, like a purse to which it could have transferred the amount. |
 | A contract's or a home's results, and those through a forwarder | The kernel cannot tell a right that derives from the target from one that the caller has stored there, such as its own purse in a registry. |
 
-**Test.** `facet_expires_with_the_reference_that_has_returned_it` has a row for each method of a ledger that returns a reference.
+**Test.** `facet_expires_with_the_reference_that_has_returned_it` has a row for each method of a ledger that returns a reference. `known_issue_result_of_a_contract_expires_with_the_reference_that_was_called` shows the last row above.

@@ -106,8 +106,14 @@ impl Market {
     pub fn restore_all_shards(&mut self) {
         self.run_until_idle();
         let cluster = self.harness.cluster();
+        cluster.shard_ids().for_each(|shard| cluster.stop_shard(shard));
+        self.restore_stopped_shards();
+    }
+
+    /// Like [`Self::restore_all_shards`], from the states of the stopped shards.
+    pub fn restore_stopped_shards(&mut self) {
+        let cluster = self.harness.cluster();
         let shards = Vec::from_iter(cluster.shard_ids());
-        shards.iter().for_each(|&shard| cluster.stop_shard(shard));
         let serials = Vec::from_iter(shards.iter().map(|&shard| read_last_serial(cluster.get_state(shard)).unwrap()));
         for shard in shards {
             let mut rng = ChaCha8Rng::seed_from_u64(shard.0.into());

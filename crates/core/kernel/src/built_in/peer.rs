@@ -10,8 +10,8 @@ use kenvat_protocol::tables::{PENDING_CALLS, create_key};
 use kenvat_protocol::{AccountId, CodeHash, ShardId, Status, TokenHash, VatId};
 use kenvat_shard_state::object_ids::{KERNEL_PEER_OBJECT, get_kernel_vat};
 use kenvat_shard_state::{
-    AccountStatus, Admission, Failure, Flow, MessageSink, NamedValues, QuotaOverrides, References, SYSTEM_ACCOUNT,
-    Value, get_content_bytes,
+    AccountStatus, Admission, Failure, Flow, MessageSink, NamedValues, QuotaOverrides, References, Refusal,
+    SYSTEM_ACCOUNT, Value, get_content_bytes,
 };
 use kenvat_vats::{DrainPolicy, VatCode};
 use serde::{Deserialize, Serialize};
@@ -317,6 +317,13 @@ impl BuiltInObjects<'_, '_> {
         }
     }
 
+    pub(super) fn refuse_caller(&mut self, caller: Caller, Refusal { status, reason }: Refusal) {
+        if let Some(target) = caller.reply {
+            let sender = get_kernel_vat(self.services.shard);
+            self.services.router.send(Message::new_error_reply(sender, caller.account, target, status, reason));
+        }
+    }
+
     /// Passes the `reply` of a pending call, which has no references, on to its `caller`.
     pub(super) fn forward_error(&mut self, caller: Caller, status: Status, reply: &Message) {
         if let Some(target) = caller.reply {
@@ -438,6 +445,10 @@ impl BuiltInObjects<'_, '_> {
     /// Returns a reply target whose replies reach the pending call that is saved under its `call_id`.
     pub(super) fn allocate_reply_target(&mut self) -> ReplyTarget {
         let call_id = self.services.allocate_serial();
+        self.create_reply_target(call_id)
+    }
+
+    pub(super) fn create_reply_target(&self, call_id: u64) -> ReplyTarget {
         ReplyTarget { vat: get_kernel_vat(self.services.shard), call_id, account: SYSTEM_ACCOUNT }
     }
 
@@ -485,11 +496,7 @@ impl BuiltInObjects<'_, '_> {
                 self.finish_ledger_recovery(home, pending_call.caller, status, reply)?
             }
             Continuation::Wallet(task) => self.continue_wallet_task(task, pending_call.caller, status, reply)?,
-            Continuation::FacetClosure(closure) => {
-                if !self.continue_facet_closure(closure, pending_call.caller, call_id)? {
-                    self.save_pending_call(call_id, &pending_call);
-                }
-            }
+            Continuation::FacetClosure(closure) => self.continue_facet_closure(closure, pending_call.caller)?,
             Continuation::ExpiringFacet(expiry) => {
                 self.forward_expiring_facet(expiry, pending_call.caller, status, reply)
             }

@@ -17,7 +17,6 @@ use kenvat_protocol::codec::decode_trailer;
 use kenvat_protocol::message::{Message, ObjectReference, Reference, ReplyTarget};
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::{AccountId, Role, ShardId, Status};
-use kenvat_shard_state::object_ids::get_kernel_vat;
 use kenvat_shard_state::{
     AccountStatus, Admission, Failure, Flow, MessageSink, Refusal, Value, check_quota, check_size, outgoing,
 };
@@ -118,6 +117,7 @@ fn create_task(call: &Call<'_>, options: &[u8], may_replace: bool) -> Result<Wal
 impl BuiltInObjects<'_, '_> {
     /// `purse` is one of those whose facets `task` changes.
     fn start_wallet_task(&mut self, call: &Call<'_>, mut task: WalletTask, purse: Option<PurseKey>) -> MethodResult {
+        self.abandon_restored_requests(task.account, &task.subject)?;
         if !self.has_format_version_5() {
             let account = task.account;
             if let Some(purse) = purse {
@@ -150,8 +150,18 @@ impl BuiltInObjects<'_, '_> {
             // Any other error means that the facet was closed before.
             (None, ..) => return self.advance_wallet_tasks(Some((task, caller))),
         }
-        self.fail_wallet_task(&task, caller, Refusal::new(status, cause))?;
-        let next_task = self.dequeue_wallet_task(&task)?;
+        self.end_failed_task(&task, caller, Refusal::new(status, cause))
+    }
+
+    /// Fails the running `task`, and starts the next of its subject.
+    pub(super) fn end_failed_task(
+        &mut self,
+        task: &WalletTask,
+        caller: Caller,
+        refusal: Refusal,
+    ) -> Result<(), StateError> {
+        self.fail_wallet_task(task, caller, refusal)?;
+        let next_task = self.dequeue_wallet_task(task)?;
         self.advance_wallet_tasks(next_task)
     }
 
@@ -197,10 +207,7 @@ impl BuiltInObjects<'_, '_> {
                 self.call_as_home(task.account, outgoing::Call::new(facet.clone(), "close", &NoArguments));
             }
         }
-        if let Some(target) = caller.reply {
-            let (sender, Refusal { status, reason }) = (get_kernel_vat(self.services.shard), refusal);
-            self.services.router.send(Message::new_error_reply(sender, caller.account, target, status, reason));
-        }
+        self.refuse_caller(caller, refusal);
         Ok(())
     }
 
@@ -245,15 +252,15 @@ impl BuiltInObjects<'_, '_> {
     fn request_facet(&mut self, task: &WalletTask, order: &FacetOrder, old_wallet: Option<&WalletRecord>) -> u64 {
         let (&FacetOrder { purse, limit, period_us, .. }, account, subject) =
             (order, task.account, task.subject.clone());
-        if task.queue_entry.is_none() {
+        let Some(QueueEntry { call_id, .. }) = task.queue_entry else {
             let call = outgoing::Call::new(purse.to_reference(), "create_spending_facet", &(limit, period_us, subject));
             return self.await_ledger_call(account, call);
-        }
+        };
         let mut old_facets = old_wallet.into_iter().flat_map(|wallet| wallet.contents.iterate_facets());
         let predecessor = old_facets.find(|&(old_purse, _)| old_purse == purse.key).map(|(_, facet)| facet);
         let request =
             WalletRequest::CreateFacet(WalletFacetOrder { account, subject, purse, limit, period_us, predecessor });
-        let reply = self.allocate_reply_target();
+        let reply = self.create_reply_target(call_id);
         self.send_request(account, purse.key.shard(), &PeerRequest::Wallet(request), Some(reply));
         reply.call_id
     }
@@ -333,6 +340,7 @@ pub fn delete_wallet(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> M
 /// It waits only for the changes that can create or delete the wallet.
 pub fn get_wallet(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> MethodResult {
     let ((subject,), account): ((String,), _) = (call.decode_arguments()?, call.owner_account());
+    objects.abandon_restored_requests(account, &subject)?;
     let exists = objects.find_wallet(account, &subject)?.is_some();
     if !objects.may_change_existence(account, &subject, exists)? {
         return Ok(Outcome::Reply(Value::Reference(objects.issue_wallet(account, &subject)?)));

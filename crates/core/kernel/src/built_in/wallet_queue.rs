@@ -1,13 +1,13 @@
 //! Orders the [changes](super::wallet_changes) of one subject's wallet and their answers, and bounds those of one account.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 
 use kenvat_protocol::codec::encode_value;
 use kenvat_protocol::message::ObjectReference;
 use kenvat_protocol::state::{StateError, StateKey};
 use kenvat_protocol::tables::{PENDING_CALLS, WALLET_QUEUES, WALLET_TASK_BYTES, create_key, create_name_key};
-use kenvat_protocol::{AccountId, ShardId};
-use kenvat_shard_state::{Failure, RefusalRule, Value};
+use kenvat_protocol::{AccountId, Status};
+use kenvat_shard_state::{Failure, Refusal, RefusalRule, Value, read_id_epoch};
 use serde::{Deserialize, Serialize};
 
 use super::peer::{Caller, Continuation, PendingCall};
@@ -27,19 +27,23 @@ pub struct QueueEntry {
     pub home_object_id: u64,
     /// Whether the task is a `get_wallet`.
     pub is_read: bool,
+    /// That of the task's pending call, for all of its requests.
+    pub call_id: u64,
     charged_bytes: u64,
 }
 
 #[derive(Default, Serialize, Deserialize)]
 struct SubjectQueue {
-    /// The id of each task's pending call, and whether it is a deletion. The first task runs, and has another id for each request.
+    /// The id of each task's pending call, and whether it is a deletion. The first task runs.
     tasks: VecDeque<(u64, bool)>,
-    /// The pending call of the newest [`FacetClosure`] while that is unanswered, and the shards that it has asked.
-    closure: Option<(u64, BTreeSet<ShardId>)>,
+    /// The same for the changes that have taken effect. They are answered in this order.
+    closures: VecDeque<u64>,
+    /// The shard's id epoch at the last change. Every restore draws another.
+    id_epoch: u32,
 }
 
 /// A change that has taken effect in the home, and is answered when no shard has an open facet of an earlier version of the wallet.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct FacetClosure {
     account: AccountId,
     subject: String,
@@ -53,17 +57,54 @@ fn create_queue_key(account: AccountId, subject: &str) -> StateKey {
     create_name_key(WALLET_QUEUES, account.0, subject)
 }
 
+fn create_missing_call_error(call_id: u64) -> StateError {
+    StateError(format!("the queued change {call_id} of a wallet has no record"))
+}
+
 impl BuiltInObjects<'_, '_> {
     fn read_queue(&mut self, key: StateKey) -> Result<SubjectQueue, StateError> {
         Ok(self.read_record(key)?.unwrap_or_default())
     }
 
     fn save_queue(&mut self, key: StateKey, queue: &SubjectQueue) {
-        if queue.tasks.is_empty() && queue.closure.is_none() {
+        if queue.tasks.is_empty() && queue.closures.is_empty() {
             self.services.overlay.delete(key);
         } else {
             self.services.overlay.put_record(key, queue);
         }
+    }
+
+    /// Gives up the requests that the subject's changes have awaited since before a restore, because a forced salvage can lose them or
+    /// their replies. It must precede each new task.
+    pub(super) fn abandon_restored_requests(&mut self, account: AccountId, subject: &str) -> Result<(), StateError> {
+        let key = create_queue_key(account, subject);
+        let Some(mut queue) = self.read_record::<SubjectQueue>(key)? else { return Ok(()) };
+        let id_epoch = read_id_epoch(self.context.state)?;
+        if std::mem::replace(&mut queue.id_epoch, id_epoch) == id_epoch {
+            return Ok(());
+        }
+        let call_ids = Vec::from_iter(queue.closures.drain(..).chain(queue.tasks.front().map(|&(call_id, _)| call_id)));
+        self.save_queue(key, &queue);
+        let refusal = Refusal::new(Status::Abandoned, "a restore has interrupted the change of the wallet; repeat it");
+        for call_id in call_ids {
+            let PendingCall { caller, continuation } = self.take_queued_call(call_id)?;
+            match continuation {
+                Continuation::Wallet(task) => self.end_failed_task(&task, caller, refusal.clone())?,
+                Continuation::FacetClosure(closure) => {
+                    self.refuse_caller(caller, refusal.clone());
+                    self.release_queue_entry(account, &closure.entry)?;
+                }
+                _ => return Err(create_missing_call_error(call_id)),
+            }
+        }
+        Ok(())
+    }
+
+    fn take_queued_call(&mut self, call_id: u64) -> Result<PendingCall, StateError> {
+        let key = create_key(PENDING_CALLS, call_id);
+        let pending_call = self.read_record(key)?.ok_or_else(|| create_missing_call_error(call_id))?;
+        self.services.overlay.delete(key);
+        Ok(pending_call)
     }
 
     /// Returns whether a queued task may create the missing wallet of `subject`, or delete the one that `exists`.
@@ -88,13 +129,14 @@ impl BuiltInObjects<'_, '_> {
             (create_queue_key(task.account, &task.subject), create_key(WALLET_TASK_BYTES, task.account.0));
         let (mut queue, charged_bytes) = (self.read_queue(key)?, TASK_OVERHEAD_BYTES + encode_value(task).len() as u64);
         let total_bytes = self.read_record::<u64>(bytes_key)?.unwrap_or(0) + charged_bytes;
-        if queue.tasks.len() >= MAX_SUBJECT_TASK_COUNT || total_bytes > MAX_ACCOUNT_TASK_BYTES {
+        if queue.tasks.len() + queue.closures.len() >= MAX_SUBJECT_TASK_COUNT || total_bytes > MAX_ACCOUNT_TASK_BYTES {
             let flow_control = &mut self.services.router.flow_control;
             return Err(flow_control.count_refusal(call.caller.account, RefusalRule::BuiltInWork).into());
         }
         self.services.overlay.put_record(bytes_key, &total_bytes);
-        task.queue_entry = Some(QueueEntry { home_object_id: call.target.object_id, is_read, charged_bytes });
         let (is_first, call_id) = (queue.tasks.is_empty(), self.services.allocate_serial());
+        task.queue_entry = Some(QueueEntry { home_object_id: call.target.object_id, is_read, call_id, charged_bytes });
+        queue.id_epoch = read_id_epoch(self.context.state)?;
         queue.tasks.push_back((call_id, task.is_deletion()));
         self.save_queue(key, &queue);
         if !is_first {
@@ -115,15 +157,11 @@ impl BuiltInObjects<'_, '_> {
         let mut queue = self.read_queue(key)?;
         queue.tasks.pop_front();
         self.save_queue(key, &queue);
-        let Some(call_key) = queue.tasks.front().map(|&(call_id, _)| create_key(PENDING_CALLS, call_id)) else {
-            return Ok(None);
-        };
-        let Some(PendingCall { caller, continuation: Continuation::Wallet(next_task) }) = self.read_record(call_key)?
-        else {
-            return Err(StateError(format!("the queued wallet task {} has no record", call_key.parts[0])));
-        };
-        self.services.overlay.delete(call_key);
-        Ok(Some((next_task, caller)))
+        let Some(&(call_id, _)) = queue.tasks.front() else { return Ok(None) };
+        match self.take_queued_call(call_id)? {
+            PendingCall { caller, continuation: Continuation::Wallet(next_task) } => Ok(Some((next_task, caller))),
+            _ => Err(create_missing_call_error(call_id)),
+        }
     }
 
     /// Must accompany the answer to each task with an entry.
@@ -141,51 +179,45 @@ impl BuiltInObjects<'_, '_> {
         &mut self,
         task: &WalletTask,
         caller: Caller,
-        mut facets: FacetsByShard,
+        facets: FacetsByShard,
         wallet: Option<ObjectReference>,
     ) -> Result<(), StateError> {
         let (account, subject) = (task.account, task.subject.clone());
         let (key, entry) = (create_queue_key(account, &subject), task.queue_entry.expect("the task is queued"));
         let mut queue = self.read_queue(key)?;
-        for shard in queue.closure.take().into_iter().flat_map(|(_, shards)| shards) {
-            facets.entry(shard).or_default();
-        }
-        let closure = FacetClosure { account, subject, entry, wallet, missing_reply_count: facets.len() as u32 };
-        if facets.is_empty() {
-            return self.finish_facet_closure(&closure, caller);
-        }
-        let reply = self.allocate_reply_target();
-        queue.closure = Some((reply.call_id, facets.keys().copied().collect()));
+        queue.closures.push_back(entry.call_id);
         self.save_queue(key, &queue);
-        self.close_facets(account, facets, Some(reply));
-        self.save_pending_call(
-            reply.call_id,
-            &PendingCall { caller, continuation: Continuation::FacetClosure(closure) },
-        );
-        Ok(())
+        let closure = FacetClosure { account, subject, entry, wallet, missing_reply_count: facets.len() as u32 };
+        self.close_facets(account, facets, Some(self.create_reply_target(entry.call_id)));
+        self.advance_facet_closure(closure, caller)
     }
 
-    /// Counts one shard's answer to the pending call `call_id`, and returns whether it was the last.
-    pub(super) fn continue_facet_closure(
-        &mut self,
-        closure: &mut FacetClosure,
-        caller: Caller,
-        call_id: u64,
-    ) -> Result<bool, StateError> {
-        closure.missing_reply_count -= 1;
-        if closure.missing_reply_count > 0 {
-            return Ok(false);
-        }
+    /// Counts one shard's answer.
+    pub(super) fn continue_facet_closure(&mut self, closure: &FacetClosure, caller: Caller) -> Result<(), StateError> {
+        self.advance_facet_closure(
+            FacetClosure { missing_reply_count: closure.missing_reply_count - 1, ..closure.clone() },
+            caller,
+        )
+    }
+
+    /// Answers `closure` and the complete ones behind it if it is complete and the first, and otherwise saves it.
+    fn advance_facet_closure(&mut self, mut closure: FacetClosure, mut caller: Caller) -> Result<(), StateError> {
         let key = create_queue_key(closure.account, &closure.subject);
         let mut queue = self.read_queue(key)?;
-        if queue.closure.take_if(|&mut (newest_call_id, _)| newest_call_id == call_id).is_some() {
+        while closure.missing_reply_count == 0
+            && queue.closures.pop_front_if(|id| *id == closure.entry.call_id).is_some()
+        {
+            self.answer_caller(caller, &closure.wallet.map_or(Value::Null, Value::Reference));
+            self.release_queue_entry(closure.account, &closure.entry)?;
             self.save_queue(key, &queue);
+            let Some(&call_id) = queue.closures.front() else { return Ok(()) };
+            (closure, caller) = match self.take_queued_call(call_id)? {
+                PendingCall { caller, continuation: Continuation::FacetClosure(closure) } => (closure, caller),
+                _ => return Err(create_missing_call_error(call_id)),
+            };
         }
-        self.finish_facet_closure(closure, caller).map(|()| true)
-    }
-
-    fn finish_facet_closure(&mut self, closure: &FacetClosure, caller: Caller) -> Result<(), StateError> {
-        self.answer_caller(caller, &closure.wallet.clone().map_or(Value::Null, Value::Reference));
-        self.release_queue_entry(closure.account, &closure.entry)
+        let call_id = closure.entry.call_id;
+        self.save_pending_call(call_id, &PendingCall { caller, continuation: Continuation::FacetClosure(closure) });
+        Ok(())
     }
 }

@@ -62,7 +62,8 @@ fn log_in(market: &mut Market, wallet: Handle, seed: u8, lifetime_us: u64) -> Re
 
 /// Returns the account's new home.
 fn rotate_token(market: &mut Market, name: &str) -> Handle {
-    let administration = market.administration();
+    let admin_token = market.cluster().admin_token();
+    let administration = market.open_session(admin_token).unwrap();
     let token = market.request_token(administration, "rotate_token", &name).unwrap();
     market.open_session(token).unwrap()
 }

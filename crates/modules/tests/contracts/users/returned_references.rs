@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use kenvat_interface::{
-    Data, Encode, Handle, NoArguments, Receipt, Result, Status, WalletContents, WalletOptions, WalletPurse,
+    ByteString, Data, Encode, Handle, NoArguments, Receipt, Result, Status, WalletContents, WalletOptions, WalletPurse,
     encode_payload,
 };
-use kenvat_modules::{COUNTER, SWAP_AGENT};
+use kenvat_modules::{COUNTER, CURRENCY_ISSUER, REGISTRY, SWAP_AGENT};
 use kenvat_protocol::session::{ClientHandle, Command};
 
 use super::closure::{delete_account, sum_balances};
@@ -185,4 +185,57 @@ fn facet_expires_with_the_reference_that_has_returned_it() -> Result {
         }
     }
     Ok(())
+}
+
+/// See `journal/bugs/revocations-without-a-fix.md`.
+#[test]
+#[should_panic(expected = "the call must fail")]
+fn known_issue_purse_that_was_revoked_after_a_backup_stays_revoked_in_its_restore() {
+    let mut market = Market::default();
+    let (ledger, home, thief) = (market.open_ledger(UNITS), market.home, market.create_account("mallory"));
+    let stolen_purse = market.share_reference(ledger.treasury, thief).unwrap();
+    market.call::<()>(thief, "set_reference", &("loot", stolen_purse)).unwrap();
+    market.run_until_idle();
+    let shards = Vec::from_iter(market.cluster().shard_ids());
+    let backup = Vec::from_iter(shards.iter().map(|&shard| market.cluster().get_state(shard).values.clone()));
+    market.call::<Handle>(home, "revoke_purse", &(ledger.treasury,)).unwrap();
+
+    market.run_until_idle();
+    shards.iter().for_each(|&shard| market.cluster().stop_shard(shard));
+    shards.iter().zip(backup).for_each(|(&shard, values)| market.cluster().get_state(shard).values = values);
+    market.restore_stopped_shards();
+    let thief = rotate_token(&mut market, "mallory");
+    let stolen_purse = market.call(thief, "get_reference", &("loot",)).unwrap();
+    assert_error(market.call::<u64>(stolen_purse, "get_balance", &NoArguments), Status::Retired, "revoked");
+}
+
+/// See `journal/bugs/revocations-without-a-fix.md`.
+#[test]
+#[should_panic(expected = "it still exists")]
+fn known_issue_new_mint_replaces_the_policy_that_a_revoked_one_has_set() {
+    let mut market = Market::default();
+    let (home, thief) = (market.home, market.create_account("mallory"));
+    let [old_policy, new_policy] = [(); 2].map(|()| market.spawn_example(CURRENCY_ISSUER));
+    let ledger = market.open_ledger_with_policy(UNITS, Some(old_policy.root));
+    market.query::<()>(old_policy.control, "delete");
+    let hostile_policy = market.spawn(thief, CURRENCY_ISSUER, &NoArguments).unwrap().root;
+    let stolen_mint = market.share_reference(ledger.mint, thief).unwrap();
+    market.call::<()>(stolen_mint, "replace_policy", &(hostile_policy,)).unwrap();
+
+    let mint = market.call(home, "revoke_mint", &(ledger.mint,)).unwrap();
+    market.call::<()>(mint, "replace_policy", &(new_policy.root,)).unwrap();
+}
+
+/// See `journal/bugs/returned-facet-outlives-expiry.md`.
+#[test]
+#[should_panic(expected = "the call must fail")]
+fn known_issue_result_of_a_contract_expires_with_the_reference_that_was_called() {
+    let mut market = Market::default();
+    let (purse, registry) = (market.open_ledger(UNITS).treasury, market.spawn_example(REGISTRY).root);
+    market.call::<()>(registry, "put", &("purse", ByteString(Vec::new()), [purse])).unwrap();
+    let expiry_us = market.get_time_us() + DAY_US;
+    let expiring_registry = market.attenuate(registry, None, Some(expiry_us)).unwrap();
+    let (_, purses): (ByteString, Vec<Handle>) = market.call(expiring_registry, "get", &("purse",)).unwrap();
+    market.advance_time(Duration::from_micros(DAY_US));
+    assert_error(market.call::<u64>(purses[0], "get_balance", &NoArguments), Status::Forbidden, "expired");
 }

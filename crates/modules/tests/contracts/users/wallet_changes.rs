@@ -7,9 +7,12 @@ use kenvat_harness::HarnessOptions;
 use kenvat_interface::{
     Allowance, Data, Handle, NoArguments, Receipt, Result, Status, SubmittedOffer, WalletContents, WalletOptions,
 };
+use kenvat_kernel::restore::build_id_skip_batch;
 use kenvat_modules::SWAP_AGENT;
 use kenvat_protocol::ShardId;
 use kenvat_protocol::versions::FORMAT_VERSION_5;
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
 
 use super::closure::set_disabled;
 use super::{DAY_US, create_faulty_market, create_options, log_in, rotate_token};
@@ -249,4 +252,34 @@ fn error_does_not_quote_a_long_name() {
     options.references = Some(BTreeMap::from([(long_name, ledger.treasury)]));
     let error = replace_wallet(&mut market, options).unwrap_err();
     assert!(error.message().len() < 1000 && error.message().contains("must have 1 to 128 characters"));
+}
+
+#[test]
+fn change_whose_request_a_salvage_may_have_lost_blocks_no_later_one() -> Result {
+    for is_closing in [false, true] {
+        let mut market = Market::default();
+        let (ledger, home) = (market.open_ledger(UNITS), market.home);
+        let split_options = create_split_options(&mut market, ledger);
+        let local_options = create_options("a", split_options.purses["cash"].purse, Some(7), None);
+        replace_wallet(&mut market, local_options.clone())?;
+        let [old_options, new_options] =
+            if is_closing { [split_options, local_options.clone()] } else { [local_options.clone(), split_options] };
+        replace_wallet(&mut market, old_options)?;
+        // The shard never answers.
+        market.cluster().stop_shard(REMOTE_SHARD);
+        let lost_call = market.start_call(home, "create_wallet", &(new_options, true));
+        market.advance_time(Duration::from_secs(1));
+
+        let home_shard = market.get_vat_id(home).shard();
+        market.cluster().stop_shard(home_shard);
+        let state = market.cluster().get_state(home_shard);
+        let batch = build_id_skip_batch(state, &mut ChaCha8Rng::seed_from_u64(1)).unwrap();
+        state.apply_batch(&batch.into_bytes()).unwrap();
+        market.cluster().start_shard(home_shard);
+        let wallet = replace_wallet(&mut market, local_options)?;
+        assert_error(market.wait_for_reply::<Handle>(lost_call), Status::Abandoned, "restore");
+        let facet = get_spending_facet(&mut market, wallet);
+        assert_eq!(market.query::<u64>(facet, "get_spending_limit"), 7);
+    }
+    Ok(())
 }
