@@ -15,5 +15,6 @@
 | When does a worker hand over? | Longer timeouts after each hand-over would also delay the recovery from a hung disk. | Only while the thread's CPU time stands still. A thread that computes has the same work as any successor. |
 
 A job that is expected to be short runs on the worker's own thread, where one long step looks like a pause of the process. So a new leader runs all jobs on kernel threads for its first 5 s.
+For the same reason, an opening that takes 150 ms starts again as a job. Opening every shard in a job would add two wake-ups, and the wait for a busy group, to every failover.
 
 Simulations have no clocks, and stay reproducible. The bound on a batch's size applies there too, and the ledger's random programs end their slices at random steps.

@@ -90,7 +90,7 @@ impl ShardHost {
         let Self { id, shard_count, runtime, state, shard, standby, .. } = self;
         shard.get_or_insert_with(|| {
             let context = &mut Context { clock, state, runtime, shard_count: *shard_count };
-            let result = Shard::open(*id, standby.take(), context);
+            let result = Shard::open(*id, &mut standby.take(), context);
             result.unwrap_or_else(|error| panic!("shard {id} did not open: {error}"))
         });
     }

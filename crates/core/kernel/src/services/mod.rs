@@ -75,7 +75,7 @@ pub struct Services {
 impl Services {
     pub fn open(
         shard: ShardId,
-        standby: Option<Standby>,
+        standby: &mut Option<Standby>,
         overlay: StateOverlay,
         is_ledger_native: bool,
         context: &mut Context<'_>,
@@ -88,7 +88,7 @@ impl Services {
             FlowControl::open(context.state, context.runtime.options.get_flow_options(), context.clock.now)?;
         flow_control.set_shard_count(context.shard_count, context.runtime.options.get_flow_options());
         let quota_copy = QuotaCopy::open(shard, &overlay, context.state)?;
-        let mut vats = Vats::open(shard, standby, &mut context.as_vat_context())?;
+        let mut vats = Vats::open(shard, standby.take(), &mut context.as_vat_context())?;
         *vats.work_meter_mut() = WorkMeter::new(context.runtime.options.work_clocks);
         vats.set_starts_held(quota_copy.is_in_progress());
         Ok(Self {

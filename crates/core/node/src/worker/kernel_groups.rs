@@ -11,6 +11,7 @@ use kenvat_protocol::{Clock, ShardId, Timestamp};
 
 use super::Worker;
 use super::kernel_job::{JobProgress, KernelCompletion, KernelJob, Slice};
+use super::opening::Opening;
 
 /// Bounds the bit set of [`DeferredAction`].
 pub const MAX_KERNEL_THREAD_COUNT: usize = u64::BITS as usize;
@@ -30,6 +31,8 @@ const ALARM_TICK_COUNT: u32 = 20;
 /// because it ran an unexpectedly long step on the worker's own thread.
 const NEW_KERNEL_TICK_COUNT: u32 = 50;
 const NEW_KERNEL_JOB_TIME: Duration = Duration::from_micros(500);
+/// A job opens a kernel only if that takes long.
+const OPENING_JOB_TIME: Duration = Duration::from_secs(1);
 /// A slice without input takes about as long as this much input.
 const SLICE_OVERHEAD_BYTES: usize = 256;
 /// The weight of the earlier jobs in [`KernelJob::estimated_time`], at each new one.
@@ -41,6 +44,8 @@ pub(super) struct KernelGroup {
     pub runtime: Option<Box<Runtime>>,
     /// Whether its next job may start: it has had none since the last [`Worker::advance`], or that one has left work.
     pub is_due: bool,
+    /// The kernels that its next job opens.
+    pub openings: Vec<Opening>,
     /// The time and the input of the recent jobs, as weighted sums.
     recent_time: Duration,
     recent_input_bytes: f64,
@@ -141,7 +146,13 @@ impl Worker {
         (0..self.kernel_groups.len()).find_map(|group_index| {
             let group = &mut self.kernel_groups[group_index];
             let is_due = group.runtime.is_some() && std::mem::take(&mut group.is_due);
-            is_due.then(|| self.create_kernel_job(group_index, max_batch_count))?
+            match is_due.then(|| std::mem::take(&mut group.openings))? {
+                openings if openings.is_empty() => self.create_kernel_job(group_index, max_batch_count),
+                openings => {
+                    let job = self.create_job(group_index, Vec::new(), 0);
+                    Some(KernelJob { openings, estimated_time: OPENING_JOB_TIME, ..job })
+                }
+            }
         })
     }
 
@@ -151,8 +162,9 @@ impl Worker {
         // A kernel that has been deposed meanwhile must neither send nor propose.
         self.handle_replication_events();
         self.kernel_groups[job.group_index].record_job(&job);
-        let KernelJob { group_index, runtime, slices, clock: start, .. } = job;
+        let KernelJob { group_index, runtime, slices, openings, clock: start, .. } = job;
         self.kernel_groups[group_index].runtime = Some(runtime);
+        openings.into_iter().for_each(|opening| self.finish_opening(opening));
         for slice in slices {
             self.finish_slice(slice, start.now);
         }
@@ -266,6 +278,9 @@ impl Worker {
 
     /// Returns when a group that is not busy next has work without any input.
     pub(super) fn get_kernel_deadline(&self) -> Timestamp {
+        if self.kernel_groups.iter().any(|group| group.runtime.is_some() && !group.openings.is_empty()) {
+            return Timestamp::ZERO;
+        }
         let led_shards =
             self.led_shards.values().filter(|shard| self.kernel_groups[shard.group_index].runtime.is_some());
         led_shards.map(|led_shard| led_shard.kernel().next_deadline()).min().unwrap_or(Timestamp::MAX)
@@ -319,8 +334,13 @@ impl Worker {
                 busy_time,
             });
         }
+        (!slices.is_empty()).then(|| self.create_job(group_index, slices, input_bytes))
+    }
+
+    fn create_job(&mut self, group_index: usize, mut slices: Vec<Slice>, input_bytes: usize) -> KernelJob {
+        let (is_on_grid, read_time) = (self.uses_grid(), self.get_time_reader());
         let group = &mut self.kernel_groups[group_index];
-        let mut runtime = group.runtime.take_if(|_| !slices.is_empty())?;
+        let mut runtime = group.runtime.take().expect("the group is not busy");
         let first_index = slices.iter().position(|slice| Some(slice.shard) == group.skipped_shard);
         slices.rotate_left(first_index.unwrap_or(0));
         runtime.follow_runtime(&self.runtime);
@@ -328,18 +348,19 @@ impl Worker {
         if let Some((busy_time, period)) = group.unrecorded_load.take() {
             runtime.record_load(busy_time, period);
         }
-        Some(KernelJob {
+        KernelJob {
             group_index,
             runtime,
             slices,
+            openings: Vec::new(),
             clock: self.clock,
             shard_count: self.router.map().shard_count(),
-            read_time: self.options.read_time.unwrap_or(|| Timestamp::ZERO),
+            read_time,
             input_bytes,
             estimated_time: group.estimate_job_time(input_bytes),
             has_leftover_work: false,
             progress: group.progress.clone(),
-        })
+        }
     }
 
     fn finish_slice(&mut self, slice: Slice, start: Timestamp) {

@@ -15,6 +15,8 @@ use kenvat_protocol::status::{Metric, ShardStatus};
 use kenvat_protocol::{BatchId, Clock, ShardId, Timestamp};
 use kenvat_storage::ReplicaView;
 
+use super::opening::Opening;
+
 /// A job starts no further slice after this time. The next job begins with the slices that it has skipped.
 const MAX_JOB_TIME: Duration = Duration::from_millis(100);
 
@@ -146,6 +148,8 @@ pub struct KernelJob {
     pub(super) group_index: usize,
     pub(super) runtime: Box<Runtime>,
     pub(super) slices: Vec<Slice>,
+    /// A job that opens kernels has no slices, whose output would wait for that.
+    pub(super) openings: Vec<Opening>,
     pub(super) clock: Clock,
     pub(super) shard_count: u32,
     pub(super) read_time: fn() -> Timestamp,
@@ -175,6 +179,11 @@ impl KernelJob {
 
     /// Needs a stack on which contracts can run.
     pub fn run(mut self) -> KernelCompletion {
+        for opening in &mut self.openings {
+            self.progress.shard.store(opening.shard.0, Ordering::Relaxed);
+            opening.run_attempt((&mut self.runtime, self.clock, self.shard_count), || Timestamp::ZERO, Timestamp::MAX);
+            self.has_leftover_work = true;
+        }
         let mut start = (self.read_time)();
         let deadline = start + MAX_JOB_TIME;
         for slice in &mut self.slices {

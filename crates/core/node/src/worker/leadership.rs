@@ -16,6 +16,7 @@ use kenvat_replication::Event;
 use super::Worker;
 use super::backup::Requester;
 use super::kernel_job::Kernel;
+use super::opening::Opening;
 use super::standby::WORKING_SET_INTERVAL;
 use crate::clients::Clients;
 use crate::frame::{LeaderHint, WorkerMessage};
@@ -316,6 +317,7 @@ impl Worker {
         self.restoring_shards.remove(&shard);
         self.fail_unconfirmed_attempts(shard);
         self.deferred_leaderships.remove(&shard);
+        self.opening_serials.remove(&shard);
     }
 
     /// Call it directly after [`Self::advance_replication`], which cancels the leaderships that have ended.
@@ -332,19 +334,31 @@ impl Worker {
         let group_index = self.choose_group();
         let is_group_busy = self.kernel_groups[group_index].runtime.is_none();
         if shard != ShardId::CONTROL
-            && (!self.cluster_clock.is_known() || self.is_uninitialized(shard) || is_group_busy)
+            && (!self.cluster_clock.is_known()
+                || self.is_uninitialized(shard)
+                || is_group_busy
+                || self.opening_serials.contains_key(&shard))
         {
             self.deferred_leaderships.insert(shard, term);
             return;
         }
         let result = if shard == ShardId::CONTROL {
-            self.open_control_leader()
+            self.open_control_leader().map(|()| self.announce_leadership(shard, term))
         } else {
-            self.open_kernel(shard, term, group_index)
+            self.resume_restore(shard, term).and_then(|is_restoring| match is_restoring {
+                true => {
+                    self.announce_leadership(shard, term);
+                    Ok(())
+                }
+                false => self.open_kernel(shard, term, group_index),
+            })
         };
         if let Err(error) = result {
-            return self.handle_state_error(shard, error);
+            self.handle_state_error(shard, error);
         }
+    }
+
+    fn announce_leadership(&mut self, shard: ShardId, term: u64) {
         tracing::debug!(worker = %self.id, %shard, term, "serving as leader");
         let hint = LeaderHint { shard, leader: self.id, term };
         self.router.set_has_run(shard, true);
@@ -352,30 +366,22 @@ impl Worker {
         self.router.broadcast_leader(hint);
     }
 
-    fn open_kernel(&mut self, shard: ShardId, term: u64, group_index: usize) -> Result<(), StateError> {
-        if self.resume_restore(shard, term)? {
-            return Ok(());
-        }
-        let cut = self.adopt_stored_cut(shard)?;
-        let standby = self.take_standby(shard);
-        let (clock, shard_count) = (self.clock, self.router.map().shard_count());
-        let runtime = self.kernel_groups[group_index].runtime.as_deref_mut().expect("the group is not busy");
-        runtime.follow_runtime(&self.runtime);
-        let mut state = self.storage.open_view(shard);
-        let result = Shard::open(shard, standby, &mut Context { clock, state: &mut state, runtime, shard_count });
+    /// Starts to serve with the kernel of a finished `opening`, whose group must not be busy.
+    pub(super) fn adopt_kernel(&mut self, opening: Opening) -> Result<(), StateError> {
+        let Opening { shard, term, group_index, serial, cut, mut state, result, .. } = opening;
         self.storage.collect_view_results(&mut state);
-        let mut kernel = result?;
+        let mut kernel = result.expect("the opening has finished")?;
         let last_status = kernel.get_status();
         let stopped_peers = last_status.stopped_channels.clone();
         if !stopped_peers.is_empty() {
             tracing::error!(worker = %self.id, %shard, ?stopped_peers, "the shard has lost committed state, and does not serve");
             self.stopped_channels.insert(shard, stopped_peers);
+            self.announce_leadership(shard, term);
             return Ok(());
         }
         if !self.router.has_shard_run(shard) {
-            kernel.verify_channels(shard_count);
+            kernel.verify_channels(self.router.map().shard_count());
         }
-        self.opened_kernel_count += 1;
         self.kernel_groups[group_index].record_new_kernel();
         self.led_shards.insert(
             shard,
@@ -384,7 +390,7 @@ impl Worker {
                 exhausted_accounts: BTreeSet::new(),
                 kernel: Some(Box::new(Kernel { shard: kernel, state, inputs: Vec::new() })),
                 group_index,
-                serial: self.opened_kernel_count,
+                serial,
                 inputs: Vec::new(),
                 input_bytes: 0,
                 needs_slice: true,
@@ -405,6 +411,7 @@ impl Worker {
             },
         );
         self.apply_disk_reports();
+        self.announce_leadership(shard, term);
         Ok(())
     }
 

@@ -17,6 +17,7 @@ mod leadership;
 mod liveness;
 mod map_forks;
 mod membership;
+mod opening;
 mod operator;
 mod readiness;
 mod restore;
@@ -143,6 +144,8 @@ pub struct Worker {
     /// The terms of the leaderships whose kernels wait until the cluster's time is known, the map shows their shards
     /// as initialized, and their group is not busy.
     deferred_leaderships: BTreeMap<ShardId, u64>,
+    /// Those of them whose kernels a job opens, with the serials of those kernels.
+    opening_serials: BTreeMap<ShardId, u64>,
     restoring_shards: BTreeMap<ShardId, RestoringShard>,
     /// The shards that this worker leads without a kernel, because their channels with these peers show a loss of committed state.
     stopped_channels: BTreeMap<ShardId, Vec<ShardId>>,
@@ -221,6 +224,7 @@ impl Worker {
             stopped_shards: BTreeMap::new(),
             recent_stops: BTreeMap::new(),
             deferred_leaderships: BTreeMap::new(),
+            opening_serials: BTreeMap::new(),
             restoring_shards: BTreeMap::new(),
             stopped_channels: BTreeMap::new(),
             backups: Backups::default(),

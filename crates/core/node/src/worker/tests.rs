@@ -487,6 +487,13 @@ fn stalled_kernel_job_ends_the_leadership_and_its_late_batch_is_dropped() {
     assert!(cluster.workers[0].led_shards.contains_key(&SHARD), "the preferred leader returns");
 }
 
+/// Makes the thread of `job` appear to run.
+fn set_running_timer(job: &KernelJob) {
+    let cpu_time_ms = AtomicU64::new(0);
+    let read_cpu_time = Box::new(move || Duration::from_millis(cpu_time_ms.fetch_add(10, Ordering::Relaxed)));
+    job.set_thread_timer(Arc::new(ThreadTimer { started_at: Timestamp::ZERO, read_cpu_time }));
+}
+
 fn list_alarm_texts(worker: &Worker) -> Vec<String> {
     worker.list_alarms().iter().map(|alarm| format!("{alarm:?}")).collect()
 }
@@ -494,9 +501,8 @@ fn list_alarm_texts(worker: &Worker) -> Vec<String> {
 #[test]
 fn long_kernel_job_whose_thread_runs_keeps_its_leadership_and_its_work() {
     let mut cluster = Cluster::start_workers();
-    let (job, cpu_time_ms) = (cluster.start_kernel_job(), AtomicU64::new(0));
-    let read_cpu_time = Box::new(move || Duration::from_millis(cpu_time_ms.fetch_add(10, Ordering::Relaxed)));
-    job.set_thread_timer(Arc::new(ThreadTimer { started_at: Timestamp::ZERO, read_cpu_time }));
+    let job = cluster.start_kernel_job();
+    set_running_timer(&job);
     cluster.run_for_ms(5_000);
     assert!(cluster.workers[0].led_shards.contains_key(&SHARD));
     assert!(list_alarm_texts(&cluster.workers[0]).iter().any(|text| text.contains("is stalled")));
@@ -508,6 +514,47 @@ fn long_kernel_job_whose_thread_runs_keeps_its_leadership_and_its_work() {
     cluster.run_for_ms(1);
     assert!(count_batches(&cluster) > initial_count);
     assert_eq!(list_alarm_texts(&cluster.workers[0]), [""; 0]);
+}
+
+/// Makes the leader open `SHARD` again with a clock that advances by 20 ms at each reading. Returns the job that continues it.
+fn start_slow_opening(cluster: &mut Cluster) -> KernelJob {
+    thread_local! {
+        static TIME_US: std::cell::Cell<u64> = const { std::cell::Cell::new(0) };
+    }
+    let worker = &mut cluster.workers[0];
+    let term = worker.router.get_leader_hint(SHARD).unwrap().term;
+    worker.stop_leading(SHARD);
+    worker.options.read_time = Some(|| Timestamp(TIME_US.replace(TIME_US.get() + 20_000)));
+    worker.start_leading(SHARD, term);
+    worker.options.read_time = None;
+    assert!(!worker.led_shards.contains_key(&SHARD), "the worker's own thread has opened the shard");
+    worker.advance(cluster.clock);
+    worker.poll_kernel_job().unwrap()
+}
+
+#[test]
+fn slow_opening_continues_in_a_job_while_the_worker_keeps_its_leadership() {
+    let mut cluster = Cluster::start_workers();
+    let (job, expected_hint) = (start_slow_opening(&mut cluster), cluster.workers[0].router.get_leader_hint(SHARD));
+    set_running_timer(&job);
+    cluster.run_for_ms(5_000);
+    cluster.workers[0].handle_kernel_completion(job.run(), cluster.clock);
+    cluster.run_for_ms(1_000);
+    assert!(cluster.workers[0].led_shards.contains_key(&SHARD));
+    assert_eq!(cluster.workers[0].led_shards[&SHARD].kernel().get_status().shard, SHARD);
+    assert_eq!(cluster.workers[0].router.get_leader_hint(SHARD).unwrap().term, expected_hint.unwrap().term);
+}
+
+#[test]
+fn kernel_that_a_job_has_opened_for_an_ended_leadership_is_dropped() {
+    let mut cluster = Cluster::start_workers();
+    let job = start_slow_opening(&mut cluster);
+    cluster.run_for_ms(1_000);
+    assert!(cluster.workers[1..].iter().any(|worker| worker.led_shards.contains_key(&SHARD)));
+    cluster.workers[0].handle_kernel_completion(job.run(), cluster.clock);
+    assert!(!cluster.workers[0].led_shards.contains_key(&SHARD));
+    cluster.run_for_ms(10_000);
+    assert!(cluster.workers[0].led_shards.contains_key(&SHARD), "the preferred leader returns");
 }
 
 #[test]
