@@ -27,7 +27,7 @@ pub enum Authority {
     Administrator,
 }
 
-#[derive(Clone, clap::Args)]
+#[derive(Clone, Default, clap::Args)]
 #[command(next_help_heading = "Connection")]
 pub struct ConnectionArguments {
     /// File with the cluster's addresses, its certificate authority and a token [default: that of `kenvat dev`]

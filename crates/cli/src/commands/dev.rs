@@ -15,8 +15,8 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use super::account::issue_token;
 use super::backup::archive::describe_cut;
-use super::backup::find_archive;
-use crate::connection::{DEVELOPER_PROFILE_PATH, create_operator, get_development_directory};
+use super::backup::{find_archive, finish_restore};
+use crate::connection::{ConnectionArguments, DEVELOPER_PROFILE_PATH, create_operator, get_development_directory};
 use crate::output::{Output, format_records};
 use crate::time_arguments::parse_time;
 
@@ -74,8 +74,8 @@ pub async fn run(arguments: Arguments, output: Output) -> Result<()> {
 
     let progress = output.start_progress("Starting the nodes", None);
     let cluster = match arguments.reset || arguments.restore_from.is_some() {
-        true => replace_cluster(&directory, &arguments).await?,
-        false => start_cluster(&directory, &arguments).await?,
+        true => replace_cluster(&directory, &arguments, output).await?,
+        false => start_cluster(&directory, &arguments, output).await?,
     };
     drop(progress);
 
@@ -93,12 +93,12 @@ pub async fn run(arguments: Arguments, output: Output) -> Result<()> {
 }
 
 /// Erases the existing cluster only once the new one runs, and otherwise puts it back.
-async fn replace_cluster(directory: &Path, arguments: &Arguments) -> Result<LocalCluster> {
+async fn replace_cluster(directory: &Path, arguments: &Arguments, output: Output) -> Result<LocalCluster> {
     let [replaced_directory, erased_directory] =
         [REPLACED_EXTENSION, "erased"].map(|extension| directory.with_extension(extension));
     remove_directory(&erased_directory)?;
     fs::rename(directory, &replaced_directory).with_context(|| format!("cannot move {}", directory.display()))?;
-    let result = start_cluster(directory, arguments).await;
+    let result = start_cluster(directory, arguments, output).await;
     if result.is_ok() {
         // A partly erased cluster must never be put back.
         fs::rename(replaced_directory, &erased_directory)?;
@@ -127,7 +127,7 @@ fn remove_directory(directory: &Path) -> Result<()> {
     Ok(())
 }
 
-async fn start_cluster(directory: &Path, arguments: &Arguments) -> Result<LocalCluster> {
+async fn start_cluster(directory: &Path, arguments: &Arguments, output: Output) -> Result<LocalCluster> {
     let cluster = LocalCluster::start(LocalClusterOptions {
         directory: Some(directory.to_owned()),
         first_port: Some(arguments.port).filter(|&port| port != 0),
@@ -146,7 +146,14 @@ async fn start_cluster(directory: &Path, arguments: &Arguments) -> Result<LocalC
                 let summary = archive.restore_cut(&operator, arguments.to_time, token_policy, progress).await?;
                 eprintln!("{}", describe_cut(&summary, "Restored").1);
             }
-            None => _ = restore_backup(&operator, &store, token_policy, progress).await?,
+            None => {
+                let manifest = restore_backup(&operator, &store, token_policy, progress).await?;
+                let profile = Some(cluster.admin_profile_path());
+                let connection = ConnectionArguments { profile, ..ConnectionArguments::default() };
+                let (_, text, result) = finish_restore(&manifest, &connection, output).await;
+                eprintln!("{text}");
+                result?;
+            }
         }
     }
     create_developer_profile(&cluster).await?;

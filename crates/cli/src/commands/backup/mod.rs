@@ -127,19 +127,26 @@ pub async fn restore(arguments: RestoreArguments, output: Output) -> Result<()> 
     let copy = connection.limit_duration(copy, "repeat the command to continue the restore");
     let manifest = show_progress(copy, progress, output).await?;
 
-    let ((mut document, text), mut repairs) = (describe_backup(&manifest, "Restored"), LedgerRepairs::default());
+    let (document, text, result) = finish_restore(&manifest, &connection, output).await;
+    output.print_result(&document, format!("{text}\n{token_text}"))?;
+    result
+}
+
+/// Repairs the ledgers if `manifest` is that of a forced salvage. Returns the report as JSON and as text, and the repairs' result.
+/// No other record of the lost ledgers remains, so the caller prints the report after an error too.
+pub async fn finish_restore(
+    manifest: &Manifest,
+    connection: &ConnectionArguments,
+    output: Output,
+) -> (Value, String, Result<()>) {
+    let ((mut document, text), mut repairs) = (describe_backup(manifest, "Restored"), LedgerRepairs::default());
     let mut result = Ok(());
     if manifest.loss.is_some() {
         let _progress = output.start_progress("Reconciling the ledgers", None);
-        result = connection.limit_duration(repairs.run_if_due(&connection), "run `kenvat cluster reconcile`").await;
+        result = connection.limit_duration(repairs.run_if_due(connection), "run `kenvat cluster reconcile`").await;
         document["ledgers"] = json!(repairs);
     }
-    // No other record of the lost ledgers remains, so they are printed after an error too.
-    output.print_result(
-        &document,
-        [vec![text], repairs.format_lines(), vec![token_text.to_owned()]].concat().join("\n"),
-    )?;
-    result
+    (document, [vec![text], repairs.format_lines()].concat().join("\n"), result)
 }
 
 /// Returns `None` for a backup, which has only one time.

@@ -1,5 +1,8 @@
 //! Salvages of shards that have lost confirmed turns.
 
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
+
 use anyhow::{Context, Result};
 use futures_util::future::try_join_all;
 use kenvat_client::Status;
@@ -9,7 +12,7 @@ use kenvat_client::objects::{Code, Mint, Purse, SpawnOptions};
 use kenvat_modules::SDK_FIXTURE;
 
 use super::*;
-use crate::fixture::{create_account, find_disjoint_shard, open_administration, wait_until};
+use crate::fixture::{ProcessGuard, create_account, find_disjoint_shard, open_administration, wait_until};
 
 /// It was built with the SDK of 0.1.0, which ignores `id_epoch`.
 const RELEASED_FIXTURE: &[u8] = include_bytes!("../../../../modules/tests/released/sdk-fixture-0.1.0.wasm");
@@ -176,7 +179,18 @@ async fn restore_freezes_the_ledger_in_which_a_lost_debit_has_created_units() ->
         json!(null)
     );
     withdraw("changed").await?;
-    restored.wait_until_healthy().map(drop)
+    restored.wait_until_healthy()?;
+    drop(restored);
+
+    let build = |arguments: &str| build_command(fixture.cluster.directory(), arguments);
+    let log_path = fixture.cluster.directory().join("dev.log");
+    let mut command = build("dev --port 0 --json --restore-from salvaged --keep-tokens");
+    let mut process = ProcessGuard(command.stdout(Stdio::piped()).stderr(std::fs::File::create(&log_path)?).spawn()?);
+    BufReader::new(process.0.stdout.as_mut().context("no pipe")?).read_line(&mut String::new())?;
+    let log = std::fs::read_to_string(log_path)?;
+    assert!(log.contains("have lost confirmed turns") && log.contains(&format!("ledgers {ledger}.")), "{log}");
+    build("call changed withdraw 1").env("KENVAT_TOKEN", fixture.token.expose_secret()).assert_fails_with("frozen");
+    Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]

@@ -28,6 +28,11 @@ pub struct Incident {
     pub replica: Option<(ShardId, LogPosition)>,
 }
 
+impl Incident {
+    /// A loss of segments that has left no file to replay. It lasts until [`Storage::release_kept_files`].
+    pub const MISSING_LOG: Self = Self { last_segment: 0, replica: None };
+}
+
 #[derive(Default)]
 pub struct KeptFiles {
     pub incidents: BTreeSet<Incident>,
@@ -69,7 +74,7 @@ impl Storage {
         !self.kept_files.incidents.is_empty()
     }
 
-    /// Returns whether the kept files include a whole log.
+    /// Returns whether the kept files include a whole log, or the log's newest segments were missing.
     pub fn has_unreadable_log(&self) -> bool {
         self.kept_files.incidents.iter().any(|incident| incident.replica.is_none())
     }

@@ -98,6 +98,8 @@ fn recover_log(
         if segment_numbers.iter().find(|&&number| number > last_segment) > Some(&(last_segment + 1)) {
             let error = StorageError::from_damage(FileName::Segment(last_segment + 1), "it is missing");
             health.report_damage(&error, "any entries that it held are copied again from other replicas");
+            // The log prepares that file again, so only the incident shows the loss after another start.
+            state.kept_files.incidents.insert(Incident::MISSING_LOG);
         }
         return Log::resume(disk, &scan);
     }

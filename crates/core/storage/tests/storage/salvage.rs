@@ -91,3 +91,24 @@ fn entries_that_an_invalid_frame_has_replaced_are_joined_to_no_later_ones() {
     logs.retain(|terms| terms.len() < 5 || terms[..] != [1, 2, 2, 2, 2]);
     assert_eq!(logs, [vec![], vec![1, 1, 1], vec![1, 2, 2]]);
 }
+
+#[test]
+fn log_without_its_newest_segments_counts_as_unreadable_until_its_replicas_have_caught_up() {
+    let mut harness = Harness::new(0);
+    harness.commit_puts(SHARD, 0..40);
+    let mut image = harness.file_system.copy_image();
+    let is_written = |contents: &[u8]| contents.iter().any(|&byte| byte != 0);
+    let newest_segment = image.iter().rfind(|(name, contents)| name.ends_with(".segment") && is_written(contents));
+    image.remove(&newest_segment.unwrap().0.clone());
+    harness.file_system.restore_image(&image);
+    for _ in 0..2 {
+        harness.restart_after_power_loss();
+        assert!((1..40).contains(&count_puts(&mut harness, SHARD)));
+        assert!(harness.storage.has_unreadable_log());
+        harness.run_ticks(2);
+    }
+    harness.storage.release_kept_files();
+    harness.run_jobs();
+    harness.restart_after_power_loss();
+    assert!(!harness.storage.has_unreadable_log());
+}
