@@ -134,26 +134,26 @@ mod five_replicas {
     }
 
     #[test]
-    #[ignore = "takes an hour of CPU time; run it after a change of the rule"]
-    fn measure_states_of_a_formation_with_two_campaigns() {
+    #[ignore = "large"]
+    fn formation_is_safe_with_two_campaigns() {
         assert_properties(create_formation(2));
     }
 
     #[test]
-    #[ignore = "takes minutes; run it after a change of the rule"]
-    fn measure_states_with_a_proposal() {
+    #[ignore = "large"]
+    fn rule_is_safe_with_a_proposal() {
         assert_properties(create_five_replicas(FIVE, Budget { proposals: 1, ..ONE_FAULT }));
     }
 
     #[test]
-    #[ignore = "takes minutes; run it after a change of the rule"]
-    fn measure_states_with_a_demotion() {
+    #[ignore = "large"]
+    fn rule_is_safe_with_a_demotion() {
         assert_properties(create_five_replicas(FIVE, Budget { membership_changes: 1, ..ONE_FAULT }));
     }
 
     #[test]
-    #[ignore = "takes minutes; run it after a change of the rule"]
-    fn measure_states_with_a_promotion() {
+    #[ignore = "large"]
+    fn rule_is_safe_with_a_promotion() {
         let mut model = create_five_replicas(&FIVE[..4], Budget { membership_changes: 1, ..ONE_FAULT });
         model.initial_membership.transitional = Some(WorkerId(4));
         assert_properties(model);

@@ -185,13 +185,13 @@ fn zone_outage_breaks_no_route_of_a_grid() {
 }
 
 #[test]
-#[ignore = "a measurement"]
-fn measure_zone_outage_on_200_nodes() {
+#[ignore = "large"]
+fn zone_outage_breaks_no_route_on_200_nodes() {
     check_grid_in_zone_outage(200);
 }
 
 #[test]
-#[ignore = "a measurement"]
-fn measure_zone_outage_on_1000_nodes() {
+#[ignore = "large"]
+fn zone_outage_breaks_no_route_on_1000_nodes() {
     check_grid_in_zone_outage(1000);
 }
