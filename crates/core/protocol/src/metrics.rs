@@ -129,6 +129,7 @@ define_metrics! {
     LedgerCalls = "ledger_calls", "Unfinished calls of the shard's contracts and sessions to ledgers, apart from open offers";
     WaitingOffers = "waiting_offers", "The part of ledger_calls that is funded offers, which wait for the window to their escrow";
     LedgerSteps = "ledger_steps", "Calls that wait, or have reserved an amount, at the shard's purses";
+    LedgerCallsTakenTotal = "ledger_calls_taken_total", "Calls of the shard's contracts and sessions to ledgers";
     LedgerMessagesTotal = "ledger_messages_total", "Calls and messages that the ledger service has handled";
     LedgerFuelTotal = "ledger_fuel_total", "Fuel that was charged for the ledger service's work";
     ConvertingShards = "converting_shards", "1 while the shard waits for the conversion of Wasm ledgers";

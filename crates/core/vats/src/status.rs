@@ -27,6 +27,7 @@ const MAX_ALARM_COUNT: usize = 16;
 #[derive(Default)]
 pub struct Counters {
     turn_count: u64,
+    ledger_call_count: u64,
     fuel_used: u64,
     pub failed_turn_count: u64,
     pub long_turn_count: u64,
@@ -115,6 +116,7 @@ impl Vats {
             UsageCounters { turn_count: 1, fuel_used: fuel, ..UsageCounters::default() },
         );
         let counters = &mut self.shared.counters;
+        counters.ledger_call_count += 1;
         // The caller's shard need not know the issuer.
         counters.vat_load.record_turn((ledger, SYSTEM_ACCOUNT), fuel, context.clock.now);
         counters.account_load.record_turn(account, fuel, context.clock.now);
@@ -142,6 +144,7 @@ impl Vats {
         let (shared, counters) = (&self.shared, &self.shared.counters);
         for (metric, value) in [
             (Metric::TurnsTotal, counters.turn_count),
+            (Metric::LedgerCallsTakenTotal, counters.ledger_call_count),
             (Metric::FailedTurnsTotal, counters.failed_turn_count),
             (Metric::LongTurnsTotal, counters.long_turn_count),
             (Metric::FuelTotal, counters.fuel_used),

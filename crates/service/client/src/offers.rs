@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use futures_util::{StreamExt, stream};
-use kenvat_protocol::VatId;
+use kenvat_protocol::{Role, VatId};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use tokio::time::timeout;
@@ -96,21 +96,26 @@ fn create_name_error(message: String) -> ClientError {
     ClientError::Rejected { status: Status::InvalidArgument, message }
 }
 
-/// Returns the id `text`, or else all ledgers with that name. Adds the shards of unknown names to `unavailable_shards`.
+/// Returns the ledger with the id `text`, or else all ledgers with that name. Adds the shards of unknown names to `unavailable_shards`.
 async fn find_ledgers(
     administration: &Administration,
     text: &str,
     unavailable_shards: &mut BTreeSet<u32>,
 ) -> Result<BTreeSet<u64>, ClientError> {
-    if let Ok(id) = text.parse() {
+    let ids = BTreeSet::from_iter(list_ledgers(administration).await?.iter().map(|ledger| ledger.vat));
+    let id = text.parse().ok();
+    if let Some(id) = id.filter(|id| ids.contains(id)) {
         return Ok(BTreeSet::from([id]));
     }
-    let ids = BTreeSet::from_iter(list_ledgers(administration).await?.iter().map(|ledger| ledger.vat));
     let names = find_names(administration, ids.clone()).await;
     unavailable_shards.extend(ids.iter().filter(|id| !names.contains_key(id)).map(|&id| VatId(id).shard().0));
     let ledgers = BTreeSet::from_iter(names.into_iter().filter(|(_, name)| name == text).map(|(id, _)| id));
     if ledgers.is_empty() && unavailable_shards.is_empty() {
-        return Err(create_name_error(format!("no ledger has the name {text:?}")));
+        // Offers outlast a ledger that a forced salvage has lost.
+        let unlisted_id = id.filter(|&id| VatId(id).role() == Some(Role::Ledger));
+        let suffix = if id.is_some() { " or that id" } else { "" };
+        let error = create_name_error(format!("no ledger has the name {text:?}{suffix}"));
+        return unlisted_id.map(|id| BTreeSet::from([id])).ok_or(error);
     }
     Ok(ledgers)
 }

@@ -12,6 +12,7 @@ import {
   defineCountColumn,
   formatCount,
   getElement,
+  updateChildren,
 } from "./view.js";
 
 const RANKED_ROW_COUNT = 10;
@@ -27,15 +28,15 @@ export function showCluster(cluster, timeS) {
   rates = computeRates(cluster, timeS, rates);
   points = [...points.filter((point) => timeS - point.timeS <= MAX_WINDOW_S), rates.point];
   const { health } = cluster;
-  getElement("condition").replaceChildren(createBadge(health.condition));
+  updateChildren(getElement("condition"), [createBadge(health.condition)]);
   const warnings = health.warnings.map((warning) => ({ ...warning, condition: "degraded" }));
-  getElement("problems").replaceChildren(...[...health.problems, ...warnings].map(createProblem));
-  getElement("totals").replaceChildren(...createTotals(health));
-  getElement("nodes").replaceChildren(createNodeTable(health));
-  getElement("hottest-vats").replaceChildren(createVatTable(cluster.load));
-  getElement("hottest-accounts").replaceChildren(createAccountTable(cluster.load));
-  getElement("backlogs").replaceChildren(createBacklogTable());
-  getElement("shards").replaceChildren(createShardTable(health));
+  updateChildren(getElement("problems"), [...health.problems, ...warnings].map(createProblem));
+  updateChildren(getElement("totals"), createTotals(health));
+  updateChildren(getElement("nodes"), [createNodeTable(health)]);
+  updateChildren(getElement("hottest-vats"), [createVatTable(cluster.load)]);
+  updateChildren(getElement("hottest-accounts"), [createAccountTable(cluster.load)]);
+  updateChildren(getElement("backlogs"), [createBacklogTable()]);
+  updateChildren(getElement("shards"), [createShardTable(health)]);
   drawPlots();
 }
 

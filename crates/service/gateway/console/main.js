@@ -4,7 +4,7 @@ import { showAudits } from "./audit.js";
 import { drawPlots, showCluster } from "./cluster.js";
 import { loadNames } from "./names.js";
 import { findOffer, listOffers } from "./offers.js";
-import { createBadge, getElement } from "./view.js";
+import { createBadge, getElement, updateChildren } from "./view.js";
 
 const TOKEN_KEY = "kenvat-token";
 const ERROR_KEY = "kenvat-sign-in-error";
@@ -16,15 +16,29 @@ const POLL_TIMEOUT_MS = 15_000;
 const LIVENESS_TIMEOUT_MS = 2000;
 const QUERY_TIMEOUT_MS = 60_000;
 
-/** Posts `body` if there is one. The error of a refused request has its HTTP `status`. */
+/** Replaces the browser's own text for a request without an answer. */
+function throwNetworkError(error, timeoutMs) {
+  const cause = error.name === "TimeoutError" ? `gave no answer within ${timeoutMs / 1000} s` : "cannot be reached";
+  throw new Error(`the node ${cause}`);
+}
+
+const fetchText = (path, request, timeoutMs) =>
+  fetch(path, { ...request, signal: AbortSignal.timeout(timeoutMs) })
+    .then(async (response) => ({ response, text: await response.text() }))
+    .catch((error) => throwNetworkError(error, timeoutMs));
+
+/** Posts `body` if there is one. The error of a request that the node has refused has its HTTP `status`. */
 async function fetchJson(path, { body, timeoutMs = QUERY_TIMEOUT_MS } = {}) {
   const headers = { authorization: `Bearer ${encodeURIComponent(sessionStorage.getItem(TOKEN_KEY))}` };
   const request = body && { method: "POST", body: JSON.stringify(body) };
-  const response = await fetch(path, { ...request, headers, signal: AbortSignal.timeout(timeoutMs) });
-  const answer = JSON.parse(await response.text(), (_, value) => (value?.$int ? BigInt(value.$int) : value));
+  const { response, text } = await fetchText(path, { ...request, headers }, timeoutMs);
+  const isJson = response.headers.get("content-type")?.startsWith("application/json");
+  const answer = isJson && JSON.parse(text, (_, value) => (value?.$int ? BigInt(value.$int) : value));
+  if (answer && response.ok) return answer;
+  if (!answer.error?.message)
+    throw new Error(`a proxy answered with HTTP status ${response.status} in place of the node`);
   if (response.status === 401) signOut(`Wrong token: ${answer.error.message.replace(/^wrong token: /, "")}`);
-  if (!response.ok) throw Object.assign(new Error(answer.error.message), { status: response.status });
-  return answer;
+  throw Object.assign(new Error(answer.error.message), { status: response.status });
 }
 
 /** Reloads the page, so that nothing of the cluster stays in it. */
@@ -36,13 +50,12 @@ function signOut(reason) {
 
 function showConnectionError(error) {
   getElement("condition").replaceChildren(createBadge("unavailable", "no answer"));
-  getElement("connection-error").textContent =
-    `This node gives no status (${error.message}). Retrying; every other node serves the console too.`;
+  const text = `This node gives no status (${error.message}). Retrying; every other node serves the console too.`;
+  updateChildren(getElement("connection-error"), [new Text(text)]);
 }
 
 async function pollLiveness() {
-  if (!document.hidden)
-    await fetch("healthz", { signal: AbortSignal.timeout(LIVENESS_TIMEOUT_MS) }).catch(showConnectionError);
+  if (!document.hidden) await fetchText("healthz", {}, LIVENESS_TIMEOUT_MS).catch(showConnectionError);
   setTimeout(pollLiveness, POLL_INTERVAL_MS);
 }
 

@@ -13,6 +13,7 @@ import {
   formatTime,
   getElement,
   showAnswer,
+  updateChildren,
 } from "./view.js";
 
 const WAIT_DESCRIPTIONS = {
@@ -26,6 +27,9 @@ const MAX_SHOWN_ITEM_COUNT = 8;
 const SHOWN_SETTLEMENT_COUNT = 20;
 const MAX_SETTLEMENT_BATCH_COUNT = 10_000;
 const OFFER_POLL_INTERVAL_MS = 2000;
+const [MAX_ID, MAX_SHARD] = [2n ** 64n - 1n, 2n ** 32n - 1n];
+const NO_OFFER_TEXT =
+  "No such offer has reached an agent. One that awaits its issuer's policy is found above, by its ledger, purse and key.";
 
 function formatAmount(amount, maxItemCount = MAX_SHOWN_ITEM_COUNT) {
   if (!Array.isArray(amount)) return formatCount(amount);
@@ -44,7 +48,8 @@ function createOutageNotes(shards) {
 }
 
 /** What the panels show. Each action refreshes all of them, so that they do not contradict each other. */
-let offerPath, searchQuery;
+let offerPath;
+let searchQuery = new URLSearchParams();
 /** Identifies the latest request for one offer, which alone is polled. */
 let lastOfferRequestNumber = 0;
 
@@ -58,14 +63,28 @@ function refreshPanels(fetchJson) {
   refreshLists(fetchJson);
 }
 
+/** Returns whether the field is empty or holds an integer up to `maxValue`. If not, `panelId` says so. */
+function checkInteger(field, maxValue, panelId) {
+  const text = field.value.trim();
+  if (/^\d*$/.test(text) && BigInt(text) <= maxValue) return true;
+  const message = `${field.labels[0].textContent.trim()} must be a whole number up to ${maxValue}, but is ${text}.`;
+  getElement(panelId).replaceChildren(createElement("p", { className: "error" }, message));
+  return false;
+}
+
 export function findOffer(fetchJson) {
   const fields = getElement("offer-form").elements;
+  // The poll of the last offer must not replace an error.
+  [offerPath, lastOfferRequestNumber] = [undefined, lastOfferRequestNumber + 1];
+  if (![fields.ledger, fields.purse, fields.offerKey].every((field) => checkInteger(field, MAX_ID, "offer"))) return;
   const [ledger, purse, offerKey] = [fields.ledger, fields.purse, fields.offerKey].map((field) => field.value.trim());
   offerPath = `v1/ledgers/${ledger}/purses/${purse}/offers/${offerKey}`;
   refreshPanels(fetchJson);
 }
 
 export function listOffers(fetchJson) {
+  const { agent, shard } = getElement("escrow-form").elements;
+  if (!checkInteger(agent, MAX_ID, "open-offers") || !checkInteger(shard, MAX_SHARD, "open-offers")) return;
   const fields = [...new FormData(getElement("escrow-form"))].map(([name, value]) => [name, value.trim()]);
   searchQuery = new URLSearchParams(fields.filter(([, value]) => value));
   refreshPanels(fetchJson);
@@ -125,11 +144,7 @@ async function showOffer(fetchJson) {
     if (result instanceof Error) continue;
     // An offer that the escrow has decided has lost most of its terms.
     offer = { ...offer, is_agent_suspended: false, ...result };
-    const [note, content] = getElement("offer").children;
-    note.replaceWith(createReadTimeNote());
-    // An unchanged panel keeps the user's text selection.
-    const newContent = renderOffer(offer);
-    if (!content.isEqualNode(newContent)) content.replaceWith(newContent);
+    updateChildren(getElement("offer"), [createReadTimeNote(), renderOffer(offer)]);
   }
 }
 
@@ -144,6 +159,7 @@ function showOpenOffers(fetchJson) {
     findOffer(fetchJson);
   };
   const columns = [
+    defineColumn("", (offer) => createElement("button", { onclick: () => selectOffer(offer) }, "Inspect")),
     defineColumn("Account", (offer) => createNamedId(offer.account)),
     defineColumn("Gives", (offer) => describeAmount(offer.give, offer.give_ledger)),
     defineColumn("Wants", (offer) => describeAmount(offer.want, offer.want_ledger)),
@@ -152,7 +168,6 @@ function showOpenOffers(fetchJson) {
     defineColumn("Shard", (offer) => offer.shard),
     defineColumn("Agent vat", (offer) => `${offer.waiting_for}${offer.is_agent_suspended ? " (suspended)" : ""}`),
     defineColumn("Deadline", (offer) => formatTime(offer.deadline_us)),
-    defineColumn("", (offer) => createElement("button", { onclick: () => selectOffer(offer) }, "Inspect")),
   ];
   const fetchList = async () => {
     const list = await fetchJson(`v1/offers?${searchQuery}`);
@@ -165,38 +180,63 @@ function showOpenOffers(fetchJson) {
       {},
       ...createOutageNotes(unavailable_shards),
       ...(is_truncated ? [createNote(`More than ${formatCount(offers.length)} offers match. Narrow the search.`)] : []),
-      createTable(columns, offers, "No such offer is open."),
+      createTable(columns, offers, NO_OFFER_TEXT),
     ),
   );
 }
 
+/** Returns the newest settlements, newest first. The feed has that many of each shard, oldest first and in any number of batches. */
+async function fetchRecentSettlements(fetchJson) {
+  const [unavailableShards, readCounts] = [new Set(), new Map()];
+  let [start, settlements] = [{ recent_count: SHOWN_SETTLEMENT_COUNT }, []];
+  for (;;) {
+    const body = { ...start, max_count: MAX_SETTLEMENT_BATCH_COUNT, accept_gaps: true };
+    const batch = await fetchJson("v1/settlements", { body });
+    for (const shard of batch.unavailable_shards) unavailableShards.add(shard);
+    for (const { shard } of batch.settlements) readCounts.set(shard, (readCounts.get(shard) ?? 0) + 1);
+    settlements = [...settlements, ...batch.settlements]
+      .sort((first, second) => Number(first.time_us) - Number(second.time_us))
+      .slice(-SHOWN_SETTLEMENT_COUNT);
+    // A busy feed is never caught up, but a settlement beyond a shard's `recent_count` is later than the first request.
+    const hasPassedStart = [...readCounts.values()].some((count) => count > SHOWN_SETTLEMENT_COUNT);
+    if (batch.is_caught_up || hasPassedStart || batch.settlements.length + batch.gaps.length === 0) break;
+    start = { cursor: batch.cursor };
+  }
+  return { settlements: settlements.reverse(), unavailableShards: [...unavailableShards] };
+}
+
+const listSettlementRows = (settlement) => [
+  ...settlement.offers.map((offer) => ({ ...offer, settlement })),
+  ...settlement.fees.map(({ ledger, destination, amount }) => ({
+    settlement,
+    feePurse: destination,
+    payout_ledger: ledger,
+    payout: amount,
+  })),
+];
+
 function showSettlements(fetchJson) {
   const fetchRows = async () => {
-    const body = { recent_count: SHOWN_SETTLEMENT_COUNT, max_count: MAX_SETTLEMENT_BATCH_COUNT, accept_gaps: true };
-    const { settlements, unavailable_shards } = await fetchJson("v1/settlements", { body });
-    const rows = settlements
-      .sort((first, second) => Number(first.time_us) - Number(second.time_us))
-      .slice(-SHOWN_SETTLEMENT_COUNT)
-      .reverse()
-      .flatMap((settlement) => settlement.offers.map((offer) => ({ ...offer, settlement })));
+    const { settlements, unavailableShards } = await fetchRecentSettlements(fetchJson);
+    const rows = settlements.flatMap(listSettlementRows);
     await loadNames(fetchJson, rows.flatMap(listNamedIds));
-    return { rows, unavailable_shards };
+    return { rows, unavailableShards };
   };
   const columns = [
     defineColumn("Settlement", (row) => row.settlement.id),
     defineColumn("Time", (row) => formatTime(row.settlement.time_us)),
-    defineColumn("Account", (row) => createNamedId(row.account)),
-    defineColumn("Gave", (row) => describeAmount(row.give, row.give_ledger)),
+    defineColumn("Account", (row) => ("feePurse" in row ? `Fee to purse ${row.feePurse}` : createNamedId(row.account))),
+    defineColumn("Gave", (row) => row.give_ledger && describeAmount(row.give, row.give_ledger)),
     defineColumn("Change", (row) => row.change && formatAmount(row.change)),
     defineColumn("Received", (row) => describeAmount(row.payout, row.payout_ledger)),
     defineColumn("Offer key", (row) => row.offer_key),
     defineColumn("Agent vat", (row) => row.settlement.agent),
   ];
-  showAnswer("settlements", fetchRows(), ({ rows, unavailable_shards }) =>
+  showAnswer("settlements", fetchRows(), ({ rows, unavailableShards }) =>
     createElement(
       "div",
       {},
-      ...createOutageNotes(unavailable_shards),
+      ...createOutageNotes(unavailableShards),
       createTable(columns, rows, "No offer has settled."),
     ),
   );

@@ -1,6 +1,6 @@
 // Draws time series as SVG.
 
-import { createElement, formatCompact } from "./view.js";
+import { createElement, formatCompact, updateChildren } from "./view.js";
 
 export const MAX_WINDOW_S = 300;
 const MIN_WINDOW_S = 60;
@@ -55,5 +55,5 @@ export function drawPlot(container, points, series) {
     image.append(createShape("path", { class: className, d: segments.join("") }));
     legend.append(createElement("span", { className }, `${series[key]}: ${formatCompact(lastPoint[key])}`));
   }
-  container.replaceChildren(legend, image);
+  updateChildren(container, [legend, image]);
 }

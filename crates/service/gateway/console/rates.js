@@ -43,11 +43,12 @@ export function computeRates(cluster, timeS, previous) {
       latencyRates[index] = (latencyRates[index] ?? 0) + (computeRate(`bucket ${index}`, count) ?? 0);
     }
     for (const { shard, metrics } of worker.shards) {
-      const [turnRate, failedRate, overloadedRate] = [
-        "turns_total",
-        "failed_turns_total",
-        "overloaded_calls_total",
-      ].map((name) => computeRate(`${name} ${shard}`, metrics[name], initialShardValue));
+      const [turnRate, failedRate, overloadedRate] = Object.entries({
+        // A call to a ledger counts as a turn, as it does in the load ranking and in usage reports.
+        turns: metrics.turns_total + metrics.ledger_calls_taken_total,
+        failures: metrics.failed_turns_total,
+        refusals: metrics.overloaded_calls_total,
+      }).map(([name, value]) => computeRate(`${name} ${shard}`, value, initialShardValue));
       shards.set(shard, { shard, ...metrics, turnRate, failedRate, overloadedRate });
     }
   }

@@ -18,6 +18,40 @@ export function createElement(tag, properties, ...children) {
   return element;
 }
 
+const getNodeKey = (node) => (node.nodeName === "TR" ? `TR ${node.firstChild.textContent}` : node.nodeName);
+
+function updateNode(node, newNode) {
+  if (node.nodeType === Node.TEXT_NODE) {
+    if (node.data !== newNode.data) node.data = newNode.data;
+    return node;
+  }
+  for (const name of node.getAttributeNames()) if (!newNode.hasAttribute(name)) node.removeAttribute(name);
+  for (const { name, value } of newNode.attributes)
+    if (node.getAttribute(name) !== value) node.setAttribute(name, value);
+  node.onclick = newNode.onclick;
+  updateChildren(node, [...newNode.childNodes]);
+  return node;
+}
+
+/** Like `replaceChildren`, but changes only what differs, so that selected text stays selected. A row is identified by its first cell. */
+export function updateChildren(parent, newChildren) {
+  const oldChildren = Map.groupBy(parent.childNodes, getNodeKey);
+  const children = newChildren.map((newChild) => {
+    const child = oldChildren.get(getNodeKey(newChild))?.shift();
+    return child ? updateNode(child, newChild) : newChild;
+  });
+  for (const child of [...oldChildren.values()].flat()) child.remove();
+  let nextChild = parent.firstChild;
+  for (const child of children) {
+    // A node that moves loses the selection, so the nodes before a selected one move instead.
+    if (child !== nextChild && child.parentNode === parent && getSelection().containsNode(child, true)) {
+      while (nextChild !== child) (nextChild = nextChild.nextSibling).previousSibling.remove();
+    }
+    if (child === nextChild) nextChild = child.nextSibling;
+    else parent.insertBefore(child, nextChild);
+  }
+}
+
 export const createBadge = (condition, text = condition) =>
   createElement("span", { className: `badge ${condition}` }, text);
 export const createNote = (text) => createElement("p", { className: "note" }, text);
@@ -73,9 +107,9 @@ export function createTable(columns, rows, emptyText) {
     createRow("th", (column) => column.title),
   );
   const table = createElement("div", {}, createElement("table", {}, head, createElement("tbody", {}, ...bodyRows)));
-  const showMoreRows = () => {
+  const showMoreRows = (event) => {
     shownRowCounts.set(tableKey, shownRowCount + PAGE_ROW_COUNT);
-    table.replaceWith(createTable(columns, rows, emptyText));
+    event.target.parentElement.replaceWith(createTable(columns, rows, emptyText));
   };
   if (rows.length > shownRowCount) {
     table.append(

@@ -30,8 +30,9 @@ const AUDIT_PAGE_LEDGER_COUNT: usize = 50;
 const RANKED_ROW_COUNT: usize = 10;
 const MAX_NAME_COUNT: usize = 100;
 /// The console polls every shard of the cluster, so it gets only what it shows. `/metrics` has the rest.
-const SHARD_METRICS: [Metric; 6] = [
+const SHARD_METRICS: [Metric; 7] = [
     Metric::TurnsTotal,
+    Metric::LedgerCallsTakenTotal,
     Metric::FailedTurnsTotal,
     Metric::OverloadedCallsTotal,
     Metric::Vats,
