@@ -3,15 +3,17 @@
 use std::collections::HashMap;
 use std::io::{self, Write};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use kenvat_client::Reference;
 use kenvat_client::json::parse_integer;
+use kenvat_client::names::find_account;
 use kenvat_client::objects::Administration;
 use kenvat_client::usage::{UsageOptions, UsagePeriod, UsageRow};
+use kenvat_protocol::{Role, VatId};
 use serde::Serialize;
 
 use crate::connection::ConnectionArguments;
-use crate::objects::{find_account, list_items};
+use crate::objects::list_items;
 use crate::output::{Output, RecordFormat, escape_cell, format_time, ignore_closed_output};
 use crate::time_arguments::parse_report_time;
 
@@ -71,10 +73,14 @@ impl ReportArguments {
         ensure!(all || name.is_some(), "name the account to report, or pass --all");
         ensure!(until.is_none() || since < until, "--until must be after --since");
         let (account, names): (_, HashMap<u64, String>) = match name {
-            Some(name) => {
-                let info = find_account(&Administration(root.clone()), &name).await?;
-                (Some(info.account), [(info.account, info.name)].into())
-            }
+            Some(name) => match find_account(&Administration(root.clone()), &name).await? {
+                Some(info) => (Some(info.account), [(info.account, info.name)].into()),
+                // The rows of a deleted account stay.
+                None => {
+                    let id = name.parse().ok().filter(|&id| VatId(id).role() == Some(Role::Account));
+                    (Some(id.with_context(|| format!("no account has the name or id {name:?}"))?), HashMap::new())
+                }
+            },
             None => {
                 let accounts = list_items(root, "list_accounts", None).await?.into_iter();
                 (

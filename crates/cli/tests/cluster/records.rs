@@ -170,3 +170,17 @@ async fn events_record_each_change_of_nodes_settings_and_accounts_once() -> Resu
     }
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn usage_of_a_deleted_account_is_reported_by_its_id() -> Result<()> {
+    let fixture = Fixture::start(3).await?;
+    fixture.spawn_vat(COUNTER, None).await?;
+    for arguments in ["account create heir", "account delete tester --sweep-to heir"] {
+        fixture.build_admin_command(arguments).capture_output(true)?;
+    }
+    let id = fixture.home.0.vat();
+    let rows = read_json_lines(fixture.build_admin_command(&format!("account usage {id} --since 1d")))?;
+    assert_eq!(Vec::from_iter(rows.iter().map(|row| row["turn_count"].as_u64())), [Some(1)]);
+    fixture.build_admin_command("account usage tester --since 1d").assert_fails_with("no account has the name");
+    Ok(())
+}

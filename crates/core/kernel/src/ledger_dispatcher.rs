@@ -7,7 +7,7 @@ use kenvat_ledger::ids::{Owner, get_service_vat};
 use kenvat_protocol::abi::{ATTEST_METHOD, is_delegated_session_id};
 use kenvat_protocol::message::{Message, MessageKind};
 use kenvat_protocol::state::StateError;
-use kenvat_protocol::{CodeHash, Role, ShardId};
+use kenvat_protocol::{CodeHash, Role, ShardId, Timestamp};
 use kenvat_shard_state::cost::{Credit, FUEL_PER_NANOSECOND, get_fuel_cost};
 use kenvat_shard_state::{Admission, Flow, Payer, WorkKind, create_overload_refusal, send_attestation};
 
@@ -132,7 +132,8 @@ impl LedgerDispatcher<'_, '_> {
                 break;
             }
         }
-        let timeout = self.services.find_ledger_timeout();
+        let has_periods = self.services.router.ledger.as_ref().is_some_and(|ledger| ledger.may_have_periods());
+        let timeout = self.services.find_ledger_timeout().or(has_periods.then_some(Timestamp::MAX));
         self.services.vats.set_service_deadline(timeout);
         Ok(())
     }

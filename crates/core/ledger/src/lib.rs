@@ -204,6 +204,11 @@ impl LedgerService {
         deadlines_us.into_iter().flatten().min()
     }
 
+    /// Returns whether an answer can depend on the steady time although [`Self::next_deadline_us`] has none.
+    pub fn may_have_periods(&self) -> bool {
+        self.store.may_have_periods
+    }
+
     /// Returns the number of unfinished calls of this shard's vats and sessions, and of the offers that wait for their flows.
     pub fn waiting_call_count(&self) -> usize {
         self.entry.call_count() + self.outbox.message_count()

@@ -188,7 +188,10 @@ impl Operation<'_> {
     ) -> Result<Verdict, Failure> {
         let Some(policy) = &settings.policy else { return Ok(Verdict::Unrequested) };
         let (requester, account) = (Requester::from_step(id, call), call.owner.account);
-        if let Requester::Step { ledger, owner, weight, .. } = requester {
+        // A Wasm ledger has admitted a converted call, and its request may still fill the policy's flow.
+        if !call.is_converted
+            && let Requester::Step { ledger, owner, weight, .. } = requester
+        {
             let get_waiting_weight = |scope| self.service.verdicts.get_weight(ledger, scope);
             let quota = self.host.get_quotas(account)?.max_open_offers;
             self.service.store.check_offer_weight(ledger, owner, (weight, quota), get_waiting_weight, self.host)?;
@@ -203,7 +206,9 @@ impl Operation<'_> {
                 outgoing::Call::new(ObjectReference::new(policy.vat, policy.object_id), ATTEST_METHOD, &NoArguments)
             }
         };
-        self.host.get_admission().admit_call(call.ledger, Flow { target: policy.vat, account }, false)?;
+        if !call.is_converted {
+            self.host.get_admission().admit_call(call.ledger, Flow { target: policy.vat, account }, false)?;
+        }
         let deadline_us = self.send_request(request, (call_id, account), requester, settings);
         Ok(Verdict::Awaited { deadline_us, policy: policy.vat })
     }

@@ -32,6 +32,7 @@ const UNREPORTED_GRANT_BYTES: u64 = 8 << 20;
 const GRANT_STEP_BYTES: u64 = 1 << 20;
 /// The most accounts that one batch writes for their counters.
 const MAX_COUNTER_WRITE_COUNT: usize = 1024;
+const REWOUND_ACCOUNTS_PER_STEP: usize = 64;
 
 /// What one account uses. Turns of system contracts count for the account that caused them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -103,6 +104,9 @@ pub struct Accounts {
     default_quotas: Quotas,
     accounts: HashMap<AccountId, Account>,
     dirty_accounts: Vec<AccountId>,
+    size_rewind_cursor: Option<AccountId>,
+    /// The accounts of the open batch, with the keys of their undone sizes.
+    rewound_sizes: Vec<(AccountId, Vec<StateKey>)>,
     /// The accounts whose counters have changed, each after the time of the last batch before that.
     counted_accounts: VecDeque<(Timestamp, AccountId)>,
     last_batch_time: Timestamp,
@@ -145,6 +149,8 @@ impl Accounts {
             handover_end: Timestamp::ZERO,
             disk_pool: DiskPool::default(),
             granted_bytes: 0,
+            size_rewind_cursor: None,
+            rewound_sizes: Vec::new(),
         }
     }
 
@@ -169,6 +175,31 @@ impl Accounts {
             if account.usage.get_billed_bytes(id) > 0 {
                 self.load_account(id, state)?;
                 self.modify_account(id);
+            }
+        }
+        Ok(())
+    }
+
+    /// Starts a search for stored sizes whose dates a reset of the time has left in the future. That reset must have committed.
+    pub fn start_size_rewind(&mut self) {
+        self.size_rewind_cursor = Some(AccountId(0));
+    }
+
+    pub fn is_size_rewind_due(&self) -> bool {
+        self.size_rewind_cursor.is_some()
+    }
+
+    /// Continues that search for some accounts.
+    #[cold]
+    pub fn rewind_sizes(&mut self, time_us: u64, state: &mut dyn StateReader) -> Result<(), StateError> {
+        for _ in 0..REWOUND_ACCOUNTS_PER_STEP {
+            let Some(first) = self.size_rewind_cursor.take() else { break };
+            let Some((id, is_ahead)) = StoredSize::find_next_account(first, time_us, state)? else { break };
+            self.size_rewind_cursor = id.0.checked_add(1).map(AccountId);
+            if is_ahead {
+                self.load_account(id, state)?;
+                let undone_keys = self.modify_account(id).stored_size.rewind_size(id, time_us, state)?;
+                self.rewound_sizes.push((id, undone_keys));
             }
         }
         Ok(())
@@ -443,6 +474,10 @@ impl Accounts {
             self.modify_account(id).has_unwritten_counters = false;
         }
         self.disk_pool.update_earnings(batch, now);
+        for (id, undone_keys) in self.rewound_sizes.drain(..) {
+            undone_keys.into_iter().for_each(|key| batch.delete(key));
+            batch.put(StoredSize::get_current_key(id), &encode_value(&self.accounts[&id].stored_size));
+        }
         let previous_granted_bytes = self.granted_bytes;
         for id in self.dirty_accounts.drain(..) {
             let account = self.accounts.get_mut(&id).expect("a dirty account is loaded");

@@ -57,6 +57,9 @@ impl Vats {
     pub fn open(shard: ShardId, standby: Option<Standby>, context: &mut VatContext) -> Result<Self, StateError> {
         let mut vats = Self { table: HashMap::default(), shared: Shared::open(shard, context)? };
         standby.map_or(Ok(()), |standby| vats.adopt_standby(standby, context.clock.now))?;
+        if vats.shared.clock.time().origin.generation > 0 {
+            vats.shared.accounts.start_size_rewind();
+        }
         vats.open_inboxes(context)?;
         vats.open_upgrades(context)?;
         vats.resume_export(context)?;
@@ -186,6 +189,9 @@ impl Vats {
         }
         if shared.pause.is_some() {
             return shared.scheduling.next_paused_deadline().min(shared.resident_set.next_deadline());
+        }
+        if shared.accounts.is_size_rewind_due() {
+            return Timestamp::ZERO;
         }
         shared
             .scheduling

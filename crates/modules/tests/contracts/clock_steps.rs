@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use kenvat_harness::HarnessOptions;
 use kenvat_interface::{Handle, IdempotencyKey, NoArguments, Receipt, Result, Statement, Status, Terms};
+use kenvat_protocol::operator::{ShardAnswer, ShardQuery};
+use kenvat_protocol::usage::{UsageAnswer, UsageKey, UsageQuery};
 
 use crate::market::{Market, TEST_AGENT, UNITS, assert_error};
 
@@ -199,4 +201,48 @@ fn reference_that_has_expired_on_one_shard_stays_expired_on_an_idle_one() -> Res
         market.assert_balance(new_purse, 1000);
     }
     Ok(())
+}
+
+fn sum_stored_byte_hours(market: &mut Market) -> u64 {
+    let query = ShardQuery::Usage(UsageQuery {
+        account: None,
+        is_by_vat: false,
+        first_hour: 0,
+        end_hour: u64::MAX,
+        period_hours: 1,
+        start: UsageKey::default(),
+        max_row_count: 1000,
+        awaited_serial: Some(0),
+    });
+    let shards = market.cluster().shard_ids();
+    let read_shard = |shard| match market.cluster().query_shard(shard, &query) {
+        Some(ShardAnswer::Usage(UsageAnswer::Page { stored_byte_hours, .. })) => stored_byte_hours,
+        answer => panic!("{answer:?}"),
+    };
+    shards.flat_map(read_shard).map(|(_, byte_hours)| byte_hours).sum()
+}
+
+#[test]
+fn size_that_changes_while_the_clocks_are_ahead_is_billed_from_the_reset() {
+    const JOURNAL_BYTES: u64 = 512 * 10_000;
+    for (has_failover, journal_count) in [(false, 1), (false, 2), (true, 1), (true, 2)] {
+        let mut market = Market::default();
+        let enable_journal = |market: &mut Market| {
+            let mint = market.open_ledger(UNITS).mint;
+            market.call::<()>(mint, "enable_journal", &(10_000,)).unwrap();
+        };
+        jump_ahead(&mut market, false, enable_journal);
+        market.cluster().reset_time();
+        market.advance_time(Duration::from_secs(1));
+        // The operator's command repeats its request until the reset has committed.
+        if has_failover {
+            market.crash_all_shards()
+        } else {
+            market.cluster().repeat_time_reset()
+        }
+        (1..journal_count).for_each(|_| enable_journal(&mut market));
+        market.advance_time(180 * MINUTE);
+        let hourly_bytes = sum_stored_byte_hours(&mut market) / 3;
+        assert!(hourly_bytes.abs_diff(journal_count * JOURNAL_BYTES) < JOURNAL_BYTES / 100, "{hourly_bytes}");
+    }
 }

@@ -3,11 +3,14 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use kenvat_harness::{ShardId, SpawnOptions};
 use kenvat_interface::{Data, Encode, Handle, HoldInfo, LedgerOptions, NoArguments, Page, PurseInfo, Result, Status};
+use kenvat_modules::CURRENCY_ISSUER;
 use kenvat_protocol::Timestamp;
 
 use crate::ledger_conversion::{convert_ledgers, open_released_market};
 use crate::market::{Market, UNITS, assert_error, create_terms};
+use crate::partitions::list_partitions;
 
 const ENTRY_COUNT: usize = 600;
 
@@ -223,4 +226,27 @@ fn known_issue_converted_key_returns_no_purse_after_a_revocation_by_the_wasm_led
     let purse = market.call(home, "revoke_purse", &(purse,)).unwrap();
     convert_ledgers(&mut market);
     assert_error(withdraw_with_key(&mut market, purse), Status::Conflict, "before the source was revoked");
+}
+
+#[test]
+fn calls_that_wait_for_a_verdict_are_not_admitted_again() -> Result {
+    const CALL_COUNT: u64 = 20_000;
+    let (mut market, options) =
+        (open_released_market(3), SpawnOptions { shard: Some(ShardId(1)), ..Default::default() });
+    let home = market.home;
+    let policy = market.spawn_with_options(home, CURRENCY_ISSUER, &NoArguments, options)?.root;
+    let ledger = market.open_partitioned_ledger(3, Some(policy));
+    let partition = list_partitions(&mut market).iter().position(|vat| vat.shard() != ShardId(1)).unwrap();
+    let [source, destination]: [Handle; 2] =
+        [1000, 0].map(|amount| market.call(ledger.treasury, "withdraw", &(amount, partition)).unwrap());
+    market.cluster().stop_shard(ShardId(1));
+    let calls = Vec::from_iter((0..CALL_COUNT).map(|index| {
+        market.advance_time(Duration::from_micros(200));
+        market.start_call(source, "transfer", &(destination, u64::from(index % 20 == 0)))
+    }));
+    market.advance_time(Duration::from_secs(1));
+    convert_ledgers(&mut market);
+    calls.into_iter().try_for_each(|call| market.wait_for_reply::<()>(call))?;
+    market.assert_balance(destination, 1000);
+    Ok(())
 }

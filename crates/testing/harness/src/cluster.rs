@@ -7,6 +7,7 @@ use std::time::Duration;
 use kenvat_kernel::{DiskUse, KernelInput, Runtime, Shard, StorageAllowance};
 use kenvat_protocol::client::ClientAddress;
 use kenvat_protocol::cluster::AdminToken;
+use kenvat_protocol::operator::{ShardAnswer, ShardQuery};
 use kenvat_protocol::session::{SessionRequest, SessionResponse};
 use kenvat_protocol::state::MemoryState;
 use kenvat_protocol::status::ShardStatus;
@@ -87,12 +88,27 @@ impl Cluster {
 
     /// Asks every running shard to reset its time, as `kenvat cluster reset-time --yes` does.
     pub fn reset_time(&mut self) {
+        self.request_time_reset(1);
+    }
+
+    /// Repeats that request, as the command does until every shard has committed it.
+    pub fn repeat_time_reset(&mut self) {
+        self.request_time_reset(0);
+    }
+
+    fn request_time_reset(&mut self, generation_step: u32) {
         let (clock, max_lead) = (self.clock(), Duration::from_secs(2));
-        let generation = 1 + self.get_statuses().map(|status| status.time_generation).max().unwrap_or(0);
+        let generation = generation_step + self.get_statuses().map(|status| status.time_generation).max().unwrap_or(0);
         let highest_time_us = self.get_statuses().map(|status| status.time_us).max().unwrap_or(0);
         for host in &mut self.hosts {
             host.call_shard(clock, |shard, context| shard.reset_time(max_lead, (generation, highest_time_us), context));
         }
+    }
+
+    /// Answers an operator's `query` from the present state of the running `shard`.
+    pub fn query_shard(&mut self, shard: ShardId, query: &ShardQuery) -> Option<ShardAnswer> {
+        let clock = self.clock();
+        self.get_host(shard).call_shard(clock, |shard, context| shard.answer_query(query, context))
     }
 
     pub fn admin_token(&self) -> Token {

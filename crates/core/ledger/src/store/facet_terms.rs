@@ -89,6 +89,7 @@ impl Store {
         let Some(row) = self.find_facet_row(facet, host)?.filter(|_| period_us.is_some() || subject.is_some()) else {
             return Ok(());
         };
+        self.may_have_periods |= period_us.is_some();
         let origin_us = host.get_steady_time_us();
         let period = period_us.map(|length_us| Period { limit: row.value, length_us, origin_us, index: 0 });
         let subject = subject.map(|subject| (owner.account, subject));

@@ -30,7 +30,8 @@ mod usage;
 
 use std::sync::Arc;
 
-use kenvat_protocol::state::{StateError, StateReader, WriteBatch};
+use kenvat_protocol::state::{StateError, StateKey, StateReader, WriteBatch};
+use kenvat_protocol::tables::FACET_TERMS;
 use kenvat_protocol::{BatchId, ShardId};
 #[cfg(doc)]
 use kenvat_shard_state::{Failure, Host};
@@ -88,10 +89,12 @@ pub struct Store {
     keys: Keys,
     /// Present while an audit counts the records.
     totals_scan: Option<Box<TotalsScan>>,
+    /// Whether a spending facet may have a period, which passes without a timer.
+    pub may_have_periods: bool,
 }
 
 impl Store {
-    /// Opens the committed state. It reads the resident holds and three other records, whatever the number of purses.
+    /// Opens the committed state. It reads the resident holds and four other records, whatever the number of purses.
     pub fn open(shard: ShardId, options: StoreOptions, state: &mut dyn StateReader) -> Result<Self, StateError> {
         Ok(Self {
             shard,
@@ -101,6 +104,7 @@ impl Store {
             holds: Holds::open(options.max_resident_hold_count, state)?,
             keys: Keys::open(state)?,
             totals_scan: None,
+            may_have_periods: records::find_first_key(StateKey::get_prefix_range(FACET_TERMS, &[]), state)?.is_some(),
         })
     }
 

@@ -10,6 +10,7 @@ use kenvat_protocol::usage::{HOUR_US, NO_VAT, UsageKey, UsageQuery};
 use serde::{Deserialize, Serialize};
 
 use super::rows::ACCOUNT_RETENTION_HOURS;
+use crate::StateOverlay;
 
 /// A change is recorded once it exceeds both this and the share [`MAX_ERROR_DIVISOR`] of the size. Every offer changes
 /// the size a little.
@@ -54,13 +55,38 @@ impl StoredSize {
         if error_bytes == 0 || error_bytes <= MAX_ERROR_BYTES.max(size_bytes / MAX_ERROR_DIVISOR) && !is_first_or_last {
             return;
         }
-        // The operator may have reset the time.
+        // The operator may have reset the time. The change is then dated at most an hour late, once `rewind_size` has run.
         let start_us = time_us.max(self.start_us);
         if *self == Self::default() || start_us / HOUR_US > self.start_us / HOUR_US {
             batch.put(create_key(account.0, start_us / HOUR_US), &encode_value(self));
         }
         *self = Self { size_bytes, start_us, earlier_byte_us: self.integrate_until(start_us) };
         batch.put(Self::get_current_key(account), &encode_value(self));
+    }
+
+    /// Forgets the changes in hours after that of `time_us`, which a reset of the time has undone. The caller then records the
+    /// present size, and writes the returned keys' deletion and this value. All earlier changes must have committed.
+    pub fn rewind_size(
+        &mut self,
+        account: AccountId,
+        time_us: u64,
+        state: &mut dyn StateReader,
+    ) -> Result<Vec<StateKey>, StateError> {
+        let range = create_key(account.0, time_us / HOUR_US + 1)..=create_key(account.0, CURRENT_HOUR - 1);
+        let records = StateOverlay::default().scan_records::<Self>(state, range, usize::MAX)?;
+        *self = records.first().map_or(*self, |&(_, size)| size);
+        Ok(records.into_iter().map(|(key, _)| key).collect())
+    }
+
+    /// Returns the first account from `first` on that has a size, and whether that changed in an hour after that of `time_us`.
+    pub fn find_next_account(
+        first: AccountId,
+        time_us: u64,
+        state: &mut dyn StateReader,
+    ) -> Result<Option<(AccountId, bool)>, StateError> {
+        let Some((account, ..)) = find_next_record(first.0, 0, state)? else { return Ok(None) };
+        let size = Self::read_current(AccountId(account), state)?;
+        Ok(Some((AccountId(account), size.start_us / HOUR_US > time_us / HOUR_US)))
     }
 
     fn integrate_until(self, time_us: u64) -> u128 {

@@ -34,7 +34,7 @@ impl Vats {
         (generation, highest_time_us): (u32, u64),
         context: &mut VatContext,
     ) -> Result<ResetOutcome, StateError> {
-        let Shared { clock, overlay, scheduling, .. } = &mut self.shared;
+        let Shared { clock, overlay, scheduling, accounts, .. } = &mut self.shared;
         let outcome = clock.reset_time(
             max_lead,
             (generation, highest_time_us),
@@ -43,8 +43,12 @@ impl Vats {
             overlay,
             context.state,
         )?;
-        if let ResetOutcome::Decreased { decrease_us } = outcome {
-            scheduling.wakeups.advance_ledger_deadlines(decrease_us, overlay);
+        match outcome {
+            ResetOutcome::Decreased { decrease_us } => {
+                scheduling.wakeups.advance_ledger_deadlines(decrease_us, overlay)
+            }
+            ResetOutcome::Committed => accounts.start_size_rewind(),
+            ResetOutcome::Uncommitted => {}
         }
         Ok(outcome)
     }

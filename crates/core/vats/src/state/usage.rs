@@ -38,7 +38,10 @@ impl Vats {
     /// Takes one step of the log's work, if it has any.
     #[inline]
     pub fn maintain_usage_log(&mut self, context: &mut VatContext) -> Result<(), StateError> {
-        let Shared { usage_log, clock, overlay, .. } = &mut self.shared;
+        let Shared { usage_log, clock, overlay, accounts, .. } = &mut self.shared;
+        if accounts.is_size_rewind_due() {
+            accounts.rewind_sizes(clock.time_us(), context.state)?;
+        }
         if !usage_log.is_step_due() {
             return Ok(());
         }

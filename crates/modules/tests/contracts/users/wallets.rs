@@ -6,6 +6,8 @@ use kenvat_interface::{
     WalletContents, WalletOptions, WalletPurse,
 };
 use kenvat_modules::SWAP_AGENT;
+use kenvat_protocol::state::{StateKey, StateReader, WriteBatch};
+use kenvat_protocol::tables::TOKEN_EXPIRIES;
 
 use super::{DAY_US, create_faulty_market, create_options, export_expiring_token, list_items, log_in};
 use crate::market::{ITEMS, Ledger, Market, TEST_AGENT, UNITS, assert_error, create_terms};
@@ -91,6 +93,24 @@ fn limit_is_renewed_each_period_and_a_refund_restores_only_its_own() -> Result {
     market.cluster().set_clock_offset(5 * DAY_US as i64);
     market.advance_time(Duration::from_secs(60));
     assert_eq!(market.query::<u64>(facet, "get_spending_limit"), 10, "a step of the clocks starts no period");
+    Ok(())
+}
+
+#[test]
+fn restart_of_an_idle_shard_delays_a_period_by_at_most_a_minute() -> Result {
+    let mut market = Market::default();
+    let ledger = market.open_ledger(UNITS);
+    let (purse, payee) = (market.open_purse(ledger, 900), market.open_purse(ledger, 0));
+    let facet = market.call(purse, "create_spending_facet", &(100, DAY_US))?;
+    for _ in 0..2 {
+        market.transfer(facet, payee, 100)?;
+        market.advance_time(Duration::from_micros(DAY_US) + Duration::from_secs(61));
+        // A worker that sees a step of the clocks, like one that has just started, believes only the saved time.
+        let offset_us = market.cluster().restart_count() as i64 + 1;
+        market.cluster().set_clock_offset(offset_us * 1_000_000);
+        market.crash_all_shards();
+        assert_eq!(market.query::<u64>(facet, "get_spending_limit"), 100);
+    }
     Ok(())
 }
 
@@ -264,4 +284,26 @@ fn restore_revokes_the_tokens_but_keeps_the_wallet_and_its_spending() -> Result 
     market.advance_time(Duration::from_micros(DAY_US + 1_000_000));
     assert_eq!((market.query::<u64>(spending, "get_spending_limit"), count_tokens(&mut market)), (9, 2));
     Ok(())
+}
+
+#[test]
+#[should_panic(expected = "the expired token is listed")]
+fn known_issue_token_from_before_the_index_of_expiries_ends_at_its_expiry() {
+    let mut market = Market::default();
+    let purse = market.open_ledger(UNITS).treasury;
+    let token_count = count_tokens(&mut market);
+    export_expiring_token(&mut market, purse, 1, 60_000_000).unwrap();
+    for shard in market.cluster().shard_ids() {
+        market.cluster().stop_shard(shard);
+        let (state, mut batch) = (market.cluster().get_state(shard), WriteBatch::default());
+        let delete_key = &mut |key, _: &[u8]| {
+            batch.delete(key);
+            std::ops::ControlFlow::Continue(())
+        };
+        state.scan_range(StateKey::get_prefix_range(TOKEN_EXPIRIES, &[]), delete_key).unwrap();
+        state.apply_batch(&batch.into_bytes()).unwrap();
+        market.cluster().start_shard(shard);
+    }
+    market.advance_time(Duration::from_secs(120));
+    assert_eq!(count_tokens(&mut market), token_count, "the expired token is listed");
 }

@@ -29,7 +29,7 @@ use crate::{BackupStore, Progress};
 
 #[derive(Clone, Debug, Default)]
 pub struct SalvageOptions {
-    /// The members of the cluster that may have no copy.
+    /// The members of the cluster whose last directories are gone. They have no copy, or an earlier snapshot.
     pub lost_nodes: BTreeSet<NodeId>,
     /// Node ids or names of copies. A forked shard continues on their side.
     pub preferred_copies: Vec<String>,
@@ -191,8 +191,9 @@ fn select_replicas(
     let mut candidates: BTreeMap<ShardId, Vec<Candidate>> = BTreeMap::new();
     for copy in copies {
         let is_preferred = options.preferred_copies.iter().any(|name| is_named(copy, name));
+        let is_outdated = options.lost_nodes.contains(&copy.node);
         for replica in &copy.replicas {
-            candidates.entry(replica.shard).or_default().push(Candidate { copy, replica, is_preferred });
+            candidates.entry(replica.shard).or_default().push(Candidate { copy, replica, is_preferred, is_outdated });
         }
     }
     let (mut replicas, mut fork_lines) = (BTreeMap::new(), String::new());

@@ -11,6 +11,8 @@ pub(super) struct Candidate<'a> {
     pub replica: &'a ReplicaCopy,
     /// Whether the operator has chosen this copy's side of any fork.
     pub is_preferred: bool,
+    /// Whether the operator has said that the node's last directory is gone, so that this is an earlier snapshot.
+    pub is_outdated: bool,
 }
 
 pub(super) struct Selection<'a> {
@@ -48,8 +50,12 @@ pub(super) fn select_replica<'a>(candidates: &[Candidate<'a>]) -> Result<Option<
         return Err(Fork([list_names(deciding.collect()), list_names(forked)]));
     }
     // Every entry after this membership was committed by at least two of its electors.
-    let is_intact =
-        |worker: WorkerId| agreeing.iter().any(|other| other.replica.worker == worker && other.replica.log.is_complete);
+    // A complete copy beside an incomplete one may be a snapshot from before the loss.
+    let is_intact = |worker: WorkerId| {
+        let is_current = |other: &Candidate| other.replica.log.is_complete && !other.is_outdated;
+        agreeing.iter().any(|other| other.replica.worker == worker)
+            && candidates.iter().filter(|other| other.replica.worker == worker).all(is_current)
+    };
     let missing_count = highest.replica.log.membership.electors().filter(|&worker| !is_intact(worker)).count();
     Ok(Some(Selection {
         replica: highest.replica,

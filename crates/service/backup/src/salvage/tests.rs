@@ -56,3 +56,28 @@ async fn accepts_a_loss_before_and_after_the_conversion_of_ledgers() {
         plan_salvage(formats, true).await.unwrap();
     }
 }
+
+/// Returns whether a shard on nodes 1 to 3 is proven, with one copy for each node id and `is_complete` in `copies`.
+async fn is_shard_proven(copies: &[(u32, bool)], lost_nodes: &[u32]) -> Result<bool> {
+    let (collection, shard) = (BackupStore::new_in_memory(), ShardId(1));
+    for (index, &(node, is_complete)) in (0..).zip(copies) {
+        let (node, id, mut log) = (NodeId(node), [index; 8], kenvat_replication::LogSummary::default());
+        (log.last.index, log.is_complete) = (1, is_complete);
+        log.membership.voters = (1..=3).map(|node| WorkerId::new(NodeId(node), 0)).collect();
+        let parts = PartWriter::new(&collection, id, shard).finish_parts().await?.0;
+        let replicas = vec![ReplicaCopy { id, worker: WorkerId::new(node, 0), shard, log, parts }];
+        let (name, cluster_id, knowledge) = (format!("{node}-{index}"), "cluster".to_owned(), MapKnowledge::default());
+        let copy = NodeCopy { name, node, cluster_id, unix_time_s: 0, knowledge, replicas, faults: Vec::new() };
+        collection.write_node_copy(&copy).await?;
+    }
+    let options = SalvageOptions { lost_nodes: lost_nodes.iter().copied().map(NodeId).collect(), ..Default::default() };
+    Ok(Salvage::plan(&collection, &options, &Progress::default()).await?.report.unproven_shards.is_empty())
+}
+
+#[tokio::test]
+async fn snapshot_of_a_lost_directory_proves_nothing() -> Result<()> {
+    assert!(is_shard_proven(&[(1, true), (2, true)], &[3]).await?);
+    assert!(!is_shard_proven(&[(1, true), (2, true)], &[2, 3]).await?);
+    assert!(!is_shard_proven(&[(1, true), (2, true), (2, false)], &[3]).await?);
+    Ok(())
+}
