@@ -1,8 +1,8 @@
 //! A call through a reference that the caller was never given is refused.
 
 use kenvat_protocol::Status;
-use kenvat_protocol::abi::{ATTEST_METHOD, Handle, Syscall};
-use kenvat_protocol::message::{MessageKind, ObjectReference, Reference};
+use kenvat_protocol::abi::{ATTEST_METHOD, Handle, MAX_MESSAGE_REFERENCES, Syscall};
+use kenvat_protocol::message::{Message, MessageKind, ObjectReference, Reference};
 
 use crate::harness::*;
 use crate::program::*;
@@ -170,4 +170,18 @@ fn kernel_attests_the_code_without_a_turn() {
     let code_hash = kenvat_protocol::CodeHash::from_code(&build_module(&[])).to_string();
     assert_eq!(attestation, Attestation { role: "contract".into(), code_hash, is_upgradable: true });
     assert_eq!(harness.get_metric("turns_total"), 1);
+}
+
+#[test]
+fn contract_passes_on_a_message_with_the_most_references_of_the_largest_restriction() {
+    let mut harness = Harness::new();
+    let vat = harness.spawn_contract(&[]);
+    let methods = Some((0..32).map(|index| format!("{index:064}")).collect());
+    let reference = Reference::Object(ObjectReference::new(CALLER, 1).attenuate(methods, None).unwrap());
+    let handles = [Literal(CONTENT_ADDRESS), Literal(MAX_MESSAGE_REFERENCES as u64)];
+    let program = Program::new().send_call(Send { handles, ..Send::to(create_own_handle(Literal(5))) });
+    let references = vec![reference; MAX_MESSAGE_REFERENCES].into();
+    let output = harness.run_message(Message { references, ..create_call(vat, &program) });
+    assert_eq!(get_results(output.last().unwrap()), [0]);
+    assert_eq!(output[0].references.len(), MAX_MESSAGE_REFERENCES);
 }

@@ -11,7 +11,7 @@ use kenvat_shard_state::{Accounts, MessageSink, StateOverlay};
 
 use super::crash_defense::{Activity, ActivityRecorder};
 use super::input::Input;
-use super::syscalls::{MESSAGE_FUEL, RandomSource, TurnEffects, TurnHost, create_disk_failure};
+use super::syscalls::{MESSAGE_FUEL, RandomSource, TurnEffects, TurnHost, create_disk_failure, get_forwarding_fuel};
 use super::turn::TURN_OVERHEAD_FUEL;
 use super::turn_budget::SyscallMeter;
 use crate::residency::instance::Instance;
@@ -105,7 +105,11 @@ impl GuestCall {
             |host: &mut dyn Host| executor.run_turn(heap, input.get_encoded_length() as u32, self.limits, host);
         let mut turn =
             Activity::from_turn(self.vat, input).run_recorded(self.record_activity, || match self.max_syscall_fuel {
-                Some(max_fuel) => run_turn(&mut SyscallMeter { host: &mut host, max_fuel, fuel_used: 0 }),
+                Some(max_fuel) => {
+                    // Any message that a vat can receive, it can also pass on.
+                    let max_fuel = max_fuel + get_forwarding_fuel(input);
+                    run_turn(&mut SyscallMeter { host: &mut host, max_fuel, fuel_used: 0 })
+                }
                 None => run_turn(&mut host),
             });
         // A turn that ran out of the worker's fuel runs again as a job, which decides about it.

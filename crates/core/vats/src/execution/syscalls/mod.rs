@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use kenvat_protocol::abi::{Handle, InputKind, MAX_LOG_BYTES, MAX_PAYLOAD_BYTES, Quota, Syscall};
-use kenvat_protocol::message::{Message, ObjectReference, ShardTime};
+use kenvat_protocol::message::{Message, ObjectReference, Reference, ShardTime};
 use kenvat_protocol::state::{StateError, StateKey, StateReader};
 use kenvat_protocol::{AccountId, OverloadCause, Status, VatId};
 use kenvat_sandbox::limits::MAX_SCRIPT_SECTION_NAME_BYTES;
@@ -447,6 +447,15 @@ pub fn create_disk_failure(quota: &str) -> TurnFailure {
 pub fn get_restriction_bytes(object: &ObjectReference) -> u64 {
     let methods = object.restriction.iter().flat_map(|restriction| restriction.methods.iter().flatten());
     methods.map(|name| name.len() as u64).sum()
+}
+
+/// Returns what sending the references of `input` costs.
+pub fn get_forwarding_fuel(input: &Input<'_>) -> u64 {
+    let get_reference_weight = |reference: &Reference| match reference {
+        Reference::Object(object) => get_weight(object.restriction.as_deref()),
+        Reference::Reply(_) => get_weight(None),
+    };
+    input.references.iter().map(get_reference_weight).sum::<u64>() * REFERENCE_FUEL
 }
 
 /// Charges for sending `object`, or a right to reply if that is `None`. Returns an upper bound of its encoded size.
