@@ -10,7 +10,8 @@
 
 **Tests.** `sdk/typescript/test/tasks.test.ts` failed before.
 
-**Cost.** A turn for each woken method. A vat that holds a `Reply` has one timer, and collects at most once in 5 s per MiB of its heap.
+**Cost.** A turn for each woken method. A vat that holds a `Reply` has one timer, and collects at most once in 5 s per MiB of its heap:
+only if it has had a turn, and a caller has waited for that long.
 
 **What remains.** If a woken method exceeds its fuel or memory, the turn is undone and its `await` throws. A lock that was handed to it stays held unless that `await` is inside the
 `try`. JavaScript has no destructor that could release it, and the engine cannot learn at which statement the turn ended.

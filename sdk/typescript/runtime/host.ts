@@ -47,6 +47,8 @@ interface Host {
   writeChunk(): void;
   /** Returns the states after the last chunk. */
   readChunk(types: Schema): unknown[] | undefined;
+  /** Marks each right to reply that is unused, and each suspended method. Returns whether any of them was marked before. */
+  markWaitingReplies(): boolean;
   collectGarbage(): void;
   encodeText(text: string): Uint8Array;
   /** In a stream, it leaves out an incomplete character at the end. */

@@ -85,6 +85,17 @@ test("a call whose right to reply is dropped in a cyclic structure gets Abandone
   }
 });
 
+test("calls that wait only briefly cause no collection", async () => {
+  const { cluster, batcher } = await deployBatcher();
+  await batcher.createGarbage();
+  for (let index = 0; index < 20; index++) {
+    const calls = [batcher.runExclusively(false), batcher.runExclusively(false)];
+    await Promise.all(calls);
+    await cluster.advanceTime(1000);
+  }
+  assert.equal(await batcher.hasGarbage(), true);
+});
+
 test("an error that cannot be sent whole is truncated", async () => {
   const { batcher } = await deployBatcher();
   await assert.rejects(batcher.throwLongError(), {

@@ -6,7 +6,7 @@ use core::cell::{Cell, OnceCell};
 use core::ffi::{CStr, c_void};
 use core::{ptr, slice};
 
-use kenvat_abi::{Handle, InputHeader, InputKind, OverloadCause, Syscall};
+use kenvat_abi::{Handle, OverloadCause, Syscall};
 
 use crate::call::{ExportedObject, OBJECTS};
 use crate::decoder::Decoder;
@@ -41,8 +41,6 @@ pub enum Hook {
 
 const MAX_PARAMETER_COUNT: i32 = 3;
 const MAX_SYSCALL_WORDS: usize = 12;
-/// That of `../runtime/collection.ts`.
-const COLLECTION_TIMER_ID: u64 = 1;
 
 static HOOKS: VatLocal<OnceCell<Vec<Value>>> = VatLocal(OnceCell::new());
 /// Whether the turn has left something for [`Hook::FinishTurn`].
@@ -67,20 +65,13 @@ pub fn fail_turn(error: Value) -> ! {
     kernel::abort_turn("the contract has thrown a value that cannot be described")
 }
 
-/// Returns whether the input is a timer, or follows the failure of one.
-fn is_timer_input(header: &InputHeader) -> bool {
-    let kind = if header.kind == InputKind::Cleanup as u32 { header.status } else { header.kind };
-    kind == InputKind::Timer as u32
-}
-
 pub fn finish_turn() -> JsResult<()> {
     if HAS_TURN_STATE.get() {
         call_hook(Hook::FinishTurn, &[])?;
         HAS_TURN_STATE.set(false);
     }
     let (reply_count, method_count) = (STORED_REPLY_COUNT.get() as usize, tasks::SUSPENDED_METHODS.borrow().len());
-    let header = get_input().header;
-    if (reply_count > 0 || method_count > 0) && !(header.id == COLLECTION_TIMER_ID && is_timer_input(header)) {
+    if reply_count > 0 || method_count > 0 {
         let counts = [reply_count, method_count, allocator::get_used_bytes()];
         call_hook(Hook::ScheduleCollection, &counts.map(|count| Value::from_word(count as u64)))?;
     }
@@ -136,6 +127,7 @@ const NATIVES: &[(&CStr, Native)] = &[
     (c"readChunk", |arguments| {
         Ok(state::read_chunk(get_input(), Type(arguments[0].get_bits())).unwrap_or(Value::UNDEFINED))
     }),
+    (c"markWaitingReplies", |_| Ok(Value::from_bool(Reference::mark_waiting_replies()))),
     (c"collectGarbage", collect_garbage),
     (c"encodeText", |arguments| Ok(Value::from_bytes(arguments[0].to_text()?.bytes()))),
     (c"decodeText", |arguments| {

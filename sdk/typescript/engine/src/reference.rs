@@ -21,6 +21,8 @@ pub struct Reference {
     /// The methods that a script can call.
     pub interface: Interface,
     usage: Cell<Usage>,
+    /// See [`Self::mark_waiting_replies`].
+    is_marked: Cell<bool>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -41,7 +43,7 @@ pub fn register_class(prototype: Value) {
 }
 
 extern "C" fn finalize_reference(_: Runtime, object: RawValue) {
-    // SAFETY: `into_object` has stored a box in each object of this class.
+    // SAFETY: `Reference::wrap_handle` has stored a box in each object of this class.
     let reference = unsafe { Box::from_raw(JS_GetOpaque(object, CLASS_ID.get()).cast::<Reference>()) };
     let (handle, input) = (reference.take_handle(), kernel::get_input());
     if reference.is_reply() && handle != Handle::NONE && input.header.kind == InputKind::Cleanup as u32 {
@@ -54,29 +56,29 @@ extern "C" fn finalize_reference(_: Runtime, object: RawValue) {
 
 impl Reference {
     pub fn create_object(handle: Handle, interface: Interface) -> Value {
-        Self { handle: Cell::new(handle), interface, usage: Usage::Object.into() }.into_object()
+        Self::wrap_handle(handle, interface, Usage::Object)
     }
 
     /// The method of `task` counts as suspended until the result is used or freed. `handle` is [`Handle::NONE`] for a one-way call.
     pub fn create_reply(handle: Handle, task: u32) -> Value {
         tasks::SUSPENDED_METHODS.borrow_mut().insert(task);
-        let usage = Usage::MethodReply(task).into();
-        Self { handle: Cell::new(handle), interface: Interface::EMPTY, usage }.into_object()
+        Self::wrap_handle(handle, Interface::EMPTY, Usage::MethodReply(task))
     }
 
     pub fn create_stored_reply(handle: Handle) -> Value {
         STORED_REPLY_COUNT.update(|count| count + u32::from(handle != Handle::NONE));
-        Self { handle: Cell::new(handle), interface: Interface::EMPTY, usage: Usage::StoredReply.into() }.into_object()
+        Self::wrap_handle(handle, Interface::EMPTY, Usage::StoredReply)
     }
 
     pub fn is_reply(&self) -> bool {
         self.usage.get() != Usage::Object
     }
 
-    fn into_object(self) -> Value {
+    fn wrap_handle(handle: Handle, interface: Interface, usage: Usage) -> Value {
+        let reference = Self { handle: handle.into(), interface, usage: usage.into(), is_marked: false.into() };
         let object = Value::from_owned(call_quickjs!(JS_NewObjectClass, CLASS_ID.get()));
         // SAFETY: the finalizer takes the box back.
-        unsafe { JS_SetOpaque(object.raw(), Box::into_raw(Box::new(self)).cast()) };
+        unsafe { JS_SetOpaque(object.raw(), Box::into_raw(Box::new(reference)).cast()) };
         object
     }
 
@@ -100,6 +102,18 @@ impl Reference {
             Usage::StoredReply => STORED_REPLY_COUNT.update(|count| count - u32::from(handle != Handle::NONE)),
         }
         handle
+    }
+
+    /// Marks each right to reply that is unused, and each suspended method. Returns whether any of them was marked before.
+    pub fn mark_waiting_replies() -> bool {
+        let mut has_marked_reply = false;
+        Self::visit_all(&mut |reference| {
+            let is_method = matches!(reference.usage.get(), Usage::MethodReply(_));
+            if is_method || reference.is_reply() && reference.handle.get() != Handle::NONE {
+                has_marked_reply |= reference.is_marked.replace(true);
+            }
+        });
+        has_marked_reply
     }
 
     /// Visits every reference and right to reply of the vat. `visit` must not create or free a JavaScript object.

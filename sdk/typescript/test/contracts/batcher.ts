@@ -19,6 +19,7 @@ export default class Batcher {
   private tail: Promise<unknown> = Promise.resolve();
   private auction: Auction = { bids: [] };
   private lockWaiters: (() => void)[] | undefined;
+  private garbage: WeakRef<Auction> | undefined;
   private items: string[] = [];
   private wakeWorker = () => {};
   private wakePartner = () => {};
@@ -113,6 +114,15 @@ export default class Batcher {
     if (isDeferred) return deferReply((reply) => auction.bids.push({ auction, reply: reply as Reply }));
     return new Promise((resolve) => auction.bids.push({ auction, resolve }));
   }
+
+  /** Leaves a cycle that only a collection frees. */
+  createGarbage(): void {
+    const auction: Auction = { bids: [] };
+    auction.bids.push({ auction });
+    this.garbage = new WeakRef(auction);
+  }
+
+  hasGarbage = () => this.garbage?.deref() !== undefined;
 
   deleteAuction(): void {
     this.auction = { bids: [] };
