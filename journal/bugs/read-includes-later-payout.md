@@ -1,4 +1,4 @@
-# A waiting call saw the payout of its caller's later offer (partly open)
+# A waiting call saw the payout of its caller's later offer
 
 **Found by** the checker's ledger programs, in 1 of 1,551.
 
@@ -18,8 +18,27 @@ waited for the transfer, and then included the payout. In the same way, a transf
 The first version exempted earlier *offers* from the destination, because a trader that buys and sells then awaits their verdicts or round trips. That let a
 payout cover an offer that had to fail, so they count too.
 
-**Open.** A later offer between other purses can settle an earlier one, whose payout a call in between then sees. The agent is a second caller here. Preventing
-it needs the first option. The `known_issue` test is in `crates/core/ledger/tests/service/payouts.rs`.
+## Offers between other purses
+
+**Found by** independent tests of the ledger (cases `debit_uses_later_payout`, `verdict_blocks_offers_of_other_callers` and `deferred_offer_escapes_refund`).
+
+**Symptom.** A later offer between other purses settled an open one, whose payout then covered a transfer of 15 from a balance of 9. And since a deferral had no limit, a silent policy in one ledger kept
+an offer of another hidden from the operator, and other callers' offers behind it.
+
+| Option | Judgment |
+|---|---|
+| Defer the check behind all of the caller's undecided reads and debits, in any ledger | Exact, but any issuer's policy could then stop all offers of a session. |
+| The same with a timeout | The wrong answer returns with every slow verdict. |
+| Hold back only the payout's credit | The offer must carry the purses of its caller's waiting calls, which are unbounded for a backend, or each credit must ask the entry. The counterparty's payout then waits for a third shard or for a policy, and audits and quotas need a new kind of unit in transit. Designed, not built. |
+| Credit at once, and subtract the payout for the waiting calls | Wrong once another caller has spent it. |
+| **Defer for 1 s, and then guard the waiting steps** | Chosen. The offer opens when their shards have confirmed. A payout to the purse of a guarded step fails it with `Overloaded`, unless it is a debit that is covered without the payout. |
+
+A transfer whose credit has left is decided, so a payment *to* an unavailable shard defers nothing. Nor does a waiting debit on the entry's own shard that its purse covers. Without that
+exception, a trader with a tenth of its offers in a ledger with a policy had nearly all deferred, and `backlog_of_a_hot_agent_drains_after_a_failover` failed.
+
+**Cost.** An offer opens up to two commits later if its caller has a call in progress on another purse. While a caller has a read or a debit of a purse *on* an unavailable shard, its later
+offers are funded but do not open, because nothing can be guarded there. Before format version 5 there are no guards, so a verdict defers too. A trader whose purses are on its own shard and cover its offers has none deferred.
 
 **Tests.** `pipelined_calls_see_no_payout_of_a_later_offer`, `uncovered_offer_fails_before_the_payout_of_a_later_offer`,
-`offer_behind_a_waiting_call_of_its_destination_is_funded_and_delays_no_other_call`.
+`offer_behind_a_waiting_call_is_funded_and_opens_after_a_second`, `pipelined_calls_see_no_payout_of_an_open_offer_that_a_later_one_settles`,
+`payout_that_overtakes_slow_verdicts_fails_only_the_calls_whose_answers_it_would_change`.

@@ -1,6 +1,7 @@
 //! Opens offers, and refunds them.
 
 use kenvat_interface::{Amount, CloseReason, Decoder, Encode, Error, Group, Handle, OfferId, Terms};
+use kenvat_ledger::destination_check::AwaitedCheck;
 use kenvat_ledger::escrow_messages::FundedOffer;
 use kenvat_ledger::offer_extension::OfferExtension;
 use kenvat_ledger::settlement::{HoldId, build_refund, build_remainder_refund, create_opening_notice};
@@ -78,8 +79,16 @@ impl Operation<'_> {
             references: references.map(Reference::Object).into(),
             ..message.clone()
         };
-        let offer =
-            FundedOffer { id, hold, terms, is_delegated: false, has_journal, cut_number: 0, check: None, user: None };
+        let offer = FundedOffer {
+            id,
+            hold,
+            terms,
+            is_delegated: false,
+            has_journal,
+            cut_number: 0,
+            check: AwaitedCheck::None,
+            user: None,
+        };
         Ok(self.add_offer(&message, offer, origin)?)
     }
 

@@ -105,8 +105,9 @@ impl Operation<'_> {
                 match decode_value(&message.payload)? {
                     EscrowMessage::Add(offer) => self.receive_offer(message, offer)?,
                     EscrowMessage::DestinationChecked(id, is_revoked) => {
-                        self.escrow.postponed.record_report(id, is_revoked)
+                        self.escrow.postponed.record_report(id, is_revoked.then(Default::default))
                     }
+                    EscrowMessage::DestinationRevoked(id, time) => self.escrow.postponed.record_report(id, Some(time)),
                 }
             }
             _ => self.run_method(message)?,
@@ -216,7 +217,8 @@ impl Operation<'_> {
     }
 
     #[inline]
-    pub fn send_apply(&mut self, shard: ShardId, apply: Apply) {
+    pub fn send_apply(&mut self, shard: ShardId, mut apply: Apply) {
+        apply.date_fees(self.host, shard);
         self.send_message(apply.into_message(self.escrow.id, shard, self.escrow.cut_number));
     }
 

@@ -9,6 +9,7 @@ use std::collections::{BTreeSet, VecDeque};
 use bytes::Bytes;
 use kenvat_interface::{OfferId, PurseId};
 use kenvat_ledger::call_limits::get_weight_limit;
+use kenvat_ledger::call_times::CallTime;
 use kenvat_ledger::destination_check::{CheckId, create_check_request, disable_destination};
 use kenvat_ledger::escrow_messages::{EscrowMessage, FundedOffer};
 use kenvat_ledger::lanes::{Lanes, Slot};
@@ -62,7 +63,7 @@ struct PostponedMessage {
 
 impl Check {
     fn from_offer(offer: Option<&FundedOffer>) -> Self {
-        let id = offer.and_then(|offer| offer.check);
+        let id = offer.and_then(|offer| offer.check.get_id());
         id.map_or(Self::Done { is_revoked: false }, |id| Self::Awaited { id, is_requested: false })
     }
 }
@@ -111,8 +112,8 @@ pub struct PostponedMessages {
     ready_slots: VecDeque<Slot>,
     next_sequence: u64,
     paused_agents: PausedAgents,
-    /// Whether the destination was revoked, in a newer and an older generation. The offer of a report may never arrive.
-    early_reports: [HashMap<CheckId, bool>; 2],
+    /// When the destination was revoked, if it was, in a newer and an older generation. The offer of a report may never arrive.
+    early_reports: [HashMap<CheckId, Option<CallTime>>; 2],
 }
 
 impl PostponedMessages {
@@ -194,16 +195,18 @@ impl PostponedMessages {
         record
     }
 
-    pub fn record_report(&mut self, id: CheckId, is_revoked: bool) {
+    pub fn record_report(&mut self, id: CheckId, revocation_time: Option<CallTime>) {
         if let Some(slot) = self.slots_by_check.remove(&id) {
-            self.get_record(slot).check = Check::Done { is_revoked };
+            let record = self.get_record(slot);
+            let is_revoked = record.offer.as_ref().is_some_and(|offer| offer.check.is_diverted(revocation_time));
+            record.check = Check::Done { is_revoked };
             return self.ready_slots.push_back(slot);
         }
         if self.early_reports[0].len() >= EARLY_REPORT_COUNT {
             self.early_reports.swap(0, 1);
             self.early_reports[0].clear();
         }
-        self.early_reports[0].insert(id, is_revoked);
+        self.early_reports[0].insert(id, revocation_time);
     }
 }
 
@@ -215,9 +218,9 @@ impl Operation<'_> {
         let (postponed, source) = (&mut self.escrow.postponed, get_source(&message, &offer));
         let mut check = Check::from_offer(Some(&offer));
         if let Check::Awaited { id, .. } = check
-            && let Some(is_revoked) = postponed.early_reports.iter_mut().find_map(|reports| reports.remove(&id))
+            && let Some(revocation_time) = postponed.early_reports.iter_mut().find_map(|reports| reports.remove(&id))
         {
-            check = Check::Done { is_revoked };
+            check = Check::Done { is_revoked: offer.check.is_diverted(revocation_time) };
         }
         let is_first = postponed.records.is_empty() || postponed.lanes.is_empty(source);
         let paused_agent = postponed.paused_agents.find_paused_agent(&message, self.host);

@@ -1,4 +1,4 @@
-//! A decoded call of a ledger, and the table that says how each method is ordered, where it runs and whether it needs approval.
+//! A decoded call of a ledger, and the tables that say where each method runs and whether it needs approval.
 
 use kenvat_interface::{Amount, Operation as PolicyOperation, PolicyRequest, PurseId, Terms};
 use kenvat_protocol::message::{ObjectReference, ReplyTarget};
@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::call_times::Origin;
 use crate::destination_check::DestinationCheck;
 use crate::encoding::{AmountEncoding, EncodedRefusal, terms_encoding};
+pub use crate::footprint::Order;
 use crate::ids::{Facet, LedgerObject, Owner, PurseKey, PurseObject, locate_recovery_page};
 
 /// An upper bound of the encoded size of a call without items, text or data.
@@ -90,6 +91,8 @@ pub enum Method {
     RecoverMint,
     RevokeMint,
     RevokePurse(PurseKey),
+    /// Ends once these closed spending facets of a wallet have no reservation. Only the service itself calls it.
+    AwaitFacets(Vec<PurseKey>),
 }
 
 /// An idempotency key.
@@ -186,25 +189,6 @@ pub enum Query {
     ReadJournal { partition: u32, cursor: Option<u64> },
 }
 
-/// What a call waits for among the earlier calls of its caller in its ledger.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Order {
-    /// It reads or moves a balance, and follows the calls that name one of its purses.
-    Balance,
-    /// As [`Self::Balance`]. But after a call that asks a policy, it follows only `close` and other such calls of its purse.
-    Light,
-    /// As [`Self::Balance`], and no [`Self::Light`] call overtakes it.
-    Close,
-    /// It follows all earlier calls and precedes all later ones, for a limited time each. Consecutive ones start together.
-    Setting,
-    /// As [`Self::Setting`], but it waits for no verdict.
-    Query,
-    /// It follows only settings and queries.
-    Independent,
-    /// An account's home or the operator has sent it. It waits for nothing, and needs no quota.
-    Privileged,
-}
-
 /// The shard of a call's step, and the purses that the call names.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Route {
@@ -289,25 +273,6 @@ impl Call {
             _ => source.map_or(self.ledger.shard(), PurseKey::shard),
         };
         Route { shard, source, destination: self.get_destination().map(get_purse) }
-    }
-
-    #[inline]
-    pub fn get_order(&self) -> Order {
-        use Method::*;
-        match self.method {
-            _ if matches!(self.target, LedgerObject::Recovery | LedgerObject::Administration) => Order::Privileged,
-            _ if self.argument_error.is_some() && self.get_key().is_none() => Order::Light,
-            Transfer(_) | Withdraw(_) | Offer(_) | GetBalance | ListItems { .. } => Order::Balance,
-            GetSpendingLimit | GetStatement { .. } | FindOutcome { .. } | SetPurseFrozen { .. } => Order::Balance,
-            Invalid(_) | GetId | GetFacet(_) | CreateSpendingFacet { .. } | SetListener(_) => Order::Light,
-            ListHolds { .. } | InspectOffer { .. } | CancelOffer { .. } | WaitForReceipt(_) => Order::Light,
-            GetLedger | GetItemMetadata { .. } => Order::Light,
-            Close => Order::Close,
-            Configure(_) => Order::Setting,
-            Query(_) => Order::Query,
-            CreatePurse(_) | GetInfo | GetTreasury | GetAuditor => Order::Independent,
-            RecoverPurses { .. } | RecoverMint | RevokeMint | RevokePurse(_) => Order::Privileged,
-        }
     }
 
     /// Returns whether the call frees something, and so must not wait without limit for an unavailable shard or a policy.
@@ -427,6 +392,7 @@ impl Call {
                 terms.want.items().len() * MAX_ENCODED_ITEM_BYTES + terms.data.as_bytes().len()
             }
             Method::WaitForReceipt(key) => key.text.len(),
+            Method::AwaitFacets(facets) => facets.len() * 2 * MAX_ENCODED_ITEM_BYTES,
             _ => 0,
         };
         let error_bytes = self.argument_error.as_ref().map_or(0, |error| error.to_refusal().reason.len());
@@ -461,7 +427,7 @@ impl Call {
             Method::CreateSpendingFacet { .. } => "create_spending_facet",
             Method::GetSpendingLimit => "get_spending_limit",
             Method::SetListener(_) => "set_listener",
-            Method::Close => "close",
+            Method::Close | Method::AwaitFacets(_) => "close",
             Method::GetStatement { .. } => "get_statement",
             Method::FindOutcome { .. } => "find_outcome",
             Method::GetInfo => "get_info",

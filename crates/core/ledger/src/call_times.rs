@@ -27,8 +27,8 @@ const REPORT_LIFETIME_US: u64 = 4_000_000;
 /// Set in the encoded `retention_us` of a key that an [`Origin`] follows. No retention reaches it.
 const ORIGIN_FLAG: u64 = 1 << 48;
 
-/// A time of the key's shard. Its order is that of the real time, also across a reset of that shard's time.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+/// A shard's time, whose order is that of the real time also across a reset.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct CallTime {
     generation: u32,
     time_us: u64,
@@ -50,6 +50,15 @@ pub(crate) struct ReportedTimes(HashMap<ShardId, (CallTime, u64)>);
 impl CallTime {
     pub(crate) fn from_host(host: &dyn Host) -> Self {
         Self { generation: host.get_time().origin.generation, time_us: host.get_time_us() }
+    }
+
+    /// Returns the time of a payment to a purse on shard `destination`, for the comparison with its revocations.
+    pub fn date_payment(host: &dyn Host, destination: ShardId) -> Option<Self> {
+        let own_time = Self::from_host(host);
+        // A clock that lags must not date a later payment before a revocation.
+        let time_us = host.get_cluster_time_us() + host.get_max_clock_lag_us();
+        let time = if destination == host.get_time().origin.shard { own_time } else { Self { time_us, ..own_time } };
+        (host.get_format_version() >= FORMAT_VERSION_5).then_some(time)
     }
 
     pub(crate) fn add_offset(self, offset_us: i64) -> Self {

@@ -4,6 +4,8 @@
 //! funds the offer, and reports to the escrow. That early request only saves time: a congested flow omits it or its report, and a new
 //! leader of the escrow has forgotten the report. The escrow then sends a request itself, which is always answered.
 //!
+//! A check can be late, so a report has the time of the revocation. An offer that was funded before that keeps its destination.
+//!
 //! The entry *defers* a check, on any shard, while an earlier call of the offer's caller must not see the payout.
 
 use kenvat_protocol::message::{Message, ObjectReference};
@@ -13,6 +15,7 @@ use kenvat_shard_state::Flow;
 use serde::{Deserialize, Serialize};
 
 use crate::call::{Call, Method, Offer};
+use crate::call_times::CallTime;
 use crate::escrow_messages::EscrowMessage;
 use crate::ids::{Facet, PurseObject, get_escrow_vat, get_service_vat, locate_object};
 use crate::messages::{Envelope, PeerMessage};
@@ -39,6 +42,28 @@ pub enum DestinationCheck {
     },
     /// The entry requests it when its record with this number ends.
     Deferred(u64),
+}
+
+/// The check whose report the escrow must await before it opens an offer.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum AwaitedCheck {
+    None,
+    Undated(CheckId),
+    /// With the time at which the offer was funded.
+    Dated(CheckId, CallTime),
+}
+
+impl AwaitedCheck {
+    #[inline]
+    pub fn get_id(self) -> Option<CheckId> {
+        if let Self::Undated(id) | Self::Dated(id, _) = self { Some(id) } else { None }
+    }
+
+    /// Returns whether the offer must not pay its destination, which was revoked at `revocation_time` if that is present.
+    #[inline]
+    pub fn is_diverted(self, revocation_time: Option<CallTime>) -> bool {
+        revocation_time.is_some_and(|end| !matches!(self, Self::Dated(_, funding_time) if funding_time < end))
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -124,6 +149,20 @@ impl Operation<'_> {
         &mut self,
         call: &Call,
         offer: &Offer,
+    ) -> Result<(ObjectReference, AwaitedCheck), StateError> {
+        let (destination, id) = self.start_destination_check(call, offer)?;
+        let check = id.map_or(AwaitedCheck::None, |id| {
+            let time = CallTime::date_payment(self.host, locate_object(&destination));
+            time.map_or(AwaitedCheck::Undated(id), |time| AwaitedCheck::Dated(id, time))
+        });
+        Ok((destination, check))
+    }
+
+    #[inline]
+    fn start_destination_check(
+        &mut self,
+        call: &Call,
+        offer: &Offer,
     ) -> Result<(ObjectReference, Option<CheckId>), StateError> {
         let mut destination = offer.destination.clone();
         let is_revoked = match offer.destination_check {
@@ -165,8 +204,15 @@ impl Operation<'_> {
         is_early: bool,
     ) -> Result<(), StateError> {
         if !is_early || self.has_flow_space(get_escrow_vat(escrow), account) {
-            let is_revoked = PurseObject::parse(vat, object_id).map_or(Ok(false), |purse| self.is_revoked(purse))?;
-            let report = EscrowMessage::DestinationChecked(id, is_revoked);
+            let report = match PurseObject::parse(vat, object_id) {
+                Some(purse) if self.is_revoked(purse)? => {
+                    let time = self.service.store.find_revocation_time(purse.key, purse.epoch, self.host)?;
+                    time.map_or(EscrowMessage::DestinationChecked(id, true), |time| {
+                        EscrowMessage::DestinationRevoked(id, time)
+                    })
+                }
+                _ => EscrowMessage::DestinationChecked(id, false),
+            };
             self.send_message(report.to_message((get_service_vat(self.shard()), account), escrow, None));
         }
         Ok(())

@@ -7,7 +7,8 @@ use kenvat_protocol::message::{Message, MessageKind, MethodName, ObjectReference
 use kenvat_protocol::{AccountId, ShardId, VatId};
 use serde::{Deserialize, Serialize};
 
-use crate::destination_check::CheckId;
+use crate::call_times::CallTime;
+use crate::destination_check::{AwaitedCheck, CheckId};
 use crate::encoding::{build_payload, terms_encoding};
 use crate::ids::get_escrow_vat;
 use crate::offer_extension::User;
@@ -19,6 +20,8 @@ pub enum EscrowMessage {
     Add(FundedOffer),
     /// With whether the destination had been revoked.
     DestinationChecked(CheckId, bool),
+    /// With the time of that revocation.
+    DestinationRevoked(CheckId, CallTime),
 }
 
 /// An offer that has a hold.
@@ -35,8 +38,7 @@ pub struct FundedOffer {
     pub has_journal: bool,
     /// The sender's latest audit cut.
     pub cut_number: u64,
-    /// The offer must not open before the report of this check.
-    pub check: Option<CheckId>,
+    pub check: AwaitedCheck,
     pub user: Option<User>,
 }
 

@@ -20,6 +20,7 @@ pub mod destination_check;
 mod encoding;
 mod entry;
 pub mod escrow_messages;
+mod footprint;
 pub mod ids;
 pub mod journal;
 pub mod lanes;
@@ -192,6 +193,7 @@ impl LedgerService {
         let deadlines_us = [
             has_ready_work.then_some(0),
             self.entry.next_deadline_us(),
+            self.steps.next_deadline_us(),
             self.outbox.next_deadline_us(),
             self.verdicts.next_deadline_us(),
             self.backlog.next_deadline_us(),

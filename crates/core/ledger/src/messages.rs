@@ -23,6 +23,7 @@ use crate::registration::RegistrationMessage;
 use crate::repair::RepairMessage;
 use crate::settings::Settings;
 use crate::settlement::{Apply, HoldId};
+use crate::steps::StepId;
 
 /// The payload of every call of a service's vat.
 #[derive(Debug)]
@@ -80,6 +81,10 @@ pub enum PeerMessage {
     RequestDeferredCheck(u64, ShardId, CheckRequest),
     /// From the shard of a key to an entry whose call had a very different time.
     ShardTime(CallTime),
+    /// From the step of a `set_purse_frozen` whose turn has come, to the home of this ledger.
+    CheckMint(StepId, VatId),
+    /// The answer, with the mint's epoch.
+    MintChecked(StepId, VatId, u64),
 
     /// From an escrow. It has [its own encoding](crate::settlement::Apply::encode). `serde` can skip only the last variant.
     #[serde(skip)]
@@ -101,6 +106,8 @@ pub enum StepRequest {
     FailDestination,
     /// Ends the step with the result of its credit.
     Finish(CreditResult),
+    /// Keeps the step from seeing a payout, because a later offer of its caller is about to open.
+    Guard,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -136,6 +143,8 @@ pub enum StepResult {
     KeyChecked(Option<Result<(), EncodedRefusal>>),
     /// The call repeats a converted one that has not ended, and the key's shard will answer it.
     KeyAwaited,
+    /// No payout will change the answer: the step has got [`StepRequest::Guard`], or is a covered debit.
+    Guarded,
 }
 
 /// The epochs of a purse after a revocation.

@@ -184,6 +184,8 @@ impl<'a> Operation<'a> {
                 self.handle_deferred_request(number, shard, request, account)
             }
             PeerMessage::ShardTime(time) => self.record_shard_time(origin, time),
+            PeerMessage::CheckMint(step, ledger) => self.report_mint_epoch(origin, account, step, ledger)?,
+            PeerMessage::MintChecked(step, ledger, mint_epoch) => self.handle_mint_epoch(step, ledger, mint_epoch)?,
             PeerMessage::Audit(message) => self.handle_audit_message(origin, message)?,
             PeerMessage::Revoked(revocation) => self.handle_revoked_destination(revocation),
             PeerMessage::Registration(message) => self.handle_registration_message(origin, account, message)?,
@@ -311,6 +313,7 @@ impl<'a> Operation<'a> {
         self.expire_queries(self.fuel_used + share_fuel)?;
         self.expire_verdicts(self.fuel_used + share_fuel)?;
         self.drain_outbox(self.fuel_used + share_fuel);
+        self.service.steps.wake_due_steps(self.host.get_steady_time_us());
         self.run_entry_timers(self.fuel_used + share_fuel);
         self.run_ready_work(max_fuel.max(self.fuel_used + share_fuel))?;
         self.run_backlog(self.fuel_used + max_fuel)

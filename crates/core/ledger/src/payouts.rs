@@ -114,6 +114,7 @@ impl Operation<'_> {
                     self.record_release(&hold, details)?;
                 }
                 if let Some(receipt) = receipt.as_ref().filter(|receipt| !receipt.change.is_empty()) {
+                    self.fail_guarded_steps(hold.key.purse)?;
                     self.return_to_source(&hold, EntryKind::Change, &receipt.change, details)?;
                 }
                 self.start_settling(hold, settlement, *awaits_payee, receipt.as_deref().cloned())?;
@@ -195,6 +196,7 @@ impl Operation<'_> {
             }
         }
         if let Some(purse) = purse {
+            self.fail_guarded_steps(purse)?;
             self.service.store.credit(purse, &amount, self.host)?;
             self.record_movement(EntryKind::Payout, purse, &amount, details)?;
         }
@@ -202,7 +204,7 @@ impl Operation<'_> {
             CreditPurpose::Payout(payout) => {
                 Some(PaidOffer { ledger, account, amount, route: payout.receipt, settlement })
             }
-            CreditPurpose::Fee(holds) => {
+            CreditPurpose::Fee(holds) | CreditPurpose::DatedFee(holds, _) => {
                 holds.into_iter().try_for_each(|hold| self.send_notice(hold, account, Notice::Fee))?;
                 None
             }
@@ -255,7 +257,7 @@ impl Operation<'_> {
         )
     }
 
-    /// Returns whether a credit pays an offer that was open when `epoch` of `purse` ended. This service checks the destination of
+    /// Returns whether a credit pays an offer that was funded, or a fee that was settled, when `epoch` of `purse` ended. This service checks the destination of
     /// an offer before it opens.
     #[cold]
     fn precedes_revocation(
@@ -264,7 +266,13 @@ impl Operation<'_> {
         purse: PurseKey,
         epoch: Epoch,
     ) -> Result<bool, StateError> {
-        let CreditPurpose::Payout(payout) = purpose else { return Ok(false) };
+        let payout = match purpose {
+            CreditPurpose::Payout(payout) => payout,
+            CreditPurpose::Fee(_) => return Ok(false),
+            &CreditPurpose::DatedFee(_, time) => {
+                return Ok(Some(time) < self.service.store.find_revocation_time(purse, epoch, self.host)?);
+            }
+        };
         let end_time_us = read_revocation_time(purse, epoch, self.host)?;
         Ok(payout
             .funding_time_us

@@ -240,7 +240,11 @@ impl Operation<'_> {
     /// Stores the settings that the home has sent. Its channel has them in the order of their versions.
     pub fn adopt_settings(&mut self, settings: Arc<Settings>, account: AccountId) -> Result<(), StateError> {
         if settings.ledger.shard() != self.shard() {
-            self.store_settings(settings.clone());
+            // A call of a newer mint may have overtaken these settings.
+            let known_epoch = self.find_settings(settings.ledger)?.map_or(0, |settings| settings.mint_epoch);
+            self.store_settings(
+                Settings { mint_epoch: settings.mint_epoch.max(known_epoch), ..(*settings).clone() }.into(),
+            );
         }
         self.adopt_journal_settings(&settings, account)?;
         if settings.check_unfrozen().is_ok() || !self.service.steps.has_ledger_reservation(settings.ledger) {

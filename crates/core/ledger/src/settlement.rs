@@ -8,9 +8,11 @@ mod encoding;
 use kenvat_interface::{Amount, OfferId};
 use kenvat_protocol::message::{Message, ObjectReference, ReplyTarget};
 use kenvat_protocol::{AccountId, Role, ShardId, VatId};
+use kenvat_shard_state::Host;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::call_times::CallTime;
 use crate::encoding::AmountEncoding;
 use crate::ids::{HoldKey, is_local_purse, locate_object};
 use crate::messages::{Envelope, PeerMessage};
@@ -134,6 +136,8 @@ pub enum CreditPurpose {
     /// With the holds whose receipts wait for it.
     Fee(Vec<HoldId>),
     Payout(Payout),
+    /// As [`Self::Fee`], with the time of its settlement.
+    DatedFee(Vec<HoldId>, CallTime),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -183,6 +187,18 @@ pub type ShardMessages = SmallVec<[(ShardId, Apply); 2]>;
 impl Apply {
     fn new(settlement_number: Option<u64>, account: AccountId) -> Self {
         Self { settlement_number, releases: SmallVec::new(), credits: SmallVec::new(), account }
+    }
+
+    /// Adds the time to the fees for shard `receiver`, so that a later revocation does not divert them.
+    #[inline]
+    pub fn date_fees(&mut self, host: &dyn Host, receiver: ShardId) {
+        for credit in &mut self.credits {
+            if let CreditPurpose::Fee(holds) = &mut credit.purpose
+                && let Some(time) = CallTime::date_payment(host, receiver)
+            {
+                credit.purpose = CreditPurpose::DatedFee(std::mem::take(holds), time);
+            }
+        }
     }
 
     /// `cut_number` is that of the service on the shard of `escrow`.

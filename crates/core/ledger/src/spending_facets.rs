@@ -1,13 +1,17 @@
 //! Creates spending facets. The kernel creates and closes those of wallets directly, so that no limit on calls can refuse a close.
 
+use std::sync::Arc;
+
 use kenvat_protocol::AccountId;
-use kenvat_protocol::message::ObjectReference;
+use kenvat_protocol::message::{ObjectReference, ReplyTarget};
 use kenvat_protocol::state::StateError;
 use kenvat_shard_state::{Failure, Host};
 use serde::{Deserialize, Serialize};
 
 use crate::LedgerService;
-use crate::ids::{Facet, Owner, PurseKey, PurseObject};
+use crate::call::{Call, Method};
+use crate::ids::{Facet, LedgerObject, Owner, PurseKey, PurseObject, get_service_vat};
+use crate::messages::{Mode, PeerMessage, StepRequest};
 use crate::operation::Operation;
 use crate::settings::Settings;
 
@@ -45,16 +49,39 @@ impl LedgerService {
         Ok(PurseObject { key, epoch: 0, facet: Facet::Spending }.to_reference())
     }
 
-    /// Closes those of `facets` that are open.
-    pub fn close_wallet_facets(&mut self, facets: &[PurseKey], host: &mut dyn Host) -> Result<(), StateError> {
-        let operation = Operation::new(self, host);
+    /// Closes those of `facets` that are open. Returns true if payments through them are on their way, whose end answers `reply`.
+    pub fn close_wallet_facets(
+        &mut self,
+        facets: &[PurseKey],
+        reply: Option<ReplyTarget>,
+        host: &mut dyn Host,
+    ) -> Result<bool, StateError> {
+        let mut operation = Operation::new(self, host);
         for &facet in facets {
             operation.service.store.share_subject_keys(facet, true, operation.host)?;
             let result = operation.service.store.close_spending_facet(facet, operation.host);
             result.or_else(|failure| failure.into_refusal().map(drop))?;
             operation.service.steps.wake_source(facet);
         }
-        operation.finish().map(drop)
+        let facets =
+            Vec::from_iter(facets.iter().copied().filter(|&facet| operation.service.steps.has_reservation(facet)));
+        let wait = reply.zip(facets.first().map(|facet| facet.ledger()));
+        if let Some((ReplyTarget { account, .. }, ledger)) = wait {
+            let (shard, number) = (operation.shard(), operation.service.allocate_number());
+            let call = Arc::new(Call {
+                caller: get_service_vat(shard),
+                owner: account.into(),
+                reply,
+                ledger,
+                target: LedgerObject::Recovery,
+                method: Method::AwaitFacets(facets),
+                argument_error: None,
+                is_converted: false,
+            });
+            let request = StepRequest::Submit { call, mode: Mode::Overtake, follows_approval: false };
+            operation.send_peer(shard, account, PeerMessage::Step(number, request));
+        }
+        operation.finish().map(|_| wait.is_some())
     }
 }
 

@@ -143,6 +143,8 @@ define_tables! {
     KEY_EXPIRIES = 145;
     /// `[vat, account]`: a time by which the retention of all deleted keys had ended.
     KEY_HORIZONS = 176;
+    /// `[vat, purse id]`: the times of the purse's last revocations.
+    REVOCATION_TIMES = 177;
     /// `[checksum, record id and queue, serial]`: a call that waits for the result of a key.
     KEY_WAITERS = 146;
     /// `[partition's vat]`: the size and the positions of its journal, whose ring is in [`LEDGER_RECORDS`].

@@ -211,7 +211,7 @@ fn open_governed_purses<const COUNT: usize>(
     (ledger, policy, purses)
 }
 
-/// The ledger keeps the order of the policy's calls, so `approve` can await one behind its own payment only with this setting.
+/// The ledger keeps the order of the policy's calls, so only with this setting can `approve` await a debit behind its own payment.
 fn exempt_policy(market: &mut Market, ledger: Ledger) {
     market.call::<()>(ledger.mint, "set_policy_exempt", &(true,)).unwrap();
 }
@@ -405,10 +405,10 @@ fn start_transfer_in_new_session(market: &mut Market, source: Handle, destinatio
 
 /// Has each purse pay the next, and approves each payment once the policy has read its destination. The policy itself makes
 /// the first `own_count` payments.
-fn run_payment_cycle<const COUNT: usize>(partitions: [u32; COUNT], own_count: usize) {
+fn run_payment_cycle<const COUNT: usize>(partitions: [u32; COUNT], own_count: usize, is_exempt: bool) {
     let mut market = Market::default();
     let (ledger, policy, purses) = open_governed_purses(&mut market, partitions.map(|partition| (10, partition)));
-    if own_count > 0 {
+    if is_exempt {
         exempt_policy(&mut market, ledger);
     }
     let forwarders = purses.map(|purse| create_forwarder(&mut market, policy, purse));
@@ -432,7 +432,7 @@ fn run_payment_cycle<const COUNT: usize>(partitions: [u32; COUNT], own_count: us
             && let Some(balance) = market.poll_reply(reads[index])
         {
             balances[index] = balance.ok();
-            if let Some(index) = index.checked_sub(own_count) {
+            if let Some(index) = index.checked_sub(if is_exempt { own_count } else { 0 }) {
                 answer_request(&mut market, policy, COUNT + index, None);
             }
         }
@@ -442,7 +442,7 @@ fn run_payment_cycle<const COUNT: usize>(partitions: [u32; COUNT], own_count: us
 
 #[test]
 fn policy_can_read_the_destinations_of_payments_in_a_cycle() {
-    run_payment_cycle([0; 2], 0);
+    run_payment_cycle([0; 2], 0, false);
 }
 
 /// No verdict awaits these reads.
@@ -521,7 +521,12 @@ fn read_that_has_waited_for_its_callers_payment_leaves_no_timer() {
 
 #[test]
 fn exempt_policy_can_read_the_destinations_of_a_cycle_of_its_own_payments() {
-    run_payment_cycle([0; 2], 2);
+    run_payment_cycle([0; 2], 2, true);
+}
+
+#[test]
+fn policy_can_read_the_destinations_of_a_cycle_of_its_own_payments() {
+    run_payment_cycle([0; 2], 2, false);
 }
 
 #[test]

@@ -267,7 +267,7 @@ impl Theft {
 }
 
 #[test]
-fn freeze_in_flight_of_a_revoked_mint_runs_only_if_it_reaches_the_purse_before_the_revocation() -> Result {
+fn freeze_in_flight_of_a_revoked_mint_fails_even_if_it_reaches_the_purse_before_the_revocation() -> Result {
     for is_freeze_first in [true, false] {
         let Theft { mut market, ledger, stolen_mint, purse, purse_id, thief_shard, mint_shard, purse_shard } =
             Theft::new()?;
@@ -275,19 +275,13 @@ fn freeze_in_flight_of_a_revoked_mint_runs_only_if_it_reaches_the_purse_before_t
         market.cluster().stop_shard(purse_shard);
         let freeze = market.start_call(stolen_mint, "set_purse_frozen", &(purse_id, true));
         market.advance_time(Duration::from_secs(1));
-        let mint: Handle = market.call(home, "revoke_mint", &(ledger.mint,))?;
+        market.call::<Handle>(home, "revoke_mint", &(ledger.mint,))?;
         let delayed_shard = if is_freeze_first { mint_shard } else { thief_shard };
         market.cluster().stop_shard(delayed_shard);
         market.cluster().start_shard(purse_shard);
         market.advance_time(Duration::from_secs(1));
         market.cluster().start_shard(delayed_shard);
-        if is_freeze_first {
-            market.wait_for_reply::<()>(freeze)?;
-            assert_error(market.transfer(purse, purse, 1), Status::Forbidden, "frozen the purse");
-            market.call::<()>(mint, "set_purse_frozen", &(purse_id, false))?;
-        } else {
-            assert_error(market.wait_for_reply::<()>(freeze), Status::Retired, "revoked");
-        }
+        assert_error(market.wait_for_reply::<()>(freeze), Status::Retired, "revoked");
         assert_error(market.call::<()>(stolen_mint, "set_purse_frozen", &(purse_id, true)), Status::Retired, "revoked");
         market.transfer(purse, purse, 1)?;
     }
@@ -307,11 +301,12 @@ fn delayed_call_of_a_revoked_mint_undoes_no_freeze_of_its_successor() -> Result 
     market.advance_time(Duration::from_secs(1));
     // The purse's shard gets the freeze first, then the thief's call, and the new settings last.
     [thief_shard, mint_shard].into_iter().for_each(|shard| market.cluster().stop_shard(shard));
-    market.cluster().start_shard(purse_shard);
+    for shard in [purse_shard, thief_shard, mint_shard] {
+        market.cluster().start_shard(shard);
+        market.advance_time(Duration::from_secs(1));
+    }
     market.wait_for_reply::<()>(freeze)?;
-    market.cluster().start_shard(thief_shard);
     assert_error(market.wait_for_reply::<()>(unfreeze), Status::Retired, "revoked");
-    market.cluster().start_shard(mint_shard);
     assert_error(market.transfer(purse, purse, 1), Status::Forbidden, "frozen the purse");
     Ok(())
 }

@@ -172,8 +172,10 @@ impl BuiltInObjects<'_, '_> {
                 Ok(Outcome::Reply(Value::Reference(facet)))
             }
             WalletRequest::CloseFacets(facets) => {
-                self.services.call_ledger(self.context, |service, host| service.close_wallet_facets(&facets, host))?;
-                REPLY_NULL
+                let is_deferred = self.services.call_ledger(self.context, |service, host| {
+                    service.close_wallet_facets(&facets, call.caller.reply, host)
+                })?;
+                if is_deferred { Ok(Outcome::Deferred) } else { REPLY_NULL }
             }
         }
     }

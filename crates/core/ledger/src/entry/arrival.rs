@@ -23,7 +23,8 @@ use crate::decoding::CallDecoder;
 use crate::ids::{HoldKey, LedgerObject, Owner, PurseKey, get_service_vat};
 use crate::lanes::Slot;
 use crate::messages::{Debit, Mode, PeerMessage, StepRequest};
-use crate::operation::{Operation, convert_error};
+use crate::methods::{MAX_CANCELLED_OFFER_COUNT, create_cancel_receipt};
+use crate::operation::{Answer, Operation, convert_error};
 use crate::steps::{Attempt, Reservation, StepId};
 
 /// How long a cancel, a setting or a query waits for calls that do not advance, and how long the last two delay later calls.
@@ -173,6 +174,7 @@ impl Operation<'_> {
             deadline_us: call.can_overtake().then_some(arrival_time_us + MAX_ORDER_WAIT_US),
             call: Arc::new(call),
             reservation: None,
+            same_source_number: 0,
         });
         if is_unobstructed {
             self.submit_call(slot);
@@ -204,6 +206,7 @@ impl Operation<'_> {
             arrival_time_us: self.host.get_steady_time_us(),
             deadline_us: None,
             reservation: Some(reservation),
+            same_source_number: 0,
         });
         self.service.entry.enter_submitted_lanes(slot);
         self.send_peer(shard, call.owner.account, PeerMessage::Credit(number, call, debit));
@@ -264,7 +267,7 @@ impl Operation<'_> {
                     entry.remove_call(slot, now_us);
                     return self.send_answer(&call, Err(refusal));
                 }
-                entry.leave_lanes(slot, |lane| !matches!(lane, Lane::All(_)));
+                entry.leave_lanes(slot, |lane| !matches!(lane, Lane::All(_) | Lane::Observers(_)));
                 self.submit_call(slot);
             }
         }
@@ -298,11 +301,9 @@ impl Operation<'_> {
         let Some(previous) = entry.lanes.get_previous(Lane::All(get_caller_key(call)), slot) else { return true };
         let previous = entry.get_call(previous);
         // The home runs them in the order of their arrival. Only `replace_policy` can wait there.
-        let follows_own_kind = previous.call.get_order() == call.get_order()
+        previous.call.get_order() == call.get_order()
             && !matches!(previous.phase, Phase::Held)
-            && !matches!(previous.call.method, Method::Configure(Setting::Policy(_)));
-        let follows_verdict = entry.get_counts(call).verdict_count > 0 && !self.follows_obstacle(slot);
-        follows_own_kind || (call.get_order() == Order::Query && follows_verdict)
+            && !matches!(previous.call.method, Method::Configure(Setting::Policy(_)))
     }
 
     fn submit_barrier(&mut self, slot: Slot) {
@@ -311,8 +312,8 @@ impl Operation<'_> {
         self.submit_call(slot);
         let entry = &mut self.service.entry;
         let call = &entry.get_call(slot).call;
-        // These wait for a round of the whole cluster, and state in their result what they include.
-        if matches!(call.method, Method::Query(Query::Audit { .. } | Query::ReadJournal { .. })) {
+        // It waits for a round of the whole cluster, and is meant to run beside payments.
+        if matches!(call.method, Method::Query(Query::Audit { .. })) {
             return entry.detach_call(slot);
         }
         entry.ready_slots.extend(entry.lanes.get_next(Lane::All(get_caller_key(call)), slot));
@@ -359,6 +360,7 @@ impl Operation<'_> {
                 break;
             }
         }
+        self.expire_early_debits(max_fuel);
     }
 
     /// Lets a call that [can overtake](Call::can_overtake) do so, unless its caller's earlier calls still advance.
@@ -366,13 +368,17 @@ impl Operation<'_> {
         let entry = &self.service.entry;
         let EntryCall { number, ref call, route, ref phase, is_facet_resolved, .. } = *entry.get_call(slot);
         let (call, is_held) = (call.clone(), matches!(phase, Phase::Held));
+        if matches!(phase, Phase::DeferredCheck { .. }) {
+            self.service.entry.modify_call(slot, |record| record.deadline_us = None);
+            return self.advance_deferred_check(slot);
+        }
         if is_barrier(&call) && !is_held {
             return self.service.entry.detach_call(slot);
         }
         let mut deadline_us = entry.get_counts(&call).progress_time_us + MAX_ORDER_WAIT_US;
         if deadline_us <= now_us
             && is_held
-            && (!is_facet_resolved || self.follows_obstacle(slot) || self.follows_held_offer(slot))
+            && (!is_facet_resolved || self.follows_obstacle(slot) || !self.cancel_held_offers(slot))
         {
             deadline_us = now_us + MAX_ORDER_WAIT_US / 3;
         }
@@ -391,12 +397,31 @@ impl Operation<'_> {
         self.service.entry.detach_call(slot);
     }
 
-    /// Returns whether the call cancels an offer that its purse's shard does not know yet.
-    fn follows_held_offer(&self, slot: Slot) -> bool {
+    /// Ends the earlier offers that the call in `slot` cancels, and that its purse's shard does not know yet. Returns false if the
+    /// call must wait for some of them: they are many, or they only wait for the same flow.
+    fn cancel_held_offers(&mut self, slot: Slot) -> bool {
         let entry = &self.service.entry;
         let EntryCall { number, ref call, route, .. } = *entry.get_call(slot);
-        let (&Method::CancelOffer { offer_key }, Some(purse)) = (&call.method, route.source) else { return false };
+        let (&Method::CancelOffer { offer_key }, Some(purse)) = (&call.method, route.source) else { return true };
         let [first, end] = [0, number].map(|number| (call.caller, HoldKey { purse, offer_key }, number));
-        entry.held_offers.range(first..end).next().is_some()
+        let (facet, flow) = (call.get_spending_facet(), get_flow(call, &route, self.shard()));
+        if flow.is_some_and(|flow| self.host.get_admission().exceeds_window(flow)) {
+            return entry.held_offers.range(first..end).next().is_none();
+        }
+        let offers = entry.held_offers.range(first..end).take(MAX_CANCELLED_OFFER_COUNT);
+        let slots = Vec::from_iter(offers.map(|(.., number)| entry.slots_by_number[number]));
+        for &slot in &slots {
+            self.charge_transition();
+            let offer = self.service.entry.get_call(slot).call.clone();
+            if facet.is_none_or(|facet| offer.get_spending_facet() == Some(facet)) {
+                self.service.entry.remove_call(slot, self.host.get_steady_time_us());
+                let error = offer.argument_error.as_ref().map(|error| error.to_refusal());
+                self.send_answer(
+                    &offer,
+                    error.map_or_else(|| Ok(Answer::from_value(&create_cancel_receipt(&offer))), Err),
+                );
+            }
+        }
+        slots.len() < MAX_CANCELLED_OFFER_COUNT
     }
 }

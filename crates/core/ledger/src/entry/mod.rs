@@ -6,6 +6,7 @@
 
 mod arrival;
 mod deferred_checks;
+mod early_debits;
 mod order;
 
 use std::borrow::Cow;
@@ -21,7 +22,7 @@ use kenvat_protocol::{AccountId, HashMap, OverloadCause, Role, ShardId, Status, 
 use kenvat_shard_state::{Flow, Refusal, RefusalRule};
 use serde::{Deserialize, Serialize};
 
-use self::deferred_checks::{get_check_lane, is_balance_call};
+pub use self::arrival::MAX_ORDER_WAIT_US;
 use crate::call::{Call, Method, Offer, OfferName, Order, Route};
 use crate::call_limits::{get_weight, get_weight_limit};
 use crate::ids::{HoldKey, LedgerObject, Owner, PurseKey};
@@ -64,10 +65,12 @@ enum Lane {
     Facet(PurseKey),
     /// The held calls that wait for a flow's window.
     Postponed(Flow),
-    /// The deferred checks that wait for a caller's submitted or held calls of a purse.
-    PurseChecks(VatId, PurseKey),
-    /// Those that wait for the calls in [`Self::Unresolved`].
-    UnresolvedChecks(CallerKey, ShardId),
+    /// A caller's calls in all ledgers whose answers a payout can still change.
+    Observers(VatId),
+    /// Those that have left that lane, and whose guards are not confirmed yet.
+    Guarding(VatId),
+    /// A caller's deferred checks.
+    Checks(VatId),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -122,6 +125,8 @@ struct EntryCall {
     deadline_us: Option<u64>,
     /// That of a step on this shard which has sent its credit at once, and has no stored record of its own.
     reservation: Option<Reservation>,
+    /// The number from which all [observers](Lane::Observers) up to this one have its source. It is not stored.
+    same_source_number: u64,
 }
 
 /// The stored fields of an [`EntryCall`], without a route that follows from the call.
@@ -173,6 +178,7 @@ impl SlotRecord for EntryCall {
             arrival_time_us,
             deadline_us,
             reservation: stored.reservation.into_owned(),
+            same_source_number: 0,
         })
     }
 
@@ -189,11 +195,8 @@ struct CallerCounts {
     obstacle_count: u32,
     /// The submitted calls that a policy would have to approve.
     approvable_count: u32,
-    verdict_count: u32,
     early_count: u32,
     refused_count: u32,
-    /// The calls that satisfy [`is_balance_call`].
-    balance_call_count: u32,
     /// The steady time at which the oldest call last ended.
     progress_time_us: u64,
 }
@@ -218,8 +221,9 @@ pub struct Entry {
     ready_slots: VecDeque<Slot>,
     deadlines: BTreeSet<(u64, Slot)>,
     held_offers: BTreeSet<HeldOffer>,
-    /// Of all callers. While these two are 0, the rule of [`deferred_checks`] costs no lookup.
-    balance_call_count: usize,
+    /// The steady times at which [`early_debits`] end, in order, each with the number of its call.
+    early_deadlines: VecDeque<(u64, u64)>,
+    /// Of all callers. While it is 0, the end of a call needs no lookup for [`deferred_checks`].
     deferred_check_count: usize,
     /// The purses of other shards' spending facets, which never change.
     facet_purses: HashMap<PurseKey, PurseKey>,
@@ -297,15 +301,12 @@ impl CallerCounts {
             matches!(record.phase, Phase::Held),
             !matches!(record.phase, Phase::Detached | Phase::DeferredCheck { .. }),
         );
-        let is_early = matches!(record.phase, Phase::Trying | Phase::Untrying | Phase::Reserved { is_early: true, .. });
         for (count, is_counted) in [
             (&mut self.call_count, true),
             (&mut self.obstacle_count, is_held || (is_ordered && is_barrier(&record.call))),
             (&mut self.approvable_count, !is_held && is_ordered && record.call.get_policy_operation().is_some()),
-            (&mut self.verdict_count, record.awaits_verdict),
-            (&mut self.early_count, is_early),
+            (&mut self.early_count, record.is_early()),
             (&mut self.refused_count, matches!(record.phase, Phase::Refused)),
-            (&mut self.balance_call_count, is_balance_call(&record.call)),
         ] {
             *count = count.strict_add_signed(sign * i32::from(is_counted));
         }
@@ -324,7 +325,7 @@ impl Entry {
             ready_slots: VecDeque::new(),
             deadlines: BTreeSet::new(),
             held_offers: BTreeSet::new(),
-            balance_call_count: 0,
+            early_deadlines: VecDeque::new(),
             deferred_check_count: 0,
             facet_purses: HashMap::default(),
             postponed_flows: BTreeMap::new(),
@@ -333,11 +334,13 @@ impl Entry {
         };
         let mut slots = Vec::from_iter(entry.calls.iter().map(|(slot, record)| (record.number, slot)));
         slots.sort_unstable();
-        for (_, slot) in slots {
+        for (number, slot) in slots {
             entry.index_call(slot);
+            entry.early_deadlines.extend(entry.get_call(slot).is_early().then_some((0, number)));
             match entry.get_call(slot).phase {
                 Phase::Held => entry.enter_held_lanes(slot),
-                Phase::Detached | Phase::DeferredCheck { .. } => entry.lanes.remove(slot, |_| true, |_, _| {}),
+                Phase::Detached => entry.lanes.remove(slot, |_| true, |_, _| {}),
+                Phase::DeferredCheck { .. } => {}
                 _ => entry.enter_submitted_lanes(slot),
             }
             entry.ready_slots.push_back(slot);
@@ -427,7 +430,11 @@ impl Entry {
     pub fn next_deadline_us(&self) -> Option<u64> {
         let poll_time_us = (!self.postponed_flows.is_empty()).then_some(self.poll_time_us);
         let deadline_us = self.deadlines.first().map(|&(deadline_us, _)| deadline_us);
-        [(!self.ready_slots.is_empty()).then_some(0), poll_time_us, deadline_us].into_iter().flatten().min()
+        let early_deadline_us = self.early_deadlines.front().map(|&(deadline_us, _)| deadline_us);
+        [(!self.ready_slots.is_empty()).then_some(0), poll_time_us, deadline_us, early_deadline_us]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     pub fn estimate_unwritten_bytes(&self) -> usize {
@@ -463,9 +470,12 @@ impl Entry {
         self.slots_by_number.insert(record.number, slot);
         self.callers.entry(caller).or_default().add_call(record, 1);
         self.deadlines.extend(record.deadline_us.map(|deadline_us| (deadline_us, slot)));
-        self.balance_call_count += usize::from(is_balance_call(call));
-        self.deferred_check_count += usize::from(matches!(record.phase, Phase::DeferredCheck { .. }));
-        self.lanes.push(Lane::All(caller), slot);
+        if matches!(record.phase, Phase::DeferredCheck { .. }) {
+            self.deferred_check_count += 1;
+            self.lanes.push(Lane::Checks(call.caller), slot);
+        } else {
+            self.lanes.push(Lane::All(caller), slot);
+        }
         if is_barrier(call) {
             self.lanes.push(Lane::Barriers(caller), slot);
         }
@@ -474,6 +484,7 @@ impl Entry {
             usage.weight += get_weight(call);
             usage.cancel_count += u64::from(is_cancel(call) && owner == call.owner);
         }
+        self.index_observer(slot);
     }
 
     fn enter_held_lanes(&mut self, slot: Slot) {
@@ -530,7 +541,10 @@ impl Entry {
         let Self { lanes, ready_slots, deferred_check_count, .. } = self;
         if *deferred_check_count > 0 {
             let left_lanes = lanes.iterate_neighbors(slot).map(|(lane, ..)| lane).filter(|&lane| is_selected(lane));
-            ready_slots.extend(left_lanes.filter_map(|lane| lanes.get_first(get_check_lane(lane)?)));
+            ready_slots.extend(left_lanes.filter_map(|lane| match lane {
+                Lane::Observers(caller) | Lane::Guarding(caller) => lanes.get_first(Lane::Checks(caller)),
+                _ => None,
+            }));
         }
         // A barrier or an unresolved facet delays every call up to the next of its kind.
         for (lane, _, next_obstacle) in lanes.iterate_neighbors(slot).filter(|&(lane, ..)| is_selected(lane)) {
@@ -542,7 +556,7 @@ impl Entry {
             ready_slots.extend(lanes.iterate_after(delayed_lane, slot).take_while(|&next| Some(next) != next_obstacle));
         }
         lanes.remove(slot, is_selected, |lane, next| {
-            if !matches!(lane, Lane::Incoming(_)) {
+            if !matches!(lane, Lane::Incoming(_) | Lane::Observers(_) | Lane::Guarding(_)) {
                 ready_slots.push_back(next);
             }
         });
@@ -562,7 +576,6 @@ impl Entry {
         let was_oldest = self.lanes.get_first(Lane::All(caller)) == Some(slot);
         self.leave_lanes(slot, |_| true);
         self.slots_by_number.remove(&record.number);
-        self.balance_call_count -= usize::from(is_balance_call(&record.call));
         self.deferred_check_count -= usize::from(matches!(record.phase, Phase::DeferredCheck { .. }));
         record.get_held_offer().inspect(|offer| _ = self.held_offers.remove(offer));
         record.deadline_us.inspect(|&deadline_us| _ = self.deadlines.remove(&(deadline_us, slot)));

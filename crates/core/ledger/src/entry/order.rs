@@ -12,7 +12,7 @@
 
 use kenvat_protocol::{ShardId, VatId};
 
-use super::{EntryCall, KeyCheck, Lane, Phase, get_caller_key};
+use super::{EntryCall, KeyCheck, Lane, Phase};
 use crate::call::{Method, TransferKind};
 use crate::ids::PurseKey;
 use crate::lanes::Slot;
@@ -31,10 +31,6 @@ impl EntryCall {
         is_executing && (are_at_purse || self.route.source == later.route.source)
     }
 
-    fn permits_early_debit(&self) -> bool {
-        matches!(self.phase, Phase::Sent | Phase::Trying | Phase::Reserved { .. })
-    }
-
     fn is_issue(&self) -> bool {
         matches!(&self.call.method, Method::Transfer(transfer) if transfer.kind == TransferKind::Issue)
     }
@@ -50,10 +46,14 @@ impl Operation<'_> {
         entry.set_phase(slot, Phase::Parked);
         let mode = self.start_step(slot);
         self.send_planned_check(&call);
+        self.service.entry.wake_checks(call.caller);
         self.send_step_request(slot, StepRequest::Submit { call, mode, follows_approval });
     }
 
     pub fn advance_call(&mut self, slot: Slot) {
+        if self.service.entry.calls.get(slot).is_some_and(EntryCall::is_early) {
+            self.recheck_early_debit(slot);
+        }
         let entry = &self.service.entry;
         match entry.calls.get(slot).map(|record| &record.phase) {
             Some(Phase::Held) => self.advance_held_call(slot),
@@ -116,6 +116,9 @@ impl Operation<'_> {
         };
         let entry = &mut self.service.entry;
         entry.set_phase(slot, phase);
+        if mode == Mode::TryDebit {
+            entry.set_early_deadline(slot, self.host.get_steady_time_us());
+        }
         let successors = entry.lanes.iterate_neighbors(slot).filter_map(|(lane, _, next)| match lane {
             Lane::Purse(..) | Lane::MintKey(..) => next,
             _ => None,
@@ -159,7 +162,7 @@ impl Operation<'_> {
             }
         }
         entry.set_phase(slot, Phase::CreditSent(shard));
-        entry.leave_lanes(slot, |lane| matches!(lane, Lane::Purse(..) | Lane::Incoming(_)));
+        entry.leave_lanes(slot, |lane| matches!(lane, Lane::Purse(..) | Lane::Incoming(_)) || lane.has_observers());
     }
 
     pub fn handle_step_result(&mut self, number: u64, result: StepResult) {
@@ -170,6 +173,7 @@ impl Operation<'_> {
             StepResult::Ended => return entry.remove_call(slot, self.host.get_steady_time_us()),
             StepResult::Detached => return entry.detach_call(slot),
             _ if matches!(phase, Phase::Held | Phase::Detached) => return,
+            StepResult::Guarded => return entry.leave_lanes(slot, Lane::has_observers),
             StepResult::Credited(result) => return self.finish_call(slot, result),
             // This is the result of a key's lookup that a failure has overtaken, or comes from a shard that repeats lost turns.
             _ if matches!(phase, Phase::CreditSent(_)) => return,
@@ -185,7 +189,10 @@ impl Operation<'_> {
             StepResult::Joined => {
                 entry.modify_call(slot, |record| (record.phase, record.awaits_verdict) = (Phase::Joined, false));
                 let destination = entry.get_call(slot).route.destination;
-                entry.leave_lanes(slot, |lane| matches!(lane, Lane::Purse(_, purse) if Some(purse) != destination));
+                entry.leave_lanes(slot, |lane| {
+                    matches!(lane, Lane::Purse(_, purse) if Some(purse) != destination) || lane.has_observers()
+                });
+                self.release_later_debits(slot);
             }
             StepResult::Refused if matches!(phase, Phase::Untrying) => entry.set_phase(slot, Phase::Parked),
             StepResult::Refused => {
@@ -198,7 +205,7 @@ impl Operation<'_> {
             }
             // A failure is final, so its call only waits for its turn at the mint.
             StepResult::Reserved(debit) if debit.failure.is_some() => {
-                entry.leave_lanes(slot, |lane| matches!(lane, Lane::Purse(..)));
+                entry.leave_lanes(slot, |lane| matches!(lane, Lane::Purse(..)) || lane.has_observers());
                 entry.modify_call(slot, |record| {
                     (record.route.source, record.route.destination) = (None, None);
                     record.phase = Phase::Reserved { debit, is_early: false };
@@ -214,9 +221,7 @@ impl Operation<'_> {
 
     fn record_wait(&mut self, slot: Slot, is_blocked: bool, awaits_verdict: bool) {
         let entry = &mut self.service.entry;
-        let record = entry.get_call(slot);
-        let (caller, is_newly_blocked) =
-            (get_caller_key(&record.call), is_blocked && matches!(record.phase, Phase::Sent));
+        let is_newly_blocked = is_blocked && matches!(entry.get_call(slot).phase, Phase::Sent);
         entry.modify_call(slot, |record| {
             record.awaits_verdict = awaits_verdict;
             match record.phase {
@@ -226,32 +231,8 @@ impl Operation<'_> {
                 _ => {}
             }
         });
-        if awaits_verdict {
-            entry.ready_slots.extend(entry.lanes.get_first(Lane::Barriers(caller)));
-        }
         if is_newly_blocked {
             self.release_later_debits(slot);
-        }
-    }
-
-    /// Undoes the early debits that wait for the call in `slot`, directly or through each other.
-    fn release_later_debits(&mut self, slot: Slot) {
-        let mut stopped_slots = vec![slot];
-        while let Some(stopped_slot) = stopped_slots.pop() {
-            let neighbors = self.service.entry.lanes.iterate_neighbors(stopped_slot);
-            let later_slots = neighbors.filter_map(|(lane, _, next)| next.filter(|_| matches!(lane, Lane::Purse(..))));
-            for later in smallvec::SmallVec::<[Slot; 2]>::from_iter(later_slots) {
-                match self.service.entry.get_call(later).phase {
-                    Phase::Trying => self.service.entry.set_phase(later, Phase::Untrying),
-                    Phase::Reserved { is_early: true, .. } => {
-                        self.service.entry.set_phase(later, Phase::Parked);
-                        self.send_step_request(later, StepRequest::Release);
-                    }
-                    _ => continue,
-                }
-                self.charge_transition();
-                stopped_slots.push(later);
-            }
         }
     }
 
@@ -306,7 +287,7 @@ impl Operation<'_> {
         }
     }
 
-    fn send_step_request(&mut self, slot: Slot, request: StepRequest) {
+    pub(super) fn send_step_request(&mut self, slot: Slot, request: StepRequest) {
         let EntryCall { number, route, .. } = *self.service.entry.get_call(slot);
         self.send_for_call(slot, route.shard, PeerMessage::Step(number, request));
     }

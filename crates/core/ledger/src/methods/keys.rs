@@ -30,7 +30,7 @@ pub struct NewKey {
     pub id: KeyId,
     fingerprint: u64,
     /// That of the reference that was called.
-    epoch: u64,
+    pub epoch: u64,
     retention_us: u64,
 }
 

@@ -54,6 +54,11 @@ impl Operation<'_> {
                 Answer::from_value(&text)
             }
             Method::Configure(ref setting) => return self.change_setting(call, setting, settings, clearance),
+            Method::AwaitFacets(ref facets) => {
+                let facet = facets.iter().find(|&&facet| self.service.steps.has_reservation(facet));
+                return_if_waiting!(facet.map(|&facet| Wait::Facet(facet)));
+                Answer::from_value(&())
+            }
             Method::RecoverMint => {
                 check_creator(call.owner.account == settings.issuer, call, "ledger")?;
                 create_answer(LedgerObject::Mint(settings.mint_epoch))

@@ -17,6 +17,7 @@ use kenvat_shard_state::{Failure, Refusal};
 
 use self::keys::KeyStatus;
 pub use self::keys::NewKey;
+pub use self::offers::{MAX_CANCELLED_OFFER_COUNT, create_cancel_receipt};
 pub use self::waiters::AnsweredKeys;
 use crate::call::{Call, Method};
 use crate::ids::{Facet, LedgerObject, PurseKey, PurseObject};

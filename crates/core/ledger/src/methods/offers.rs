@@ -33,7 +33,7 @@ use crate::store::{Access, Hold, KeyId, KeyState, KeyedResult, StoredReceipt};
 const OFFER_KEY_MASK: u64 = (1 << 53) - 1;
 
 /// The waiting offers that one run of `cancel_offer` ends.
-const MAX_CANCELLED_OFFER_COUNT: usize = 256;
+pub const MAX_CANCELLED_OFFER_COUNT: usize = 256;
 
 /// The shard of an offer's escrow, and its id.
 pub type OfferLocation = (ShardId, u64);
@@ -45,6 +45,12 @@ fn get_keyed_offer_key(id: KeyId) -> u64 {
 
 fn describe_hold(Hold { key, amount, escrow, .. }: Hold) -> HoldInfo {
     HoldInfo { offer_key: key.offer_key, amount, escrow: Some(get_escrow_vat(escrow).0) }
+}
+
+/// Returns the receipt of the offer `call`, which is cancelled before it has a hold.
+pub fn create_cancel_receipt(call: &Call) -> Receipt<Handle> {
+    let (amount, reason) = (call.get_debit_amount().cloned().unwrap_or(Amount::Units(0)), Some("cancelled".into()));
+    Receipt { outcome: Outcome::Refunded, amount, change: None, reason, purse: None, settlement: None }
 }
 
 impl Operation<'_> {
@@ -219,16 +225,8 @@ impl Operation<'_> {
     /// Ends an offer that has no hold, with the receipt of a refund.
     fn cancel_waiting_offer(&mut self, step: StepId, offer_key: u64, settings: &Settings) -> Result<(), StateError> {
         let Some(call) = self.service.steps.find_call(step) else { return Ok(()) };
-        let (outcome, reason) = (Outcome::Refunded, Some(String::from("cancelled")));
-        let amount = call.get_debit_amount().cloned().unwrap_or(Amount::Units(0));
-        let receipt = Receipt::<Handle> {
-            outcome,
-            amount: amount.clone(),
-            change: None,
-            reason: reason.clone(),
-            purse: None,
-            settlement: None,
-        };
+        let receipt = create_cancel_receipt(&call);
+        let Receipt { outcome, amount, reason, .. } = receipt.clone();
         let answer = match self.look_up_key(&call, settings) {
             Ok(super::KeyStatus::Absent) => Answer::from_value(&receipt),
             Ok(super::KeyStatus::Unused(key)) => {

@@ -5,14 +5,32 @@ use kenvat_shard_state::Failure;
 
 use super::seizure::create_frozen_refusal;
 use super::{Clearance, Progress, return_if_waiting};
-use crate::call::{Call, Method, Order};
-use crate::ids::{Facet, HoldKey, LedgerObject, PurseObject};
+use crate::call::{Call, Method};
+use crate::ids::{Facet, HoldKey, LedgerObject, PurseKey, PurseObject};
 use crate::operation::{Answer, Operation};
+use crate::policy::Verdict;
 use crate::settings::Settings;
-use crate::steps::Viewer;
+use crate::steps::{Viewer, Wait};
 use crate::store::require;
 
 impl Operation<'_> {
+    /// Stops the debits of a spending facet at once, and ends when those that have left its purse have been credited or returned.
+    fn close_facet(&mut self, facet: PurseKey, clearance: &Clearance<'_>) -> Result<Progress, Failure> {
+        let has_reservation = self.service.steps.has_reservation(facet);
+        return_if_waiting!((has_reservation && clearance.step.is_none()).then_some(Wait::Clearance));
+        let result = match clearance.verdict {
+            Verdict::Approved { .. } => Ok(()),
+            _ => self.service.store.close_spending_facet(facet, self.host).map(|()| {
+                self.service.steps.wake_source(facet);
+                clearance.step.into_iter().for_each(|step| self.service.steps.approve_step(step));
+            }),
+        };
+        // The error of a repeated `close` must not precede those credits either.
+        let must_wait = has_reservation && !matches!(result, Err(Failure::State(_)));
+        return_if_waiting!(must_wait.then_some(Wait::Facet(facet)));
+        result.map(|()| Progress::from_value(&()))
+    }
+
     /// The decoder has checked that the facet of `target` permits the method.
     pub(super) fn run_purse_method(
         &mut self,
@@ -23,16 +41,12 @@ impl Operation<'_> {
     ) -> Result<Progress, Failure> {
         match &call.method {
             Method::WaitForReceipt(key) => return self.wait_for_receipt(call, (target, key), clearance),
-            Method::Close if target.facet == Facet::Spending => {
-                self.service.store.close_spending_facet(target.key, self.host)?;
-                self.service.steps.wake_source(target.key);
-                return Ok(Progress::from_value(&()));
-            }
+            Method::Close if target.facet == Facet::Spending => return self.close_facet(target.key, clearance),
             _ => {}
         }
         let access = self.resolve_purse(target)?;
         let (purse, viewer) = (access.purse, Viewer::new(call, clearance.step));
-        if call.get_order() != Order::Light {
+        if call.get_footprint().reads_balance() {
             return_if_waiting!(self.check_settled_balance(purse, clearance));
         }
         let store = &mut self.service.store;

@@ -1,18 +1,23 @@
 //! The issuer's authority over single purses, which only a ledger that was created with `is_seizable` has.
 //!
 //! A seizure is a redemption that names its source by id. Both methods run on the shard of the purse, which learns of a revocation of
-//! the mint only after its answer. So their entry [asks the mint's shard](Call::needs_mint_check) first, and the purse's shard
-//! refuses a call that has waited since then.
+//! the mint only after its answer. So their entry [asks the mint's shard](Call::needs_mint_check) first. As the call can wait
+//! after that, it takes effect only through a second message to that shard, while its purse waits: the credit, or `CheckMint`.
 
-use kenvat_protocol::Status;
+use kenvat_protocol::state::StateError;
+use kenvat_protocol::versions::FORMAT_VERSION_5;
+use kenvat_protocol::{AccountId, ShardId, Status, VatId};
 use kenvat_shard_state::{Failure, Refusal};
 
 use super::{Clearance, Progress, return_if_waiting};
 use crate::call::Call;
 use crate::ids::{LedgerObject, PurseKey};
+use crate::messages::PeerMessage;
 use crate::operation::Operation;
+use crate::policy::Verdict;
 use crate::queries::create_unknown_purse_failure;
 use crate::settings::Settings;
+use crate::steps::{StepId, Wait};
 use crate::store::{Purse, require};
 
 pub fn create_frozen_refusal() -> Refusal {
@@ -51,8 +56,37 @@ impl Operation<'_> {
     ) -> Result<Progress, Failure> {
         let purse = self.resolve_source(call, settings)?.purse;
         return_if_waiting!(self.check_settled_balance(purse, clearance).filter(|_| is_frozen));
+        if self.shard() != call.ledger.shard()
+            && !matches!(clearance.verdict, Verdict::Approved { .. })
+            && self.host.get_format_version() >= FORMAT_VERSION_5
+            && let Some(step) = clearance.step
+        {
+            self.send_peer(call.ledger.shard(), call.owner.account, PeerMessage::CheckMint(step, call.ledger));
+            return Ok(Progress::Wait(Wait::Balance(purse)));
+        }
         self.service.store.set_purse_frozen(purse, is_frozen, self.host)?;
         Ok(Progress::from_value(&()))
+    }
+
+    pub fn report_mint_epoch(
+        &mut self,
+        shard: ShardId,
+        account: AccountId,
+        step: StepId,
+        ledger: VatId,
+    ) -> Result<(), StateError> {
+        let mint_epoch = self.find_settings(ledger)?.map_or(0, |settings| settings.mint_epoch);
+        self.send_peer(shard, account, PeerMessage::MintChecked(step, ledger, mint_epoch));
+        Ok(())
+    }
+
+    pub fn handle_mint_epoch(&mut self, step: StepId, ledger: VatId, mint_epoch: u64) -> Result<(), StateError> {
+        if let Some(settings) = self.find_settings(ledger)?.filter(|settings| settings.mint_epoch < mint_epoch) {
+            self.store_settings(Settings { mint_epoch, ..(*settings).clone() }.into());
+        }
+        self.service.steps.approve_step(step);
+        self.service.steps.wake_step(step);
+        Ok(())
     }
 
     /// Fails if `call` may not debit `purse`, although that has the funds. Neither a freeze nor a disabled owner stops a seizure.

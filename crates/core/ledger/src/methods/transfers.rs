@@ -62,7 +62,7 @@ impl Operation<'_> {
         if let Some(wait) = self.check_journal_window(settings, source.purse, call.owner.account) {
             return Ok(Some(wait));
         }
-        if !clearance.is_first_at_balance {
+        if !clearance.is_first_at_balance && !self.may_pass_waiters(source.purse, clearance.step) {
             return Ok(Some(Wait::Balance(source.purse)));
         }
         match self.service.store.check_debit(source, amount, self.host) {

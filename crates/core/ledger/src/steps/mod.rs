@@ -4,9 +4,11 @@
 //! credit. The credit is the commit point, and never waits. A step waits for a reservation only if that can change its result, and
 //! then in arrival order among all callers. For anything else, such as a verdict, it delays only its own caller's later steps.
 
+mod guards;
 mod offers;
 mod progress;
 mod reservations;
+mod timers;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -29,6 +31,11 @@ use crate::policy::{Requester, Verdict, Verdicts};
 use crate::queries::Request;
 use crate::store::slots::SlotTable;
 use crate::store::{Access, KeyId};
+
+/// An earlier call of the step's caller may wait for a verdict.
+const FOLLOWS_APPROVAL: u8 = 1;
+/// See [`guards`].
+const IS_GUARDED: u8 = 1 << 1;
 
 /// Names a call in the whole cluster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -54,7 +61,11 @@ enum Lane {
     /// The unreserved steps with a key. They get its outcome as soon as it has one, so it cannot expire while they wait.
     Keyed(KeyId),
     Wait(Wait),
-    /// The steps with a reservation at a purse.
+    /// The waiting `set_purse_frozen` calls of a purse, which no debit passes.
+    Freezing(PurseKey),
+    /// The unreserved steps of a purse that are [guarded](guards).
+    Guarded(PurseKey),
+    /// The steps with a reservation at a purse, or through a spending facet.
     Reserved(PurseKey),
     /// The step that has reserved a key.
     ReservedKey(KeyId),
@@ -81,6 +92,8 @@ pub enum Wait {
     Window(Flow),
     /// A response to one of an account's many requests to a shard.
     Responses(AccountId, ShardId),
+    /// The reservations through a spending facet. Its `close` has already had its effect.
+    Facet(PurseKey),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -121,14 +134,21 @@ struct Step {
     offer_key: Option<u64>,
     /// The call's key, if that is on this shard.
     key: Option<KeyId>,
-    follows_approval: bool,
+    flags: u8,
     state: State,
+    /// A method that needs no policy [records](Steps::approve_step) here that it has passed its own check.
     verdict: Verdict,
     /// The fields of the last [`crate::messages::StepResult::Waiting`].
     reported_wait: (bool, bool),
     /// Whether the record of its call, at this shard's entry, contains its reservation. Both end in one operation.
     #[serde(skip)]
     is_stored_by_entry: bool,
+    /// Whether its amount is in [`Steps::debit_totals`].
+    #[serde(skip)]
+    is_counted: bool,
+    /// The steady time from which [`timers`] measure its state.
+    #[serde(skip)]
+    timer_start_us: Option<u64>,
 }
 
 implement_slot_record!(
@@ -158,6 +178,12 @@ pub struct Steps {
     ready_slots: VecDeque<Slot>,
     /// How many of the first `ready_slots` are those from [`Self::open`].
     unchecked_count: usize,
+    /// The steps to wake at steady times. A superfluous one is harmless.
+    timers: BTreeSet<(u64, Slot)>,
+    /// While it is 0, a payout needs no lookup for [`guards`].
+    guarded_count: usize,
+    /// By purse, the amounts of the debits from this shard's entry that have had to wait, and have not ended.
+    debit_totals: HashMap<PurseKey, u128>,
 }
 
 /// Returns the items to which `call` gives metadata.
@@ -169,6 +195,10 @@ fn get_described_items(call: &Call) -> &[u64] {
 }
 
 impl Step {
+    fn has_flag(&self, flag: u8) -> bool {
+        self.flags & flag != 0
+    }
+
     fn is_waiting(&self) -> bool {
         matches!(self.state, State::Parked | State::Executing(_) | State::Unordered)
     }
@@ -188,6 +218,9 @@ impl Steps {
             weights: HashMap::default(),
             ready_slots: VecDeque::new(),
             unchecked_count: 0,
+            timers: BTreeSet::new(),
+            guarded_count: 0,
+            debit_totals: HashMap::default(),
         };
         let mut slots = Vec::from_iter(steps.records.iter().map(|(slot, _)| slot));
         slots.sort_unstable_by_key(|&slot| steps.get_step(slot).sequence);
@@ -203,6 +236,14 @@ impl Steps {
             match steps.get_step(slot).state {
                 State::Delegated => steps.set_state(slot, State::Unordered),
                 _ => steps.enter_state_lanes(slot),
+            }
+            // No new debit may pass a freeze before that has run again.
+            if let Step { ref call, purse: Some(purse), state: State::Executing(_), .. } = *steps.get_step(slot)
+                && matches!(call.method, Method::SetPurseFrozen { .. })
+            {
+                [Lane::Wait(Wait::Balance(purse)), Lane::Freezing(purse)]
+                    .into_iter()
+                    .for_each(|lane| steps.lanes.push(lane, slot));
             }
             steps.ready_slots.push_back(slot);
         }
@@ -226,11 +267,13 @@ impl Steps {
             purse: reservation.source.map(|source| source.purse),
             offer_key: None,
             key: reservation.key.map(|key| key.id),
-            follows_approval: false,
+            flags: 0,
             state: State::Reserved(reservation),
             verdict: Verdict::Unrequested,
             reported_wait: (false, false),
             is_stored_by_entry,
+            is_counted: false,
+            timer_start_us: None,
         });
     }
 
@@ -364,6 +407,13 @@ impl Steps {
         self.ready_slots.extend(self.slots_by_id.get(&id));
     }
 
+    pub fn approve_step(&mut self, id: StepId) {
+        if let Some(&slot) = self.slots_by_id.get(&id) {
+            let step = self.modify_step(slot);
+            step.verdict = Verdict::Approved { policy: step.call.ledger };
+        }
+    }
+
     pub fn find_call(&self, id: StepId) -> Option<Arc<Call>> {
         self.slots_by_id.get(&id).map(|&slot| self.get_step(slot).call.clone())
     }
@@ -376,6 +426,10 @@ impl Steps {
         self.records.get_mut(slot).expect("only an existing step is changed")
     }
 
+    fn get_unstored_fields(&mut self, slot: Slot) -> &mut Step {
+        self.records.get_unstored_fields(slot).expect("only an existing step is changed")
+    }
+
     fn insert_step(&mut self, step: Step) -> Slot {
         let slot = self.records.insert(step);
         self.index_step(slot);
@@ -386,13 +440,14 @@ impl Steps {
     fn index_step(&mut self, slot: Slot) {
         let step = self.records.get(slot).expect("the step was just inserted");
         self.slots_by_id.insert(step.id, slot);
+        self.guarded_count += usize::from(step.has_flag(IS_GUARDED));
         *self.weights.entry(step.call.owner.account).or_default() += get_weight(&step.call);
         self.offers.extend(step.get_offer_position().map(|key| (key, slot)));
         if let (Some(purse), Order::Light | Order::Close) = (step.purse, step.call.get_order())
             && matches!(step.state, State::Parked | State::Executing(_))
         {
             self.lanes.push(Lane::Control(step.call.caller, purse), slot);
-            if step.call.get_order() == Order::Close {
+            if matches!(step.call.method, Method::Close) {
                 self.lanes.push(Lane::Closing(step.call.caller, step.call.get_spending_facet().unwrap_or(purse)), slot);
             }
         }
@@ -406,6 +461,7 @@ impl Steps {
             let treasury = matches!(call.target, LedgerObject::Mint(_)).then(|| PurseKey::from_treasury(call.ledger));
             destination.into_iter().for_each(|purse| enter_lane(Lane::Destination(purse)));
             step.key.into_iter().for_each(|key| enter_lane(Lane::Keyed(key)));
+            purse.filter(|_| step.has_flag(IS_GUARDED)).into_iter().for_each(|purse| enter_lane(Lane::Guarded(purse)));
             purse
                 .or(treasury)
                 .into_iter()
@@ -420,6 +476,7 @@ impl Steps {
                 key.iter().for_each(|key| enter_lane(Lane::ReservedKey(key.id)));
                 if let Some(source) = source {
                     enter_lane(Lane::Reserved(source.purse));
+                    source.facet_key().into_iter().for_each(|facet| enter_lane(Lane::Reserved(facet)));
                     *self.reservation_counts.entry(call.ledger).or_default() += 1;
                     for &item in get_described_items(call) {
                         *self.metadata_counts.entry((call.ledger, item)).or_default() += 1;
@@ -451,6 +508,9 @@ impl Steps {
         key.into_iter().for_each(|key| self.end_wait(Wait::Key(key.id)));
         let Some(source) = source else { return };
         self.ready_slots.extend(self.lanes.get_first(Lane::Wait(Wait::Balance(source.purse))));
+        if let Some(facet) = source.facet_key().filter(|&facet| self.lanes.iterate(Lane::Reserved(facet)).eq([slot])) {
+            self.end_wait(Wait::Facet(facet));
+        }
         let count = self.reservation_counts.entry(ledger).or_default();
         *count -= 1;
         if *count == 0 {
@@ -470,7 +530,11 @@ impl Steps {
         if !matches!(state, State::Executing(_)) {
             self.leave_lanes(slot, |_| true);
         }
-        self.modify_step(slot).state = state;
+        let step = self.modify_step(slot);
+        if !matches!(state, State::Executing(_)) {
+            step.timer_start_us = None;
+        }
+        step.state = state;
         self.enter_state_lanes(slot);
     }
 
@@ -479,6 +543,8 @@ impl Steps {
         self.leave_lanes(slot, |_| true);
         let step = self.records.remove(slot).expect("only an existing step ends");
         self.slots_by_id.remove(&step.id);
+        self.uncount_debit(&step);
+        self.guarded_count -= usize::from(step.has_flag(IS_GUARDED));
         let weight = self.weights.entry(step.call.owner.account).or_default();
         *weight -= get_weight(&step.call);
         if *weight == 0 {

@@ -8,8 +8,8 @@ use kenvat_protocol::state::StateError;
 use kenvat_protocol::{AccountId, ShardId, VatId};
 use kenvat_shard_state::{Failure, Refusal};
 
-use super::{Lane, Reservation, State, Step, StepId, Viewer, Wait};
-use crate::call::{Call, Order, Route};
+use super::{FOLLOWS_APPROVAL, Lane, Reservation, State, Step, StepId, Viewer, Wait};
+use crate::call::{Call, Method, Order, Route};
 use crate::call_limits::{check_weight, get_weight};
 use crate::call_times::Origin;
 use crate::ids::{LedgerObject, PurseKey};
@@ -70,6 +70,10 @@ impl Operation<'_> {
                 self.service.steps.schedule_failure(slot);
                 Ok(())
             }
+            (StepRequest::Guard, Some(slot)) => {
+                self.guard_step(slot);
+                Ok(())
+            }
             (StepRequest::Finish(result), Some(slot)) => self.finish_reservation(slot, &result),
             // Only an entry that has lost turns submits a call twice.
             (_, None) | (StepRequest::Submit { .. }, Some(_)) => Ok(()),
@@ -120,11 +124,13 @@ impl Operation<'_> {
             purse: route.source,
             offer_key,
             key,
-            follows_approval,
+            flags: FOLLOWS_APPROVAL * u8::from(follows_approval),
             state: State::Parked,
             verdict: Verdict::Unrequested,
             reported_wait: (false, false),
             is_stored_by_entry: false,
+            is_counted: false,
+            timer_start_us: None,
         });
         match refusal {
             Some(refusal) => self.end_step(slot, Some(Err(refusal))),
@@ -162,6 +168,12 @@ impl Operation<'_> {
         let Some(step) = self.service.steps.records.get(slot).filter(|step| step.is_waiting()) else { return Ok(()) };
         let call = step.call.clone();
         let result = self.load_settings(call.ledger).and_then(|settings| {
+            if settings.policy.is_some()
+                && !self.is_in_turn(slot, &settings)
+                && self.is_overdue_policy_read(slot, &settings)
+            {
+                self.service.steps.set_state(slot, State::Unordered);
+            }
             let progress = match self.is_in_turn(slot, &settings) {
                 true => self.run_step_call(slot, &call, &settings)?,
                 false => self.check_waiting_step(slot, &call, &settings)?,
@@ -184,7 +196,8 @@ impl Operation<'_> {
         let is_first_in = |is_selected: fn(Lane) -> bool| {
             steps.lanes.iterate_neighbors(slot).all(|(lane, previous, _)| previous.is_none() || !is_selected(lane))
         };
-        let may_skip = settings.policy.is_some() && step.follows_approval && step.call.get_order() == Order::Light;
+        let may_skip =
+            settings.policy.is_some() && step.has_flag(FOLLOWS_APPROVAL) && step.call.get_order() == Order::Light;
         match step.state {
             State::Unordered => true,
             _ if may_skip => is_first_in(|lane| matches!(lane, Lane::Control(..))),
@@ -245,7 +258,10 @@ impl Operation<'_> {
         match progress {
             Progress::Answered(answer) => return self.end_step(slot, Some(Ok(answer))),
             Progress::ReplyPassed => return self.end_step(slot, None),
-            Progress::Wait(wait) => self.record_step_wait(slot, call, wait),
+            Progress::Wait(wait) => {
+                self.record_step_wait(slot, call, wait);
+                self.report_covered_debit(slot, call)?;
+            }
             Progress::Reserved(reservation, debit) => {
                 self.forget_verdict(slot);
                 self.service.steps.set_state(slot, State::Reserved(reservation));
@@ -279,7 +295,9 @@ impl Operation<'_> {
     }
 
     fn record_step_wait(&mut self, slot: Slot, call: &Call, wait: Wait) {
-        if matches!(wait, Wait::Offer(_)) && !matches!(self.service.steps.get_step(slot).state, State::Unordered) {
+        if matches!(wait, Wait::Offer(_) | Wait::Facet(_))
+            && !matches!(self.service.steps.get_step(slot).state, State::Unordered)
+        {
             self.service.steps.set_state(slot, State::Unordered);
             self.send_result(slot, StepResult::Detached);
         }
@@ -289,9 +307,16 @@ impl Operation<'_> {
             self.request_registration(ledger, account, shard);
         }
         let steps = &mut self.service.steps;
-        steps.leave_lanes(slot, |lane| matches!(lane, Lane::Wait(other) if other != wait));
+        steps.leave_lanes(slot, |lane| match lane {
+            Lane::Wait(other) => other != wait,
+            Lane::Freezing(purse) => wait != Wait::Balance(purse),
+            _ => false,
+        });
         if wait != Wait::Clearance {
             steps.lanes.push(Lane::Wait(wait), slot);
+        }
+        if let (Wait::Balance(purse), Method::SetPurseFrozen { .. }) = (wait, &call.method) {
+            steps.lanes.push(Lane::Freezing(purse), slot);
         }
         let Step { id, ref state, ref verdict, reported_wait, .. } = *steps.get_step(slot);
         let (is_blocked, awaits_verdict) =
@@ -329,7 +354,8 @@ impl Operation<'_> {
             (result, _) => result,
         };
         let result = match result {
-            Some(Err(refusal)) if call.has_remote_key() => StepResult::Reserved(Debit {
+            // The mint's shard may have told the entry another answer, so only the entry may send one.
+            Some(Err(refusal)) if call.needs_mint_check() => StepResult::Reserved(Debit {
                 source: None,
                 shard: call.ledger.shard(),
                 partition: 0,

@@ -3,12 +3,13 @@
 use kenvat_protocol::VatId;
 use kenvat_protocol::state::StateError;
 
-use super::{Lane, State, Step, StepId, Wait};
+use super::{Lane, Reservation, State, Step, StepId, Wait};
 use crate::call::{Call, Method, Order};
 use crate::lanes::Slot;
 use crate::messages::{CreditResult, Debit, PeerMessage, StepResult};
 use crate::operation::Operation;
 use crate::repair::RepairMessage;
+use crate::store::create_revoked_refusal;
 
 impl Operation<'_> {
     /// Reserves the debit of a parked transfer if nothing at its source can precede it, and it succeeds without waiting.
@@ -60,13 +61,23 @@ impl Operation<'_> {
             None => self.return_debit(&call, &reservation)?,
         }
         while let Some(slot) = self.service.steps.lanes.get_first(Lane::Joined(id)) {
-            // The new purse of a withdrawal can be newer than the revocation of the reference that the repeat has called.
+            // The new purse of a withdrawal can be newer than the revocation of the reference that the repeat has called. A `close`
+            // of that reference does not matter, since it has followed the repeat.
             match result.answer {
-                Ok(Some(_)) => self.finish_step(self.service.steps.get_step(slot).id, result.to_answer())?,
+                Ok(Some(_)) if self.is_source_revoked(&reservation)? => {
+                    self.end_step(slot, Some(Err(create_revoked_refusal())))?
+                }
                 _ => self.end_step(slot, Some(result.to_answer()))?,
             }
         }
         self.confirm_drained_freeze(&call)
+    }
+
+    /// Returns whether the reference through which a keyed call has made `reservation` has been revoked since.
+    fn is_source_revoked(&mut self, reservation: &Reservation) -> Result<bool, StateError> {
+        let Some((source, key)) = reservation.source.zip(reservation.key) else { return Ok(false) };
+        let purse = self.service.store.find_purse(source.purse, self.host)?;
+        Ok(purse.is_some_and(|purse| u64::from(purse.epoch) != key.epoch))
     }
 
     /// Asks the entry of each step of `ledger` whether it still has the call.
@@ -85,6 +96,8 @@ impl Operation<'_> {
         let Step { call, state, .. } = self.service.steps.get_step(slot);
         let may_reserve = call.get_debit_amount().is_some() || matches!(call.method, Method::CreatePurse(_));
         if !may_reserve && !matches!(state, State::Parked) {
+            // It asks again for what may have been lost.
+            self.service.steps.wake_step(id);
             return Ok(false);
         }
         self.finish_reservation(slot, &CreditResult::from_abandoned_call(call, may_be_credited)).map(|()| true)

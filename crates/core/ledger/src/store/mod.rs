@@ -23,6 +23,7 @@ mod metadata;
 mod pages;
 mod purses;
 pub mod records;
+mod revocations;
 mod rows;
 pub mod slots;
 mod totals;

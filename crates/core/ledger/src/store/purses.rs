@@ -16,6 +16,7 @@ use super::ids::Access;
 use super::import::FixedPurse;
 use super::items::CHUNK_BYTES;
 use super::records::{put_record, read_record};
+use super::revocations::{delete_revocations, record_revocation};
 use super::rows::{HAS_FACET_TERMS, HAS_JOURNAL_ENTRIES, HAS_LISTENER, IS_FROZEN, IS_UNAPPROVED, Row, RowKind};
 use crate::ids::Owner;
 use crate::ids::{
@@ -208,6 +209,7 @@ impl Store {
         require!(!has_holds, Forbidden, "the purse has open offers or pending operations");
 
         self.keep_final_epoch(purse, row.epoch, row.account(), host)?;
+        delete_revocations(purse, row.epoch, host);
         delete_listener(purse, &row, host)?;
         Ok(self.remove_owned_row(purse, &row, host)?)
     }
@@ -230,6 +232,7 @@ impl Store {
         );
         delete_listener(purse, &row, host)?;
         let epoch = row.epoch.checked_add(1).unwrap_or(MAX_FIXED_EPOCH + 1);
+        record_revocation(purse, epoch, host)?;
         self.write_row(purse.into(), &Row { epoch, flags: row.flags & !HAS_LISTENER, ..row }, host)?;
         Ok(epoch)
     }

@@ -7,12 +7,13 @@ use kenvat_interface::{
     encode_payload,
 };
 use kenvat_ledger::LedgerService;
-use kenvat_ledger::call_times::stamp_call;
-use kenvat_ledger::destination_check::{CheckId, create_check_request, disable_destination};
+use kenvat_ledger::call_times::{CallTime, stamp_call};
+use kenvat_ledger::destination_check::{AwaitedCheck, CheckId, create_check_request, disable_destination};
 use kenvat_ledger::escrow_messages::{EscrowMessage, FundedOffer};
 use kenvat_ledger::ids::{HoldKey, LedgerObject, PurseKey};
 use kenvat_ledger::settlement::{DecidedOffer, HoldId, build_refund, create_opening_notice};
 use kenvat_ledger::store::StoreOptions;
+use kenvat_protocol::abi::ATTEST_METHOD;
 use kenvat_protocol::codec::decode_value;
 use kenvat_protocol::message::{Message, MessageKind, ObjectReference, Reference, ReplyTarget};
 use kenvat_protocol::tables::{ACCEPTED_LOSSES, create_key};
@@ -113,11 +114,13 @@ pub struct Cluster {
     pub requests: VecDeque<(ReplyTarget, PolicyRequest)>,
     pub offers: Vec<OpenOffer>,
     /// Each with the check that it awaits.
-    unopened_offers: VecDeque<(OpenOffer, Option<CheckId>)>,
-    /// Whether the destination of each check was revoked.
-    reports: BTreeMap<CheckId, bool>,
+    unopened_offers: VecDeque<(OpenOffer, AwaitedCheck)>,
+    /// When the destination of each check was revoked, if it was.
+    reports: BTreeMap<CheckId, Option<CallTime>>,
     requested_checks: BTreeSet<CheckId>,
     pub cancelled_offer_ids: Vec<u64>,
+    /// The listener's object id and the payload of each `handle_deposit`.
+    pub deposits: Vec<(u64, Vec<u8>)>,
     /// The account of the next calls.
     pub account: AccountId,
     last_call_id: CallId,
@@ -153,7 +156,11 @@ impl Cluster {
         self.ledger_count += 1;
         let (ledger, Shard { service, host }) =
             (VatId::new(ShardId(1), Role::Ledger, self.ledger_count), &mut self.shards[0]);
-        let options = LedgerOptions { policy: has_policy.then_some(POLICY), ..LedgerOptions::new("coin", supply) };
+        let options = LedgerOptions {
+            policy: has_policy.then_some(POLICY),
+            is_seizable: Some(true),
+            ..LedgerOptions::new("coin", supply)
+        };
         assert!(service.create_ledger(ledger, ACCOUNT, options, vec![ledger], host).is_ok());
         LedgerObject::Mint(0).to_reference(ledger)
     }
@@ -321,6 +328,15 @@ impl Cluster {
                     decode_payload::<(PolicyRequest,)>(&message.payload, &mut []).unwrap().0,
                 ));
             }
+            MessageKind::Call { method, target, .. } if method == "handle_deposit" => {
+                self.deposits.push((target.object_id, message.payload.to_vec()));
+            }
+            MessageKind::Call { method, target, reply: Some(reply), .. }
+                if method == "describe_offer" || method == ATTEST_METHOD =>
+            {
+                let payload = encode_payload(&true).0.into();
+                self.send_message(shard, Message::new_reply(target.vat, ACCOUNT, reply, Status::Ok, payload));
+            }
             MessageKind::Call { method, .. } if method == "cancel" => {
                 self.cancelled_offer_ids.push(decode_payload::<(u64,)>(&message.payload, &mut []).unwrap().0);
             }
@@ -332,7 +348,10 @@ impl Cluster {
                         self.unopened_offers
                             .push_back((OpenOffer { id, hold, give: terms.give, destination, reply }, check));
                     }
-                    EscrowMessage::DestinationChecked(check, is_revoked) => _ = self.reports.insert(check, is_revoked),
+                    EscrowMessage::DestinationChecked(check, is_revoked) => {
+                        _ = self.reports.insert(check, is_revoked.then(Default::default))
+                    }
+                    EscrowMessage::DestinationRevoked(check, time) => _ = self.reports.insert(check, Some(time)),
                 }
                 self.open_checked_offers();
             }
@@ -349,19 +368,22 @@ impl Cluster {
     /// Requests each missing report once, as an escrow does after a delay.
     pub fn request_reports(&mut self) {
         for (offer, check) in self.unopened_offers.clone() {
-            if let Some(id) = check.filter(|&id| !self.reports.contains_key(&id) && self.requested_checks.insert(id)) {
+            if let Some(id) =
+                check.get_id().filter(|&id| !self.reports.contains_key(&id) && self.requested_checks.insert(id))
+            {
                 self.send_message(ESCROW.shard(), create_check_request(id, &offer.destination, (ESCROW, ACCOUNT), 0));
             }
         }
     }
 
     fn open_checked_offers(&mut self) {
-        let is_checked =
-            |check: &Option<CheckId>, reports: &BTreeMap<_, _>| check.is_none_or(|check| reports.contains_key(&check));
+        let is_checked = |check: &AwaitedCheck, reports: &BTreeMap<_, _>| {
+            check.get_id().is_none_or(|check| reports.contains_key(&check))
+        };
         while let Some((mut offer, check)) =
             self.unopened_offers.pop_front_if(|(_, check)| is_checked(check, &self.reports))
         {
-            if check.is_some_and(|check| self.reports[&check]) {
+            if check.is_diverted(check.get_id().and_then(|id| self.reports[&id])) {
                 disable_destination(&mut offer.destination);
             }
             if let Some(notice) = create_opening_notice(&offer.to_decided_offer(), ESCROW, 0) {

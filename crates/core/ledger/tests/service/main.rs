@@ -7,4 +7,6 @@ mod order;
 mod payouts;
 mod progress;
 mod repair;
+mod revocations;
+mod stuck_calls;
 mod waits;

@@ -3,13 +3,16 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use kenvat_interface::{Handle, NoArguments, PolicyRequest, SubmittedOffer, Terms};
+use kenvat_interface::{
+    AccountUsage, Amount, Handle, HoldInfo, ItemRange, JournalEntry, JournalPage, NoArguments, OutcomeSearch, Page,
+    PolicyRequest, PurseInfo, Statement, SubmittedOffer, Supply, Terms,
+};
 use kenvat_protocol::message::ObjectReference;
 use kenvat_protocol::{Status, VatId};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::cluster::{AGENT, CallId, Cluster, REFERENCE, SHARD_COUNT, SUPPLY, get_caller, place_on};
+use crate::cluster::{AGENT, CallId, Cluster, POLICY, REFERENCE, SHARD_COUNT, SUPPLY, get_caller, place_on};
 
 /// The policy vetoes this amount.
 const VETOED_AMOUNT: u64 = 4;
@@ -28,6 +31,9 @@ struct ProgramCall {
 #[derive(Clone, Debug)]
 struct Program {
     has_policy: bool,
+    has_journal: bool,
+    /// Purse `index` then has the items from `10 * index` on.
+    has_items: bool,
     /// The shard and the balance of each purse.
     purses: Vec<(u32, u64)>,
     calls: Vec<ProgramCall>,
@@ -36,6 +42,10 @@ struct Program {
 struct World {
     cluster: Cluster,
     mint: ObjectReference,
+    auditor: ObjectReference,
+    public_facet: ObjectReference,
+    has_items: bool,
+    purse_ids: Vec<u64>,
     /// The treasury and the purses, and then a spending facet of each purse.
     references: Vec<ObjectReference>,
     purse_count: usize,
@@ -63,12 +73,7 @@ impl Program {
             let facet_offset = if random.random_ratio(1, 5) { purses.len() } else { 0 };
             ProgramCall {
                 caller: callers[random.random_range(0..callers.len())],
-                // With a policy, these overtake the calls that wait for a verdict.
-                method: if has_policy && matches!(method, "cancel_offer" | "list_holds") {
-                    "get_balance"
-                } else {
-                    method
-                },
+                method,
                 source: if random.random_ratio(1, 12) {
                     0
                 } else {
@@ -79,53 +84,113 @@ impl Program {
                 key: ["a", "b"].get(random.random_range(0..5)).copied(),
             }
         }));
-        Self { has_policy, purses, calls }
+        Self { has_policy, has_journal: false, has_items: false, purses, calls }
     }
+}
+
+/// The entries of different purses have no order.
+fn describe_entries(entries: &[JournalEntry]) -> String {
+    let mut changes = Vec::from_iter(entries.iter().map(|entry| format!("{:?} {:?}", entry.kind, entry.amount)));
+    changes.sort_unstable();
+    changes.join(", ")
 }
 
 impl World {
     fn new(program: &Program) -> Self {
-        let mut cluster = Cluster::new();
-        let mint = cluster.create_ledger(program.has_policy);
-        let mut references = vec![cluster.call(&mint, "get_treasury", &NoArguments, &[]).get_reference()];
-        references.extend(program.purses.iter().map(|&(shard, amount)| cluster.open_purse(&mint, shard, amount)));
+        let (mut cluster, has_items) = (Cluster::new(), program.has_items);
+        let supply = if has_items { Supply::Items(ItemRange { first: 0, last: 99 }) } else { Supply::Units(SUPPLY) };
+        let mint = cluster.create_ledger_with_supply(supply, program.has_policy);
+        let [treasury, auditor, public_facet] = ["get_treasury", "get_auditor", "get_ledger"]
+            .map(|method| cluster.call(&mint, method, &NoArguments, &[]).get_reference());
+        let mut references = vec![treasury];
+        for (index, &(shard, count)) in (1..).zip(&program.purses) {
+            let amount = if has_items { Amount::from_items(10 * index..10 * index + count) } else { count.into() };
+            references.push(cluster.call(&references[0], "withdraw", &(amount, place_on(shard)), &[]).get_reference());
+        }
         let purse_count = references.len();
+        let purse_ids =
+            references.iter().map(|purse| cluster.call(purse, "get_id", &NoArguments, &[]).decode()).collect();
         for index in 1..purse_count {
             references.push(cluster.call(&references[index], "create_spending_facet", &(5,), &[]).get_reference());
         }
-        Self { cluster, mint, references, purse_count }
+        if program.has_journal {
+            cluster.call(&mint, "enable_journal", &(1000,), &[]).decode::<()>();
+        }
+        Self { cluster, mint, auditor, public_facet, has_items, purse_ids, references, purse_count }
     }
 
     fn start_call(
         &mut self,
-        &ProgramCall { caller, method, source, destination, amount, key }: &ProgramCall,
+        &ProgramCall { caller, method, source, destination, amount: number, key }: &ProgramCall,
     ) -> CallId {
         let (cluster, mint, no_text) = (&mut self.cluster, &self.mint, None::<&str>);
+        let purse_index = if source < self.purse_count { source } else { source + 1 - self.purse_count };
+        let (purse_id, offer_key) = (self.purse_ids[purse_index], number % 2);
+        let item = if method == "issue" { 0 } else { 10 * purse_index as u64 } + number % 3;
+        let amount = if self.has_items { Amount::from([item]) } else { number.into() };
+        let terms = Terms { timeout_us: Some(1), ..Terms::new(amount.clone(), 0) };
         let (source, destination) = (&self.references[source], &self.references[destination]);
         match method {
             "transfer" => {
                 cluster.start_call(caller, source, method, &(REFERENCE, amount, no_text, key), &[destination])
             }
             "deposit" => cluster.start_call(caller, destination, method, &(REFERENCE, amount), &[source]),
-            "issue" => cluster.start_call(caller, mint, method, &(REFERENCE, amount, no_text, key), &[destination]),
-            "redeem" => cluster.start_call(caller, mint, method, &(REFERENCE, amount, key), &[source]),
-            "withdraw" => {
-                cluster.start_call(caller, source, method, &(amount, place_on(amount as u32 % 4 + 1), key), &[])
+            "issue" => {
+                let metadata = self.has_items.then(|| number.to_string());
+                cluster.start_call(caller, mint, method, &(REFERENCE, amount, metadata, key), &[destination])
             }
-            "make_offer" => cluster.start_offer(caller, source, amount % 2, destination, amount),
+            "redeem" => cluster.start_call(caller, mint, method, &(REFERENCE, amount, key), &[source]),
+            "seize" => cluster.start_call(caller, mint, method, &(purse_id, amount, no_text, key), &[]),
+            "withdraw" => {
+                cluster.start_call(caller, source, method, &(amount, place_on(number as u32 % 4 + 1), key), &[])
+            }
+            "make_offer" => cluster.start_call(
+                caller,
+                source,
+                method,
+                &(offer_key, REFERENCE, REFERENCE, terms),
+                &[&AGENT, destination],
+            ),
             "submit_offer" => {
-                let arguments =
-                    (key.unwrap_or("c"), REFERENCE, REFERENCE, Terms { timeout_us: Some(1), ..Terms::new(amount, 0) });
+                let arguments = (key.unwrap_or("c"), REFERENCE, REFERENCE, terms);
                 cluster.start_call(caller, source, method, &arguments, &[&AGENT, destination])
             }
-            "cancel_offer" => cluster.start_call(caller, source, method, &(amount % 2,), &[]),
-            "set_frozen" => cluster.start_call(caller, mint, method, &(amount == 0,), &[]),
+            "wait_for_receipt" => cluster.start_call(caller, source, method, &(key.unwrap_or("c"),), &[]),
+            "cancel_offer" | "inspect_offer" | "find_outcome" => {
+                cluster.start_call(caller, source, method, &(offer_key,), &[])
+            }
+            "create_spending_facet" => cluster.start_call(caller, source, method, &(number,), &[]),
+            "set_listener" if number == 0 => cluster.start_call(caller, source, method, &NoArguments, &[]),
+            "set_listener" => {
+                let listener = ObjectReference::new(AGENT.vat, number);
+                cluster.start_call(caller, source, method, &(REFERENCE,), &[&listener])
+            }
+            "set_frozen" | "set_policy_exempt" => cluster.start_call(caller, mint, method, &(number == 0,), &[]),
+            "set_purse_frozen" => cluster.start_call(caller, mint, method, &(purse_id, number < 2), &[]),
+            "enable_journal" => cluster.start_call(caller, mint, method, &(1000,), &[]),
+            "replace_policy" => cluster.start_call(caller, mint, method, &(REFERENCE,), &[&POLICY]),
+            "get_treasury" | "get_auditor" => cluster.start_call(caller, mint, method, &NoArguments, &[]),
+            "create_purse" => {
+                cluster.start_call(caller, &self.public_facet, method, &(place_on(number as u32 % 4 + 1),), &[])
+            }
+            "get_item_metadata" => cluster.start_call(caller, &self.public_facet, method, &(number % 3,), &[]),
+            "get_info" | "audit" => cluster.start_call(caller, &self.auditor, method, &NoArguments, &[]),
+            "list_purses" | "read_journal" => cluster.start_call(caller, &self.auditor, method, &(0,), &[]),
+            "get_usage" => cluster.start_call(caller, &self.auditor, method, &(cluster.account.0,), &[]),
+            "auditor.list_holds" => cluster.start_call(caller, &self.auditor, "list_holds", &(purse_id,), &[]),
+            "auditor.inspect_offer" => {
+                cluster.start_call(caller, &self.auditor, "inspect_offer", &(purse_id, offer_key), &[])
+            }
             _ => cluster.start_call(caller, source, method, &NoArguments, &[]),
         }
     }
 
     /// An open `make_offer` has no answer.
     fn collect_outcome(mut self, program: &Program, call_ids: &[CallId]) -> Outcome {
+        // The rounds of audits take time.
+        for _ in program.calls.iter().filter(|call| call.method == "audit") {
+            (0..4).for_each(|_| self.cluster.advance_time(1_000_000));
+        }
         self.cluster.assert_nothing_waits();
         let describe_reply = |(call, call_id): (&ProgramCall, &CallId)| {
             let reply = self.cluster.replies.get(call_id)?;
@@ -133,18 +198,34 @@ impl World {
                 _ if reply.status != Status::Ok => String::from_utf8_lossy(&reply.payload).into(),
                 // The ledger's secret decides the offer keys.
                 "submit_offer" => format!("{:?}", reply.decode::<SubmittedOffer<Handle>>().receipt),
-                "list_holds" => {
-                    reply.decode::<kenvat_interface::Page<kenvat_interface::HoldInfo>>().entries.len().to_string()
+                // These show the offers that await their verdicts, as documented.
+                "list_holds" | "inspect_offer" if program.has_policy => String::new(),
+                "list_holds" | "auditor.list_holds" => reply.decode::<Page<HoldInfo>>().entries.len().to_string(),
+                // The order of their creation decides the ids of new purses.
+                "list_purses" => {
+                    let purses = reply.decode::<Page<PurseInfo>>().entries;
+                    let mut states = Vec::from_iter(purses.iter().map(|purse| (purse.balance, purse.is_frozen)));
+                    states.sort_unstable();
+                    format!("{states:?}")
                 }
+                // Its totals can include later calls.
+                "audit" => String::new(),
+                // `key_weight` also counts a `submit_offer` until the escrow has accepted it.
+                "get_usage" => format!("{:?}", AccountUsage { key_weight: None, ..reply.decode() }),
+                "read_journal" => describe_entries(&reply.decode::<JournalPage>().entries),
+                "get_statement" => describe_entries(&reply.decode::<Statement>().entries),
+                "find_outcome" => reply.decode::<OutcomeSearch>().is_open.to_string(),
                 _ => format!("{:x?}", reply.payload),
             };
             Some((reply.status, description))
         };
         let mut answers = Vec::from_iter(program.calls.iter().zip(call_ids).map(describe_reply));
         answers.push(Some((Status::Ok, format!("{} cancels", self.cluster.cancelled_offer_ids.len()))));
+        self.cluster.deposits.sort_unstable();
+        answers.push(Some((Status::Ok, format!("deposits {:?}", self.cluster.deposits))));
         let balances = self.references[..self.purse_count].iter().map(|purse| {
             let reply = self.cluster.call(purse, "get_balance", &NoArguments, &[]);
-            (reply.status == Status::Ok).then(|| reply.decode())
+            (reply.status == Status::Ok).then(|| reply.decode::<Amount>().count())
         });
         (answers, balances.collect())
     }
@@ -179,10 +260,15 @@ fn run_concurrently(program: &Program, random: &mut impl Rng) -> (World, Vec<Cal
     (world, call_ids, predecessors)
 }
 
-fn check_call_order(seeds: Range<u64>, methods: &[&'static str]) {
+/// With `is_varied`, some ledgers have a journal or items.
+fn check_call_order(seeds: Range<u64>, is_varied: bool, choose_methods: impl Fn(&mut ChaCha8Rng) -> Vec<&'static str>) {
     for seed in seeds {
         let random = &mut ChaCha8Rng::seed_from_u64(seed);
-        let program = Program::generate(random, 1, 2..24, methods);
+        let methods = choose_methods(random);
+        let mut program = Program::generate(random, 1, 2..24, &methods);
+        if is_varied {
+            (program.has_journal, program.has_items) = (seed % 2 == 0, seed % 3 == 0);
+        }
         let (world, call_ids, _) = run_concurrently(&program, random);
         let (actual, expected) =
             (world.collect_outcome(&program, &call_ids), run_serially(&program, &Vec::from_iter(0..call_ids.len())));
@@ -215,15 +301,53 @@ const ALL_METHODS: &[&str] = &[
     "close",
     "set_frozen",
 ];
+/// All others, except those that only an account's home or the operator can call.
+const RARE_METHODS: &[&str] = &[
+    "list_items",
+    "inspect_offer",
+    "wait_for_receipt",
+    "get_ledger",
+    "get_deposit_facet",
+    "get_read_only_facet",
+    "create_spending_facet",
+    "set_listener",
+    "get_statement",
+    "find_outcome",
+    "seize",
+    "set_purse_frozen",
+    "get_treasury",
+    "get_auditor",
+    "enable_journal",
+    "replace_policy",
+    "set_policy_exempt",
+    "create_purse",
+    "get_item_metadata",
+    "get_info",
+    "audit",
+    "get_usage",
+    "list_purses",
+    "read_journal",
+    "auditor.list_holds",
+    "auditor.inspect_offer",
+];
 
 #[test]
 fn pipelined_payments_of_one_caller_get_the_answers_of_call_order() {
-    check_call_order(get_seeds(1500), PAYMENT_METHODS);
+    check_call_order(get_seeds(1500), false, |_| PAYMENT_METHODS.into());
 }
 
 #[test]
 fn pipelined_calls_of_all_methods_get_the_answers_of_call_order() {
-    check_call_order(get_seeds(1500), ALL_METHODS);
+    check_call_order(get_seeds(1500), false, |_| ALL_METHODS.into());
+}
+
+#[test]
+fn pipelines_of_each_rare_method_and_payments_get_the_answers_of_call_order() {
+    check_call_order(get_seeds(6000), true, |random| {
+        let mut draw_methods =
+            |methods: &[&'static str]| [(); 3].map(|()| methods[random.random_range(0..methods.len())]);
+        [draw_methods(RARE_METHODS), draw_methods(ALL_METHODS), ["transfer", "transfer", "issue"]].concat()
+    });
 }
 
 /// Searches the orders that extend `order`, and that respect `predecessors`, for one with the `actual` outcome.

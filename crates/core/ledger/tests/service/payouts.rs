@@ -55,7 +55,8 @@ impl Trade {
             account: ACCOUNT,
             is_delegated: false,
         }));
-        for (shard, apply) in build_settlement(ESCROW.shard(), 1, &shares, &fees) {
+        for (shard, mut apply) in build_settlement(ESCROW.shard(), 1, &shares, &fees) {
+            apply.date_fees(&self.cluster.shards[ESCROW.shard().0 as usize - 1].host, shard);
             self.cluster.send_message(ESCROW.shard(), apply.into_message(ESCROW, shard, 0));
         }
     }
@@ -277,10 +278,11 @@ fn start_waiting_read() -> (Cluster, [ObjectReference; 3], CallId) {
 }
 
 #[test]
-fn offer_behind_a_waiting_call_of_its_destination_is_funded_and_delays_no_other_call() {
+fn offer_behind_a_waiting_call_is_funded_and_opens_after_a_second() {
     let (mut cluster, [destination, source, other_purse], read) = start_waiting_read();
-    cluster.start_offer(get_caller(1), &other_purse, 1, &other_purse, 1);
     cluster.start_offer(get_caller(2), &other_purse, 2, &destination, 1);
+    cluster.run_until_idle();
+    cluster.start_offer(get_caller(1), &other_purse, 1, &other_purse, 1);
     cluster.run_until_idle();
     cluster.start_offer(get_caller(1), &source, 1, &destination, 4);
     let source_read = cluster.start_call(get_caller(1), &source, "get_balance", &NoArguments, &[]);
@@ -289,8 +291,10 @@ fn offer_behind_a_waiting_call_of_its_destination_is_funded_and_delays_no_other_
     cluster.request_reports();
     cluster.run_until_idle();
     cluster.fail_over(1);
-    cluster.advance_time(60_000_000);
-    assert_eq!((cluster.offers.len(), cluster.cancelled_offer_ids.len()), (2, 1));
+    cluster.advance_time(999_999);
+    assert_eq!((cluster.offers.len(), cluster.cancelled_offer_ids.len()), (1, 1));
+    cluster.advance_time(1);
+    assert_eq!(cluster.offers.len(), 3);
     assert_eq!((cluster.replies[&source_read].decode::<u64>(), cluster.get_status(read)), (6, None));
 
     cluster.stopped_shards.clear();
@@ -299,25 +303,123 @@ fn offer_behind_a_waiting_call_of_its_destination_is_funded_and_delays_no_other_
     cluster.assert_nothing_waits();
 }
 
-/// See `journal/bugs/read-includes-later-payout.md`.
 #[test]
-#[should_panic(expected = "the read includes a payout")]
-fn known_issue_read_precedes_the_payout_of_an_earlier_offer_that_a_later_one_settles() {
+fn pipelined_calls_see_no_payout_of_an_open_offer_that_a_later_one_settles() {
+    for seed in 0..900 {
+        let random = &mut ChaCha8Rng::seed_from_u64(seed);
+        let mut cluster = Cluster::new();
+        let [gold, silver] = [(); 2].map(|()| cluster.create_ledger(random.random_ratio(1, 3)));
+        let [purse, payee, source, destination, other_source] = [&gold, &gold, &gold, &silver, &silver]
+            .map(|mint| cluster.open_purse(mint, random.random_range(1..=SHARD_COUNT), 10));
+        cluster.start_offer(get_caller(1), &other_source, 1, &purse, 10);
+        while cluster.run_random_event(random, |_| true) {}
+
+        // With an outage or a slow policy, the later offer may open first.
+        let (caller, is_slow) = (get_caller(random.random_range(1..=SHARD_COUNT)), seed % 3 == 0);
+        let calls = [
+            cluster.start_call(caller, &purse, "transfer", &(REFERENCE, 1), &[&payee]),
+            cluster.start_call(caller, &purse, "transfer", &(REFERENCE, 15), &[&source]),
+            cluster.start_call(caller, &purse, "get_balance", &NoArguments, &[]),
+        ];
+        let offer = cluster.start_offer(caller, &source, 1, &destination, 10);
+        if is_slow {
+            cluster.stopped_shards.insert(random.random_range(1..=SHARD_COUNT));
+            for _ in 0..3 {
+                let index = cluster.requests.iter().position(|(_, request)| request.agent.is_some());
+                index.into_iter().for_each(|index| cluster.answer_request(index, true));
+                cluster.advance_time(2_000_000);
+                settle_open_offers(&mut cluster);
+            }
+            cluster.stopped_shards.clear();
+        }
+        while cluster.run_random_event(random, |_| true) || cluster.offers.len() == 2 {
+            settle_open_offers(&mut cluster);
+        }
+        let is_refused = |call| is_slow && cluster.get_status(call) == Some(Status::Overloaded);
+        assert!(cluster.get_status(calls[1]) == Some(Status::InvalidArgument) || is_refused(calls[1]), "seed {seed}");
+        let balance = if is_refused(calls[0]) { 10 } else { 9 };
+        assert!(is_refused(calls[2]) || cluster.replies[&calls[2]].decode::<u64>() == balance, "seed {seed}");
+        assert_eq!(cluster.replies[&offer].decode::<Receipt<Handle>>().outcome, Outcome::Paid, "seed {seed}");
+        cluster.assert_nothing_waits();
+    }
+}
+
+#[test]
+fn payout_that_overtakes_slow_verdicts_fails_only_the_calls_whose_answers_it_would_change() {
     let mut cluster = Cluster::new();
-    let (mint, caller) = (cluster.create_ledger(false), get_caller(1));
-    let [destination, first_source, second_source, payee] =
-        [1, 1, 1, 3].map(|shard| cluster.open_purse(&mint, shard, 10));
-    cluster.start_offer(caller, &first_source, 1, &destination, 10);
-    cluster.stopped_shards.insert(3);
-    cluster.start_call(caller, &destination, "transfer", &(REFERENCE, 1), &[&payee]);
-    let read = cluster.start_call(caller, &destination, "get_balance", &NoArguments, &[]);
-    cluster.start_offer(caller, &second_source, 1, &second_source, 10);
+    let ([gold, silver], caller) = ([true, false].map(|has_policy| cluster.create_ledger(has_policy)), get_caller(1));
+    let [purse, payee, other_source, source] =
+        [&gold, &gold, &gold, &silver].map(|mint| cluster.open_purse(mint, 2, 10));
+    cluster.start_offer(get_caller(3), &other_source, 1, &source, 10);
     cluster.run_until_idle();
+    cluster.answer_request(0, true);
+    let transfers =
+        [4, 6, 1].map(|amount| cluster.start_call(caller, &purse, "transfer", &(REFERENCE, amount), &[&payee]));
+    let other_read = cluster.start_call(caller, &payee, "get_balance", &NoArguments, &[]);
+    let offer = cluster.start_offer(caller, &source, 1, &purse, 10);
+    cluster.advance_time(1_000_000);
     settle_open_offers(&mut cluster);
     cluster.run_until_idle();
-    cluster.stopped_shards.clear();
+    assert_eq!(cluster.get_status(offer), Some(Status::Ok), "the offer waits for the policy of another ledger");
+    (0..cluster.requests.len()).for_each(|_| cluster.answer_request(0, true));
     cluster.run_until_idle();
-    assert_eq!(cluster.replies[&read].decode::<u64>(), 9, "the read includes a payout");
+    assert_eq!(transfers.map(|call| cluster.get_status(call)), [Status::Ok, Status::Ok, Status::Overloaded].map(Some));
+    assert_eq!(cluster.replies[&other_read].decode::<u64>(), 20);
+}
+
+#[test]
+fn local_debits_that_await_verdicts_defer_an_offer_only_if_their_purse_does_not_cover_them() {
+    for (amounts, expected_count) in [([4, 6], 1), ([4, 7], 0)] {
+        let mut cluster = Cluster::new();
+        let mints = [true, false].map(|has_policy| cluster.create_ledger(has_policy));
+        let [purse, source] = mints.each_ref().map(|mint| cluster.open_purse(mint, 1, 10));
+        for amount in amounts {
+            cluster.start_offer(get_caller(1), &purse, amount, &source, amount);
+        }
+        cluster.start_offer(get_caller(1), &source, 1, &purse, 10);
+        cluster.run_until_idle();
+        assert_eq!(cluster.offers.len(), expected_count);
+    }
+}
+
+#[test]
+fn revocation_diverts_only_later_fees_whichever_arrives_first() {
+    for is_revoked_first in [false, true] {
+        let mut trade = Trade::new([1; 4], false, |_, _| {});
+        let fee_purse = trade.cluster.open_purse(&trade.mints[1], 3, 0);
+        trade.cluster.stopped_shards.insert(ESCROW.shard().0);
+        let mut purse = fee_purse.clone();
+        for is_revocation in [is_revoked_first, !is_revoked_first] {
+            match is_revocation {
+                // A caller that has lost the answer repeats the call.
+                true => (0..2).for_each(|_| purse = revoke_purse(&mut trade.cluster, &fee_purse)),
+                false => trade.send_settlement(0, std::slice::from_ref(&fee_purse)),
+            }
+            trade.cluster.advance_time(1_000);
+        }
+        trade.cluster.fail_over(3);
+        trade.cluster.stopped_shards.clear();
+        trade.cluster.run_until_idle();
+        assert_eq!(trade.cluster.get_balance(&purse), u64::from(!is_revoked_first));
+    }
+}
+
+#[test]
+fn revocation_diverts_no_funded_offer_whose_check_is_deferred() {
+    for destination_shard in [1, 2] {
+        let mut cluster = Cluster::new();
+        let (mint, caller) = (cluster.create_ledger(false), get_caller(1));
+        let [source, destination, far_purse] =
+            [1, destination_shard, 3].map(|shard| cluster.open_purse(&mint, shard, 10));
+        cluster.stopped_shards.insert(3);
+        cluster.start_call(caller, &far_purse, "transfer", &(REFERENCE, 1), &[&destination]);
+        cluster.start_offer(caller, &source, 1, &destination, 10);
+        cluster.advance_time(1_000);
+        revoke_purse(&mut cluster, &destination);
+        cluster.stopped_shards.clear();
+        cluster.run_until_idle();
+        assert_eq!(cluster.offers[0].destination, destination, "the offer cannot pay its destination");
+    }
 }
 
 #[test]

@@ -17,14 +17,14 @@ const ORDER_WAIT_US: u64 = 3_000_000;
 const CALLER: VatId = get_caller(1);
 
 /// Returns a ledger's mint, and a purse of 10 units on each of the shards 1 to 3.
-fn open_purses(has_policy: bool) -> (Cluster, ObjectReference, [ObjectReference; 3]) {
+pub fn open_purses(has_policy: bool) -> (Cluster, ObjectReference, [ObjectReference; 3]) {
     let mut cluster = Cluster::new();
     let mint = cluster.create_ledger(has_policy);
     let purses = [1, 2, 3].map(|shard| cluster.open_purse(&mint, shard, 10));
     (cluster, mint, purses)
 }
 
-fn start_transfer(
+pub fn start_transfer(
     cluster: &mut Cluster,
     caller: VatId,
     [source, destination]: [&ObjectReference; 2],

@@ -494,7 +494,13 @@ impl Run {
         let [records, expected_records] = [self.fixture, new_fixture].map(|fixture| {
             // `STORED_SIZES` is the history for billing, which outlasts the data. The current sizes are compared above.
             let permanent_tables = [tables::PURSE_PAGES, tables::LEDGER_STORE_VALUES, tables::STORED_SIZES];
-            let records = fixture.host.state.values.into_iter();
+            // A treasury is never closed, so it keeps the times of its revocations.
+            let records = fixture
+                .host
+                .state
+                .values
+                .into_iter()
+                .filter(|(key, _)| (key.table, key.parts[1]) != (tables::REVOCATION_TIMES, treasury.id));
             Vec::from_iter(records.filter(|(key, _)| key.table >= 128 && !permanent_tables.contains(&key.table)))
         });
         assert_eq!(records, expected_records);

@@ -128,7 +128,7 @@ fn revocation_diverts_only_later_offers_whichever_message_reaches_the_escrow_fir
 }
 
 #[test]
-fn revocation_diverts_an_offer_that_has_a_hold_only_if_it_precedes_the_check() {
+fn revocation_diverts_no_offer_that_has_a_hold_even_if_it_precedes_the_check() {
     for is_revoked_first in [true, false] {
         let mut layout = Layout::new();
         let (ledger, source, destination_shard) = (layout.ledger, layout.source, layout.destination_shard);
@@ -160,10 +160,8 @@ fn revocation_diverts_an_offer_that_has_a_hold_only_if_it_precedes_the_check() {
         market.cluster().start_shard(delayed_shard);
         let payee_purse: Handle = market.wait_for_reply(revocation).unwrap();
 
-        let new_purse = layout.settle_offer(offer).purse;
-        assert_eq!(new_purse.is_some(), is_revoked_first);
-        new_purse.into_iter().for_each(|purse| layout.market.assert_balance(purse, 5));
-        layout.market.assert_balance(payee_purse, if is_revoked_first { 0 } else { 5 });
+        assert_eq!(layout.settle_offer(offer), create_payout_receipt(5));
+        layout.market.assert_balance(payee_purse, 5);
         layout.market.audit_ledger(ledger);
     }
 }

@@ -48,6 +48,26 @@ fn create_split_options(market: &mut Market, ledger: Ledger) -> WalletOptions {
 }
 
 #[test]
+fn deletion_of_a_wallet_is_answered_after_its_payments_are_credited() -> Result {
+    let mut market = Market::default();
+    let (ledger, home) = (market.open_ledger(UNITS), market.home);
+    let [purse, till] = [ShardId::ROOT, REMOTE_SHARD].map(|shard| open_purse_on(&mut market, ledger, shard));
+    let wallet = replace_wallet(&mut market, create_options("a", purse, None, None))?;
+    let facet = get_spending_facet(&mut market, wallet);
+    market.cluster().stop_shard(REMOTE_SHARD);
+    let payment = market.start_call(facet, "transfer", &(till, 20));
+    market.advance_time(Duration::from_secs(1));
+    let deletion = market.start_call(home, "delete_wallet", &("a",));
+    market.advance_time(Duration::from_secs(10));
+    market.cluster().crash_shard(ShardId::ROOT);
+    market.advance_time(Duration::from_secs(10));
+    assert_eq!(market.poll_reply::<()>(deletion), None);
+    assert_error(market.call::<()>(facet, "transfer", &(purse, 1)), Status::Retired, "closed");
+    market.cluster().start_shard(REMOTE_SHARD);
+    [payment, deletion].into_iter().try_for_each(|call| market.wait_for_reply(call))
+}
+
+#[test]
 fn keys_belong_to_the_subject_in_every_version_of_its_wallet() -> Result {
     for seed in 0..4 {
         let mut market = create_faulty_market(seed);
