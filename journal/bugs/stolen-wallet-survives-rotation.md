@@ -1,6 +1,6 @@
 # A stolen wallet reference survives the leak runbook
 
-**Found by** an independent test of accounts (case `stolen_wallet_survives_runbook`).
+**Found by** an independent test of accounts (cases `stolen_wallet_survives_runbook` and `wallet_creation_survives_rotation`).
 
 **Symptom.** The holder of a leaked token stores the result of `get_wallet` in another account. After the rotation, the revocations and the wallet's replacement,
 its `get_contents` returns the new spending facet.

@@ -1,6 +1,6 @@
 # A wallet's changes are reordered, or rejected after their first effect
 
-**Found by** an independent test of accounts (cases `wallet_calls_reordered` and `rejected_replace_closes_wallet`), and by reading.
+**Found by** an independent test of accounts (cases `wallet_calls_reordered`, `rejected_replace_closes_wallet` and `name_quota_closes_wallet`), and by reading.
 
 **Symptom.** Of two pipelined changes, the one with more purses wins. A replacement that is rejected during an outage leaves the old facets closed. While one
 purse's shard is unavailable, `delete_wallet` stops neither the other purses nor the tokens. One account could store 3 GB of waiting changes.

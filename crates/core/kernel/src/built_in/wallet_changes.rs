@@ -115,9 +115,9 @@ fn create_task(call: &Call<'_>, options: &[u8], may_replace: bool) -> Result<Wal
 }
 
 impl BuiltInObjects<'_, '_> {
-    /// `purse` is one of those whose facets `task` changes.
+    /// `purse` is one of those whose facets `task` changes. The deletion of a missing wallet has none.
     fn start_wallet_task(&mut self, call: &Call<'_>, mut task: WalletTask, purse: Option<PurseKey>) -> MethodResult {
-        self.abandon_restored_requests(task.account, &task.subject)?;
+        self.abort_stale_changes(call, &task.subject, task.is_deletion() && purse.is_some())?;
         if !self.has_format_version_5() {
             let account = task.account;
             if let Some(purse) = purse {
@@ -150,18 +150,8 @@ impl BuiltInObjects<'_, '_> {
             // Any other error means that the facet was closed before.
             (None, ..) => return self.advance_wallet_tasks(Some((task, caller))),
         }
-        self.end_failed_task(&task, caller, Refusal::new(status, cause))
-    }
-
-    /// Fails the running `task`, and starts the next of its subject.
-    pub(super) fn end_failed_task(
-        &mut self,
-        task: &WalletTask,
-        caller: Caller,
-        refusal: Refusal,
-    ) -> Result<(), StateError> {
-        self.fail_wallet_task(task, caller, refusal)?;
-        let next_task = self.dequeue_wallet_task(task)?;
+        self.fail_wallet_task(&task, caller, Refusal::new(status, cause))?;
+        let next_task = self.dequeue_wallet_task(&task)?;
         self.advance_wallet_tasks(next_task)
     }
 
@@ -198,7 +188,12 @@ impl BuiltInObjects<'_, '_> {
         }
     }
 
-    fn fail_wallet_task(&mut self, task: &WalletTask, caller: Caller, refusal: Refusal) -> Result<(), StateError> {
+    pub(super) fn fail_wallet_task(
+        &mut self,
+        task: &WalletTask,
+        caller: Caller,
+        refusal: Refusal,
+    ) -> Result<(), StateError> {
         if let Some(entry) = &task.queue_entry {
             self.close_facets(task.account, group_facets(task.contents.as_ref()), None);
             self.release_queue_entry(task.account, entry)?;
@@ -340,7 +335,7 @@ pub fn delete_wallet(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> M
 /// It waits only for the changes that can create or delete the wallet.
 pub fn get_wallet(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> MethodResult {
     let ((subject,), account): ((String,), _) = (call.decode_arguments()?, call.owner_account());
-    objects.abandon_restored_requests(account, &subject)?;
+    objects.abort_stale_changes(call, &subject, false)?;
     let exists = objects.find_wallet(account, &subject)?.is_some();
     if !objects.may_change_existence(account, &subject, exists)? {
         return Ok(Outcome::Reply(Value::Reference(objects.issue_wallet(account, &subject)?)));

@@ -2,8 +2,9 @@
 
 use std::collections::VecDeque;
 
+use kenvat_ledger::ids::PurseObject;
 use kenvat_protocol::codec::encode_value;
-use kenvat_protocol::message::ObjectReference;
+use kenvat_protocol::message::{Message, ObjectReference, Reference};
 use kenvat_protocol::state::{StateError, StateKey};
 use kenvat_protocol::tables::{PENDING_CALLS, WALLET_QUEUES, WALLET_TASK_BYTES, create_key, create_name_key};
 use kenvat_protocol::{AccountId, Status};
@@ -13,10 +14,13 @@ use serde::{Deserialize, Serialize};
 use super::peer::{Caller, Continuation, PendingCall};
 use super::wallet_changes::{FacetsByShard, WalletTask};
 use super::{BuiltInObjects, Call};
+use crate::home_record::create_retired_home_refusal;
 
 /// Bounds the work of one reply, after which all tasks of a subject can end.
 const MAX_SUBJECT_TASK_COUNT: usize = 256;
 const MAX_ACCOUNT_TASK_BYTES: u64 = 64 << 20;
+/// A deletion that arrives when the running change has waited this long fails that one and those behind it.
+const MAX_DELETION_WAIT_US: u64 = 3_000_000;
 /// What a task weighs besides its encoding, for its keys and its requests.
 const TASK_OVERHEAD_BYTES: u64 = 256;
 
@@ -40,6 +44,10 @@ struct SubjectQueue {
     closures: VecDeque<u64>,
     /// The shard's id epoch at the last change. Every restore draws another.
     id_epoch: u32,
+    /// That of the last change's call. Every rotation gives the home another.
+    home_object_id: u64,
+    /// The shard's time when the first task started.
+    start_time_us: u64,
 }
 
 /// A change that has taken effect in the home, and is answered when no shard has an open facet of an earlier version of the wallet.
@@ -74,22 +82,36 @@ impl BuiltInObjects<'_, '_> {
         }
     }
 
-    /// Gives up the requests that the subject's changes have awaited since before a restore, because a forced salvage can lose them or
-    /// their replies. It must precede each new task.
-    pub(super) fn abandon_restored_requests(&mut self, account: AccountId, subject: &str) -> Result<(), StateError> {
-        let key = create_queue_key(account, subject);
+    /// Fails the subject's changes for which `call` must not wait. It must precede each new task.
+    ///
+    /// A forced salvage can lose a request or its reply, and so can follow any restore. The tasks of a rotated home will fail anyway. A
+    /// deletion that `ends_wallet` is a revocation, which no outage of another purse's shard may delay.
+    pub(super) fn abort_stale_changes(
+        &mut self,
+        call: &Call<'_>,
+        subject: &str,
+        ends_wallet: bool,
+    ) -> Result<(), StateError> {
+        let (account, key) = (call.owner_account(), create_queue_key(call.owner_account(), subject));
         let Some(mut queue) = self.read_record::<SubjectQueue>(key)? else { return Ok(()) };
-        let id_epoch = read_id_epoch(self.context.state)?;
-        if std::mem::replace(&mut queue.id_epoch, id_epoch) == id_epoch {
+        let wait_us = self.services.vats.get_time_us(self.context.clock).abs_diff(queue.start_time_us);
+        let mut call_ids = Vec::from_iter(queue.tasks.drain(..).map(|(call_id, _)| call_id));
+        let first_task_id = call_ids.first().copied();
+        let refusal = if queue.id_epoch != read_id_epoch(self.context.state)? {
+            call_ids.extend(queue.closures.drain(..));
+            Refusal::new(Status::Abandoned, "a restore has interrupted the change of the wallet; repeat it")
+        } else if queue.home_object_id != call.target.object_id {
+            create_retired_home_refusal()
+        } else if ends_wallet && wait_us >= MAX_DELETION_WAIT_US {
+            Refusal::new(Status::Conflict, "the wallet was deleted while the call waited for the shard of a purse")
+        } else {
             return Ok(());
-        }
-        let call_ids = Vec::from_iter(queue.closures.drain(..).chain(queue.tasks.front().map(|&(call_id, _)| call_id)));
+        };
         self.save_queue(key, &queue);
-        let refusal = Refusal::new(Status::Abandoned, "a restore has interrupted the change of the wallet; repeat it");
         for call_id in call_ids {
             let PendingCall { caller, continuation } = self.take_queued_call(call_id)?;
             match continuation {
-                Continuation::Wallet(task) => self.end_failed_task(&task, caller, refusal.clone())?,
+                Continuation::Wallet(task) => self.fail_wallet_task(&task, caller, refusal.clone())?,
                 Continuation::FacetClosure(closure) => {
                     self.refuse_caller(caller, refusal.clone());
                     self.release_queue_entry(account, &closure.entry)?;
@@ -97,7 +119,20 @@ impl BuiltInObjects<'_, '_> {
                 _ => return Err(create_missing_call_error(call_id)),
             }
         }
+        if let Some(call_id) = first_task_id {
+            let caller = Caller { account, reply: None };
+            self.save_pending_call(call_id, &PendingCall { caller, continuation: Continuation::UnusedFacet });
+        }
         Ok(())
+    }
+
+    /// Closes the facet in `reply`, whose task has failed meanwhile.
+    pub(super) fn close_unused_facet(&mut self, account: AccountId, reply: &Message) {
+        if let Some(Reference::Object(facet)) = reply.references.first()
+            && let Some(PurseObject { key, .. }) = PurseObject::parse(facet.vat, facet.object_id)
+        {
+            self.close_facets(account, [(key.shard(), vec![key])].into(), None);
+        }
     }
 
     fn take_queued_call(&mut self, call_id: u64) -> Result<PendingCall, StateError> {
@@ -136,7 +171,10 @@ impl BuiltInObjects<'_, '_> {
         self.services.overlay.put_record(bytes_key, &total_bytes);
         let (is_first, call_id) = (queue.tasks.is_empty(), self.services.allocate_serial());
         task.queue_entry = Some(QueueEntry { home_object_id: call.target.object_id, is_read, call_id, charged_bytes });
-        queue.id_epoch = read_id_epoch(self.context.state)?;
+        (queue.id_epoch, queue.home_object_id) = (read_id_epoch(self.context.state)?, call.target.object_id);
+        if is_first {
+            queue.start_time_us = self.services.vats.get_time_us(self.context.clock);
+        }
         queue.tasks.push_back((call_id, task.is_deletion()));
         self.save_queue(key, &queue);
         if !is_first {
@@ -156,6 +194,7 @@ impl BuiltInObjects<'_, '_> {
         let key = create_queue_key(task.account, &task.subject);
         let mut queue = self.read_queue(key)?;
         queue.tasks.pop_front();
+        queue.start_time_us = self.services.vats.get_time_us(self.context.clock);
         self.save_queue(key, &queue);
         let Some(&(call_id, _)) = queue.tasks.front() else { return Ok(None) };
         match self.take_queued_call(call_id)? {

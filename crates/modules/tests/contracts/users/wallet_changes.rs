@@ -5,12 +5,13 @@ use std::time::Duration;
 
 use kenvat_harness::HarnessOptions;
 use kenvat_interface::{
-    Allowance, Data, Handle, NoArguments, Receipt, Result, Status, SubmittedOffer, WalletContents, WalletOptions,
+    Allowance, ByteString, Data, Handle, NoArguments, Receipt, Result, Status, SubmittedOffer, WalletContents,
+    WalletOptions,
 };
 use kenvat_kernel::restore::build_id_skip_batch;
 use kenvat_modules::SWAP_AGENT;
-use kenvat_protocol::ShardId;
 use kenvat_protocol::versions::FORMAT_VERSION_5;
+use kenvat_protocol::{ShardId, Token};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
@@ -300,6 +301,43 @@ fn change_whose_request_a_salvage_may_have_lost_blocks_no_later_one() -> Result 
         assert_error(market.wait_for_reply::<Handle>(lost_call), Status::Abandoned, "restore");
         let facet = get_spending_facet(&mut market, wallet);
         assert_eq!(market.query::<u64>(facet, "get_spending_limit"), 7);
+    }
+    Ok(())
+}
+
+#[test]
+fn change_that_waits_for_a_shard_delays_neither_a_deletion_nor_the_new_home() -> Result {
+    for is_rotated in [false, true] {
+        let mut market = Market::default();
+        let (ledger, mut home) = (market.open_ledger(UNITS), market.home);
+        let other_home = ["bob", "carol"].map(|name| market.create_account(name))[1];
+        let options = create_split_options(&mut market, ledger);
+        replace_wallet(&mut market, create_options("a", options.purses["cash"].purse, None, None))?;
+        let [old_home, remote_purse] = [home, options.purses["bonus"].purse]
+            .map(|reference| market.share_reference(reference, other_home).unwrap());
+        market.cluster().stop_shard(REMOTE_SHARD);
+        let calls = [(); 2].map(|()| {
+            market.start_call(old_home, "create_wallet", &(create_options("a", remote_purse, None, None), true))
+        });
+        market.advance_time(Duration::from_secs(if is_rotated { 1 } else { 4 }));
+        if is_rotated {
+            let token = Token { shard: market.get_vat_id(home).shard(), secret: [9; 32] };
+            let administration = market.administration();
+            market.start_call(administration, "rotate_token", &("alice", ByteString(token.to_hash().0.into())));
+            market.advance_time(Duration::from_millis(100));
+            home = market.open_session(token)?;
+        }
+        market.call::<()>(home, "delete_wallet", &("a",))?;
+        for call in calls {
+            let expected_status = if is_rotated { Status::Retired } else { Status::Conflict };
+            assert_error(market.wait_for_reply::<Handle>(call), expected_status, "");
+        }
+
+        market.cluster().start_shard(REMOTE_SHARD);
+        market.advance_time(Duration::from_secs(10));
+        let ledger_id = market.get_vat_id(ledger.mint).0;
+        let mint = market.call(home, "recover_mint", &(ledger_id,))?;
+        assert_eq!(market.recover_purses(home, mint).len(), 3, "no facet is left");
     }
     Ok(())
 }
