@@ -8,4 +8,4 @@
 
 **Fix:** A Rust session has a deadline for its next request that only a request resets, and a wait makes it listen. In the HTTP clients, each handled event is followed by a request within 0.25 s.
 
-**Test:** `session_makes_requests_while_events_keep_arriving`, `flush_covers_numbered_commands_and_a_wait_for_events_makes_requests`, `test_handled_events_are_confirmed_while_a_backlog_remains`, `test_backlog_behind_a_retained_reply_still_causes_requests`.
+**Test:** `session_makes_requests_while_events_keep_arriving`, `wait_for_events_makes_requests`, `test_handled_events_are_confirmed_while_a_backlog_remains`, `test_backlog_behind_a_retained_reply_still_causes_requests`.

@@ -8,4 +8,4 @@
 
 **Fix:** They count every submitted command. A dropped session abandons those behind a number that it never submitted.
 
-**Test:** `flush_covers_numbered_commands_and_a_wait_for_events_makes_requests`, `released_session_delivers_its_numbered_commands_up_to_a_gap`.
+**Test:** `flush_covers_numbered_commands`, `released_session_delivers_its_numbered_commands_up_to_a_gap`.

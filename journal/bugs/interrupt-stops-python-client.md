@@ -1,6 +1,6 @@
 # An exception of a signal's handler stopped all Python clients
 
-**Found by:** an independent test of the clients (case `interrupted_call_stops_client`).
+**Found by:** an independent test of the clients (cases `interrupted_call_stops_client`, `python_conversion_error_stalls_session`).
 
 **Symptom:** After some interruptions no session answered.
 

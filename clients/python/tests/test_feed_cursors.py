@@ -7,6 +7,7 @@ import json
 import os
 import resource
 import signal
+import socket
 import subprocess
 
 import pytest
@@ -133,13 +134,33 @@ async def test_start_is_saved_before_the_first_delivery(market, cleanups):
     assert market.export_ids("--tail", "1") == expected_ids
 
 
-def test_cursor_does_not_pass_what_the_reader_of_a_pipe_has_left(market):
-    expected_ids = market.settle_swaps(2)
-    with market.start_export("--format", "jsonl", stdout=subprocess.PIPE) as process:
-        os.read(process.stdout.fileno(), 1)
+@pytest.mark.parametrize(
+    "create_pipe", [os.pipe, lambda: [end.detach() for end in socket.socketpair()]], ids=["pipe", "socket"]
+)
+def test_cursor_does_not_pass_what_the_reader_of_a_pipe_has_left(market, create_pipe):
+    expected_ids, (reader, writer) = market.settle_swaps(2), create_pipe()
+    with market.start_export("--format", "jsonl", stdout=writer) as process:
+        os.close(writer)
+        os.read(reader, 1)
         with contextlib.suppress(subprocess.TimeoutExpired):
             process.wait(1)
+        os.close(reader)
     assert market.export_ids() == expected_ids
+
+
+def test_journal_ends_at_its_timeout_although_its_pipe_is_full(market):
+    home = Home(market.purse.reference.session.root)
+    mint = home.create_ledger("points", units=10**6).result()
+    mint.enable_journal(10_000).result()
+    home.set_reference("auditor", mint.get_auditor().result()).result()
+    treasury = mint.get_treasury().result()
+    for purse in [treasury.withdraw(1) for _ in range(2000)]:
+        purse.result()
+    command = [BINARY, "journal", "auditor", "--json", "--timeout-s", "3", "--token", market.cluster.token]
+    with subprocess.Popen(
+        [*command, "--profile", market.cluster.admin_profile_path], stdout=subprocess.PIPE
+    ) as process:
+        assert process.wait(60) == 1
 
 
 def test_cursor_stays_after_a_failed_sync_although_the_next_one_succeeds(market):

@@ -10,5 +10,5 @@ export * from "./reference.js";
 export * from "./rights.js";
 export type { Session, SessionEvent, SessionOptions } from "./session.js";
 export type { FeedGap, SettlementBatch, SettlementOptions } from "./settlements.js";
-export { OwnObject, Tagged, type Value } from "./values.js";
+export { MapEntries, OwnObject, Tagged, type Value } from "./values.js";
 export * from "./wallet.js";

@@ -1,6 +1,6 @@
 // Typed wrappers for ledgers, purses and offers. `docs/rights.md` describes the methods.
 
-import { retryWhileOverloaded } from "./errors.js";
+import { KenvatError, retryWhileOverloaded } from "./errors.js";
 import { type Reference, RemoteObject } from "./reference.js";
 import { type OwnObject, Tagged, type Value } from "./values.js";
 
@@ -147,6 +147,8 @@ export interface OutcomeSearch<A extends Amount = bigint> {
 }
 
 const BIGNUM_TAG = 2;
+/** The ledger's refusal of a cursor beyond the end of its journal. */
+const JOURNAL_END_PATTERN = /(?:(shards \[.*\] are unavailable); )?`cursor` \d+ exceeds the next entry number (\d+)$/;
 
 /** Makes every integer in `value` a `bigint`, so that the type of an amount or id does not depend on its size. */
 export function widenIntegers<Result>(value: Value): Result {
@@ -265,16 +267,23 @@ export class Auditor<A extends Amount = bigint> extends SystemObject {
     return this.call("read_journal", partition, cursor);
   }
 
-  /** Returns the number that the next entry gets. An export that stops there ends although the ledger is in use. */
+  /**
+   * Returns the number that the next entry gets. An export that stops there ends although the ledger is in use. It fails if a
+   * shard that may have earlier entries is unavailable for the client's `timeoutMs`.
+   */
   async getJournalEnd(partition: number): Promise<bigint> {
-    // The ledger refuses a cursor beyond the end with a message that ends with that number.
-    const error = await this.runStep("read_journal", partition, 2n ** 63n - 1n).then(
-      () => new Error("read_journal accepted a cursor beyond its end"),
-      (error: Error) => error,
-    );
-    const [, number] = /exceeds the next entry number (\d+)$/.exec(error.message) ?? [];
-    if (!number) throw error;
-    return BigInt(number);
+    const deadlineMs = performance.now() + this.reference.session.timeoutMs;
+    for (;;) {
+      const error = await this.runStep("read_journal", partition, 2n ** 63n - 1n).then(
+        () => new Error("read_journal accepted a cursor beyond its end"),
+        (error: Error) => error,
+      );
+      const [, outage, number] = JOURNAL_END_PATTERN.exec(error.message) ?? [];
+      if (!number) throw error;
+      if (!outage) return BigInt(number);
+      const message = `${outage}, so their newest entries may be missing`;
+      if (performance.now() >= deadlineMs) throw new KenvatError({ outcome: "unknown", code: "Unavailable", message });
+    }
   }
 }
 

@@ -111,6 +111,11 @@ export class Session {
     return this.#pipeline.nextSequence;
   }
 
+  /** @internal */
+  get timeoutMs(): number {
+    return this.#options.timeoutMs;
+  }
+
   /** Returns all that `Client.resumeSession` needs. It never changes, and is as secret as a token. */
   exposeSecret(): string {
     return this.#secret;

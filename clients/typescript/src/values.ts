@@ -17,6 +17,7 @@ export type Value =
   | RemoteObject
   | OwnObject
   | Tagged
+  | MapEntries
   | readonly Value[]
   | ReadonlyMap<Value, Value>
   | { readonly [key: string]: Value };
@@ -32,6 +33,11 @@ export class Tagged {
     readonly tag: number | bigint,
     readonly value: Value,
   ) {}
+}
+
+/** A map with a repeated key, of which a `Map` would lose an entry. */
+export class MapEntries {
+  constructor(readonly entries: readonly (readonly [Value, Value])[]) {}
 }
 
 const MAX_NESTING_DEPTH = 100;
@@ -56,8 +62,8 @@ export function encodeValue(value: Value, session: Session, depth = 0): string {
   if (value instanceof OwnObject) return `{"$own":"${value.id}"}`;
   if (value instanceof Tagged) return `{"$tag":[${value.tag},${encodeItem(value.value)}]}`;
 
-  const entries = listEntries(value);
-  if (entries.every(([key]) => typeof key === "string" && !key.startsWith("$"))) {
+  const entries = value instanceof MapEntries ? value.entries : listEntries(value);
+  if (!(value instanceof MapEntries) && entries.every(([key]) => typeof key === "string" && !key.startsWith("$"))) {
     return `{${entries.map((entry) => entry.map(encodeItem).join(":")).join()}}`;
   }
   return `{"$map":[${entries.map((entry) => `[${entry.map(encodeItem).join()}]`).join()}]}`;
@@ -72,10 +78,15 @@ export function decodeValue(json: unknown, session: Session): Value {
   if ("$ref" in fields) return new Reference(session, fields.$ref as number, BigInt(fields.vat as string));
   if ("$bytes" in fields) return decodeBase64(fields.$bytes as string);
   if ("$float" in fields) return Number((fields.$float as string).replace("inf", "Infinity"));
-  if ("$map" in fields) return new Map(decodeValue(fields.$map, session) as [Value, Value][]);
+  if ("$map" in fields) return createMap(decodeValue(fields.$map, session) as [Value, Value][]);
   if ("$tag" in fields) return new Tagged(...(decodeValue(fields.$tag, session) as [number, Value]));
   for (const key of Object.keys(fields)) fields[key] = decodeValue(fields[key], session);
   return fields;
+}
+
+function createMap(entries: [Value, Value][]): Value {
+  const map = new Map(entries);
+  return map.size === entries.length ? map : new MapEntries(entries);
 }
 
 export function refuseArgument(message: string): never {

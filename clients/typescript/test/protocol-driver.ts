@@ -3,6 +3,7 @@
 import { createInterface } from "node:readline";
 
 import {
+  Auditor,
   Client,
   Home,
   Purse,
@@ -69,6 +70,7 @@ const handlers: Record<string, (operation: Operation) => Value | Promise<Value |
     purse.makeOffer(new OwnObject(1n) as never, purse, { give: 1n, want: 1n, timeout_us: 1e9 });
     return session.detach();
   },
+  get_journal_end: async ({ target }) => Number(await new Auditor(bindSlot(target)).getJournalEnd(0)),
   read_feed: async ({ token }) => {
     const ids = [];
     for await (const batch of client.readSettlements(token)) ids.push(...batch.settlements.map(({ id }) => id));

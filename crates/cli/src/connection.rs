@@ -88,7 +88,12 @@ impl ConnectionArguments {
             let is_administrator = root.vat().role() == Some(kenvat_protocol::Role::Kernel);
             ensure!(
                 is_administrator || authority == Authority::Account,
-                "this command needs the administrator token; set --profile to the cluster's admin.toml"
+                "this command needs the administrator token; {}set --profile to the cluster's admin.toml",
+                if self.token.is_some() {
+                    "omit --token and KENVAT_TOKEN, which override a profile's, and "
+                } else {
+                    ""
+                }
             );
             body(&root).await
         };

@@ -40,7 +40,15 @@ struct CommandLine {
 
 fn main() -> ExitCode {
     allocator::preserve_huge_pages();
-    let command_line = CommandLine::parse();
+    let command_line = match CommandLine::try_parse() {
+        Ok(command_line) => command_line,
+        Err(error) if error.use_stderr() && std::env::args_os().any(|argument| argument == "--json") => {
+            Output::new(true)
+                .print_error(&anyhow::anyhow!("{}", error.to_string().trim_start_matches("error: ").trim_end()));
+            return ExitCode::from(error.exit_code() as u8);
+        }
+        Err(error) => error.exit(),
+    };
     let output = Output::new(command_line.json);
     let result = kenvat_server::raise_file_limit().map_err(Into::into).and_then(|()| command_line.command.run(output));
     match result {

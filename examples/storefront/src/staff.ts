@@ -45,6 +45,13 @@ export async function openShop(scope: RequestScope): Promise<void> {
   // A concurrent command has named its own contract first.
   if (spawned && spawned.root.vat !== sale.vat) await spawned.control.delete();
   await scope.createIfAbsent(SALE_CONTROL, () => getSaleControl(scope));
+  if (await isSaleClosed(scope)) throw new Error("the sale has been closed, and cannot be opened again");
+}
+
+async function isSaleClosed(scope: RequestScope): Promise<boolean> {
+  const error = await (await scope.getReference(SALE)).call("get_seat_state", 1).catch((error: unknown) => error);
+  if (error instanceof KenvatError && error.code !== "VatDeleted") throw error;
+  return error instanceof KenvatError;
 }
 
 /** Derives the control reference from the named sale, so that the two cannot belong to different contracts. */
@@ -55,7 +62,11 @@ async function getSaleControl(scope: RequestScope): Promise<VatControl> {
 
 /** Deleting the contract refunds its open orders, and every later one. */
 export async function closeSale(scope: RequestScope): Promise<void> {
-  await (await getSaleControl(scope)).delete();
+  try {
+    await (await getSaleControl(scope)).delete();
+  } catch (error) {
+    if (!(await isSaleClosed(scope))) throw error;
+  }
 }
 
 /**

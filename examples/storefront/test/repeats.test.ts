@@ -24,6 +24,8 @@ test("close-sale ends the sale that concurrent open commands have left", TEST_OP
   assert.equal(BigInt((await control.call<{ vat: number }>("describe")).vat), sale.vat);
   await RequestScope.run(home, staff.closeSale);
   await assert.rejects(sale.call("get_seat_state", 1), { code: "VatDeleted" });
+  await RequestScope.run(home, staff.closeSale);
+  await assert.rejects(RequestScope.run(home, staff.openShop), /has been closed/);
 });
 
 /** Returns a shop with two users, and one request of each kind. Together they leave Alice 70 credits and seat 7. */

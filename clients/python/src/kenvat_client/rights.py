@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import re
 import secrets
+import time
 from collections.abc import AsyncIterator
 from dataclasses import dataclass
 from typing import Any, Generic, cast
@@ -36,6 +37,12 @@ from .values import OwnObject, Tagged
 #: gets the first outcome. That is retained for 24 hours after the operation has ended, or for `retention_us`.
 IdempotencyKey = str | RetainedKey
 Target = Reference | RemoteObject
+
+MAX_CURSOR = 2**63 - 1
+#: The ledger's refusal of a cursor beyond the end of its journal.
+JOURNAL_END_PATTERN = re.compile(
+    r"(?:(shards \[.*\] are unavailable); )?`cursor` \d+ exceeds the next entry number (\d+)$"
+)
 
 
 def _require_key(key: IdempotencyKey | None) -> IdempotencyKey:
@@ -87,19 +94,29 @@ class Auditor(_LedgerFacet, Generic[AmountT]):
         return self._call_method("read_journal", partition, cursor)
 
     def get_journal_end(self, partition: int) -> Future[int]:
-        """Returns the number that the next entry gets. An export that stops there ends although the ledger is in use."""
-        reply = self._start_step("read_journal", partition, 2**63 - 1)
+        """Returns the number that the next entry gets. An export that stops there ends although the ledger is in use.
 
-        async def parse_refusal() -> int:
-            try:
-                await reply
-            except KenvatError as error:
-                if match := re.search(r"exceeds the next entry number (\d+)$", error.message):
-                    return int(match[1])
-                raise
-            raise KenvatError("failed", "UnexpectedReply", "read_journal accepted a cursor beyond its end")
+        It fails if a shard that may have earlier entries is unavailable for the client's `timeout_s`.
+        """
+        deadline_s = time.monotonic() + self.reference.session._requester.timeout_s
+        first_step = self._start_step("read_journal", partition, MAX_CURSOR)
 
-        return get_io_thread().start_operation(parse_refusal)
+        async def parse_refusal(step: Future[Any]) -> int:
+            while True:
+                try:
+                    await step
+                except KenvatError as error:
+                    if not (match := JOURNAL_END_PATTERN.search(error.message)):
+                        raise
+                else:
+                    raise KenvatError("failed", "UnexpectedReply", "read_journal accepted a cursor beyond its end")
+                if not match[1]:
+                    return int(match[2])
+                if time.monotonic() >= deadline_s:
+                    raise KenvatError("unknown", "Unavailable", f"{match[1]}, so their newest entries may be missing")
+                step = self._start_step("read_journal", partition, MAX_CURSOR)
+
+        return get_io_thread().start_operation(lambda: parse_refusal(first_step))
 
 
 class Mint(RemoteObject, Generic[AmountT]):

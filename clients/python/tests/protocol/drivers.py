@@ -2,7 +2,7 @@
 
 A driver gets its options as a JSON argument, and one operation on each line of its input: `open`, `resume`, `call`, `release`,
 `receive_event`, `detach` or `close`. The drivers of HTTP clients also have `get_next_sequence`, `get_reply`, `confirm_reply`,
-`count_references`, `abandon_offer` and `read_feed`.
+`count_references`, `abandon_offer`, `get_journal_end` and `read_feed`.
 It starts them in that order, and prints `{id, result}` or `{id, error}` as each ends. `id` counts the lines from 0.
 """
 

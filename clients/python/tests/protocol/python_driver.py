@@ -4,7 +4,7 @@ import json
 import sys
 from functools import partial
 
-from kenvat_client import Client, Future, Home, KenvatError, OwnObject, Purse, Reference, ReplyEvent
+from kenvat_client import Auditor, Client, Future, Home, KenvatError, OwnObject, Purse, Reference, ReplyEvent
 from kenvat_client.futures import get_io_thread
 from kenvat_client.values import decode_value, encode_command
 
@@ -51,6 +51,9 @@ class Operations:
         purse = Purse(Reference(self.session, target, 0))
         purse.make_offer(OwnObject(1), purse, give=1, want=1, timeout_us=10**9)
         return self.session.detach()
+
+    def get_journal_end(self, target):
+        return Auditor(Reference(self.session, target, 0)).get_journal_end(0)
 
     def read_feed(self, token):
         return [entry["id"] for batch in self.client.read_settlements(token) for entry in batch["settlements"]]

@@ -284,3 +284,26 @@ async def test_feed_iterator_stops_at_the_end_that_a_busy_feed_had_at_its_start(
         assert "shards" in str(await get_error(ids))
     else:
         assert {"1-1", "1-2", "1-3", "2-1"} <= set(await ids) <= {"2-1", *(f"1-{number}" for number in range(1, 6))}
+
+
+@pytest.mark.parametrize("does_shard_return", [True, False])
+async def test_end_of_a_journal_needs_the_entries_of_every_shard(
+    name, does_shard_return, home, start_behind_http_proxy
+):
+    mint = await home.create_ledger("coin", units=10)
+    await mint.enable_journal(10)
+    attempt_numbers, refusal = itertools.count(), b"`cursor` 9223372036854775807 exceeds the next entry number "
+
+    async def report_outage(exchange):
+        status, body = await exchange.forward()
+        if refusal in body and not (does_shard_return and next(attempt_numbers) > 0):
+            body = body.replace(refusal, b"shards [2] are unavailable; " + refusal + b"7")
+        return status, body
+
+    driver = await start_behind_http_proxy(name, report_outage, timeout_ms=60_000 if does_shard_return else 3000)
+    await driver.send_operation("open", token=await home.export_token(await mint.get_auditor()))
+    end = driver.send_operation("get_journal_end", target=0)
+    if does_shard_return:
+        assert await end == await (await mint.get_auditor()).get_journal_end(0)
+    else:
+        assert "shards [2] are unavailable, so" in str(await get_error(end))

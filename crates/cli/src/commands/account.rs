@@ -132,7 +132,10 @@ pub async fn run(Arguments { command, connection }: Arguments, output: Output) -
         }
         Command::Purses => {
             let purses = list_items(root, "list_purses", None).await?;
-            output.print_result(&purses, format_records(["ledger", "ledger_name", "purse", "balance"], &purses))
+            output.print_result(
+                &purses,
+                format_records(["ledger", "ledger_name", "purse", "balance", "is_frozen"], &purses),
+            )
         }
         Command::Offers => {
             let offers = list_items(root, "list_offers", None).await?;

@@ -131,7 +131,11 @@ pub async fn print_journal(arguments: JournalArguments, output: Output) -> Resul
             "each of the ledger's {partition_count} partitions has a journal; choose one with --partition, from 0"
         );
         let partition = partition.unwrap_or(0);
-        let end = if follow { u64::MAX } else { retry_while_overloaded(|| auditor.get_journal_end(partition)).await? };
+        let (end, missing_shards) = if follow {
+            (u64::MAX, None)
+        } else {
+            retry_while_overloaded(|| auditor.query_journal_end(partition)).await?
+        };
         let fetch_page = |cursor| {
             let auditor = auditor.clone();
             tokio::spawn(retry_while_overloaded(move || auditor.read_journal(partition, cursor)))
@@ -156,7 +160,7 @@ pub async fn print_journal(arguments: JournalArguments, output: Output) -> Resul
                 eprintln!("warning: the journal no longer retains its first {missed_count} entries");
             }
             if page.next >= end {
-                if let Some(shards) = &page.missing_shards {
+                if let Some(shards) = missing_shards.as_ref().or(page.missing_shards.as_ref()) {
                     eprintln!("warning: shards {shards:?} are unavailable, so their newest entries may be missing");
                 }
                 return printer

@@ -420,7 +420,7 @@ async fn replies_to_the_calls_of_an_event_handler_do_not_fill_its_session() -> R
 }
 
 #[tokio::test]
-async fn flush_covers_numbered_commands_and_a_wait_for_events_makes_requests() -> Result<()> {
+async fn flush_covers_numbered_commands() -> Result<()> {
     let fixture = Fixture::start(3).await?;
     let token = fixture.home.create_token(&fixture.spawn_vat(COUNTER, None).await?, None).await?;
     let session = fixture.client.open_session(&token).await?;
@@ -429,7 +429,13 @@ async fn flush_covers_numbered_commands_and_a_wait_for_events_makes_requests() -
     }
     session.flush().await?;
     assert_eq!(session.position().admitted_sequence, 10);
+    Ok(())
+}
 
+#[tokio::test]
+async fn wait_for_events_makes_requests() -> Result<()> {
+    let fixture = Fixture::start(3).await?;
+    let token = fixture.home.create_token(&fixture.spawn_vat(COUNTER, None).await?, None).await?;
     // Only a request of the waiting client directs the event back to it.
     let listener = fixture.client.open_session(&token).await?;
     let other_session = connect_client(&fixture.cluster)?.attach_session(&listener.save(), None).await?;

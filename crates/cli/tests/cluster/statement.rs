@@ -10,7 +10,7 @@ use kenvat_client::interface::{Amount, LedgerOptions, Supply};
 use kenvat_client::objects::Purse;
 use serde_json::{Value, json};
 
-use crate::fixture::{Fixture, ProcessGuard, RunCommand};
+use crate::fixture::{Fixture, ProcessGuard, RunCommand, ShardNodes, build_command};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn statement_survives_a_failover_and_keeps_memos_as_text() -> Result<()> {
@@ -81,5 +81,42 @@ async fn journal_export_stops_at_the_entries_of_its_start() -> Result<()> {
     make_transfers(100).await?;
     assert_eq!(lines.count(), 1000);
     assert!(process.0.wait()?.success());
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn end_of_a_journal_names_the_shards_whose_entries_may_be_missing() -> Result<()> {
+    let fixture = Fixture::start(5).await?;
+    let (shards, home_shard) = (fixture.wait_until_healthy()?, fixture.home.0.vat().shard());
+    let mint = loop {
+        let mint = fixture.home.create_ledger(&LedgerOptions::new("coin", Supply::Units(10))).await?.root;
+        if mint.0.vat().shard() == home_shard {
+            break mint;
+        }
+    };
+    mint.enable_journal(100, None).await?;
+    let (auditor, home_nodes) = (mint.get_auditor().await?, shards[home_shard.0 as usize].list_nodes());
+    fixture.home.set_reference("auditor", &auditor.0).await?;
+    let (shard, mut nodes) = (1u32..)
+        .zip(shards[1..].iter().map(ShardNodes::list_nodes))
+        .find(|(_, nodes)| nodes.iter().any(|node| !home_nodes.contains(node)))
+        .context("all shards have the same nodes")?;
+    let placement = BTreeMap::from([("spread", shard - 1)]);
+    Purse(mint.get_treasury().await?.0.call_typed("withdraw", &(5, placement)).await?).get_balance().await?;
+    let end = auditor.get_journal_end(0).await?;
+
+    nodes.sort_by_key(|node| home_nodes.contains(node));
+    nodes[..2].iter().try_for_each(|&node| fixture.cluster.kill_node(node))?;
+    assert_eq!(auditor.query_journal_end(0).await?, (end, Some(vec![shard])));
+    let output = fixture.build_account_command("journal auditor").output()?;
+    assert!(String::from_utf8(output.stderr)?.contains(&format!("shards [{shard}] are unavailable")));
+    Ok(())
+}
+
+#[test]
+fn invalid_flag_gives_a_json_error_with_the_json_flag() -> Result<()> {
+    let output = build_command(&std::env::temp_dir(), "journal --json --absent").output()?;
+    let error = serde_json::from_slice::<Value>(&output.stderr)?["error"].to_string();
+    assert!(error.contains("--absent") && output.status.code() == Some(2), "{output:?}");
     Ok(())
 }

@@ -32,6 +32,7 @@ async fn wallet_survives_a_failover_and_its_account_is_swept() -> Result<()> {
     assert_eq!((spending.get_spending_limit().await?, read_only.get_balance().await?), (10, Amount::Units(80)));
     let offers: Value = serde_json::from_str(&run_command("account offers --json")?)?;
     assert_eq!([&offers[0]["subject"], &offers[0]["give"]], [&json!("ann"), &json!(20)]);
+    assert!(run_command("account purses")?.contains("IS_FROZEN"));
     assert!(run_command("account purses")?.contains("900") && run_command("wallet list")?.contains("ann"));
 
     let (name, (heir, _)) =

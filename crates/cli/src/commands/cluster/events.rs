@@ -1,13 +1,12 @@
 //! `kenvat cluster events`: prints the log of administrative actions.
 
-use std::io::{self, Write};
-
 use anyhow::Result;
 use kenvat_client::events::{Event, EventCursor};
 
 use crate::connection::ConnectionArguments;
 use crate::output::{
     Output, RecordFormat, convert_scalar, escape_cell, escape_invisible_characters, format_time, ignore_closed_output,
+    write_output,
 };
 use crate::time_arguments::parse_report_time;
 
@@ -32,13 +31,14 @@ pub async fn run(Arguments { since, format, connection }: &Arguments, output: Ou
         while let Some(cursor) = next {
             let events;
             (events, next) = operator.read_events(cursor).await?;
-            io::stdout().write_all(&match format {
+            write_output(match format {
                 RecordFormat::Csv => format_csv(&events, header.take())?,
                 RecordFormat::Jsonl => {
                     let lines = events.iter().map(|event| Ok(serde_json::to_string(event)? + "\n"));
                     escape_invisible_characters(&lines.collect::<Result<String>>()?).into_bytes()
                 }
-            })?;
+            })
+            .await?;
         }
         Ok(())
     };

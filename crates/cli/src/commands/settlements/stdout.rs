@@ -9,6 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use kenvat_client::settlements::Settlement;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::ioctl::{Getter, Opcode, ioctl};
 
 use super::rows;
 use crate::output::{RecordFormat, write_output};
@@ -61,22 +62,37 @@ impl RecordWriter {
         write_output(bytes).await
     }
 
-    /// Returns once a file has stored all that was written, or the reader of a pipe has taken it.
+    /// Returns once a file has stored all that was written, or the reader of a pipe or a socket has taken it.
     pub async fn sync_output(&self) -> io::Result<()> {
         let file_type = self.file.metadata()?.file_type();
         if file_type.is_file() {
             return self.file.sync_data();
         }
-        while file_type.is_fifo() {
+        while file_type.is_fifo() || file_type.is_socket() {
+            // A socket's reader that leaves sets the error before it discards the bytes.
+            let has_unread_bytes = if file_type.is_fifo() {
+                rustix::io::ioctl_fionread(&self.file)? > 0
+            } else {
+                has_queued_bytes(&self.file)?
+            };
             let mut descriptors = [PollFd::new(&self.file, PollFlags::empty())];
             poll(&mut descriptors, Some(&Timespec::default()))?;
-            if rustix::io::ioctl_fionread(&self.file)? == 0 {
-                break;
-            } else if descriptors[0].revents().contains(PollFlags::ERR) {
+            if descriptors[0].revents().contains(PollFlags::ERR)
+                && (file_type.is_socket() || rustix::io::ioctl_fionread(&self.file)? > 0)
+            {
                 return Err(io::ErrorKind::BrokenPipe.into());
+            } else if !has_unread_bytes {
+                break;
             }
             tokio::time::sleep(PIPE_POLL_INTERVAL).await;
         }
         Ok(())
     }
+}
+
+/// Node.js gives its child processes Unix sockets in place of pipes.
+#[allow(unsafe_code, reason = "rustix has no wrapper of this request")]
+fn has_queued_bytes(socket: &File) -> io::Result<bool> {
+    // SAFETY: For a socket, `TIOCOUTQ` writes one `int`.
+    Ok(unsafe { ioctl(socket, Getter::<{ libc::TIOCOUTQ as Opcode }, libc::c_int>::new()) }? > 0)
 }

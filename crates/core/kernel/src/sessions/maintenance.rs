@@ -153,7 +153,7 @@ impl Sessions {
             let range = get_remaining_range(TOKEN_SESSIONS, serial, self.maintenance.revocation_cursor);
             for (key, index) in services.overlay.scan_records(context.state, range, key_budget)? {
                 self.maintenance.revocation_cursor = key;
-                self.end_session(index, "the session's token was revoked", services, context)?;
+                self.end_session(index, "the session's token was revoked, or has expired", services, context)?;
                 key_budget -= 1;
             }
             if key_budget > 0 {

@@ -105,7 +105,14 @@ impl Operation<'_> {
                 Response::from_value(&journals.find_outcome(vat, statement, offer_key, self.host)?)
             }
             Request::ReadJournal { vat, cursor, missing_shards } => {
-                let (mut page, is_journal_end) = journals.read_journal_page(vat, cursor, self.host)?;
+                let (mut page, is_journal_end) = match journals.read_journal_page(vat, cursor, self.host) {
+                    // The clients' `get_journal_end` reads both these shards and the end from the refusal of a later cursor.
+                    Err(Failure::Refused(mut refusal)) if !missing_shards.is_empty() => {
+                        refusal.reason = format!("shards {missing_shards:?} are unavailable; {}", refusal.reason);
+                        return Err(Failure::Refused(refusal));
+                    }
+                    result => result?,
+                };
                 page.missing_shards = (!missing_shards.is_empty()).then_some(missing_shards);
                 Response::Answer { result: Ok(encode_payload(&page).0), is_journal_end }
             }

@@ -181,6 +181,10 @@ impl Session {
         self.0.saved.credential.session
     }
 
+    pub(crate) fn request_timeout(&self) -> Duration {
+        self.0.shared.options.request_timeout
+    }
+
     pub fn save(&self) -> SavedSession {
         self.0.saved
     }

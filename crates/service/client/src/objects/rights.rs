@@ -1,6 +1,6 @@
 //! Ledgers, purses, offers and the audit.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use kenvat_interface::{
     AccountUsage, Amount, AuditReport, Encode, HoldInfo, IdempotencyKey, ItemRange, JournalPage, LedgerInfo, OfferId,
@@ -208,7 +208,27 @@ impl Mint {
 
 impl Auditor {
     /// Returns the number that the next entry of `partition` gets. An export that stops there ends although the ledger is in use.
+    /// It fails if a shard that may have earlier entries is unavailable for `request_timeout`.
     pub fn get_journal_end(&self, partition: u32) -> impl Future<Output = Result<u64, ClientError>> + Send + use<> {
+        let (auditor, first_attempt, start_time) = (self.clone(), self.query_journal_end(partition), Instant::now());
+        async move {
+            let mut answer = first_attempt.await?;
+            while let (_, Some(shards)) = answer {
+                if start_time.elapsed() >= auditor.0.session().request_timeout() {
+                    let reason = format!("shards {shards:?} are unavailable, so their newest entries may be missing");
+                    return Err(ClientError::Unavailable { reason });
+                }
+                answer = auditor.query_journal_end(partition).await?;
+            }
+            Ok(answer.0)
+        }
+    }
+
+    /// As [`Self::get_journal_end`], but returns the `missing_shards` of a [`JournalPage`] instead of waiting for them.
+    pub fn query_journal_end(
+        &self,
+        partition: u32,
+    ) -> impl Future<Output = Result<(u64, Option<Vec<u32>>), ClientError>> + Send + use<> {
         // Every version of the ledger refuses a cursor beyond the end with a message that ends with that number.
         let page = self.read_journal(partition, Some(i64::MAX as u64));
         async move {
@@ -216,10 +236,12 @@ impl Auditor {
                 return Err(ClientError::from_unexpected_reply("`read_journal` accepted a cursor beyond its end"));
             };
             let message = error.to_string();
-            message
-                .split_once("exceeds the next entry number ")
-                .and_then(|(_, number)| number.parse().ok())
-                .ok_or(error)
+            let parse_message = || {
+                let (prefix, number) = message.split_once("exceeds the next entry number ")?;
+                let shards = prefix.split_once(" are unavailable; ").and_then(|(text, _)| text.rsplit_once("shards "));
+                Some((number.parse().ok()?, shards.and_then(|(_, list)| serde_json::from_str(list).ok())))
+            };
+            parse_message().ok_or(error)
         }
     }
 }
