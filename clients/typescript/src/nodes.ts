@@ -186,6 +186,12 @@ export class NodePool {
     }
   }
 
+  /** Makes one attempt through the node `nodeOffset` places after the current one, and ignores its outcome. */
+  async sendKeepalive<Body>(request: ApiRequest<Body>, nodeOffset: number): Promise<void> {
+    const url = this.#urls[(this.#rotationCount + nodeOffset) % this.#urls.length]!;
+    await this.#exchange(url, request, AbortSignal.timeout(RESPONSE_TIMEOUT_MS)).catch(() => undefined);
+  }
+
   /** Changes whenever the pool moves to another node. */
   get rotationCount(): number {
     return this.#rotationCount;

@@ -18,6 +18,8 @@ const [FAST_WINDOW_GROWTH, SLOW_WINDOW_GROWTH] = [1 / 2, 1 / 16];
 /** A short wait finds a silent node soon while commands are unconfirmed. */
 const SUBMIT_WAIT_MS = 1000;
 const POLL_WAIT_MS = 10_000;
+/** A request that is silent for this long is accompanied by keepalives. No session expires for 30 s after a failover. */
+const [KEEPALIVE_DELAY_MS, KEEPALIVE_INTERVAL_MS] = [15_000, 4000];
 /** While the requests younger than `BATCH_DELAY_MS` carry this many commands, new ones share the next. A poll counts as one. */
 const MAX_RECENT_COMMAND_COUNT = 2;
 const BATCH_DELAY_MS = 10;
@@ -248,7 +250,15 @@ export class Pipeline {
     // The time of a large upload does not count.
     if (batch.commandCount > 0 && batch.body.length <= MIN_BATCH_LENGTH && batch.firstSequence === knownSequence + 1)
       this.#startAdmissionTimer();
-    const timer = setTimeout(() => {
+    // An outage raises the timeout of a request, and the session must not expire while that waits for a silent node.
+    const sendKeepalive = (count: number) => {
+      if (request.controller.signal.aborted) return;
+      timer = setTimeout(sendKeepalive, KEEPALIVE_INTERVAL_MS, count + 1);
+      const keepalive = { method: "GET", path: this.#owner.getPath(""), secret: this.#owner.exposeSecret() };
+      if (!request.isReceiving) void this.#nodes.sendKeepalive({ ...keepalive, isAnswer: isPosition }, count);
+    };
+    let timer = setTimeout(() => {
+      timer = setTimeout(sendKeepalive, KEEPALIVE_DELAY_MS, 1);
       request.isRecent = false;
       this.scheduleRequests();
     }, BATCH_DELAY_MS);

@@ -156,6 +156,12 @@ class NodePool:
         await asyncio.sleep(MIN_RETRY_DELAY_S * (2**round_count - 1) * random.uniform(0.5, 1))
         raise _create_attempt_error(failure, f"{url}: {reason}")
 
+    async def send_keepalive(self, request: Request, secret: str, node_offset: int) -> None:
+        """Makes one attempt through the node `node_offset` places after the current one, and ignores its outcome."""
+        url = self.urls[(self.rotation_count + node_offset) % len(self.urls)]
+        with contextlib.suppress(aiohttp.ClientError, OSError, KenvatError):
+            await self._exchange(url, request, secret, MIN_RESPONSE_TIMEOUT_S)
+
     async def _exchange(self, url: str, request: Request, secret: str, grace_s: float) -> tuple[int, Answer]:
         headers = {"authorization": f"Bearer {secret}", "content-type": "application/json"}
         if request.idempotency_key:

@@ -29,6 +29,9 @@ SLOW_WINDOW_GROWTH = 1 / 16
 #: A short wait finds a silent node soon while commands are unadmitted.
 SUBMIT_WAIT_S = 1
 POLL_WAIT_S = 10
+#: A request that is silent for this long is accompanied by keepalives. No session expires for 30 s after a failover.
+KEEPALIVE_DELAY_S = 15
+KEEPALIVE_INTERVAL_S = 4
 #: While the requests younger than `BATCH_DELAY_S` carry this many commands, new ones share the next. A poll counts as one.
 MAX_RECENT_COMMAND_COUNT = 2
 BATCH_DELAY_S = 0.01
@@ -67,6 +70,8 @@ class Batch:
     is_recent: bool = True
     #: Whether its answer has begun to arrive.
     is_receiving: bool = False
+    #: Ends `is_recent`, and later sends the next keepalive.
+    timer: asyncio.TimerHandle | None = None
 
     def contains(self, sequence: int) -> bool:
         return 0 <= sequence - self.first_sequence < len(self.commands)
@@ -196,14 +201,24 @@ class Pipeline:
 
     def _end_batch_delay(self, batch: Batch) -> None:
         batch.is_recent = False
+        batch.timer = asyncio.get_running_loop().call_later(KEEPALIVE_DELAY_S, self._send_keepalive, batch, 1)
         self.send_requests()
+
+    def _send_keepalive(self, batch: Batch, count: int) -> None:
+        """An outage raises the timeout of a request, and the session must not expire while that waits for a silent node."""
+        batch.timer = asyncio.get_running_loop().call_later(
+            KEEPALIVE_INTERVAL_S, self._send_keepalive, batch, count + 1
+        )
+        if not batch.is_receiving:
+            request = Request("GET", self._requester.get_path(), is_position)
+            self._thread.create_task(self._requester.nodes.send_keepalive(request, self._requester.secret, count))
 
     async def _send_batch(self, batch: Batch, request: Request) -> None:
         known_sequence, start_s = self.admitted_sequence, time.monotonic()
         # The time of a large upload does not count.
         if batch.contains(known_sequence + 1) and batch.size_bytes <= MIN_BATCH_BYTES:
             self._start_admission_timer()
-        timer = asyncio.get_running_loop().call_later(BATCH_DELAY_S, self._end_batch_delay, batch)
+        batch.timer = asyncio.get_running_loop().call_later(BATCH_DELAY_S, self._end_batch_delay, batch)
         try:
             page = await self._requester.send_request(request)
         except KenvatError as error:
@@ -234,7 +249,7 @@ class Pipeline:
             if page["admitted_sequence"] < known_sequence:
                 self._start_position_check()
         finally:
-            timer.cancel()
+            batch.timer.cancel()
         self.send_requests()
 
     def _handle_page(self, page: Answer) -> None:

@@ -6,6 +6,8 @@ The Rust client does not speak HTTP. `test_connections.py` has the faults that a
 import asyncio
 import itertools
 import json
+import math
+import time
 
 import pytest
 from proxies import refuse_first_attempts, refuse_matches
@@ -307,3 +309,28 @@ async def test_end_of_a_journal_needs_the_entries_of_every_shard(
         assert await end == await (await mint.get_auditor()).get_journal_end(0)
     else:
         assert "shards [2] are unavailable, so" in str(await get_error(end))
+
+
+async def test_session_makes_requests_during_the_raised_timeout_of_a_silent_node(
+    name, counter_token, start_behind_http_proxy
+):
+    is_silent, poll_time_s, has_late_request = False, math.inf, asyncio.Event()
+
+    async def hold_requests(exchange):
+        nonlocal poll_time_s
+        if not is_silent:
+            return await exchange.forward()
+        if exchange.method == "POST":
+            poll_time_s = time.monotonic()
+        elif time.monotonic() > (last_time_s := poll_time_s) + 5:
+            # The check that follows a failure does not count. The next poll accompanies it.
+            await asyncio.sleep(0.7)
+            if poll_time_s == last_time_s:
+                has_late_request.set()
+        return await asyncio.Future()
+
+    driver = await start_behind_http_proxy(name, hold_requests)
+    await driver.send_operation("open", token=counter_token)
+    is_silent = True
+    driver.send_operation("receive_event")
+    await has_late_request.wait()
