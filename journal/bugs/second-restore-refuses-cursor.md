@@ -13,3 +13,5 @@ have been set back, the jump is random as before. The numbers stay below 2^53.
 **Limit.** If the shard's time was ahead at the backup or at the first restore, the second can still refuse the cursor or, rarely, reuse its number.
 
 **Test.** `journal_cursor_continues_after_each_return_to_one_state`.
+
+**Closed** [later](numbers-recur-after-restores.md): such a cursor continues at the last jump.

@@ -30,3 +30,11 @@ pub fn build_id_skip_batch(state: &mut dyn StateReader, rng: &mut impl Rng) -> R
 pub fn read_id_epoch(state: &mut dyn StateReader) -> Result<u32, StateError> {
     Ok(read_counter(state, ID_EPOCH_KEY)? as u32)
 }
+
+/// Returns where a sequence that readers follow continues in the new `id_epoch`, instead of at `next_number`.
+///
+/// The time exceeds the numbers of the lost turns and of every other restore, because no sequence advances once per microsecond. It
+/// is too low only if the clocks have been set back since an earlier restore. The skip is then random.
+pub fn choose_restored_number(next_number: u64, time_us: u64, id_epoch: u32) -> u64 {
+    if time_us > next_number { time_us } else { next_number + (1 << 32) + (u64::from(id_epoch) << 8) }
+}

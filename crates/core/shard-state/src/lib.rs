@@ -49,7 +49,7 @@ pub use self::flow::{
 pub use self::format_version::ShardFormat;
 pub use self::gate::{GatedOutput, OutputGate};
 pub use self::host::{Host, VatStatus};
-pub use self::id_skip::{build_id_skip_batch, read_id_epoch};
+pub use self::id_skip::{build_id_skip_batch, choose_restored_number, read_id_epoch};
 pub use self::message_size::{BYTES_PER_WEIGHT, get_body_bytes, get_content_bytes, get_weight};
 pub use self::object_ids::{is_service_vat, is_system_contract};
 pub use self::overlay::{ScanPage, StateOverlay};

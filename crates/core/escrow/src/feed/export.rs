@@ -4,6 +4,7 @@ use std::ops::ControlFlow;
 
 use kenvat_protocol::settlement_feed::{FeedPage, FeedPosition, FeedQuery, FeedStart, MAX_PAGE_BYTES};
 use kenvat_protocol::state::{StateError, StateReader};
+use kenvat_shard_state::read_id_epoch;
 
 use super::{RECORD_OVERHEAD_BYTES, SettlementFeed, get_record_key};
 
@@ -11,7 +12,7 @@ impl SettlementFeed {
     pub fn read_records(&self, query: FeedQuery, state: &mut dyn StateReader) -> Result<FeedPage, StateError> {
         let (first_undone_number, number) = match query.start {
             FeedStart::At(position) => {
-                let first_undone_number = self.find_first_undone_number(position);
+                let first_undone_number = self.find_first_undone_number(position, read_id_epoch(state)?);
                 (first_undone_number, first_undone_number.unwrap_or(position.number))
             }
             FeedStart::Recent(count) => (None, self.find_recent_number(count).max(self.summary.first_number)),
@@ -31,13 +32,15 @@ impl SettlementFeed {
 
     /// Returns the number from which the settlements before `position` belong to another history: one that a restore has
     /// discarded, or that of another cluster.
-    fn find_first_undone_number(&self, FeedPosition { number, feed_tag }: FeedPosition) -> Option<u64> {
+    fn find_first_undone_number(&self, FeedPosition { number, feed_tag }: FeedPosition, id_epoch: u32) -> Option<u64> {
         let summary = &self.summary;
         if number > 1 && feed_tag != summary.feed_tag {
             return Some(1);
         }
         let gap = summary.gaps.iter().find(|gap| gap.start < number && number <= gap.end);
-        gap.map(|gap| gap.start).or((number > summary.next_number).then_some(summary.next_number))
+        // Once this history has skipped numbers, a position beyond its end is from a restore that has skipped more.
+        let last_gap = summary.gaps.last().filter(|_| number > summary.next_number && summary.id_epoch == id_epoch);
+        gap.or(last_gap).map(|gap| gap.start).or((number > summary.next_number).then_some(summary.next_number))
     }
 
     /// Returns the number that precedes the end of the committed settlements by `count` of them.

@@ -15,6 +15,7 @@ use kenvat_protocol::codec::{decode_value, encode_value, write_varint};
 use kenvat_protocol::state::{StateError, StateKey, StateReader, WriteBatch};
 use kenvat_protocol::tables::{SETTLEMENT_FEED, SETTLEMENT_READERS};
 use kenvat_protocol::{AccountId, BatchId, VatId};
+use kenvat_shard_state::choose_restored_number;
 use kenvat_shard_state::keys::scan_keys;
 use kenvat_shard_state::object_ids::OPERATOR_ACCOUNT;
 use serde::{Deserialize, Serialize};
@@ -31,8 +32,6 @@ const RECORD_OVERHEAD_BYTES: u64 = 32;
 /// A deletion frees one part in this many of the limit, so that few batches scan for old records.
 const DELETED_FRACTION_DIVISOR: u64 = 1024;
 const DELETED_RECORD_COUNT: usize = 256;
-/// A restore skips at least this many numbers, even if the shard's time is behind.
-const MIN_SKIPPED_COUNT: u64 = 1 << 24;
 const SUMMARY_KEY: StateKey = StateKey::new(SETTLEMENT_READERS, [0; 3]);
 
 #[derive(Serialize, Deserialize)]
@@ -126,12 +125,11 @@ impl SettlementFeed {
         number
     }
 
-    /// Continues above every number that the shard may have used in the state that it has lost. The time exceeds those,
-    /// also after a second restore of one backup, because no shard settles more than once per microsecond.
+    /// Continues above every number that the shard may have used in the state that it has lost.
     #[cold]
     fn skip_numbers(&mut self, time_us: u64, id_epoch: u32) {
         let summary = &mut self.summary;
-        let number = time_us.max(summary.next_number + MIN_SKIPPED_COUNT);
+        let number = choose_restored_number(summary.next_number, time_us, id_epoch);
         summary.gaps.push(summary.next_number..number);
         (summary.next_number, summary.id_epoch) = (number, id_epoch);
     }

@@ -7,11 +7,13 @@ use kenvat_interface::{
 };
 use kenvat_ledger::ids::{Facet, PurseKey, PurseObject, create_local_id};
 use kenvat_protocol::abi::ROOT_OBJECT;
+use kenvat_protocol::codec::encode_value;
 use kenvat_protocol::message::{Message, MessageKind, ObjectReference, ReplyTarget};
 use kenvat_protocol::settlement_feed::{FeedPage, FeedPosition, FeedQuery, FeedStart, RecordDecoder};
 use kenvat_protocol::tables::SETTLEMENT_FEED;
 use kenvat_protocol::{AccountId, Role, ShardId, Status, VatId};
 use kenvat_shard_state::Quotas;
+use kenvat_shard_state::keys::ID_EPOCH_KEY;
 use kenvat_shard_state::outgoing::{Call, NEXT_REFERENCE};
 use kenvat_shard_state::testing::MemoryHost;
 
@@ -306,6 +308,41 @@ fn export_reports_settlements_that_a_restore_has_undone_or_another_cluster_has_m
         assert_eq!(numbers, all_numbers[all_numbers.len().saturating_sub(count)..]);
         assert_eq!(export_from(&mut fixture, page.start.number, feed_tag), (None, numbers));
     }
+}
+
+/// The state is that of a cluster which was itself restored at `RESTORED_US`. In the last pair, the clocks are behind that time.
+#[test]
+fn two_restores_of_one_state_share_no_number() {
+    const RESTORED_US: u64 = 1 << 50;
+    for times_us in [[RESTORED_US + 3_000_000, RESTORED_US + 6_000_000], [RESTORED_US - 2000, RESTORED_US - 1000]] {
+        let [first_number, second_number] = [(8, times_us[0]), (9, times_us[1])].map(|second_restore| {
+            let mut fixture = Fixture::new(Quotas::default());
+            for restore in [(7, RESTORED_US), second_restore] {
+                (fixture.host.id_epoch, fixture.host.time.time_us) = restore;
+                fixture.fail_over();
+                fixture.swap_offers();
+                fixture.commit();
+            }
+            fixture.export_numbers(FeedStart::Recent(1)).1[0]
+        });
+        assert!(first_number != second_number && first_number.min(second_number) > RESTORED_US);
+    }
+}
+
+/// The clocks were ahead at the restore that the reader has followed.
+#[test]
+fn position_of_a_restore_with_higher_numbers_skips_no_settlement_of_the_next_restore() {
+    let mut fixture = Fixture::new(Quotas::default());
+    fixture.swap_offers();
+    fixture.commit();
+    (fixture.host.id_epoch, fixture.host.time.time_us) = (7, 1 << 50);
+    fixture.host.state.values.insert(ID_EPOCH_KEY, encode_value(&7_u32).into());
+    fixture.fail_over();
+    fixture.swap_offers();
+    fixture.commit();
+    let feed_tag = fixture.export_numbers(FeedStart::At(FeedPosition::FIRST)).0.start.feed_tag;
+    let (page, numbers) = fixture.export_numbers(FeedStart::At(FeedPosition { number: 1 << 51, feed_tag }));
+    assert_eq!((page.first_undone_number, numbers), (Some(2), vec![1 << 50]));
 }
 
 #[test]

@@ -3,8 +3,11 @@
 //! A jump ends at the time in microseconds, which advances faster than any journal. A cursor from after a backup thus lies before
 //! all new entries of the restored ledger, also if it comes from an earlier restore, of which that ledger knows nothing.
 
-use kenvat_shard_state::Host;
+use kenvat_shard_state::{Host, choose_restored_number};
 use serde::{Deserialize, Serialize};
+
+/// No restore reaches this number. Clients find the end of a journal by the refusal of a higher cursor.
+const MAX_VISIBLE_NUMBER: u64 = (1 << 53) - 1;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Numbering {
@@ -26,9 +29,7 @@ impl Numbering {
     fn find_due_jump(&self, next_number: u64, host: &dyn Host) -> Option<(u64, u64)> {
         let (id_epoch, offset) = (host.get_id_epoch(), self.jumps.last().map_or(0, |&(_, offset)| offset));
         (id_epoch != self.id_epoch).then(|| {
-            // The time is too low only if the clocks have been set back since the previous jump.
-            let time_offset = host.get_time_us().checked_sub(next_number).filter(|&time_offset| time_offset > offset);
-            (next_number, time_offset.unwrap_or(offset + (1 << 32) + (u64::from(id_epoch) << 8)))
+            (next_number, choose_restored_number(next_number + offset, host.get_time_us(), id_epoch) - next_number)
         })
     }
 
@@ -37,15 +38,17 @@ impl Numbering {
         number + self.jumps.iter().rfind(|&&(first_number, _)| first_number <= number).map_or(0, |&(_, offset)| offset)
     }
 
-    /// Returns the first entry whose visible number is at least `cursor`. The next one will be `next_number`.
+    /// Returns the first entry whose visible number is at least `cursor`. The next one will be `next_number`. After a restore, a
+    /// cursor beyond that is from another restore, whose clocks were ahead, and continues at the last jump.
     pub(super) fn resolve_cursor(&self, cursor: u64, next_number: u64, host: &dyn Host) -> u64 {
-        let mut number = cursor;
+        let (mut number, mut last_jump) = (cursor, None);
         for (first_number, offset) in self.jumps.iter().copied().chain(self.find_due_jump(next_number, host)) {
             if number >= first_number {
                 number = cursor.saturating_sub(offset).max(first_number);
             }
+            last_jump = Some(first_number);
         }
-        number
+        last_jump.filter(|_| number > next_number && cursor < MAX_VISIBLE_NUMBER).unwrap_or(number)
     }
 
     /// Returns what readers see of the entry before `number`, if `cursor`, which resolves to `number`, is from another history.

@@ -164,8 +164,8 @@ impl Journals {
              which a nearly full disk also lowers",
             size.entry_count
         );
-        let numbering = Numbering { id_epoch: host.get_id_epoch(), jumps: Vec::new() };
-        Ok(self.import_journal(vat, issuer, size, JournalPosition { numbering, ..JournalPosition::default() }, host)?)
+        // In a restored shard, the first entry jumps too, because the lost turns may have enabled this journal.
+        Ok(self.import_journal(vat, issuer, size, JournalPosition::default(), host)?)
     }
 
     /// Creates the journal of `vat` beyond every quota. The records up to `position` are those that a Wasm ledger has left.

@@ -286,6 +286,48 @@ fn reader_that_has_followed_one_restore_skips_no_entry_of_a_later_backup() {
 }
 
 #[test]
+fn journal_that_is_enabled_after_a_restore_reuses_no_number() {
+    let mut fixture = JournalFixture::new(1000, None);
+    let mut host = MemoryHost::new(SHARD, 4, Quotas::default());
+    (host.id_epoch, host.time.time_us) = (7, 5_000_000);
+    (fixture.journals, fixture.host) = (Journals::open(&mut host.state).unwrap(), host);
+    let size = JournalSize { entry_count: 1000, max_age_us: None };
+    into_refusal(fixture.journals.configure_journal((0, LEDGER), ACCOUNT, size, &mut fixture.host)).unwrap();
+    (0..5).for_each(|_| fixture.append_credit(1));
+    for (cursor, expected_previous_number) in [(None, None), (Some(4), Some(0))] {
+        let (page, _) = into_refusal(fixture.journals.read_journal_page(LEDGER, cursor, &mut fixture.host)).unwrap();
+        assert_eq!((page.entries.len(), page.missed_count, page.previous_number), (5, 0, expected_previous_number));
+    }
+}
+
+/// The clocks were ahead at the first restore.
+#[test]
+fn cursor_of_a_restore_with_higher_numbers_continues_with_the_first_entry_of_the_next_restore() {
+    for new_count in [0, 2] {
+        let mut fixture = JournalFixture::new(1000, None);
+        (0..3).for_each(|_| fixture.append_credit(1));
+        (fixture.host.id_epoch, fixture.host.time.time_us) = (7, 5_000_000);
+        (0..new_count).for_each(|_| fixture.append_credit(1));
+        let mut read_page = |cursor| fixture.journals.read_journal_page(LEDGER, Some(cursor), &mut fixture.host);
+        let (page, _) = into_refusal(read_page(9_000_000)).unwrap();
+        assert_eq!((page.entries.len(), page.previous_number), (new_count, Some(3)));
+        assert_refused(read_page(i64::MAX as u64), Status::InvalidArgument, "the next entry number");
+    }
+}
+
+/// The reader has followed a restore of the first 3 entries up to the number 1000. A backup with 6 is restored next.
+#[test]
+#[should_panic(expected = "the reader skips entries")]
+fn known_issue_reader_that_only_follows_next_skips_no_entry_of_a_later_backup() {
+    let mut fixture = JournalFixture::new(1000, None);
+    (0..6).for_each(|_| fixture.append_credit(1));
+    (fixture.host.id_epoch, fixture.host.time.time_us) = (7, 2000);
+    fixture.append_credit(1);
+    let numbers = Vec::from_iter(fixture.read_journal(1001).0.iter().map(|entry| entry.number));
+    assert_eq!(numbers, [4, 5, 6, 2000], "the reader skips entries");
+}
+
+#[test]
 fn issuer_pays_once_for_a_journal_whose_size_cannot_change() {
     let mut fixture = JournalFixture::new(1000, None);
     fixture.append_credit(1);

@@ -83,6 +83,21 @@ fn restored_store_issues_no_id_of_the_lost_turns_or_of_an_earlier_restore() {
     }
 }
 
+/// One pair of id epochs in 3,072 skips equally many generations.
+#[test]
+#[should_panic(expected = "a purse id recurs")]
+fn known_issue_two_restores_with_one_skip_share_no_purse_id() {
+    let mut fixture = Fixture::with_ledger(UNITS, Quotas::default());
+    churn_purses(&mut fixture, 1500, 1);
+    fixture.commit_changes();
+    let [first_ids, second_ids] = [0x1234_5678, 0x1234_5678 + 3072 * 4096].map(|id_epoch| {
+        fixture.fail_over();
+        fixture.host.id_epoch = id_epoch;
+        BTreeSet::from_iter(churn_purses(&mut fixture, 10, 1))
+    });
+    assert!(first_ids.is_disjoint(&second_ids), "a purse id recurs");
+}
+
 #[test]
 fn audit_of_one_ledger_finds_its_lone_facet_and_reads_no_page_of_only_other_ledgers() {
     let mut fixture = Fixture::with_ledger(UNITS, Quotas::default());
