@@ -85,6 +85,7 @@ because the client repeats a request after 400 ms, so the window halves at a slo
 
 - A cause that a client carries from one session to another passes no frame, so a cut can have the later call alone. Both were confirmed after the cut's time. Ordering
   them would need the number in every client's requests, also over HTTP, or a wait before each reply.
+  Test: `known_issue_call_is_in_no_earlier_cut_than_a_reply_that_another_session_got_before_it`.
 - A restore reads every object twice, so that a damaged one is found before the new cluster is written.
 - Not measured: the restore at scale 1 after 10 minutes of 60,000 swaps per second, whose target is 5 minutes, and the loss when all nodes are killed at that rate.
   `ARCHIVE_S=600 scripts/bench-backup target/release/kenvat 1 66500` gives both in about 16 minutes. A development build on an overloaded host, at scale 0.05 and 11,000 per second

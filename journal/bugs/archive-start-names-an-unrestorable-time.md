@@ -10,3 +10,6 @@ one that the command had printed.
 **Test.** `start_waits_until_every_log_reaches_the_latest_base`, and the drill.
 
 **Limit.** For up to an interval after a shard's first base, or its base after a gap, `kenvat status` can still name such a time. `archive status LOCATION` and a restore read the store, and are exact.
+
+**Closed.** Each leader reports the first and the end cut of its chain as metrics, which needs no new format. `status`, `archive status` and `archive start` name a time only if all shards share a cut.
+`names_no_time_until_every_log_reaches_the_latest_base` replaces the test above.

@@ -13,3 +13,6 @@ lock every client out of the restored cluster, since a backup has only their has
 **Test.** `known_issue_token_that_was_revoked_after_a_backup_stays_revoked_in_its_restore` is expected to fail.
 
 **Closed** with the [salvage](../salvage.md). `kenvat restore` needs `--revoke-tokens` or `--keep-tokens`. Test: `restore_revives_a_token_that_was_revoked_after_its_backup_only_on_request`.
+
+**Still open** for purse and mint references, for the same reason. Revoking all of them would also end those that contracts hold, and nothing could give those new ones. Test:
+`known_issue_purse_that_was_revoked_after_a_backup_stays_revoked_in_its_restore`.

@@ -58,7 +58,9 @@ fn start_object_store_with_hooks(
                 let refusal = refusal.or((is_conditional && objects.contains_key(path)).then_some(412));
                 (refusal.unwrap_or_else(|| (objects.insert(path.to_owned(), body), 200).1), &[][..])
             }
-            ["GET", path, _] if let Some(status) = get_hook(path) => (status, &[][..]),
+            ["GET", path, _] if let Some(status) = get_hook(path) => {
+                (status, &b"<html><body>Try again later</body></html>"[..])
+            }
             ["GET", path, _] if path.contains("list-type=2") && path.contains("copies") => (200, copy_list.as_bytes()),
             // A client that deletes the listed key in bulk gets an error for another key.
             ["GET", path, _] if path.contains("list-type=2") => (200, part_list.as_bytes()),
@@ -314,4 +316,30 @@ async fn failed_backup_has_the_job_id_of_the_request_that_started_it() -> Result
     }
     assert_ne!(job_ids[0], job_ids[1]);
     Ok(())
+}
+
+/// The proxy answers the first listing with status 200 and a body that is no listing.
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn page_of_a_proxy_is_not_an_empty_listing() -> Result<()> {
+    let listing_count = Arc::new(Mutex::new(0));
+    let counted_listings = listing_count.clone();
+    let answer_first_listing = move |path: &str| {
+        let count = &mut *counted_listings.lock().unwrap();
+        *count += usize::from(path.contains("list-type=2"));
+        (path.contains("list-type=2") && *count == 1).then_some(200)
+    };
+    let endpoint = start_object_store_with_hooks(usize::MAX, Box::new(|_, _, _| None), Box::new(answer_first_listing))?;
+    build_store_command(&Fixture::start(3).await?, &endpoint, "salvage salvaged --from")
+        .assert_fails_with("the collection is empty");
+    assert_eq!(*listing_count.lock().unwrap(), 2, "the listing was not repeated");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn page_of_a_proxy_is_not_a_damaged_object() -> Result<()> {
+    let mut is_page_due = true;
+    let answer_first_part =
+        move |path: &str| (path.contains("shard-") && std::mem::take(&mut is_page_due)).then_some(200);
+    let endpoint = start_object_store_with_hooks(usize::MAX, Box::new(|_, _, _| None), Box::new(answer_first_part))?;
+    assert_backup_is_stored(&Fixture::start(3).await?, &endpoint)
 }

@@ -70,6 +70,28 @@ async fn restore_revives_a_token_that_was_revoked_after_its_backup_only_on_reque
     Ok(())
 }
 
+/// Returns whether a purse reference that was revoked after a backup can withdraw in its restore.
+async fn use_revoked_purse_after_restore() -> Result<bool> {
+    use kenvat_client::interface::{Amount, LedgerOptions, Supply};
+    use kenvat_client::objects::Purse;
+
+    let fixture = Fixture::start(3).await?;
+    let mint = fixture.home.create_ledger(&LedgerOptions::new("coin", Supply::Units(10))).await?.root;
+    let purse = mint.get_treasury().await?.withdraw(&Amount::Units(5)).await?;
+    fixture.home.set_reference("leaked", &purse.0).await?;
+    fixture.build_admin_command("backup create backup").assert_prints("Wrote backup");
+    fixture.home.revoke_purse(&purse).await?;
+    let location = fixture.cluster.directory().join("backup").display().to_string();
+    let restored = restore_cluster(&location, fixture.token).await?;
+    Ok(Purse(restored.home.get_reference("leaked").await?).withdraw(&Amount::Units(1)).await.is_ok())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+#[should_panic(expected = "a revoked reference pays")]
+async fn known_issue_purse_that_was_revoked_after_a_backup_stays_revoked_in_its_restore() {
+    assert!(!use_revoked_purse_after_restore().await.unwrap(), "a revoked reference pays");
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn restore_revokes_a_token_whose_export_was_on_its_way() -> Result<()> {
     let fixture = Fixture::start(6).await?;

@@ -123,6 +123,9 @@ pub enum UploaderRole {
 pub struct ArchiveProgress {
     /// The store has a base and the log for every turn before this time.
     pub restorable_time_us: Option<u64>,
+    /// With that time: the store has the shard's state of the cuts `first_cut..end_cut`.
+    pub first_cut: u64,
+    pub end_cut: u64,
     pub is_writing_base: bool,
     /// Why the last attempt to continue has failed.
     pub error: Option<String>,
@@ -130,6 +133,13 @@ pub struct ArchiveProgress {
     pub uploaded_bytes: u64,
     /// Since the last report: how often the log was truncated before it was archived.
     pub gap_count: u64,
+}
+
+impl ArchiveProgress {
+    pub fn set_restorable_cuts(&mut self, first_cut: u64, end: Option<CutStamp>) {
+        self.restorable_time_us = end.map(|end| end.unix_time_us);
+        (self.first_cut, self.end_cut) = (first_cut, end.map_or(0, |end| end.cut));
+    }
 }
 
 /// All that an archive knows of a node. No method waits for a disk write, and none keeps a log from being truncated.
@@ -142,6 +152,9 @@ pub trait ShardLogs {
 
     /// Adds `shard` to its other replicas' [`ArchiveAssignment::copied_shards`] for a few seconds.
     fn request_copies(&mut self, shard: ShardId);
+
+    /// Ends the current cut within about a second, whatever the interval.
+    fn end_cut(&mut self);
 
     /// Returns a snapshot of the committed state, and its last stamp. It expires a minute after its last use.
     fn open_base(&mut self, shard: ShardId) -> Result<(SnapshotId, CutStamp), StateError>;

@@ -247,7 +247,9 @@ define_metrics! {
     ReplicationInstalledSnapshotsTotal = "replication_installed_snapshots_total", "Snapshots that replicas have installed";
 
     // Worker: archive
-    ArchiveLagMicroseconds = "archive_lag_microseconds", "Age of the newest restorable time of the led shard that is furthest behind";
+    ArchiveLagMicroseconds = "archive_lag_microseconds", "Age of the newest restorable time of the led or leaderless shard that is furthest behind";
+    ArchiveFirstCut = "archive_first_cut", "A shard's archive has no gap from this cut on";
+    ArchiveEndCut = "archive_end_cut", "The cut that follows a shard's archive";
     ArchiveUploadedBytesTotal = "archive_uploaded_bytes_total", "Bytes of logs and bases that were written to the archive";
     ArchiveGapsTotal = "archive_gaps_total", "Times that a shard's log was truncated before it was archived";
 

@@ -8,6 +8,7 @@ use std::io;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use kenvat_storage::{Caching, FileSystem, OsFileSystem};
 use tokio::sync::Mutex;
 
@@ -57,7 +58,7 @@ impl DirectoryWriter {
     }
 
     /// Makes the file `relative_path` durable. A failure may leave a part of it, which no manifest names.
-    pub async fn write_file(&self, relative_path: &str, contents: Vec<u8>) -> io::Result<()> {
+    pub async fn write_file(&self, relative_path: &str, contents: Bytes) -> io::Result<()> {
         let (directory, name) = relative_path.rsplit_once('/').unwrap_or(("", relative_path));
         let (directory, name, size_bytes) = (self.root_directory.join(directory), name.to_owned(), contents.len());
         let write_timed = move || {

@@ -14,6 +14,9 @@ use ring::hmac;
 /// therefore be kept outside the cluster. See `journal/continuous-archive.md`.
 pub const KEY_FILE_VARIABLE: &str = "KENVAT_BACKUP_KEY_FILE";
 const SALT_BYTES: usize = 32;
+/// Ends every salt since the lists of parts are signed. No one without the key can remove it, or thus pass off a changed list as
+/// one of release 0.4.0.
+const SIGNATURE_MARKER: &[u8] = b"signed-1";
 
 #[derive(Clone)]
 pub struct EncryptionKey([u8; 32]);
@@ -36,12 +39,34 @@ impl EncryptionKey {
 
     /// Identifies the key without revealing it.
     pub(crate) fn compute_id(&self) -> String {
-        hex::encode(&hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, &self.0), b"kenvat key id").as_ref()[..8])
+        hex::encode(&hmac::sign(&self.create_hmac_key(), b"kenvat key id").as_ref()[..8])
+    }
+
+    pub(crate) fn sign_checksum(&self, checksum: &[u8; 32]) -> hmac::Tag {
+        hmac::sign(&self.create_hmac_key(), checksum)
+    }
+
+    pub(crate) fn is_signature_valid(&self, checksum: &[u8; 32], signature: &[u8]) -> bool {
+        hmac::verify(&self.create_hmac_key(), checksum, signature).is_ok()
+    }
+
+    /// Returns whether the file that lists the encrypted object `contents` was signed.
+    pub(crate) fn requires_signature(contents: &[u8]) -> bool {
+        contents.ends_with(SIGNATURE_MARKER)
+    }
+
+    fn create_hmac_key(&self) -> hmac::Key {
+        hmac::Key::new(hmac::HMAC_SHA256, &self.0)
     }
 
     /// The result decrypts only under the same `name`.
-    pub(crate) fn encrypt_object(&self, name: &str, mut contents: Vec<u8>) -> Vec<u8> {
-        let salt: [u8; SALT_BYTES] = rand::random();
+    pub(crate) fn encrypt_object(&self, name: &str, contents: Vec<u8>) -> Vec<u8> {
+        let mut salt: [u8; SALT_BYTES] = rand::random();
+        salt[SALT_BYTES - SIGNATURE_MARKER.len()..].copy_from_slice(SIGNATURE_MARKER);
+        self.encrypt_with_salt(name, contents, salt)
+    }
+
+    pub(crate) fn encrypt_with_salt(&self, name: &str, mut contents: Vec<u8>, salt: [u8; SALT_BYTES]) -> Vec<u8> {
         let result = self.derive_key(&salt).seal_in_place_append_tag(create_nonce(), Aad::from(name), &mut contents);
         result.expect("an object is far below the limit of 64 GiB");
         contents.extend_from_slice(&salt);

@@ -13,6 +13,7 @@ mod encryption;
 mod manifest;
 mod parts;
 mod progress;
+mod response_check;
 mod restore;
 mod retry;
 mod salvage;

@@ -8,9 +8,11 @@ use kenvat_protocol::backup::RestoreSettings;
 use kenvat_protocol::codec::encode_value;
 use kenvat_protocol::replica_storage::LogPosition;
 use kenvat_protocol::{ShardId, VatId};
-use serde::de::DeserializeOwned;
+use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
+
+use crate::EncryptionKey;
 
 /// Covers the manifest and the parts. From 0.4.0 on, the shard state in them names [its own version](kenvat_protocol::versions).
 const FORMAT_VERSION: u32 = 3;
@@ -78,10 +80,20 @@ struct ManifestFile<T> {
     /// Of the `postcard` encoding of `backup`, so that reformatting the JSON does not change it.
     #[serde(with = "hex")]
     sha256: [u8; 32],
+    /// The HMAC-SHA256 of `sha256`, in hexadecimal, if its writer had a key. Release 0.4.0 ignores it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    signature: Option<String>,
     backup: T,
 }
 
+/// The parts of one shard, with the id in their names.
+pub(crate) type PartList<'a> = ([u8; 8], ShardId, &'a [Part]);
+
 impl Manifest {
+    pub(crate) fn list_parts(&self) -> Vec<PartList<'_>> {
+        (1..).zip(&self.shards).map(|(shard, manifest)| (self.id, ShardId(shard), &manifest.parts[..])).collect()
+    }
+
     pub fn to_summary(&self) -> Summary {
         Summary {
             id: hex::encode(self.id),
@@ -109,8 +121,21 @@ pub(crate) fn convert_to_unix_time_s(time: SystemTime) -> u64 {
 
 /// Encodes a [`Manifest`], or the description of a node's copy, with the format version and a checksum.
 pub(crate) fn encode_file(backup: &impl Serialize) -> Result<Vec<u8>> {
-    let file = ManifestFile { format_version: FORMAT_VERSION, sha256: compute_checksum(backup), backup };
-    Ok(serde_json::to_vec_pretty(&file)?)
+    encode_signed_file(backup, None)
+}
+
+pub(crate) fn encode_signed_file(backup: &impl Serialize, key: Option<&EncryptionKey>) -> Result<Vec<u8>> {
+    let sha256 = compute_checksum(backup);
+    let signature = key.map(|key| hex::encode(key.sign_checksum(&sha256)));
+    Ok(serde_json::to_vec_pretty(&ManifestFile { format_version: FORMAT_VERSION, sha256, signature, backup })?)
+}
+
+/// Returns whether `key` has signed the checksum that [`decode_file`] has compared, or `None` without a signature.
+pub(crate) fn find_signature_validity(contents: &[u8], key: &EncryptionKey) -> Result<Option<bool>> {
+    // Like `decode_file`, it takes the last of two equal fields.
+    let file: ManifestFile<IgnoredAny> = serde_json::from_value(serde_json::from_slice(contents)?)?;
+    let is_valid = |signature| hex::decode(signature).is_ok_and(|bytes| key.is_signature_valid(&file.sha256, &bytes));
+    Ok(file.signature.map(is_valid))
 }
 
 pub(crate) fn decode_file<T: Serialize + DeserializeOwned>(contents: &[u8]) -> Result<T> {

@@ -14,7 +14,7 @@ use kenvat_protocol::codec::{DecodeError, Reader, write_bytes};
 use kenvat_protocol::state::{WriteBatch, read_operation};
 
 use crate::counters::{CounterTables, ShardCounters};
-use crate::manifest::Part;
+use crate::manifest::{Part, PartList};
 use crate::{BackupStore, MAX_CONCURRENT_SHARD_COUNT, Progress};
 
 /// Small enough for one request to any store, so that no multipart upload can be left behind.
@@ -120,7 +120,7 @@ fn take_operations(unparsed: &mut Vec<u8>) -> Result<WriteBatch> {
 /// Passes each chunk of `parts` to `visit_chunk` after its part has been verified.
 pub(crate) async fn read_parts(
     store: &BackupStore,
-    (id, shard, parts): ([u8; 8], ShardId, &[Part]),
+    (id, shard, parts): PartList<'_>,
     progress: &Progress,
     mut visit_chunk: impl AsyncFnMut(Bytes) -> Result<()>,
 ) -> Result<ShardCounters> {

@@ -5,9 +5,8 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
+use object_store::Error;
 use object_store::path::Path;
-use object_store::{Error, ObjectStore, PutMode};
 
 pub(crate) const RESPONSE_TIMEOUT: Duration = Duration::from_secs(30);
 const MIN_BYTES_PER_S: u64 = 4 << 10;
@@ -31,23 +30,22 @@ pub(crate) async fn retry_request<T, F: Future<Output = Result<T, Error>>>(
     }
 }
 
-pub(crate) async fn upload_object(
-    objects: &dyn ObjectStore,
+/// Repeats `put_object`, which sends `size_bytes`, like [`retry_request`], and also if it gets no response.
+pub(crate) async fn upload_object<F: Future<Output = Result<(), Error>>>(
     path: &Path,
-    contents: Bytes,
-    mode: PutMode,
+    size_bytes: usize,
+    put_object: impl Fn() -> F,
 ) -> Result<(), Error> {
-    let timeout = RESPONSE_TIMEOUT + Duration::from_secs(contents.len() as u64 / MIN_BYTES_PER_S);
+    let timeout = RESPONSE_TIMEOUT + Duration::from_secs(size_bytes as u64 / MIN_BYTES_PER_S);
     let create_outage_error = |source| Error::Generic { store: "S3", source };
     retry_request(path, || async {
-        match tokio::time::timeout(timeout, objects.put_opts(path, contents.clone().into(), mode.clone().into())).await
-        {
+        match tokio::time::timeout(timeout, put_object()).await {
             Err(_) => Err(create_outage_error(format!("no response within {timeout:?}").into())),
             // Status 409 only says that a write of the object is in progress, which can be an earlier attempt of this one.
             Ok(Err(Error::AlreadyExists { source, .. })) if source.to_string().contains("409 Conflict") => {
                 Err(create_outage_error(source))
             }
-            Ok(result) => result.map(drop),
+            Ok(result) => result,
         }
     })
     .await

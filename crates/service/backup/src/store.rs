@@ -1,5 +1,8 @@
 //! The objects of one backup, collection or archive, in a directory or an S3-compatible store.
 
+#[cfg(test)]
+mod tests;
+
 use std::collections::BTreeSet;
 use std::io::ErrorKind;
 use std::sync::Arc;
@@ -14,12 +17,15 @@ use object_store::local::LocalFileSystem;
 use object_store::memory::InMemory;
 use object_store::path::Path;
 use object_store::{ClientConfigKey, Error, ObjectStore, ObjectStoreExt, PutMode};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 use sha2::{Digest, Sha256};
 
-use crate::directory::{create_directory, create_file};
+use crate::directory::{create_directory, create_file, delete_staging_files, list_directory};
 use crate::directory_writer::DirectoryWriter;
 use crate::encryption::{EncryptionKey, KEY_FILE_VARIABLE};
-use crate::manifest::{Manifest, Part, ShardManifest, decode_file, encode_file};
+use crate::manifest::{Manifest, Part, PartList, decode_file, encode_signed_file, find_signature_validity};
+use crate::response_check::CheckingConnector;
 use crate::retry::{RESPONSE_TIMEOUT, is_not_implemented, retry_request, upload_object};
 use crate::{MAX_CONCURRENT_SHARD_COUNT, NodeCopy};
 
@@ -34,9 +40,19 @@ const COPIES_NAME: &str = "copies";
 pub(crate) const ARCHIVE_DESCRIPTOR_NAME: &str = "archive.json";
 
 /// The names directly under one directory. Each object has its size.
+#[derive(Default)]
 pub(crate) struct Listing {
     pub objects: Vec<(String, u64)>,
     pub directories: Vec<String>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum WriteMode {
+    /// Fails with [`Error::AlreadyExists`] if the object exists.
+    Create,
+    Replace,
+    /// For parts. In a directory, it leaves the disk to the nodes' logs, and a failure may leave some of the contents.
+    Paced,
 }
 
 pub struct BackupStore {
@@ -54,6 +70,8 @@ enum Writer {
     Bucket(Arc<dyn ObjectStore>),
     Memory {
         has_outage: AtomicBool,
+        /// Whether the next upload of a part never ends.
+        is_stall_due: AtomicBool,
     },
 }
 
@@ -73,6 +91,7 @@ impl BackupStore {
                     ensure!(!bucket.is_empty(), "expected s3://BUCKET/PREFIX");
                     // A bulk delete panics if the store's response names a key that the request does not.
                     let builder = AmazonS3Builder::from_env().with_bucket_name(bucket).with_disable_bulk_delete(true);
+                    let builder = builder.with_http_connector(CheckingConnector);
                     check_credentials(&builder)?;
                     // The error means that the process has chosen a provider already.
                     #[allow(deprecated, reason = "ring has no post-quantum key exchange")]
@@ -128,21 +147,28 @@ impl BackupStore {
             objects,
             prefix: Path::default(),
             location,
-            writer: Writer::Memory { has_outage: false.into() },
+            writer: Writer::Memory { has_outage: false.into(), is_stall_due: false.into() },
             key: None,
         }
     }
 
     /// Makes the requests to a store in memory fail, or succeed again.
     pub fn simulate_outage(&self, is_unavailable: bool) {
-        if let Writer::Memory { has_outage } = &self.writer {
+        if let Writer::Memory { has_outage, .. } = &self.writer {
             has_outage.store(is_unavailable, Ordering::Relaxed);
+        }
+    }
+
+    #[cfg(test)]
+    pub(crate) fn simulate_stalled_part(&self) {
+        if let Writer::Memory { is_stall_due, .. } = &self.writer {
+            is_stall_due.store(true, Ordering::Relaxed);
         }
     }
 
     fn check_simulated_outage(&self) -> Result<(), Error> {
         match &self.writer {
-            Writer::Memory { has_outage } if has_outage.load(Ordering::Relaxed) => {
+            Writer::Memory { has_outage, .. } if has_outage.load(Ordering::Relaxed) => {
                 Err(Error::Generic { store: "memory", source: "simulated outage".into() })
             }
             _ => Ok(()),
@@ -178,24 +204,58 @@ impl BackupStore {
     }
 
     pub async fn read_manifest(&self) -> Result<Manifest> {
-        let manifest = self.decode_manifest(self.read_object(MANIFEST_NAME).await?)?;
-        manifest.with_context(|| {
+        let contents = self.read_object(MANIFEST_NAME).await?.with_context(|| {
             format!(
                 "{} holds no complete backup: it has no {MANIFEST_NAME}, and no {ARCHIVE_DESCRIPTOR_NAME}",
                 self.location
             )
-        })
+        })?;
+        let manifest: Manifest = self.decode_object(MANIFEST_NAME, &contents)?;
+        self.check_encryption("backup", manifest.to_summary().is_encrypted)?;
+        self.authenticate_file(MANIFEST_NAME, &contents, manifest.list_parts()).await.map(|()| manifest)
+    }
+
+    /// With a key, it refuses plain text, which anyone who can write to the store could have substituted.
+    pub(crate) fn check_encryption(&self, kind: &str, is_encrypted: bool) -> Result<()> {
+        ensure!(
+            is_encrypted || self.key.is_none(),
+            "{}: the {kind} is not encrypted, but {KEY_FILE_VARIABLE} is set; if you trust it, unset that variable to read it, \
+             and choose a new location to write with the key",
+            self.location
+        );
+        Ok(())
+    }
+
+    /// With a key, it refuses a list of parts that was written without that key. Release 0.4.0 signed none, which its parts show.
+    async fn authenticate_file(&self, name: &str, contents: &[u8], lists: Vec<PartList<'_>>) -> Result<()> {
+        let Some(key) = &self.key else { return Ok(()) };
+        let validity = find_signature_validity(contents, key)?;
+        let (mut is_authentic, mut checked_ids) = (validity != Some(false), BTreeSet::new());
+        for (id, shard, parts) in lists.into_iter().filter(|_| validity.is_none()) {
+            if let Some(part) = parts.first().filter(|_| checked_ids.insert(id)) {
+                let name = get_part_name(id, shard, 0);
+                let contents = self.read_stored_part(&name, part).await?;
+                is_authentic &= !EncryptionKey::requires_signature(&contents);
+                self.decrypt_part(&name, contents, part)?;
+            }
+        }
+        ensure!(
+            is_authentic,
+            "{} is encrypted with another key than that in {KEY_FILE_VARIABLE}, or its {name} was changed without that key",
+            self.location
+        );
+        Ok(())
     }
 
     /// Returns `None` only if the store has answered that it has no manifest. It does not wait for the end of an outage.
     pub async fn find_manifest(&self) -> Result<Option<Manifest>> {
         let result = self.download_object(&self.get_path(MANIFEST_NAME)).await;
-        self.decode_manifest(self.interpret_download(MANIFEST_NAME, result)?)
+        let contents = self.interpret_download(MANIFEST_NAME, result)?;
+        contents.map(|contents| self.decode_object(MANIFEST_NAME, &contents)).transpose()
     }
 
-    fn decode_manifest(&self, contents: Option<Bytes>) -> Result<Option<Manifest>> {
-        let manifest = contents.map(|contents| decode_file(&contents)).transpose();
-        manifest.with_context(|| format!("cannot use {}", self.describe_object(MANIFEST_NAME)))
+    pub(crate) fn decode_object<T: Serialize + DeserializeOwned>(&self, name: &str, contents: &[u8]) -> Result<T> {
+        decode_file(contents).with_context(|| format!("cannot use {}", self.describe_object(name)))
     }
 
     pub(crate) async fn check_unused(&self) -> Result<()> {
@@ -208,8 +268,8 @@ impl BackupStore {
     /// Completes the backup, unless the location holds another one. It deletes the parts of `manifest` only with proof that
     /// no request for it can still take effect: none was sent, or the location has another manifest.
     pub(crate) async fn write_manifest(&self, manifest: &Manifest) -> Result<()> {
-        self.check_parts_exist(manifest).await?;
-        let contents = Bytes::from(encode_file(manifest)?);
+        self.check_parts_exist(manifest.list_parts()).await?;
+        let contents = Bytes::from(encode_signed_file(manifest, self.key())?);
         if let Writer::Bucket(_) = self.writer
             && !self.claim_location(manifest.id).await.with_context(|| format!("cannot claim {}", self.location))?
         {
@@ -244,8 +304,8 @@ impl BackupStore {
     /// is Lamport's splitter: with plain reads and writes, it admits at most one caller, and always one that runs alone.
     async fn claim_location(&self, id: [u8; 8]) -> Result<bool> {
         let id = Bytes::from(hex::encode(id));
-        self.write_object(CANDIDATE_NAME, id.clone(), PutMode::Overwrite).await?;
-        match self.write_object(CANDIDATE_NAME, id.clone(), PutMode::Create).await {
+        self.write_with_retries(CANDIDATE_NAME, id.clone(), WriteMode::Replace).await?;
+        match self.write_with_retries(CANDIDATE_NAME, id.clone(), WriteMode::Create).await {
             Err(Error::AlreadyExists { .. }) => return Ok(true),
             Err(error) if !is_not_implemented(&error) => return Err(error.into()),
             _ => {}
@@ -253,26 +313,40 @@ impl BackupStore {
         if self.read_object(LOCK_NAME).await?.is_some() {
             return Ok(false);
         }
-        self.write_object(LOCK_NAME, id.clone(), PutMode::Overwrite).await?;
+        self.write_with_retries(LOCK_NAME, id.clone(), WriteMode::Replace).await?;
         Ok(self.read_object(CANDIDATE_NAME).await? == Some(id))
     }
 
     /// Detects a directory that was moved or deleted during the backup, and which a later part has created again.
-    async fn check_parts_exist(&self, manifest: &Manifest) -> Result<()> {
-        if matches!(self.writer, Writer::Directory(_)) {
-            for (shard, ShardManifest { parts, .. }) in (1..).map(ShardId).zip(&manifest.shards) {
-                for name in (0..parts.len()).map(|index| get_part_name(manifest.id, shard, index)) {
-                    let result = self.objects.head(&self.get_path(&name)).await;
-                    result.with_context(|| format!("cannot find {} any longer", self.describe_object(&name)))?;
-                }
+    async fn check_parts_exist(&self, lists: Vec<PartList<'_>>) -> Result<()> {
+        for (id, shard, parts) in lists {
+            for index in 0..parts.len() {
+                self.check_file_exists(&get_part_name(id, shard, index)).await?;
             }
         }
         Ok(())
     }
 
+    /// Only a directory can be moved or unmounted, so that other stores need no request.
+    async fn check_file_exists(&self, name: &str) -> Result<()> {
+        if matches!(self.writer, Writer::Directory(_)) {
+            let result = self.objects.head(&self.get_path(name)).await;
+            result.with_context(|| format!("cannot find {} any longer", self.describe_object(name)))?;
+        }
+        Ok(())
+    }
+
+    /// An unmounted directory looks empty, and a write would create its objects again under the mount point.
+    pub(crate) async fn check_archive_is_mounted(&self) -> Result<()> {
+        let result = self.check_file_exists(ARCHIVE_DESCRIPTOR_NAME).await;
+        result.context(
+            "the archive's directory is not mounted; if its descriptor was deleted, repeat `kenvat archive start`",
+        )
+    }
+
     /// Returns false, and writes nothing, if the object exists.
     pub(crate) async fn create_object(&self, name: &str, contents: Bytes) -> Result<bool> {
-        match (self.write_object(name, contents.clone(), PutMode::Create).await, &self.writer) {
+        match (self.write_with_retries(name, contents.clone(), WriteMode::Create).await, &self.writer) {
             (Ok(()), _) => Ok(true),
             (Err(Error::AlreadyExists { .. }), _) => Ok(false),
             // The file system may have no hard links.
@@ -290,7 +364,7 @@ impl BackupStore {
             (Err(error), _) if is_not_implemented(&error) => {
                 let is_absent = self.read_object(name).await?.is_none();
                 if is_absent {
-                    self.write_object(name, contents, PutMode::Overwrite).await?;
+                    self.write_with_retries(name, contents, WriteMode::Replace).await?;
                 }
                 Ok(is_absent)
             }
@@ -311,64 +385,70 @@ impl BackupStore {
             None => contents,
         };
         let part = describe_part(&contents, self.key.is_some());
-        self.write_large_object(&name, contents).await.map(|()| part)
+        let result = self.write_with_retries(&name, contents.into(), WriteMode::Paced).await;
+        result.map(|()| part).with_context(|| format!("cannot write {}", self.describe_object(&name)))
     }
 
-    /// In a directory, it leaves the disk to the nodes' logs, and a failure may leave a part of the object.
-    pub(crate) async fn write_large_object(&self, name: &str, contents: Vec<u8>) -> Result<()> {
-        let result = match &self.writer {
-            Writer::Directory(writer) => writer.write_file(name, contents).await.map_err(anyhow::Error::from),
-            _ => self.write_object(name, contents.into(), PutMode::Overwrite).await.map_err(anyhow::Error::from),
-        };
-        result.with_context(|| format!("cannot write {}", self.describe_object(name)))
-    }
-
-    /// Writes an object atomically, in one attempt without a timeout.
-    pub(crate) async fn put_archive_object(&self, name: &str, contents: Bytes) -> Result<()> {
+    /// Makes one attempt without a timeout. It succeeds only if the object is where the archive's descriptor is.
+    pub(crate) async fn put_archive_object(&self, name: &str, contents: Bytes, mode: WriteMode) -> Result<()> {
         let put_object = async {
-            self.check_simulated_outage()?;
-            match &self.writer {
-                Writer::Bucket(objects) => return objects.put(&self.get_path(name), contents.into()).await,
-                // The write would create an unmounted or deleted directory again.
-                Writer::Directory(_) => _ = self.objects.head(&self.get_path(ARCHIVE_DESCRIPTOR_NAME)).await?,
-                Writer::Memory { .. } => {}
-            }
-            self.objects.put(&self.get_path(name), contents.into()).await
+            self.check_archive_is_mounted().await?;
+            self.write_object(name, contents, mode).await?;
+            self.check_archive_is_mounted().await?;
+            self.check_file_exists(name).await
         };
-        put_object.await.map(drop).with_context(|| format!("cannot write {}", self.describe_object(name)))
+        put_object.await.with_context(|| format!("cannot write {}", self.describe_object(name)))
     }
 
     pub(crate) async fn read_part(&self, id: [u8; 8], shard: ShardId, index: usize, expected: &Part) -> Result<Bytes> {
         let name = get_part_name(id, shard, index);
-        let object = self.describe_object(&name);
-        let contents = self.read_object(&name).await?.with_context(|| format!("{object} is missing"))?;
+        self.decrypt_part(&name, self.read_stored_part(&name, expected).await?, expected)
+    }
+
+    async fn read_stored_part(&self, name: &str, expected: &Part) -> Result<Bytes> {
+        let object = self.describe_object(name);
+        let contents = self.read_object(name).await?.with_context(|| format!("{object} is missing"))?;
         let is_intact = describe_part(&contents, expected.is_encrypted) == *expected;
         ensure!(is_intact, "{object} is damaged: its checksum is not the manifest's");
-        if !expected.is_encrypted {
+        Ok(contents)
+    }
+
+    fn decrypt_part(&self, name: &str, contents: Bytes, part: &Part) -> Result<Bytes> {
+        self.check_encryption(&format!("part {name}"), part.is_encrypted)?;
+        if !part.is_encrypted {
             return Ok(contents);
         }
-        let location = &self.location;
+        let (location, object) = (&self.location, self.describe_object(name));
         let key = self
             .key()
             .with_context(|| format!("{location} is encrypted; set {KEY_FILE_VARIABLE} to the file with its key"))?;
-        let contents = key.decrypt_object(&name, contents.into()).map(Bytes::from);
+        let contents = key.decrypt_object(name, contents.into()).map(Bytes::from);
         contents.with_context(|| format!("{object} is encrypted with another key than that in {KEY_FILE_VARIABLE}"))
     }
 
-    /// A directory that does not exist is empty.
+    /// A directory that does not exist is empty. It omits the names that kenvat cannot have written.
     pub(crate) async fn list_directory(&self, name: &str) -> Result<Listing> {
-        let path = &self.get_path(name);
-        let result = self.send_request(path, || self.objects.list_with_delimiter(Some(path))).await;
-        let list = result.with_context(|| format!("cannot list {}", self.describe_object(name)))?;
-        let get_name = |path: &Path| path.filename().map(str::to_owned);
-        Ok(Listing {
-            objects: list
-                .objects
-                .iter()
-                .filter_map(|object| Some((get_name(&object.location)?, object.size)))
-                .collect(),
-            directories: list.common_prefixes.iter().filter_map(get_name).collect(),
-        })
+        let list_names = async {
+            if let Writer::Directory(_) = self.writer {
+                let path = std::path::Path::new(&self.location).join(name);
+                return anyhow::Ok(self.run_computation(move || list_directory(&path)).await?);
+            }
+            let path = &self.get_path(name);
+            let list = self.send_request(path, || self.objects.list_with_delimiter(Some(path))).await?;
+            let get_name = |path: &Path| path.filename().filter(|name| is_own_name(name)).map(str::to_owned);
+            let objects = list.objects.iter().filter_map(|object| Some((get_name(&object.location)?, object.size)));
+            let directories = list.common_prefixes.iter().filter_map(get_name);
+            Ok(Listing { objects: objects.collect(), directories: directories.collect() })
+        };
+        list_names.await.with_context(|| format!("cannot list {}", self.describe_object(name)))
+    }
+
+    /// Deletes what interrupted writes have left in the directory `name`, and then the directory if it is empty.
+    pub(crate) async fn delete_staging_files(&self, name: &str) -> Result<()> {
+        let Writer::Directory(_) = self.writer else { return Ok(()) };
+        let path = std::path::Path::new(&self.location).join(name);
+        let result = self.run_computation(move || delete_staging_files(&path)).await;
+        result.with_context(|| format!("cannot delete the staging files in {}", self.describe_object(name)))
     }
 
     /// Succeeds if the object does not exist.
@@ -382,21 +462,21 @@ impl BackupStore {
 
     pub async fn write_node_copy(&self, copy: &NodeCopy) -> Result<()> {
         let name = format!("{COPIES_NAME}/{}.json", copy.name);
-        let result = self.write_object(&name, encode_file(copy)?.into(), PutMode::Overwrite).await;
+        self.check_parts_exist(copy.list_parts()).await?;
+        let contents = encode_signed_file(copy, self.key())?.into();
+        let result = self.write_with_retries(&name, contents, WriteMode::Replace).await;
         result.with_context(|| format!("cannot write {}", self.describe_object(&name)))
     }
 
     /// Returns the copies in the order of their names.
     pub async fn read_node_copies(&self) -> Result<Vec<NodeCopy>> {
-        let path = &self.get_path(COPIES_NAME);
-        let objects = self.send_request(path, || self.objects.list(Some(path)).try_collect::<Vec<_>>()).await;
-        let objects = objects.with_context(|| format!("cannot list {}", self.describe_object(COPIES_NAME)))?;
-        let names =
-            objects.iter().filter_map(|object| object.location.filename()).filter(|name| name.ends_with(".json"));
+        let objects = self.list_directory(COPIES_NAME).await?.objects;
+        let names = objects.iter().map(|(name, _)| name).filter(|name| name.ends_with(".json"));
         let read_copy = async |name: String| {
             let object = self.describe_object(&name);
             let contents = self.read_object(&name).await?.with_context(|| format!("{object} is missing"))?;
-            decode_file(&contents).with_context(|| format!("cannot use {object}"))
+            let copy: NodeCopy = self.decode_object(&name, &contents)?;
+            self.authenticate_file(&name, &contents, copy.list_parts()).await.map(|()| copy)
         };
         let names = BTreeSet::from_iter(names.map(|name| format!("{COPIES_NAME}/{name}")));
         stream::iter(names).map(&read_copy).buffered(MAX_CONCURRENT_SHARD_COUNT).try_collect().await
@@ -446,12 +526,30 @@ impl BackupStore {
         }
     }
 
-    async fn write_object(&self, name: &str, contents: Bytes, mode: PutMode) -> Result<(), Error> {
-        self.check_simulated_outage()?;
-        match &self.writer {
-            Writer::Bucket(objects) => upload_object(&**objects, &self.get_path(name), contents, mode).await,
-            _ => self.objects.put_opts(&self.get_path(name), contents.into(), mode.into()).await.map(drop),
+    async fn write_with_retries(&self, name: &str, contents: Bytes, mode: WriteMode) -> Result<(), Error> {
+        let write_object = || self.write_object(name, contents.clone(), mode);
+        match self.writer {
+            Writer::Bucket(_) => upload_object(&self.get_path(name), contents.len(), write_object).await,
+            _ => write_object().await,
         }
+    }
+
+    /// Every write to the store. It makes one attempt without a timeout.
+    async fn write_object(&self, name: &str, contents: Bytes, mode: WriteMode) -> Result<(), Error> {
+        self.check_simulated_outage()?;
+        let objects = match (&self.writer, mode) {
+            (Writer::Directory(writer), WriteMode::Paced) => {
+                let result = writer.write_file(name, contents).await;
+                return result.map_err(|error| Error::Generic { store: "directory", source: error.into() });
+            }
+            (Writer::Memory { is_stall_due, .. }, WriteMode::Paced) if is_stall_due.swap(false, Ordering::Relaxed) => {
+                std::future::pending().await
+            }
+            (Writer::Bucket(objects), _) => objects,
+            _ => &self.objects,
+        };
+        let mode = if mode == WriteMode::Create { PutMode::Create } else { PutMode::Overwrite };
+        objects.put_opts(&self.get_path(name), contents.into(), mode.into()).await.map(drop)
     }
 
     fn describe_conflict(&self) -> String {
@@ -465,6 +563,11 @@ impl BackupStore {
     pub(crate) fn describe_object(&self, name: &str) -> String {
         format!("{}/{name}", self.location.trim_end_matches('/'))
     }
+}
+
+/// Excludes hidden files, staging files, and what needs an escape in an object's path.
+pub(crate) fn is_own_name(name: &str) -> bool {
+    !name.starts_with('.') && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-.".contains(&byte))
 }
 
 fn get_part_name(id: [u8; 8], shard: ShardId, index: usize) -> String {
@@ -492,43 +595,4 @@ fn check_credentials(builder: &AmazonS3Builder) -> Result<()> {
          the machine's role"
     );
     Ok(())
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn requires_a_source_of_credentials() {
-        assert!(check_credentials(&AmazonS3Builder::new()).unwrap_err().to_string().contains("AWS_ACCESS_KEY_ID"));
-        assert!(check_credentials(&AmazonS3Builder::new().with_config(AmazonS3ConfigKey::RoleArn, "role")).is_err());
-        assert!(check_credentials(&AmazonS3Builder::new().with_access_key_id("key")).is_ok());
-    }
-
-    #[tokio::test]
-    async fn backup_fails_if_its_directory_was_moved_away_meanwhile() {
-        let (directory, id) = (tempfile::tempdir().unwrap(), [7; 8]);
-        let location = directory.path().join("backup");
-        let store = BackupStore::create(location.to_str().unwrap()).unwrap();
-        let first_part = store.write_part(id, ShardId(1), 0, vec![1]).await.unwrap();
-        std::fs::rename(&location, directory.path().join("archive")).unwrap();
-        let parts = vec![first_part, store.write_part(id, ShardId(1), 1, vec![2]).await.unwrap()];
-        let shards = vec![ShardManifest { position: Default::default(), parts }];
-        let manifest = Manifest {
-            id,
-            kenvat_version: String::new(),
-            unix_time_s: 0,
-            admin_token_generation: 0,
-            shards,
-            loss: None,
-        };
-        assert!(store.write_manifest(&manifest).await.unwrap_err().to_string().contains("shard-00001.000000"));
-    }
-
-    #[test]
-    fn names_an_invalid_location() {
-        for location in ["ftp://host/path", "s3://", "/missing/directory"] {
-            assert!(BackupStore::open(location).err().unwrap().to_string().contains(location));
-        }
-    }
 }

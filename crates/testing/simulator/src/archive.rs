@@ -6,7 +6,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::{join_all, select};
-use kenvat_backup::archive::{Archive, ArchiveOptions, ArchiveSource, UploadLimits, run_uploader, start_archive};
+use kenvat_backup::archive::{
+    Archive, ArchiveOptions, ArchiveSource, RestorableRange, UploadLimits, run_uploader, start_archive,
+};
 use kenvat_backup::{BackupStore, Progress};
 use kenvat_protocol::Timestamp;
 use kenvat_protocol::archive::ShardLogs;
@@ -109,10 +111,14 @@ impl<'a> SimulatedArchive<'a> {
         }
     }
 
+    pub async fn list_ranges(&self) -> Result<Vec<RestorableRange>> {
+        let archive = Archive::find(&self.store).await.map_err(describe_error)?.expect("the archive is started");
+        archive.list_ranges().await.map_err(describe_error)
+    }
+
     #[cfg(test)]
     pub async fn list_restorable_times_s(&self) -> Result<Vec<u64>> {
-        let archive = Archive::find(&self.store).await.map_err(describe_error)?.expect("the archive is started");
-        let ranges = archive.list_ranges().await.map_err(describe_error)?;
+        let ranges = self.list_ranges().await?;
         // A jump of the clocks can make a range as long as a day.
         let times_s = ranges.iter().flat_map(|range| (range.first_unix_time_s..=range.last_unix_time_s).take(60));
         Ok(times_s.collect())
@@ -120,15 +126,13 @@ impl<'a> SimulatedArchive<'a> {
 
     /// Waits until the store has a time after this call, and no worker says that it is behind.
     pub async fn wait_until_current(&self) -> Result {
-        let archive = Archive::find(&self.store).await.map_err(describe_error)?.expect("the archive is started");
         let start_s = self.simulation.cluster.borrow().get_true_time_us() / 1_000_000;
         let has_alarm = |cluster: &Cluster| {
             let mut alarms = cluster.iter_workers().flat_map(|(_, worker)| worker.get_status().alarms);
             alarms.any(|alarm| alarm.kind == ProblemKind::ArchiveBehind)
         };
         loop {
-            let newest_s =
-                archive.list_ranges().await.map_err(describe_error)?.pop().map(|range| range.last_unix_time_s);
+            let newest_s = self.list_ranges().await?.pop().map(|range| range.last_unix_time_s);
             if newest_s > Some(start_s) && !has_alarm(&self.simulation.cluster.borrow()) {
                 return Ok(());
             }

@@ -98,11 +98,6 @@ pub async fn run(Arguments { command, connection }: Arguments, output: Output) -
 }
 
 async fn get_health(operator: &Operator) -> Result<(ArchiveSettings, ArchiveHealth)> {
-    get_health_and_latest_end(operator).await.map(|(settings, health, _)| (settings, health))
-}
-
-/// Also returns the latest time at which the stored log of any shard ends.
-async fn get_health_and_latest_end(operator: &Operator) -> Result<(ArchiveSettings, ArchiveHealth, u64)> {
     let map = match tokio::time::timeout(ERROR_TIMEOUT, operator.get_current_map()).await {
         Ok(map) => map?,
         // The archive continues without the control group.
@@ -111,25 +106,7 @@ async fn get_health_and_latest_end(operator: &Operator) -> Result<(ArchiveSettin
     let settings = map.archive.clone().context("the cluster has no archive; run `kenvat archive start LOCATION`")?;
     let workers = Vec::from_iter(map.members().flat_map(NodeRecord::workers));
     let statuses = operator.get_worker_statuses(workers.into_iter()).await;
-    let reports = statuses.iter().flat_map(|status| &status.shards).filter_map(|shard| shard.archive.as_ref());
-    let ends = reports.filter(|report| report.archive_id == settings.id).filter_map(|report| report.restorable_time_us);
-    let latest_end_us = ends.max().unwrap_or(0);
-    Ok((settings, ArchiveHealth::from_statuses(&map, &statuses), latest_end_us))
-}
-
-/// Finds the first moment at which the shards' logs share a cut. One shard's base may follow the end of another's log.
-#[derive(Default)]
-struct OverlapDetector {
-    /// Every shard has a base before the end of this interval.
-    base_interval: Option<u64>,
-}
-
-impl OverlapDetector {
-    /// Takes the earliest and the latest end of the logs, once every shard has a base.
-    fn has_overlap(&mut self, ends_us: [u64; 2], interval_s: u32) -> bool {
-        let [earliest, latest] = ends_us.map(|end_us| end_us / (u64::from(interval_s) * 1_000_000));
-        earliest >= *self.base_interval.get_or_insert(latest)
-    }
+    Ok((settings, ArchiveHealth::from_statuses(&map, &statuses)))
 }
 
 /// Waits out an ordinary change of a leader, after which the new one has no report yet.
@@ -146,14 +123,11 @@ async fn get_settled_health(operator: &Operator) -> Result<(ArchiveSettings, Arc
 
 async fn wait_until_restorable(operator: &Operator, output: Output) -> Result<(ArchiveSettings, ArchiveHealth)> {
     let (progress, mut error_start, mut start_time_us) = (output.start_progress("Writing the bases", None), None, None);
-    let mut detector = OverlapDetector::default();
     loop {
-        let (settings, health, latest_end_us) = get_health_and_latest_end(operator).await?;
+        let (settings, health) = get_health(operator).await?;
         ensure!(settings.is_running, "another command has stopped the archive");
         let start_time_us = *start_time_us.get_or_insert(health.cluster_time_us);
-        if let Some(end_us) = health.restorable_time_us.filter(|&end_us| end_us >= start_time_us)
-            && detector.has_overlap([end_us, latest_end_us], settings.interval_s)
-        {
+        if health.restorable_time_us >= Some(start_time_us) {
             return Ok((settings, health));
         }
         match health.errors.first_key_value() {
@@ -228,17 +202,4 @@ pub fn describe_cut(summary: &ArchiveSummary, verb: &str) -> (Value, String) {
     }
     lines.extend((!summary.ranges.is_empty()).then(|| format_ranges(&summary.ranges)));
     (json!(summary), lines.join("\n"))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn start_waits_until_every_log_reaches_the_latest_base() {
-        let mut detector = OverlapDetector::default();
-        assert!(!detector.has_overlap([10_002_000, 11_001_000], 1), "the second shard has no state before second 11");
-        assert!(detector.has_overlap([11_000_500, 12_001_000], 1));
-        assert!(OverlapDetector::default().has_overlap([120_001_000, 120_090_000], 60), "both end with one cut");
-    }
 }

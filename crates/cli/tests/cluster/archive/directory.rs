@@ -93,9 +93,11 @@ async fn restores_the_time_before_a_mistake_or_a_damaged_object() -> Result<()> 
     let (contents, part_name) = (fs::read(&part_path)?, part_path.strip_prefix(&path)?.display().to_string());
     fs::write(&part_path, [&[!contents[0]], &contents[1..]].concat())?;
     build("backup verify archive").assert_fails_with(&format!("{part_name} is damaged"));
-    fs::remove_file(&part_path)?;
     let message = build_restore("").capture_output(false)?;
-    assert!(message.contains(&format!("{part_name} is missing")), "{message}");
+    assert!(message.contains(&format!("{part_name} is damaged")), "{message}");
+    // Without the part, the newest time is restored from the shard's empty base and its whole log.
+    fs::remove_file(&part_path)?;
+    build("backup verify archive").assert_fails_with(&format!("{part_name} is missing; the newest time"));
     let offered_time = message.split("--to-time ").nth(1).context("no time is offered")?.trim();
     assert!(offered_time > early_time.as_str(), "{message}");
     build(&format!("backup verify archive --to-time {offered_time}")).assert_prints("4 shards");
@@ -163,7 +165,8 @@ async fn encrypts_archives_and_backups_and_deletes_what_is_older_than_the_retent
         verify(Some(&other_key_path)).assert_fails_with("is encrypted with another key");
         verify(Some(&key_path)).assert_prints(", encrypted.");
     }
-    build("backup verify plain-backup", Some(&key_path)).capture_output(true)?;
+    build("backup verify plain-backup", Some(&key_path)).assert_fails_with("the backup is not encrypted");
+    build("backup verify plain-backup", None).capture_output(true)?;
 
     let cluster = start_empty_cluster(&path.display().to_string(), &vec![])?;
     let mut restore = build("restore archive --keep-tokens", Some(&key_path));

@@ -336,7 +336,7 @@ fn position_of_a_restore_with_higher_numbers_skips_no_settlement_of_the_next_res
     fixture.swap_offers();
     fixture.commit();
     (fixture.host.id_epoch, fixture.host.time.time_us) = (7, 1 << 50);
-    fixture.host.state.values.insert(ID_EPOCH_KEY, encode_value(&7_u32).into());
+    fixture.host.state.values.insert(ID_EPOCH_KEY, encode_value(&7_u32));
     fixture.fail_over();
     fixture.swap_offers();
     fixture.commit();

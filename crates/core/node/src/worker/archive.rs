@@ -11,7 +11,7 @@ use kenvat_protocol::codec::decode_value;
 use kenvat_protocol::problem::{Alarm, ProblemKind, format_duration};
 use kenvat_protocol::replica_storage::{ReplicaStorage, SnapshotId};
 use kenvat_protocol::state::StateError;
-use kenvat_protocol::status::{ArchiveStatus, Metric, WorkerStatus};
+use kenvat_protocol::status::{ArchiveStatus, Metric, ReplicaStatus, WorkerStatus};
 use kenvat_protocol::{ShardId, Timestamp};
 
 use super::Worker;
@@ -23,6 +23,7 @@ const BASE_READ_BYTES: usize = 256 << 10;
 const BASE_TIMEOUT: Duration = Duration::from_secs(60);
 /// It outlasts a failover, and the time until the new leader's queue has waited.
 const COPY_LEASE: Duration = Duration::from_secs(5);
+const REPLICA_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct Archiving {
@@ -31,12 +32,23 @@ pub(super) struct Archiving {
     shards: BTreeMap<ShardId, ArchivedShard>,
     base_expiries: BTreeMap<SnapshotId, Timestamp>,
     copy_expiries: BTreeMap<ShardId, Timestamp>,
+    stalls: BTreeMap<ShardId, Stall>,
+    /// Those of the replicas at their last check.
+    applied_indexes: BTreeMap<ShardId, u64>,
+    next_replica_check: Timestamp,
     uploaded_bytes: u64,
     gap_count: u64,
 }
 
+/// A period in which this worker has seen that a shard is not archived, under any leaders or none.
+struct Stall {
+    start: Timestamp,
+    /// It ends unless it is seen again before this.
+    expiry: Timestamp,
+}
+
 struct ArchivedShard {
-    /// When this worker began to lead or to archive it.
+    /// When this worker began to lead or to archive it, or the start of its [`Stall`] at that time.
     start: Timestamp,
     last_report: ArchiveProgress,
     /// Since when every report has had an error.
@@ -51,22 +63,61 @@ impl Worker {
     pub(super) fn handle_archive_tick(&mut self) {
         let (now, settings) = (self.clock.now, self.find_archive_settings());
         let settings = settings.map(|settings| (settings.id, settings.interval_s));
-        let Archiving { id, shards, base_expiries, copy_expiries, .. } = &mut self.archiving;
+        let Archiving { id, shards, base_expiries, copy_expiries, stalls, .. } = &mut self.archiving;
+        stalls.retain(|_, stall| now < stall.expiry);
         copy_expiries.retain(|_, expiry| now < *expiry);
         for (snapshot, _) in base_expiries.extract_if(.., |_, expiry| *expiry <= now) {
             self.storage.close_snapshot(snapshot);
         }
         let Some((current_id, interval_s)) = settings else { return shards.clear() };
-        self.router.links.cut_clock.handle_tick(self.clock, interval_s);
+        let cut_clock = &mut self.router.links.cut_clock;
+        cut_clock.handle_tick(self.clock, interval_s);
+        cut_clock.limit_cut_size(self.clock, self.storage.get_written_log_bytes(), &self.options.storage);
         let is_same_archive = std::mem::replace(id, current_id) == current_id;
         shards.retain(|shard, _| is_same_archive && self.led_shards.contains_key(shard));
         self.led_shards.keys().for_each(|&shard| {
             _ = shards.entry(shard).or_insert(ArchivedShard {
-                start: now,
+                start: stalls.get(&shard).map_or(now, |stall| stall.start),
                 last_report: ArchiveProgress::default(),
                 error_start: None,
             })
         });
+        if now >= self.archiving.next_replica_check {
+            self.archiving.next_replica_check = now + REPLICA_CHECK_INTERVAL;
+            let replicas = self.replicator.get_status();
+            self.record_stalls(&replicas);
+            self.end_cut_after_snapshot(&replicas);
+        }
+    }
+
+    /// The log of a replica that was copied from a snapshot starts within a cut. As a leader, it could not finish that cut's segment.
+    fn end_cut_after_snapshot(&mut self, replicas: &[ReplicaStatus]) {
+        let indexes = replicas.iter().map(|replica| (replica.shard, replica.applied_index)).collect();
+        let earlier_indexes = std::mem::replace(&mut self.archiving.applied_indexes, indexes);
+        let has_skipped_entries = |shard: &ShardId| {
+            self.storage.get_replica(*shard).compacted.index > earlier_indexes.get(shard).copied().unwrap_or(0)
+        };
+        if self.storage.list_replicas().iter().filter(|&&shard| shard != ShardId::CONTROL).any(has_skipped_entries) {
+            self.end_cut();
+        }
+    }
+
+    fn record_stalls(&mut self, replicas: &[ReplicaStatus]) {
+        let (now, leaderless_shards) = (self.clock.now, Vec::from_iter(self.list_leaderless_shards(replicas)));
+        let Archiving { shards, copy_expiries, stalls, .. } = &mut self.archiving;
+        let failing_shards = shards.iter().filter(|(_, shard)| shard.error_start.is_some()).map(|(shard, _)| shard);
+        for &shard in failing_shards.chain(copy_expiries.keys()).chain(&leaderless_shards) {
+            stalls.entry(shard).or_insert(Stall { start: now, expiry: now }).expiry = now + COPY_LEASE;
+        }
+    }
+
+    fn list_leaderless_shards(&self, replicas: &[ReplicaStatus]) -> impl Iterator<Item = ShardId> {
+        let shards = replicas.iter().filter(|replica| replica.leader.is_none()).map(|replica| replica.shard);
+        shards.filter(|&shard| {
+            let mut members =
+                self.cluster_map().get_placement(shard).into_iter().flat_map(|placement| placement.members());
+            shard != ShardId::CONTROL && members.any(|worker| worker == self.id)
+        })
     }
 
     pub(super) fn record_copy_request(&mut self, shard: ShardId) {
@@ -95,6 +146,17 @@ impl Worker {
         let Some(settings) = self.find_archive_settings().filter(|settings| settings.id == self.archiving.id) else {
             return;
         };
+        let create_alarm = |shard: ShardId, lag, cause: &str| {
+            Alarm::new(
+                ProblemKind::ArchiveBehind,
+                "The archive is behind or has an error",
+                format!("shard {shard} on node {} lacks its last {}: {cause}", self.id.node(), format_duration(lag)),
+                format!(
+                    "check that the nodes can write to {}; `kenvat archive status` lists all shards",
+                    settings.location
+                ),
+            )
+        };
         let (mut max_lag, mut alarm) = (Duration::ZERO, None);
         for shard_status in &mut status.shards {
             let Some(ArchivedShard { start, last_report, error_start }) =
@@ -102,7 +164,8 @@ impl Worker {
             else {
                 continue;
             };
-            let &ArchiveProgress { restorable_time_us, is_writing_base, ref error, .. } = last_report;
+            let &ArchiveProgress { restorable_time_us, first_cut, end_cut, is_writing_base, ref error, .. } =
+                last_report;
             let lag = restorable_time_us.map_or(self.clock.now - *start, |time_us| {
                 Duration::from_micros(self.clock.unix_time_us.saturating_sub(time_us))
             });
@@ -113,6 +176,10 @@ impl Worker {
                 is_writing_base,
                 error: error.clone(),
             });
+            if restorable_time_us.is_some() {
+                shard_status.metrics.add(Metric::ArchiveFirstCut, first_cut);
+                shard_status.metrics.add(Metric::ArchiveEndCut, end_cut);
+            }
             let is_starting = restorable_time_us.is_none() && is_writing_base && error.is_none();
             let has_lasting_error = error_start.is_some_and(|start| self.clock.now - start > settings.get_max_lag());
             if has_lasting_error || lag > settings.get_max_lag() && !is_starting {
@@ -121,16 +188,14 @@ impl Worker {
                     None if is_writing_base => "it has a gap, and waits for a new base",
                     None => "the store or the node is too slow",
                 };
-                let (shard, node, lag) = (shard_status.shard, self.id.node(), format_duration(lag));
-                alarm.get_or_insert(Alarm::new(
-                    ProblemKind::ArchiveBehind,
-                    "The archive is behind or has an error",
-                    format!("shard {shard} on node {node} lacks its last {lag}: {cause}"),
-                    format!(
-                        "check that the nodes can write to {}; `kenvat archive status` lists all shards",
-                        settings.location
-                    ),
-                ));
+                alarm.get_or_insert_with(|| create_alarm(shard_status.shard, lag, cause));
+            }
+        }
+        for shard in self.list_leaderless_shards(&status.replicas) {
+            let lag = self.archiving.stalls.get(&shard).map_or(Duration::ZERO, |stall| self.clock.now - stall.start);
+            max_lag = max_lag.max(lag);
+            if lag > settings.get_max_lag() {
+                alarm.get_or_insert_with(|| create_alarm(shard, lag, "it has no leader that this node can reach"));
             }
         }
         status.alarms.extend(alarm);
@@ -182,6 +247,10 @@ impl ShardLogs for Worker {
             batches.extend(entries.into_iter().map(|entry| entry.data));
         }
         LogRead::Batches { first_index, has_more: first_index + (batches.len() as u64) < end_index, batches }
+    }
+
+    fn end_cut(&mut self) {
+        self.router.links.cut_clock.request_end();
     }
 
     fn open_base(&mut self, shard: ShardId) -> Result<(SnapshotId, CutStamp), StateError> {

@@ -56,7 +56,13 @@ impl Worker {
         let restoring_shard = RestoringShard { term, is_preparing, received, last_batch, proposed, requesters };
         self.restoring_shards.insert(shard, restoring_shard);
         if let Some(batch) = preparation {
-            self.replicator.propose(shard, BatchId(1), batch.into_bytes());
+            // An archive needs no snapshot of a shard whose first batch has a stamp.
+            let (stamp, batch) = (self.create_stamp(), batch.into_bytes());
+            self.replicator.propose(
+                shard,
+                BatchId(1),
+                if stamp.cut > 0 { stamp.prepend_to_batch(&batch) } else { batch },
+            );
         }
         Ok(true)
     }

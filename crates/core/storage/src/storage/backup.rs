@@ -14,6 +14,11 @@ impl Storage {
         alarms.iter().filter_map(|alarm| alarm.rsplitn(3, "; ").last()).map(str::to_owned).collect()
     }
 
+    /// Returns how much this process has written to the log.
+    pub fn get_written_log_bytes(&self) -> u64 {
+        self.counters.log_disk_bytes
+    }
+
     /// Returns about the size of a snapshot of `shard`.
     pub fn get_state_bytes(&self, shard: ShardId) -> u64 {
         self.replicas.get(&shard).map_or(0, |replica| {

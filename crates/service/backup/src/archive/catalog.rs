@@ -69,8 +69,10 @@ enum Predecessor {
 }
 
 /// Why a log does not continue, other than a gap that its uploader has left.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, PartialEq, Eq)]
 enum Interruption {
+    /// The parts of a base are not as its name says, and no earlier base reaches its cut. It has the description.
+    DamagedBase(String),
     /// A later segment continues one that is not there.
     Missing,
     /// Two different segments cover one cut, so a restore could mix two histories.
@@ -89,9 +91,34 @@ pub(super) struct ShardCatalog {
 }
 
 impl ShardCatalog {
-    /// Both lists are oldest first.
-    pub fn new(bases: Vec<Base>, segments: Vec<Segment>) -> Self {
-        let mut predecessors = BTreeMap::from_iter(bases.iter().map(|&base| (base.stamp, Predecessor::Base(base))));
+    /// Lists the segments from the base `first_index` up to `last_cut`, and the parts of those bases. It starts at an earlier
+    /// base if that one is damaged. Also returns whether it has omitted no earlier base.
+    pub async fn load(
+        archive: &Archive<'_>,
+        shard: ShardId,
+        mut bases: Vec<Base>,
+        (mut first_index, last_cut): (usize, u64),
+    ) -> Result<(Self, bool)> {
+        let mut defects = BTreeMap::new();
+        for (index, base) in bases.iter().enumerate().rev().filter(|(_, base)| base.stamp.cut <= last_cut) {
+            if index < first_index && !defects.contains_key(&bases[first_index]) {
+                break;
+            }
+            defects.extend(archive.find_base_defect(shard, base).await?.map(|defect| (*base, defect)));
+            first_index = first_index.min(index);
+        }
+        bases.drain(..first_index);
+        let segments = match bases.first() {
+            Some(base) => archive.list_segments(shard, base.stamp.cut..=last_cut).await?,
+            None => Vec::new(),
+        };
+        Ok((Self::new(bases, defects, segments), first_index == 0))
+    }
+
+    /// Both lists are oldest first. `defects` describes the damaged ones of `bases`.
+    fn new(bases: Vec<Base>, defects: BTreeMap<Base, String>, segments: Vec<Segment>) -> Self {
+        let intact_bases = bases.iter().filter(|base| !defects.contains_key(base));
+        let mut predecessors = BTreeMap::from_iter(intact_bases.map(|&base| (base.stamp, Predecessor::Base(base))));
         let (mut usable_segments, mut interruptions) = (Vec::new(), Vec::new());
         let mut last_end = bases.first().map(|base| base.stamp);
         // Two leaders may both have written a segment.
@@ -110,7 +137,32 @@ impl ShardCatalog {
                 usable_segments.push((segment, predecessor));
             }
         }
-        Self { bases, segments, usable_segments, interruptions }
+        let mut catalog = Self { bases, segments, usable_segments, interruptions };
+        for (base, description) in defects {
+            if catalog.find_segment_index(base.stamp.cut).is_none() {
+                catalog.interruptions.push((base.stamp, Interruption::DamagedBase(description)));
+            }
+        }
+        catalog
+    }
+
+    /// Returns the start and a description of each base or segment that is damaged, missing or forked.
+    pub fn list_interruptions(
+        &self,
+        archive: &Archive<'_>,
+        shard: ShardId,
+    ) -> impl Iterator<Item = (CutStamp, String)> {
+        self.interruptions.iter().map(move |(start, interruption)| {
+            let name = archive.store.describe_object(&Segment::get_name_prefix(shard, *start));
+            let description = match interruption {
+                Interruption::DamagedBase(description) => description.clone(),
+                Interruption::Missing => format!("{name}* is missing"),
+                Interruption::Forked => {
+                    format!("{name}* overlaps another history, as from a running copy of the cluster")
+                }
+            };
+            (*start, description)
+        })
     }
 
     pub fn find_last_usable_segment(&self) -> Option<Segment> {
@@ -143,13 +195,14 @@ pub(super) struct Catalog {
     pub shards: BTreeMap<ShardId, ShardCatalog>,
     /// Oldest first.
     pub cuts: Vec<Cut>,
-    stops: Vec<Stop>,
+    /// The numbers of the cuts that do not restore every time since their predecessor's.
+    range_starts: BTreeSet<u64>,
     /// Whether it has all segments that any base needs.
     is_whole: bool,
 }
 
 impl Catalog {
-    fn new(shards: BTreeMap<ShardId, ShardCatalog>, stops: Vec<Stop>, is_whole: bool) -> Self {
+    fn new(shards: BTreeMap<ShardId, ShardCatalog>, stops: &[Stop], is_whole: bool) -> Self {
         let segments = shards.values().flat_map(|shard| &shard.usable_segments);
         let numbers = BTreeSet::from_iter(segments.map(|(segment, _)| segment.start.cut));
         let find_cut = |number| {
@@ -169,20 +222,14 @@ impl Catalog {
             let last_index = (cut.shard_count as usize).checked_sub(1)?;
             (covered_shards.get(last_index) == Some(&cut.shard_count)).then_some(cut)
         };
-        Self { cuts: numbers.into_iter().filter_map(find_cut).collect(), shards, stops, is_whole }
-    }
-
-    /// Returns whether `next` restores every time after that of `cut`. After a stop it has far later turns than most of those.
-    fn is_continuous(&self, cut: &Cut, next: &Cut) -> bool {
-        let is_long = next.unix_time_us.saturating_sub(cut.unix_time_us) >= MIN_STOPPED_CUT_DURATION_US;
-        let overlaps_cut = |stop: &Stop| cut.unix_time_us < stop.end_time_us && stop.start_time_us < next.unix_time_us;
-        cut.next_number == next.number && !(is_long && self.stops.iter().any(overlaps_cut))
+        let cuts = Vec::from_iter(numbers.into_iter().filter_map(find_cut));
+        Self { range_starts: find_range_starts(&cuts, stops), cuts, shards, is_whole }
     }
 
     /// Lists each shard's segments from `base_count` bases before `target` to as many after it.
     async fn load(archive: &Archive<'_>, target: Target, base_count: usize) -> Result<Self> {
         let load_shard = async |shard| {
-            let mut bases = archive.list_bases(shard).await?;
+            let bases = archive.list_bases(shard).await?;
             let is_before = |base: &Base| match target {
                 Target::Newest => true,
                 Target::UnixTimeUs(time_us) => base.stamp.unix_time_us < time_us,
@@ -191,18 +238,14 @@ impl Catalog {
             let earlier_count = bases.iter().rposition(is_before).map_or(0, |index| index + 1);
             let last_base = bases.get(earlier_count.saturating_add(base_count - 1));
             let last_cut = last_base.map_or(u64::MAX, |base| base.stamp.cut);
-            bases.drain(..earlier_count.saturating_sub(base_count));
-            let segments = match bases.first() {
-                Some(base) => archive.list_segments(shard, base.stamp.cut..=last_cut).await?,
-                None => Vec::new(),
-            };
-            let is_whole = earlier_count <= base_count && last_cut == u64::MAX;
-            anyhow::Ok(((shard, ShardCatalog::new(bases, segments)), is_whole))
+            let window = (earlier_count.saturating_sub(base_count), last_cut);
+            let (catalog, has_first_base) = ShardCatalog::load(archive, shard, bases, window).await?;
+            anyhow::Ok(((shard, catalog), has_first_base && last_cut == u64::MAX))
         };
         let loads = stream::iter(archive.list_shards().await?).map(&load_shard);
         let (shards, whole_flags): (_, Vec<bool>) = loads.buffered(MAX_CONCURRENT_LIST_COUNT).try_collect().await?;
         // A stop is recorded before the segments that span it, so it must be listed after them.
-        Ok(Self::new(shards, archive.list_stops().await?, !whole_flags.contains(&false)))
+        Ok(Self::new(shards, &archive.list_stops().await?, !whole_flags.contains(&false)))
     }
 
     pub async fn load_whole(archive: &Archive<'_>) -> Result<Self> {
@@ -236,10 +279,10 @@ impl Catalog {
             Target::Newest => self.cuts.last().copied(),
             Target::Number(number) => self.cuts.iter().find(|cut| cut.number == number).copied(),
             Target::UnixTimeUs(time_us) => {
-                let previous_index = find_previous_index(&self.cuts, time_us);
-                let cut = *self.cuts.get(previous_index.map_or(0, |index| index + 1))?;
-                let is_continuous = previous_index.is_some_and(|index| self.is_continuous(&self.cuts[index], &cut));
-                (is_continuous || cut.unix_time_us - time_us < SECOND_US).then_some(cut)
+                let next_cut = find_previous_index(&self.cuts, time_us).and_then(|index| self.cuts.get(index + 1));
+                let shown_times_us = time_us..time_us.saturating_add(SECOND_US);
+                let find_shown_cut = || self.cuts.iter().find(|cut| shown_times_us.contains(&cut.unix_time_us));
+                next_cut.filter(|cut| !self.range_starts.contains(&cut.number)).or_else(find_shown_cut).copied()
             }
         }
     }
@@ -266,20 +309,9 @@ impl Catalog {
         bail!("{cause}{}{}", suggest_cut(previous, "newest time before"), suggest_cut(next, "oldest time after"))
     }
 
-    /// Returns the shard, the start and a description of each segment that is missing or forked.
     pub fn list_interruptions(&self, archive: &Archive<'_>) -> impl Iterator<Item = (ShardId, CutStamp, String)> {
-        let shards = self.shards.iter();
-        let interruptions =
-            shards.flat_map(|(&shard, catalog)| catalog.interruptions.iter().map(move |item| (shard, item)));
-        interruptions.map(|(shard, &(start, interruption))| {
-            let name = archive.store.describe_object(&Segment::get_name_prefix(shard, start));
-            let description = match interruption {
-                Interruption::Missing => format!("{name}* is missing"),
-                Interruption::Forked => {
-                    format!("{name}* overlaps another history, as from a running copy of the cluster")
-                }
-            };
-            (shard, start, description)
+        self.shards.iter().flat_map(|(&shard, catalog)| {
+            catalog.list_interruptions(archive, shard).map(move |(start, description)| (shard, start, description))
         })
     }
 
@@ -305,12 +337,42 @@ impl Catalog {
     }
 
     pub fn list_ranges(&self) -> Vec<RestorableRange> {
-        let runs = self.cuts.chunk_by(|cut, next| self.is_continuous(cut, next));
+        let runs = self.cuts.chunk_by(|_, next| !self.range_starts.contains(&next.number));
         Vec::from_iter(runs.map(|cuts| RestorableRange {
             first_unix_time_s: cuts[0].unix_time_us / SECOND_US,
-            last_unix_time_s: cuts[cuts.len() - 1].unix_time_us / SECOND_US,
+            last_unix_time_s: cuts.iter().map(|cut| cut.unix_time_us / SECOND_US).max().unwrap_or(0),
         }))
     }
+}
+
+/// Returns the numbers of the cuts that do not restore every time since their predecessor's.
+fn find_range_starts(cuts: &[Cut], stops: &[Stop]) -> BTreeSet<u64> {
+    let (mut numbers, mut earliest_later_cut) = (BTreeSet::new(), None::<&Cut>);
+    for index in (1..cuts.len()).rev() {
+        let (previous, cut) = (&cuts[index - 1], &cuts[index]);
+        let (start_us, end_us) = (previous.unix_time_us, cut.unix_time_us);
+        let duration_us = end_us.saturating_sub(start_us);
+        let previous_duration_us = start_us.saturating_sub(cuts[index.saturating_sub(2)].unix_time_us);
+        let is_jump = duration_us >= 2 * previous_duration_us + MIN_STOPPED_CUT_DURATION_US;
+        // After a stop, a cut has far later turns than most of its times. A stop that ends before it starts has ended while the
+        // clocks were behind, so its times are among those that their repair has skipped.
+        let has_stop = stops.iter().any(|stop| {
+            let is_in_period = start_us < stop.end_time_us && duration_us >= MIN_STOPPED_CUT_DURATION_US;
+            let is_skipped = is_jump && stop.end_time_us < stop.start_time_us && start_us < stop.start_time_us;
+            stop.start_time_us < end_us && (is_in_period || is_skipped)
+        });
+        if previous.next_number != cut.number || has_stop {
+            numbers.insert(cut.number);
+        }
+        // The clocks were ahead from `cut` until `repaired`. The turns of the times that they have skipped are in later cuts.
+        if let Some(repaired) =
+            earliest_later_cut.filter(|later| is_jump && (start_us..end_us).contains(&later.unix_time_us))
+        {
+            numbers.extend([cut.number, repaired.number]);
+        }
+        earliest_later_cut = earliest_later_cut.filter(|later| later.unix_time_us < end_us).or(Some(cut));
+    }
+    numbers
 }
 
 /// Returns the last cut before `time_us`. Searching from the newest skips a period in which the clocks were ahead.
@@ -320,8 +382,9 @@ fn find_previous_index(mut cuts: &[Cut], time_us: u64) -> Option<usize> {
         let Some(later_index) = cuts[..index].iter().rposition(|cut| cut.unix_time_us >= time_us) else {
             return Some(index);
         };
-        // The clocks were behind instead if they have jumped back, and then forward beyond their earlier time.
-        let were_behind = cuts.get(index + 1).is_some_and(|next| {
+        // The clocks were behind instead if they have jumped back, and then forward beyond their earlier time. If they have not
+        // reached `time_us` again, only the earlier period has it.
+        let were_behind = cuts.get(index + 1).is_none_or(|next| {
             next.unix_time_us - cuts[index].unix_time_us > MAX_CUT_DURATION_US
                 && next.unix_time_us > cuts[later_index].unix_time_us
         });

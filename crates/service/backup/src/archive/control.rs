@@ -10,7 +10,7 @@ use kenvat_protocol::archive::ArchiveSettings;
 use kenvat_protocol::cluster::ClusterMap;
 use kenvat_protocol::operator::{ControlRequest, OperatorRequest, OperatorResponse};
 use kenvat_protocol::problem::format_duration;
-use kenvat_protocol::status::WorkerStatus;
+use kenvat_protocol::status::{Metric, WorkerStatus};
 use serde::Serialize;
 
 use super::{Archive, format_time_us};
@@ -130,18 +130,25 @@ impl ArchiveHealth {
     pub fn describe_restorable_time(&self) -> String {
         match self.restorable_time_us.map(format_time_us).zip(self.get_lag().map(format_duration)) {
             Some((time, lag)) => format!("The archive's newest restorable time is {time}, {lag} ago."),
-            None => "The archive's newest restorable time is unknown, since not every shard reports one.".to_owned(),
+            None => {
+                "The archive's newest restorable time is unknown, since the shards report no common one.".to_owned()
+            }
         }
     }
 
     pub fn from_statuses(map: &ClusterMap, statuses: &[WorkerStatus]) -> Self {
         let shards = statuses.iter().flat_map(|status| &status.shards);
+        let get_cuts = |metric| shards.clone().filter_map(move |status| status.metrics.find_value(metric));
+        // One shard's base may follow the end of another's log.
+        let cuts = get_cuts(Metric::ArchiveFirstCut).max().zip(get_cuts(Metric::ArchiveEndCut).min());
+        let has_common_cut = cuts.is_none_or(|(first_cut, end_cut)| first_cut < end_cut);
         let reports = shards.filter_map(|status| Some((status.shard, status.archive.as_ref()?)));
         let archive_id = map.archive.as_ref().map(|settings| settings.id);
         let reports = BTreeMap::from_iter(reports.filter(|(_, report)| Some(report.archive_id) == archive_id));
         let shards = (1..=map.shard_count()).map(ShardId);
+        let earliest_end_us = shards.clone().map(|shard| reports.get(&shard)?.restorable_time_us).min().flatten();
         Self {
-            restorable_time_us: shards.clone().map(|shard| reports.get(&shard)?.restorable_time_us).min().flatten(),
+            restorable_time_us: earliest_end_us.filter(|_| has_common_cut),
             cluster_time_us: statuses.iter().map(|status| status.cluster_time_us).max().unwrap_or(0),
             silent_shards: shards.filter(|shard| !reports.contains_key(shard)).collect(),
             shards_writing_bases: reports
@@ -150,6 +157,41 @@ impl ArchiveHealth {
                 .map(|(&shard, _)| shard)
                 .collect(),
             errors: reports.iter().filter_map(|(&shard, report)| Some((shard, report.error.clone()?))).collect(),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kenvat_protocol::status::{ArchiveStatus, ShardStatus};
+
+    use super::*;
+
+    #[test]
+    fn names_no_time_until_every_log_reaches_the_latest_base() {
+        let settings = ArchiveSettings {
+            id: 1,
+            version: 0,
+            location: String::new(),
+            interval_s: 1,
+            retention_s: 9,
+            is_running: true,
+        };
+        let map = ClusterMap { placements: vec![Default::default(); 3], archive: Some(settings), ..Default::default() };
+        let create_status = |(shard, (first_cut, end_cut))| ShardStatus {
+            shard: ShardId(shard),
+            metrics: [(Metric::ArchiveFirstCut, first_cut), (Metric::ArchiveEndCut, end_cut)].into_iter().collect(),
+            archive: Some(ArchiveStatus {
+                archive_id: 1,
+                restorable_time_us: Some(end_cut * 1_000_000),
+                is_writing_base: false,
+                error: None,
+            }),
+            ..ShardStatus::default()
+        };
+        for (cuts, expected_time_us) in [([(9, 10), (10, 11)], None), ([(9, 11), (10, 12)], Some(11_000_000))] {
+            let status = WorkerStatus { shards: (1..).zip(cuts).map(create_status).collect(), ..Default::default() };
+            assert_eq!(ArchiveHealth::from_statuses(&map, &[status]).restorable_time_us, expected_time_us);
         }
     }
 }

@@ -1,4 +1,4 @@
-//! The names of an archive's objects. They hold all that a search for a cut needs, so a search only lists.
+//! The names of an archive's objects. They and the parts' sizes are all that a search for a cut needs, so a search only lists.
 
 use kenvat_protocol::ShardId;
 use kenvat_protocol::archive::CutStamp;
@@ -52,6 +52,10 @@ pub(super) fn get_directory_number(cut: u64) -> u64 {
     cut / DIRECTORY_CUT_COUNT
 }
 
+pub(super) fn get_log_directory(shard: ShardId, number: u64) -> String {
+    format!("{}/log/{number}", get_shard_directory(shard))
+}
+
 fn format_stamp(stamp: CutStamp) -> String {
     format!("{}-{}-{}", stamp.cut, stamp.unix_time_us, stamp.shard_count)
 }
@@ -72,7 +76,7 @@ impl Segment {
 
     /// Returns the start of the name of the segment that starts with `start`.
     pub fn get_name_prefix(shard: ShardId, start: CutStamp) -> String {
-        format!("{}/log/{}/{}-", get_shard_directory(shard), get_directory_number(start.cut), format_stamp(start))
+        format!("{}/{}-", get_log_directory(shard, get_directory_number(start.cut)), format_stamp(start))
     }
 
     pub fn get_name(&self, shard: ShardId) -> String {
@@ -101,7 +105,11 @@ impl Base {
     }
 
     pub fn get_part_name(&self, shard: ShardId, part_index: u64) -> String {
-        format!("{}/parts/{}-{}/{part_index:06}", get_shard_directory(shard), self.stamp.cut, self.id)
+        format!("{}/{part_index:06}", self.get_part_directory(shard))
+    }
+
+    pub fn get_part_directory(&self, shard: ShardId) -> String {
+        format!("{}/parts/{}-{}", get_shard_directory(shard), self.stamp.cut, self.id)
     }
 
     /// Returns the cut in the name of a directory of parts.

@@ -11,6 +11,8 @@ mod shard_uploader;
 #[cfg(test)]
 mod tests;
 mod uploader;
+#[cfg(test)]
+mod uploader_tests;
 
 pub use catalog::{RestorableRange, format_time_us};
 pub use control::{ArchiveHealth, ArchiveOptions, start_archive, stop_archive};

@@ -1,5 +1,6 @@
 //! An archive in a store: its descriptor, and the encoding and the lists of its objects.
 
+use std::collections::HashMap;
 use std::io::{Read, Write};
 use std::ops::RangeInclusive;
 
@@ -13,11 +14,11 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use super::layout::{Base, DIRECTORY_CUT_COUNT, STOP_DIRECTORY, Segment, Stop};
-use super::layout::{get_directory_number, get_shard_directory, parse_shard_directory};
+use super::layout::{get_directory_number, get_log_directory, get_shard_directory, parse_shard_directory};
 use crate::BackupStore;
 use crate::encryption::{EncryptionKey, KEY_FILE_VARIABLE};
-use crate::manifest::{decode_file, encode_file};
-use crate::store::ARCHIVE_DESCRIPTOR_NAME;
+use crate::manifest::encode_file;
+use crate::store::{ARCHIVE_DESCRIPTOR_NAME, Listing, WriteMode};
 
 const COMPRESSION_LEVEL: u32 = 2;
 
@@ -40,6 +41,8 @@ impl Descriptor {
 pub struct Archive<'a> {
     pub(super) store: &'a BackupStore,
     descriptor: Descriptor,
+    /// False only during the repair of a deleted one.
+    is_descriptor_stored: bool,
 }
 
 /// Converts between write batches and objects, on any thread. An object is compressed, then encrypted if the archive has a
@@ -68,9 +71,15 @@ impl ObjectCodec {
         contents
     }
 
-    pub fn decode_object(&self, name: &str, contents: &[u8]) -> Result<Bytes> {
-        let (mut contents, checksum) = contents.split_last_chunk().context("it is truncated")?;
+    /// Returns `contents` without the checksum.
+    pub fn check_object<'a>(&self, name: &str, contents: &'a [u8]) -> Result<&'a [u8]> {
+        let (contents, checksum) = contents.split_last_chunk().context("it is truncated")?;
         ensure!(*checksum == self.compute_checksum(name, contents), "its checksum does not match");
+        Ok(contents)
+    }
+
+    pub fn decode_object(&self, name: &str, contents: &[u8]) -> Result<Bytes> {
+        let mut contents = self.check_object(name, contents)?;
         let decrypted;
         if let Some(key) = &self.key {
             decrypted = key.decrypt_object(&self.qualify_name(name), contents.to_vec());
@@ -93,11 +102,10 @@ impl ObjectCodec {
 impl<'a> Archive<'a> {
     /// Returns `None` if the location holds no archive.
     pub async fn find(store: &'a BackupStore) -> Result<Option<Self>> {
-        let descriptor = store.read_object(ARCHIVE_DESCRIPTOR_NAME).await?.map(|contents| decode_file(&contents));
-        let descriptor = descriptor.transpose();
-        let descriptor =
-            descriptor.with_context(|| format!("cannot use {}", store.describe_object(ARCHIVE_DESCRIPTOR_NAME)))?;
-        Ok(descriptor.map(|descriptor| Self { store, descriptor }))
+        let Some(contents) = store.read_object(ARCHIVE_DESCRIPTOR_NAME).await? else { return Ok(None) };
+        let descriptor = store.decode_object(ARCHIVE_DESCRIPTOR_NAME, &contents)?;
+        let archive = Self { store, descriptor, is_descriptor_stored: true };
+        store.check_encryption("archive", archive.is_encrypted()).map(|()| Some(archive))
     }
 
     /// Opens the archive `id` for writing.
@@ -107,15 +115,11 @@ impl<'a> Archive<'a> {
         let archive =
             archive.with_context(|| format!("{descriptor_path} is missing; every node needs the same store; if it was deleted, repeat `kenvat archive start`"))?;
         ensure!(archive.id() == id, "{descriptor_path} is that of another archive");
-        ensure!(
-            archive.is_encrypted() || store.key().is_none(),
-            "the archive is not encrypted, but {KEY_FILE_VARIABLE} is set; start one with that key in a new location"
-        );
         archive.create_codec().map(|_| archive)
     }
 
     /// Writes the descriptor of a new archive, which is encrypted if `store` has a key.
-    pub(super) async fn create(store: &'a BackupStore, id: u64) -> Result<Self> {
+    pub(crate) async fn create(store: &'a BackupStore, id: u64) -> Result<Self> {
         let descriptor = Descriptor::new(store, id);
         let result = store.create_object(ARCHIVE_DESCRIPTOR_NAME, encode_file(&descriptor)?.into()).await;
         result.with_context(|| format!("cannot write {}", store.describe_object(ARCHIVE_DESCRIPTOR_NAME)))?;
@@ -128,7 +132,7 @@ impl<'a> Archive<'a> {
         if let Some(archive) = Self::find(store).await? {
             return Ok(Some(archive));
         }
-        let archive = Self { store, descriptor: Descriptor::new(store, id) };
+        let archive = Self { store, descriptor: Descriptor::new(store, id), is_descriptor_stored: false };
         for shard in archive.list_shards().await? {
             let Some(base) = archive.list_bases(shard).await?.pop() else { continue };
             let name = base.get_name(shard);
@@ -164,9 +168,40 @@ impl<'a> Archive<'a> {
         Ok(ObjectCodec { archive_id: self.descriptor.id, key })
     }
 
+    /// Fails instead of listing the mount point of an unmounted directory.
+    pub(super) async fn list_directory(&self, name: &str) -> Result<Listing> {
+        let listing = self.store.list_directory(name).await?;
+        if self.is_descriptor_stored {
+            self.store.check_archive_is_mounted().await?;
+        }
+        Ok(listing)
+    }
+
+    /// Describes why the listed parts of `base` are not those that its name records.
+    pub(super) async fn find_base_defect(&self, shard: ShardId, base: &Base) -> Result<Option<String>> {
+        if base.part_count == 0 {
+            return Ok(None);
+        }
+        let directory = base.get_part_directory(shard);
+        let objects = self.list_directory(&directory).await?.objects.into_iter();
+        let sizes = HashMap::<_, _>::from_iter(objects.map(|(name, size)| (format!("{directory}/{name}"), size)));
+        let mut size_bytes = 0;
+        for name in (0..base.part_count).map(|index| base.get_part_name(shard, index)) {
+            let Some(part_bytes) = sizes.get(&name) else {
+                return Ok(Some(format!("{} is missing", self.store.describe_object(&name))));
+            };
+            size_bytes += part_bytes;
+        }
+        Ok((size_bytes != base.size_bytes).then(|| {
+            let name = if base.part_count == 1 { base.get_part_name(shard, 0) } else { directory };
+            let (path, expected_bytes) = (self.store.describe_object(&name), base.size_bytes);
+            format!("{path} is damaged: it has {size_bytes} bytes instead of {expected_bytes}")
+        }))
+    }
+
     /// Returns the shards that have any object, in order.
     pub(super) async fn list_shards(&self) -> Result<Vec<ShardId>> {
-        let directories = self.store.list_directory("").await?.directories;
+        let directories = self.list_directory("").await?.directories;
         let mut shards = Vec::from_iter(directories.iter().filter_map(|name| parse_shard_directory(name)));
         shards.sort();
         Ok(shards)
@@ -179,17 +214,18 @@ impl<'a> Archive<'a> {
         let last_segment = self.list_segments(ShardId::ROOT, cuts).await?.pop();
         let start_time_us = last_segment.map_or(0, |segment| segment.end.unix_time_us);
         let name = Stop { start_time_us, end_time_us }.get_name();
-        self.store.put_archive_object(&name, self.create_codec()?.encode_object(&name, &[]).into()).await
+        let contents = self.create_codec()?.encode_object(&name, &[]).into();
+        self.store.put_archive_object(&name, contents, WriteMode::Replace).await
     }
 
     pub(super) async fn list_stops(&self) -> Result<Vec<Stop>> {
-        let objects = self.store.list_directory(STOP_DIRECTORY).await?.objects;
+        let objects = self.list_directory(STOP_DIRECTORY).await?.objects;
         Ok(objects.iter().filter_map(|(name, _)| Stop::parse(name)).collect())
     }
 
     /// Returns the complete bases, oldest first.
     pub(super) async fn list_bases(&self, shard: ShardId) -> Result<Vec<Base>> {
-        let objects = self.store.list_directory(&format!("{}/bases", get_shard_directory(shard))).await?.objects;
+        let objects = self.list_directory(&format!("{}/bases", get_shard_directory(shard))).await?.objects;
         let mut bases = Vec::from_iter(objects.iter().filter_map(|(name, _)| Base::parse(name)));
         bases.sort();
         Ok(bases)
@@ -197,7 +233,7 @@ impl<'a> Archive<'a> {
 
     /// Returns the numbers of the directories that have segments, in order.
     pub(super) async fn list_log_directories(&self, shard: ShardId) -> Result<Vec<u64>> {
-        let directories = self.store.list_directory(&format!("{}/log", get_shard_directory(shard))).await?.directories;
+        let directories = self.list_directory(&format!("{}/log", get_shard_directory(shard))).await?.directories;
         let mut numbers = Vec::from_iter(directories.iter().filter_map(|name| name.parse().ok()));
         numbers.sort();
         Ok(numbers)
@@ -205,14 +241,20 @@ impl<'a> Archive<'a> {
 
     /// Returns the segments that start in `cuts`, oldest first.
     pub(super) async fn list_segments(&self, shard: ShardId, cuts: RangeInclusive<u64>) -> Result<Vec<Segment>> {
-        let log_directory = format!("{}/log", get_shard_directory(shard));
         let numbers = get_directory_number(*cuts.start())..=get_directory_number(*cuts.end());
         let mut segments = Vec::new();
         for number in self.list_log_directories(shard).await?.into_iter().filter(|number| numbers.contains(number)) {
-            let objects = self.store.list_directory(&format!("{log_directory}/{number}")).await?.objects;
-            let listed = objects.iter().filter_map(|(name, size_bytes)| Segment::parse(name, *size_bytes));
+            let listed = self.list_directory_segments(shard, number).await?.into_iter();
             segments.extend(listed.filter(|segment| cuts.contains(&segment.start.cut)));
         }
+        segments.sort();
+        Ok(segments)
+    }
+
+    /// Returns the segments of the directory `number`, oldest first.
+    pub(super) async fn list_directory_segments(&self, shard: ShardId, number: u64) -> Result<Vec<Segment>> {
+        let objects = self.list_directory(&get_log_directory(shard, number)).await?.objects;
+        let mut segments = Vec::from_iter(objects.iter().filter_map(|(name, size)| Segment::parse(name, *size)));
         segments.sort();
         Ok(segments)
     }

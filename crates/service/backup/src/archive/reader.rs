@@ -66,10 +66,11 @@ struct RestoreSource {
 }
 
 /// An object that is missing or damaged.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
 struct Defect {
-    shard: ShardId,
     /// The first cut that needs it.
     cut: u64,
+    shard: ShardId,
     description: String,
 }
 
@@ -260,7 +261,9 @@ impl<'a> ArchiveReader<'a> {
     /// Returns the first cut that needs a defective object, and the objects' names.
     fn describe_defects(&self) -> Option<(u64, String)> {
         let defects = &mut *self.defects.borrow_mut();
-        defects.sort_by_key(|defect| (defect.cut, defect.shard));
+        defects.sort();
+        // Both the listing and a read find a missing part.
+        defects.dedup();
         let named_defects = defects.iter().take(MAX_NAMED_OBJECT_COUNT);
         let mut descriptions = Vec::from_iter(named_defects.map(|defect| defect.description.clone()));
         if defects.len() > MAX_NAMED_OBJECT_COUNT {

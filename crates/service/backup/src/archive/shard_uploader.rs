@@ -3,6 +3,8 @@
 //! It keeps nothing on disk. The store's listing says where to continue, and a full queue only stops the reads of the log. If
 //! the log is truncated meanwhile, the archive has a gap and continues from a new base.
 
+mod bases;
+mod chain_check;
 mod copy;
 
 use std::cell::{Cell, RefCell};
@@ -11,7 +13,7 @@ use std::mem::take;
 use std::pin::pin;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use bytes::Bytes;
 use futures_util::future::{Either, join, select};
 use kenvat_protocol::ShardId;
@@ -27,36 +29,37 @@ use super::layout::{Base, Segment};
 use super::objects::ObjectCodec;
 use super::retention::enforce_retention;
 use super::uploader::{ArchiveSource, UploadContext};
+use crate::store::WriteMode;
 
 /// Each shard reads at its own phase of this, so that the uploads of one cut do not reach a disk or a network together.
 const READ_INTERVAL: Duration = Duration::from_millis(400);
 const PREFETCH_DELAY: Duration = Duration::from_millis(1);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
-/// An upload's timeout is this plus a second for each MiB. It doubles with each failure, in case the link is that slow.
+/// An upload's timeout is this plus a second for each MiB. It doubles with each timeout, in case the link is that slow.
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_TIMEOUT_FACTOR: u32 = 64;
+/// In a directory, a part also waits for the pauses that leave the disk to the logs.
+const FIRST_PART_TIMEOUT_FACTOR: u32 = 2;
 const LIST_TIMEOUT: Duration = Duration::from_secs(120);
 /// After this, a new leader reads its log without knowing how much of it the store has.
 const SLOW_LISTING_DURATION: Duration = Duration::from_secs(1);
 /// The followers copy a queue that has not been empty for this many [`READ_INTERVAL`]s. Under load their logs last 10 s.
 const MAX_WAITING_READ_COUNT: u32 = 5;
+/// A leader whose log starts after the store's asks the followers for the segments in between for this many [`READ_INTERVAL`]s.
+const HOLE_READ_COUNT: u32 = 15;
 /// A shard whose log starts more cuts ago is archived from a snapshot, which takes fewer requests.
 const MAX_ADDED_CUT_COUNT: usize = 60;
 /// An unfinished segment is compacted whenever it has grown by this much.
 const MAX_UNCOMPACTED_BYTES: usize = 32 << 20;
 
-const PART_BYTES: usize = 8 << 20;
-const BASE_BYTES_PER_S: f64 = (32 << 20) as f64;
-const MAX_BASE_DELAY_S: u64 = 60;
-/// A base is due once the log after the last one is this many times as large. That bounds a restore's work, and adds an eighth to the uploads.
-const LOG_TO_BASE_RATIO: u64 = 8;
-const MIN_LOG_BYTES: u64 = 64 << 20;
 /// What a segment counts besides its size, since a restore needs a request for each.
 const SEGMENT_OVERHEAD_BYTES: u64 = 64 << 10;
-/// How often the listing is checked for deleted objects, which a new base then makes unnecessary.
+/// How often the store is checked for deleted or damaged objects, which a new base then makes unnecessary.
 const LISTING_INTERVAL_S: u64 = 600;
 /// After the start of a leadership or of an error. The delay then doubles, up to [`LISTING_INTERVAL_S`].
 const FIRST_RETENTION_DELAY_S: u64 = 4;
+/// An error of the retention is reported for at most this long after its cause has ended.
+const MAX_FAILED_RETENTION_DELAY_S: u64 = 60;
 
 /// The consecutive segments that this uploader continues.
 #[derive(Default)]
@@ -65,6 +68,8 @@ struct Chain {
     end: Option<CutStamp>,
     /// The newest base that they complete.
     base: Option<Base>,
+    /// The cut of the oldest such base that this uploader knows.
+    first_cut: u64,
     /// Their size since that base.
     log_bytes: u64,
 }
@@ -97,8 +102,10 @@ pub(super) struct ShardUploader<'a, S> {
     queued_count: Cell<usize>,
     chain: RefCell<Chain>,
     progress: RefCell<ArchiveProgress>,
-    /// The last errors of the log, of the bases and of the retention.
-    errors: RefCell<[Option<String>; 3]>,
+    /// The last error of each [`Activity`].
+    errors: RefCell<[Option<String>; 4]>,
+    /// It outlasts a part, since a snapshot would expire if each part had to find the speed of a slow link again.
+    part_timeout_factor: Cell<u32>,
     snapshot: Cell<Option<SnapshotId>>,
     /// After the end of its role, it only empties its queue. The next leadership has another uploader, which does not wait for that.
     pub is_unassigned: Cell<bool>,
@@ -108,13 +115,26 @@ pub(super) struct ShardUploader<'a, S> {
 enum Activity {
     Log,
     Base,
+    Check,
     Retention,
 }
 
 impl<'a, S: ArchiveSource> ShardUploader<'a, S> {
     pub fn new(context: &'a UploadContext<'a, S>, shard: ShardId, role: UploaderRole) -> Self {
         let (queued_count, chain, progress, errors, snapshot, is_unassigned) = Default::default();
-        Self { context, shard, role, queued_count, chain, progress, errors, snapshot, is_unassigned }
+        let part_timeout_factor = FIRST_PART_TIMEOUT_FACTOR.into();
+        Self {
+            context,
+            shard,
+            role,
+            queued_count,
+            chain,
+            progress,
+            errors,
+            part_timeout_factor,
+            snapshot,
+            is_unassigned,
+        }
     }
 
     pub async fn run(&self) {
@@ -146,9 +166,11 @@ impl<'a, S: ArchiveSource> ShardUploader<'a, S> {
         let last_segment = catalog.segments.last().copied();
         let plan = last_segment.and_then(|segment| catalog.find_plan(segment.start.cut));
         let log_bytes = plan.iter().flat_map(|plan| &plan.segments).map(get_counted_bytes).sum();
-        self.chain.replace(Chain { end: None, base: plan.map(|plan| plan.base), log_bytes });
-        self.progress.borrow_mut().restorable_time_us =
-            catalog.find_last_usable_segment().map(|segment| segment.end.unix_time_us);
+        let (base, first_cut) = (plan.map(|plan| plan.base), catalog.bases.first().map_or(0, |base| base.stamp.cut));
+        self.chain.replace(Chain { end: None, base, first_cut, log_bytes });
+        self.progress
+            .borrow_mut()
+            .set_restorable_cuts(first_cut, catalog.find_last_usable_segment().map(|last| last.end));
 
         early_segments.retain(|(segment, ..)| last_segment.is_some_and(|last| segment.end.cut > last.end.cut));
         if early_segments.first().zip(last_segment).is_some_and(|((first, ..), last)| first.start != last.end) {
@@ -159,7 +181,10 @@ impl<'a, S: ArchiveSource> ShardUploader<'a, S> {
             None => last_segment.map_or(LogStart::Next, LogStart::AfterStored),
         };
         self.errors.take();
-        self.report_result(Activity::Log, &Ok(())).await;
+        match self.describe_interruption(&archive, &catalog).filter(|_| base.is_none()) {
+            Some(defect) => self.report_defect(defect).await,
+            None => self.report_result(Activity::Log, &Ok(())).await,
+        }
 
         let (sender, receiver) = mpsc::unbounded_channel();
         self.queued_count.set(early_segments.len());
@@ -241,21 +266,18 @@ impl<'a, S: ArchiveSource> ShardUploader<'a, S> {
         let base = Base { stamp: origin.start, id: 0, part_count: 0, size_bytes: 0, admin_token_generation: 0 };
         for name in [origin.get_name(shard), base.get_name(shard)] {
             let contents = archive.create_codec()?.encode_object(&name, &[]).into();
-            context.run_with_timeout(UPLOAD_TIMEOUT * 2, context.store.put_archive_object(&name, contents)).await?;
+            let upload = context.store.put_archive_object(&name, contents, WriteMode::Replace);
+            context.run_with_timeout(UPLOAD_TIMEOUT * 2, upload).await?;
         }
         let catalog = self.load_catalog(&archive).await?;
         Ok((archive, catalog))
     }
 
-    /// Lists the newest base and the segments after it.
+    /// Lists the newest base, its parts and the segments after it.
     async fn load_catalog(&self, archive: &Archive<'_>) -> Result<ShardCatalog> {
         let load = async {
             let bases = Vec::from_iter(archive.list_bases(self.shard).await?.pop());
-            let segments = match bases.first() {
-                Some(base) => archive.list_segments(self.shard, base.stamp.cut..=u64::MAX).await?,
-                None => Vec::new(),
-            };
-            Ok(ShardCatalog::new(bases, segments))
+            Ok(ShardCatalog::load(archive, self.shard, bases, (0, u64::MAX)).await?.0)
         };
         self.context.run_with_timeout(LIST_TIMEOUT, load).await
     }
@@ -272,38 +294,43 @@ impl<'a, S: ArchiveSource> ShardUploader<'a, S> {
             LogStart::Next => (None, None),
             LogStart::AfterStored(segment) | LogStart::AfterQueued(segment) => (Some(segment.end_index), Some(segment)),
         };
-        let (mut open_segment, mut waiting_read_count) = (None, 0);
+        let (mut open_segment, mut waiting_read_count, mut hole_read_count) = (None, 0, 0_u32);
         // The golden ratio spreads consecutive shards evenly.
         source.sleep(READ_INTERVAL.mul_f64((f64::from(shard.0) * 0.618).fract())).await;
         loop {
-            let (first_index, batches, has_more) = match source
-                .call_logs(move |logs| logs.read_committed_batches(shard, role, next_index))
-                .await
-            {
-                LogRead::Batches { first_index, batches, has_more } => (first_index, batches, has_more),
-                LogRead::Truncated { oldest_index } if matches!((start, &open_segment), (LogStart::Oldest, None)) => {
-                    next_index = Some(oldest_index);
-                    continue;
-                }
-                LogRead::Truncated { .. }
-                    if matches!(start, LogStart::AfterStored(_)) && continued_segment.take().is_some() =>
-                {
-                    next_index = self.record_gap();
-                    continue;
-                }
-                LogRead::Truncated { .. } => return Ok(()),
-                LogRead::Unassigned => {
-                    self.is_unassigned.set(true);
-                    return Ok(());
-                }
-            };
+            let (first_index, batches, has_more) =
+                match source.call_logs(move |logs| logs.read_committed_batches(shard, role, next_index)).await {
+                    LogRead::Batches { first_index, batches, has_more } => (first_index, batches, has_more),
+                    LogRead::Truncated { oldest_index }
+                        if open_segment.is_none() && (matches!(start, LogStart::Oldest) || hole_read_count > 0) =>
+                    {
+                        next_index = Some(oldest_index);
+                        continue;
+                    }
+                    LogRead::Truncated { oldest_index }
+                        if matches!(start, LogStart::AfterStored(_)) && continued_segment.take().is_some() =>
+                    {
+                        self.record_gap();
+                        // Unless the shard was rolled back, another replica's log may reach further back, and close the gap.
+                        next_index = Some(oldest_index).filter(|_| next_index < Some(oldest_index));
+                        hole_read_count = if next_index.is_some() { HOLE_READ_COUNT } else { 0 };
+                        source.call_logs(|logs| logs.end_cut()).await;
+                        continue;
+                    }
+                    LogRead::Truncated { .. } => return Ok(()),
+                    LogRead::Unassigned => {
+                        self.is_unassigned.set(true);
+                        return Ok(());
+                    }
+                };
             let is_waiting = batches.is_empty();
             next_index = Some(first_index + batches.len() as u64);
             for (index, batch) in (first_index..).zip(batches) {
                 let (stamp, predecessor) = (CutStamp::find_in_batch(&batch)?, continued_segment.take());
                 // Only a rollback of the whole shard gives an archived index another batch.
                 if predecessor.is_some_and(|segment| Some(segment.end) != stamp) {
-                    next_index = self.record_gap();
+                    self.record_gap();
+                    next_index = None;
                     break;
                 }
                 if let Some(start) = stamp {
@@ -320,7 +347,8 @@ impl<'a, S: ArchiveSource> ShardUploader<'a, S> {
             }
             if !has_more && role == UploaderRole::Leader {
                 waiting_read_count = if self.queued_count.get() == 0 { 0 } else { waiting_read_count + 1 };
-                if waiting_read_count > MAX_WAITING_READ_COUNT {
+                hole_read_count = hole_read_count.saturating_sub(1);
+                if waiting_read_count > MAX_WAITING_READ_COUNT || hole_read_count > 0 {
                     source.call_logs(move |logs| logs.request_copies(shard)).await;
                 }
             }
@@ -330,12 +358,11 @@ impl<'a, S: ArchiveSource> ShardUploader<'a, S> {
         }
     }
 
-    /// Gives up the stored chain. Returns the index from which to read the next.
-    fn record_gap(&self) -> Option<u64> {
-        tracing::warn!(shard = %self.shard, "the log no longer continues the archive, which has a gap until the next base");
+    /// Gives up the stored chain.
+    fn record_gap(&self) {
+        tracing::warn!(shard = %self.shard, "the log no longer continues the archive, which may have a gap until the next base");
         self.chain.take();
         self.progress.borrow_mut().gap_count += 1;
-        None
     }
 
     async fn append_batch(&self, segment: &mut OpenSegment, batch: Bytes) -> Result<()> {
@@ -382,116 +409,31 @@ impl<'a, S: ArchiveSource> ShardUploader<'a, S> {
 
     /// Repeats the upload until it succeeds.
     async fn upload_segment(&self, segment: Segment, contents: &Bytes) {
-        let (name, mut timeout_factor) = (segment.get_name(self.shard), 1);
-        loop {
-            let timeout = (UPLOAD_TIMEOUT + Duration::from_secs(segment.size_bytes >> 20)) * timeout_factor;
-            let upload = self.context.store.put_archive_object(&name, contents.clone());
-            let result = self.context.run_with_timeout(timeout, upload).await;
-            if result.is_ok() {
-                break;
-            }
-            self.report_result(Activity::Log, &result).await;
-            timeout_factor = MAX_TIMEOUT_FACTOR.min(2 * timeout_factor);
+        let (name, timeout_factor) = (segment.get_name(self.shard), Cell::new(1));
+        while self.upload_object(&name, contents, (WriteMode::Replace, Activity::Log), &timeout_factor).await.is_err() {
+        }
+    }
+
+    /// Makes one attempt. After a failure, it reports the error and waits for [`RETRY_DELAY`]. A timeout doubles `timeout_factor`.
+    async fn upload_object(
+        &self,
+        name: &str,
+        contents: &Bytes,
+        (mode, activity): (WriteMode, Activity),
+        timeout_factor: &Cell<u32>,
+    ) -> Result<()> {
+        let timeout = (UPLOAD_TIMEOUT + Duration::from_secs(contents.len() as u64 >> 20)) * timeout_factor.get();
+        let upload = async { anyhow::Ok(self.context.store.put_archive_object(name, contents.clone(), mode).await) };
+        let result = self.context.run_with_timeout(timeout, upload).await;
+        if result.is_err() {
+            timeout_factor.update(|factor| MAX_TIMEOUT_FACTOR.min(2 * factor));
+        }
+        let result = result.flatten();
+        if result.is_err() {
+            self.report_result(activity, &result).await;
             self.context.source.sleep(RETRY_DELAY).await;
         }
-    }
-
-    /// Waits for the first uploaded segment, so that the snapshot is within the chain.
-    fn is_base_due(&self) -> bool {
-        let (Chain { end, base, log_bytes }, assignment) = (&*self.chain.borrow(), self.context.assignment.borrow());
-        end.filter(|_| !self.is_unassigned.get()).is_some_and(|end| {
-            base.is_none_or(|base| {
-                *log_bytes > MIN_LOG_BYTES.max(LOG_TO_BASE_RATIO * base.size_bytes)
-                    || end.cut.saturating_sub(base.stamp.cut) > assignment.settings.retention_s
-            })
-        })
-    }
-
-    async fn write_due_bases(&self, archive: &Archive<'_>, codec: &ObjectCodec) -> Infallible {
-        let (mut wait_s, mut delay_s) = (0, 1);
-        loop {
-            self.context.source.sleep(Duration::from_secs(delay_s)).await;
-            wait_s += delay_s;
-            if self.is_base_due() {
-                self.progress.borrow_mut().is_writing_base = true;
-                let result = self.write_base(codec).await;
-                self.close_snapshot().await;
-                self.progress.borrow_mut().is_writing_base = false;
-                self.report_result(Activity::Base, &result).await;
-                // Each failed attempt may leave parts, until the retention deletes them.
-                delay_s = if result.is_ok() { 1 } else { MAX_BASE_DELAY_S.min(2 * delay_s) };
-            } else if wait_s >= LISTING_INTERVAL_S {
-                wait_s = 0;
-                self.check_stored_chain(archive).await;
-            }
-        }
-    }
-
-    /// Makes a base due if the store has lost an object of the chain.
-    async fn check_stored_chain(&self, archive: &Archive<'_>) {
-        let end = self.chain.borrow().end;
-        if let Some((end, catalog)) = end.zip(self.load_catalog(archive).await.ok())
-            && catalog.find_last_usable_segment().is_none_or(|segment| segment.end < end)
-        {
-            self.record_gap();
-        }
-    }
-
-    async fn write_base(&self, codec: &ObjectCodec) -> Result<()> {
-        let (&UploadContext { source, limits, ref store, ref assignment }, shard) = (self.context, self.shard);
-        let permit = limits.bases.acquire().await?;
-        let (snapshot, stamp) = source.call_logs(move |logs| logs.open_base(shard)).await?;
-        self.snapshot.set(Some(snapshot));
-        let earlier_log_bytes = self.chain.borrow().log_bytes;
-        let admin_token_generation = assignment.borrow().admin_token_generation;
-        let mut base = Base { stamp, id: rand::random(), part_count: 0, size_bytes: 0, admin_token_generation };
-        let mut operations = self.read_part(snapshot).await?;
-        while !operations.is_empty() {
-            let (codec, name) = (codec.clone(), base.get_part_name(shard, base.part_count));
-            let upload = async {
-                let owned_name = name.clone();
-                let contents = store.run_computation(move || codec.encode_object(&owned_name, &operations)).await;
-                let size_bytes = contents.len() as u64;
-                store.write_large_object(&name, contents).await.map(|()| size_bytes)
-            };
-            let (size_bytes, next_operations) = join(upload, self.read_part(snapshot)).await;
-            let size_bytes = size_bytes?;
-            (base.part_count, base.size_bytes) = (base.part_count + 1, base.size_bytes + size_bytes);
-            self.progress.borrow_mut().uploaded_bytes += size_bytes;
-            operations = next_operations?;
-        }
-        ensure!(base.part_count > 0, "the snapshot of shard {shard} is empty");
-        self.close_snapshot().await;
-        drop(permit);
-        // A listed base is thus always usable, and the next leader finds the log's end after it.
-        while self.chain.borrow().end.is_none_or(|end| end.cut <= stamp.cut) {
-            source.sleep(READ_INTERVAL / 4).await;
-        }
-        let name = base.get_name(shard);
-        let upload = store.put_archive_object(&name, codec.encode_object(&name, &[]).into());
-        self.context.run_with_timeout(UPLOAD_TIMEOUT * 4, upload).await?;
-        let chain = &mut *self.chain.borrow_mut();
-        (chain.base, chain.log_bytes) = (Some(base), chain.log_bytes.saturating_sub(earlier_log_bytes));
-        Ok(())
-    }
-
-    /// Returns no operations after the last part.
-    async fn read_part(&self, snapshot: SnapshotId) -> Result<Vec<u8>> {
-        let (source, mut operations) = (self.context.source, Vec::new());
-        while operations.len() < PART_BYTES
-            && let Some(chunk) = source.call_logs(move |logs| logs.read_base(snapshot)).await?
-        {
-            operations.extend_from_slice(&chunk);
-            source.sleep(Duration::from_secs_f64(chunk.len() as f64 / BASE_BYTES_PER_S)).await;
-        }
-        Ok(operations)
-    }
-
-    async fn close_snapshot(&self) {
-        if let Some(snapshot) = self.snapshot.get() {
-            self.context.source.call_logs(move |logs| logs.close_base(snapshot)).await;
-            self.snapshot.set(None);
-        }
+        result
     }
 
     /// The leader of the root shard does this for all shards, because each needs the others' objects to be restored.
@@ -508,6 +450,7 @@ impl<'a, S: ArchiveSource> ShardUploader<'a, S> {
             self.report_result(Activity::Retention, &result).await;
             let is_new_failure = !std::mem::replace(&mut has_failed, result.is_err()) && has_failed;
             delay_s = if is_new_failure { FIRST_RETENTION_DELAY_S } else { 2 * delay_s };
+            delay_s = if has_failed { delay_s.min(MAX_FAILED_RETENTION_DELAY_S) } else { delay_s };
         }
     }
 
@@ -523,7 +466,7 @@ impl<'a, S: ArchiveSource> ShardUploader<'a, S> {
         let report = {
             let (progress, chain) = (&mut *self.progress.borrow_mut(), self.chain.borrow());
             if let Some((end, _)) = chain.end.zip(chain.base) {
-                progress.restorable_time_us = Some(end.unix_time_us);
+                progress.set_restorable_cuts(chain.first_cut, Some(end));
             }
             let (uploaded_bytes, gap_count) = (take(&mut progress.uploaded_bytes), take(&mut progress.gap_count));
             let error = self.errors.borrow().iter().flatten().next().cloned();

@@ -12,6 +12,7 @@ use super::Archive;
 use super::catalog::{Catalog, Target};
 use super::layout::{Base, Segment};
 use super::retention::enforce_retention;
+use crate::store::WriteMode;
 use crate::{BackupStore, Progress};
 
 /// The segments from here on are in a second directory.
@@ -24,7 +25,7 @@ fn create_stamp(offset: u64, shard_count: u32) -> CutStamp {
 
 async fn put_object(archive: &Archive<'_>, name: String) {
     let contents = archive.create_codec().unwrap().encode_object(&name, &[]);
-    archive.store.put_archive_object(&name, contents.into()).await.unwrap();
+    archive.store.put_archive_object(&name, contents.into(), WriteMode::Replace).await.unwrap();
 }
 
 /// Writes a segment between each two of `stamps`, and a base for each of `base_offsets`.
@@ -33,7 +34,8 @@ async fn write_chain(archive: &Archive<'_>, shard: u32, stamps: &[CutStamp], bas
         let segment = Segment { start: pair[0], end: pair[1], end_index: 0, is_first: index == 0, size_bytes: 0 };
         put_object(archive, segment.get_name(ShardId(shard))).await;
         if base_offsets.iter().any(|offset| FIRST_CUT + offset == pair[0].cut) {
-            let base = Base { stamp: pair[0], id: 7, part_count: 1, size_bytes: 0, admin_token_generation: 0 };
+            let size_bytes = archive.create_codec().unwrap().encode_object("", &[]).len() as u64;
+            let base = Base { stamp: pair[0], id: 7, part_count: 1, size_bytes, admin_token_generation: 0 };
             put_object(archive, base.get_part_name(ShardId(shard), 0)).await;
             put_object(archive, base.get_name(ShardId(shard))).await;
         }
@@ -232,6 +234,110 @@ async fn jump_of_the_clocks_does_not_expire_the_history() {
     write_chain(archive, 1, &create_stamps(offsets.clone(), 1), &offsets).await;
     enforce_retention(archive, 6 * hour_s).await.unwrap();
     assert_eq!(archive.list_bases(ShardId(1)).await.unwrap()[0].stamp.cut, FIRST_CUT + 4 * hour_s);
+}
+
+#[tokio::test]
+async fn step_of_the_clocks_of_any_size_shortens_no_retention() {
+    for (step_s, retention_s) in [(100, 30), (86_400, 30), (86_400, 3600)] {
+        let store = BackupStore::new_in_memory();
+        let archive = &Archive::create(&store, 1).await.unwrap();
+        let mut stamps = create_stamps(0..=60, 1);
+        stamps[50..].iter_mut().for_each(|stamp| stamp.cut += step_s);
+        stamps[50..55].iter_mut().for_each(|stamp| stamp.unix_time_us += step_s * 1_000_000);
+        write_chain(archive, 1, &stamps, &[0, 20, 40]).await;
+        enforce_retention(archive, retention_s).await.unwrap();
+        let expected_offset = if retention_s == 30 { 20 } else { 0 };
+        assert_eq!(archive.list_bases(ShardId(1)).await.unwrap()[0].stamp.cut, FIRST_CUT + expected_offset);
+    }
+}
+
+#[tokio::test]
+async fn retention_counts_seconds_while_the_cut_numbers_are_ahead() {
+    let store = BackupStore::new_in_memory();
+    let (archive, mut stamps) = (&Archive::create(&store, 1).await.unwrap(), create_stamps(0..=60, 1));
+    stamps.iter_mut().for_each(|stamp| stamp.unix_time_us *= 60);
+    write_chain(archive, 1, &stamps, &[0, 20, 40, 55]).await;
+    enforce_retention(archive, 600).await.unwrap();
+    assert_eq!(archive.list_bases(ShardId(1)).await.unwrap()[0].stamp.cut, FIRST_CUT + 40);
+}
+
+#[tokio::test]
+async fn base_without_its_part_restores_nothing_and_replaces_no_earlier_one() {
+    let store = BackupStore::new_in_memory();
+    let archive = &Archive::create(&store, 1).await.unwrap();
+    write_chain(archive, 1, &create_stamps(0..=30, 1), &[0, 10]).await;
+    let bases = archive.list_bases(ShardId(1)).await.unwrap();
+    let names = Vec::from_iter(bases.iter().map(|base| base.get_part_name(ShardId(1), 0)));
+    store.delete_object(&names[1]).await.unwrap();
+    enforce_retention(archive, 5).await.unwrap();
+    assert_eq!((verify_time(archive, None).await, verify_time(archive, Some(15)).await), (Ok((30, 1)), Ok((15, 1))));
+    let result = archive.verify_all(&Progress::default()).await.map_err(|error| error.to_string());
+    assert_mentions(result, &[&format!("{} is missing", names[1]), "is intact"]);
+
+    store.delete_object(&names[0]).await.unwrap();
+    assert_eq!(list_ranges(archive).await, []);
+    assert_mentions(verify_time(archive, None).await, &[&format!("{} is missing", names[0])]);
+}
+
+#[tokio::test]
+async fn refuses_a_time_that_clocks_which_were_ahead_have_skipped() {
+    for step_s in [60, 600] {
+        let store = BackupStore::new_in_memory();
+        let archive = &Archive::create(&store, 1).await.unwrap();
+        // The clocks are ahead from 10, and the archive is stopped from 15. They are repaired before it continues at 40.
+        let mut stamps = create_stamps((0..=15).chain(40..=50), 1);
+        stamps[10..=15].iter_mut().for_each(|stamp| stamp.unix_time_us += step_s * 1_000_000);
+        write_chain(archive, 1, &stamps[..=15], &[0]).await;
+        archive.record_stop(40_000_000).await.unwrap();
+        write_chain(archive, 1, &stamps[15..], &[]).await;
+        assert_mentions(verify_time(archive, Some(30)).await, &["cannot restore 1970-01-01T00:00:30Z"]);
+        assert_eq!(list_ranges(archive).await, [(1, 9), (step_s + 10, step_s + 15), (40, 50)]);
+        for time_s in [9, step_s + 12, 40, 45] {
+            assert_eq!(verify_time(archive, Some(time_s)).await, Ok((time_s, 1)));
+        }
+    }
+}
+
+#[tokio::test]
+async fn refuses_a_time_of_a_stop_that_has_ended_while_the_clocks_were_behind() {
+    let store = BackupStore::new_in_memory();
+    let archive = &Archive::create(&store, 1).await.unwrap();
+    let mut stamps = create_stamps((5000..=5010).chain(5040..=5050), 1);
+    stamps[11..15].iter_mut().for_each(|stamp| stamp.unix_time_us -= 3_600_000_000);
+    write_chain(archive, 1, &stamps[..=10], &[5000]).await;
+    archive.record_stop(1_440_000_000).await.unwrap();
+    write_chain(archive, 1, &stamps[10..15], &[]).await;
+    assert_eq!(verify_time(archive, Some(5005)).await, Ok((5005, 1)), "the archive ends with the wrong clocks");
+    write_chain(archive, 1, &stamps[14..], &[]).await;
+    assert_mentions(verify_time(archive, Some(5020)).await, &["cannot restore"]);
+    assert_eq!(list_ranges(archive).await, [(5001, 5010), (5044, 5050)]);
+}
+
+#[tokio::test]
+async fn retention_deletes_the_staging_files_that_a_power_loss_has_left() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = BackupStore::open(directory.path().to_str().unwrap()).unwrap();
+    let archive = &Archive::create(&store, 1).await.unwrap();
+    write_chain(archive, 1, &create_stamps(0..=20, 1), &[0, 12]).await;
+    let segment = archive.list_segments(ShardId(1), 0..=u64::MAX).await.unwrap()[3];
+    std::fs::write(directory.path().join(segment.get_name(ShardId(1)) + "#1"), "").unwrap();
+    enforce_retention(archive, 5).await.unwrap();
+    assert_eq!(archive.list_log_directories(ShardId(1)).await.unwrap(), [1]);
+}
+
+#[tokio::test]
+#[should_panic(expected = "a listed time cannot be restored")]
+async fn known_issue_listed_times_exclude_those_of_an_object_with_changed_bytes() {
+    let store = BackupStore::new_in_memory();
+    let archive = &Archive::create(&store, 1).await.unwrap();
+    write_chain(archive, 1, &create_stamps(0..=5, 1), &[0]).await;
+    let name = archive.list_segments(ShardId(1), 0..=u64::MAX).await.unwrap()[3].get_name(ShardId(1));
+    let mut contents = store.read_object(&name).await.unwrap().unwrap().to_vec();
+    contents[0] ^= 1;
+    store.put_archive_object(&name, contents.into(), WriteMode::Replace).await.unwrap();
+    for (_, last_time_s) in list_ranges(archive).await {
+        assert!(verify_time(archive, Some(last_time_s)).await.is_ok(), "a listed time cannot be restored");
+    }
 }
 
 #[tokio::test]

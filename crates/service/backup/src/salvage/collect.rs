@@ -17,7 +17,7 @@ use kenvat_storage::{FileSystem, OverlayFileSystem, Storage, StorageOptions};
 use serde::{Deserialize, Serialize};
 
 use crate::counters::apply_operations;
-use crate::manifest::{Part, convert_to_unix_time_s};
+use crate::manifest::{Part, PartList, convert_to_unix_time_s};
 use crate::parts::PartWriter;
 use crate::{BackupStore, Progress};
 
@@ -70,6 +70,10 @@ pub(super) struct ReplicaCopy {
 impl NodeCopy {
     pub fn replica_count(&self) -> usize {
         self.replicas.len()
+    }
+
+    pub(crate) fn list_parts(&self) -> Vec<PartList<'_>> {
+        self.replicas.iter().map(|replica| (replica.id, replica.shard, &replica.parts[..])).collect()
     }
 }
 

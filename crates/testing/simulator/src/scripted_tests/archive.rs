@@ -7,23 +7,28 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::try_join_all;
 use kenvat_backup::BackupStore;
+use kenvat_backup::archive::{ArchiveOptions, start_archive};
 use kenvat_interface::Decode;
+use kenvat_protocol::Timestamp;
 use kenvat_protocol::operator::ControlRequest;
+use kenvat_protocol::problem::ProblemKind;
+use kenvat_protocol::status::Metric;
 use rand::seq::IndexedRandom;
 
 use super::membership::send_control_request;
-use super::restore::{audit_ledgers, run_after_restore_to_time};
+use super::restore::{audit_ledgers, run_after_restore_to_time, run_after_restore_with_options};
 use super::simulate_script_with_options;
 use crate::RunOptions;
 use crate::archive::SimulatedArchive;
 use crate::client::Object;
+use crate::cluster::Cluster;
 use crate::configuration::ADMIN_TOKEN;
 use crate::faults::FaultInjector;
 use crate::monitor::MAX_TIME_ERROR;
 use crate::scenario::set_up_workloads;
 use crate::simulation::Simulation;
 use crate::violation::Result;
-use crate::workload::Account;
+use crate::workload::{Account, Workload};
 
 /// Checker `n` sends stream `n` to the next one.
 const CHECKER_COUNT: usize = 3;
@@ -157,8 +162,144 @@ fn archive_without_gap(seed: u64, script: impl AsyncFnOnce(&Simulation, &BackupS
     });
     assert_eq!(report.violation, None, "seed {seed}");
     let (store, times_s) = result.expect("the script has ended");
-    assert!(times_s.windows(2).all(|pair| pair[1] <= pair[0] + 1), "the archive has a gap: seed {seed}, {times_s:?}");
+    assert_no_gap(seed, &times_s);
     (store, times_s)
+}
+
+fn assert_no_gap(seed: u64, times_s: &[u64]) {
+    assert!(times_s.windows(2).all(|pair| pair[1] <= pair[0] + 1), "the archive has a gap: seed {seed}, {times_s:?}");
+}
+
+fn create_options(node_count: usize) -> RunOptions {
+    RunOptions { node_count: Some(node_count), has_archive: true, ..RunOptions::default() }
+}
+
+#[test]
+fn shards_that_a_restored_cluster_adds_leave_no_gap() {
+    let (store, _) = archive_without_gap(0, async |_, _| {});
+    run_after_restore_with_options(&create_options(3), 0, &store, None, async |simulation| {
+        let mut archive = SimulatedArchive::new(simulation);
+        archive.queue_sizes_bytes = &[1 << 20];
+        let add_shards = async {
+            archive.start(None).await?;
+            simulation.sleep(Duration::from_secs(6)).await;
+            send_control_request(simulation, ControlRequest::GrowShards { shard_count: 11 }).await;
+            simulation.sleep(Duration::from_secs(10)).await;
+            archive.wait_until_current().await
+        };
+        archive.run_beside(add_shards).await?;
+        assert_no_gap(0, &archive.list_restorable_times_s().await?);
+        archive.verify_cuts().await
+    });
+}
+
+const LONG_INTERVAL_S: u64 = 20;
+
+/// Like [`archive_without_gap`], with a long interval, near whose start `script` begins.
+fn archive_long_intervals(seed: u64, script: impl AsyncFnOnce(&Simulation, &Workload<'_>) -> Result) {
+    let report = simulate_script_with_options(&create_options(3), seed, async |simulation| {
+        let (workloads, mut archive) = (set_up_workloads(simulation).await?, SimulatedArchive::new(simulation));
+        archive.queue_sizes_bytes = &[1 << 20];
+        let set_interval = async |interval_s| {
+            let options = ArchiveOptions { interval_s: Some(interval_s), ..ArchiveOptions::default() };
+            start_archive(simulation, &archive.store, options).await.unwrap();
+        };
+        let run_script = async {
+            archive.start(None).await?;
+            archive.wait_until_current().await?;
+            set_interval(LONG_INTERVAL_S as u32).await;
+            simulation.wait_until(|cluster| cluster.get_true_time_us() / 1_000_000 % LONG_INTERVAL_S == 1).await;
+            script(simulation, &workloads[0]).await?;
+            simulation.sleep(Duration::from_secs(8)).await;
+            // A short interval only shortens the wait for the next restorable time.
+            set_interval(1).await;
+            simulation.sleep(Duration::from_secs(12)).await;
+            archive.wait_until_current().await
+        };
+        archive.run_beside(run_script).await?;
+        let ranges = archive.list_ranges().await?;
+        assert_eq!(ranges.len(), 1, "the archive has a gap: seed {seed}, {ranges:?}");
+        archive.verify_cuts().await
+    });
+    assert_eq!(report.violation, None, "seed {seed}");
+}
+
+/// The logs keep less than the load writes in one interval, but more than in a failover. The smallest simulated ones do not.
+#[test]
+fn failover_late_in_a_long_interval_leaves_no_gap() {
+    for seed in 0..2 {
+        archive_long_intervals(seed, async |simulation, workload| {
+            assert!(simulation.configuration.worker_options.storage.max_log_bytes > 1 << 20, "seed {seed}");
+            simulation.load_end.set(simulation.now() + Duration::from_secs(LONG_INTERVAL_S - 4));
+            let stop_node = async {
+                simulation.sleep(Duration::from_secs(LONG_INTERVAL_S - 5)).await;
+                simulation.cluster.borrow_mut().stop_node(seed as usize, true);
+            };
+            let open_offer_count = Cell::new(0);
+            futures::join!(workload.run_load(&open_offer_count), stop_node).0
+        });
+    }
+}
+
+/// Each new replica starts from a snapshot, and leads within the same interval.
+#[test]
+fn replacement_of_nodes_leaves_no_gap() {
+    for seed in 0..3 {
+        archive_long_intervals(seed, async |simulation, _| {
+            for node_index in 0..2 {
+                simulation.cluster.borrow_mut().add_node();
+                simulation.wait_until(|cluster| cluster.nodes[3 + node_index].is_running()).await;
+                simulation.sleep(Duration::from_secs(2)).await;
+                let node = simulation.cluster.borrow().nodes[node_index].id.expect("the node has joined");
+                let map_version = simulation.cluster.borrow().find_newest_map().expect("nodes are running").version;
+                send_control_request(simulation, ControlRequest::SetDraining { node, is_draining: true, map_version })
+                    .await;
+                let is_drained = |cluster: &Cluster| {
+                    let placements = &cluster.find_newest_map().expect("nodes are running").placements;
+                    placements.iter().flat_map(|placement| placement.members()).all(|worker| worker.node() != node)
+                };
+                simulation.wait_until(is_drained).await;
+            }
+            Ok(())
+        });
+    }
+}
+
+/// Returns the largest lag that a running worker reports, and whether any has the archive's alarm.
+fn get_reported_lag(simulation: &Simulation) -> (Duration, bool) {
+    let statuses = Vec::from_iter(simulation.cluster.borrow().iter_workers().map(|(_, worker)| worker.get_status()));
+    let lag_us = statuses.iter().map(|status| status.metrics.get_value(Metric::ArchiveLagMicroseconds)).max();
+    let mut alarms = statuses.iter().flat_map(|status| &status.alarms);
+    (Duration::from_micros(lag_us.unwrap_or(0)), alarms.any(|alarm| alarm.kind == ProblemKind::ArchiveBehind))
+}
+
+#[test]
+fn lag_includes_the_shards_without_a_leader() {
+    archive_without_gap(0, async |simulation, _| {
+        for node_index in 0..3 {
+            let cluster = &mut *simulation.cluster.borrow_mut();
+            cluster.stop_node(node_index, true);
+            cluster.nodes[node_index].stopped_until = Timestamp(cluster.now.0 + 21_000_000);
+        }
+        simulation.sleep(Duration::from_secs(20)).await;
+        let (lag, has_alarm) = get_reported_lag(simulation);
+        assert!(lag > Duration::from_secs(15) && has_alarm, "the lag is {lag:?}");
+    });
+}
+
+#[test]
+fn lag_does_not_fall_when_every_leader_changes_during_an_outage_of_the_store() {
+    archive_without_gap(0, async |simulation, store| {
+        store.simulate_outage(true);
+        simulation.sleep(Duration::from_secs(15)).await;
+        for node_index in 0..4 {
+            simulation.cluster.borrow_mut().nodes[node_index].paused_until = simulation.now() + Duration::from_secs(2);
+            simulation.sleep(Duration::from_secs(4)).await;
+        }
+        let (lag, _) = get_reported_lag(simulation);
+        assert!(lag > Duration::from_secs(25), "the lag is {lag:?}");
+        store.simulate_outage(false);
+    });
 }
 
 #[test]
@@ -243,6 +384,18 @@ fn two_crashes_in_an_outage_of_the_store_leave_no_gap() {
             simulation.cluster.borrow_mut().stop_node(node_index, true);
         }
         simulation.sleep(Duration::from_secs(10)).await;
+        store.simulate_outage(false);
+    });
+}
+
+#[test]
+#[should_panic(expected = "the archive has a gap")]
+fn known_issue_restart_of_all_replicas_in_an_outage_of_the_store_leaves_no_gap() {
+    archive_without_gap(1, async |simulation, store| {
+        store.simulate_outage(true);
+        simulation.sleep(Duration::from_secs(30)).await;
+        (0..4).for_each(|node_index| simulation.cluster.borrow_mut().stop_node(node_index, true));
+        simulation.sleep(Duration::from_secs(5)).await;
         store.simulate_outage(false);
     });
 }

@@ -106,10 +106,20 @@ pub(super) fn run_after_restore_to_time(
     to_time_us: Option<u64>,
     script: impl AsyncFnOnce(&Simulation) -> Result,
 ) {
-    let (settings, _) = block_on(read_restore_settings(store)).unwrap();
     let options = RunOptions { node_count: Some([3, 5][seed as usize % 2]), ..RunOptions::default() };
+    run_after_restore_with_options(&options, seed, store, to_time_us, script);
+}
+
+pub(super) fn run_after_restore_with_options(
+    options: &RunOptions,
+    seed: u64,
+    store: &BackupStore,
+    to_time_us: Option<u64>,
+    script: impl AsyncFnOnce(&Simulation) -> Result,
+) {
+    let (settings, _) = block_on(read_restore_settings(store)).unwrap();
     let (engine, restore) = (Simulator::default().engine.clone(), Some(settings));
-    let simulation = Simulation::new_with_restore(seed, &options, engine, restore);
+    let simulation = Simulation::new_with_restore(seed, options, engine, restore);
     simulation.cluster.borrow_mut().nodes.iter_mut().for_each(|node| node.clock_offset_us = RESTORE_DELAY_US);
     simulation.load_end.set(Timestamp::ZERO);
     simulation
