@@ -97,6 +97,13 @@ struct Account {
     has_unwritten_counters: bool,
 }
 
+impl Account {
+    #[inline]
+    fn get_status(&self) -> AccountStatus {
+        self.quotas.as_ref().map_or(AccountStatus::Enabled, |custom| custom.0.get_status())
+    }
+}
+
 /// A write-back cache that keeps every account it has read. Only the operator creates accounts, which bounds it.
 pub struct Accounts {
     /// The defaults of the running version, and those with the operator's changes.
@@ -275,7 +282,7 @@ impl Accounts {
         let Some(record) = self.accounts.get(&account) else {
             return self.read_account(account, state).and_then(|()| self.read_status(account, state));
         };
-        Ok(record.quotas.as_ref().map_or(AccountStatus::Enabled, |custom| custom.0.get_status()))
+        Ok(record.get_status())
     }
 
     /// Replaces the overrides of the loaded `account`.
@@ -482,7 +489,10 @@ impl Accounts {
         for id in self.dirty_accounts.drain(..) {
             let account = self.accounts.get_mut(&id).expect("a dirty account is loaded");
             account.is_dirty = false;
-            account.stored_size.record_size(id, account.usage.get_billed_bytes(id), time_us, batch);
+            // Nobody could free the registrations that a deleted account leaves behind.
+            let is_deleted = matches!(account.get_status(), AccountStatus::Deleted { .. });
+            let billed_bytes = if is_deleted { 0 } else { account.usage.get_billed_bytes(id) };
+            account.stored_size.record_size(id, billed_bytes, time_us, batch);
             account.disk_usage = account.usage.disk;
             // The ledgers' heaps are counted for the accounts that grew them.
             let mut granted_bytes = 0;

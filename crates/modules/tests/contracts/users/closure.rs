@@ -8,7 +8,10 @@ use kenvat_interface::{
 use kenvat_kernel::restore::build_final_batch;
 use kenvat_modules::{COUNTER, SWAP_AGENT};
 use kenvat_protocol::ShardId;
-use kenvat_protocol::tables::{ACCEPTED_LOSSES, create_key};
+use kenvat_protocol::codec::decode_value;
+use kenvat_protocol::state::StateKey;
+use kenvat_protocol::tables::{ACCEPTED_LOSSES, STORED_SIZES, create_key};
+use kenvat_protocol::usage::NO_VAT;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
@@ -344,6 +347,11 @@ fn heir_of_a_ledger_pays_for_its_journals_and_its_metadata() -> Result {
             assert_eq!(vat_count, expected_vat_count);
         }
         market.run_until_idle();
+        let issuer_key = StateKey::new(STORED_SIZES, [market.get_vat_id(issuer).0, NO_VAT, u64::MAX]);
+        for shard in market.cluster().shard_ids() {
+            let billed_bytes = market.cluster().get_state(shard).values.get(&issuer_key).map(|size| decode_value(size));
+            assert_eq!(billed_bytes.transpose().unwrap().unwrap_or(0_u64), 0, "shard {shard} bills the deleted issuer");
+        }
         let ledgers = list_items::<ListedLedger>(&mut market, administration, "list_ledgers");
         let heir_id = market.get_vat_id(last_heir).0;
         assert_eq!(Vec::from_iter(ledgers.iter().map(|ledger| ledger.account)), [heir_id; 2]);
