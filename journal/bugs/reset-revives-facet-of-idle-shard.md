@@ -11,4 +11,4 @@
 **Cost.** If only some shards were ahead, the others' references that expire within that lead end too. It takes effect at `finalize-upgrade`. Between the restart and the command, an idle
 shard still has only its own time, and so has one that is unavailable during the command.
 
-**Test.** `reference_that_has_expired_on_one_shard_stays_expired_on_an_idle_one`.
+**Test.** `reference_that_has_expired_on_one_shard_stays_expired_on_an_idle_one`. `known_issue_idle_shard_keeps_a_reference_expired_between_a_restart_and_the_reset` shows what remains.

@@ -246,3 +246,22 @@ fn size_that_changes_while_the_clocks_are_ahead_is_billed_from_the_reset() {
         assert!(hourly_bytes.abs_diff(journal_count * JOURNAL_BYTES) < JOURNAL_BYTES / 100, "{hourly_bytes}");
     }
 }
+
+/// See `journal/bugs/reset-revives-facet-of-idle-shard.md`.
+#[test]
+#[should_panic(expected = "the call must fail")]
+fn known_issue_idle_shard_keeps_a_reference_expired_between_a_restart_and_the_reset() {
+    let mut market = Market::default();
+    let (purse, idle_home) = (market.open_ledger(UNITS).treasury, market.create_account("bob"));
+    let (idle_shard, expiry_us) = (market.get_vat_id(idle_home).shard(), market.get_time_us() + 3_600_000_000);
+    let expiring_purse = market.attenuate(purse, None, Some(expiry_us)).unwrap();
+    let passed_purse = market.share_reference(expiring_purse, idle_home).unwrap();
+    market.cluster().stop_shard(idle_shard);
+    market.cluster().set_clock_offset(TWO_DAYS_US);
+    market.advance_time(MINUTE);
+    assert!(market.call::<u64>(expiring_purse, "get_balance", &NoArguments).is_err());
+
+    market.cluster().set_clock_offset(0);
+    market.cluster().start_shard(idle_shard);
+    assert_error(market.call::<u64>(passed_purse, "get_balance", &NoArguments), Status::Forbidden, "expired");
+}
