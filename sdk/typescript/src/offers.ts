@@ -48,9 +48,9 @@ export class OfferGroups {
 
   /** Returns the offers of the group that `offer` completes, in their order of arrival. An offer without a group is returned alone. */
   addOffer(offer: Offer): Offer[] | undefined {
-    const { account, group, subject } = offer;
+    const { account, group, subject, token_id } = offer;
     if (!group) return [offer];
-    const key = `${account} ${group.id} ${group.size}${subject === undefined ? "" : ` ${subject}`}`;
+    const key = `${account} ${token_id} ${group.id} ${group.size}${subject === undefined ? "" : ` ${subject}`}`;
     const members = [...(this.members.get(key) ?? []), offer];
     this.members.set(key, members);
     this.keys.set(offer.id, key);

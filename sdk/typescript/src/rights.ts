@@ -82,6 +82,8 @@ export interface Offer {
   subject?: string;
   min_fill?: bigint;
   group?: Group;
+  /** Distinguishes the groups of restricted tokens without a `subject`. Other offers have none. */
+  token_id?: bigint;
 }
 
 export type CloseReason = "cancelled" | "expired";

@@ -123,6 +123,8 @@ pub struct OfferView {
     pub subject: Option<String>,
     pub min_fill: Option<u64>,
     pub group: Option<Group>,
+    /// Distinguishes the groups of restricted tokens without a `subject`. Other offers have none.
+    pub token_id: Option<u64>,
 }
 
 /// Why an offer ended without its agent's decision.

@@ -7,8 +7,8 @@ use alloc::vec::Vec;
 use crate::rights::{Group, Offer, OfferId, reject_offer};
 use crate::{Decode, Decoder, Encode, Encoder, Result};
 
-/// The account, the subject, and the id and the size of the group.
-type GroupKey = (u64, Option<String>, u64, u32);
+/// The account, the subject, the token, and the id and the size of the group.
+type GroupKey = (u64, Option<String>, Option<u64>, u64, u32);
 
 /// The offers whose group is not complete yet.
 #[derive(Default)]
@@ -21,7 +21,7 @@ impl OfferGroups {
     /// Returns the offers of the group that `offer` completes, in their order of arrival. An offer without a group is returned alone.
     pub fn add_offer(&mut self, offer: Offer) -> Option<Vec<Offer>> {
         let Some(Group { id, size }) = offer.group else { return Some(alloc::vec![offer]) };
-        let (key, offer_id) = ((offer.account, offer.subject.clone(), id, size), offer.id);
+        let (key, offer_id) = ((offer.account, offer.subject.clone(), offer.token_id, id, size), offer.id);
         self.keys.insert(offer_id, key.clone());
         let members = self.members.entry(key).or_default();
         members.push(offer);

@@ -1,8 +1,8 @@
 //! Lists the open offers of one account, for its home.
 
 use kenvat_interface::{OfferId, OfferInfo};
-use kenvat_protocol::AccountId;
 use kenvat_protocol::state::StateError;
+use kenvat_protocol::{AccountId, HashSet};
 use kenvat_shard_state::Host;
 
 use crate::Escrow;
@@ -12,23 +12,33 @@ use crate::operation::Operation;
 pub type OfferPosition = (u64, OfferId);
 
 impl Escrow {
-    /// The result can still be true for an offer whose end has not committed.
-    pub fn may_have_offers(&self, account: AccountId) -> bool {
-        self.offers.get_usage(account) > 0
+    /// Returns those of `owner` and the deleted accounts whose heir it is that have offers. An offer counts until its end has committed.
+    pub fn list_offering_accounts(&self, owner: AccountId, host: &mut dyn Host) -> Result<Vec<AccountId>, StateError> {
+        let mut accounts = Vec::new();
+        for account in self.offers.usage.iterate_accounts() {
+            if host.resolve_heir(account)? == owner {
+                accounts.push(account);
+            }
+        }
+        Ok(accounts)
     }
 
-    /// Describes the offers of `account` from `first` on, until they weigh `max_weight`. Returns the position of the next.
+    /// Describes the own and the inherited offers of `account` from `first` on, until they weigh `max_weight`. Returns the position of the next.
     pub fn list_account_offers(
         &mut self,
         (account, first): (AccountId, OfferPosition),
         max_weight: usize,
         host: &mut dyn Host,
     ) -> Result<(Vec<OfferInfo>, Option<OfferPosition>), StateError> {
-        let mut positions = self.offers.archive.read_account_positions(account, first, max_weight + 1, host)?;
-        positions.extend(self.offers.resident.iterate_account_positions(account).filter(|&position| position >= first));
-        if positions.len() > max_weight + 1 {
-            positions.select_nth_unstable(max_weight);
-            positions.truncate(max_weight + 1);
+        let (accounts, mut positions) = (HashSet::from_iter(self.list_offering_accounts(account, host)?), Vec::new());
+        positions
+            .extend(self.offers.resident.iterate_account_positions(&accounts).filter(|&position| position >= first));
+        for &account in &accounts {
+            positions.extend(self.offers.archive.read_account_positions(account, first, max_weight + 1, host)?);
+            if positions.len() > max_weight + 1 {
+                positions.select_nth_unstable(max_weight);
+                positions.truncate(max_weight + 1);
+            }
         }
         positions.sort_unstable();
         let (mut infos, mut next_position, mut weight) = (Vec::new(), None, 0);

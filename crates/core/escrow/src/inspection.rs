@@ -18,10 +18,11 @@ const MAX_PAGE_FUEL: u64 = 20_000_000;
 const READ_OFFER_COUNT: usize = 64;
 const SORTED_ID_FUEL: u64 = 200;
 
-fn is_selected(offer: &Offer, filter: &OfferFilter) -> bool {
+/// `owner` is the account of `offer`, or the heir of a deleted one.
+fn is_selected(offer: &Offer, owner: AccountId, filter: &OfferFilter) -> bool {
     let ledgers = [offer.get_give_ledger().0, offer.get_want_ledger().0];
     filter.ledger.is_none_or(|ledger| ledgers.contains(&VatId(ledger).get_ledger_vat().0))
-        && filter.account.is_none_or(|account| account == offer.account.0)
+        && filter.account.is_none_or(|account| account == offer.account.0 || account == owner.0)
         && filter.agent.is_none_or(|agent| agent == offer.agent.vat.0)
 }
 
@@ -131,7 +132,7 @@ impl Operation<'_> {
             if weight >= MAX_PAGE_ENTRY_COUNT || is_exhausted {
                 return Ok(Page { next: Some(stored.offer.id), ..page });
             }
-            if is_selected(&stored.offer, filter) {
+            if is_selected(&stored.offer, self.host.resolve_heir(stored.offer.account)?, filter) {
                 weight += stored.get_weight() as usize;
                 page.entries.push(self.create_info(stored.offer)?);
             }

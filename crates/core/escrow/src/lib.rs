@@ -23,6 +23,7 @@ mod paused_agents;
 mod postponed;
 mod settlement;
 mod store;
+mod surplus_items;
 mod time_reset;
 mod wasm_ledger;
 

@@ -36,6 +36,7 @@ struct BorrowedView<'a> {
     subject: Option<&'a str>,
     min_fill: Option<u64>,
     group: Option<Group>,
+    token_id: Option<u64>,
 }
 
 impl Offer {
@@ -89,16 +90,18 @@ impl Operation<'_> {
             check: AwaitedCheck::None,
             user: None,
         };
-        Ok(self.add_offer(&message, offer, origin)?)
+        Ok(self.add_offer(&message, offer, origin, 0)?)
     }
 
     /// Opens an offer, or declines it. `origin` is the time and the `is_delegated` that a Wasm ledger of 0.3.0 has sent.
+    /// `age_us` is how long the offer has waited in this escrow, which counts towards its timeout.
     #[inline]
     pub fn add_offer(
         &mut self,
         message: &Message,
         offer: FundedOffer,
         origin: Option<(u64, bool)>,
+        age_us: u64,
     ) -> Result<(), StateError> {
         let FundedOffer { id, hold, terms, is_delegated, has_journal, cut_number, check: _, user } = offer;
         let [Reference::Object(agent), Reference::Object(destination)] = &message.references[..] else {
@@ -108,7 +111,7 @@ impl Operation<'_> {
         let (account, origin) = (message.account.0, origin.or(is_delegated.then_some((self.time_us, true))));
         let extension = OfferExtension::from_terms(&terms, user);
         let Terms { give, want, data, deadline_us, timeout_us, is_cancellable, min_fill, group } = terms;
-        let timeout_start_us = self.time_us.saturating_add(self.host.get_max_clock_lag_us());
+        let timeout_start_us = self.time_us.saturating_add(self.host.get_max_clock_lag_us()).saturating_sub(age_us);
         let timeout_deadline_us = timeout_start_us.saturating_add(timeout_us.unwrap_or(u64::MAX));
         let offer = Offer {
             id,
@@ -122,7 +125,8 @@ impl Operation<'_> {
             want,
             data,
             deadline_us: deadline_us.unwrap_or(u64::MAX).min(timeout_deadline_us),
-            steady_deadline_us: timeout_us.map(|timeout_us| self.host.get_steady_time_us().saturating_add(timeout_us)),
+            steady_deadline_us: timeout_us
+                .map(|timeout_us| self.host.get_steady_time_us().saturating_sub(age_us).saturating_add(timeout_us)),
             is_refusal_sent: false,
             is_agent_deleted: false,
             has_journal,
@@ -152,6 +156,7 @@ impl Operation<'_> {
             subject: offer.get_subject(),
             min_fill,
             group,
+            token_id: offer.extension.as_ref().and_then(|extension| extension.get_token_id()),
         };
         let call = Call::new(offer.get_agent_target(), offer.get_agent_method(), &(NEXT_REFERENCE, view, &offer.data));
         let call = call.with_object(ObjectReference::new(self.escrow.id, ROOT_OBJECT));

@@ -226,7 +226,7 @@ impl Operation<'_> {
         let paused_agent = postponed.paused_agents.find_paused_agent(&message, self.host);
         match check {
             Check::Done { is_revoked } if is_first && paused_agent.is_none() => {
-                return self.add_checked_offer(message, offer, is_revoked);
+                return self.add_checked_offer(message, offer, is_revoked, 0);
             }
             _ if postponed.contains_offer(offer.id) => {
                 self.refund_unopened_offer(&message, &offer, ID_COLLISION_REASON);
@@ -238,7 +238,7 @@ impl Operation<'_> {
                     self.escrow.postponed.paused_agents.insert_offer(agent, slot, self.host);
                 }
             }
-            Check::Done { is_revoked } if is_first => return self.add_checked_offer(message, offer, is_revoked),
+            Check::Done { is_revoked } if is_first => return self.add_checked_offer(message, offer, is_revoked, 0),
             _ => {
                 let reason = "declined: too many of the account's offers wait for the shards of their destinations, or for \
                     upgrades of their agents; retry later";
@@ -304,11 +304,12 @@ impl Operation<'_> {
         mut message: Message,
         offer: FundedOffer,
         is_revoked: bool,
+        age_us: u64,
     ) -> Result<(), StateError> {
         if is_revoked && let Some(Reference::Object(destination)) = message.references.last_mut() {
             disable_destination(destination);
         }
-        self.add_offer(&message, offer, None)
+        self.add_offer(&message, offer, None, age_us)
     }
 
     fn refund_unopened_offer(&mut self, add: &Message, offer: &FundedOffer, reason: &str) {
@@ -323,9 +324,11 @@ impl Operation<'_> {
 
     /// Runs a message whose check is done.
     fn resume_message(&mut self, slot: Slot) -> Result<(), StateError> {
-        let PostponedMessage { message, offer, check, .. } = self.escrow.postponed.remove_message(slot);
+        let PostponedMessage { message, offer, check, arrival_time_us, .. } =
+            self.escrow.postponed.remove_message(slot);
         if let Some(offer) = offer {
-            return self.add_checked_offer(message, offer, matches!(check, Check::Done { is_revoked: true }));
+            let age_us = self.host.get_steady_time_us().saturating_sub(arrival_time_us);
+            return self.add_checked_offer(message, offer, matches!(check, Check::Done { is_revoked: true }), age_us);
         }
         self.is_resuming = true;
         let result = self.run_method(message);

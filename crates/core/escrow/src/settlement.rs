@@ -121,7 +121,7 @@ impl Operation<'_> {
                 );
             }
         };
-        let (left, right) = match self.check_swap(left_id, right_id, message.sender) {
+        let (left, right) = match self.check_swap(left_id, right_id, message) {
             Ok(offers) => offers,
             Err(failure) => return self.refuse_settlement(message, [left_id, right_id], failure),
         };
@@ -149,13 +149,14 @@ impl Operation<'_> {
         &mut self,
         left_id: OfferId,
         right_id: OfferId,
-        agent: VatId,
+        &Message { sender: agent, account, .. }: &Message,
     ) -> MethodResult<(StoredOffer, StoredOffer)> {
         require!(left_id != right_id, InvalidArgument, "a swap needs two different offers");
         let (left, right) = (self.get_decidable_offer(left_id, agent)?, self.get_decidable_offer(right_id, agent)?);
         check_payout(&left.offer, (right.offer.get_give_ledger(), &right.offer.give), left.offer.give.count())?;
         check_payout(&right.offer, (left.offer.get_give_ledger(), &left.offer.give), right.offer.give.count())?;
         check_groups([&left.offer, &right.offer].into_iter())?;
+        self.charge_surplus_items(account, [(&left.offer, &right.offer.give), (&right.offer, &left.offer.give)])?;
         Ok((left, right))
     }
 
@@ -272,6 +273,11 @@ impl Operation<'_> {
         for (ledger, balance) in &mut settlement.balances {
             require!(balance.is_balanced(), InvalidArgument, "the amounts of ledger {ledger} do not balance");
         }
+        let payouts = settlement.offers.iter().zip(&*allocations);
+        self.charge_surplus_items(
+            message.account,
+            payouts.map(|(stored, allocation)| (&stored.offer, &allocation.payout)),
+        )?;
         Ok(settlement)
     }
 

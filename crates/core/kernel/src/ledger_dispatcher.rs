@@ -3,8 +3,8 @@
 //! A message from a service or an escrow runs when it is delivered. So does a call of this shard's contracts and sessions, until
 //! the slice has no fuel or time left. They then wait in the service's inbox, which serves the accounts in rotation.
 
-use kenvat_ledger::ids::{Owner, get_service_vat};
-use kenvat_protocol::abi::{ATTEST_METHOD, is_delegated_session_id};
+use kenvat_ledger::ids::get_service_vat;
+use kenvat_protocol::abi::ATTEST_METHOD;
 use kenvat_protocol::message::{Message, MessageKind};
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::{CodeHash, Role, ShardId, Timestamp};
@@ -43,7 +43,7 @@ impl LedgerDispatcher<'_, '_> {
             self.charge_fuel(Payer(flow.account, WorkKind::Deliveries), fuel);
         } else if schedule.has_backlog || schedule.remaining_call_fuel == 0 || !has_time {
             schedule.has_backlog = true;
-            self.services.stamp_ledger_call(&mut message, 0, self.context);
+            self.sessions.stamp_waiting_call(&mut message, self.services, self.context)?;
             self.services.vats.deliver_to_inbox(flow.target, message, &mut self.context.as_vat_context())?;
         } else {
             self.run_call(message)?;
@@ -76,11 +76,7 @@ impl LedgerDispatcher<'_, '_> {
             BuiltInObjects { services: self.services, sessions: self.sessions, context: self.context }
                 .intercept_facet_reply(&mut message);
         }
-        let token = if is_delegated_session_id(sender.0) {
-            self.sessions.find_token_id(sender, self.services, self.context)?.unwrap_or(Owner::UNKNOWN_TOKEN)
-        } else {
-            0
-        };
+        let token = self.sessions.take_token_id(&mut message, self.services, self.context)?;
         let ledger = message.receiver().get_ledger_vat();
         let fuel = self.run_message(self.services.shard, token, message)?;
         let Services { vats, ledger_schedule: schedule, .. } = self.services;

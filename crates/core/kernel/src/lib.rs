@@ -23,6 +23,7 @@ mod runtime;
 mod services;
 mod sessions;
 mod shard;
+mod token_stamps;
 mod work_budget;
 
 pub use kenvat_shard_state::{DiskUse, MIN_SHARD_RESERVE_BYTES, Quotas, StorageAllowance};

@@ -6,7 +6,7 @@
 use kenvat_interface::{AccountPurse, PurseId};
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::{AccountId, VatId};
-use kenvat_shard_state::{AccountStatus, Failure, Host};
+use kenvat_shard_state::{Failure, Host};
 
 use crate::LedgerService;
 use crate::call::Call;
@@ -48,7 +48,7 @@ impl LedgerService {
         host: &mut dyn Host,
     ) -> Result<Option<PursePosition>, Failure> {
         let mut operation = Operation::new(self, host);
-        let heir = operation.resolve_heir(account)?;
+        let heir = operation.host.resolve_heir(account)?;
         let (purses, next) = operation.service.store.list_all_account_purses(account, first, limit, operation.host)?;
         let result = operation.sweep_purses((account, heir), &purses, limit);
         operation.finish()?;
@@ -62,7 +62,7 @@ impl LedgerService {
         issuer: AccountId,
         host: &mut dyn Host,
     ) -> Result<AccountId, StateError> {
-        let heir = Operation::new(self, host).resolve_heir(issuer)?;
+        let heir = host.resolve_heir(issuer)?;
         if heir != issuer {
             self.journals.reassign_journal(vat, heir, host)?;
         }
@@ -71,14 +71,6 @@ impl LedgerService {
 }
 
 impl Operation<'_> {
-    /// Returns `account` unless it is deleted, and otherwise the account that now has its purses. Heirs form no cycle.
-    pub fn resolve_heir(&mut self, mut account: AccountId) -> Result<AccountId, StateError> {
-        while let AccountStatus::Deleted { heir } = self.host.get_account_status(account)? {
-            account = heir;
-        }
-        Ok(account)
-    }
-
     /// Fails if the operator has disabled the caller's account, or `purse_account`.
     #[inline]
     pub fn check_accounts_enabled(&mut self, call: &Call, purse_account: AccountId) -> Result<(), Failure> {

@@ -17,6 +17,7 @@ pub mod call_times;
 pub mod conversion;
 mod decoding;
 pub mod destination_check;
+mod diversions;
 mod encoding;
 mod entry;
 pub mod escrow_messages;

@@ -58,6 +58,10 @@ impl OfferExtension {
         if let Some(User::Subject(subject)) = &self.user { Some(subject) } else { None }
     }
 
+    pub fn get_token_id(&self) -> Option<u64> {
+        if let Some(User::Token(id)) = self.user { Some(id) } else { None }
+    }
+
     pub fn get_fills(&self) -> Option<&Fills> {
         if let Some(SettlementRule::Fills(fills)) = &self.rule { Some(fills) } else { None }
     }

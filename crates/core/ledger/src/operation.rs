@@ -190,7 +190,7 @@ impl<'a> Operation<'a> {
             PeerMessage::Revoked(revocation) => self.handle_revoked_destination(revocation),
             PeerMessage::Registration(message) => self.handle_registration_message(origin, account, message)?,
             PeerMessage::Conversion(message) => self.handle_conversion_message(origin, message)?,
-            PeerMessage::Journal(message) => self.handle_journal_message(origin, message)?,
+            PeerMessage::Journal(message) => self.handle_journal_message(origin, account, message)?,
             PeerMessage::Query(message) => self.handle_query_message(origin, account, message)?,
             PeerMessage::Repair(message) => self.handle_repair_message(origin, account, message)?,
             PeerMessage::Settings(settings) => self.adopt_settings(settings, account)?,

@@ -14,7 +14,7 @@ use crate::conversion::read_revocation_time;
 use crate::ids::{Epoch, Facet, HoldKey, Owner, PurseKey, PurseObject};
 use crate::journal::Details;
 use crate::operation::{Operation, create_reply};
-use crate::receipts::{Notice, PaidOffer, PayoutResult, is_receipt_limited};
+use crate::receipts::{Notice, PaidOffer, PayoutResult, find_fill_settlement, is_receipt_limited};
 use crate::settlement::{Apply, Credit, CreditPurpose, Payout, ReceiptRoute, Release, ReleaseOutcome};
 use crate::store::records::put_record;
 use crate::store::{Hold, NewPurse};
@@ -24,6 +24,7 @@ pub type SettlementId = (ShardId, u64);
 
 /// Where a credit goes.
 enum Payee {
+    /// The destination, or the new purse of an earlier fill.
     Named(PurseKey),
     /// The destination is unusable, and the amount is empty.
     Nobody,
@@ -108,8 +109,10 @@ impl Operation<'_> {
                 let Some(hold) = self.service.store.find_hold(id.key, self.host)?.filter(is_releasable) else {
                     return Ok(false);
                 };
-                let details =
-                    Details { memo: receipt.as_ref().and_then(|receipt| receipt.reason.as_deref()), ..details };
+                // The rest of a partly filled offer can return without a settlement of its own.
+                let settlement = if settlement.is_some() { settlement } else { find_fill_settlement(&hold)? };
+                let memo = receipt.as_ref().and_then(|receipt| receipt.reason.as_deref());
+                let details = Details { memo, settlement, ..details };
                 if !awaits_payee {
                     self.record_release(&hold, details)?;
                 }
@@ -218,7 +221,7 @@ impl Operation<'_> {
                 PayoutResult::NewPurse(purse)
             }
             Payee::Withheld(purse) => {
-                let (settings, account) = (self.get_settings(ledger)?, self.resolve_heir(account)?);
+                let (settings, account) = (self.get_settings(ledger)?, self.host.resolve_heir(account)?);
                 self.request_purse_approval(purse, account, None, &settings)?;
                 if self.host.get_format_version() >= FORMAT_VERSION_5 {
                     PayoutResult::Withheld
@@ -249,6 +252,9 @@ impl Operation<'_> {
         let Some(settings) = self.find_settings(destination.vat.get_ledger_vat())? else { return Ok(None) };
         if amount.is_empty() {
             return Ok(Some(Payee::Nobody));
+        }
+        if let Some(purse) = self.find_diversion(credit)? {
+            return Ok(Some(Payee::Named(purse)));
         }
         let partition = object.map_or(0, |object| object.key.get_partition(settings.partition_count()));
         self.create_fallback_purse(
@@ -282,14 +288,15 @@ impl Operation<'_> {
 
     #[cold]
     fn create_fallback_purse(&mut self, credit: &Credit, new_purse: NewPurse) -> Result<Option<Payee>, StateError> {
-        let (ledger, account): (VatId, _) = (new_purse.ledger, self.resolve_heir(credit.account)?);
+        let (ledger, account): (VatId, _) = (new_purse.ledger, self.host.resolve_heir(credit.account)?);
         self.mark_registered(ledger, account)?;
         let owner = Owner { account, token: if credit.is_delegated { Owner::UNKNOWN_TOKEN } else { 0 } };
         match self.service.store.create_purse(new_purse, owner, self.host) {
-            Ok(purse) if account != credit.account || is_receipt_limited(&credit.destination) => {
-                Ok(Some(Payee::Withheld(purse)))
+            Ok(purse) => {
+                self.record_diversion(credit, purse)?;
+                let is_withheld = account != credit.account || is_receipt_limited(&credit.destination);
+                Ok(Some(if is_withheld { Payee::Withheld(purse) } else { Payee::NewPurse(purse) }))
             }
-            Ok(purse) => Ok(Some(Payee::NewPurse(purse))),
             Err(failure) => {
                 failure.into_refusal()?;
                 Ok(self.service.store.open_overflow_purse(new_purse, account, self.host)?.map(Payee::Overflow))

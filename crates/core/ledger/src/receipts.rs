@@ -1,16 +1,16 @@
 //! Sends each receipt once, after every purse that it mentions was credited.
 //!
-//! The receipt of an offer with change, a key, several fills or a fee on a third shard leaves from the shard of its hold. Each shard
-//! that credits a part of it sends a [`Notice`] there. A notice can precede the release, so the hold counts both, and stays until
+//! The receipt of an offer with change, a key, several fills, a journal or a fee on a third shard leaves from the shard of its hold. Each
+//! shard that credits a part of it sends a [`Notice`] there. A notice can precede the release, so the hold counts both, and stays until
 //! nothing is missing. Every other receipt leaves from the shard of its payout.
 
 use std::sync::Arc;
 
 use kenvat_interface::{Amount, Outcome, PurseId, Receipt};
-use kenvat_protocol::codec::{decode_value, encode_value};
+use kenvat_protocol::codec::{Reader, encode_value, write_value};
 use kenvat_protocol::message::{Message, MessageKind, ObjectReference, ReplyTarget};
 use kenvat_protocol::state::StateError;
-use kenvat_protocol::{AccountId, Role, VatId};
+use kenvat_protocol::{AccountId, Role, ShardId, VatId};
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::AmountEncoding;
@@ -49,6 +49,10 @@ pub enum Notice {
     Fee,
     /// The hold has paid this purse, which its journal entry names.
     Payee(Option<PurseId>),
+    /// This shard has [recorded](crate::diversions) the new purse of the offer.
+    Diversion(ShardId),
+    /// From the hold to that shard: the offer has no further payout.
+    DiversionEnded,
 }
 
 /// An offer whose payout this shard has credited.
@@ -73,12 +77,32 @@ struct Settling {
     notice_count: u64,
     payout_result: PayoutResult,
     payee: Option<Option<PurseId>>,
+    /// The shard that has sent [`Notice::Diversion`]. It follows the other fields, and only if it is present.
+    #[serde(skip)]
+    diversion_shard: Option<ShardId>,
 }
 
 impl Settling {
     fn from_hold(hold: &Hold) -> Result<Self, StateError> {
-        Ok(if hold.extension.is_empty() { Self::default() } else { decode_value(&hold.extension)? })
+        if hold.extension.is_empty() {
+            return Ok(Self::default());
+        }
+        let mut reader = Reader::new(&hold.extension);
+        let settling: Self = reader.read_value()?;
+        let diversion_shard = (!reader.remaining().is_empty()).then(|| reader.read_value()).transpose()?;
+        Ok(Self { diversion_shard, ..settling })
     }
+
+    fn encode(&self) -> Vec<u8> {
+        let mut output = encode_value(self);
+        self.diversion_shard.inspect(|shard| write_value(&mut output, shard));
+        output
+    }
+}
+
+/// Returns the settlement of the last fill of `hold`, if it has had one.
+pub fn find_fill_settlement(hold: &Hold) -> Result<Option<SettlementId>, StateError> {
+    Ok(Settling::from_hold(hold)?.settlement)
 }
 
 /// Among the methods that an offer's destination permits, says that its receipt must not have a new purse. A ledger removes this
@@ -153,6 +177,10 @@ impl Operation<'_> {
 
     /// A notice without its hold belongs to a release that is recorded as orphaned.
     pub fn handle_notice(&mut self, id: HoldId, notice: Notice) -> Result<(), StateError> {
+        if let Notice::DiversionEnded = notice {
+            self.delete_diversion(id);
+            return Ok(());
+        }
         let hold = self.service.store.find_hold(id.key, self.host)?;
         let Some(hold) = hold.filter(|hold| hold.offer_id == id.offer_id) else { return Ok(()) };
         let mut settling = Settling::from_hold(&hold)?;
@@ -162,6 +190,8 @@ impl Operation<'_> {
                 (settling.payout_result, settling.notice_count) = (result, settling.notice_count + 1)
             }
             Notice::Payee(purse) => settling.payee = Some(purse),
+            Notice::Diversion(shard) => settling.diversion_shard = Some(shard),
+            Notice::DiversionEnded => unreachable!("that notice needs no hold"),
         }
         self.advance_settling(hold, settling)
     }
@@ -174,8 +204,7 @@ impl Operation<'_> {
         awaits_payee: bool,
         receipt: Option<AwaitedReceipt>,
     ) -> Result<(), StateError> {
-        let settling = Settling::from_hold(&hold)?;
-        let settling = Settling { settlement: settlement.or(settling.settlement), receipt, awaits_payee, ..settling };
+        let settling = Settling { settlement, receipt, awaits_payee, ..Settling::from_hold(&hold)? };
         self.advance_settling(Hold { is_released: true, ..hold }, settling)
     }
 
@@ -186,7 +215,7 @@ impl Operation<'_> {
         spent: &Amount,
         settlement: Option<SettlementId>,
     ) -> Result<(), StateError> {
-        let extension = encode_value(&Settling { settlement, ..Settling::from_hold(&hold)? });
+        let extension = Settling { settlement, ..Settling::from_hold(&hold)? }.encode();
         self.service.store.insert_hold(Hold { amount: hold.amount.saturating_sub(spent), extension, ..hold }, self.host)
     }
 
@@ -196,11 +225,16 @@ impl Operation<'_> {
             self.record_release(&hold, Details { counterparty, offer_key, settlement, ..Details::default() })?;
             settling.awaits_payee = false;
         }
-        let receipt = settling.receipt.take_if(|receipt| receipt.notice_count <= settling.notice_count);
+        let receipt =
+            settling.receipt.take_if(|receipt| receipt.notice_count <= settling.notice_count && !settling.awaits_payee);
         if hold.is_released && !settling.awaits_payee && settling.receipt.is_none() {
             self.service.store.remove_hold_if(hold.key, |_| true, self.host)?;
+            if let Some(shard) = settling.diversion_shard {
+                let id = HoldId { key: hold.key, offer_id: hold.offer_id };
+                self.send_peer(shard, hold.owner.account, PeerMessage::Notice(id, Notice::DiversionEnded));
+            }
         } else {
-            let (is_released, extension) = (hold.is_released, encode_value(&settling));
+            let (is_released, extension) = (hold.is_released, settling.encode());
             self.service.store.modify_hold(
                 hold.key,
                 |hold| (hold.is_released, hold.extension) = (is_released, extension),

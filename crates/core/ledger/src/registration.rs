@@ -99,9 +99,9 @@ impl Operation<'_> {
         self.send_peer(shard, account, PeerMessage::Registration(RegistrationMessage::Request { ledger }));
     }
 
-    /// Repeats this shard's registrations for `ledger`, which its home may have lost.
-    pub fn repeat_registrations(&mut self, ledger: VatId) -> Result<(), StateError> {
-        for (key, _) in self.host.scan_values(StateKey::get_prefix_range(LEDGER_ACCOUNTS, &[ledger.0]), usize::MAX)? {
+    /// Repeats up to `limit` of this shard's registrations for `ledger`, which its home may have lost.
+    pub fn repeat_registrations(&mut self, ledger: VatId, limit: usize) -> Result<(), StateError> {
+        for (key, _) in self.host.scan_values(StateKey::get_prefix_range(LEDGER_ACCOUNTS, &[ledger.0]), limit)? {
             let message = RegistrationMessage::Register { ledger, requester: None };
             self.send_peer(ledger.shard(), AccountId(key.parts[1]), PeerMessage::Registration(message));
         }
@@ -167,7 +167,10 @@ impl Operation<'_> {
                     Ok(settings) => (self.record_registration(settings, account)?, None),
                     Err((ledger, failure)) => (ledger, Some(failure)),
                 };
-                let Some(requester) = requester else { return Ok(()) };
+                let Some(requester) = requester else {
+                    // Only a repetition has no requester, so the home has lost a ledger that it once had.
+                    return failure.map_or(Ok(()), |_| self.freeze_lost_ledger(ledger));
+                };
                 (requester, RegistrationMessage::Result { ledger, failure })
             }
             RegistrationMessage::Result { ledger, failure: Some(failure) } => {

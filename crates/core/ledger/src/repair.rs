@@ -9,15 +9,16 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use kenvat_protocol::state::StateError;
-use kenvat_protocol::tables::{ACCEPTED_LOSSES, create_key};
-use kenvat_protocol::{AccountId, ShardId, Status};
-use kenvat_shard_state::Refusal;
+use kenvat_protocol::tables::{ACCEPTED_LOSSES, LEDGER_SETTINGS, create_key};
+use kenvat_protocol::{AccountId, ShardId, Status, VatId};
+use kenvat_shard_state::{Host, Refusal};
 use serde::{Deserialize, Serialize};
 
+use crate::LedgerService;
 use crate::call::Call;
 use crate::messages::{CreditResult, PeerMessage};
 use crate::operation::Operation;
-use crate::settings::Settings;
+use crate::settings::{Authority, Settings};
 use crate::steps::StepId;
 
 /// A restore skips this many numbers, which exceeds those of any lost turns.
@@ -52,7 +53,38 @@ impl CreditResult {
     }
 }
 
+impl LedgerService {
+    /// Asks the homes of the next `limit` ledgers of this shard, from `first` on, whether they still have them. Returns the next ledger.
+    pub fn check_homes(
+        &mut self,
+        first: VatId,
+        limit: usize,
+        host: &mut dyn Host,
+    ) -> Result<Option<VatId>, StateError> {
+        let range = create_key(LEDGER_SETTINGS, first.0)..=create_key(LEDGER_SETTINGS, u64::MAX);
+        let ledgers = Vec::from_iter(host.scan_values(range, limit + 1)?.iter().map(|(key, _)| VatId(key.parts[0])));
+        let mut operation = Operation::new(self, host);
+        for &ledger in ledgers.iter().take(limit) {
+            if ledger.shard() != operation.shard() {
+                operation.repeat_registrations(ledger, 1)?;
+            }
+        }
+        operation.finish()?;
+        Ok(ledgers.get(limit).copied())
+    }
+}
+
 impl Operation<'_> {
+    /// Stops this shard's debits of a ledger whose home has lost it. No call can lift that freeze, because each would need the home.
+    pub fn freeze_lost_ledger(&mut self, ledger: VatId) -> Result<(), StateError> {
+        let Some(mut settings) = self.find_settings(ledger)?.map(Arc::unwrap_or_clone) else { return Ok(()) };
+        settings.freeze_versions[Authority::Operator as usize] = Some(settings.version);
+        self.store_settings(settings.into());
+        self.abort_calls(ledger);
+        self.probe_calls(ledger);
+        Ok(())
+    }
+
     /// Keeps the numbers of lost turns, which other shards may still use, from naming new calls.
     #[cold]
     pub fn adopt_id_epoch(&mut self) {
@@ -85,7 +117,7 @@ impl Operation<'_> {
                 let ledger = settings.ledger;
                 self.abort_calls(ledger);
                 self.probe_calls(ledger);
-                self.repeat_registrations(ledger)?;
+                self.repeat_registrations(ledger, usize::MAX)?;
                 match self.find_settings(ledger)? {
                     Some(_) => self.adopt_settings(settings, account)?,
                     None => self.send_peer(origin, account, PeerMessage::SettingsConfirmed(ledger, settings.version)),

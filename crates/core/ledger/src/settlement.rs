@@ -176,7 +176,7 @@ impl DecidedOffer<'_> {
     }
 
     /// The right to reply of a keyed offer leads to the key, which is on the hold's shard.
-    fn is_keyed(&self) -> bool {
+    pub fn is_keyed(&self) -> bool {
         self.reply.is_some_and(|reply| reply.vat.role() == Some(Role::Ledger))
     }
 }
@@ -319,7 +319,11 @@ fn add_share(
     let (hold, change) = (offer.get_hold_id(), change.filter(|change| !change.is_empty()));
     let past_fills = offer.get_past_fills();
     let is_whole = change.is_none() && past_fills.is_none() && remainder_count.is_none();
-    let is_direct = is_whole && fee_notice_count == 0 && !offer.is_keyed();
+    let (hold_shard, payout_shard) = (offer.hold.purse.shard(), locate_object(offer.destination));
+    // The receipt must follow the journal's entry of the release, from which `find_outcome` answers.
+    let awaits_entry = offer.has_journal
+        && (hold_shard != payout_shard || payer.is_some_and(|payer| locate_object(payer.destination) != hold_shard));
+    let is_direct = is_whole && fee_notice_count == 0 && !offer.is_keyed() && !awaits_entry;
     let create_receipt = || {
         let total = past_fills.map_or_else(|| Some(payout.clone()), |fills| fills.received.checked_add(payout));
         Box::new(AwaitedReceipt {
@@ -338,7 +342,6 @@ fn add_share(
             receipt: (!is_direct).then(create_receipt),
         },
     };
-    let (hold_shard, payout_shard) = (offer.hold.purse.shard(), locate_object(offer.destination));
     let releases = &mut open_message(messages, hold_shard, number, offer.account).releases;
     let release_index = (hold_shard == payout_shard).then_some(releases.len() as u8);
     releases.push(Release { hold, outcome });

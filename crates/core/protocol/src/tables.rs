@@ -139,6 +139,10 @@ define_tables! {
     KEY_SECRETS = 143;
     /// `[vat, record id, checksum]`: an idempotency key.
     KEY_RECORDS = 144;
+    /// `[account]`: what its agents' settlements have recently added to the stored receipts of keyed offers.
+    SURPLUS_RECEIPT_BYTES = 210;
+    /// `[vat, purse, offer id]` of a hold: the new purse on this shard that gets its offer's payouts.
+    DIVERTED_OFFERS = 211;
     /// `[bucket, record id, checksum]` of the first one: keys that expire together.
     KEY_EXPIRIES = 145;
     /// `[vat, account]`: a time by which the retention of all deleted keys had ended.

@@ -95,6 +95,14 @@ pub trait Host {
         Ok(AccountStatus::Enabled)
     }
 
+    /// Returns `account` unless it is deleted, and otherwise the account that now has its purses. Heirs form no cycle.
+    fn resolve_heir(&mut self, mut account: AccountId) -> Result<AccountId, StateError> {
+        while let AccountStatus::Deleted { heir } = self.get_account_status(account)? {
+            account = heir;
+        }
+        Ok(account)
+    }
+
     /// Returns an account that the operator has disabled or deleted under this leader, and that no earlier call has returned.
     fn poll_disabled_account(&mut self) -> Option<AccountId> {
         None

@@ -265,7 +265,7 @@ fn mint_facets_listeners_and_quotas_work_across_partitions() -> Result {
     [(payer, 76), (payee, 14), (ledger.treasury, 910)]
         .into_iter()
         .for_each(|(purse, units)| market.assert_balance(purse, units));
-    assert_eq!(market.audit_ledger(ledger).purse_count, 4);
+    assert_eq!(market.audit_ledger(ledger).purse_count, 3);
     Ok(())
 }
 

@@ -31,6 +31,9 @@ pub struct Leaders {
 pub struct PayoutList {
     pub blocked_payouts: Vec<OrphanedPayout>,
     pub discarded_payouts: Vec<OrphanedPayout>,
+    /// How many of those each shard has reported, which need not be the home of their ledger.
+    #[serde(skip)]
+    discarded_counts: Vec<(ShardId, u64)>,
 }
 
 impl Leaders {
@@ -90,6 +93,7 @@ impl Leaders {
                 list.discarded_payouts.append(&mut report.discarded);
                 report = self.request_payouts(shard, &request).await?;
             }
+            list.discarded_counts.extend((request.first_index > 0).then_some((shard, request.first_index)));
             list.blocked_payouts.extend(report.blocked);
         }
         Ok(list)
@@ -97,9 +101,8 @@ impl Leaders {
 
     /// Ends the alarms of the discarded payouts in `list`.
     pub async fn acknowledge_payouts(&self, list: &PayoutList) -> Result<()> {
-        for payouts in list.discarded_payouts.chunk_by(|left, right| left.ledger.shard() == right.ledger.shard()) {
-            let request = PayoutRequest { acknowledged_count: payouts.len() as u64, ..PayoutRequest::default() };
-            self.request_payouts(payouts[0].ledger.shard(), &request).await?;
+        for &(shard, acknowledged_count) in &list.discarded_counts {
+            self.request_payouts(shard, &PayoutRequest { acknowledged_count, ..PayoutRequest::default() }).await?;
         }
         Ok(())
     }

@@ -103,9 +103,26 @@ async fn call_that_has_reused_the_number_of_a_forgotten_one_is_delivered() -> Re
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn ledger_discards_the_payouts_whose_holds_were_lost_and_ends_new_offers() -> Result<()> {
+    reconcile_lost_holds(true).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn reconcile_ends_the_alarm_of_payouts_that_another_shard_than_the_home_has_discarded() -> Result<()> {
+    reconcile_lost_holds(false).await
+}
+
+/// The holds are in the treasury if `is_on_home`, and otherwise in a purse on another shard.
+async fn reconcile_lost_holds(is_on_home: bool) -> Result<()> {
     let (fixture, shard, node_indexes) = start_with_remote_shard().await?;
     let agent = fixture.spawn_vat(SDK_FIXTURE, Some(fixture.home.0.vat().shard())).await?;
-    let purse = create_ledger_on_shard(&fixture.home, shard).await?.get_treasury().await?;
+    let home_shard = if is_on_home { shard } else { fixture.home.0.vat().shard() };
+    let mut purse = create_ledger_on_shard(&fixture.home, home_shard).await?.get_treasury().await?;
+    if !is_on_home {
+        let placement = std::collections::BTreeMap::from([("spread", shard.0 - 1)]);
+        purse = purse.0.call_typed("withdraw", &(1000u64, placement)).await?;
+        wait_for_acknowledgments().await;
+    }
+    let purse_id = purse.get_id().await?;
     fixture.home.set_reference("agent", &agent).await?;
     fixture.home.set_reference("purse", &purse.0).await?;
     save_data_copies(&fixture, &node_indexes)?;
@@ -134,7 +151,7 @@ async fn ledger_discards_the_payouts_whose_holds_were_lost_and_ends_new_offers()
     restored.build_admin_command("cluster reconcile").assert_prints("discarded");
     restored.build_admin_command("status").assert_fails_with("`kenvat cluster reconcile --yes`");
     let payout = restored.build_admin_command("cluster reconcile --yes").get_json()?["discarded_payouts"][2].take();
-    assert_eq!([&payout["method"], &payout["holds"]], [&json!("refund"), &json!([[0, 2]])]);
+    assert_eq!([&payout["method"], &payout["holds"]], [&json!("refund"), &json!([[purse_id, 2]])]);
     restored.wait_until_healthy().map(drop)
 }
 

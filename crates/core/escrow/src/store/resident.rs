@@ -11,7 +11,7 @@ use kenvat_interface::OfferId;
 use kenvat_protocol::prefetch::prefetch_value;
 use kenvat_protocol::state::{StateError, StateKey, StateReader, WriteBatch};
 use kenvat_protocol::tables::RESIDENT_OFFERS;
-use kenvat_protocol::{AccountId, HashMap, VatId};
+use kenvat_protocol::{AccountId, HashMap, HashSet, VatId};
 use smallvec::SmallVec;
 
 use super::{StoredOffer, scan_table};
@@ -111,9 +111,9 @@ impl ResidentOffers {
         ids
     }
 
-    /// Returns the deadline and the id of each offer of `account`.
-    pub fn iterate_account_positions(&self, account: AccountId) -> impl Iterator<Item = (u64, OfferId)> {
-        let slots = self.slots.iter().filter(move |slot| slot.account == account && !slot.record.is_empty());
+    /// Returns the deadline and the id of each offer of `accounts`.
+    pub fn iterate_account_positions(&self, accounts: &HashSet<AccountId>) -> impl Iterator<Item = (u64, OfferId)> {
+        let slots = self.slots.iter().filter(|slot| !slot.record.is_empty() && accounts.contains(&slot.account));
         slots.map(|slot| (slot.deadline_us, slot.id))
     }
 

@@ -22,6 +22,11 @@ impl Usage {
         self.weights.get(&account).copied().unwrap_or(0)
     }
 
+    /// Iterates over the accounts whose weight is not 0.
+    pub fn iterate_accounts(&self) -> impl Iterator<Item = AccountId> {
+        self.weights.iter().filter(|&(_, &weight)| weight > 0).map(|(&account, _)| account)
+    }
+
     #[inline]
     pub fn prefetch_weight(&self, account: AccountId) {
         self.weights.get(&account).into_iter().for_each(prefetch_value);

@@ -83,7 +83,13 @@ impl BuiltInObjects<'_, '_> {
             HoldingRequest::Probe(account, kind) => {
                 let has_items = match kind {
                     HoldingKind::Purses => self.read_holdings((account, kind), (0, 0), 0)?.1.is_some(),
-                    HoldingKind::Offers => self.services.escrow.escrow.may_have_offers(account),
+                    HoldingKind::Offers => {
+                        self.charge_work(call, SCAN_COST);
+                        let accounts = self
+                            .services
+                            .call_escrow(self.context, |escrow, host| escrow.list_offering_accounts(account, host))?;
+                        !accounts.is_empty()
+                    }
                 };
                 return Ok(Outcome::Reply(Value::from_data(has_items)));
             }

@@ -159,7 +159,7 @@ impl BuiltInObjects<'_, '_> {
             Stage::ListedPaths => (DIRECTORY, &[0], Some(Stage::ListedAccounts)),
             Stage::ListedAccounts => (ACCOUNT_NAMES, &[0], Some(Stage::ListedLedgers)),
             Stage::ListedLedgers => (LEDGERS, &[0], Some(Stage::Vats)),
-            Stage::Vats => return self.read_ledger_vats(VatId(key_parts[0])),
+            Stage::Vats => return self.read_ledger_vats(VatId(key_parts[0]), VatId(key_parts[1])),
             Stage::Homes => (ACCOUNTS, &[], Some(Stage::Publications)),
             Stage::Publications => (PUBLISHED_REFERENCES, &[], None),
         };
@@ -176,7 +176,20 @@ impl BuiltInObjects<'_, '_> {
         Ok((entries, next.or(next_stage.map(Position::from_stage))))
     }
 
-    fn read_ledger_vats(&mut self, start: VatId) -> Result<(Vec<Entry>, Option<Position>), StateError> {
+    /// Before the first vat, it has the ledger service check the homes of its ledgers from `first_ledger` on.
+    fn read_ledger_vats(
+        &mut self,
+        start: VatId,
+        first_ledger: VatId,
+    ) -> Result<(Vec<Entry>, Option<Position>), StateError> {
+        if start == VatId(0)
+            && self.services.router.is_ledger_native
+            && let Some(ledger) = self
+                .services
+                .call_ledger(self.context, |service, host| service.check_homes(first_ledger, PAGE_RECORD_COUNT, host))?
+        {
+            return Ok((Vec::new(), Some(Position { stage: Stage::Vats, key_parts: [0, ledger.0, 0] })));
+        }
         let vats = self.services.vats.list_vats(start, PAGE_VAT_COUNT + 1, &mut self.context.as_vat_context())?;
         let next = vats.get(PAGE_VAT_COUNT).map(|(vat, _)| Position { stage: Stage::Vats, key_parts: [vat.0, 0, 0] });
         let entries = vats

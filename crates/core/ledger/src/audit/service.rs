@@ -58,7 +58,8 @@ impl AuditHost for ServiceHost<'_> {
         self.host.charge_background_work(SYSTEM_ACCOUNT, SCAN_STEP_COST);
         let convert_totals = |(ledger, totals): (VatId, Totals)| {
             let [purse_total, hold_total] = [totals.purse_total, totals.hold_total].map(u128::cast_signed);
-            let [purse_count, hold_count] = [totals.purse_count, totals.hold_count].map(u64::cast_signed);
+            let [purse_count, hold_count] =
+                [totals.purse_count - totals.facet_count, totals.hold_count].map(u64::cast_signed);
             (ledger, Sums { purse_total, hold_total, purse_count, hold_count })
         };
         let totals = self.store.advance_totals(SCAN_RECORD_COUNT, self.host)?;

@@ -560,7 +560,12 @@ impl ExportDecoder {
         };
         self.key_messages.extend(message.map(|message| (account, message)));
         let offer_key = if let ResultKind::Offer(offer_key) = kind { Some(offer_key) } else { None };
-        let state = KeyState::Pending { offer_key, is_withdrawal: matches!(kind, ResultKind::Withdrawal), is_accepted };
+        let state = KeyState::Pending {
+            offer_key,
+            is_withdrawal: matches!(kind, ResultKind::Withdrawal),
+            is_accepted,
+            item_weight: 0,
+        };
         let record = KeyRecord { fingerprint, owner: account.into(), epoch: UNKNOWN_KEY_EPOCH, retention_us, state };
         self.actions.push_back(Action::Key(id, record, None));
         Ok(())

@@ -143,7 +143,7 @@ impl LedgerService {
         }
         let mut parts = Vec::new();
         for (ledger, ExportedTotals { totals, supply_count, is_partitioned }) in exports {
-            let stored = stored_totals.remove(&ledger).unwrap_or_default();
+            let stored = Totals { facet_count: 0, ..stored_totals.remove(&ledger).unwrap_or_default() };
             if stored != totals {
                 return Ok(Some(Err(format!(
                     "ledger {ledger} has exported {totals:?}, but the shard stores {stored:?}"

@@ -133,10 +133,36 @@ impl Journals {
         Ok(Self { rings: Rings::default(), heads: Heads::default(), expiries: ExpiryQueue::open(state)? })
     }
 
-    /// Enables the journal of `partition`, whose vat is `vat`, at the expense of `issuer`, or changes its maximum age.
+    /// Succeeds if `issuer` has room for those journals of `vats`, which are on this shard, that do not exist yet.
+    pub fn check_space(
+        &mut self,
+        vats: &[VatId],
+        issuer: AccountId,
+        size: JournalSize,
+        host: &mut dyn Host,
+    ) -> Result<(), Failure> {
+        let mut new_count = 0;
+        for &vat in vats {
+            new_count += u64::from(self.rings.find_ring(vat, host)?.is_none());
+        }
+        let (quota, used_bytes) =
+            (host.get_quotas(issuer)?.max_shard_ledger_bytes, host.get_usage(issuer)?.ledger_bytes);
+        require!(
+            size.entry_count.saturating_mul(new_count)
+                <= quota.min(i64::MAX as u64).saturating_sub(used_bytes) / ENTRY_BYTES,
+            QuotaExceeded,
+            "{} entries of {ENTRY_BYTES} bytes in each of {new_count} partitions exceed the issuer's unused \
+             max_shard_ledger_bytes on shard {}, which a nearly full disk also lowers",
+            size.entry_count,
+            vats[0].shard()
+        );
+        Ok(())
+    }
+
+    /// Enables the journal of `vat` at the expense of `issuer`, or changes its maximum age. It checks no quota.
     pub fn configure_journal(
         &mut self,
-        (partition, vat): (u32, VatId),
+        vat: VatId,
         issuer: AccountId,
         size: JournalSize,
         host: &mut dyn Host,
@@ -155,15 +181,6 @@ impl Journals {
             ring.save(host);
             return Ok(());
         }
-        let (quota, used_bytes) =
-            (host.get_quotas(issuer)?.max_shard_ledger_bytes, host.get_usage(issuer)?.ledger_bytes);
-        require!(
-            size.entry_count <= quota.min(i64::MAX as u64).saturating_sub(used_bytes) / ENTRY_BYTES,
-            QuotaExceeded,
-            "{} entries of {ENTRY_BYTES} bytes exceed the issuer's unused max_shard_ledger_bytes in partition {partition}, \
-             which a nearly full disk also lowers",
-            size.entry_count
-        );
         // In a restored shard, the first entry jumps too, because the lost turns may have enabled this journal.
         Ok(self.import_journal(vat, issuer, size, JournalPosition::default(), host)?)
     }

@@ -4,18 +4,22 @@ use std::collections::BTreeSet;
 
 use kenvat_interface::{Amount, EntryKind};
 use kenvat_protocol::state::StateError;
+use kenvat_protocol::versions::FORMAT_VERSION_5;
 use kenvat_protocol::{AccountId, ShardId, VatId};
 use kenvat_shard_state::{Failure, Flow};
 use serde::{Deserialize, Serialize};
 
 use super::entries::{Details, NewEntry};
 use super::rings::JournalSize;
+use crate::call::Call;
 use crate::encoding::EncodedRefusal;
 use crate::ids::{PurseKey, get_service_vat};
 use crate::messages::PeerMessage;
+use crate::methods::Clearance;
 use crate::operation::Operation;
+use crate::policy::Verdict;
 use crate::settings::Settings;
-use crate::steps::Wait;
+use crate::steps::{StepId, Wait};
 use crate::store::require;
 
 /// How often the windows of [`CongestedFlows`] are checked.
@@ -32,8 +36,23 @@ pub struct JournalSettings {
 pub enum JournalMessage {
     /// To the shard of a partition, with its vat.
     Append(VatId, NewEntry),
-    /// To a ledger's home: a partition has no room for the journal that this version of the settings enables.
+    /// To a ledger's home: a partition cannot have the journal that this version of the settings enables.
     Refused(VatId, u64, EncodedRefusal),
+    /// To the shard of the first of its vats, which passes the others on.
+    CheckSpace(SpaceCheck),
+    /// To the ledger's home, from the last shard or the first without room.
+    SpaceChecked(StepId, Option<EncodedRefusal>),
+}
+
+/// Asks the shards of the partitions whether they have room for their journals, before `enable_journal` has any effect.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct SpaceCheck {
+    step: StepId,
+    ledger: VatId,
+    issuer: AccountId,
+    size: JournalSize,
+    /// The unchecked partitions.
+    vats: Vec<VatId>,
 }
 
 /// The flows to the shards of journals for whose windows debits wait.
@@ -137,9 +156,38 @@ impl Operation<'_> {
         }
     }
 
+    /// On the home, returns the wait of `enable_journal` until all shards of its partitions have reported room. They then create their
+    /// journals without a further check, so only what the issuer stores meanwhile can exceed its quota.
+    pub fn check_journal_quotas(
+        &mut self,
+        call: &Call,
+        settings: &Settings,
+        size: JournalSize,
+        clearance: &Clearance<'_>,
+    ) -> Result<Option<Wait>, Failure> {
+        size.check_values()?;
+        let (&Settings { ledger, issuer, .. }, shard) = (settings, self.shard());
+        let (own_vats, vats): (Vec<_>, Vec<_>) = settings.partitions.iter().partition(|vat| vat.shard() == shard);
+        self.service.journals.check_space(&own_vats, issuer, size, self.host)?;
+        let is_checked = vats.is_empty()
+            || matches!(clearance.verdict, Verdict::Approved { .. })
+            || self.host.get_format_version() < FORMAT_VERSION_5;
+        let Some(step) = clearance.step.filter(|_| !is_checked) else { return Ok(None) };
+        self.pass_space_check(SpaceCheck { step, ledger, issuer, size, vats }, call.owner.account, None);
+        Ok(Some(Wait::Clearance))
+    }
+
+    fn pass_space_check(&mut self, check: SpaceCheck, account: AccountId, refusal: Option<EncodedRefusal>) {
+        let (shard, message) = match check.vats.first() {
+            Some(vat) if refusal.is_none() => (vat.shard(), JournalMessage::CheckSpace(check)),
+            _ => (check.ledger.shard(), JournalMessage::SpaceChecked(check.step, refusal)),
+        };
+        self.send_peer(shard, account, PeerMessage::Journal(message));
+    }
+
     /// On the home, enables the journal of the first partition, and puts `size` into the next version of the settings.
     pub fn configure_journal(&mut self, settings: &mut Settings, size: JournalSize) -> Result<(), Failure> {
-        self.service.journals.configure_journal((0, settings.ledger), settings.issuer, size, self.host)?;
+        self.service.journals.configure_journal(settings.ledger, settings.issuer, size, self.host)?;
         settings.partitions.iter().for_each(|vat| self.list_shard(settings.ledger, vat.shard()));
         settings.journal = Some(JournalSettings { size, version: settings.version });
         Ok(())
@@ -152,10 +200,9 @@ impl Operation<'_> {
         else {
             return Ok(());
         };
-        for (partition, vat) in (0..).zip(settings.partitions.iter().copied()).skip(1) {
+        for &vat in &settings.partitions[1..] {
             if vat.shard() == self.shard()
-                && let Err(failure) =
-                    self.service.journals.configure_journal((partition, vat), settings.issuer, size, self.host)
+                && let Err(failure) = self.service.journals.configure_journal(vat, settings.issuer, size, self.host)
             {
                 let message = JournalMessage::Refused(settings.ledger, version, failure.into_refusal()?.into());
                 self.send_peer(settings.ledger.shard(), account, PeerMessage::Journal(message));
@@ -164,11 +211,31 @@ impl Operation<'_> {
         Ok(())
     }
 
-    pub fn handle_journal_message(&mut self, origin: ShardId, message: JournalMessage) -> Result<(), StateError> {
+    pub fn handle_journal_message(
+        &mut self,
+        origin: ShardId,
+        account: AccountId,
+        message: JournalMessage,
+    ) -> Result<(), StateError> {
         match message {
             JournalMessage::Append(vat, entry) => self.service.journals.append_entry(origin, vat, &entry, self.host),
             JournalMessage::Refused(ledger, version, refusal) => {
                 self.fail_setting(ledger, version, refusal.to_refusal())
+            }
+            JournalMessage::CheckSpace(mut check) => {
+                let own_vats = Vec::from_iter(check.vats.extract_if(.., |vat| vat.shard() == self.shard()));
+                let result = self.service.journals.check_space(&own_vats, check.issuer, check.size, self.host);
+                let refusal = result.err().map(Failure::into_refusal).transpose()?;
+                self.pass_space_check(check, account, refusal.map(Into::into));
+                Ok(())
+            }
+            // A new leader repeats the check, so the step may already have taken effect.
+            JournalMessage::SpaceChecked(step, _) if !self.service.steps.is_waiting(step) => Ok(()),
+            JournalMessage::SpaceChecked(step, Some(refusal)) => self.finish_step(step, Err(refusal.to_refusal())),
+            JournalMessage::SpaceChecked(step, None) => {
+                self.service.steps.approve_step(step);
+                self.service.steps.wake_step(step);
+                Ok(())
             }
         }
     }

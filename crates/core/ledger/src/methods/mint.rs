@@ -134,7 +134,9 @@ impl Operation<'_> {
                 *version = is_frozen.then(|| version.unwrap_or(settings.version));
             }
             Setting::Journal { entry_count, max_age_us } => {
-                self.configure_journal(&mut settings, JournalSize { entry_count, max_age_us })?
+                let size = JournalSize { entry_count, max_age_us };
+                return_if_waiting!(self.check_journal_quotas(call, &settings, size, clearance)?);
+                self.configure_journal(&mut settings, size)?
             }
             Setting::Policy(_) | Setting::PolicyExempt(_) if settings.policy.is_none() => {
                 return create_refusal("the ledger has no policy");

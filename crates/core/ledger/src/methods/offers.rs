@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use kenvat_interface::limits::MAX_PAGE_ENTRY_COUNT;
 use kenvat_interface::{
-    Amount, EntryKind, Handle, HoldInfo, OfferId, OfferInfo, OfferState, Outcome, Page, Receipt, SubmittedOffer,
+    Amount, EntryKind, Handle, HoldInfo, OfferId, OfferInfo, OfferState, Outcome, Page, Receipt, SubmittedOffer, Terms,
 };
 use kenvat_protocol::message::{Message, Reference, ReplyTarget};
 use kenvat_protocol::state::StateError;
@@ -21,7 +21,7 @@ use super::{Clearance, Progress, return_if_waiting};
 use crate::call::{Call, Method, Offer, OfferName};
 use crate::conversion::OfferRange;
 use crate::escrow_messages::{EscrowMessage, FundedOffer};
-use crate::ids::{HoldKey, PurseKey, get_escrow_vat};
+use crate::ids::{HoldKey, Owner, PurseKey, get_escrow_vat};
 use crate::journal::Details;
 use crate::offer_extension::User;
 use crate::operation::{Answer, Operation};
@@ -86,7 +86,7 @@ impl Operation<'_> {
         self.service.store.check_hold(hold_key, give, call.owner, self.host)?;
         let must_wait = self.check_outbox(offer.agent.vat.shard(), call.owner.account)?;
         let reply = match key {
-            Some(key) => Some(self.open_offer_key(call, key, hold_key.offer_key)?),
+            Some(key) => Some(self.open_offer_key(call, key, hold_key.offer_key, &offer.terms)?),
             None => call.reply,
         };
         let (offer_id, add) = self.create_hold(call, offer, (source, hold_key), reply, settings)?;
@@ -111,8 +111,16 @@ impl Operation<'_> {
     }
 
     /// Makes `key` pending with `call` as its first waiter, and returns the right to reply that stands for it.
-    fn open_offer_key(&mut self, call: &Call, key: NewKey, offer_key: u64) -> Result<ReplyTarget, Failure> {
-        let state = KeyState::Pending { offer_key: Some(offer_key), is_withdrawal: false, is_accepted: false };
+    fn open_offer_key(
+        &mut self,
+        call: &Call,
+        key: NewKey,
+        offer_key: u64,
+        terms: &Terms,
+    ) -> Result<ReplyTarget, Failure> {
+        let item_weight = self.service.store.check_receipt_quota(terms, call.owner, self.host)?;
+        let state =
+            KeyState::Pending { offer_key: Some(offer_key), is_withdrawal: false, is_accepted: false, item_weight };
         self.store_key(call, key, state)?;
         if let Err(failure) = self.add_waiter(call, key.id) {
             self.service.store.remove_key(key.id, self.host)?;
@@ -158,7 +166,9 @@ impl Operation<'_> {
 
         let (destination, check) = self.resolve_destination(call, offer)?;
         let subject = self.service.store.read_subject(source.facet_key(), owner.account, self.host)?;
-        let token = (terms.group.is_some() && owner.is_delegated()).then_some(owner.token);
+        // Sessions with unknown tokens may belong to different users.
+        let token = if owner.token == Owner::UNKNOWN_TOKEN { call.caller.0 } else { owner.token };
+        let token = (terms.group.is_some() && owner.is_delegated()).then_some(token);
         let add = EscrowMessage::Add(FundedOffer {
             id: offer_id,
             hold: (key.purse.id, key.offer_key),

@@ -226,6 +226,10 @@ impl Steps {
         slots.sort_unstable_by_key(|&slot| steps.get_step(slot).sequence);
         for &slot in &slots {
             steps.index_step(slot);
+            // The lane of a key is in the order of arrival, unlike those that the next loop fills.
+            if let Some(key) = steps.get_step(slot).key.filter(|_| steps.get_step(slot).is_waiting()) {
+                steps.lanes.push(Lane::Keyed(key), slot);
+            }
             let Step { id, sequence, call, verdict, .. } = steps.get_step(slot);
             if let &Verdict::Awaited { deadline_us, .. } = verdict {
                 verdicts.insert_request(*sequence, deadline_us, Requester::from_step(*id, call));
@@ -405,6 +409,10 @@ impl Steps {
 
     pub fn wake_step(&mut self, id: StepId) {
         self.ready_slots.extend(self.slots_by_id.get(&id));
+    }
+
+    pub fn is_waiting(&self, id: StepId) -> bool {
+        self.slots_by_id.get(&id).is_some_and(|&slot| self.get_step(slot).is_waiting())
     }
 
     pub fn approve_step(&mut self, id: StepId) {

@@ -50,8 +50,8 @@ pub use self::import::FixedPurse;
 pub use self::indexes::OwnedPurse;
 use self::keys::Keys;
 pub use self::keys::{
-    KeyId, KeyLookup, KeyRecord, KeyState, KeyWaiter, KeyedCall, KeyedResult, MINT_SCOPE, PurseIdentity, StoredReceipt,
-    decode_record_id, encode_own_call_id,
+    KeyId, KeyLookup, KeyRecord, KeyState, KeyWaiter, KeyedCall, KeyedResult, MINT_SCOPE, PurseIdentity,
+    STORED_ITEM_BYTES, StoredReceipt, decode_record_id, encode_own_call_id,
 };
 pub use self::pages::PageBudget;
 use self::pages::PageCache;

@@ -40,6 +40,9 @@ pub struct Totals {
     pub purse_count: u64,
     /// Without released holds.
     pub hold_count: u64,
+    /// The export of a Wasm ledger does not count them separately.
+    #[serde(skip)]
+    pub facet_count: u64,
 }
 
 impl Totals {
@@ -48,6 +51,7 @@ impl Totals {
         self.hold_total += other.hold_total;
         self.purse_count += other.purse_count;
         self.hold_count += other.hold_count;
+        self.facet_count += other.facet_count;
     }
 }
 
@@ -96,6 +100,7 @@ impl TotalsScan {
             let totals = self.totals.entry(row.vat.get_ledger_vat()).or_default();
             totals.purse_total += if row.kind == RowKind::UnitPurse { row.value.into() } else { 0 };
             totals.purse_count += 1;
+            totals.facet_count += u64::from(row.kind == RowKind::SpendingFacet);
         }
     }
 

@@ -1,13 +1,13 @@
 //! `reset_partitions` during random transfers, with and without a loss of turns.
 
-use kenvat_interface::NoArguments;
+use kenvat_interface::{NoArguments, Terms};
 use kenvat_ledger::ids::LedgerObject;
 use kenvat_protocol::Status;
 use kenvat_protocol::message::ObjectReference;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::cluster::{CallId, Cluster, REFERENCE, SHARD_COUNT, get_caller};
+use crate::cluster::{AGENT, CallId, Cluster, REFERENCE, SHARD_COUNT, get_caller};
 
 const BALANCE: u64 = 10;
 
@@ -86,4 +86,26 @@ fn reset_registers_the_shards_that_the_home_has_forgotten() {
     reset_ledger(&mut cluster, &mint, random);
     cluster.call(&mint, "set_frozen", &(true,), &[]).decode::<()>();
     assert_eq!(cluster.call(&purse, "transfer", &(REFERENCE, 1), &[&purse]).status, Status::Forbidden);
+}
+
+#[test]
+fn receipt_waiter_still_sees_its_offer_after_a_failover_with_a_parked_repeat() {
+    let mut cluster = Cluster::new();
+    let mint = cluster.create_ledger(true);
+    let [purse, remote_purse] = [2, 3].map(|shard| cluster.open_purse(&mint, shard, 10));
+    let arguments = ("order", REFERENCE, REFERENCE, Terms { timeout_us: Some(1), ..Terms::new(1, 0) });
+    cluster.start_call(get_caller(1), &purse, "submit_offer", &arguments, &[&AGENT, &purse]);
+    let waiter = cluster.start_call(get_caller(1), &purse, "wait_for_receipt", &("order",), &[]);
+    cluster.start_call(get_caller(1), &remote_purse, "transfer", &(REFERENCE, 1), &[&purse]);
+    cluster.start_call(get_caller(1), &purse, "submit_offer", &arguments, &[&AGENT, &purse]);
+    cluster.run_until_idle();
+    cluster.fail_over(2);
+    cluster.run_until_idle();
+    assert_eq!(cluster.get_status(waiter), None);
+    while !cluster.requests.is_empty() {
+        cluster.answer_request(0, true);
+        cluster.run_until_idle();
+    }
+    cluster.refund_offer(0);
+    assert_eq!(cluster.get_status(waiter), Some(Status::Ok));
 }

@@ -28,7 +28,7 @@ impl JournalFixture {
         let mut host = MemoryHost::new(SHARD, 4, Quotas::default());
         let mut journals = Journals::open(&mut host.state).unwrap();
         let size = JournalSize { entry_count, max_age_us };
-        into_refusal(journals.configure_journal((0, LEDGER), ACCOUNT, size, &mut host)).unwrap();
+        into_refusal(journals.configure_journal(LEDGER, ACCOUNT, size, &mut host)).unwrap();
         Self { journals, host, entries: Vec::new(), purses_with_entries: BTreeSet::new() }
     }
 
@@ -292,7 +292,7 @@ fn journal_that_is_enabled_after_a_restore_reuses_no_number() {
     (host.id_epoch, host.time.time_us) = (7, 5_000_000);
     (fixture.journals, fixture.host) = (Journals::open(&mut host.state).unwrap(), host);
     let size = JournalSize { entry_count: 1000, max_age_us: None };
-    into_refusal(fixture.journals.configure_journal((0, LEDGER), ACCOUNT, size, &mut fixture.host)).unwrap();
+    into_refusal(fixture.journals.configure_journal(LEDGER, ACCOUNT, size, &mut fixture.host)).unwrap();
     (0..5).for_each(|_| fixture.append_credit(1));
     for (cursor, expected_previous_number) in [(None, None), (Some(4), Some(0))] {
         let (page, _) = into_refusal(fixture.journals.read_journal_page(LEDGER, cursor, &mut fixture.host)).unwrap();
@@ -333,12 +333,9 @@ fn issuer_pays_once_for_a_journal_whose_size_cannot_change() {
     fixture.append_credit(1);
     fixture.advance_time(100 * SECOND_US);
     let mut configure_journal = |vat, entry_count, max_age_us| {
-        fixture.journals.configure_journal(
-            (2, vat),
-            ACCOUNT,
-            JournalSize { entry_count, max_age_us },
-            &mut fixture.host,
-        )
+        let size = JournalSize { entry_count, max_age_us };
+        fixture.journals.check_space(&[vat], ACCOUNT, size, &mut fixture.host)?;
+        fixture.journals.configure_journal(vat, ACCOUNT, size, &mut fixture.host)
     };
     assert_refused(configure_journal(LEDGER, 999, None), Status::InvalidArgument, "cannot be changed");
     assert_refused(configure_journal(LEDGER, 0, None), Status::InvalidArgument, "at least 1");
@@ -347,7 +344,7 @@ fn issuer_pays_once_for_a_journal_whose_size_cannot_change() {
         assert_refused(
             configure_journal(ACCOUNT.home_vat(), entry_count, None),
             Status::QuotaExceeded,
-            "in partition 2",
+            "max_shard_ledger_bytes on shard",
         );
     }
     into_refusal(configure_journal(LEDGER, 1000, Some(60 * SECOND_US))).unwrap();

@@ -15,7 +15,8 @@ use rand_chacha::ChaCha8Rng;
 use crate::{ACCOUNT, Fixture, LEDGER, OWNER, TREASURY, assert_refused, into_refusal};
 
 const SECOND_US: u64 = 1_000_000;
-const PENDING: KeyState = KeyState::Pending { offer_key: Some(7), is_withdrawal: false, is_accepted: true };
+const PENDING: KeyState =
+    KeyState::Pending { offer_key: Some(7), is_withdrawal: false, is_accepted: true, item_weight: 0 };
 
 fn create_fixture() -> Fixture {
     Fixture::with_ledger(Supply::Units(100), Quotas::default())
@@ -231,23 +232,4 @@ fn last_epoch_of_a_closed_purse_outlasts_its_keys() {
             [revoked_purse, other_purse].map(|purse| fixture.store.find_final_epoch(purse, &mut fixture.host).unwrap());
         assert_eq!(epochs, expected_epochs);
     }
-}
-
-#[test]
-fn receipts_lose_their_items_only_far_beyond_the_quota() {
-    let mut fixture =
-        Fixture::with_ledger(Supply::Units(100), Quotas { max_shard_ledger_bytes: 1000, ..Quotas::default() });
-    let record = create_record(1, KeyState::Finished(create_receipt(Amount::from_items((1 << 60..).take(4096)))));
-    let complete_count = (0..300).position(|index| {
-        let (id, Fixture { store, host, .. }) = (KeyId::new(LEDGER, 2 * index, 0), &mut fixture);
-        store.insert_key(id, record.clone(), host).unwrap();
-        let Some(KeyRecord { state: KeyState::Finished(KeyedResult::Receipt(receipt)), .. }) =
-            store.find_key(id, host).unwrap()
-        else {
-            panic!("the receipt is missing");
-        };
-        assert_eq!(receipt.amount.count(), 4096);
-        receipt.reason.is_some_and(|reason| reason.contains("number of items"))
-    });
-    assert!(complete_count.is_some_and(|count| count > 150), "{complete_count:?}");
 }

@@ -64,7 +64,10 @@ impl Model {
             totals.purse_total += u128::from(purse.unit_count) + purse.items.len() as u128;
             totals.purse_count += 1;
         }
-        self.facets.keys().for_each(|key| totals.entry(key.ledger()).or_default().purse_count += 1);
+        for key in self.facets.keys() {
+            let totals = totals.entry(key.ledger()).or_default();
+            (totals.purse_count, totals.facet_count) = (totals.purse_count + 1, totals.facet_count + 1);
+        }
         for hold in self.holds.values().filter(|hold| !hold.is_released) {
             let totals = totals.entry(hold.key.purse.ledger()).or_default();
             totals.hold_total += u128::from(hold.amount.count());

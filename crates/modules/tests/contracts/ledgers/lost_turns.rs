@@ -12,7 +12,7 @@ use kenvat_protocol::tables::{
 
 use super::{find_stoppable_partition, open_purse};
 use crate::lost_state::lose_changes;
-use crate::market::{Ledger, Market, assert_error};
+use crate::market::{Ledger, Market, UNITS, assert_error};
 use crate::partitions::list_partitions;
 use crate::policy::answer_request;
 
@@ -115,4 +115,30 @@ fn reset_keeps_a_policy_that_has_expired_or_is_deleted() -> Result {
         market.assert_no_turn_failed();
     }
     Ok(())
+}
+
+#[test]
+fn reconciliation_freezes_the_purses_of_a_ledger_that_its_home_has_lost() -> Result {
+    let mut market = Market::default();
+    let (administration, shard) = (market.administration(), market.get_vat_id(market.home).shard());
+    let open_remote_ledger = |market: &mut Market| loop {
+        let ledger = market.open_ledger(UNITS);
+        if market.get_vat_id(ledger.mint).shard() != shard {
+            break (market.get_vat_id(ledger.mint).shard(), market.open_purse(ledger, 10));
+        }
+    };
+    let (home_shard, kept_purse) = open_remote_ledger(&mut market);
+    let lost_purse = lose_turns(&mut market, home_shard, |market| {
+        std::iter::repeat_with(|| open_remote_ledger(market)).find(|entry| entry.0 == home_shard).unwrap().1
+    });
+    for shard in market.cluster().shard_ids() {
+        let mut cursor = None::<String>;
+        while let Some(next) = market.call(administration, "reconcile_registry", &(shard.0, &cursor))? {
+            cursor = Some(next);
+        }
+    }
+    market.run_until_idle();
+    market.crash_all_shards();
+    assert_error(market.transfer(lost_purse, lost_purse, 1), Status::Forbidden, "frozen");
+    market.transfer(kept_purse, kept_purse, 1)
 }

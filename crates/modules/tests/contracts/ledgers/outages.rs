@@ -793,7 +793,7 @@ fn cancel_waiting_duplicates(duplicate_count: usize) -> Result {
 }
 
 #[test]
-fn journal_starts_in_the_available_partitions() -> Result {
+fn journal_starts_in_no_partition_until_all_have_room() -> Result {
     let mut market = Market::default();
     let ledger = market.open_partitioned_ledger(4, None);
     let (purse, (_, shard)) = (open_purse(&mut market, ledger, 10, 3), find_stoppable_partition(&mut market));
@@ -801,9 +801,12 @@ fn journal_starts_in_the_available_partitions() -> Result {
     let call = market.start_call(ledger.mint, "enable_journal", &(1000,));
     market.advance_time(Duration::from_secs(5));
     market.call::<Handle>(purse, "withdraw", &(1, 3))?;
+    market.crash_shard_of(ledger.mint);
     assert_eq!(market.poll_reply::<()>(call), None);
     market.cluster().start_shard(shard);
     market.wait_for_reply::<()>(call)?;
-    assert_eq!(market.query::<Statement>(purse, "get_statement").entries.len(), 1);
+    market.call::<Handle>(purse, "withdraw", &(2, 3))?;
+    let entries = market.query::<Statement>(purse, "get_statement").entries;
+    assert_eq!(Vec::from_iter(entries.iter().map(|entry| entry.amount.count())), [2]);
     Ok(())
 }

@@ -1,6 +1,7 @@
 use std::time::Duration;
 
-use kenvat_interface::{Fee, Group, Handle, OfferInfo, Result, Status};
+use kenvat_harness::HarnessOptions;
+use kenvat_interface::{Fee, Group, Handle, NoArguments, OfferInfo, Result, Status};
 
 use super::{create_faulty_market, create_fill, open_spread_purse, read_settlements, settle_fills};
 use crate::market::{
@@ -137,4 +138,30 @@ fn agent_that_ignores_groups_never_sees_their_offers() -> Result {
     let reason = market.wait_for_receipt(member)?.reason.unwrap();
     assert!(reason.starts_with("declined: the agent's handle_group_offer failed: "), "{reason}");
     Ok(())
+}
+
+#[test]
+fn offers_that_outlast_their_sessions_in_a_backlog_keep_their_tokens() -> Result {
+    let mut options = HarnessOptions::default();
+    options.kernel.vats.slice_fuel = 1;
+    let mut market = Market::new(options);
+    let (purse, home) = (market.open_ledger(UNITS).treasury, market.home);
+    let restricted_home = market.attenuate(home, Some(&["lookup"]), None)?;
+    let path: String = market.call(home, "publish", &("agent", TEST_AGENT, true))?;
+    let [first_token, second_token] = [(); 2].map(|()| market.export_token(home, restricted_home).unwrap());
+    let sessions = [first_token, first_token, second_token].map(|token| {
+        let session = market.open_session(token).unwrap();
+        let agent: Handle = market.call(session, "lookup", &(&path,)).unwrap();
+        (session, market.share_reference(purse, session).unwrap(), agent)
+    });
+    (0..2000).for_each(|_| _ = market.start_call(purse, "get_balance", &NoArguments));
+    let offers = sessions.map(|(session, shared_purse, agent)| {
+        let made = market.make_offer(shared_purse, agent, shared_purse, create_terms(0, 0).with_group(9, 2));
+        market.close_session(session);
+        made
+    });
+    let offers = offers.map(|made| market.receive_offer(MadeOffer { purse, ..made }));
+    let result = take_offers(&mut market, &[&offers[0], &offers[2]], purse);
+    assert_error(result, Status::InvalidArgument, "the settlement has 1");
+    take_offers(&mut market, &[&offers[0], &offers[1]], purse)
 }

@@ -3,6 +3,7 @@
 mod fills;
 mod groups;
 mod order_book;
+mod records;
 mod sales;
 mod upgrades;
 

@@ -112,3 +112,22 @@ fn agent_collects_groups_across_an_upgrade_and_rejects_broken_ones() -> Result {
     }
     Ok(())
 }
+
+#[test]
+fn agent_separates_equal_groups_of_two_tokens() -> Result {
+    let mut market = Market::default();
+    let (purse, fixture, home) = (market.open_ledger(UNITS).treasury, market.spawn_fixture().root, market.home);
+    let pool: Handle = market.call(fixture, "create_pool", &(purse, purse))?;
+    let restricted_home = market.attenuate(home, Some(&["lookup"]), None)?;
+    let users = [(); 2].map(|()| {
+        let session = market.export_token(home, restricted_home).and_then(|token| market.open_session(token)).unwrap();
+        [purse, pool].map(|reference| market.share_reference(reference, session).unwrap())
+    });
+    let offers = [users[0], users[1], users[1], users[0]].map(|[purse, pool]| {
+        let offer = market.make_offer(purse, pool, purse, create_terms(1, 0).with_group(1, 2));
+        market.advance_time(std::time::Duration::from_secs(1));
+        offer
+    });
+    offers.into_iter().for_each(|offer| assert_eq!(market.wait_for_receipt(offer), Ok(create_payout_receipt(0))));
+    Ok(())
+}

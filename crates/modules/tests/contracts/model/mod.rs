@@ -216,7 +216,7 @@ fn search_rejects_answers_that_only_another_call_order_gives() {
             answered_calls: Vec::from_iter((0..id).filter(|_| has_waited)),
         }));
         let outputs = vec![Output::Answer(0, Answer::Purse(2)), Output::Answer(1, Answer::Number(SUPPLIES[0]))];
-        let phase = Phase { calls, outputs, snapshot: snapshot.clone() };
+        let phase = Phase { calls, outputs, snapshot: snapshot.clone(), announced_offers: Vec::new() };
         assert_eq!(check_phase(&model, &phase, reader == 0).is_ok(), is_valid, "reader {reader}, {has_waited}");
     }
 }

@@ -313,6 +313,8 @@ pub struct Phase {
     /// The entries and the notifications of one purse are in their order.
     pub outputs: Vec<Output>,
     pub snapshot: Snapshot,
+    /// All offers that the agent has received by the end of the phase.
+    pub announced_offers: Vec<OfferTag>,
 }
 
 impl Phase {

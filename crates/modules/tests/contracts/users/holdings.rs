@@ -1,8 +1,10 @@
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use kenvat_harness::HarnessOptions;
-use kenvat_interface::{AccountPurse, Data, Handle, OfferInfo, Result, Status};
+use kenvat_interface::{AccountPurse, Data, Handle, OfferFilter, OfferInfo, Page, Result, Status};
 
+use super::closure::delete_account;
 use super::{create_faulty_market, list_items};
 use crate::market::{ITEMS, Market, UNITS, assert_error, create_terms};
 
@@ -65,5 +67,32 @@ fn home_lists_its_resident_and_archived_offers_at_all_agents() -> Result {
     let info: OfferInfo = market.call(purse, "inspect_offer", &(bob_offer.key,))?;
     assert_eq!(info.is_cancellable, Some(true));
     assert_eq!(infos, [OfferInfo { is_cancellable: None, ..info }]);
+    Ok(())
+}
+
+#[test]
+fn heir_lists_the_offers_of_deleted_accounts() -> Result {
+    let mut market = Market::default();
+    let (ledger, agent) = (market.open_ledger(UNITS), market.spawn_fixture().root);
+    let homes = ["bob", "carol", "estate"].map(|name| market.create_account(name));
+    let keys = homes.map(|home| {
+        let [treasury, agent] = [ledger.treasury, agent].map(|target| market.share_reference(target, home).unwrap());
+        let purse = market.call(treasury, "withdraw", &(1,)).unwrap();
+        market.make_offer(purse, agent, purse, create_terms(1, 1)).key
+    });
+    market.advance_time(Duration::from_secs(1));
+    delete_account(&mut market, "bob", "carol")?;
+    delete_account(&mut market, "carol", "estate")?;
+    market.crash_all_shards();
+
+    let infos: Vec<OfferInfo> = list_items(&mut market, homes[2], "list_offers");
+    assert_eq!(BTreeSet::from_iter(infos.iter().map(|info| info.offer_key)), keys.into());
+    let (inspection, home) = (market.get_escrow_inspection(agent), market.home);
+    let filter = OfferFilter {
+        account: infos.iter().max_by_key(|info| info.offer_key).unwrap().account,
+        ..OfferFilter::default()
+    };
+    assert_eq!(market.call::<Page<OfferInfo>>(inspection, "list_offers", &((), filter))?.entries.len(), 3);
+    assert_eq!(list_items::<OfferInfo>(&mut market, home, "list_offers"), []);
     Ok(())
 }

@@ -8,12 +8,13 @@ mod hashing;
 mod results;
 mod waiters;
 
-use kenvat_interface::PurseId;
 use kenvat_interface::limits::MAX_KEY_RETENTION_US;
+use kenvat_interface::{PurseId, Terms};
 use kenvat_protocol::abi::REQUIRED_REPLY_FLAG;
 use kenvat_protocol::codec::{DecodeError, Reader, write_varint};
 use kenvat_protocol::state::{StateError, StateKey, StateReader};
 use kenvat_protocol::tables::KEY_RECORDS;
+use kenvat_protocol::versions::FORMAT_VERSION_5;
 use kenvat_protocol::{AccountId, HashMap, VatId};
 use kenvat_shard_state::{Failure, Host};
 use serde::{Deserialize, Serialize};
@@ -37,8 +38,8 @@ const RECORD_ID_MASK: u64 = (1 << 60) - 2;
 const PENDING_WEIGHT: u64 = 9;
 /// The bytes of a result for each unit of weight.
 const RESULT_BYTES_PER_WEIGHT: usize = 56;
-/// By how much receipts can take an account beyond its ledger bytes. Further ones are stored without their items.
-const MAX_RECEIPT_EXCESS_BYTES: u64 = 8 << 20;
+/// The longest encoding of an item's id in a result.
+pub const STORED_ITEM_BYTES: usize = 9;
 /// The receipt of a closed purse's last offer, with which that key's retention starts, may still be on its way.
 const FINAL_EPOCH_RETENTION_US: u64 = 2 * MAX_KEY_RETENTION_US;
 
@@ -65,11 +66,12 @@ pub struct KeyRecord {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum KeyState {
-    /// `is_accepted` says that the escrow has confirmed that the offer is open.
+    /// `is_accepted` says that the escrow has confirmed that the offer is open. `item_weight` is reserved for its receipt.
     Pending {
         offer_key: Option<u64>,
         is_withdrawal: bool,
         is_accepted: bool,
+        item_weight: u64,
     },
     Finished(KeyedResult),
 }
@@ -126,9 +128,12 @@ impl KeyRecord {
             write_varint(&mut output, value);
         }
         let weight = match &self.state {
-            KeyState::Pending { offer_key, is_withdrawal, is_accepted } => {
+            &KeyState::Pending { offer_key, is_withdrawal, is_accepted, item_weight } => {
                 kenvat_protocol::codec::write_value(&mut output, &(false, offer_key, is_withdrawal, is_accepted));
-                PENDING_WEIGHT
+                if item_weight > 0 {
+                    write_varint(&mut output, item_weight);
+                }
+                PENDING_WEIGHT + item_weight
             }
             KeyState::Finished(result) => {
                 let encoded_result = result.encode_stored();
@@ -148,7 +153,8 @@ impl KeyRecord {
         let state = match reader.read_u8()? {
             0 => {
                 let (offer_key, is_withdrawal, is_accepted) = reader.read_value()?;
-                KeyState::Pending { offer_key, is_withdrawal, is_accepted }
+                let item_weight = if reader.remaining().is_empty() { 0 } else { reader.read_varint()? };
+                KeyState::Pending { offer_key, is_withdrawal, is_accepted, item_weight }
             }
             1 => KeyState::Finished(KeyedResult::decode_stored(reader.remaining())?),
             tag => return Err(DecodeError::InvalidValue { field: "key state", value: tag.into() }.into()),
@@ -235,16 +241,18 @@ impl Store {
         owner.check_bytes(PENDING_WEIGHT * BYTES_PER_WEIGHT, host)
     }
 
-    /// Stores `record` under a key that is unused or pending. The retention of a finished record starts now.
-    pub fn insert_key(&mut self, id: KeyId, mut record: KeyRecord, host: &mut dyn Host) -> Result<(), StateError> {
-        if let KeyState::Finished(KeyedResult::Receipt(receipt)) = &mut record.state {
-            // An agent can pay more items than the offer wants, and no check has covered their ids.
-            let (account, item_bytes) = (record.owner.account, size_of_val(receipt.amount.items()) as u64);
-            let limit_bytes = host.get_quotas(account)?.max_shard_ledger_bytes.saturating_add(MAX_RECEIPT_EXCESS_BYTES);
-            if item_bytes > BYTES_PER_WEIGHT && host.get_usage(account)?.ledger_bytes + item_bytes > limit_bytes {
-                receipt.omit_items();
-            }
+    /// Returns the `item_weight` of a keyed offer with `terms`, if `owner` has room for it.
+    pub fn check_receipt_quota(&self, terms: &Terms, owner: Owner, host: &mut dyn Host) -> Result<u64, Failure> {
+        let item_count = terms.give.items().len() + terms.want.items().len();
+        let item_weight = (item_count * STORED_ITEM_BYTES / RESULT_BYTES_PER_WEIGHT) as u64;
+        if item_weight == 0 || host.get_format_version() < FORMAT_VERSION_5 {
+            return Ok(0);
         }
+        owner.check_bytes((PENDING_WEIGHT + item_weight) * BYTES_PER_WEIGHT, host).map(|()| item_weight)
+    }
+
+    /// Stores `record` under a key that is unused or pending. The retention of a finished record starts now.
+    pub fn insert_key(&mut self, id: KeyId, record: KeyRecord, host: &mut dyn Host) -> Result<(), StateError> {
         let expiry_us = host.get_steady_time_us().saturating_add(record.retention_us);
         self.import_key(id, &record, expiry_us, host)
     }
@@ -257,8 +265,14 @@ impl Store {
         expiry_us: u64,
         host: &mut dyn Host,
     ) -> Result<(), StateError> {
-        self.release_pending_key(id, host)?;
-        let (value, weight) = record.encode();
+        let (reserved_weight, (value, mut weight)) = (self.release_pending_key(id, host)?, record.encode());
+        // Only items that the offer has not asked for exceed the reservation, and the escrow has charged those to the agent.
+        if let (Some(reserved_weight), KeyState::Finished(_)) = (reserved_weight, &record.state)
+            && weight > reserved_weight
+            && host.get_format_version() >= FORMAT_VERSION_5
+        {
+            weight = reserved_weight;
+        }
         host.put_value(id.get_record_key(), value.into());
         self.keys.last_unused_id = None;
         if matches!(record.state, KeyState::Finished(_)) {
@@ -269,18 +283,19 @@ impl Store {
 
     /// Removes a pending key, so that a repeat runs its operation again.
     pub fn remove_key(&mut self, id: KeyId, host: &mut dyn Host) -> Result<(), StateError> {
-        if self.release_pending_key(id, host)? {
+        if self.release_pending_key(id, host)?.is_some() {
             host.delete_value(id.get_record_key());
         }
         Ok(())
     }
 
-    /// Ends the charge for the key `id`, which must be unused or pending. Returns whether it is pending.
-    fn release_pending_key(&mut self, id: KeyId, host: &mut dyn Host) -> Result<bool, StateError> {
+    /// Ends the charge for the key `id`, which must be unused or pending. Returns the weight of a pending one.
+    fn release_pending_key(&mut self, id: KeyId, host: &mut dyn Host) -> Result<Option<u64>, StateError> {
         match self.find_key(id, host)? {
-            None => Ok(false),
-            Some(KeyRecord { state: KeyState::Pending { .. }, owner, .. }) => {
-                charge_key_weight(owner, id.vat, -(PENDING_WEIGHT as i64), host).map(|()| true)
+            None => Ok(None),
+            Some(KeyRecord { state: KeyState::Pending { item_weight, .. }, owner, .. }) => {
+                let weight = PENDING_WEIGHT + item_weight;
+                charge_key_weight(owner, id.vat, -weight.cast_signed(), host).map(|()| Some(weight))
             }
             Some(_) => Err(StateError(format!("the finished key {} of vat {} would change", id.record_id, id.vat))),
         }

@@ -41,15 +41,6 @@ enum StoredResult {
     Error(u32, String),
 }
 
-impl StoredReceipt {
-    pub(super) fn omit_items(&mut self) {
-        self.amount = self.amount.count().into();
-        self.reason = Some(
-            "`amount` is the number of items, because the account has no space for keys to store their ids".into(),
-        );
-    }
-}
-
 impl KeyedResult {
     /// Returns whether the operation has failed without consuming its key, so that a repeat must run it again.
     pub fn is_transient(&self) -> bool {

@@ -35,7 +35,7 @@ impl Driver {
         }
         snapshot.limits = self.read_limits();
         self.read_messages(&mut outputs);
-        Phase { calls, outputs, snapshot }
+        Phase { calls, outputs, snapshot, announced_offers: self.offers.keys().copied().collect() }
     }
 
     fn get_current_handle(&self, purse: PurseIndex, facet: Facet) -> Handle {

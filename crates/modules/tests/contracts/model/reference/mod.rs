@@ -220,7 +220,8 @@ impl Model {
             snapshot.purses.insert(index, state.clone());
         }
         for (&id, facet) in self.spending_facets.iter().filter(|(_, facet)| !facet.is_closed) {
-            snapshot.totals[self.get_ledger(facet.reference)].purse_count += 1;
+            // Only the audit of a Wasm ledger counts spending facets.
+            snapshot.totals[self.get_ledger(facet.reference)].purse_count += u64::from(!self.rules.may_be_native());
             snapshot.limits.extend((!self.is_retired(facet.reference)).then_some((id, facet.limit)));
         }
         for (ledger, amounts) in self.unapproved_amounts.iter().enumerate() {

@@ -20,6 +20,8 @@ pub struct Offer {
     pub received: Quantity,
     fill_count: u32,
     payee: Payee,
+    /// The position of a [`Payee::UnapprovedPurse`] in its ledger's `unapproved_amounts`.
+    unapproved_index: usize,
     is_held: bool,
     /// Whether a Wasm ledger may have opened it.
     is_converted: bool,
@@ -175,6 +177,7 @@ impl Model {
             received: 0,
             fill_count: 0,
             payee: Payee::Destination,
+            unapproved_index: 0,
             is_held: true,
             is_converted: self.rules.may_be_wasm(),
             account: call.get_account(),
@@ -342,6 +345,11 @@ impl Model {
         }
     }
 
+    /// Returns whether the offer has ended for every query before its receipt is sent.
+    fn has_ordered_release(&self, tag: OfferTag) -> bool {
+        self.rules.has_journal && !self.offers[&tag].is_converted
+    }
+
     pub fn has_events(&self) -> bool {
         !self.events.is_empty()
     }
@@ -351,7 +359,8 @@ impl Model {
         // A receipt follows the payout, the change, and the fees in the payout's ledger.
         let must_precede = |earlier: &Event, tag: OfferTag, settlement: CallId| match *earlier {
             Event::Payout { tag: other, .. } | Event::Fill { tag: other, .. } => other == tag,
-            Event::Release { tag: other, change } => other == tag && change > 0,
+            Event::Release { tag: other, change } => other == tag && (change > 0 || self.has_ordered_release(tag)),
+            Event::Unlist(other) => other == tag && self.has_ordered_release(tag),
             Event::Fee { decision, destination, .. } => {
                 let want_ledger = self.get_ledger(self.offers[&tag].terms.destination);
                 decision == settlement && self.get_ledger(destination) == want_ledger
@@ -425,7 +434,13 @@ impl Model {
             }
             Event::Close(tag, reason) if self.offers[&tag].is_open => {
                 self.close_offer(tag, reason);
-                outputs.emit_output(Output::OfferClosed(tag, reason))?;
+                // A timeout can end while the offer waits in the escrow, before its agent has heard of it.
+                let is_unannounced = reason == RefundReason::Expired
+                    && self.rules.may_be_native()
+                    && !outputs.phase.announced_offers.contains(&tag);
+                if !is_unannounced {
+                    outputs.emit_output(Output::OfferClosed(tag, reason))?;
+                }
             }
             Event::Close(..) => {}
             Event::Refund(tag, reason) => {
@@ -460,9 +475,15 @@ impl Model {
                 let entry =
                     Entry { counterparty, offer_key: Some(offer_key), ..create_entry(EntryKind::Payout, amount) };
                 let destination = (terms.destination, has_valid_destination);
-                let (payee, paid_purse) = self.pay_purse(destination, account, entry, new_purse, outputs)?;
-                if payee != Payee::Destination {
-                    self.get_offer(tag).payee = payee;
+                let mut paid_purse = self.pay_diverted_offer(tag, entry, new_purse, outputs)?;
+                if paid_purse.is_none() {
+                    let unapproved_index = self.unapproved_amounts[self.get_ledger(terms.destination)].len();
+                    let payee;
+                    (payee, paid_purse) = self.pay_purse(destination, account, entry, new_purse, outputs)?;
+                    if payee != Payee::Destination {
+                        let offer = self.get_offer(tag);
+                        (offer.payee, offer.unapproved_index) = (payee, unapproved_index);
+                    }
                 }
                 if let Some((purse, offer_key)) = payer.filter(|_| self.rules.has_journal) {
                     // A Wasm partition names a remote destination before it knows whether that is usable.
@@ -510,6 +531,35 @@ impl Model {
     ) -> Result<(), Mismatch> {
         let Offer { source, offer_key, .. } = self.offers[&tag];
         self.record_entry(source.purse, Entry { offer_key: Some(offer_key), ..create_entry(kind, amount) }, outputs)
+    }
+
+    /// Credits the amount of `entry` to the new purse of an earlier fill of the offer, and returns that purse, if there is an open one.
+    fn pay_diverted_offer(
+        &mut self,
+        tag: OfferTag,
+        entry: Entry,
+        new_purse: Option<PurseIndex>,
+        outputs: &mut Outputs<'_>,
+    ) -> Result<Option<PurseIndex>, Mismatch> {
+        let Offer { terms, payee, unapproved_index, .. } = self.offers[&tag];
+        let purse = match payee {
+            _ if entry.amount == 0 => return Ok(None),
+            Payee::NewPurse(purse) if !self.purses[&purse].is_closed => {
+                self.get_purse(purse).state.balance += entry.amount;
+                self.record_entry(purse, entry, outputs)?;
+                purse
+            }
+            Payee::UnapprovedPurse => {
+                self.unapproved_amounts[self.get_ledger(terms.destination)][unapproved_index] += entry.amount;
+                self.rules
+                    .has_journal
+                    .then(|| outputs.emit_output(Output::Entry(UNAPPROVED_PURSE, entry)))
+                    .transpose()?;
+                UNAPPROVED_PURSE
+            }
+            _ => return Ok(None),
+        };
+        if new_purse.is_some() { Err(Mismatch::PayoutPurse) } else { Ok(Some(purse)) }
     }
 
     /// Credits the amount of `entry`, and returns the purse that has received it.
