@@ -1,5 +1,6 @@
 //! Opens offers, and refunds them.
 
+use kenvat_interface::limits::MAX_ITEM_COUNT;
 use kenvat_interface::{Amount, CloseReason, Decoder, Encode, Error, Group, Handle, OfferId, Terms};
 use kenvat_ledger::destination_check::AwaitedCheck;
 use kenvat_ledger::escrow_messages::FundedOffer;
@@ -15,7 +16,7 @@ use kenvat_shard_state::{GROUP_OFFER_METHOD, OFFER_METHOD, truncate_reason};
 use crate::arguments::{decode_arguments, resolve_object};
 use crate::offer::{HoldKey, Offer, Origin, ShardTimes, create_hold_id};
 use crate::operation::{ARCHIVE_FUEL, MethodResult, Operation, get_reply_target};
-use crate::store::StoredOffer;
+use crate::store::{GroupItems, StoredOffer};
 
 pub const RESTRICTION_REASON: &str = "declined: the agent's reference does not permit handle_offer";
 /// Each ledger counts from a random base, so ids collide only by a very rare accident.
@@ -200,6 +201,8 @@ impl Operation<'_> {
         } else if offers.get_usage(account) + weight > limit {
             let vat = self.escrow.id;
             format!("declined: account {account} would exceed its limit of {limit} open offers in vat {vat}")
+        } else if GroupItems::from_offer(offer, self.host).map_or(Ok(false), |items| items.exceeds_limit(self.host))? {
+            format!("declined: the offers of its group would give and want more than {MAX_ITEM_COUNT} items")
         } else if !self.can_call_agent(account, agent) {
             format!("declined: agent {agent} is overloaded; retry later")
         } else {

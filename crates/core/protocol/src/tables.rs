@@ -97,6 +97,8 @@ define_tables! {
     SETTLEMENT_READERS = 106;
     /// `[0, slot index]`: a message that awaits the check of an offer's destination.
     POSTPONED_ESCROW_MESSAGES = 119;
+    /// `[group hash; 2, offer id]`: the number of items that an open offer of a group gives and wants.
+    GROUP_ITEMS = 192;
 
     // Ledger storage. `vat` is that of a purse's references, and `purse` also stands for a spending facet.
     /// `[0]`: the state of the row allocator. `[1]`: the weight of all archived holds. `[2]`: the next serial number of a waiter.

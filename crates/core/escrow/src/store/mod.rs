@@ -5,6 +5,7 @@
 //! to the archive, which is on disk only and has indexes. A large offer starts there.
 
 mod archive;
+mod group_items;
 pub mod keys;
 mod resident;
 mod usage;
@@ -18,6 +19,7 @@ use kenvat_protocol::{AccountId, BatchId};
 use kenvat_shard_state::Host;
 
 use self::archive::Archive;
+pub use self::group_items::GroupItems;
 use self::resident::ResidentOffers;
 use self::usage::Usage;
 use crate::offer::{Offer, get_weight};
@@ -94,6 +96,9 @@ impl OfferStore {
     #[inline]
     pub fn insert_prepared(&mut self, offer: &Offer, host: &mut dyn Host) -> Result<bool, StateError> {
         self.usage.add_weight(offer.account, get_weight(&self.record));
+        if let Some(items) = GroupItems::from_offer(offer, host) {
+            items.insert_row(host);
+        }
         if self.record.len() > MAX_RESIDENT_RECORD_BYTES {
             self.archive.insert_offer(offer, Bytes::copy_from_slice(&self.record), host);
             return Ok(true);
@@ -109,6 +114,9 @@ impl OfferStore {
     #[inline]
     pub fn remove_offer(&mut self, stored: &StoredOffer, host: &mut dyn Host) {
         self.usage.release_after_commit(stored.offer.account, stored.get_weight());
+        if let Some(items) = GroupItems::from_offer(&stored.offer, host) {
+            items.delete_row(host);
+        }
         match stored.slot_index {
             Some(slot_index) => self.resident.remove_offer(slot_index),
             None => self.archive.remove_offer(stored, host),

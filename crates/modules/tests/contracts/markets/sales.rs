@@ -1,12 +1,14 @@
 //! The SDK's sales and groups.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use kenvat_interface::{Handle, Outcome, Receipt, Result, Status, Terms};
 
 use super::{create_faulty_market, create_partial_receipt};
 use crate::market::{
-    FIXTURE, Market, UNITS, assert_error, create_payout_receipt, create_refund_receipt, create_terms, remove_settlement,
+    FIXTURE, ITEMS, Market, TEST_AGENT, UNITS, assert_error, create_payout_receipt, create_refund_receipt,
+    create_terms, remove_settlement,
 };
 
 fn create_purchase(give: u64, want: u64, price: u64, payout: u64) -> Terms {
@@ -85,6 +87,30 @@ fn standing_offer_reports_why_it_has_not_opened() {
     let purse = market.open_ledger(UNITS).treasury;
     let result = market.call::<Handle>(fixture, "create_pool", &(purse, purse, create_terms(1, 1).with_deadline_us(1)));
     assert_error(result, Status::Application, "the standing offer was expired");
+}
+
+#[test]
+fn offer_that_makes_its_group_too_large_to_settle_is_declined() -> Result {
+    let mut market = Market::default();
+    let seats = market.open_ledger(ITEMS).treasury;
+    let create_member = |give: Range<u64>, want: Range<u64>, group_id| {
+        create_terms(Vec::from_iter(give), Vec::from_iter(want)).with_group(group_id, 3)
+    };
+    let first = market.open_offer(seats, seats, create_member(0..2000, 0..0, 1));
+    market.open_offer(seats, seats, create_member(2000..3000, 9000..10_000, 1));
+    market.open_offer(seats, seats, create_member(3000..7000, 0..0, 2));
+    let last_member = create_member(7000..7097, 0..0, 1);
+    let declined = market.make_offer(seats, TEST_AGENT, seats, last_member.clone());
+    let reason = market.wait_for_receipt(declined)?.reason.unwrap_or_default();
+    assert!(
+        reason.starts_with("declined: the offers of its group would give and want more than 4096 items"),
+        "{reason}"
+    );
+
+    market.cancel_offer(first.made)?;
+    market.wait_for_receipt(first.made)?;
+    market.open_offer(seats, seats, last_member);
+    Ok(())
 }
 
 #[test]
