@@ -241,25 +241,42 @@ fn failover_late_in_a_long_interval_leaves_no_gap() {
     }
 }
 
+async fn replace_two_nodes(simulation: &Simulation) {
+    let node_count = simulation.cluster.borrow().nodes.len();
+    for node_index in 0..2 {
+        simulation.cluster.borrow_mut().add_node();
+        simulation.wait_until(|cluster| cluster.nodes[node_count + node_index].is_running()).await;
+        simulation.sleep(Duration::from_secs(2)).await;
+        let node = simulation.cluster.borrow().nodes[node_index].id.expect("the node has joined");
+        let map_version = simulation.cluster.borrow().find_newest_map().expect("nodes are running").version;
+        send_control_request(simulation, ControlRequest::SetDraining { node, is_draining: true, map_version }).await;
+        let is_drained = |cluster: &Cluster| {
+            let placements = &cluster.find_newest_map().expect("nodes are running").placements;
+            placements.iter().flat_map(|placement| placement.members()).all(|worker| worker.node() != node)
+        };
+        simulation.wait_until(is_drained).await;
+    }
+}
+
+#[test]
+fn replacement_of_nodes_in_an_outage_of_the_store_leaves_no_gap() {
+    for seed in 0..4 {
+        archive_without_gap(seed, async |simulation, store| {
+            store.simulate_outage(true);
+            simulation.sleep(Duration::from_secs(seed * 3)).await;
+            replace_two_nodes(simulation).await;
+            simulation.sleep(Duration::from_secs(10)).await;
+            store.simulate_outage(false);
+        });
+    }
+}
+
 /// Each new replica starts from a snapshot, and leads within the same interval.
 #[test]
 fn replacement_of_nodes_leaves_no_gap() {
     for seed in 0..3 {
         archive_long_intervals(seed, async |simulation, _| {
-            for node_index in 0..2 {
-                simulation.cluster.borrow_mut().add_node();
-                simulation.wait_until(|cluster| cluster.nodes[3 + node_index].is_running()).await;
-                simulation.sleep(Duration::from_secs(2)).await;
-                let node = simulation.cluster.borrow().nodes[node_index].id.expect("the node has joined");
-                let map_version = simulation.cluster.borrow().find_newest_map().expect("nodes are running").version;
-                send_control_request(simulation, ControlRequest::SetDraining { node, is_draining: true, map_version })
-                    .await;
-                let is_drained = |cluster: &Cluster| {
-                    let placements = &cluster.find_newest_map().expect("nodes are running").placements;
-                    placements.iter().flat_map(|placement| placement.members()).all(|worker| worker.node() != node)
-                };
-                simulation.wait_until(is_drained).await;
-            }
+            replace_two_nodes(simulation).await;
             Ok(())
         });
     }
