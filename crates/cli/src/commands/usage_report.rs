@@ -1,7 +1,6 @@
 //! `kenvat account usage` with a period: what accounts and their contracts have used, for billing.
 
 use std::collections::HashMap;
-use std::io::{self, Write};
 
 use anyhow::{Context, Result, ensure};
 use kenvat_client::Reference;
@@ -14,7 +13,7 @@ use serde::Serialize;
 
 use crate::connection::ConnectionArguments;
 use crate::objects::list_items;
-use crate::output::{Output, RecordFormat, escape_cell, format_time, ignore_closed_output};
+use crate::output::{Output, RecordFormat, escape_cell, format_time, ignore_closed_output, write_output};
 use crate::time_arguments::parse_report_time;
 
 const COLUMNS: [&str; 9] =
@@ -101,9 +100,9 @@ impl ReportArguments {
         loop {
             let (rows, next) = operator.read_usage(&options, cursor).await?;
             let rows = rows.iter().map(|row| NamedRow { row, name: names.get(&row.account.0).map(String::as_str) });
-            let result = io::stdout().write_all(&format_rows(rows, format, cursor.is_none())?);
+            let result = write_output(format_rows(rows, format, cursor.is_none())?).await;
             if result.is_err() || next.is_none() {
-                return ignore_closed_output(result.map_err(Into::into));
+                return ignore_closed_output(result);
             }
             cursor = next;
         }

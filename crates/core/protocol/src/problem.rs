@@ -61,7 +61,7 @@ pub enum ProblemKind {
 
 impl ProblemKind {
     /// Returns whether the problem makes `kenvat status` fail although every shard is available. The exceptions are the
-    /// ordinary steps of a restart, an update, a rotation or a change of zones.
+    /// ordinary steps of a restart, an update, a rotation or a change of zones, and an exclusion, which ends by itself.
     pub fn needs_operator(self) -> bool {
         use ProblemKind::*;
         !matches!(
@@ -74,6 +74,7 @@ impl ProblemKind {
                 | CriticalZone
                 | NodeWithoutZone
                 | RequestedExclusion
+                | ExcludedLeader
         )
     }
 

@@ -451,11 +451,9 @@ fn explain_leader_exclusions(nodes: &[NodeHealth]) -> impl Iterator<Item = Probl
         }
     }
     nodes_by_exclusion.into_iter().map(|(exclusion, nodes)| {
-        let (kind, condition) = if exclusion.is_requested() {
-            (ProblemKind::RequestedExclusion, Condition::Healthy)
-        } else {
-            (ProblemKind::ExcludedLeader, Condition::Degraded)
-        };
+        // The node keeps its replicas, and an exclusion that nobody has requested ends by itself.
+        let kind = if exclusion.is_requested() { ProblemKind::RequestedExclusion } else { ProblemKind::ExcludedLeader };
+        let condition = Condition::Healthy;
         let summary = format!("Node {} leads no shard that another node can lead", format_ids(nodes));
         Problem { kind, condition, summary, cause: exclusion.to_string(), remedy: exclusion.get_remedy().to_owned() }
     })

@@ -161,3 +161,13 @@ fn names_all_replicas_on_one_side_of_a_fork_whose_other_side_has_no_replica() {
     let problem = diagnose_cluster(&map, &statuses).problems.remove(0);
     assert!(problem.cause.starts_with("nodes 1, 2, 3 hold another history than nodes 4,"), "{problem:?}");
 }
+
+#[test]
+fn exclusion_that_ends_by_itself_needs_no_operator() {
+    let (map, mut statuses) = create_cluster(&[ReplicaRole::Leader, ReplicaRole::Follower, ReplicaRole::Follower]);
+    statuses[2].leader_exclusion = Some(kenvat_protocol::leadership::LeaderExclusion::RepeatedOutages);
+    let health = diagnose_cluster(&map, &statuses);
+    let [problem] = &health.problems[..] else { panic!("{:?}", health.problems) };
+    assert_eq!((problem.kind, health.condition), (ProblemKind::ExcludedLeader, Condition::Healthy));
+    assert!(!problem.kind.needs_operator());
+}
