@@ -12,6 +12,7 @@
 | Who pays for the growth of a shared table? | Whichever step meets it. | An account's first 5 ms of overruns per second are free. |
 | One deadline per slice? | The input would starve the turns. | One per phase, and each phase runs at least one step. |
 | Who runs woken ledger calls that a slice has left? | Before, the next message of any account did. With a deadline, each such message would use up the input's phase. | They enter a backlog by account, which only the background phase serves. Keys do not expire past the time at which its oldest step was woken. |
+| What about slow calls from other shards? | They share a channel with other accounts' messages. With short slices alone, 400 remote transfers of scattered items still got another account's calls refused, since the pool had lent all their time. | An account whose deliveries exceed their credit by 15 ms gets the small window of a throttled one, and its steps enter the backlog when they arrive. That alone let credits pile up at a third shard, for 2.6 s, so the credit of many items also waits for its window. |
 | When does a worker hand over? | Longer timeouts after each hand-over would also delay the recovery from a hung disk. | Only while the thread's CPU time stands still. A thread that computes has the same work as any successor. |
 
 A job that is expected to be short runs on the worker's own thread, where one long step looks like a pause of the process. So a new leader runs all jobs on kernel threads for its first 5 s.

@@ -32,7 +32,7 @@ enum Standing {
     /// Such accounts divide the budget by their demands. Equal shares would delay the busiest honest ones after their admission.
     #[default]
     Unreserved,
-    /// The cost limiter of a sender or of this thread defers work of the account.
+    /// The cost limiter of a sender or of this thread defers work of the account, or its deliveries are slow.
     Throttled,
 }
 
@@ -101,7 +101,8 @@ impl GrantBudget {
             let account = self.demands.entry(request.flow.account).or_default();
             let previous = account.requests.insert((source, request.flow.target), (demand_bytes, now));
             account.total_bytes = account.total_bytes + demand_bytes - previous.map_or(0, |(bytes, _)| bytes);
-            if request.is_throttled || limiter.find_debt(payer).is_some() {
+            // A window of slow messages delays all that follow in their channel, even if the pool lends their time.
+            if request.is_throttled || limiter.find_debt(payer).is_some() || limiter.exceeds_credit(payer) {
                 if account.throttled_until <= now {
                     account.throttled_since = now;
                 }
@@ -227,6 +228,22 @@ mod tests {
     fn reserved_account_gets_its_demand_beside_floods() {
         let senders = [(30_000, Standing::Reserved), (u64::MAX, Standing::Unreserved), (u64::MAX, Standing::Throttled)];
         assert_eq!(sum_grants(senders, 100, true), [(6_000_000, true), (1_600_000, false), (100_000, false)]);
+    }
+
+    #[test]
+    fn account_whose_deliveries_are_slow_gets_a_small_window_without_a_debt() {
+        for (message_count, cost_us, expected_bytes) in [(10_000, 5, 1_600_000), (2, 10_000, 100_000)] {
+            let (mut budget, mut limiter) = (GrantBudget::new(1_600_000), CostLimiter::default());
+            let flow = Flow { target: VatId(0), account: AccountId(1) };
+            for _ in 0..message_count {
+                let (payer, cost) = (Payer(flow.account, WorkKind::Deliveries), Duration::from_micros(cost_us));
+                limiter.charge_cost(payer, cost, Credit::Internal(INPUT_COST), || 0);
+            }
+            assert!(!limiter.has_debts());
+            let request = GrantRequest { flow, demand_bytes: u64::MAX, window_bytes: u64::MAX, is_throttled: false };
+            budget.record_requests(&[(ShardId(1), request)], false, &limiter, Timestamp::ZERO);
+            assert_eq!(budget.compute_grant(request, &mut limiter).window_bytes, expected_bytes);
+        }
     }
 
     #[test]

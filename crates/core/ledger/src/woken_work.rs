@@ -103,6 +103,16 @@ impl Operation<'_> {
         Ok(())
     }
 
+    /// Returns whether the steps of `account` have recently been slow, or still wait in the backlog.
+    #[inline]
+    pub fn is_account_slow(&self, account: AccountId) -> bool {
+        self.service.backlog.queues.contains_key(&account) || self.host.has_slow_deliveries(account)
+    }
+
+    pub fn defer_step(&mut self, account: AccountId, slot: Slot) {
+        self.service.backlog.push_record(account, self.host.get_steady_time_us(), WokenRecord::Step(slot));
+    }
+
     fn pop_woken_record(&mut self) -> Option<(AccountId, u64, WokenRecord)> {
         let (steps, entry) = (&mut self.service.steps, &mut self.service.entry);
         loop {

@@ -146,6 +146,11 @@ pub trait Host {
         true
     }
 
+    /// Returns whether the messages of `account` from other shards have just taken much more time than they bring credit.
+    fn has_slow_deliveries(&self, _account: AccountId) -> bool {
+        false
+    }
+
     /// Returns whether the work that `account` has not requested, such as the expiry of its offers, must wait for the cost limiter.
     fn must_defer_background_work(&self, _account: AccountId) -> bool {
         false

@@ -194,6 +194,10 @@ impl Host for MemoryHost {
         self.remaining_step_count.checked_sub(1).inspect(|&count| self.remaining_step_count = count).is_some()
     }
 
+    fn has_slow_deliveries(&self, _: AccountId) -> bool {
+        self.remaining_step_count == 0
+    }
+
     fn get_admission(&mut self) -> &mut dyn Admission {
         self
     }

@@ -224,6 +224,10 @@ impl Host for ShardHost<'_, '_> {
             && self.shared.overlay.dirty_bytes() + self.sent_bytes + unwritten_bytes < SLICE_OUTPUT_BYTES
     }
 
+    fn has_slow_deliveries(&self, account: AccountId) -> bool {
+        self.context.runtime.cost_limiter.exceeds_credit(Payer(account, WorkKind::Deliveries))
+    }
+
     fn must_defer_background_work(&self, account: AccountId) -> bool {
         self.context.runtime.cost_limiter.find_debt(Payer(account, WorkKind::Background)).is_some()
     }

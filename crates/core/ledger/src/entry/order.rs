@@ -10,7 +10,9 @@
 //!
 //! A call's phase implies that of all earlier calls in its lanes, so each decision looks only at its predecessors.
 
+use crate::ids::get_service_vat;
 use kenvat_protocol::{ShardId, VatId};
+use kenvat_shard_state::Flow;
 
 use super::{EntryCall, KeyCheck, Lane, Phase};
 use crate::call::{Method, TransferKind};
@@ -36,6 +38,9 @@ impl EntryCall {
     }
 }
 
+/// The credit of more items waits for its flow's window.
+const MAX_PROMPT_ITEM_COUNT: usize = 16;
+
 impl Operation<'_> {
     /// Sends a call to the shard of its step, which starts at once if it may.
     pub(super) fn submit_call(&mut self, slot: Slot) {
@@ -53,6 +58,9 @@ impl Operation<'_> {
     pub fn advance_call(&mut self, slot: Slot) {
         if self.service.entry.calls.get(slot).is_some_and(EntryCall::is_early) {
             self.recheck_early_debit(slot);
+        }
+        if self.postpone_credit(slot) {
+            return;
         }
         let entry = &self.service.entry;
         match entry.calls.get(slot).map(|record| &record.phase) {
@@ -75,6 +83,31 @@ impl Operation<'_> {
             }
             _ => {}
         }
+    }
+
+    /// Makes the credit of many items wait for its flow's window, and returns whether it does. Such credits can be slower than their
+    /// debits, and would delay all messages behind them in the channel.
+    #[inline]
+    fn postpone_credit(&mut self, slot: Slot) -> bool {
+        let entry = &mut self.service.entry;
+        let Some(EntryCall { call, phase, .. }) = entry.calls.get(slot) else { return false };
+        if call.get_debit_amount().is_none_or(|amount| amount.items().len() <= MAX_PROMPT_ITEM_COUNT) {
+            return false;
+        }
+        let flow = match phase {
+            Phase::Held => return false,
+            Phase::Reserved { debit, .. } if debit.shard != self.service.shard => {
+                Some(Flow { target: get_service_vat(debit.shard), account: call.owner.account })
+            }
+            _ => None,
+        };
+        let flow = flow.filter(|&flow| self.host.get_admission().exceeds_window(flow));
+        entry.leave_lanes(slot, |lane| matches!(lane, Lane::Postponed(other) if Some(other) != flow));
+        if let Some(flow) = flow {
+            entry.lanes.push(Lane::Postponed(flow), slot);
+            entry.postponed_flows.entry(flow).or_insert(self.host.get_steady_time_us());
+        }
+        flow.is_some()
     }
 
     /// Returns the mode in which a parked step can start now, and records that it has.

@@ -96,7 +96,7 @@ impl Operation<'_> {
         }
         let lanes = &self.service.steps.lanes;
         let is_first = route.iterate_purses().all(|purse| lanes.is_empty(Lane::Caller(call.caller, purse)));
-        if mode == Mode::Execute && is_first {
+        if mode == Mode::Execute && is_first && !self.must_defer_step(id, &call) {
             let may_reserve = call.may_credit_other_shard(&route) && self.check_step_limit(id, &call)?.is_none();
             let account = call.owner.account;
             let result = match self.run_without_step(&call, &route, may_reserve.then_some(id))? {
@@ -161,7 +161,21 @@ impl Operation<'_> {
             (Mode::TryDebit, State::Parked) => self.try_early_debit(slot)?,
             _ => {}
         }
+        let Step { id, ref call, .. } = *self.service.steps.get_step(slot);
+        if mode == Mode::Execute && self.must_defer_step(id, call) {
+            self.defer_step(call.owner.account, slot);
+            return Ok(());
+        }
         self.advance_step(slot)
+    }
+
+    /// Returns whether a step enters the backlog when its entry starts it. A slow one would delay all messages behind it in its channel.
+    #[inline]
+    fn must_defer_step(&self, id: StepId, call: &Call) -> bool {
+        id.entry != self.shard()
+            && self.is_account_slow(call.owner.account)
+            && call.get_order() == Order::Balance
+            && call.get_route().source.is_some()
     }
 
     pub fn advance_step(&mut self, slot: Slot) -> Result<(), StateError> {
@@ -312,6 +326,10 @@ impl Operation<'_> {
             Lane::Freezing(purse) => wait != Wait::Balance(purse),
             _ => false,
         });
+        let treasury = matches!(call.target, LedgerObject::Mint(_)).then(|| PurseKey::from_treasury(call.ledger));
+        if let Some(source) = steps.get_step(slot).purse.or(treasury) {
+            steps.lanes.push(Lane::Source(source), slot);
+        }
         if wait != Wait::Clearance {
             steps.lanes.push(Lane::Wait(wait), slot);
         }
@@ -395,7 +413,12 @@ impl Operation<'_> {
         revoker: (AccountId, ShardId),
     ) -> Result<(), StateError> {
         let steps = &mut self.service.steps;
-        steps.wake_source(revocation.purse);
+        // A step returns to the lane only when it has run, so a series of revocations wakes it once.
+        let lane = Lane::Source(revocation.purse);
+        while let Some(slot) = steps.lanes.get_first(lane) {
+            steps.lanes.remove(slot, |other| other == lane, |_, _| {});
+            steps.ready_slots.push_back(slot);
+        }
         let slots = steps.lanes.iterate(Lane::Destination(revocation.purse));
         for slot in Vec::from_iter(slots.filter(|&slot| revocation.is_destination_of(&steps.get_step(slot).call))) {
             steps.schedule_failure(slot);

@@ -17,7 +17,8 @@ impl Operation<'_> {
         let steps = &self.service.steps;
         let Step { ref call, purse, ref verdict, .. } = *steps.get_step(slot);
         let is_first = purse.is_some_and(|purse| {
-            steps.lanes.is_empty(Lane::Caller(call.caller, purse))
+            !self.is_account_slow(call.owner.account)
+                && steps.lanes.is_empty(Lane::Caller(call.caller, purse))
                 && steps.lanes.is_empty(Lane::Wait(Wait::Balance(purse)))
         });
         let (call, verdict) = (call.clone(), verdict.clone());

@@ -204,13 +204,13 @@ impl Store {
         if row.kind == RowKind::UnitPurse {
             return Ok(Amount::Units(row.value));
         }
-        let ranges = read_ranges((purse, row.value), 0, MAX_ITEM_COUNT + 1, host)?;
+        let (ranges, _) = read_ranges((purse, row.value), 0, MAX_ITEM_COUNT + 1, host)?;
         let is_small = ranges.iter().map(|range| range.count()).sum::<u128>() <= MAX_ITEM_COUNT as u128;
         require!(is_small, LimitExceeded, "the purse has over {MAX_ITEM_COUNT} items; use list_items");
         Ok(Amount::Items(ranges.into_iter().flat_map(|range| range.first..=range.last).collect()))
     }
 
-    /// Returns the maximal ranges of the items of `purse`, from item `cursor` on.
+    /// Returns a page of the ranges of the items of `purse`, from item `cursor` on.
     pub fn list_items(
         &mut self,
         purse: PurseKey,
@@ -219,8 +219,8 @@ impl Store {
     ) -> Result<Page<ItemRange>, StateError> {
         let row = self.get_purse_row(purse, host)?;
         let chunk_count = if row.kind == RowKind::ItemPurse { row.value } else { 0 };
-        let ranges = read_ranges((purse, chunk_count), cursor.unwrap_or(0), MAX_PAGE_ENTRY_COUNT + 1, host)?;
-        Ok(Page::from_entries(ranges.into_iter().map(|range| (range.first, range, 1))))
+        let (entries, next) = read_ranges((purse, chunk_count), cursor.unwrap_or(0), MAX_PAGE_ENTRY_COUNT, host)?;
+        Ok(Page { entries, next })
     }
 }
 

@@ -4,6 +4,7 @@
 //! chunk is empty, and no two ranges of one chunk are adjacent. Most purses have one chunk, whose bound is `u64::MAX`.
 
 use kenvat_interface::ItemRange;
+use kenvat_interface::limits::MAX_ITEM_COUNT;
 use kenvat_protocol::codec::{Reader, write_varint};
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::tables::ITEM_CHUNKS;
@@ -22,6 +23,8 @@ const MAX_CHUNK_RANGE_COUNT: usize = 32;
 pub const CHUNK_BYTES: u64 = 256;
 /// The chunks that one scan for a listing reads.
 const SCANNED_CHUNK_COUNT: usize = 16;
+/// Chunks are not joined, so one range can span any number of them. This many have more items than a balance can list.
+const MAX_READ_CHUNK_COUNT: usize = MAX_ITEM_COUNT + SCANNED_CHUNK_COUNT;
 
 /// A purse, and its number of chunks.
 type ItemPurse = (PurseKey, u64);
@@ -116,24 +119,27 @@ fn append_range(ranges: &mut Vec<ItemRange>, range: ItemRange) {
     }
 }
 
-/// Returns the first `limit` maximal ranges of the items of `purse` from `first_item` on.
+/// Returns the first `limit` ranges of the items of `purse` from `first_item` on, and the item at which to continue. They are
+/// maximal, except that the last can end after [`MAX_READ_CHUNK_COUNT`] chunks.
 pub fn read_ranges(
     purse: ItemPurse,
     first_item: u64,
     limit: usize,
     host: &mut dyn Host,
-) -> Result<Vec<ItemRange>, StateError> {
-    let (mut ranges, mut next_item) = (Vec::new(), Some(first_item));
+) -> Result<(Vec<ItemRange>, Option<u64>), StateError> {
+    let (mut ranges, mut next_item, mut chunk_count) = (Vec::new(), Some(first_item), 0);
     // The last range can continue in the next chunk, so only a further one shows that it is maximal.
-    while let Some(item) = next_item.filter(|_| ranges.len() <= limit) {
+    while let Some(item) = next_item.filter(|_| ranges.len() <= limit && chunk_count < MAX_READ_CHUNK_COUNT) {
+        chunk_count += SCANNED_CHUNK_COUNT;
         let chunks = read_chunks(purse, item, SCANNED_CHUNK_COUNT, host)?;
         next_item = chunks.get(SCANNED_CHUNK_COUNT - 1).and_then(|(bound, _)| bound.checked_add(1));
         for range in chunks.into_iter().flat_map(|(_, ranges)| ranges).filter(|range| range.last >= first_item) {
             append_range(&mut ranges, ItemRange { first: range.first.max(first_item), ..range });
         }
     }
+    let next_item = ranges.get(limit).map(|range| range.first).or(next_item);
     ranges.truncate(limit);
-    Ok(ranges)
+    Ok((ranges, next_item))
 }
 
 /// Returns the changes that remove the ascending `items` from `purse`, or the first of them that it lacks.

@@ -1,13 +1,14 @@
 //! One account's waiting work is bounded, and delays no other account.
 
 use kenvat_interface::{Amount, ItemRange, NoArguments, Supply, Terms};
+use kenvat_ledger::ids::get_service_vat;
 use kenvat_ledger::settlement::{FeeShare, OfferShare, build_settlement};
 use kenvat_protocol::message::ObjectReference;
 use kenvat_protocol::tables::LEDGER_PURSE_APPROVALS;
 use kenvat_protocol::{AccountId, Role, ShardId, Status, VatId};
-use kenvat_shard_state::Quotas;
+use kenvat_shard_state::{Flow, Quotas};
 
-use crate::cluster::{ACCOUNT, AGENT, Cluster, ESCROW, REFERENCE, get_caller};
+use crate::cluster::{ACCOUNT, AGENT, Cluster, ESCROW, REFERENCE, get_caller, place_on};
 
 const OTHER_ACCOUNT: AccountId = AccountId(ACCOUNT.0 + (1 << 32));
 
@@ -141,4 +142,41 @@ fn late_expiry_of_keys_catches_up_within_a_slice() {
     cluster.shards[0].host.steady_time_us = cluster.shards[0].service.next_deadline_us().unwrap() + 60_000_000;
     cluster.run_slices();
     assert_eq!(cluster.shards[0].service.next_deadline_us(), None);
+}
+
+#[test]
+fn calls_of_a_slow_account_from_another_shard_wait_in_the_backlog_and_keep_their_order() {
+    let mut cluster = Cluster::new();
+    let mint = cluster.create_ledger(false);
+    let [source, destination] = [3, 0].map(|amount| cluster.open_purse(&mint, 2, amount));
+    let calls =
+        [(); 4].map(|()| cluster.start_call(get_caller(1), &source, "transfer", &(REFERENCE, 1), &[&destination]));
+    cluster.shards[1].host.remaining_step_count = 0;
+    cluster.run_slices();
+    assert_eq!(cluster.shards[1].service.step_count(), 3, "the slice has run more than its one step");
+    cluster.run_until_idle();
+    let expected_statuses = [Status::Ok, Status::Ok, Status::Ok, Status::InvalidArgument];
+    assert_eq!(calls.map(|call| cluster.get_status(call)), expected_statuses.map(Some));
+}
+
+#[test]
+fn credits_of_many_items_wait_for_the_window_of_their_destination() {
+    let mut cluster = Cluster::new();
+    let mint = cluster.create_ledger_with_supply(Supply::Items(ItemRange { first: 0, last: 9_999 }), false);
+    let treasury = cluster.call(&mint, "get_treasury", &NoArguments, &[]).get_reference();
+    let destination = cluster.call(&treasury, "withdraw", &(Amount::from_items([]), place_on(3)), &[]).get_reference();
+    let flow = Flow { target: get_service_vat(ShardId(3)), account: ACCOUNT };
+    cluster.shards[1].host.congested_flows.push(flow);
+    let calls = [(1, 0), (1, 100), (2, 200)].map(|(index, first_item)| {
+        let (caller, amount) = (VatId::new(ShardId(2), Role::Contract, index), first_item..first_item + 100);
+        cluster.start_call(caller, &treasury, "transfer", &(REFERENCE, Amount::from_items(amount)), &[&destination])
+    });
+    cluster.advance_time(5_000_000);
+    assert_eq!(calls.map(|call| cluster.get_status(call)), [None; 3]);
+    cluster.fail_over(2);
+    cluster.run_until_idle();
+    cluster.shards[1].host.congested_flows.clear();
+    cluster.advance_time(1_000);
+    assert_eq!(calls.map(|call| cluster.get_status(call)), [Some(Status::Ok); 3]);
+    cluster.assert_nothing_waits();
 }

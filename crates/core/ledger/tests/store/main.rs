@@ -1,5 +1,6 @@
 //! Tests of the ledger's storage on a host in memory.
 
+mod churn;
 mod journal;
 mod keys;
 mod limits;

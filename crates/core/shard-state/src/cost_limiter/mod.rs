@@ -45,6 +45,8 @@ const LARGE_DEBT_S: f64 = 0.002;
 const MAX_DEBT_S: f64 = 1.0;
 /// Reservations stop growing while work without credit takes this part of the thread.
 const MAX_UNCOVERED_RATE: f64 = 0.5;
+/// See [`CostLimiter::exceeds_credit`].
+const MAX_UNCOVERED_COST_S: f64 = 0.015;
 /// A new leader has a backlog, and the payers of its shard have yet to earn their reservations on this thread.
 const FAILOVER_PERIOD: Duration = Duration::from_secs(2);
 const MIN_REPAYMENT_INTERVAL: Duration = Duration::from_millis(1);
@@ -373,6 +375,15 @@ impl CostLimiter {
     #[inline]
     pub fn is_within_reservation(&self, payer: Payer) -> bool {
         self.budgets.get(&payer).is_some_and(|budget| budget.get_excess(get_period(self.now)) <= -MIN_RESERVED_S)
+    }
+
+    /// Returns whether the work of `payer` in this period exceeds its credit by [`MAX_UNCOVERED_COST_S`].
+    #[inline]
+    pub fn exceeds_credit(&self, payer: Payer) -> bool {
+        self.budgets.get(&payer).is_some_and(|budget| {
+            get_period(budget.updated_at) == get_period(self.now)
+                && budget.period_cost - budget.period_credit >= MAX_UNCOVERED_COST_S
+        })
     }
 
     #[inline]
