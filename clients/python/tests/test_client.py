@@ -15,6 +15,7 @@ import time
 import weakref
 from concurrent.futures import ThreadPoolExecutor
 
+import aiohttp
 import pytest
 from cluster import read_module
 from proxies import TcpProxy
@@ -43,6 +44,22 @@ def test_every_kind_of_value_survives_json():
     values += [Tagged(2**64 - 1, b"x"), MapEntries([([1], 2)]), MapEntries([(1, 2), (True, 3)]), nest_lists(99)]
     decoded = decode_value(json.loads(encode_command({"arguments": values}, None)), None)["arguments"]
     assert repr(decoded) == repr(values)
+
+
+def test_repeated_request_has_the_age_of_its_first_command(counter, monkeypatch):
+    send_request, get_time_s, ages_ms = aiohttp.ClientSession.request, time.time, []
+
+    def lose_first_request(http, method, url, *, headers, data, **options):
+        if data and "add" in data.decode():
+            ages_ms.append(int(headers.get("kenvat-age-ms", 0)))
+            if len(ages_ms) == 1:
+                monkeypatch.setattr(time, "time", lambda: get_time_s() + 80)
+                raise aiohttp.ClientConnectionError("the connection is lost")
+        return send_request(http, method, url, headers=headers, data=data, **options)
+
+    monkeypatch.setattr(aiohttp.ClientSession, "request", lose_first_request)
+    counter.call("add", 1).result()
+    assert ages_ms[1] >= 80_000
 
 
 def test_invalid_call_fails_alone_and_names_its_cause(client, token, counter):

@@ -41,6 +41,8 @@ export interface ApiRequest<Body> {
   secret: string;
   isAnswer: AnswerCheck<Body>;
   idempotencyKey?: string;
+  /** How long its first command has waited. A ledger needs that to know whether the command's key may have expired. */
+  ageMs?: number;
   body?: string;
   /** Whether the caller can make the body smaller after a proxy's 413. Any other request is repeated. */
   isReducible?: boolean;
@@ -53,6 +55,7 @@ const LOOPBACK_HOST_PATTERN = /^(localhost|127(\.\d+){3}|\[::1\])$/;
 /** How long a node may be silent, after `waitMs` or within its answer. It doubles whenever every node has timed out. */
 const RESPONSE_TIMEOUT_MS = 3000;
 const MAX_RESPONSE_TIMEOUT_MS = 96_000;
+const MIN_REPORTED_AGE_MS = 1000;
 /** The progress of an upload is not observable, so a body from this length gets time in proportion to all uploads. */
 export const MIN_UPLOAD_LENGTH = 16 << 10;
 const [MIN_UPLOAD_MS_PER_BYTE, MAX_UPLOAD_MS_PER_BYTE] = [0.0002, 1];
@@ -227,9 +230,10 @@ export class NodePool {
 
   /** Throws a `KenvatError` only for an answer that a repeat cannot change: an error of the API, or a proxy's 413 for a reducible body. */
   async #exchange<Body>(url: string, request: ApiRequest<Body>, signal: AbortSignal): Promise<Body> {
-    const { method, path, secret, idempotencyKey, body, onProgress } = request;
+    const { method, path, secret, idempotencyKey, ageMs = 0, body, onProgress } = request;
     const headers: HttpRequest["headers"] = { authorization: `Bearer ${secret}`, "content-type": "application/json" };
     if (idempotencyKey) headers["idempotency-key"] = idempotencyKey;
+    if (ageMs >= MIN_REPORTED_AGE_MS) headers["kenvat-age-ms"] = String(ageMs);
     const { status, text } = await (this.#options.transport ?? fetchTransport)(url + path, {
       method,
       headers,

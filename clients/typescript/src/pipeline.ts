@@ -78,6 +78,8 @@ export class Pipeline {
   readonly #nodes: NodePool;
   /** The JSON of each command after `#admittedSequence`, or `undefined` while it is being prepared. */
   readonly #commands = new Map<number, string | undefined>();
+  /** When each was made, by the wall clock, which also counts a suspension of the machine. */
+  readonly #creationTimesMs = new Map<number, number>();
   readonly #requests = new Set<ActiveRequest>();
   #admittedSequence: number;
   #nextSequence: number;
@@ -136,6 +138,7 @@ export class Pipeline {
 
   /** Without `json`, the command and all later ones wait for `completeCommand`. */
   enqueueCommand(json?: string): void {
+    this.#creationTimesMs.set(this.#nextSequence, Date.now());
     this.completeCommand(this.#nextSequence++, json);
   }
 
@@ -269,8 +272,19 @@ export class Pipeline {
       const [secret, onProgress] = [this.#owner.exposeSecret(), () => (request.isReceiving = true)];
       const isReducible =
         batch.commandCount > 1 || batch.commands.some((json) => json !== this.#owner.placeholderCommand);
+      const ageMs = batch.commandCount > 0 ? Date.now() - this.#creationTimesMs.get(batch.firstSequence)! : 0;
       const page = await this.#nodes.sendRequest(
-        { method: "POST", path, secret, isAnswer: isEventPage, body: batch.body, isReducible, waitMs, onProgress },
+        {
+          method: "POST",
+          path,
+          secret,
+          isAnswer: isEventPage,
+          body: batch.body,
+          ageMs,
+          isReducible,
+          waitMs,
+          onProgress,
+        },
         request.controller,
       );
       confirmation?.handleResult();
@@ -318,6 +332,7 @@ export class Pipeline {
       if (sequence > admittedSequence) break;
       if (sequence <= this.#sentSequence) this.#sentLength -= command!.length;
       this.#commands.delete(sequence);
+      this.#creationTimesMs.delete(sequence);
       this.#refusalCounts.delete(sequence);
     }
     this.#admittedSequence = Math.max(this.#admittedSequence, admittedSequence);

@@ -60,6 +60,20 @@ test("large calls and replies cross a slow link beside an active session", TEST_
   await Promise.all([transferBytes(createNodeTransport(), "node"), transferBytes(fetchTransport, "fetch")]);
 });
 
+test("a repeated request has the age of its first command", TEST_OPTIONS, async (context) => {
+  const cluster = await startCluster(context);
+  const [send, getTimeMs] = [createNodeTransport(cluster.options.caCertificate), Date.now];
+  const agesMs: number[] = [];
+  const transport: Transport = (url, request) => {
+    if (!request.body?.includes("get_account") || agesMs.push(Number(request.headers["kenvat-age-ms"] ?? 0)) > 1)
+      return send(url, request);
+    context.mock.method(Date, "now", () => getTimeMs() + 80_000);
+    return Promise.reject(new Error("the connection is lost"));
+  };
+  await (await cluster.openHome({ transport })).getAccount();
+  assert.ok(agesMs[1]! >= 80_000, `the ages are ${agesMs.join()}`);
+});
+
 test("a command that a node has lost is repeated while events keep arriving", TEST_OPTIONS, async (context) => {
   const cluster = await startCluster(context);
   const send = createNodeTransport(cluster.options.caCertificate);

@@ -29,6 +29,7 @@ MIN_RESPONSE_TIMEOUT_S = 3.0
 MAX_TIMEOUT_DOUBLING_COUNT = 5
 #: Socket buffers hide the progress of an upload, so a body from this size gets time in proportion to all uploads.
 MIN_UPLOAD_BYTES = 16 << 10
+MIN_REPORTED_AGE_S = 1
 MIN_UPLOAD_S_PER_BYTE = 2e-7
 MAX_UPLOAD_S_PER_BYTE = 1e-3
 UPLOAD_BACKOFF_FACTOR = 4
@@ -75,6 +76,8 @@ class Request:
     #: How long the node may hold the request.
     wait_s: float = 0
     idempotency_key: str | None = None
+    #: How long its first command has waited. A ledger needs that to know whether the command's key may have expired.
+    age_s: float = 0
     #: Is called whenever bytes of the answer arrive.
     on_progress: Callable[[], None] | None = None
     #: Whether the parser converts `$int`, for an answer without other encoded values.
@@ -166,6 +169,8 @@ class NodePool:
         headers = {"authorization": f"Bearer {secret}", "content-type": "application/json"}
         if request.idempotency_key:
             headers["idempotency-key"] = request.idempotency_key
+        if request.age_s >= MIN_REPORTED_AGE_S:
+            headers["kenvat-age-ms"] = str(round(1000 * request.age_s))
         upload_bytes = len(request.body) if len(request.body) >= MIN_UPLOAD_BYTES else 0
         self._upload_bytes += upload_bytes
         shared_bytes, s_per_byte = upload_bytes and self._upload_bytes, self._upload_s_per_byte

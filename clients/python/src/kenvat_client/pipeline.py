@@ -100,6 +100,8 @@ class Pipeline:
         self._thread = thread
         #: The commands after `admitted_sequence`.
         self.commands: dict[int, bytes] = {}
+        #: When each was made, by the wall clock, which also counts a suspension of the machine.
+        self._creation_times_s: dict[int, float] = {}
         self._tasks: dict[Batch, asyncio.Task[None]] = {}
         self.admitted_sequence = admitted_sequence
         #: Falls back to `admitted_sequence` after a failure.
@@ -123,6 +125,9 @@ class Pipeline:
         self._is_stopped = False
         #: Exists during a flush, and is set by each admission and by the stop.
         self._flush_progress: asyncio.Event | None = None
+
+    def add_command(self, sequence: int, command: bytes) -> None:
+        self.commands[sequence], self._creation_times_s[sequence] = command, time.time()
 
     def is_admission_open(self) -> bool:
         """Returns whether the cluster's advice lets an ordinary call pass now. Any thread may call it."""
@@ -165,6 +170,8 @@ class Pipeline:
                 batch.reply_indexes = indexes
                 path += f"&confirm_replies={','.join(map(str, indexes))}"
             request = batch.create_request(path)
+            if batch.commands:
+                request.age_s = time.time() - self._creation_times_s[batch.first_sequence]
             request.is_reducible = batch.commands not in ([], [self._owner._placeholder_command])
             self._tasks[batch] = self._thread.create_task(self._send_batch(batch, request))
 
@@ -268,7 +275,7 @@ class Pipeline:
         # An attempt that has failed may have delivered commands after `_sent_sequence`.
         while self.admitted_sequence < admitted_sequence and self.admitted_sequence + 1 in self.commands:
             self.admitted_sequence += 1
-            del self.commands[self.admitted_sequence]
+            del self.commands[self.admitted_sequence], self._creation_times_s[self.admitted_sequence]
             self._refusal_counts.pop(self.admitted_sequence, None)
         self._sent_sequence = max(self._sent_sequence, self.admitted_sequence)
         self._batch_bytes = min(BATCH_GROWTH_FACTOR * self._batch_bytes, self._max_batch_bytes)

@@ -221,7 +221,7 @@ class Session:
         with self._lock:
             commands, self._new_commands = self._new_commands, []
         for sequence, encoded, pending in commands:
-            self._pipeline.commands[sequence] = encoded
+            self._pipeline.add_command(sequence, encoded)
             if pending:
                 self._pending_replies[sequence] = pending
 

@@ -89,6 +89,9 @@ pub enum ClientHandle {
     Slot(u64),
     /// An object id that the client chose. Messages to it arrive as [`EventKind::Message`].
     Own(u64),
+    /// No reference, and always last: the call was made this many milliseconds before it was sent. A ledger needs that to know
+    /// whether the call's idempotency key may have expired. From format version 5 on.
+    Age(u64),
 }
 
 /// A reference that a client receives. A session never reuses a slot.
@@ -114,6 +117,26 @@ pub enum Command {
 }
 
 impl Command {
+    /// Adds `age` to the [`ClientHandle::Age`] of a call.
+    pub fn add_age(&mut self, age: Duration) {
+        let age_ms = self.take_age().saturating_add(age).as_millis().try_into().unwrap_or(u64::MAX);
+        if let Self::Call { handles, .. } = self {
+            handles.extend((age_ms > 0).then_some(ClientHandle::Age(age_ms)));
+        }
+    }
+
+    /// Removes and returns the [`ClientHandle::Age`] of a call.
+    #[inline]
+    pub fn take_age(&mut self) -> Duration {
+        if let Self::Call { handles, .. } = self
+            && let Some(&ClientHandle::Age(age_ms)) = handles.last()
+        {
+            handles.pop();
+            return Duration::from_millis(age_ms);
+        }
+        Duration::ZERO
+    }
+
     /// Returns the memory that the command, or the message made from it, holds outside its own struct.
     pub fn get_heap_bytes(&self) -> usize {
         match self {

@@ -81,19 +81,20 @@ impl ActiveSession<'_, '_> {
     }
 
     /// Admits `command` as the next in sequence. A refusal is saved like any reply, so a repeat cannot succeed later.
-    pub fn execute_command(&mut self, sequence: u64, command: Command, has_space: bool) -> Result<(), StateError> {
+    pub fn execute_command(&mut self, sequence: u64, mut command: Command, has_space: bool) -> Result<(), StateError> {
         self.mark_dirty();
         if sequence - 1 > self.session.progress.admitted_sequence {
             self.session.skip_through(sequence - 1);
         }
         let is_replyless = matches!(command, Command::Drop { .. } | Command::Fence);
+        let age = command.take_age();
         let result = match command {
             Command::Call { .. } | Command::Attenuate { .. } if !has_space => {
                 let account = self.session.record.token.account;
                 Err(self.services.router.flow_control.count_refusal(account, RefusalRule::SessionSpace).into())
             }
             Command::Call { target_slot, method, payload, handles, is_urgent } => {
-                self.send_call(sequence, target_slot, method, payload, &handles, is_urgent)
+                self.send_call(sequence, target_slot, method, payload, &handles, (is_urgent, age))
             }
             Command::Attenuate { slot, methods, expiry_us } => self.attenuate_slot(sequence, slot, methods, expiry_us),
             Command::Drop { slots } => self.drop_slots(&slots),
@@ -127,7 +128,7 @@ impl ActiveSession<'_, '_> {
         method: String,
         payload: Bytes,
         handles: &[ClientHandle],
-        is_urgent: bool,
+        (is_urgent, age): (bool, Duration),
     ) -> Result<(), Failure> {
         self.services.check_account_enabled(self.session.record.token.account, self.context)?;
         let target = self.get_reference(target_slot)?;
@@ -166,6 +167,9 @@ impl ActiveSession<'_, '_> {
             references.push(Reference::Object(match handle {
                 ClientHandle::Slot(slot) => self.get_reference(slot)?,
                 ClientHandle::Own(object_id) => ObjectReference::new(sender, object_id),
+                ClientHandle::Age(_) => {
+                    return Err(Failure::new_invalid_argument("only the last handle can be an age"));
+                }
             }));
         }
         self.session.shedding_account = (!is_built_in).then(|| self.get_shedding_account(target.vat));
@@ -182,7 +186,10 @@ impl ActiveSession<'_, '_> {
             is_urgent,
             growth_bytes: 0,
         };
-        let message = Message { sender, account, kind, references, payload: payload.into() };
+        let mut message = Message { sender, account, kind, references, payload: payload.into() };
+        if !age.is_zero() {
+            self.services.stamp_ledger_call(&mut message, age.as_micros().try_into().unwrap_or(u64::MAX), self.context);
+        }
         // A slot can stand for a reference that is a thousand times larger.
         let content_bytes = get_content_bytes(&message);
         self.services.retained_bytes += content_bytes as usize - message.payload.len();

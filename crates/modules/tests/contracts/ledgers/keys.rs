@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use kenvat_interface::{Amount, Data, Handle, NoArguments, Result, Status};
+use kenvat_interface::{Amount, Data, Handle, IdempotencyKey, NoArguments, Result, Status, encode_payload};
 use kenvat_modules::CURRENCY_ISSUER;
+use kenvat_protocol::session::Command;
 
 use super::{NO_MEMO, open_purse};
 use crate::market::{ITEMS, Market, TEST_AGENT, UNITS, assert_error, create_terms};
@@ -210,4 +211,30 @@ fn repeat_of_a_failing_transfer_follows_its_callers_freeze() {
 #[test]
 fn repeat_of_a_failing_transfer_to_another_partition_follows_its_callers_freeze() {
     repeat_failing_transfer_after_freeze(2);
+}
+
+/// Makes a keyed withdrawal, and after its retention a repeat that was made at once but reports `reported_age`.
+fn repeat_withdrawal_late(reported_age: Duration) -> Result<Handle> {
+    let mut market = Market::default();
+    let purse = market.open_ledger(UNITS).treasury;
+    let arguments = (7, None::<u32>, IdempotencyKey::new("order").with_retention(Duration::from_secs(60)));
+    market.call::<Handle>(purse, "withdraw", &arguments)?;
+    market.advance_time(Duration::from_secs(80));
+    let (method, payload, handles) = ("withdraw".into(), encode_payload(&arguments).0.into(), Default::default());
+    let mut command = Command::Call { target_slot: purse.value, method, payload, handles, is_urgent: false };
+    command.add_age(reported_age);
+    let call = market.submit_command(purse, command);
+    market.wait_for_reply(call)
+}
+
+#[test]
+fn repeat_that_has_waited_in_its_client_beyond_the_retention_has_no_effect() {
+    assert_error(repeat_withdrawal_late(Duration::from_secs(80)), Status::Overloaded, "expired");
+}
+
+/// See `journal/bugs/delayed-call-outlasts-key.md`.
+#[test]
+#[should_panic(expected = "the repeat has paid again")]
+fn known_issue_repeat_that_has_waited_in_a_socket_beyond_the_retention_has_no_effect() {
+    assert!(repeat_withdrawal_late(Duration::ZERO).is_err(), "the repeat has paid again");
 }

@@ -141,6 +141,7 @@ async fn receive_frames(
             version.send_replace(accepted_version);
             shared.update_state(|state, now| {
                 state.has_connected = true;
+                accepted_version.into_iter().for_each(|version| state.endpoint.record_format_version(version));
                 state.endpoint.handle_link_opened(link, worker, now);
             });
             shared.connected.notify_one();

@@ -17,9 +17,12 @@ const RESEND_TIME_PER_BYTE: Duration = Duration::from_nanos(16);
 const MIN_RESEND_COUNT: usize = 4096;
 /// A repeat of a larger pending command leaves its resend to the timers.
 const MAX_IMMEDIATE_RESEND_BYTES: usize = 16 << 10;
+/// A call that has waited for less than this is sent without its age.
+const MIN_REPORTED_AGE: Duration = Duration::from_secs(1);
 
 pub(super) struct PendingCommand<T> {
     command: Command,
+    submitted_at: Timestamp,
     /// `None` sends the reply to the inbox.
     pub tag: Option<T>,
     /// Whether the tag has gone with an early reply. The command stays until the event of that reply arrives.
@@ -27,6 +30,15 @@ pub(super) struct PendingCommand<T> {
 }
 
 impl<T> PendingCommand<T> {
+    /// Returns the command as it is sent at `now`.
+    fn copy_command(&self, now: Timestamp) -> Command {
+        let mut command = self.command.clone();
+        if now >= self.submitted_at + MIN_REPORTED_AGE {
+            command.add_age(now - self.submitted_at);
+        }
+        command
+    }
+
     /// Returns whether the command stays pending after its admission, until the event of its reply arrives.
     fn expects_event(&self) -> bool {
         self.tag.is_some() || self.is_answered
@@ -104,7 +116,8 @@ impl<T> CommandQueue<T> {
         sequence: u64,
         command: Command,
         tag: Option<T>,
-        mut send: impl FnMut(u64, &Command),
+        now: Timestamp,
+        mut send: impl FnMut(u64, Command),
     ) {
         (self.last_sequence, self.reserved_sequence) = (self.last_sequence.max(sequence), None);
         // The shard discards a command that follows a gap, and a resend takes `retry_interval`. So a command that has
@@ -112,26 +125,26 @@ impl<T> CommandQueue<T> {
         let is_due = sequence <= self.sent_sequence + 1 || self.pending.is_empty() || command == Command::Fence;
         match self.pending.entry(sequence) {
             Entry::Occupied(entry) if entry.get().command.get_heap_bytes() <= MAX_IMMEDIATE_RESEND_BYTES => {
-                send(sequence, &entry.get().command);
+                send(sequence, entry.get().copy_command(now));
             }
             Entry::Occupied(_) => {}
             Entry::Vacant(entry) => {
-                let pending = entry.insert(PendingCommand { command, tag, is_answered: false });
+                let pending = entry.insert(PendingCommand { command, submitted_at: now, tag, is_answered: false });
                 if is_due {
-                    send(sequence, &pending.command);
+                    send(sequence, pending.copy_command(now));
                     self.sent_sequence = sequence;
-                    self.send_successors(send);
+                    self.send_successors(now, send);
                 }
             }
         }
     }
 
-    fn send_successors(&mut self, mut send: impl FnMut(u64, &Command)) {
+    fn send_successors(&mut self, now: Timestamp, mut send: impl FnMut(u64, Command)) {
         while self.sent_sequence < self.last_sequence
             && let Some(pending) = self.pending.get(&(self.sent_sequence + 1))
         {
             self.sent_sequence += 1;
-            send(self.sent_sequence, &pending.command);
+            send(self.sent_sequence, pending.copy_command(now));
         }
     }
 
@@ -141,13 +154,13 @@ impl<T> CommandQueue<T> {
         admitted_sequence: u64,
         now: Timestamp,
         options: &SessionOptions,
-        mut send: impl FnMut(u64, &Command),
+        mut send: impl FnMut(u64, Command),
     ) {
         let is_admitted = admitted_sequence >= self.sent_sequence;
         let max_count = MIN_RESEND_COUNT.max(if is_admitted { 2 * self.partial_resend_count } else { 0 });
         let (mut commands, mut size_bytes) = (self.pending.range(admitted_sequence.saturating_add(1)..), 0);
         for (&sequence, pending) in commands.by_ref().take(max_count) {
-            send(sequence, &pending.command);
+            send(sequence, pending.copy_command(now));
             size_bytes += pending.command.get_heap_bytes();
         }
         (self.sent_sequence, self.partial_resend_count) =
@@ -189,5 +202,24 @@ impl<T> CommandQueue<T> {
     /// Removes all commands, and returns their tags.
     pub fn take_tags(&mut self) -> impl Iterator<Item = T> + use<T> {
         std::mem::take(&mut self.pending).into_values().filter_map(|pending| pending.tag)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn resend_adds_the_wait_to_the_age_of_a_call() {
+        let (options, mut ages) = (SessionOptions::default(), Vec::new());
+        let (mut queue, (method, payload, handles)) = (CommandQueue::<()>::new(&options), Default::default());
+        let mut command = Command::Call { target_slot: 0, method, payload, handles, is_urgent: false };
+        command.add_age(Duration::from_secs(5));
+        let mut record_age = |_, mut command: Command| ages.push(command.take_age().as_secs());
+        queue.insert_command(1, command, None, Timestamp(1_000_000), &mut record_age);
+        for time_us in [11_000_000, 81_000_000] {
+            queue.resend_commands(0, Timestamp(time_us), &options, &mut record_age);
+        }
+        assert_eq!(ages, [5, 15, 85]);
     }
 }

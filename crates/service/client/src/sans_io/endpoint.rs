@@ -6,6 +6,8 @@ use std::time::Duration;
 use kenvat_protocol::client::{ClientRequest, ClientResponse, GRID_CLIENT_FRAME_INTERVAL, PROGRESS_REPORT_INTERVAL};
 use kenvat_protocol::codec::Reader;
 use kenvat_protocol::operator::{OperatorRequest, OperatorResult};
+use kenvat_protocol::session::SessionRequest;
+use kenvat_protocol::versions::{FORMAT_VERSION_5, FormatVersion, RELEASE_VERSIONS};
 use kenvat_protocol::{Timestamp, WorkerId};
 
 use super::link::SLOW_TRANSFER_TIMEOUT;
@@ -58,6 +60,8 @@ pub struct Endpoint<T> {
     last_operator_request_id: u64,
     /// The `attempt` that last reached each worker. The next request starts there, because other gateways may be cut off.
     answered_attempts: BTreeMap<WorkerId, u64>,
+    /// The highest that a node has accepted, and so one that all nodes can read.
+    format_version: FormatVersion,
     events: VecDeque<EndpointEvent<T>>,
 }
 
@@ -76,6 +80,7 @@ impl<T> Endpoint<T> {
             operator_requests: BTreeMap::new(),
             last_operator_request_id: 0,
             answered_attempts: BTreeMap::new(),
+            format_version: RELEASE_VERSIONS.oldest,
             events: VecDeque::new(),
         }
     }
@@ -176,6 +181,11 @@ impl<T> Endpoint<T> {
         }
     }
 
+    /// Records the version of a new connection.
+    pub fn record_format_version(&mut self, version: FormatVersion) {
+        self.format_version = self.format_version.max(version);
+    }
+
     /// Routes the requests that are due, and returns the next output.
     pub fn poll_event(&mut self, now: Timestamp) -> Option<EndpointEvent<T>> {
         while let Some(shard) = self.router.changed_shards.pop_front() {
@@ -184,7 +194,12 @@ impl<T> Endpoint<T> {
         while let Some(shard) = self.sessions.poll_silent_shard() {
             self.router.rotate_route(shard, now);
         }
-        while let Some((shard, request)) = self.sessions.poll_request() {
+        while let Some((shard, mut request)) = self.sessions.poll_request() {
+            if self.format_version < FORMAT_VERSION_5
+                && let SessionRequest::Submit { command, .. } = &mut request
+            {
+                command.take_age();
+            }
             self.router.send_to_shard(shard, &ClientRequest::Session { shard, request }, now);
         }
         (self.router.actions.pop_front().map(EndpointEvent::Link))

@@ -415,13 +415,14 @@ impl<T> SessionState<T> {
         &mut self,
         command: Command,
         tag: Option<T>,
+        now: Timestamp,
         context: &mut SessionContext<T>,
     ) -> u64 {
         if let Access::Owner { is_exclusive, .. } = &mut self.access {
             *is_exclusive = true;
         }
         let sequence = self.commands.assign_sequence();
-        self.submit_command(sequence, command, tag, context);
+        self.submit_command(sequence, command, tag, now, context);
         sequence
     }
 
@@ -430,6 +431,7 @@ impl<T> SessionState<T> {
         sequence: u64,
         command: Command,
         tag: Option<T>,
+        now: Timestamp,
         context: &mut SessionContext<T>,
     ) {
         if sequence <= self.admitted_sequence() {
@@ -442,7 +444,7 @@ impl<T> SessionState<T> {
         }
         (self.resume_delay, self.request_deadline) = (context.options.resume_delay, Timestamp::MAX);
         let send = create_sender(self.credential, self.epoch(), &mut self.inbox, &mut context.requests);
-        self.commands.insert_command(sequence, command, tag, send);
+        self.commands.insert_command(sequence, command, tag, now, send);
     }
 
     /// Directs the pending replies whose tags `is_unused` selects to the inbox, where they stay unconfirmed. The pending commands
@@ -737,9 +739,9 @@ fn create_sender(
     epoch: Option<u64>,
     inbox: &mut Inbox,
     requests: &mut VecDeque<(ShardId, SessionRequest)>,
-) -> impl FnMut(u64, &Command) {
+) -> impl FnMut(u64, Command) {
     move |sequence, command| {
-        let (confirmed_event, command) = (inbox.take_confirmation(), command.clone());
+        let confirmed_event = inbox.take_confirmation();
         let request = SessionRequest::Submit { credential, epoch, sequence, confirmed_event, command };
         requests.push_back((credential.session.shard(), request));
     }

@@ -282,7 +282,9 @@ impl<T> SessionTable<T> {
             return Err(ClientError::Rejected { status: Status::LimitExceeded, message });
         }
         let tag = tag.filter(|_| !matches!(command, Command::Drop { .. } | Command::Fence));
-        self.update_session(session, now, |state, context| sequence = state.submit_next_command(command, tag, context));
+        self.update_session(session, now, |state, context| {
+            sequence = state.submit_next_command(command, tag, now, context)
+        });
         self.expect_response(session.shard(), now);
         Ok(sequence)
     }
@@ -303,7 +305,7 @@ impl<T> SessionTable<T> {
         self.update_session(session, now, |state, context| {
             state.allows_sharing = true;
             state.last_numbered_sequence = state.last_numbered_sequence.max(sequence);
-            state.submit_command(sequence, command, None, context);
+            state.submit_command(sequence, command, None, now, context);
         });
         self.expect_response(session.shard(), now);
         Ok(())
