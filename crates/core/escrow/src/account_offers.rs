@@ -13,11 +13,15 @@ pub type OfferPosition = (u64, OfferId);
 
 impl Escrow {
     /// Returns those of `owner` and the deleted accounts whose heir it is that have offers. An offer counts until its end has committed.
-    pub fn list_offering_accounts(&self, owner: AccountId, host: &mut dyn Host) -> Result<Vec<AccountId>, StateError> {
-        let mut accounts = Vec::new();
-        for account in self.offers.usage.iterate_accounts() {
+    pub fn list_offering_accounts(
+        &self,
+        owner: AccountId,
+        host: &mut dyn Host,
+    ) -> Result<HashSet<AccountId>, StateError> {
+        let mut accounts = HashSet::default();
+        for account in self.offers.usage.iterate_accounts().chain(self.postponed.iterate_accounts()) {
             if host.resolve_heir(account)? == owner {
-                accounts.push(account);
+                accounts.insert(account);
             }
         }
         Ok(accounts)
@@ -30,9 +34,12 @@ impl Escrow {
         max_weight: usize,
         host: &mut dyn Host,
     ) -> Result<(Vec<OfferInfo>, Option<OfferPosition>), StateError> {
-        let (accounts, mut positions) = (HashSet::from_iter(self.list_offering_accounts(account, host)?), Vec::new());
+        let (accounts, mut positions) = (self.list_offering_accounts(account, host)?, Vec::new());
         positions
             .extend(self.offers.resident.iterate_account_positions(&accounts).filter(|&position| position >= first));
+        // The postponed offers come first, because their deadlines are not fixed yet.
+        let postponed_offers = self.postponed.iterate_offers().filter(|(_, account)| accounts.contains(account));
+        positions.extend(postponed_offers.map(|(id, _)| (0, id)).filter(|&position| position >= first));
         for &account in &accounts {
             positions.extend(self.offers.archive.read_account_positions(account, first, max_weight + 1, host)?);
             if positions.len() > max_weight + 1 {
@@ -48,9 +55,9 @@ impl Escrow {
                     next_position = Some(position);
                     break;
                 }
-                let Some(stored) = operation.find_offer(id)? else { continue };
-                weight += stored.get_weight() as usize;
-                infos.push(operation.create_info(stored.offer)?);
+                let Some((offer, offer_weight)) = operation.find_listed_offer(id)? else { continue };
+                weight += offer_weight as usize;
+                infos.push(operation.create_info(offer)?);
             }
             Ok(())
         })?;

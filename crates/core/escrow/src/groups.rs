@@ -4,18 +4,17 @@
 //! group's own user can make such an offer.
 
 use kenvat_interface::Group;
-use kenvat_ledger::offer_extension::User;
 use kenvat_protocol::AccountId;
 
 use crate::offer::Offer;
 use crate::operation::{MethodResult, require};
 
-type GroupKey<'a> = (AccountId, &'a Option<User>, Group);
+type GroupKey<'a> = (AccountId, (Option<&'a str>, Option<u64>), Group);
 
 #[inline]
 fn get_group_key(offer: &Offer) -> Option<GroupKey<'_>> {
     let extension = offer.extension.as_ref()?;
-    Some((offer.account, &extension.user, extension.get_group()?))
+    Some((offer.account, (extension.get_subject(), extension.get_token_id()), extension.get_group()?))
 }
 
 /// Succeeds if the distinct `offers` of one settlement have all or none of each group.

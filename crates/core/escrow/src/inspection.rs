@@ -36,21 +36,20 @@ impl Operation<'_> {
             }
             b"inspect_offer" => {
                 decode_arguments!(message, "inspect_offer", offer_id: OfferId);
-                let info = match self.find_offer(offer_id)? {
-                    Some(StoredOffer { offer, .. }) => {
-                        Some(OfferInfo { data: offer.data.clone(), ..self.create_info(offer)? })
-                    }
+                let info = match self.find_listed_offer(offer_id)? {
+                    Some((offer, _)) => Some(OfferInfo { data: offer.data.clone(), ..self.create_info(offer)? }),
                     None => None,
                 };
                 self.send_result(message, &info);
             }
             b"refund_offer" => {
                 decode_arguments!(message, "refund_offer", offer_id: OfferId);
-                let found = self.find_offer(offer_id)?;
+                let (found, reason) = (self.find_offer(offer_id)?, "declined: the operator refunded the offer");
                 if let Some(stored) = &found {
-                    self.close_offer(stored, "declined: the operator refunded the offer", CloseReason::Cancelled);
+                    self.close_offer(stored, reason, CloseReason::Cancelled);
                 }
-                self.send_result(message, &found.is_some());
+                let is_refunded = found.is_some() || self.decline_postponed_offer(offer_id, reason);
+                self.send_result(message, &is_refunded);
             }
             b"get_usage" => {
                 decode_arguments!(message, "get_usage", account: u64);
@@ -85,10 +84,22 @@ impl Operation<'_> {
         Ok(())
     }
 
+    /// Returns an open or postponed offer, and its weight.
+    pub fn find_listed_offer(&mut self, id: OfferId) -> Result<Option<(Offer, u64)>, StateError> {
+        match self.find_offer(id)? {
+            Some(stored) => Ok(Some(stored.into_weighed_offer())),
+            None => self.find_postponed_offer(id),
+        }
+    }
+
     pub fn create_info(&mut self, offer: Offer) -> Result<OfferInfo, StateError> {
+        let (state, waiting_for) = match self.escrow.postponed.contains_offer(offer.id) {
+            true => (OfferState::AwaitingPolicy, offer.get_give_ledger().0),
+            false => (OfferState::Open, offer.agent.vat.0),
+        };
         Ok(OfferInfo {
-            state: OfferState::Open,
-            waiting_for: offer.agent.vat.0,
+            state,
+            waiting_for,
             give_ledger: offer.get_give_ledger().0,
             purse: offer.hold.0,
             offer_key: offer.hold.1,
@@ -110,7 +121,9 @@ impl Operation<'_> {
 
     /// Lists the offers from `first_id` on, in the order of their ids.
     fn list_offers(&mut self, first_id: OfferId, filter: &OfferFilter) -> Result<Page<OfferInfo>, StateError> {
-        let resident_ids = self.escrow.offers.resident.list_ids(first_id);
+        let mut resident_ids = self.escrow.offers.resident.list_ids(first_id);
+        resident_ids.extend(self.escrow.postponed.iterate_offers().map(|(id, _)| id).filter(|&id| id >= first_id));
+        resident_ids.sort_unstable();
         self.fuel_used += resident_ids.len() as u64 * SORTED_ID_FUEL;
         let mut resident_ids = resident_ids.into_iter().peekable();
         let (mut archived_offers, mut next_archived_id) = (Vec::new().into_iter().peekable(), Some(first_id));
@@ -124,17 +137,17 @@ impl Operation<'_> {
             }
             let archived_id = archived_offers.peek().map(|stored: &StoredOffer| stored.offer.id);
             let found = match resident_ids.next_if(|&id| archived_id.is_none_or(|archived_id| id < archived_id)) {
-                Some(id) => self.find_offer(id)?,
-                None => archived_offers.next(),
+                Some(id) => self.find_listed_offer(id)?,
+                None => archived_offers.next().map(StoredOffer::into_weighed_offer),
             };
-            let Some(stored) = found else { return Ok(page) };
-            let is_exhausted = self.fuel_used >= MAX_PAGE_FUEL && stored.offer.id > first_id;
+            let Some((offer, offer_weight)) = found else { return Ok(page) };
+            let is_exhausted = self.fuel_used >= MAX_PAGE_FUEL && offer.id > first_id;
             if weight >= MAX_PAGE_ENTRY_COUNT || is_exhausted {
-                return Ok(Page { next: Some(stored.offer.id), ..page });
+                return Ok(Page { next: Some(offer.id), ..page });
             }
-            if is_selected(&stored.offer, self.host.resolve_heir(stored.offer.account)?, filter) {
-                weight += stored.get_weight() as usize;
-                page.entries.push(self.create_info(stored.offer)?);
+            if is_selected(&offer, self.host.resolve_heir(offer.account)?, filter) {
+                weight += offer_weight as usize;
+                page.entries.push(self.create_info(offer)?);
             }
         }
     }

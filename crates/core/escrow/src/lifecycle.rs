@@ -11,7 +11,7 @@ use kenvat_protocol::message::{Message, MessageKind, ObjectReference, Reference,
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::{AccountId, Role};
 use kenvat_shard_state::outgoing::{Call, NEXT_REFERENCE};
-use kenvat_shard_state::{GROUP_OFFER_METHOD, OFFER_METHOD, truncate_reason};
+use kenvat_shard_state::{GROUP_OFFER_METHOD, OFFER_METHOD, get_user_share, truncate_reason};
 
 use crate::arguments::{decode_arguments, resolve_object};
 use crate::offer::{HoldKey, Offer, Origin, ShardTimes, create_hold_id};
@@ -94,27 +94,25 @@ impl Operation<'_> {
         Ok(self.add_offer(&message, offer, origin, 0)?)
     }
 
-    /// Opens an offer, or declines it. `origin` is the time and the `is_delegated` that a Wasm ledger of 0.3.0 has sent.
-    /// `age_us` is how long the offer has waited in this escrow, which counts towards its timeout.
-    #[inline]
-    pub fn add_offer(
-        &mut self,
+    /// Returns the record of the offer that `message` adds. [`Self::add_offer`] describes the arguments.
+    #[inline(always)]
+    pub fn create_offer(
+        &self,
         message: &Message,
         offer: FundedOffer,
         origin: Option<(u64, bool)>,
         age_us: u64,
-    ) -> Result<(), StateError> {
-        let FundedOffer { id, hold, terms, is_delegated, has_journal, cut_number, check: _, user } = offer;
+    ) -> Result<Offer, StateError> {
+        let FundedOffer { id, hold, terms, is_delegated, has_journal, user, .. } = offer;
         let [Reference::Object(agent), Reference::Object(destination)] = &message.references[..] else {
             return Err(StateError(format!("offer {id} of vat {} lacks its agent or its destination", message.sender)));
         };
-        self.escrow.observe_cut(cut_number);
-        let (account, origin) = (message.account.0, origin.or(is_delegated.then_some((self.time_us, true))));
+        let origin = origin.or(is_delegated.then_some((self.time_us, true)));
         let extension = OfferExtension::from_terms(&terms, user);
-        let Terms { give, want, data, deadline_us, timeout_us, is_cancellable, min_fill, group } = terms;
+        let Terms { give, want, data, deadline_us, timeout_us, .. } = terms;
         let timeout_start_us = self.time_us.saturating_add(self.host.get_max_clock_lag_us()).saturating_sub(age_us);
         let timeout_deadline_us = timeout_start_us.saturating_add(timeout_us.unwrap_or(u64::MAX));
-        let offer = Offer {
+        Ok(Offer {
             id,
             hold_vat: message.sender,
             hold,
@@ -133,7 +131,23 @@ impl Operation<'_> {
             has_journal,
             origin: origin.map(|origin| Origin::new(origin, self.get_times())),
             extension,
-        };
+        })
+    }
+
+    /// Opens an offer, or declines it. `origin` is the time and the `is_delegated` that a Wasm ledger of 0.3.0 has sent.
+    /// `age_us` is how long the offer has waited in this escrow, which counts towards its timeout.
+    #[inline]
+    pub fn add_offer(
+        &mut self,
+        message: &Message,
+        offer: FundedOffer,
+        origin: Option<(u64, bool)>,
+        age_us: u64,
+    ) -> Result<(), StateError> {
+        self.escrow.observe_cut(offer.cut_number);
+        let (id, Terms { is_cancellable, min_fill, group, .. }) = (offer.id, &offer.terms);
+        let (account, is_cancellable, min_fill, group) = (message.account.0, *is_cancellable, *min_fill, *group);
+        let offer = self.create_offer(message, offer, origin, age_us)?;
         if let Some(reason) = self.prepare_offer(&offer)? {
             self.send_refund(&offer, &reason);
             return Ok(());
@@ -188,8 +202,13 @@ impl Operation<'_> {
     fn prepare_offer(&mut self, offer: &Offer) -> Result<Option<String>, StateError> {
         let (offers, account, agent) = (&mut self.escrow.offers, offer.account, offer.agent.vat);
         let (weight, limit) = (offers.prepare_record(offer), self.host.get_quotas(account)?.max_open_offers);
-        // As in a ledger, a token for less than the whole account leaves half of the quota to its owner.
-        let limit = limit >> u32::from(offer.is_delegated());
+        let (mut usage, mut limit) = (offers.get_usage(account), limit);
+        if offer.is_delegated() {
+            // An offer that does not name its user counts all offers of its account as that user's.
+            let owner = offer.get_owner();
+            let user_usage = if owner.is_delegated() { offers.usage.get_user_weight(owner) } else { usage };
+            (usage, limit) = (user_usage, get_user_share(limit, user_usage, usage));
+        }
         Ok(Some(if offer.deadline_us <= self.time_us {
             "expired".into()
         } else if offer.agent.restriction.as_ref().is_some_and(|limits| self.host.has_expired(&limits.expiry)) {
@@ -198,7 +217,7 @@ impl Operation<'_> {
             RESTRICTION_REASON.into()
         } else if offers.contains_id(offer.id, self.host)? {
             ID_COLLISION_REASON.into()
-        } else if offers.get_usage(account) + weight > limit {
+        } else if usage + weight > limit {
             let vat = self.escrow.id;
             format!("declined: account {account} would exceed its limit of {limit} open offers in vat {vat}")
         } else if GroupItems::from_offer(offer, self.host).map_or(Ok(false), |items| items.exceeds_limit(self.host))? {

@@ -1,7 +1,7 @@
 //! An open offer and its stored record.
 
 use kenvat_interface::{Amount, Data, Group, OfferId, decode_payload};
-use kenvat_ledger::ids::{self, PurseKey};
+use kenvat_ledger::ids::{self, Owner, PurseKey};
 use kenvat_ledger::offer_extension::{Fills, OfferExtension};
 use kenvat_ledger::settlement::{DecidedOffer, HoldId};
 use kenvat_protocol::codec::{DecodeError, Reader, write_value, write_varint};
@@ -129,6 +129,13 @@ impl Offer {
     #[inline]
     pub fn get_group(&self) -> Option<Group> {
         self.extension.as_ref()?.get_group()
+    }
+
+    /// Returns whose quota the offer uses. The token of a delegated offer of format version 4 is 0.
+    #[inline]
+    pub fn get_owner(&self) -> Owner {
+        let token = self.extension.as_ref().and_then(|extension| extension.get_delegate_id());
+        Owner { account: self.account, token: token.unwrap_or(0) }
     }
 
     pub fn is_delegated(&self) -> bool {

@@ -22,7 +22,7 @@ use kenvat_protocol::{AccountId, HashMap, VatId};
 use kenvat_shard_state::Flow;
 
 use crate::lifecycle::ID_COLLISION_REASON;
-use crate::offer::{create_hold_id, get_weight};
+use crate::offer::{Offer, create_hold_id, get_weight};
 use crate::operation::{Operation, get_reply_target};
 use crate::paused_agents::PausedAgents;
 
@@ -142,6 +142,15 @@ impl PostponedMessages {
 
     pub fn contains_offer(&self, id: OfferId) -> bool {
         self.slots_by_offer.contains_key(&id)
+    }
+
+    /// Iterates over the id and the account of each offer.
+    pub fn iterate_offers(&self) -> impl Iterator<Item = (OfferId, AccountId)> {
+        self.slots_by_offer.iter().filter_map(|(&id, &slot)| Some((id, self.records.get(slot)?.message.account)))
+    }
+
+    pub fn iterate_accounts(&self) -> impl Iterator<Item = AccountId> {
+        self.account_weights.keys().copied()
     }
 
     /// Returns a steady time.
@@ -277,6 +286,23 @@ impl Operation<'_> {
         {
             self.refund_postponed_offer(slot, "cancelled");
         }
+    }
+
+    /// Returns offer `id` as it would open now, and its weight, if it is postponed.
+    pub fn find_postponed_offer(&self, id: OfferId) -> Result<Option<(Offer, u64)>, StateError> {
+        let postponed = &self.escrow.postponed;
+        let record = postponed.slots_by_offer.get(&id).and_then(|&slot| postponed.records.get(slot));
+        let Some(PostponedMessage { message, offer: Some(offer), arrival_time_us, .. }) = record else {
+            return Ok(None);
+        };
+        let age_us = self.host.get_steady_time_us().saturating_sub(*arrival_time_us);
+        Ok(Some((self.create_offer(message, offer.clone(), None, age_us)?, get_weight(&message.payload))))
+    }
+
+    /// Refunds offer `id`, and returns true, if it is postponed.
+    pub fn decline_postponed_offer(&mut self, id: OfferId, reason: &str) -> bool {
+        let slot = self.escrow.postponed.slots_by_offer.get(&id).copied();
+        slot.inspect(|&slot| self.refund_postponed_offer(slot, reason)).is_some()
     }
 
     /// The messages are in memory, so they have the limit of the calls that wait in a ledger.

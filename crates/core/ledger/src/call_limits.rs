@@ -7,6 +7,7 @@ use kenvat_protocol::Status;
 use kenvat_shard_state::{Failure, Host};
 
 use crate::call::Call;
+use crate::ids::Owner;
 
 /// A call weighs 1 for each started multiple of this size.
 pub(crate) const BYTES_PER_WEIGHT: usize = 256;
@@ -37,16 +38,25 @@ pub fn get_weight_limit(max_pending_calls: u64, call_count: usize) -> u64 {
     if (call_count as u64) < limit.max(CONGESTED_CALL_COUNT) { limit } else { get_reserve_weight(call_count) }
 }
 
-/// Succeeds if the account of `call` may have `weight`, which includes that call, beside `call_count` waiting calls. Returns the
-/// account's `max_pending_calls`.
-pub(crate) fn check_weight(call: &Call, weight: u64, call_count: usize, host: &mut dyn Host) -> Result<u64, Failure> {
+/// Succeeds if the owner of `call` may add it to `call_count` waiting calls. `get_usage` returns the weight of an account's or a user's.
+/// Returns the account's `max_pending_calls`.
+pub(crate) fn check_weight(
+    call: &Call,
+    get_usage: impl Fn(Owner) -> u64,
+    call_count: usize,
+    host: &mut dyn Host,
+) -> Result<u64, Failure> {
     let quota = host.get_quotas(call.owner.account)?.max_pending_calls;
     let limit = get_weight_limit(quota, call_count);
-    if weight <= limit + u64::from(call.can_overtake()) * get_reserve_weight(call_count) || call.is_converted {
+    let raised_limit = limit + u64::from(call.can_overtake()) * get_reserve_weight(call_count);
+    let exceeded_limit =
+        call.owner.find_exceeded_limit((get_weight(call), raised_limit), |owner| Ok(get_usage(owner)))?;
+    if exceeded_limit.is_none() || call.is_converted {
         return Ok(quota);
     }
+    let share = if call.owner.is_delegated() { "a token's share of " } else { "" };
     let reason = format!(
-        "the account's waiting calls of ledgers would exceed {limit} on one shard, which follows from its quota \
+        "the account's waiting calls of ledgers would exceed {share}{limit} on one shard, which follows from its quota \
          max_pending_calls of {quota} and the shard's {call_count} waiting calls"
     );
     Err(Failure::new_refusal(Status::QuotaExceeded, reason))

@@ -25,7 +25,7 @@ pub enum EscrowMessage {
 }
 
 /// An offer that has a hold.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FundedOffer {
     #[serde(with = "postcard::fixint::le")]
     pub id: OfferId,

@@ -104,7 +104,7 @@ pub struct HoldKey {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Owner {
     pub account: AccountId,
-    /// The serial number of the caller's token if that gives less than the whole account, and otherwise 0.
+    /// The id of the caller's user if its token gives less than the whole account, and otherwise 0. All tokens of a wallet have one id.
     pub token: u64,
 }
 

@@ -92,6 +92,8 @@ pub struct LedgerService {
     entry: Entry,
     steps: Steps,
     backlog: Backlog,
+    /// What woken calls and steps have used since [`Self::pop_woken_fuel`] was last called.
+    woken_fuel: Vec<(AccountId, u64)>,
     outbox: Outbox,
     verdicts: Verdicts,
     settings: SettingsCache,
@@ -132,6 +134,7 @@ impl LedgerService {
             queries: Queries::open(&steps),
             steps,
             backlog: Backlog::default(),
+            woken_fuel: Vec::new(),
             outbox: Outbox::open(state)?,
             verdicts,
             settings: SettingsCache::default(),
@@ -181,6 +184,12 @@ impl LedgerService {
         let mut operation = Operation::new(self, host);
         operation.dispatch_message(origin, token, message)?;
         operation.finish()
+    }
+
+    /// Returns an account whose woken calls or steps have run, and their fuel. That is part of the fuel of the message that has woken them.
+    #[inline]
+    pub fn pop_woken_fuel(&mut self) -> Option<(AccountId, u64)> {
+        self.woken_fuel.pop()
     }
 
     /// Does the work that no message triggers, or that one has left over, for about `max_fuel`.

@@ -16,8 +16,10 @@ pub struct OfferExtension {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum User {
     Subject(String),
-    /// A token for less than the whole account. It is only recorded for an offer of a group.
+    /// A token for less than the whole account. Format version 4 has it in place of [`Self::Delegate`], and only for an offer of a group.
     Token(u64),
+    /// With its [`Owner::token`](crate::ids::Owner), whose share of the escrow the offer uses, and the subject.
+    Delegate(u64, Option<String>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,11 +57,21 @@ impl OfferExtension {
     }
 
     pub fn get_subject(&self) -> Option<&str> {
-        if let Some(User::Subject(subject)) = &self.user { Some(subject) } else { None }
+        if let Some(User::Subject(subject) | User::Delegate(_, Some(subject))) = &self.user {
+            Some(subject)
+        } else {
+            None
+        }
     }
 
+    /// Returns the token of an offer that is in a group, and has no subject.
     pub fn get_token_id(&self) -> Option<u64> {
-        if let Some(User::Token(id)) = self.user { Some(id) } else { None }
+        let Some(User::Token(id) | User::Delegate(id, None)) = self.user else { return None };
+        self.get_group().map(|_| id)
+    }
+
+    pub fn get_delegate_id(&self) -> Option<u64> {
+        if let Some(User::Delegate(id, _)) = self.user { Some(id) } else { None }
     }
 
     pub fn get_fills(&self) -> Option<&Fills> {

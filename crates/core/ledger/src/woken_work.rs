@@ -93,7 +93,7 @@ impl Operation<'_> {
             if self.service.backlog.queues.contains_key(&account) {
                 self.service.backlog.push_record(account, expiry_limit_us, record);
             } else if self.start_measurement(Some(account)) {
-                self.advance_record(record)?;
+                self.advance_record(account, record)?;
             } else {
                 self.service.backlog.push_record(account, expiry_limit_us, record);
                 break;
@@ -133,13 +133,20 @@ impl Operation<'_> {
         }
     }
 
-    fn advance_record(&mut self, record: WokenRecord) -> Result<(), StateError> {
+    fn advance_record(&mut self, account: AccountId, record: WokenRecord) -> Result<(), StateError> {
+        let initial_fuel = self.fuel_used;
         match record {
             WokenRecord::Step(slot) => self.advance_woken_step(slot)?,
             WokenRecord::Call(slot) => self.advance_call(slot),
         }
         self.charge_transition();
-        self.handle_local_messages()
+        self.handle_local_messages()?;
+        let (fuel, woken_fuel) = (self.fuel_used - initial_fuel, &mut self.service.woken_fuel);
+        match woken_fuel.last_mut() {
+            Some((last_account, total_fuel)) if *last_account == account => *total_fuel += fuel,
+            _ => woken_fuel.push((account, fuel)),
+        }
+        Ok(())
     }
 
     /// Serves the accounts of the backlog in rotation, at their expense. Unless all have a debt, it runs at least one record.
@@ -169,7 +176,7 @@ impl Operation<'_> {
                     return Ok(());
                 }
                 let (initial_fuel, record) = (self.fuel_used, self.service.backlog.pop_record(account));
-                self.advance_record(record.expect("the account's queue is not empty"))?;
+                self.advance_record(account, record.expect("the account's queue is not empty"))?;
                 self.host.charge_background_work(account, get_fuel_cost(self.fuel_used - initial_fuel));
                 self.defer_woken_records();
                 (is_first, has_run) = (false, true);

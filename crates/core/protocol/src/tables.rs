@@ -145,6 +145,8 @@ define_tables! {
     SURPLUS_RECEIPT_BYTES = 210;
     /// `[vat, purse, offer id]` of a hold: the new purse on this shard that gets its offer's payouts.
     DIVERTED_OFFERS = 211;
+    /// `[account, user]`: the weight of that user's archived offers in the escrow.
+    ARCHIVED_USER_WEIGHTS = 212;
     /// `[bucket, record id, checksum]` of the first one: keys that expire together.
     KEY_EXPIRIES = 145;
     /// `[vat, account]`: a time by which the retention of all deleted keys had ended.

@@ -30,6 +30,7 @@ mod steady_clock;
 mod storage_allowance;
 pub mod testing;
 mod usage_log;
+mod user_share;
 mod value;
 pub mod work_meter;
 
@@ -62,4 +63,5 @@ pub use self::refusal_rule::RefusalRule;
 pub use self::steady_clock::{ClockContinuity, MIN_CHECKPOINT_INTERVAL, SteadyClock};
 pub use self::storage_allowance::{ENTRY_BYTES, MIN_SHARD_RESERVE_BYTES, QUEUED_MESSAGE_BYTES, StorageAllowance};
 pub use self::usage_log::UsageLog;
+pub use self::user_share::get_user_share;
 pub use self::value::{References, Value};

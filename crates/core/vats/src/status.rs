@@ -10,7 +10,7 @@ use kenvat_protocol::problem::{Alarm, ProblemKind};
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::status::{Metric, RecentLoad, ShardStatus, VatActivity};
 use kenvat_protocol::usage::UsageCounters;
-use kenvat_protocol::{AccountId, Timestamp, VatId};
+use kenvat_protocol::{AccountId, Role, Timestamp, VatId};
 use kenvat_shard_state::SYSTEM_ACCOUNT;
 
 use self::extended_turns::ExtendedTurns;
@@ -120,6 +120,19 @@ impl Vats {
         // The caller's shard need not know the issuer.
         counters.vat_load.record_turn((ledger, SYSTEM_ACCOUNT), fuel, context.clock.now);
         counters.account_load.record_turn(account, fuel, context.clock.now);
+        Ok(())
+    }
+
+    /// Adds the `fuel` of a later step of a ledger call to the usage of its `account`.
+    pub fn count_ledger_step(
+        &mut self,
+        account: AccountId,
+        fuel: u64,
+        context: &mut VatContext,
+    ) -> Result<(), StateError> {
+        self.shared.accounts.load_account(account, context.state)?;
+        let service = VatId::new(self.shared.shard, Role::Ledger, 0);
+        self.shared.add_usage(account, service, UsageCounters { fuel_used: fuel, ..UsageCounters::default() });
         Ok(())
     }
 

@@ -12,8 +12,8 @@ const PURSE_COUNT: usize = 10_000;
 
 #[derive(Decode)]
 #[value(crate = kenvat_interface, extensible)]
-struct UsageReport {
-    usage: BTreeMap<String, u64>,
+pub struct UsageReport {
+    pub usage: BTreeMap<String, u64>,
 }
 
 pub fn get_ledger_bytes(market: &mut Market, home: Handle) -> u64 {

@@ -36,7 +36,9 @@ pub fn encode_entry(
     output.push(if is_swap { SWAP_MARKER } else { shares.len() as u8 });
     for OfferShare { offer, payout, change, remainder_count, .. } in shares {
         let change = change.filter(|change| !change.is_empty());
-        let details = offer.extension.map(|extension| -> OfferDetails<'_> {
+        let extension =
+            offer.extension.filter(|extension| extension.rule.is_some() || extension.get_subject().is_some());
+        let details = extension.map(|extension| -> OfferDetails<'_> {
             (*remainder_count, extension.get_subject(), extension.get_group().map(|group| (group.id, group.size)))
         });
         let optional_flags = change.map_or(0, |_| FLAG_HAS_CHANGE) | details.map_or(0, |_| FLAG_HAS_DETAILS);

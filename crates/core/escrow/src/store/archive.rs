@@ -1,17 +1,19 @@
-//! The offers that are on disk only. Memory holds one summary for each account, however many offers it has.
+//! The offers that are on disk only. Memory holds one summary for each account and one weight for each user, however many offers it has.
 
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use kenvat_interface::OfferId;
+use kenvat_ledger::ids::Owner;
 use kenvat_protocol::codec::{decode_value, encode_value};
 use kenvat_protocol::state::{StateError, StateKey, StateReader};
-use kenvat_protocol::tables::{ACCOUNT_SUMMARIES, OFFERS_BY_AGENT, OFFERS_BY_DEADLINE};
+use kenvat_protocol::tables::{ACCOUNT_SUMMARIES, ARCHIVED_USER_WEIGHTS, OFFERS_BY_AGENT, OFFERS_BY_DEADLINE};
 use kenvat_protocol::{AccountId, HashMap, VatId};
 use kenvat_shard_state::Host;
 use serde::{Deserialize, Serialize};
 
 use super::keys::get_id_key;
+use super::usage::Usage;
 use super::{StoredOffer, scan_table};
 use crate::offer::{Offer, get_weight};
 
@@ -39,6 +41,8 @@ struct AccountSummary {
 pub struct Archive {
     offer_count: u64,
     summaries: HashMap<AccountId, AccountSummary>,
+    /// No entry is 0.
+    user_weights: HashMap<Owner, u64>,
     /// The deadline of each summary's `first_position`, unless it has been reported as due.
     wakeups: BTreeSet<(u64, AccountId)>,
     /// For some prefixes of ids, an id from which on none is archived. A new id is almost always beyond it, and needs no read.
@@ -62,14 +66,20 @@ fn decode_entries(entries: &[(StateKey, Bytes)]) -> Result<Vec<StoredOffer>, Sta
 }
 
 impl Archive {
-    pub fn open(state: &mut dyn StateReader, mut add_weight: impl FnMut(AccountId, u64)) -> Result<Self, StateError> {
+    pub fn open(state: &mut dyn StateReader, usage: &mut Usage) -> Result<Self, StateError> {
         let mut archive = Self::default();
         scan_table(state, ACCOUNT_SUMMARIES, &[], |[account, ..], value| {
             let (account, summary) = (AccountId(account), decode_value::<AccountSummary>(value)?);
             archive.offer_count += summary.offer_count;
             archive.wakeups.insert((summary.first_position.0, account));
             archive.summaries.insert(account, summary);
-            add_weight(account, summary.weight);
+            usage.add_weight(account.into(), summary.weight);
+            Ok(())
+        })?;
+        scan_table(state, ARCHIVED_USER_WEIGHTS, &[], |[account, token, _], value| {
+            let (owner, weight) = (Owner { account: AccountId(account), token }, decode_value(value)?);
+            archive.user_weights.insert(owner, weight);
+            usage.add_user_weight(owner, weight);
             Ok(())
         })?;
         Ok(archive)
@@ -104,7 +114,22 @@ impl Archive {
         Ok(entries.first().is_some_and(|(key, _)| *key == get_id_key(id)))
     }
 
+    fn add_user_weight(&mut self, owner: Owner, difference: i64, host: &mut dyn Host) {
+        if !owner.is_delegated() {
+            return;
+        }
+        let key = StateKey::new(ARCHIVED_USER_WEIGHTS, [owner.account.0, owner.token, 0]);
+        match self.user_weights.remove(&owner).unwrap_or(0).strict_add_signed(difference) {
+            0 => host.delete_value(key),
+            weight => {
+                self.user_weights.insert(owner, weight);
+                host.put_value(key, encode_value(&weight).into());
+            }
+        }
+    }
+
     pub fn insert_offer(&mut self, offer: &Offer, record: Bytes, host: &mut dyn Host) {
+        self.add_user_weight(offer.get_owner(), get_weight(&record).cast_signed(), host);
         let (account, position) = (offer.account, (offer.deadline_us, offer.id));
         let empty_summary =
             AccountSummary { offer_count: 0, weight: 0, first_position: (u64::MAX, OfferId::MAX), last_expiry_us: 0 };
@@ -129,6 +154,7 @@ impl Archive {
 
     pub fn remove_offer(&mut self, stored: &StoredOffer, host: &mut dyn Host) {
         let (offer, account) = (&stored.offer, stored.offer.account);
+        self.add_user_weight(offer.get_owner(), -stored.get_weight().cast_signed(), host);
         host.delete_value(get_id_key(offer.id));
         host.delete_value(get_deadline_key(account, (offer.deadline_us, offer.id)));
         host.delete_value(get_agent_key(offer.agent.vat, offer.id));

@@ -24,7 +24,8 @@ impl GroupItems {
         let extension = offer.extension.as_ref()?;
         let (group, item_count) = (extension.get_group()?, offer.give.items().len() + offer.want.items().len());
         (item_count > 0 && host.get_format_version() >= FORMAT_VERSION_5).then(|| {
-            let name = encode_value(&(offer.account, &extension.user, offer.agent.vat, group.id, group.size));
+            let user = (extension.get_subject(), extension.get_token_id());
+            let name = encode_value(&(offer.account, user, offer.agent.vat, group.id, group.size));
             let [_, high, low] = create_name_key(GROUP_ITEMS, 0, name).parts;
             Self { key: StateKey::new(GROUP_ITEMS, [high, low, offer.id]), item_count, group_size: group.size as usize }
         })

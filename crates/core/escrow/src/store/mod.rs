@@ -44,6 +44,11 @@ impl StoredOffer {
         self.slot_index.is_none()
     }
 
+    pub fn into_weighed_offer(self) -> (Offer, u64) {
+        let weight = self.get_weight();
+        (self.offer, weight)
+    }
+
     pub fn get_weight(&self) -> u64 {
         self.record_bytes.div_ceil(crate::BYTES_PER_WEIGHT) as u64
     }
@@ -60,9 +65,9 @@ pub struct OfferStore {
 impl OfferStore {
     pub fn open(max_resident_count: usize, state: &mut dyn StateReader) -> Result<Self, StateError> {
         let mut usage = Usage::default();
-        let archive = Archive::open(state, |account, weight| usage.add_weight(account, weight))?;
+        let archive = Archive::open(state, &mut usage)?;
         let resident =
-            ResidentOffers::open(max_resident_count, state, |account, weight| usage.add_weight(account, weight))?;
+            ResidentOffers::open(max_resident_count, state, |owner, weight| usage.add_weight(owner, weight))?;
         Ok(Self { resident, archive, usage, record: Vec::new() })
     }
 
@@ -95,7 +100,7 @@ impl OfferStore {
     /// Stores `offer`, whose id is not in use, and charges its account. Returns whether it has written to the archive.
     #[inline]
     pub fn insert_prepared(&mut self, offer: &Offer, host: &mut dyn Host) -> Result<bool, StateError> {
-        self.usage.add_weight(offer.account, get_weight(&self.record));
+        self.usage.add_weight(offer.get_owner(), get_weight(&self.record));
         if let Some(items) = GroupItems::from_offer(offer, host) {
             items.insert_row(host);
         }
@@ -113,7 +118,7 @@ impl OfferStore {
     /// Its account is charged until the removal has committed.
     #[inline]
     pub fn remove_offer(&mut self, stored: &StoredOffer, host: &mut dyn Host) {
-        self.usage.release_after_commit(stored.offer.account, stored.get_weight());
+        self.usage.release_after_commit(stored.offer.get_owner(), stored.get_weight());
         if let Some(items) = GroupItems::from_offer(&stored.offer, host) {
             items.delete_row(host);
         }
@@ -129,12 +134,12 @@ impl OfferStore {
             self.archive.remove_offer(&stored, host);
         }
         modify(&mut stored.offer);
-        let (account, old_weight, weight) =
-            (stored.offer.account, stored.get_weight(), self.prepare_record(&stored.offer));
+        let (owner, old_weight, weight) =
+            (stored.offer.get_owner(), stored.get_weight(), self.prepare_record(&stored.offer));
         if weight < old_weight {
-            self.usage.release_after_commit(account, old_weight - weight);
+            self.usage.release_after_commit(owner, old_weight - weight);
         } else {
-            self.usage.add_weight(account, weight - old_weight);
+            self.usage.add_weight(owner, weight - old_weight);
         }
         match stored.slot_index {
             Some(slot_index) => self.resident.fill_slot(slot_index, &stored.offer, &self.record),

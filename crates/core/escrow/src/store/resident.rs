@@ -8,6 +8,7 @@ use std::collections::BinaryHeap;
 
 use bytes::Bytes;
 use kenvat_interface::OfferId;
+use kenvat_ledger::ids::Owner;
 use kenvat_protocol::prefetch::prefetch_value;
 use kenvat_protocol::state::{StateError, StateKey, StateReader, WriteBatch};
 use kenvat_protocol::tables::RESIDENT_OFFERS;
@@ -65,7 +66,7 @@ impl ResidentOffers {
     pub fn open(
         max_count: usize,
         state: &mut dyn StateReader,
-        mut add_weight: impl FnMut(AccountId, u64),
+        mut add_weight: impl FnMut(Owner, u64),
     ) -> Result<Self, StateError> {
         let mut offers = Self { max_count: max_count.max(1), ..Self::default() };
         scan_table(state, RESIDENT_OFFERS, &[0], |[_, index, _], record| {
@@ -74,7 +75,7 @@ impl ResidentOffers {
             offers.slots.resize_with(index as usize, Slot::default);
             offers.slots.push(Slot { is_stored: true, ..Slot::default() });
             offers.assign_slot(index, &offer, record);
-            add_weight(offer.account, get_weight(record));
+            add_weight(offer.get_owner(), get_weight(record));
             Ok(())
         })?;
         let indexes = (0..offers.slots.len() as u32).rev();
@@ -104,11 +105,9 @@ impl ResidentOffers {
         self.free_indexes.iter().rev().take(ids.len()).for_each(|&index| prefetch_value(&self.slots[index as usize]));
     }
 
-    /// Returns the ids from `first_id` on, in ascending order.
+    /// Returns the ids from `first_id` on, in any order.
     pub fn list_ids(&self, first_id: OfferId) -> Vec<OfferId> {
-        let mut ids = Vec::from_iter(self.indexes_by_id.keys().copied().filter(|&id| id >= first_id));
-        ids.sort_unstable();
-        ids
+        Vec::from_iter(self.indexes_by_id.keys().copied().filter(|&id| id >= first_id))
     }
 
     /// Returns the deadline and the id of each offer of `accounts`.

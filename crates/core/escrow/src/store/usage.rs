@@ -1,7 +1,9 @@
-//! The weight of each account's open offers. Opening the store counts it again, so no offer writes it.
+//! The weight of the open offers of each account, and of each of its users. Opening the store counts it again, so no offer writes it.
 
 use std::collections::VecDeque;
+use std::collections::hash_map::Entry;
 
+use kenvat_ledger::ids::Owner;
 use kenvat_protocol::prefetch::prefetch_value;
 use kenvat_protocol::{AccountId, BatchId, HashMap};
 
@@ -9,9 +11,11 @@ use kenvat_protocol::{AccountId, BatchId, HashMap};
 pub struct Usage {
     /// Only the operator creates accounts, which bounds it.
     weights: HashMap<AccountId, u64>,
+    /// No entry is 0.
+    user_weights: HashMap<Owner, u64>,
     /// The offers whose removal has not committed. Releasing them earlier would show one agent's uncommitted decision to
     /// another, through the admission of a new offer.
-    releases: VecDeque<(AccountId, u64)>,
+    releases: VecDeque<(Owner, u64)>,
     /// The number of `releases` in each uncommitted batch.
     batch_counts: VecDeque<(BatchId, usize)>,
     open_batch_count: usize,
@@ -32,12 +36,24 @@ impl Usage {
         self.weights.get(&account).into_iter().for_each(prefetch_value);
     }
 
-    pub fn add_weight(&mut self, account: AccountId, weight: u64) {
-        *self.weights.entry(account).or_default() += weight;
+    pub fn get_user_weight(&self, owner: Owner) -> u64 {
+        self.user_weights.get(&owner).copied().unwrap_or(0)
     }
 
-    pub fn release_after_commit(&mut self, account: AccountId, weight: u64) {
-        self.releases.push_back((account, weight));
+    pub fn add_weight(&mut self, owner: Owner, weight: u64) {
+        *self.weights.entry(owner.account).or_default() += weight;
+        if owner.is_delegated() {
+            self.add_user_weight(owner, weight);
+        }
+    }
+
+    /// Leaves the weight of the account unchanged.
+    pub fn add_user_weight(&mut self, owner: Owner, weight: u64) {
+        *self.user_weights.entry(owner).or_default() += weight;
+    }
+
+    pub fn release_after_commit(&mut self, owner: Owner, weight: u64) {
+        self.releases.push_back((owner, weight));
         self.open_batch_count += 1;
     }
 
@@ -49,8 +65,16 @@ impl Usage {
 
     pub fn handle_commit(&mut self, committed_batch: BatchId) {
         while let Some((_, count)) = self.batch_counts.pop_front_if(|(batch_id, _)| *batch_id <= committed_batch) {
-            for (account, weight) in self.releases.drain(..count) {
-                self.weights.entry(account).and_modify(|total| *total -= weight);
+            for (owner, weight) in self.releases.drain(..count) {
+                self.weights.entry(owner.account).and_modify(|total| *total -= weight);
+                if owner.is_delegated()
+                    && let Entry::Occupied(mut entry) = self.user_weights.entry(owner)
+                {
+                    *entry.get_mut() -= weight;
+                    if *entry.get() == 0 {
+                        entry.remove();
+                    }
+                }
             }
         }
     }

@@ -2,10 +2,13 @@
 
 use kenvat_interface::encode_payload;
 use kenvat_protocol::events::{ADMIN_TOKEN_LABEL, Actor, AdministrativeEvent, create_event_key};
+use kenvat_protocol::message::{Message, MessageKind};
 use kenvat_protocol::state::StateError;
-use kenvat_protocol::{Role, ShardId};
+use kenvat_protocol::{Role, ShardId, Status};
+use kenvat_shard_state::MessageSink;
 use kenvat_shard_state::object_ids::OPERATOR_ACCOUNT;
 
+use super::peer::Caller;
 use super::{BuiltInObjects, PeerRequest};
 
 impl BuiltInObjects<'_, '_> {
@@ -47,6 +50,25 @@ impl BuiltInObjects<'_, '_> {
         }
         let key = (self.services.vats.get_time_us(self.context.clock), self.services.allocate_serial());
         self.services.overlay.put_record(create_event_key(key), &event);
+        Ok(())
+    }
+
+    /// Passes the `reply` to the action of `event` on to its caller. An error gets an event too, because the first cannot be withdrawn.
+    pub(super) fn finish_action(
+        &mut self,
+        event: &AdministrativeEvent,
+        caller: Caller,
+        status: Status,
+        reply: &Message,
+    ) -> Result<(), StateError> {
+        if status != Status::Ok {
+            let mut event = AdministrativeEvent { action: format!("{}_failed", event.action), ..event.clone() };
+            event.arguments.push(("error".into(), encode_payload(&&*String::from_utf8_lossy(&reply.payload)).0.into()));
+            self.record_event(event)?;
+        }
+        if let Some(target) = caller.reply {
+            self.services.router.send(Message { kind: MessageKind::Reply { target, status }, ..reply.clone() });
+        }
         Ok(())
     }
 

@@ -43,7 +43,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kenvat_protocol::abi::is_delegated_session_id;
-use kenvat_protocol::message::{Message, MessageKind, ObjectReference, Reference};
+use kenvat_protocol::message::{Message, MessageKind, ObjectReference, Reference, ReplyTarget};
 use kenvat_protocol::state::{StateError, StateKey};
 use kenvat_protocol::versions::FORMAT_VERSION_5;
 use kenvat_protocol::{AccountId, Role, Status};
@@ -55,9 +55,10 @@ use serde::de::DeserializeOwned;
 use self::arguments::{Argument, ArgumentReader};
 pub use self::control_rotation::{LOSS_COUNT_KEY, write_control_revocation};
 pub use self::exported_tokens::create_unlist_message;
-use self::peer::{Caller, PeerRequest};
+use self::peer::{Caller, Continuation, PeerRequest, PendingCall};
 pub use self::registry::{create_stale_shard_key, register_converted_ledger};
 pub use self::restored_tokens::write_token_revocations;
+pub use self::wallets::is_wallet;
 use crate::Context;
 use crate::home_record::{create_retired_home_refusal, is_home};
 use crate::metered_state::MeteredState;
@@ -208,7 +209,7 @@ impl BuiltInObjects<'_, '_> {
         let methods = match (call.target.vat.role(), call.target.object_id) {
             _ if is_home(call.target) => self.get_home_methods(call.target)?,
             (Some(Role::Kernel), vat_id) if Role::from_vat_id(vat_id) == Some(Role::Contract) => control::METHODS,
-            _ if wallets::is_wallet(call.target) => wallets::METHODS,
+            _ if is_wallet(call.target) => wallets::METHODS,
             _ => return Err(Failure::new_refusal(Status::InvalidReference, "the target is not a built-in object")),
         };
         let Some(&(name, parameters, handler)) = methods.iter().find(|(name, ..)| name.as_bytes() == method) else {
@@ -227,9 +228,16 @@ impl BuiltInObjects<'_, '_> {
         let mut event = if is_administration { describe_call(message, name, parameters) } else { None };
         // The method can revoke its caller's token.
         event.iter_mut().try_for_each(|event| self.complete_actor(&mut event.actor))?;
-        let outcome = handler(self, &Call { signature: (name, parameters), ..call })?;
+        // Another shard can still refuse the action, so its answer passes through this one.
+        let own_reply = call.caller.reply.filter(|_| event.is_some() && self.has_format_version_5());
+        let own_reply = own_reply.map(|reply| ReplyTarget { account: reply.account, ..self.allocate_reply_target() });
+        let caller = Caller { reply: own_reply.or(call.caller.reply), ..call.caller };
+        let outcome = handler(self, &Call { signature: (name, parameters), caller, ..call })?;
         if let Some(mut event) = event {
             self.add_created_account(&mut event)?;
+            if let (Some(reply), Outcome::Deferred) = (own_reply, &outcome) {
+                self.save_pending_call(reply.call_id, &PendingCall::new(&call, Continuation::Action(event.clone())));
+            }
             self.record_event(event)?;
         }
         Ok(outcome)

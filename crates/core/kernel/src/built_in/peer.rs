@@ -221,6 +221,8 @@ pub enum Continuation {
     FacetClosure(FacetClosure),
     /// Waits for a ledger's facet, which gets this expiry.
     ExpiringFacet(Expiry),
+    /// Waits for the outcome of the action whose event is recorded.
+    Action(AdministrativeEvent),
     /// Waits for the facet that a wallet's change had requested before it failed.
     UnusedFacet,
 }
@@ -503,6 +505,7 @@ impl BuiltInObjects<'_, '_> {
                 self.forward_expiring_facet(expiry, pending_call.caller, status, reply)
             }
             Continuation::UnusedFacet => self.close_unused_facet(pending_call.caller.account, reply),
+            Continuation::Action(event) => self.finish_action(event, pending_call.caller, status, reply)?,
             Continuation::Holdings(page) => {
                 if !self.continue_holding_page(page, pending_call.caller, reply) {
                     self.save_pending_call(call_id, &pending_call);

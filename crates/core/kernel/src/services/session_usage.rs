@@ -1,6 +1,7 @@
 //! What the sessions of each token use.
 
 use kenvat_protocol::HashMap;
+use kenvat_protocol::state::StateKey;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
@@ -17,11 +18,10 @@ pub struct TokenUsage {
     pub sessions: SessionUsage,
 }
 
-/// Both maps are by token serial.
 #[derive(Default)]
 pub struct TokenUsages {
     /// A write-through cache.
-    pub cache: HashMap<u64, TokenUsage>,
-    /// The sessions that an owner's token had when it first exceeded the `max_sessions` of a nearly full disk.
+    pub cache: HashMap<StateKey, TokenUsage>,
+    /// The sessions that an owner's token had when it first exceeded the `max_sessions` of a nearly full disk, by its serial.
     pub baseline_session_counts: HashMap<u64, u64>,
 }

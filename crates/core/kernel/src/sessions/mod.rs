@@ -262,7 +262,7 @@ impl Sessions {
         }
         let session_count = services.vats.get_usage(token.account, &mut context.as_vat_context())?.session_count + 1;
         let mut quotas = services.vats.get_account_quotas(token.account, &mut context.as_vat_context())?;
-        let token_usage = token.read_usage(services, context.state)?;
+        let token_usage = token.read_usage(services, context)?;
         if token.is_exempt_from_allowance(session_count > quotas.lowered.max_sessions, token_usage, services) {
             quotas.lowered = quotas.configured;
         }

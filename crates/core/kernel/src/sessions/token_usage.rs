@@ -1,9 +1,11 @@
 //! Keeps the holder of one token from taking the quotas that it shares with its account's owner and other tokens.
 //!
-//! A delegated token's usage counts twice against each of those quotas, so it gets at most half of what the others leave.
+//! A delegated token's usage counts twice against each of those quotas, so it gets at most half of what the others leave. The tokens
+//! of one wallet count as one.
 
 use kenvat_protocol::state::{StateError, StateKey, StateReader};
 use kenvat_protocol::tables::{TOKEN_USAGE, create_key};
+use kenvat_protocol::versions::FORMAT_VERSION_5;
 use kenvat_shard_state::object_ids::OPERATOR_ACCOUNT;
 
 use super::tokens::TokenRecord;
@@ -16,27 +18,53 @@ const MAX_CACHED_TOKEN_COUNT: usize = 100_000;
 /// The sessions that an owner's token can open when others have filled the quota, so that it can revoke them.
 const GUARANTEED_OWNER_SESSION_COUNT: u64 = 8;
 
+fn read_cached_usage(
+    key: StateKey,
+    services: &mut Services,
+    state: &mut dyn StateReader,
+) -> Result<TokenUsage, StateError> {
+    let cache = &mut services.token_usages.cache;
+    if let Some(&usage) = cache.get(&key) {
+        return Ok(usage);
+    }
+    if cache.len() >= MAX_CACHED_TOKEN_COUNT {
+        cache.clear();
+    }
+    let usage = services.overlay.read_record(state, key)?.unwrap_or_default();
+    cache.insert(key, usage);
+    Ok(usage)
+}
+
 impl TokenRecord {
     /// Returns whether the token gives less than the whole account.
     pub fn is_delegated(&self) -> bool {
         self.target.vat != self.account.home_vat() || self.target.restriction.is_some()
     }
 
-    fn create_usage_key(&self) -> StateKey {
-        create_key(TOKEN_USAGE, self.serial)
+    /// Returns the key of the usage of the token's user, and that usage.
+    ///
+    /// The tokens of a wallet share a record from format version 5 on. One that has older sessions keeps its own until it has none.
+    fn locate_usage(
+        &self,
+        services: &mut Services,
+        context: &mut Context<'_>,
+    ) -> Result<(StateKey, TokenUsage), StateError> {
+        let key = create_key(TOKEN_USAGE, self.serial);
+        let usage = read_cached_usage(key, services, context.state)?;
+        match self.get_wallet_id() {
+            Some(id)
+                if usage.session_count == 0
+                    && services.vats.get_format_version(context.runtime.vats()) >= FORMAT_VERSION_5 =>
+            {
+                let key = StateKey::new(TOKEN_USAGE, [0, id, 0]);
+                Ok((key, read_cached_usage(key, services, context.state)?))
+            }
+            _ => Ok((key, usage)),
+        }
     }
 
-    pub fn read_usage(&self, services: &mut Services, state: &mut dyn StateReader) -> Result<TokenUsage, StateError> {
-        let cache = &mut services.token_usages.cache;
-        if let Some(&usage) = cache.get(&self.serial) {
-            return Ok(usage);
-        }
-        if cache.len() >= MAX_CACHED_TOKEN_COUNT {
-            cache.clear();
-        }
-        let usage = services.overlay.read_record(state, self.create_usage_key())?.unwrap_or_default();
-        cache.insert(self.serial, usage);
-        Ok(usage)
+    pub fn read_usage(&self, services: &mut Services, context: &mut Context<'_>) -> Result<TokenUsage, StateError> {
+        Ok(self.locate_usage(services, context)?.1)
     }
 
     pub fn update_usage(
@@ -45,15 +73,15 @@ impl TokenRecord {
         context: &mut Context<'_>,
         update: impl FnOnce(&mut TokenUsage),
     ) -> Result<(), StateError> {
-        let mut usage = self.read_usage(services, context.state)?;
+        let (key, mut usage) = self.locate_usage(services, context)?;
         update(&mut usage);
         if usage.session_count == 0 {
-            services.token_usages.cache.remove(&self.serial);
+            services.token_usages.cache.remove(&key);
             services.token_usages.baseline_session_counts.remove(&self.serial);
-            services.overlay.delete(self.create_usage_key());
+            services.overlay.delete(key);
         } else {
-            services.token_usages.cache.insert(self.serial, usage);
-            services.overlay.put_record(self.create_usage_key(), &usage);
+            services.token_usages.cache.insert(key, usage);
+            services.overlay.put_record(key, &usage);
         }
         Ok(())
     }

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::Sessions;
 use super::session::SessionRecord;
 use crate::Context;
+use crate::built_in::is_wallet;
 use crate::home_record::is_home;
 use crate::services::Services;
 
@@ -26,6 +27,11 @@ pub struct TokenRecord {
 }
 
 impl TokenRecord {
+    /// Returns the id of the token's wallet, which no other wallet in the cluster has.
+    pub fn get_wallet_id(&self) -> Option<u64> {
+        is_wallet(&self.target).then_some(self.target.object_id)
+    }
+
     pub fn get_party(&self) -> Party {
         // Each shard numbers its own tokens.
         Party {
@@ -65,14 +71,15 @@ impl Sessions {
         self.schedule_expiry(&token, (hash, listed_serial), services);
     }
 
-    /// Returns a nonzero number that no other token in the cluster shares with that of session `id`, unless that has ended.
+    /// Returns the nonzero id of the user of session `id`, unless that has ended. Only the tokens of one wallet share an id.
     pub fn find_token_id(
         &mut self,
         id: VatId,
         services: &mut Services,
         context: &mut Context<'_>,
     ) -> Result<Option<u64>, StateError> {
-        Ok(self.find_session(id, services, context)?.map(|active| active.session.record.token.get_party().member))
+        let get_user_id = |token: &TokenRecord| token.get_wallet_id().unwrap_or(token.get_party().member);
+        Ok(self.find_session(id, services, context)?.map(|active| get_user_id(&active.session.record.token)))
     }
 
     /// Also finds that of a session whose token has just been revoked.

@@ -85,8 +85,7 @@ impl ActiveSession<'_, '_> {
         let (mut usage, quotas) =
             (self.services.vats.get_usage(account, context)?, self.services.vats.get_quotas(account, context)?);
         if self.session.record.token.is_delegated() {
-            let TokenUsage { sessions, .. } =
-                self.session.record.token.read_usage(self.services, self.context.state)?;
+            let TokenUsage { sessions, .. } = self.session.record.token.read_usage(self.services, self.context)?;
             usage.pending_call_count += sessions.pending_call_count;
             usage.session_event_bytes += sessions.event_bytes;
             usage.session_slot_bytes += sessions.slot_bytes;

@@ -3,8 +3,8 @@
 use kenvat_harness::interface::{ByteString, Decode, decode_payload};
 use kenvat_harness::{Faults, Handle, Harness, NoArguments, ShardId};
 use kenvat_modules::COUNTER;
-use kenvat_protocol::Token;
 use kenvat_protocol::events::{AdministrativeEvent, read_events};
+use kenvat_protocol::{Role, Token, VatId};
 
 use crate::support::{NamedValues, get_usage};
 
@@ -59,6 +59,18 @@ fn each_accepted_action_leaves_one_event_and_no_read_does() {
     assert!(events.iter().all(|event| event.actor.token_label.as_deref() == Some("administrator")), "{events:?}");
     let [(name, value)] = &events[40].arguments[..] else { panic!("{events:?}") };
     assert_eq!((&**name, decode_payload(value, &mut [])), ("offer_id", Ok(19)));
+}
+
+#[test]
+fn action_that_another_shard_refuses_gets_a_second_event() {
+    let mut harness = Harness::default();
+    let (administration, vat) = (harness.administration(), VatId::new(ShardId(2), Role::Contract, 77));
+    let error = harness.call::<()>(administration, "delete_vat", &(vat.0,)).unwrap_err();
+    let events = list_events(&mut harness);
+    assert_eq!(Vec::from_iter(events.iter().map(|event| &*event.action)), ["delete_vat", "delete_vat_failed"]);
+    let [vat_argument, (name, value)] = &events[1].arguments[..] else { panic!("{events:?}") };
+    assert_eq!((vat_argument, &events[1].actor), (&events[0].arguments[0], &events[0].actor));
+    assert_eq!((&**name, decode_payload(value, &mut [])), ("error", Ok(error.message())));
 }
 
 #[test]

@@ -62,6 +62,41 @@ fn timer_that_is_set_again_in_the_past_starves_no_other_timer() {
 }
 
 #[test]
+fn periodic_timer_catches_up_before_a_later_one_after_an_outage() {
+    // The second count makes each turn a long one.
+    for iteration_count in [1, 100_000] {
+        let mut harness = Harness::new();
+        // Every timer adds a period to the counter, and sets timer 1 to that deadline.
+        let handler =
+            Program::new().spin_loop(iteration_count).report_word(INPUT_ID).add_to_counter(Literal(SECOND_US));
+        let handler = handler.call_kernel(Syscall::SetTimer, &[&[Literal(1), Load(HEAP_ADDRESS)]]);
+        let vat = harness.spawn_contract(&[(InputKind::Timer, handler)]);
+        let program = Program::new().add_to_counter(Literal(START_TIME_US + SECOND_US));
+        let program = program.set_timer(Literal(1), START_TIME_US + SECOND_US);
+        harness.run_program(vat, program.set_timer(Literal(2), START_TIME_US + 10 * SECOND_US + 1));
+        harness.fail_over();
+        let reports = harness.collect_reports_after(20 * SECOND_US);
+        assert_eq!(reports.iter().position(|&id| id == 2), Some(10), "{reports:?}");
+    }
+}
+
+#[test]
+fn chain_of_passed_deadlines_that_falls_behind_starves_no_other_timer() {
+    let mut harness = Harness::new();
+    let handler = Program::new().spin_loop(100_000).report_word(INPUT_ID).add_to_counter(Literal(1));
+    let handler = handler.call_kernel(Syscall::SetTimer, &[&[Literal(1), Load(HEAP_ADDRESS)]]);
+    let vat = harness.spawn_contract(&[(InputKind::Timer, handler)]);
+    let program = Program::new().add_to_counter(Literal(START_TIME_US + SECOND_US));
+    let program = program.set_timer(Literal(1), START_TIME_US + SECOND_US);
+    harness.run_program(vat, program.set_timer(Literal(2), START_TIME_US + 3 * SECOND_US));
+    for _ in 0..40 {
+        harness.advance_time(SECOND_US / 2);
+        harness.run_iteration();
+    }
+    assert!(get_reports(&harness.output).contains(&2));
+}
+
+#[test]
 fn passed_deadline_counts_as_the_time_at_which_it_is_set() {
     for has_failover in [false, true] {
         let mut harness = Harness::new();

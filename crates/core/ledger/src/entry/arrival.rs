@@ -17,7 +17,7 @@ use kenvat_shard_state::{
 
 use super::{EntryCall, KeyCheck, Lane, Phase, get_caller_key, get_key_lane, is_barrier};
 use crate::call::{Call, Method, Order, Placement, Query, Route, Setting, Withdrawal};
-use crate::call_limits::{check_weight, get_weight};
+use crate::call_limits::check_weight;
 use crate::call_times::take_stamp_us;
 use crate::decoding::CallDecoder;
 use crate::ids::{HoldKey, LedgerObject, Owner, PurseKey, get_service_vat};
@@ -217,13 +217,11 @@ impl Operation<'_> {
         lanes.all(|lane| self.service.entry.lanes.is_empty(lane))
     }
 
-    /// A delegated token can use half of what the account's other callers leave. Returns the account's `max_pending_calls`.
+    /// Returns the account's `max_pending_calls`.
     fn check_entry_quota(&mut self, call: &Call) -> Result<u64, Failure> {
-        let (account, entry) = (call.owner.account, &self.service.entry);
-        let get_usage = |owner| entry.usages.get(&owner).map_or(0, |usage| usage.weight) + get_weight(call);
-        let token_usage = if call.owner.is_delegated() { get_usage(call.owner) } else { 0 };
-        let account_usage = get_usage(Owner::from_account(account));
-        check_weight(call, account_usage + token_usage, entry.calls.get_load(), self.host)
+        let entry = &self.service.entry;
+        let get_usage = |owner| entry.usages.get(&owner).map_or(0, |usage| usage.weight);
+        check_weight(call, get_usage, entry.calls.get_load(), self.host)
     }
 
     /// Returns whether a call must wait for its flow, or for earlier calls that do.

@@ -11,6 +11,7 @@ use kenvat_interface::{
 };
 use kenvat_protocol::message::{Message, Reference, ReplyTarget};
 use kenvat_protocol::state::StateError;
+use kenvat_protocol::versions::FORMAT_VERSION_5;
 use kenvat_protocol::{AccountId, ShardId, Status};
 use kenvat_shard_state::Failure;
 use kenvat_shard_state::outgoing;
@@ -168,7 +169,11 @@ impl Operation<'_> {
         let subject = self.service.store.read_subject(source.facet_key(), owner.account, self.host)?;
         // Sessions with unknown tokens may belong to different users.
         let token = if owner.token == Owner::UNKNOWN_TOKEN { call.caller.0 } else { owner.token };
-        let token = (terms.group.is_some() && owner.is_delegated()).then_some(token);
+        let user = if owner.is_delegated() && self.host.get_format_version() >= FORMAT_VERSION_5 {
+            Some(User::Delegate(token, subject))
+        } else {
+            subject.map(User::Subject).or((terms.group.is_some() && owner.is_delegated()).then_some(User::Token(token)))
+        };
         let add = EscrowMessage::Add(FundedOffer {
             id: offer_id,
             hold: (key.purse.id, key.offer_key),
@@ -177,7 +182,7 @@ impl Operation<'_> {
             has_journal: settings.has_journal(),
             cut_number: self.service.cut_number(),
             check,
-            user: subject.map(User::Subject).or(token.map(User::Token)),
+            user,
         });
         let mut message = add.to_message((key.purse.vat, owner.account), escrow, reply);
         message.references = [agent.clone(), destination].map(Reference::Object).into();

@@ -24,7 +24,7 @@ pub use self::progress::Attempt;
 use crate::call::{Call, Method, Order};
 use crate::call_limits::get_weight;
 use crate::encoding::implement_slot_record;
-use crate::ids::{LedgerObject, PurseKey};
+use crate::ids::{LedgerObject, Owner, PurseKey};
 use crate::lanes::{Lanes, Slot};
 use crate::methods::NewKey;
 use crate::policy::{Requester, Verdict, Verdicts};
@@ -173,7 +173,7 @@ pub struct Steps {
     /// By ledger and item, the reservations of issues that will store its metadata when they end. No entry is 0.
     metadata_counts: HashMap<(VatId, u64), u32>,
     /// The weight of each account's steps. No entry is 0.
-    weights: HashMap<AccountId, u64>,
+    weights: HashMap<Owner, u64>,
     /// The steps that may be able to advance. A superfluous slot is harmless.
     ready_slots: VecDeque<Slot>,
     /// How many of the first `ready_slots` are those from [`Self::open`].
@@ -370,7 +370,7 @@ impl Steps {
 
     /// Lets the waiting steps of `account` find that it is disabled, in the order of their arrival.
     pub fn wake_account(&mut self, account: AccountId) {
-        if self.weights.contains_key(&account) {
+        if self.weights.contains_key(&account.into()) {
             let steps = self.records.iter().filter(|(_, step)| step.call.owner.account == account && step.is_waiting());
             let slots = BTreeMap::from_iter(steps.map(|(slot, step)| (step.sequence, slot)));
             self.ready_slots.extend(slots.into_values());
@@ -449,7 +449,10 @@ impl Steps {
         let step = self.records.get(slot).expect("the step was just inserted");
         self.slots_by_id.insert(step.id, slot);
         self.guarded_count += usize::from(step.has_flag(IS_GUARDED));
-        *self.weights.entry(step.call.owner.account).or_default() += get_weight(&step.call);
+        step.call
+            .owner
+            .iterate_scopes()
+            .for_each(|scope| *self.weights.entry(scope).or_default() += get_weight(&step.call));
         self.offers.extend(step.get_offer_position().map(|key| (key, slot)));
         if let (Some(purse), Order::Light | Order::Close) = (step.purse, step.call.get_order())
             && matches!(step.state, State::Parked | State::Executing(_))
@@ -553,10 +556,12 @@ impl Steps {
         self.slots_by_id.remove(&step.id);
         self.uncount_debit(&step);
         self.guarded_count -= usize::from(step.has_flag(IS_GUARDED));
-        let weight = self.weights.entry(step.call.owner.account).or_default();
-        *weight -= get_weight(&step.call);
-        if *weight == 0 {
-            self.weights.remove(&step.call.owner.account);
+        for scope in step.call.owner.iterate_scopes() {
+            let weight = self.weights.entry(scope).or_default();
+            *weight -= get_weight(&step.call);
+            if *weight == 0 {
+                self.weights.remove(&scope);
+            }
         }
         step.key.into_iter().for_each(|key| self.end_wait(Wait::Offer(key)));
         step.get_offer_position().inspect(|key| _ = self.offers.remove(key));

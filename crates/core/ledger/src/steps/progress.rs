@@ -10,7 +10,7 @@ use kenvat_shard_state::{Failure, Refusal};
 
 use super::{FOLLOWS_APPROVAL, Lane, Reservation, State, Step, StepId, Viewer, Wait};
 use crate::call::{Call, Method, Order, Route};
-use crate::call_limits::{check_weight, get_weight};
+use crate::call_limits::check_weight;
 use crate::call_times::Origin;
 use crate::ids::{LedgerObject, PurseKey};
 use crate::lanes::Slot;
@@ -140,13 +140,14 @@ impl Operation<'_> {
 
     /// Returns the refusal of a new step whose account has too many on this shard.
     fn check_step_limit(&mut self, id: StepId, call: &Call) -> Result<Option<Refusal>, StateError> {
-        // This shard's entry has applied the limit, and nothing may refuse a revocation.
-        if id.entry == self.shard() || call.get_order() == Order::Privileged {
+        // This shard's entry has applied the account's limit, but a user's share also depends on the other entries. Nothing may
+        // refuse a revocation.
+        if id.entry == self.shard() && !call.owner.is_delegated() || call.get_order() == Order::Privileged {
             return Ok(None);
         }
         let steps = &self.service.steps;
-        let weight = steps.weights.get(&call.owner.account).unwrap_or(&0) + get_weight(call);
-        check_weight(call, weight, steps.records.get_load(), self.host).err().map(Failure::into_refusal).transpose()
+        let get_usage = |owner| steps.weights.get(&owner).copied().unwrap_or(0);
+        check_weight(call, get_usage, steps.records.get_load(), self.host).err().map(Failure::into_refusal).transpose()
     }
 
     fn start_step_in_mode(&mut self, slot: Slot, mode: Mode) -> Result<(), StateError> {

@@ -7,7 +7,7 @@ use kenvat_interface::AccountUsage;
 use kenvat_protocol::state::{StateError, StateKey};
 use kenvat_protocol::tables::{LEDGER_USAGE, TOKEN_LEDGER_BYTES};
 use kenvat_protocol::{AccountId, VatId};
-use kenvat_shard_state::{Failure, Host};
+use kenvat_shard_state::{Failure, Host, get_user_share};
 use serde::{Deserialize, Serialize};
 
 use super::Store;
@@ -41,11 +41,8 @@ impl Owner {
     }
 
     /// Returns the limit of `quota` that `added_usage` would exceed, if any. `get_usage` returns the usage of a scope.
-    ///
-    /// A token can have half of the quota, less two thirds of what the rest of its account uses. Each token thus leaves something
-    /// to the next one, and all together leave a quarter to the account.
     #[inline]
-    pub(super) fn find_exceeded_limit(
+    pub(crate) fn find_exceeded_limit(
         self,
         (added_usage, quota): (u64, u64),
         mut get_usage: impl FnMut(Self) -> Result<u64, StateError>,
@@ -55,8 +52,7 @@ impl Owner {
             (account_usage, quota)
         } else {
             let token_usage = get_usage(self)?;
-            let other_usage = account_usage.saturating_sub(token_usage);
-            (token_usage, (quota / 2).saturating_sub(other_usage - other_usage / 3))
+            (token_usage, get_user_share(quota, token_usage, account_usage))
         };
         Ok((usage.saturating_add(added_usage) > limit).then_some(limit))
     }

@@ -124,3 +124,24 @@ fn revocation_and_cancel_end_many_waiting_calls_in_several_operations() {
         cluster.assert_nothing_waits();
     }
 }
+
+#[test]
+fn tokens_of_several_entries_leave_their_account_a_share_of_the_steps() {
+    let mut cluster = Cluster::with_quotas(Quotas { max_pending_calls: 32 * 4096, ..Quotas::default() });
+    let mints = [true, false].map(|has_policy| cluster.create_ledger(has_policy));
+    let [governed_purse, purse] = mints.each_ref().map(|mint| cluster.open_purse(mint, 2, 10));
+    let payee = cluster.open_purse(&mints[1], 3, 0);
+    for (token, shard) in (1..).zip([1, 2, 3, 4, 1, 2, 2, 2, 2]) {
+        cluster.token = token;
+        for _ in 0..2500 {
+            let caller = VatId::new(ShardId(shard), Role::Contract, token);
+            cluster.start_call(caller, &governed_purse, "transfer", &(REFERENCE, 1), &[&governed_purse]);
+        }
+        cluster.run_until_idle();
+    }
+    cluster.token = 0;
+    let call =
+        cluster.start_call(VatId::new(ShardId(1), Role::Contract, 50), &purse, "transfer", &(REFERENCE, 1), &[&payee]);
+    cluster.run_until_idle();
+    assert_eq!(cluster.get_status(call), Some(Status::Ok));
+}

@@ -27,7 +27,7 @@ type TimerIdentity = (u64, u64);
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Timer {
     /// The position among the vat's timers. It is the time at which a contract has set the timer, if `deadline_us` had passed
-    /// then, so that an endless chain of such timers starves no other.
+    /// then, so that an endless chain of such timers starves no other. [`Timers::choose_due_us`] has the exception.
     pub due_us: u64,
     /// With `id`, identifies the timer.
     pub deadline_us: u64,
@@ -72,13 +72,29 @@ pub struct Timers {
     unwritten: BTreeMap<TimerIdentity, UnwrittenChange>,
     /// The changes that a read of the state may not show yet.
     uncommitted: VecDeque<(BatchNumber, Timer, Option<AccountId>)>,
+    /// The last result of [`Self::find_due_timer`].
+    last_due_timer: Timer,
+    /// The time at which the current run of overdue timers has begun, and how late the first was.
+    catch_up_end_us: u64,
+    catch_up_delay_us: u64,
 }
 
 impl Timers {
     /// Returns the timers of a vat that has none stored.
     pub fn new(vat: VatId) -> Self {
-        let (window, blocked, reordered, unwritten, uncommitted) = Default::default();
-        Self { vat, window, window_end: None, blocked, reordered, unwritten, uncommitted }
+        let (window, blocked, reordered, unwritten, uncommitted, last_due_timer) = Default::default();
+        Self {
+            vat,
+            window,
+            window_end: None,
+            blocked,
+            reordered,
+            unwritten,
+            uncommitted,
+            last_due_timer,
+            catch_up_end_us: 0,
+            catch_up_delay_us: 0,
+        }
     }
 
     /// Adds a stored timer.
@@ -185,7 +201,27 @@ impl Timers {
         let due_timer = (self.has_continuation().then_some((&Timer::CONTINUATION, &AccountId(0))))
             .or_else(|| self.window.first_key_value().filter(|(timer, _)| timer.due_us <= time_us))
             .or_else(|| self.find_earliest_reordered().filter(|(timer, _)| timer.deadline_us <= time_us));
-        Ok(due_timer.map(|(timer, account)| (*timer, *account)))
+        let due_timer = due_timer.map(|(timer, account)| (*timer, *account));
+        if let Some((timer, _)) = due_timer.filter(|&(timer, _)| timer != Timer::CONTINUATION) {
+            self.last_due_timer = timer;
+            if timer.deadline_us > self.catch_up_end_us {
+                (self.catch_up_end_us, self.catch_up_delay_us) = (time_us, time_us.saturating_sub(timer.deadline_us));
+            }
+        }
+        Ok(due_timer)
+    }
+
+    /// Returns the [`Timer::due_us`] of a timer that the turn of the last due one sets at `time_us`.
+    ///
+    /// A periodic timer that is late keeps the positions of the periods that it had missed when it first fired, unless it falls behind
+    /// to twice that delay. Such a chain would never catch up.
+    pub fn choose_due_us(&self, deadline_us: u64, time_us: u64) -> u64 {
+        let Timer { due_us, deadline_us: last_deadline_us, .. } = self.last_due_timer;
+        let is_missed_period = due_us == last_deadline_us
+            && last_deadline_us < deadline_us
+            && deadline_us <= self.catch_up_end_us
+            && time_us.saturating_sub(deadline_us) <= 2 * self.catch_up_delay_us;
+        if is_missed_period { deadline_us } else { deadline_us.max(time_us) }
     }
 
     /// Fills the empty window with the timers from `start` on.

@@ -307,3 +307,39 @@ fn session_with_many_references_can_cancel_on_a_nearly_full_disk() -> Result {
     assert_error(market.call::<u64>(purse, "get_id", &NoArguments), Status::QuotaExceeded, "references");
     market.cancel_offer(offer)
 }
+
+#[test]
+fn token_leaves_other_tokens_their_share_of_an_escrow() -> Result {
+    for max_resident_count in [1, 1000] {
+        let mut options = HarnessOptions { shard_count: 1, ..HarnessOptions::default() };
+        options.kernel.max_resident_offer_count = max_resident_count;
+        let mut market = Market::new(options);
+        // Each token has a ledger of its own, so only the escrow sees both.
+        let purses = [(); 2].map(|()| market.open_ledger(UNITS).treasury);
+        let customers = purses.map(|purse| open_token_session(&mut market, purse).unwrap());
+        market.set_quota("alice", "max_open_offers", 120);
+        let mut key = 0;
+        let mut open_offers = |market: &mut Market, purse| {
+            let submit_offer = || {
+                key += 1;
+                market.call::<SubmittedOffer>(
+                    purse,
+                    "submit_offer",
+                    &(key.to_string(), TEST_AGENT, purse, create_terms(0, 1)),
+                )
+            };
+            let offers = std::iter::repeat_with(submit_offer).map_while(Result::ok);
+            Vec::from_iter(offers.take_while(|offer| offer.receipt.is_none()).map(|offer| offer.offer_key))
+        };
+        assert_eq!(open_offers(&mut market, customers[0]).len(), 60);
+        let offer_keys = open_offers(&mut market, customers[1]);
+        assert_eq!(offer_keys.len(), 20);
+        market.crash_all_shards();
+        assert_eq!(open_offers(&mut market, customers[1]).len(), 0);
+        offer_keys[..5].iter().try_for_each(|key| market.call::<()>(customers[1], "cancel_offer", &(key,)))?;
+        market.advance_time(Duration::from_secs(1));
+        market.crash_all_shards();
+        assert_eq!(open_offers(&mut market, customers[1]).len(), 5);
+    }
+    Ok(())
+}

@@ -4,15 +4,17 @@ use std::time::Duration;
 
 use kenvat_harness::HarnessOptions;
 use kenvat_interface::{
-    Amount, Data, EntryKind, Handle, HoldInfo, LedgerOptions, NoArguments, OfferInfo, OfferView, Outcome,
-    OutcomeSearch, Placement, Receipt, Result, Status, SubmittedOffer,
+    Amount, Data, EntryKind, Handle, HoldInfo, LedgerOptions, NoArguments, OfferInfo, OfferState, OfferView, Outcome,
+    OutcomeSearch, Placement, Receipt, Result, SettledOffer, Status, SubmittedOffer, Terms,
 };
 use kenvat_protocol::ShardId;
 use kenvat_protocol::tables::DIVERTED_OFFERS;
 
-use super::{create_fill, open_spread_purse, settle_fills};
+use super::{create_fill, open_spread_purse, read_settlements, settle_fills};
+use crate::approval_charges::UsageReport;
 use crate::history::read_statement;
 use crate::market::{ITEMS, Ledger, MadeOffer, Market, OpenOffer, TEST_AGENT, UNITS, assert_error, create_terms};
+use crate::policy::answer_request;
 
 /// Returns a ledger on the shard of the test's session, and the index of a shard that only purses use.
 fn open_local_ledger(market: &mut Market) -> (Ledger, u64) {
@@ -244,4 +246,69 @@ fn keyed_offer_reserves_the_space_of_the_items_that_it_wants() -> Result {
     let error = (0..30).find_map(|index| items.submit_bid(index, create_items(index)).err());
     assert_error(error.map_or(Ok(()), Err), Status::QuotaExceeded, "max_shard_ledger_bytes");
     Ok(())
+}
+
+#[test]
+fn operator_lists_and_refunds_an_offer_that_waits_for_the_shard_of_its_destination() -> Result {
+    let mut market = Market::new(HarnessOptions { shard_count: 4, ..HarnessOptions::default() });
+    let (ledger, shard_index) = open_local_ledger(&mut market);
+    let (destination, home) = (open_spread_purse(&mut market, ledger, 0, shard_index), market.home);
+    let inspection = market.get_escrow_inspection(home);
+    market.cluster().stop_shard(ShardId(shard_index as u32 + 1));
+    let terms = Terms { is_cancellable: Some(false), ..create_terms(5, 1) };
+    let offer = market.make_offer(ledger.treasury, TEST_AGENT, destination, terms);
+    market.advance_time(Duration::from_secs(1));
+
+    let infos: Vec<OfferInfo> = market.list_entries(inspection, "list_offers");
+    let [info] = &infos[..] else { panic!("the operator lists {infos:?}") };
+    assert_eq!((info.state, info.offer_key, info.give.count()), (OfferState::AwaitingPolicy, offer.key, 5));
+    assert!(market.call::<Option<OfferInfo>>(inspection, "inspect_offer", &(info.id,))?.is_some());
+    assert_eq!(market.call(inspection, "refund_offer", &(info.id,)), Ok(true));
+    assert_eq!(market.wait_for_receipt(offer)?.outcome, Outcome::Refunded);
+    assert_eq!(market.list_entries::<OfferInfo>(inspection, "list_offers"), []);
+    Ok(())
+}
+
+#[test]
+fn usage_has_the_fuel_of_steps_on_other_shards_and_after_verdicts() -> Result {
+    let mut market = Market::default();
+    let (home, policy) = (market.home, market.spawn_fixture().root);
+    let ledgers = [market.open_ledger(UNITS), market.open_ledger_with_policy(UNITS, Some(policy))];
+    let bob = market.create_account("bob");
+    let purses = [0, 1, 2].map(|index| open_spread_purse(&mut market, ledgers[0], 10, index));
+    let purses = purses.map(|purse| market.share_reference(purse, bob).unwrap());
+    let governed_purse = market.share_reference(ledgers[1].treasury, bob)?;
+    let measure_fuel = |market: &mut Market| {
+        market.run_until_idle();
+        let sum_usage = |market: &mut Market, home| market.query::<UsageReport>(home, "get_usage").usage["fuel_used"];
+        (sum_usage(market, bob), sum_usage(market, home), market.cluster().sum_metric("ledger_fuel_total"))
+    };
+    let before = measure_fuel(&mut market);
+    (0..3).try_for_each(|index| market.transfer(purses[index], purses[(index + 1) % 3], 1))?;
+    let after = measure_fuel(&mut market);
+    assert_eq!((after.0 - before.0, after.1), (after.2 - before.2, before.1));
+
+    let call = market.start_call(governed_purse, "transfer", &(governed_purse, 1));
+    let before = measure_fuel(&mut market);
+    answer_request(&mut market, policy, 0, None);
+    market.wait_for_reply::<()>(call)?;
+    assert!(measure_fuel(&mut market).0 > before.0);
+    Ok(())
+}
+
+/// See `journal/bugs/feed-names-unpaid-purse.md`.
+#[test]
+#[should_panic(expected = "the entry looks as if the closed purse was paid")]
+fn known_issue_feed_marks_a_diverted_payout() {
+    let mut market = Market::default();
+    let ledger = market.open_ledger(UNITS);
+    let destinations = [(); 2].map(|()| market.open_purse(ledger, 0));
+    let closed_id: u64 = market.query(destinations[0], "get_id");
+    let offers = destinations.map(|purse| market.open_offer(ledger.treasury, purse, create_terms(1, 1)));
+    market.query::<()>(destinations[0], "close");
+    market.call::<()>(offers[0].escrow, "swap", &(offers[0].view.id, offers[1].view.id)).unwrap();
+    assert!(market.wait_for_receipt(offers[0].made).unwrap().purse.is_some());
+    let [diverted, ordinary] = read_settlements(&mut market).remove(0).offers.try_into().unwrap();
+    let is_marked = diverted != SettledOffer { offer_key: diverted.offer_key, destination: closed_id, ..ordinary };
+    assert!(is_marked, "the entry looks as if the closed purse was paid");
 }

@@ -10,6 +10,7 @@ use kenvat_protocol::state::{StateKey, StateReader, WriteBatch};
 use kenvat_protocol::tables::TOKEN_EXPIRIES;
 
 use super::{DAY_US, create_faulty_market, create_options, export_expiring_token, list_items, log_in};
+use crate::approval_charges::UsageReport;
 use crate::market::{ITEMS, Ledger, Market, TEST_AGENT, UNITS, assert_error, create_terms};
 use crate::policy::{answer_request, open_governed_ledger};
 
@@ -306,4 +307,53 @@ fn known_issue_token_from_before_the_index_of_expiries_ends_at_its_expiry() {
     }
     market.advance_time(Duration::from_secs(120));
     assert_eq!(count_tokens(&mut market), token_count, "the expired token is listed");
+}
+
+#[test]
+fn logins_of_one_wallet_share_its_part_of_each_quota() -> Result {
+    let mut market = Market::new(kenvat_harness::HarnessOptions { shard_count: 1, ..Default::default() });
+    let (ledger, home) = (market.open_ledger(UNITS), market.home);
+    let wallets = ["ann", "bob"].map(|subject| {
+        let purse = market.open_purse(ledger, 10);
+        market.call::<Handle>(home, "create_wallet", &(create_options(subject, purse, None, None),)).unwrap()
+    });
+    market.set_quota("alice", "max_shard_ledger_bytes", 64 << 10);
+    market.set_quota("alice", "max_sessions", 40);
+    let mut key_count = 0;
+    let mut count_payments = |market: &mut Market, contents: &WalletContents| {
+        let (facets, first_count) = (&contents.purses["cash"], key_count);
+        while market.call::<()>(facets.spending, "transfer", &(facets.deposit, 0, (), key_count.to_string())).is_ok() {
+            key_count += 1;
+        }
+        key_count - first_count
+    };
+    let logins = Vec::from_iter((0..40).map_while(|seed| log_in(&mut market, wallets[0], seed, DAY_US).ok()));
+    assert!((10..=20).contains(&logins.len()), "{} sessions", logins.len());
+    market.crash_all_shards();
+    let counts = Vec::from_iter(logins.iter().map(|(_, contents)| count_payments(&mut market, contents)));
+    assert!(counts[0] > 400 && counts[1..].iter().all(|&count| count == 0), "{counts:?}");
+    let (_, contents) = log_in(&mut market, wallets[1], 100, DAY_US)?;
+    assert!(count_payments(&mut market, &contents) > 100);
+    market.close_session(logins[0].0);
+    market.close_session(logins[1].0);
+    log_in(&mut market, wallets[0], 101, DAY_US).map(drop)
+}
+
+/// See `journal/bugs/shares-by-token.md`.
+#[test]
+#[should_panic(expected = "the references of one user exceed its half")]
+fn known_issue_pipelined_replies_stay_within_the_share_of_their_user() {
+    const QUOTA_BYTES: u64 = 1 << 20;
+    let mut market = Market::default();
+    let (ledger, home) = (market.open_ledger(UNITS), market.home);
+    let other_shard_index = u64::from(market.get_vat_id(home).shard().0);
+    let purse =
+        market.call(ledger.treasury, "withdraw", &(1, BTreeMap::from([("spread", other_shard_index)]))).unwrap();
+    let wallet = market.call(home, "create_wallet", &(create_options("ann", purse, None, None),)).unwrap();
+    market.set_quota("alice", "max_session_event_bytes", QUOTA_BYTES);
+    let (wallet, _) = log_in(&mut market, wallet, 1, DAY_US).unwrap();
+    let calls = Vec::from_iter((0..4096).map(|_| market.start_call(wallet, "get_contents", &NoArguments)));
+    calls.into_iter().for_each(|call| _ = market.wait_for_reply::<WalletContents>(call));
+    let slot_bytes = market.query::<UsageReport>(home, "get_usage").usage["session_slot_bytes"];
+    assert!(slot_bytes <= QUOTA_BYTES * 3 / 4, "the references of one user exceed its half: {slot_bytes} bytes");
 }

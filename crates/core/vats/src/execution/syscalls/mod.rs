@@ -326,7 +326,11 @@ impl TurnHost<'_> {
                 return Ok(0);
             }
             let loaded_timer = self.timers.and_then(|timers| timers.find_loaded(timer));
-            timer = loaded_timer.unwrap_or(Timer { due_us: timer.deadline_us.max(self.time.time_us), ..timer });
+            let due_us = match self.timers.filter(|_| self.input.kind == InputKind::Timer) {
+                Some(timers) => timers.choose_due_us(timer.deadline_us, self.time.time_us),
+                None => timer.deadline_us.max(self.time.time_us),
+            };
+            timer = loaded_timer.unwrap_or(Timer { due_us, ..timer });
             let was_set = self.effects.timers.get(&timer).copied().unwrap_or(loaded_timer.is_some());
             if is_set && !was_set && self.timer_count >= self.accounts.get_quotas(self.account).max_timers {
                 let limit = self.accounts.get_configured_quotas(self.account).max_timers;
