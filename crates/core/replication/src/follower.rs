@@ -17,7 +17,7 @@ const PROBE_DELAY: Duration = Duration::from_millis(200);
 /// The idle time after which a probe carries the commit index, so that the follower can apply and compact its log.
 const COMMIT_FLUSH_DELAY: Duration = Duration::from_millis(500);
 /// The time without a response after which a follower is no longer in sync.
-const LAGGING_TIMEOUT: Duration = Duration::from_secs(1);
+pub const LAGGING_TIMEOUT: Duration = Duration::from_secs(1);
 /// The time without being in sync after which a follower is reported as lagging, and may be [`MemberHealth::Slow`].
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(5);
 

@@ -137,12 +137,20 @@ impl Membership {
     ) -> Option<Self> {
         let planner = Planner { current: self, leader, get_health: &get_health, get_domain: &get_domain };
         if let Some(id) = self.transitional {
-            return Some(planner.promote_learner(id).unwrap_or_else(|| Self { transitional: None, ..self.clone() }));
+            let end_transition = || (!planner.is_returning(id)).then(|| Self { transitional: None, ..self.clone() });
+            return planner.promote_learner(id).or_else(end_transition);
         }
         let demotion = self.replacement.map_or_else(|| planner.select_demotion(), |pair| planner.end_replacement(pair));
         let id = demotion.or_else(|| self.learners().find(|&id| planner.promote_learner(id).is_some()))?;
         let next = self.create_transition(id);
         next.has_quorum(|id| planner.is_in_sync(id)).then_some(next)
+    }
+
+    /// Returns the membership in which the former voter `id`, which is outgoing, receives the log again. It then becomes the third
+    /// voter until its replacement has caught up. No membership may have reached its target since `id` was an elector.
+    pub fn plan_return(&self, id: WorkerId) -> Option<Self> {
+        let is_needed = self.voters.len() == MIN_VOTER_COUNT && self.transitional.is_none();
+        (is_needed && self.members().all(|member| member != id)).then(|| self.create_transition(id))
     }
 
     /// Returns the membership in which a learner takes the place of the lost one of two voters, beside the `survivor`.
@@ -210,6 +218,14 @@ impl Planner<'_> {
         voters.iter().all(|&voter| !self.is_dominant(voter, &remaining_voters) || self.is_dominant(voter, voters))
     }
 
+    /// Returns whether the transitional replica `id` is outgoing, and is catching up to become the third voter.
+    fn is_returning(&self, id: WorkerId) -> bool {
+        self.is_outgoing(id)
+            && self.current.voters.len() == MIN_VOTER_COUNT
+            && (self.get_health)(id) == MemberHealth::Lagging
+            && self.current.learners().all(|learner| self.promote_learner(learner).is_none())
+    }
+
     /// Returns the membership in which `id` votes, if it should.
     fn promote_learner(&self, id: WorkerId) -> Option<Membership> {
         let Membership { voters, target, .. } = self.current;
@@ -218,7 +234,8 @@ impl Planner<'_> {
             self.is_in_sync(id) || voters.len() == MIN_VOTER_COUNT && (self.get_health)(id) == MemberHealth::Slow;
         let awaits_demotion = voters.len() > target.len()
             && voters.iter().any(|&voter| self.is_outgoing(voter) && self.is_demotable(voter));
-        if self.is_outgoing(id) || !is_promotable || awaits_demotion || self.current.replacement.is_some() {
+        let is_surplus = self.is_outgoing(id) && voters.len() > MIN_VOTER_COUNT;
+        if is_surplus || !is_promotable || awaits_demotion || self.current.replacement.is_some() {
             return None;
         }
         let outgoing_voters =

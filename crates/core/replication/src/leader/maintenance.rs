@@ -11,7 +11,7 @@ use super::Leader;
 use crate::Event;
 use crate::consensus::Consensus;
 use crate::context::Context;
-use crate::follower::Follower;
+use crate::follower::{Follower, LAGGING_TIMEOUT};
 use crate::log::{MEMBERSHIP_KIND, ReplicaLog, encode_membership};
 use crate::membership::{MIN_VOTER_COUNT, MemberHealth, Membership};
 use crate::message::LeaderEligibility;
@@ -147,8 +147,16 @@ impl Leader {
         if !self.is_serving || !log.is_membership_applied() {
             return None;
         }
-        let next =
-            membership.adopt_placement(placement).or_else(|| membership.plan_change(id, get_health, get_domain))?;
+        let plan_return = || {
+            let peers = &context.worker.peers;
+            let is_running =
+                |&&voter: &&WorkerId| peers.is_reachable(voter) && peers.get_silent_duration(voter) < LAGGING_TIMEOUT;
+            let voters = log.former_voters().iter().filter(|voter| placement.outgoing.contains(voter));
+            voters.filter(is_running).find_map(|&voter| membership.plan_return(voter))
+        };
+        let next = (membership.adopt_placement(placement))
+            .or_else(|| membership.plan_change(id, get_health, get_domain))
+            .or_else(plan_return)?;
         // With two voters the group needs both, so the other must not have failed unnoticed. A voter that only this leader
         // cannot reach still makes a quorum with the other, and is kept.
         let is_unreachable = next.transitional.is_some_and(|voter| !context.worker.peers.is_reachable(voter));

@@ -65,6 +65,8 @@ pub struct ReplicaLog {
     applied_membership: Membership,
     /// The membership entries after `applied_index`, with their indexes.
     unapplied_memberships: Vec<(u64, Membership)>,
+    /// The outgoing electors of the memberships that this process has applied since the last that had reached its target.
+    former_voters: Vec<WorkerId>,
     lineages: Lineages,
     /// Only the evidence uses it. It shows a fork although a restart has moved the applied index back.
     saved_commit: LogPrefix,
@@ -114,6 +116,7 @@ impl ReplicaLog {
         self.commit_index = self.last.index;
         self.applied_index = self.last.index;
         self.unapplied_memberships.clear();
+        self.former_voters.clear();
         if self.applied_index > 0 {
             let value = context.storage.read_state(context.shard, MEMBERSHIP_KEY)?;
             let value = value.ok_or_else(|| StateError(format!("no membership at index {}", self.applied_index)))?;
@@ -169,6 +172,20 @@ impl ReplicaLog {
 
     pub fn membership(&self) -> &Membership {
         self.unapplied_memberships.last().map_or(&self.applied_membership, |(_, membership)| membership)
+    }
+
+    fn apply_membership(&mut self, membership: Membership) {
+        let previous = std::mem::replace(&mut self.applied_membership, membership);
+        self.former_voters.retain(|&id| previous.electors().all(|elector| elector != id));
+        self.former_voters.extend(previous.electors().filter(|id| !previous.target.contains(id)));
+        if self.applied_membership.is_target_reached() {
+            self.former_voters.clear();
+        }
+    }
+
+    /// The control group keeps these replicas placed, because no leader can have reported the end of their move.
+    pub fn former_voters(&self) -> &[WorkerId] {
+        &self.former_voters
     }
 
     pub fn is_membership_applied(&self) -> bool {
@@ -326,7 +343,8 @@ impl ReplicaLog {
         }
         for entry in context.storage.read_entries(context.shard, indexes, MAX_APPLY_BYTES)? {
             if entry.kind == MEMBERSHIP_KIND {
-                self.applied_membership = self.unapplied_memberships.remove(0).1;
+                let membership = self.unapplied_memberships.remove(0).1;
+                self.apply_membership(membership);
             } else if entry.kind == LINEAGE_KIND {
                 self.lineages.apply_next();
             }

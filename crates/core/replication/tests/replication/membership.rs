@@ -216,3 +216,41 @@ fn leader_with_a_stalled_disk_demotes_no_voter_that_waits_for_its_report() {
     cluster.run_for(seconds(4));
     assert!(cluster.measure_stall(seconds(1)) < milliseconds(30));
 }
+
+/// The new replica cannot catch up. The outgoing one, which leads or follows, is down for `run_outage`, and then another voter fails.
+fn restart_outgoing_voter(run_outage: impl Fn(&mut Cluster, &[usize])) {
+    for (outgoing_worker, replicas) in [(2, [0, 1, 3]), (0, [1, 2, 3])] {
+        let mut cluster = Cluster::with_one_shard(4);
+        cluster.kill_worker(3);
+        cluster.move_shard(SHARD, &replicas);
+        cluster.run_for(seconds(10));
+        cluster.kill_worker(outgoing_worker);
+        run_outage(&mut cluster, &replicas[..2]);
+        cluster.start_worker(outgoing_worker);
+        cluster.run_for(seconds(15));
+        assert_eq!(cluster.get_voters(1), [0, 1, 2], "the outgoing replica does not vote");
+        cluster.kill_worker(1);
+        assert!(cluster.measure_stall(seconds(5)) < seconds(2));
+        [1, 3].into_iter().for_each(|index| cluster.start_worker(index));
+        cluster.assert_recovery();
+    }
+}
+
+#[test]
+fn outgoing_voter_votes_again_after_a_restart_during_a_long_copy() {
+    for outage_s in [3, 30] {
+        restart_outgoing_voter(|cluster, _| cluster.run_for(seconds(outage_s)));
+    }
+}
+
+#[test]
+#[should_panic(expected = "the outgoing replica does not vote")]
+fn known_issue_outgoing_voter_votes_again_although_its_leader_has_restarted_too() {
+    restart_outgoing_voter(|cluster, voters| {
+        for &index in voters {
+            cluster.run_for(seconds(30));
+            cluster.kill_worker(index);
+            cluster.start_worker(index);
+        }
+    });
+}
